@@ -74,6 +74,7 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
 - Writes wait at most 4 s for [a node whose link is too narrow](bugs/a-narrow-link-stopped-all-writes.md), which then counts as cut off. A drained node [is retired 1.5 s later](bugs/a-short-cut-ended-a-drained-node.md).
 - In front of a PostgreSQL, the publication's comment holds [a roll of the nodes](bugs/x41-a-drained-node-went-on-acknowledging.md). Outages are served only if Tributary's role can write it, and
   a node that is cut off needs one more connection to acknowledge a commit. It acknowledges none if the comment is lost meanwhile. After an accepted loss [every table is copied again](bugs/a-loss-left-followed-copies-wrong.md).
+- There too, an `EXPLAIN` that PostgreSQL answers waits as a commit does, and after an unknown function a session's [prepared statements are listed](bugs/x44-functions-that-act-unseen.md): about 3 µs each.
 - A node that was missing while a loss was accepted [also stops for entries that were never acknowledged](bugs/late-log-was-erased-after-a-loss.md).
 - A query that is bound and left waiting [runs at once](bugs/z19-small-differences.md). One that cannot, because it locks rows, gets `0A000` if its transaction writes to its table before `Execute`. No cache serves a query with `current_schema`.
 

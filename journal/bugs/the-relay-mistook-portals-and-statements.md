@@ -6,6 +6,6 @@ And a cache answered for a prepared statement that had been replaced by another:
 **Cause.** An `Execute` counted as running an earlier portal only if it came first in its batch. Only a `DEALLOCATE` by itself, of the very name, freed a statement.
 
 **Fix.** Any portal but the last that the batch has bound may read, and so write. A statement is also forgotten at a `PREPARE` of its name, at a `DO` that mentions `DEALLOCATE`,
-and when a name that PostgreSQL would cut to the same is freed. [A function's own `DEALLOCATE`](x44-functions-that-act-unseen.md) is still not seen.
+and when a name that PostgreSQL would cut to the same is freed. A function's own `DEALLOCATE` is [another matter](x44-functions-that-act-unseen.md).
 
 **Test.** In `crates/tributary/tests/process/follow/relay.rs`: `a_commit_is_held_for_a_write_by_a_portal_of_an_earlier_batch` and `no_cache_answers_for_a_statement_that_has_been_replaced`.

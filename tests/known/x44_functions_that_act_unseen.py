@@ -1,24 +1,20 @@
-"""When following, the relay misses two things that a function of the database's own can do. Needs PostgreSQL 15.
+"""When following, the relay misses a `DEALLOCATE` by a function that no statement names. Needs PostgreSQL 15.
 
-What happens: a write that is made while a statement is only parsed or planned is acknowledged before the caches have it. And if a function
-frees a prepared statement, a cache goes on answering for it.
-What should: the reply is held, and PostgreSQL says that there is no such statement.
-Cause: gateway/src/relay/conversation.rs asks whether a batch wrote only if it runs a query, and knows of a freed statement only from its words.
-journal/bugs/x44-functions-that-act-unseen.md says what a fix would cost.
+What happens: a view calls a function that frees a prepared statement, and a cache goes on answering for that statement, with its right rows.
+What should: PostgreSQL says that there is no such statement.
+Cause: gateway/src/relay/local/readiness.rs asks which statements a session has only after one that names an unknown function.
+journal/bugs/x44-functions-that-act-unseen.md says what asking after every one would cost.
 """
 from f_support import *
 
 READ = "SELECT n FROM t WHERE id = 1"
 pg = Postgres(); pg.conn().q("""CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0);
-    CREATE FUNCTION bump() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n + 1 RETURNING n'; CREATE DOMAIN d AS int CHECK (bump() > 0);
-    CREATE FUNCTION free() RETURNS void LANGUAGE plpgsql AS 'BEGIN DEALLOCATE ALL; END'""")
-front, admin = Front(pg), pg.conn("postgres"); c, other = front.session(), front.session()
-c.q("CREATE CACHE c AS SELECT n FROM t WHERE id = $1"); assert front.warm(c, READ)
+    CREATE FUNCTION free() RETURNS int LANGUAGE plpgsql AS 'BEGIN DEALLOCATE ALL; RETURN 1; END'; CREATE VIEW freeing AS SELECT free()""")
+front = Front(pg); c = front.session()
+c.q("CREATE CACHE c AS SELECT n FROM t WHERE id = $1")
 
-other.talk(P(READ, "s"), S); other.q("SELECT free()")
-answers_for_none = ("E", "26000") not in other.talk(B(name="s"), E(), S)
-
-assert front.warm(c, READ); admin.q("BEGIN; LOCK pg_enum")   # The follower waits for this.
-other.talk(P("SELECT '{1}'::d[]"), S)
-lacks_a_write = c.q(READ) != admin.q(READ)
-verdict(answers_for_none or lacks_a_write, f"a freed statement was answered: {answers_for_none}; a write was missed: {lacks_a_write}")
+def is_answered():
+    "On a busy machine any one read may go to PostgreSQL."
+    assert front.warm(c, READ); c.talk(C(name="s"), P(READ, "s"), S); c.q("TABLE freeing")
+    return ("E", "26000") not in c.talk(B(name="s"), E(), S)
+verdict(until(is_answered), "a cache answered for a statement that had been freed")

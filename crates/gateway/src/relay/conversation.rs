@@ -11,7 +11,7 @@
 //!
 //! Invariants: a named statement is known here only once PostgreSQL has accepted it, and is forgotten
 //! as soon as PostgreSQL may have freed it. One that is not known is relayed, and may do anything.
-//! A batch that reads is taken to have written, unless its witness says otherwise.
+//! A batch that reads, or has a literal parsed, is taken to have written, unless its witness says otherwise.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,8 +21,9 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 use tributary_upstream::put_message;
 
+use super::completion::Simple;
 use super::routes::Route;
-use super::scan::{Effects, Frees, Kind, Traits, as_name, has_ascii_trails};
+use super::scan::{Effects, Frees, Kind, Parsing, Traits, as_name, has_ascii_trails};
 use crate::codec::{Body, messages};
 use crate::session::Name;
 
@@ -32,7 +33,7 @@ const MAX_STATEMENT_BYTES: usize = 64 << 20;
 const OURS: &[u8] = b"tributary\x01relay\0";
 /// The tags of statements that may have committed by the time that they complete.
 const COMMITTING: &[&[u8]] = &[b"COMMIT\0", b"COMMIT PREPARED\0", b"CALL\0", b"DO\0"];
-const WITNESS: &[u8] = b"SELECT pg_catalog.txid_current_if_assigned()";
+pub const WITNESS: &str = "SELECT pg_catalog.txid_current_if_assigned()";
 /// A `DataRow` of one null.
 const NO_ID: &[u8] = b"D\0\0\0\x0a\0\x01\xff\xff\xff\xff";
 
@@ -96,9 +97,11 @@ enum Witness {
 pub struct Batch {
     effects: Effects,
     end: End,
-    /// Whether the last statement that it bound is a query. After anything else, a witness might be
-    /// in another transaction, or fix the snapshot of one too soon.
+    /// Whether the last statement that it bound, or has since had a literal of parsed, is a query. After
+    /// anything else, a witness might be in another transaction, or fix the snapshot of one too soon.
     ends_in_query: bool,
+    has_bound_query: bool,
+    has_parsed_literal: bool,
     /// The last that it bound. Any other may be from an earlier batch, and show rows or write.
     portal: Option<Name>,
     witness: Witness,
@@ -157,7 +160,17 @@ impl Batch {
     fn may_have_written_unseen(&self, in_block: bool) -> bool {
         let is_undone = self.has_failed && !in_block;
         let is_cleared = self.witness == Witness::SawNoWrite || is_undone;
-        self.effects.reads && (self.has_said_commit || !is_cleared)
+        self.runs_code() && (self.has_said_commit || !is_cleared)
+    }
+
+    /// Whether it may run code of the database's own.
+    fn runs_code(&self) -> bool {
+        self.effects.reads || self.has_parsed_literal
+    }
+
+    fn note_parsing(&mut self, parsing: Parsing) {
+        self.has_parsed_literal |= parsing != Parsing::Nothing;
+        self.ends_in_query |= parsing == Parsing::AsQuery;
     }
 }
 
@@ -271,8 +284,7 @@ impl Conversation {
     pub fn take_early_commit(&mut self) -> Option<Effects> {
         let batch = self.batches.front_mut()?;
         let mut committed = self.block;
-        committed |=
-            Effects { writes: batch.effects.writes || batch.effects.reads, ..batch.effects };
+        committed |= Effects { writes: batch.effects.writes || batch.runs_code(), ..batch.effects };
         std::mem::take(&mut batch.has_early_commit).then_some(committed)
     }
 
@@ -295,6 +307,18 @@ impl Conversation {
     /// Whether the open transaction may have changed definitions.
     pub fn has_defined(&self) -> bool {
         self.block.defines
+    }
+
+    /// For a write by a statement of ours, in the client's transaction.
+    pub fn note_write(&mut self) {
+        self.block.writes = true;
+    }
+
+    /// Which kind of simple query PostgreSQL is answering, if any.
+    pub fn answering(&self) -> Option<Simple> {
+        let batch = self.batches.front()?;
+        let plain = (batch.end == End::Query && batch.unanswered == 0).then_some(Simple::AsSent);
+        batch.is_translated.then_some(Simple::Translated).or(plain)
     }
 
     /// For `ReadyForQuery`.
@@ -346,6 +370,18 @@ impl Conversation {
             let parses = self.pending_parses().filter(|it| *it.name == *as_name(name));
             parses.for_each(|it| it.statement = None);
         }
+    }
+
+    /// Whether a cache could answer for a statement that PostgreSQL holds by name.
+    pub fn has_named_queries(&self) -> bool {
+        self.statements.iter().any(|(name, it)| !name.is_empty() && it.traits.kind == Kind::Select)
+    }
+
+    /// Forgets the named statements that PostgreSQL, which must be idle, should have and has not.
+    pub fn keep_only(&mut self, is_held: impl Fn(&[u8]) -> bool) {
+        let named = self.statements.iter().filter(|(name, it)| !name.is_empty() && !it.is_own());
+        let freed: Vec<_> = named.map(|it| it.0).filter(|name| !is_held(name)).cloned().collect();
+        freed.iter().for_each(|name| self.remove(name));
     }
 
     fn free(&mut self, frees: &Frees) {
@@ -403,27 +439,33 @@ impl Conversation {
                 if name.is_empty() {
                     self.remove(name);
                 }
-                self.open_batch().parses.push_back(Parse {
-                    name: name.into(),
-                    statement,
-                    is_hidden: false,
-                });
+                let batch = self.open_batch();
+                batch.note_parsing(
+                    statement.as_ref().map_or(Parsing::MayWrite, |it| it.traits.parsing),
+                );
+                batch.parses.push_back(Parse { name: name.into(), statement, is_hidden: false });
             }
             b'B' => {
                 self.is_portal_unfinished |= body.0.starts_with(&[0]);
                 let portal = body.name().ok().map(Name::from);
                 traits = body.name().map_or(Traits::UNKNOWN, |name| self.uses(name));
                 let batch = self.open_batch();
-                (batch.portal, batch.ends_in_query) = (portal, traits.kind == Kind::Select);
+                batch.has_bound_query = matches!(traits.kind, Kind::Select | Kind::Explain { .. });
+                (batch.portal, batch.ends_in_query) = (portal, batch.has_bound_query);
             }
             b'E' => {
                 self.is_portal_unfinished &= body.0 != [0; 5];
-                traits.effects.reads = self.open_batch().portal.as_deref() != body.name().ok();
+                let batch = self.open_batch();
+                traits.effects.reads = batch.portal.as_deref() != body.name().ok();
+                batch.ends_in_query = batch.has_bound_query;
             }
             b'S' if self.is_mid_batch() && self.open_batch().ends_in_query => self.call_witness(),
             b'D' if body.byte() == Ok(b'S') => {
-                _ = body.name().map(|name| self.uses(name));
-                self.open_batch().describes.push_back(None);
+                // It is parsed again, and fixes a snapshot, only if a definition has changed.
+                let described = body.name().map(|name| self.uses(name)).unwrap_or_default();
+                let batch = self.open_batch();
+                batch.has_parsed_literal |= described.parsing != Parsing::Nothing;
+                batch.describes.push_back(None);
             }
             b'C' if body.byte() == Ok(b'S') => _ = body.name().map(|name| self.forget(name)),
             b'Q' => {
@@ -464,10 +506,11 @@ impl Conversation {
     }
 
     fn call_witness(&mut self) {
-        let effects = self.open_batch().effects;
+        let batch = self.open_batch();
+        let effects = Effects { reads: batch.runs_code(), ..batch.effects };
         if self.needs_witness(effects) {
             self.open_batch().witness = Witness::Called;
-            put_own_statement(&mut self.to_send, WITNESS);
+            put_own_statement(&mut self.to_send, WITNESS.as_bytes());
         }
     }
 
@@ -600,6 +643,7 @@ impl Conversation {
         let next = self.batches.remove(1).unwrap_or_default();
         let first = &mut self.batches[0];
         first.effects |= next.effects;
+        first.has_parsed_literal |= next.has_parsed_literal;
         first.parses.extend(next.parses);
         first.describes.extend(next.describes);
         first.witness = next.witness;

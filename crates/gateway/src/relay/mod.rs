@@ -10,6 +10,7 @@
 
 mod buffers;
 mod caches;
+mod completion;
 mod conversation;
 mod encoding;
 mod local;
@@ -43,6 +44,7 @@ use tributary_upstream::{Message, Rows, Wire, is_listening, put_message};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use self::buffers::{Inbound, poll_drain, size_of_message};
+use self::completion::Completion;
 use self::conversation::{Conversation, Finished, Reply, Timed};
 use self::scan::{Effects, Kind, Traits};
 use self::spillway::{Spill, Spillway};
@@ -180,6 +182,7 @@ async fn admit(
         requests: Inbound::default(),
         talk: Conversation::new(&login.greeting),
         out: Output(login.greeting),
+        completion: Completion::default(),
         unsent: Unsent::new(shared.results.clone()),
         replies: Inbound { buffer: login.wire.input, passing: 0 },
         upstream: login.wire.stream,
@@ -226,6 +229,7 @@ struct RelayedSession<'a, C> {
     client: C,
     requests: Inbound,
     out: Output,
+    completion: Completion,
     unsent: Unsent,
     upstream: Box<dyn tributary_upstream::Stream>,
     replies: Inbound,
@@ -420,8 +424,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             if tag == b'A' {
                 self.seen = self.freshness().now();
             }
+            let query = self.talk.answering();
             match self.talk.receive(&message) {
-                Reply::Show => self.out.0.extend_from_slice(&message),
+                Reply::Show => self.completion.show(&message, query, &mut self.out.0),
                 Reply::Hide => {}
                 Reply::Ready(finished) => self.finish(finished),
                 Reply::Broken => {
@@ -448,6 +453,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             finished;
         let (shared, freshness) = (self.shared(), self.freshness());
         freshness.note_reply();
+        self.completion.release(&mut self.out.0);
         if is_witness_refused {
             shared.relaying.witness_refused.fetch_max(self.last_sent_under, Relaxed);
         }
@@ -459,6 +465,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             self.seen = freshness.now();
         }
         self.reader.distrust(effects.alters_session);
+        self.reader.may_have_freed |= effects.alters_session && effects.reads;
         self.owe(committed);
         if let Some(Timed { route, sent, arguments, bytes }) =
             timed.filter(|_| effects.reads && !effects.writes && !has_failed)

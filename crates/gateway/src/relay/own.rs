@@ -14,6 +14,7 @@ use tributary_upstream::Rows;
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Type, Value, planning};
 
 use super::caches::Edit;
+use super::conversation::WITNESS;
 use super::local::{Attempt, Stop};
 use super::routes::LIMITS;
 use super::scan::{Kind, after_first_word};
@@ -277,9 +278,29 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             Ok(plan) => return Ok(plan.into_iter().map(Value::text).collect()),
             Err(why) => why,
         };
-        let mut plan = if has_params { Vec::new() } else { self.lines_of(text).await? };
+        let mut plan = Vec::new();
+        if !has_params {
+            plan = self.lines_of(text).await?;
+            self.account_for_planning().await?;
+        }
         plan.push(Value::text(format!("Sent to PostgreSQL: {why}")));
         Ok(plan)
+    }
+
+    /// The planner may have called a function that writes, though it is said to be immutable.
+    async fn account_for_planning(&mut self) -> Attempt<()> {
+        self.reader.distrust(false);
+        if self.talk.in_upstream_block() {
+            match self.inquire_upstream(WITNESS).await {
+                Ok(rows) if rows == [[None]] => {}
+                Err(Stop::Ended) => return Err(Stop::Ended),
+                _ => self.talk.note_write(),
+            }
+        } else if self.freshness().may_hide_commits() {
+            self.seen = self.freshness().now();
+            self.freshness().await_everywhere(self.server).await.map_err(|_| Stop::Ended)?;
+        }
+        Ok(())
     }
 
     async fn served_by(&mut self, sql: &str) -> Attempt<Result<Vec<String>, String>> {

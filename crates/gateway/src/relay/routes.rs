@@ -54,6 +54,8 @@ pub struct Cached {
     pub reads_dates: bool,
     /// PostgreSQL reads such a literal when a statement is prepared, under the settings of that time.
     pub has_date_literal: bool,
+    /// Whether `backslash_quote` could make it an error.
+    pub escapes_quote: bool,
     /// Those whose rules could change its answer.
     pub zones: Vec<Zone>,
 }
@@ -145,6 +147,7 @@ impl Cached {
             prints_intervals,
             reads_dates,
             has_date_literal,
+            escapes_quote: text.contains("\\'"),
             zones,
         })
     }

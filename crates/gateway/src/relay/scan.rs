@@ -100,6 +100,17 @@ impl Frees {
     }
 }
 
+/// What PostgreSQL may do when it only parses a statement.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Parsing {
+    #[default]
+    Nothing,
+    /// It reads a string as a value, and so may run a domain's check.
+    MayWrite,
+    /// The same, and it is sure to fix the snapshot of its transaction.
+    AsQuery,
+}
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Traits {
     pub kind: Kind,
@@ -109,6 +120,7 @@ pub struct Traits {
     pub is_preparable: bool,
     /// Whether some sessions read it otherwise. The kind is then right only for the usual ones.
     pub is_ambiguous: bool,
+    pub parsing: Parsing,
 }
 
 impl Traits {
@@ -119,6 +131,7 @@ impl Traits {
         frees: Frees::None,
         is_preparable: false,
         is_ambiguous: false,
+        parsing: Parsing::MayWrite,
     };
 
     pub fn of(text: &[u8]) -> Traits {
@@ -143,6 +156,9 @@ impl Traits {
     fn allow_for(&mut self, other: Traits) {
         self.effects |= Effects { reads: true, writes: true, ..other.effects };
         (self.is_preparable, self.is_ambiguous) = (false, true);
+        if self.parsing == Parsing::Nothing && other.parsing != Parsing::Nothing {
+            self.parsing = Parsing::MayWrite;
+        }
         if other.frees != Frees::None && other.frees != self.frees {
             self.frees = Frees::All;
         }
@@ -221,6 +237,7 @@ fn statements(mut tokens: Tokens) -> impl Iterator<Item = (std::ops::Range<usize
                 Words::read(tokens.by_ref().take_while(|token| *token != Token::Mark(b';')));
             if words.count > 0 {
                 let (mut traits, text) = (words.traits(), &tokens.text[start..tokens.at]);
+                traits.parsing = words.parsing();
                 let is_freeing = |word: &[u8]| word.eq_ignore_ascii_case(b"deallocate");
                 if words.first[0].is("do") && text.windows(10).any(is_freeing) {
                     traits.frees = Frees::All;
@@ -238,6 +255,8 @@ enum Token<'a> {
     Quoted(&'a [u8]),
     Mark(u8),
     Param,
+    Number,
+    /// A string.
     #[default]
     Value,
 }
@@ -332,7 +351,7 @@ impl<'a> Iterator for Tokens<'a> {
                 }
                 [b'$', b'0'..=b'9', ..] => (2, Some(Token::Param)),
                 [b'$', ..] => (dollar_quoted(rest).unwrap_or(1), Some(Token::Value)),
-                [b'0'..=b'9', ..] => (run(rest, |byte| byte.is_ascii_digit()), Some(Token::Value)),
+                [b'0'..=b'9', ..] => (run(rest, |byte| byte.is_ascii_digit()), Some(Token::Number)),
                 [first, ..] if is_letter(first) => {
                     let length = run(rest, |byte| is_letter(byte) || byte == b'$');
                     (length, Some(Token::Word(&rest[..length])))
@@ -360,6 +379,7 @@ struct Words<'a> {
     isolates: bool,
     calls_unknown: bool,
     has_params: bool,
+    has_strings: bool,
     asks_tributary: bool,
     /// It would see its own portal there, unless it is a simple query.
     lists_portals: bool,
@@ -385,7 +405,8 @@ impl<'a> Words<'a> {
                 *slot = token;
             }
             // A name, an operator or a cast may be the database's own, and do anything.
-            words.reads |= words.count > 0 && !matches!(token, Token::Value | Token::Mark(b','));
+            words.reads |= words.count > 0
+                && !matches!(token, Token::Value | Token::Number | Token::Mark(b','));
             words.count += 1;
             match (before[3], token) {
                 (Token::Word(_) | Token::Quoted(_), Token::Mark(b'(')) if !is_target(before) => {
@@ -397,6 +418,7 @@ impl<'a> Words<'a> {
                 }
                 (_, Token::Word(_)) => words.note(token.lower(&mut buffer)),
                 (_, Token::Param) => words.has_params = true,
+                (_, Token::Value) => words.has_strings = true,
                 _ => {}
             }
             before = [before[1], before[2], before[3], token];
@@ -422,6 +444,8 @@ impl<'a> Words<'a> {
         let verb = if first == Token::Mark(b'(') { b"select" } else { first.lower(&mut buffer) };
         let of = |kind, effects| Traits { kind, effects, ..Traits::default() };
         let session = Effects { alters_session: true, ..none };
+        // The planner calls any function that is said to be immutable.
+        let planning = Effects { reads: true, ..none };
         match verb {
             b"create" | b"drop" | b"evict" if second.is("cache") => of(Kind::Own, none),
             b"show" if second.is("caches") || second.is("uncached") || self.names_ours() => {
@@ -434,7 +458,7 @@ impl<'a> Words<'a> {
                 ..of(Kind::Select, self.of_query())
             },
             b"explain" if second.is("select") || second.is("with") => {
-                of(Kind::Explain { has_params: self.has_params }, none)
+                of(Kind::Explain { has_params: self.has_params }, planning)
             }
             b"explain" | b"declare" => of(Kind::Other, self.of_query()),
             b"insert" | b"update" | b"delete" | b"merge" | b"copy" => of(
@@ -455,13 +479,28 @@ impl<'a> Words<'a> {
                 Traits { frees: Frees::named(name), ..of(Kind::Other, none) }
             }
             // If this works, a function has freed any statement of that name.
-            b"prepare" => Traits { frees: Frees::named(second), ..of(Kind::Other, none) },
+            b"prepare" => {
+                let parsing = Effects { reads: self.has_strings, ..none };
+                Traits { frees: Frees::named(second), ..of(Kind::Other, parsing) }
+            }
             b"fetch" | b"move" => of(Kind::Other, Effects { reads: true, ..none }),
             b"lock" => of(Kind::Other, Effects { reads: true, isolates: true, ..none }),
             b"execute" | b"call" => of(Kind::Other, Effects { defines: false, ..Effects::ANY }),
             b"show" | b"listen" | b"unlisten" | b"notify" | b"close" | b"savepoint"
             | b"release" => of(Kind::Other, none),
             _ => Traits::UNKNOWN,
+        }
+    }
+
+    fn parsing(&self) -> Parsing {
+        let mut buffer = [0; LONGEST_WORD];
+        match self.first[0].lower(&mut buffer) {
+            _ if !self.has_strings || !self.reads => Parsing::Nothing,
+            _ if self.first[0] == Token::Mark(b'(') => Parsing::AsQuery,
+            b"select" | b"with" | b"table" | b"values" | b"insert" | b"update" | b"delete"
+            | b"merge" | b"explain" | b"declare" => Parsing::AsQuery,
+            b"call" | b"create" => Parsing::MayWrite,
+            _ => Parsing::Nothing,
         }
     }
 

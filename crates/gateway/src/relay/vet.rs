@@ -32,6 +32,7 @@ const REQUIRED: &[(&str, &[&str])] = &[
 ];
 const ZONE: &str = "TimeZone";
 const TIMEOUT: &str = "statement_timeout";
+const QUOTE: &str = "backslash_quote";
 const MONOTONIC: &str = "tributary.monotonic_reads";
 const SERVER: &str = "server";
 const ENUM: &str = "enum ";
@@ -39,6 +40,9 @@ const ENUM: &str = "enum ";
 /// gets a lock that it did not have. This takes and frees one, on a table that does not exist.
 const REFRESH: &str =
     "pg_catalog.pg_relation_size(1::pg_catalog.regclass, 'main')::pg_catalog.text";
+/// More rows for the question: the statements that the session has from a `Parse`. A function can free any.
+pub const STATEMENTS: &str =
+    " UNION ALL SELECT NULL, name FROM pg_catalog.pg_prepared_statement() WHERE NOT from_sql";
 const UTC: &[&str] = &["UTC", "Etc/UTC", "GMT", "Etc/GMT", "UCT", "Etc/UCT", "Zulu", "Universal"];
 
 pub struct Vetted {
@@ -58,6 +62,7 @@ pub struct Vetted {
     unfit: Option<String>,
     has_plain_intervals: bool,
     has_plain_dates: bool,
+    refuses_escaped_quotes: bool,
     /// The tables that the session may read, and that their bare names stand for.
     readable: BTreeSet<u32>,
     /// The enums whose bare names stand for other types, or for none.
@@ -65,7 +70,7 @@ pub struct Vetted {
 }
 
 pub fn question(catalog: &Catalog, upstream: &Upstream) -> String {
-    let names = REQUIRED.iter().map(|(name, _)| *name).chain([ZONE, TIMEOUT, MONOTONIC]);
+    let names = REQUIRED.iter().map(|(name, _)| *name).chain([ZONE, TIMEOUT, QUOTE, MONOTONIC]);
     let settings =
         names.map(|name| format!("('{name}', pg_catalog.current_setting('{name}', true))"));
     let tables = upstream.tables.iter().map(|(name, followed)| {
@@ -84,6 +89,12 @@ pub fn question(catalog: &Catalog, upstream: &Upstream) -> String {
         "VALUES (NULL, {REFRESH}), ('{SERVER}', {INCARNATION}), {}",
         settings.chain(tables).chain(enums).collect::<Vec<_>>().join(", ")
     )
+}
+
+/// Their names, from an answer to [`STATEMENTS`].
+pub fn statements(answer: &Rows) -> BTreeSet<&[u8]> {
+    let unlabelled = answer.iter().filter(|row| row.first() == Some(&None));
+    unlabelled.filter_map(|row| Some(row.get(1)?.as_ref()?.as_bytes())).collect()
 }
 
 impl Vetted {
@@ -110,6 +121,7 @@ impl Vetted {
             unfit: unfit.map(|name| format!("the session's {name} is '{}'", get(name))).or(astray),
             has_plain_intervals: get("IntervalStyle") == "postgres",
             has_plain_dates: get("DateStyle") == "ISO, MDY",
+            refuses_escaped_quotes: get(QUOTE) == "off",
             readable: pairs
                 .iter()
                 .filter(|(a, b)| a == b)
@@ -133,6 +145,8 @@ impl Vetted {
             Some("it has intervals, and the session's IntervalStyle is not 'postgres'")
         } else if cached.reads_dates && !self.has_plain_dates {
             Some("it is given dates, and the session's DateStyle is not 'ISO, MDY'")
+        } else if cached.escapes_quote && self.refuses_escaped_quotes {
+            Some("it has a backslash before a quote, and the session's backslash_quote is off")
         } else if self.unfit.is_none() && cached.zones.iter().any(is_foreign) {
             Some("PostgreSQL has other rules for its time zone than are built into Tributary")
         } else {

@@ -39,6 +39,8 @@ pub struct Reader {
     has_lapsed: bool,
     /// Whether a statement since has looked as if it changed the session.
     is_altered: bool,
+    /// Whether one has called a function that is not known, and that may have freed a statement.
+    pub may_have_freed: bool,
     portal: Option<Portal>,
     /// After an error in a statement of ours, until `Sync`.
     is_skipping: bool,

@@ -126,9 +126,19 @@ impl<C: Client> RelayedSession<'_, C> {
         let upstream = catalog.upstream.as_ref().filter(|it| Some(it.position) == self.following);
         let Some(upstream) = upstream else { return Ok(false) };
         let (mut aside, asked) = (BytesMut::new(), self.freshness().now());
-        let answer = self.inquire(&vet::question(&catalog, upstream), &mut aside).await?;
+        let mut question = vet::question(&catalog, upstream);
+        // PostgreSQL copies the text of every statement to list them, which is too much after each batch.
+        let lists_statements = self.reader.may_have_freed
+            && !self.talk.has_other_encoding
+            && self.talk.has_named_queries();
+        question.extend(lists_statements.then_some(vet::STATEMENTS));
+        let answer = self.inquire(&question, &mut aside).await?;
         self.out.0.extend_from_slice(&aside);
         let Ok(answer) = answer else { return Ok(false) };
+        if lists_statements {
+            let held = vet::statements(&answer);
+            self.talk.keep_only(|name| held.contains(name));
+        }
         // A new catalog may be ahead of the rows, and a new session should miss nothing that is done.
         // Nor should one that was not noting what it read, and now has to.
         let (before, vetted) =
@@ -140,7 +150,7 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         self.reader.vetted = Some(vetted);
         (self.reader.is_distrusted, self.reader.is_altered) = (false, false);
-        self.reader.has_lapsed = false;
+        (self.reader.has_lapsed, self.reader.may_have_freed) = (false, false);
         Ok(true)
     }
 }

@@ -464,3 +464,18 @@ async fn a_node_stops_calling_a_witness_that_it_has_been_refused() {
     answer(&client, "SELECT count(*) FROM t").await;
     assert_eq!(answer(&pair.through(0, "app").await, "SELECT count(*) FROM t").await, "1");
 }
+
+#[tokio::test]
+async fn no_cache_answers_a_query_that_backslash_quote_forbids() {
+    const ESCAPED: &str = r"SELECT id FROM t WHERE label = E'it\'s'";
+    let pair = Pair::start(1).await;
+    let client = pair.through(0, "app").await;
+    let table =
+        "CREATE TABLE t (id int PRIMARY KEY, label text); INSERT INTO t VALUES (1, 'it''s');
+        CREATE CACHE c AS SELECT id FROM t WHERE label = $1";
+    run(&client, table).await;
+    pair.expect_cached(&client, ESCAPED, "1").await;
+    run(&client, "SET backslash_quote = off").await;
+    pair.expect_cached(&client, "SELECT id FROM t WHERE label = 'it''s'", "1").await;
+    assert_eq!(answer(&client, ESCAPED).await, "22P06");
+}

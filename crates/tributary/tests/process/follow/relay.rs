@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt, TryStreamExt};
+use rustix::process::{Pid, Signal, kill_process};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{AsyncMessage, NoTls};
 use tributary_epoch::steering::mix;
@@ -452,4 +453,120 @@ async fn no_cache_answers_for_a_statement_that_has_been_replaced() {
         raw.query(&replace);
         assert_ne!(batch(&mut raw, &[&format!("Bind | {name}"), "Execute"]), old, "{replace}");
     }
+}
+
+const BUMP: &str =
+    "CREATE FUNCTION bump() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n + 1 RETURNING n'";
+
+#[tokio::test]
+async fn a_commit_is_held_for_a_write_while_a_statement_is_parsed_or_planned() {
+    let pair = Pair::start(1).await;
+    let (reader, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    let writers = "CREATE DOMAIN d AS int CHECK (bump() > 0); CREATE TABLE u (a d[]);
+        CREATE FUNCTION folded() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT bump()'";
+    run(&reader, &format!("{TABLE}; {BUMP}; {writers}")).await;
+    let mut writer = Raw::start(pair.cluster.port(0), "app");
+    for lines in [
+        &["Parse | SELECT '{1}'::d[]", "Sync"][..],
+        &["Parse | INSERT INTO u VALUES ($${1}$$)", "Sync"],
+        &["Parse | CREATE TABLE v AS SELECT '{1}'::d[]", "Sync"],
+        &["Query BEGIN", "Parse | SELECT '{1}'::d[]", "Sync", "Query COMMIT"],
+        &["Query PREPARE p AS SELECT '{1}'::d[]"],
+        &["Query EXPLAIN SELECT folded()"],
+        &["Query EXPLAIN SELECT folded(); SHOW port"],
+        &["Query BEGIN; SHOW port", "Query EXPLAIN SELECT folded()", "Query COMMIT"],
+    ] {
+        pair.agree(&reader, READ).await;
+        let before = answer(&admin, READ).await;
+        // No barrier passes while it is stopped. A lock on the catalogs would stop `EXPLAIN` too.
+        let sender = answer(&admin, "SELECT active_pid FROM pg_replication_slots").await;
+        let sender = sender.parse().ok().and_then(Pid::from_raw);
+        _ = sender.map(|pid| kill_process(pid, Signal::STOP));
+        for line in lines {
+            writer.send(&encode(line));
+            _ = (!line.starts_with("Parse")).then(|| writer.read_through("Z"));
+        }
+        let (cached, after) = (answer(&reader, READ).await, answer(&admin, READ).await);
+        _ = sender.map(|pid| kill_process(pid, Signal::CONT));
+        assert!(cached == after && after != before, "{lines:?}: {before} {cached} {after}");
+    }
+}
+
+#[tokio::test]
+async fn a_transaction_that_has_only_parsed_or_planned_goes_on_reading_caches() {
+    let pair = Pair::start(1).await;
+    let client = pair.through(0, "app").await;
+    run(&client, TABLE).await;
+    pair.expect_cached(&client, READ, "0").await;
+    run(&client, "BEGIN").await;
+    client.prepare("SELECT n, 'a' FROM t").await.unwrap();
+    client.prepare("UPDATE t SET n = '1'").await.unwrap();
+    run(&client, "EXPLAIN SELECT count(*) FROM t").await;
+    pair.expect_cached(&client, READ, "0").await;
+}
+
+#[tokio::test]
+async fn no_cache_answers_for_a_statement_that_a_function_has_freed() {
+    let pair = Pair::start(1).await;
+    let free =
+        "CREATE FUNCTION act(sql text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; END'";
+    run(&pair.through(0, "app").await, &format!("{TABLE}; {free}")).await;
+    for (act, expected) in
+        [("DEALLOCATE s", "26000"), ("DEALLOCATE s; PREPARE s AS SELECT 7777", "7777")]
+    {
+        let mut raw = Raw::start(pair.cluster.port(0), "app");
+        batch(&mut raw, &[&format!("Parse s | {READ}"), &format!("Parse kept | {READ}")]);
+        let until_cached = async |raw: &mut Raw, name: &str| {
+            let (before, bind) = (pair.cached_reads(0), format!("Bind | {name}"));
+            until("a cache to answer", async || {
+                batch(raw, &[&bind, "Execute"]);
+                pair.cached_reads(0) > before
+            })
+            .await;
+        };
+        until_cached(&mut raw, "s").await;
+        raw.query(&format!("SELECT act('{act}')"));
+        until_cached(&mut raw, "kept").await;
+        let replies = batch(&mut raw, &["Bind | s", "Execute"]).concat();
+        assert!(replies.contains(expected), "{replies}");
+    }
+}
+
+/// The notice makes PostgreSQL send what it has before the commit.
+#[tokio::test]
+async fn a_simple_query_is_not_said_to_be_complete_before_its_commit() {
+    let pair = Pair::start(1).await;
+    let reader = pair.through(0, "app").await;
+    let slow = "CREATE VIEW bumped AS SELECT bump();
+        CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'wait';
+            PERFORM pg_sleep(0.3); ASSERT NEW.n = 1; RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER slow AFTER UPDATE ON t INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION slow()";
+    run(&reader, &format!("{TABLE}; {BUMP}; {slow}")).await;
+    pair.expect_cached(&reader, READ, "0").await;
+    let mut writer = Raw::start(pair.cluster.port(0), "app");
+    writer.send(&encode("Query TABLE bumped"));
+    writer.read_through("C");
+    assert_eq!(answer(&reader, READ).await, "1");
+    writer.read_through("Z");
+
+    // This time the commit fails.
+    let mut direct = Raw::start(pair.postgres.port(), "app");
+    assert_eq!(writer.query("TABLE bumped"), direct.query("TABLE bumped"));
+}
+
+#[tokio::test]
+async fn describing_a_statement_fixes_no_snapshot() {
+    let pair = Pair::start(1).await;
+    run(&pair.through(0, "app").await, TABLE).await;
+    let [ours, theirs] = [pair.cluster.port(0), pair.postgres.port()].map(|port| {
+        let mut raw = Raw::start(port, "app");
+        batch(&mut raw, &["Parse s | SELECT n, 'a' FROM t"]);
+        raw.query("BEGIN");
+        [
+            batch(&mut raw, &["Describe S | s"]),
+            raw.query("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE"),
+        ]
+    });
+    assert_eq!(ours, theirs);
 }
