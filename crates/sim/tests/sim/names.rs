@@ -83,6 +83,7 @@ async fn a_name_has_at_most_three_parts_and_is_of_this_database() {
         ("SELECT 'no.int4'::regtype", "3F000"),
         ("SELECT 'tributary.a.public.users'::regclass", "42601"),
         ("SELECT '.users'::regclass", "42602"),
+        (r#"SELECT to_regclass('"".users') IS NULL"#, "t"),
         ("SELECT 'no.public'::regnamespace", "42602"),
         ("DROP TABLE a.tributary.public.users", "42601"),
         ("CREATE SEQUENCE s; ALTER SEQUENCE s OWNED BY a.public.users.id", "0A000"),
@@ -131,14 +132,13 @@ async fn current_schemas_follows_the_path() {
     .await;
 }
 
+/// PostgreSQL takes these. But an earlier release's log may hold such a write, which failed and must fail again.
 #[tokio::test(start_paused = true)]
-async fn a_pattern_may_say_how_it_is_to_be_read() {
+async fn a_write_whose_pattern_says_how_it_is_to_be_read_still_fails() {
     expect_all(&[
-        (r"SELECT 'a' ~ '***=a', 'ab' ~ '***=a.', 'x(\b{' ~ '***=(\b{', 'A' ~* '***=a', '' ~ '***='", "t,f,t,t,t"),
-        ("SELECT 'ab' ~ '***:a.', 'A' ~ '***:(?i)a', '***:' ~ '***=***:'", "t,t,t"),
-        (r"SELECT regexp_replace('a|b|', '***=|', '[\&]', 'g'), substring('(a)' from '***=(a)')", "a[|]b[|],(a)"),
-        ("SELECT 'a' ~ '***:***=a'", "2201B"),
-        ("SELECT 'a' ~ '***a'", "2201B"),
+        ("CREATE TABLE t (id int PRIMARY KEY, pattern text CHECK ('a' ~ pattern))", ""),
+        ("INSERT INTO t VALUES (1, '***=a')", "2201B"),
+        ("INSERT INTO t VALUES (1, '***:a')", "2201B"),
     ])
     .await;
 }

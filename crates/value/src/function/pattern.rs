@@ -4,7 +4,7 @@ use regex_lite::Captures;
 use serde::{Deserialize, Serialize};
 
 use super::like::{is_linear, like, with_backslashes};
-use super::regex::{Regex, check_one_match, without_director};
+use super::regex::{Regex, check_one_match};
 use super::{check_size, mistyped, similar};
 use crate::{Expr, SqlError, SqlResult, Value, meter};
 
@@ -42,19 +42,17 @@ impl PatternOp {
             LikeAnyCase => like(&text.to_ascii_lowercase(), &pattern.to_ascii_lowercase())?.into(),
             LikeEscape => with_backslashes(text, pattern)?.into(),
             Matches | MatchesAnyCase => {
-                let regex = Regex::get(&without_director(pattern), self == MatchesAnyCase)?;
-                regex.over(text)?.is_match(text).into()
+                Regex::get(pattern, self == MatchesAnyCase)?.over(text)?.is_match(text).into()
             }
             Substitute => {
                 let part = |index: usize| rest.get(index).and_then(Value::as_str).unwrap_or("");
-                substitute(text, &without_director(pattern), part(0), part(1))?.into()
+                substitute(text, pattern, part(0), part(1))?.into()
             }
             ExtractSimilar => {
                 let escape = rest.first().and_then(Value::as_str).ok_or_else(|| mistyped(self))?;
                 similar::extract(text, pattern, escape)?.into()
             }
             Extract => {
-                let pattern = &without_director(pattern);
                 let regex = Regex::get(pattern, false)?;
                 check_one_match(pattern)?;
                 let groups = regex.over(text)?.captures(text);

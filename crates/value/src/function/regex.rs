@@ -4,7 +4,6 @@
 //! text's length, and memory for its size times its groups. Both are known before it starts, so a
 //! pattern that is too large is never compiled, and a search that is too long is never begun.
 
-use std::borrow::Cow;
 use std::cell::RefCell;
 use std::rc::Rc;
 
@@ -98,15 +97,6 @@ impl Shape {
 
     fn steps_to_compile(self) -> u64 {
         2000 + self.size * (200 + 16 * self.groups)
-    }
-}
-
-/// A client's pattern without the prefix that says how to read the rest: `***=` as plain text, and `***:` as usual.
-pub(super) fn without_director(pattern: &str) -> Cow<'_, str> {
-    match pattern.strip_prefix("***=") {
-        // A longer one is refused anyway.
-        Some(text) if text.len() as u64 <= MAX_CELLS => regex_lite::escape(text).into(),
-        _ => pattern.strip_prefix("***:").unwrap_or(pattern).into(),
     }
 }
 
