@@ -20,3 +20,6 @@ Later the first three and [the herd's](herd-test-rounded-its-fills.md) were run 
 
 **Too little work (`Enough`) in the fault tests.** Beside 6 busy loops for each core, `--fault kill --seed 3 --joins` made 142 forum writes of the 200 needed, and missed `Deadline` too.
 Such a run has too few cores to show anything, and says so. Running the tests at a higher priority hides that. It was tried, and left out, since it would make a run beside other load an easier test.
+
+**`test_orms.py`** made caches in the order of `SHOW UNCACHED QUERIES`, which is by measured time. If GORM's one query for a single key was slower than those for lists, it got the cache, and
+the page's lists never used that. Lists now come first. With that order reversed, it fails.

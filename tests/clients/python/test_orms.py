@@ -86,8 +86,9 @@ class Orms(unittest.TestCase):
         shapes = [shape for shape in shapes if f"{name}_topics" in shape or f"{name}_replies" in shape]
         shapes = [shape for shape in shapes if "author" in shape.partition("where")[2] or "topic_id" in shape.partition("where")[2]]
         self.assertGreaterEqual(len(shapes), 3, query("SHOW UNCACHED QUERIES"))
+        # The cache for a list of keys also serves one, but not the other way round. They were listed by their times.
+        shapes.sort(key=lambda shape: " in (" not in shape)
         for number, shape in enumerate(shapes):
-            # The cache for a list of keys also serves one.
             if not query(f"EXPLAIN {shape}")[0][0].startswith("Served"):
                 query(f"CREATE CACHE {name}_{number} AS {shape}")
         self.check_cached_pages(name)
