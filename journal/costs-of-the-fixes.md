@@ -75,6 +75,7 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
 - In front of a PostgreSQL, the publication's comment holds [a roll of the nodes](bugs/x41-a-drained-node-went-on-acknowledging.md). Outages are served only if Tributary's role can write it, and
   a node that is cut off needs one more connection to acknowledge a commit. After an accepted loss [every table is copied again](bugs/a-loss-left-followed-copies-wrong.md).
 - A node that was missing while a loss was accepted [also stops for entries that were never acknowledged](bugs/late-log-was-erased-after-a-loss.md).
+- Showing a view, or altering its table, [binds its text](bugs/stale-texts-were-still-dumped.md) to see if an earlier release left it stale.
 - The catalogs [bind a definition](bugs/z19-names-paths-and-last-values.md) to show it, if it has a `regclass` or like literal. `DROP TYPE` is refused for more of the uses that PostgreSQL counts.
 - A query that is bound and left waiting [runs at once](bugs/z19-small-differences.md). One that cannot, because it locks rows, gets `0A000` if its transaction writes to its table before `Execute`. No cache serves a query with `current_schema`.
 

@@ -14,3 +14,7 @@ the child of a split inherits the mark, and a leader that finds none repeats its
 **Test.** `the_entries_of_an_earlier_release_do_what_they_did_then`, in `crates/shard/tests/machine/bounds.rs`.
 
 **Cost.** One entry for each shard at an upgrade, and one key in its store. Both are part of the format that came with untold changes.
+
+**Still open.** Expressions are always evaluated by the running release's rules. `cad0be8` acknowledged a row whose `CHECK` used it as the pattern `a++`, which is [now rejected](q11-bad-input-was-stored.md).
+After `SIGKILL` and an upgrade the row was gone, and after `SIGTERM` it was not. The mark cannot mend that: the releases before it differ in these rules, and their entries do not say which wrote them.
+`an_earlier_releases_write_is_replayed_though_its_pattern_is_now_refused` shows it.

@@ -15,4 +15,4 @@ if that is `smallint`, and never shows a value past its end.
 
 **Test.** `crates/tributary/tests/process/dumps.rs`: `a_dump_loads_and_means_what_its_source_does`.
 
-**Cost.** Definitions that an older version stored keep their texts until they are made again. No format changed.
+**Cost.** Definitions that an older version stored keep their texts, which are [mended as they are shown](stale-texts-were-still-dumped.md). No format changed.

@@ -9,7 +9,6 @@
 | `SET search_path = 'public, x'` was two names, and `set_config` took a malformed list. | The names were joined without quotes, and split at every comma. | They are quoted, and read as identifiers. That path is still accepted, since it was. |
 | `current_schemas` ignored the path. | `pg_dump` has its dump load under the answer, and texts are not qualified. | It follows the path, except for a session with that tool's settings: an empty path, and `synchronize_seqscans` off. |
 | Names of three or more parts had the wrong codes. `DROP TABLE a.b.public.t` and `OWNED BY other.public.t.c` were carried out, `'x.public'` was a schema, and `'float(3)'::regtype` was `double precision`. | Each place read names by itself. | They share `schema/src/names.rs`, and the parser reads a type's rarer names. |
-| A pattern could not start with `***=` or `***:`. | The library knows neither. | The prefix is taken off, and after `***=` the rest is escaped. |
 | `setval` to the last `bigint` was refused. | A sequence is stored by its next value. | The note of its restart says that it is spent. |
 
 **Cost.** `system` now depends on `sql`. Showing a definition whose text has a word such as `regclass` binds it, and so does `DROP TYPE` for each that has the type's name.
@@ -18,9 +17,18 @@
 **Test.** `crates/sim/tests/sim/names.rs`: all of its tests. `crates/tributary/tests/process/dumps.rs`: `a_dump_loads_though_its_literals_name_nothing`.
 `crates/system/src/tests.rs`: `a_half_built_not_null_is_not_shown`.
 
+**Tried against it.** Paths, names, drops and spent sequences were compared with PostgreSQL, and the last were restarted and restored. These were found, and have the tests named.
+
+- With 300 literals to replace, showing a view took more than an expression may, so `pg_dump` failed. One binding now finds them all, and the tries are bounded
+  (`a_view_with_thousands_of_literals_is_shown_within_what_an_expression_may_take`).
+- `current_schemas` ignored the path in an earlier release's view. It now reads it as it runs (`crates/query/tests/query/earlier.rs`).
+- `to_regclass('"".t')` failed, where it had been null.
+- Taking patterns that start with `***=` or `***:` **was undone**. An `INSERT` that had failed on one in a `CHECK` took effect when the new release replayed the log, and replicas
+  that replay from different points would differ. They are refused as before (`a_write_whose_pattern_says_how_it_is_to_be_read_still_fails`).
+
 **Still open.**
 
 - The exception for `pg_dump`. Without it, every name in a text would have to be qualified. That was not tried.
 - With `check_function_bodies` off a literal may name nothing, since the dumps of earlier releases name what they make later. It no longer breaks a dump.
-- A text that an earlier release stored wrongly is still dumped so. Only what it was bound to is right, and nothing turns that back into SQL. No fix was tried.
-- A view that an earlier release bound keeps the `current_schemas` that ignores the path.
+- A few [texts that an earlier release stored wrongly](stale-texts-were-still-dumped.md) are still dumped so.
+- A view that an earlier release bound keeps `current_schema` as the constant `public`. Nothing tells that from any other constant.

@@ -22,7 +22,8 @@ use tributary_host::workers::aside_if_costly;
 use tributary_schema::{Catalog, Restart, SEQUENCE_PREFIX, Sequence, SequenceId};
 use tributary_value::heap::Account;
 use tributary_value::{
-    AmbientCall, Meter, Row, SqlError, SqlResult, SqlState, Type, Value, key, meter, panics,
+    AmbientCall, CatalogCall, Meter, Row, SqlError, SqlResult, SqlState, Type, Value, key, meter,
+    panics,
 };
 
 use crate::budget::{Budget, STATEMENT_BYTES};
@@ -433,6 +434,11 @@ impl World for Ambience<'_> {
     fn call(&self, call: AmbientCall, args: &[Value]) -> SqlResult<Value> {
         match (call, args) {
             (AmbientCall::Now, _) => return Ok(self.now.clone()),
+            // As an earlier release bound it, without the path.
+            (AmbientCall::Catalog(CatalogCall::CurrentSchemas), [with_implicit]) => {
+                let path = self.call(AmbientCall::CurrentSetting, &["search_path".into()])?;
+                return self.call(call, &[with_implicit.clone(), path]);
+            }
             (AmbientCall::Catalog(call), _) => {
                 return tributary_system::call(call, args, self.catalog);
             }

@@ -45,20 +45,21 @@ pub fn invalid_name() -> SqlError {
 /// Unlike PostgreSQL, it takes a name with spaces and no quotes. Stored definitions may rely on that.
 pub fn qualified(text: &str) -> SqlResult<(Option<String>, String)> {
     let (mut before, mut part, mut in_quotes) = (Vec::new(), String::new(), false);
-    let mut letters = text.chars().peekable();
+    let (mut letters, mut was_quoted) = (text.chars().peekable(), false);
     // Spaces count only in quotes, or between other letters.
     let mut spaces = String::new();
     while let Some(letter) = letters.next() {
         match letter {
             '"' if in_quotes && letters.next_if_eq(&'"').is_some() => part.push('"'),
-            '"' if in_quotes => in_quotes = false,
+            '"' if in_quotes => (in_quotes, was_quoted) = (false, true),
             _ if in_quotes => part.push(letter),
             _ if letter.is_ascii_whitespace() => {
                 spaces.extend((!part.is_empty()).then_some(letter))
             }
-            '.' if part.is_empty() => return Err(invalid_name()),
+            '.' if part.is_empty() && !was_quoted => return Err(invalid_name()),
             '.' => {
                 spaces.clear();
+                was_quoted = false;
                 before.truncate(2);
                 before.push(std::mem::take(&mut part));
             }

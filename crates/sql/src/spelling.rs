@@ -27,8 +27,11 @@ pub(crate) fn write_expression(node: &Node) -> SqlResult<String> {
 /// For after `DEFAULT`, where some expressions need parentheses that they do not need elsewhere.
 pub(crate) fn enclose_default(sql: String) -> SqlResult<String> {
     let collates = matches!(read_expression(&sql)?.node, Some(N::CollateClause(_)));
-    let parses = parse(&format!("CREATE TABLE t (c int DEFAULT {sql})")).is_ok();
-    Ok(if parses && !collates { sql } else { format!("({sql})") })
+    Ok(if fits_default(&sql) && !collates { sql } else { format!("({sql})") })
+}
+
+pub(crate) fn fits_default(sql: &str) -> bool {
+    parse(&format!("CREATE TABLE t (c int DEFAULT {sql})")).is_ok()
 }
 
 /// Gives an offset to each `timestamptz` literal that was read in UTC for lack of one, so that `sql`

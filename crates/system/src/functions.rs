@@ -54,10 +54,8 @@ pub fn call(call: CatalogCall, args: &[Value], catalog: &Catalog) -> SqlResult<V
         UserName => format!("unknown (OID={oid})").into(),
         EncodingName if oid == UTF8 => "UTF8".into(),
         EncodingName => return Err(SqlError::unsupported("an encoding other than UTF8")),
-        // What an earlier release stored passes no path. For the third argument, see `current_schemas`.
-        CurrentSchemas if args.len() == 1 || text(1).is_empty() && text(2) == "off" => {
-            schemas_in(PUBLIC, flag(0))
-        }
+        // For the third argument, see `current_schemas`.
+        CurrentSchemas if text(1).is_empty() && text(2) == "off" => schemas_in(PUBLIC, flag(0)),
         CurrentSchemas => schemas_in(text(1), flag(0)),
         QuoteIdentifier => quoted(text(0)).into(),
         QuoteLiteral => {

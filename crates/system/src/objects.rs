@@ -4,6 +4,8 @@
 //! constraints are numbered within it. Views, which have no ids, are numbered by name. So an oid
 //! leads to its object without a search, and only those of tables outlast other DDL.
 
+use std::borrow::Cow;
+
 use tributary_schema::{
     self as schema, Catalog, Field, Identity, IndexKey, IndexPart, IndexText, SYSTEM_RELATIONS,
     Sequence, SequenceId, Table, TableId, View,
@@ -53,7 +55,7 @@ pub struct Constraint<'a> {
     pub index: i64,
     pub references: Option<(&'a Table, &'a [usize])>,
     /// See [`schema::Texts::constraints`].
-    pub text: &'a str,
+    pub text: Cow<'a, str>,
     pub valid: bool,
     /// A foreign key whose columns an older version may have paired wrongly.
     is_doubtful: bool,
@@ -156,7 +158,7 @@ fn constraints<'a>(table: &'a Table, catalog: &'a Catalog) -> Vec<Constraint<'a>
             columns: columns.to_vec(),
             index: 0,
             references: None,
-            text,
+            text: text.into(),
             valid: true,
             is_doubtful: false,
         }
@@ -182,7 +184,9 @@ fn constraints<'a>(table: &'a Table, catalog: &'a Catalog) -> Vec<Constraint<'a>
         let valid = !catalog
             .unvalidated
             .contains(&(table.id, schema::Constraint::Check(check.name.clone())));
-        Constraint { valid, ..new(&check.name, "c", &Vec::from_iter(check.condition.columns())) }
+        let stored = new(&check.name, "c", &Vec::from_iter(check.condition.columns()));
+        let text = tributary_sql::shown_check(&stored.text, table, catalog).into();
+        Constraint { valid, text, ..stored }
     }));
     all
 }
@@ -259,7 +263,7 @@ impl Constraint<'_> {
     }
 
     pub fn definition(&self, table: &Table) -> String {
-        let (columns, text) = (listed(table, &self.columns), self.text);
+        let (columns, text) = (listed(table, &self.columns), &*self.text);
         let validity = if self.valid { "" } else { " NOT VALID" };
         let (text, remark) =
             if self.is_doubtful { without_actions(text) } else { (text.into(), String::new()) };

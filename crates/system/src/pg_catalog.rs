@@ -312,7 +312,7 @@ fn constraint(table: &Table, constraint: &Constraint) -> Record {
         conrelid: oid_of(table.id.0), conindid: constraint.index, conislocal: true,
         coninhcount: 0_i64, connoinherit: constraint.kind != "c",
         conkey: numbers(table, &constraint.columns),
-        conbin: (constraint.kind == "c").then_some(constraint.text),
+        conbin: (constraint.kind == "c").then_some(&*constraint.text),
     };
     common.and(match constraint.references {
         Some((parent, key)) => record! {

@@ -86,7 +86,10 @@ impl Environment for NoEnvironment {
         Vec::new()
     }
 
-    fn call(&self, call: AmbientCall, _: &[Value]) -> SqlResult<Value> {
+    fn call(&self, call: AmbientCall, args: &[Value]) -> SqlResult<Value> {
+        if call == AmbientCall::CurrentSetting && args == ["search_path".into()] {
+            return Ok("pg_catalog, public".into());
+        }
         Err(SqlError::unsupported(format!("{call:?}")))
     }
 }

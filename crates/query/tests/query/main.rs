@@ -4,6 +4,7 @@ mod client;
 mod constraints;
 mod copy;
 mod differential;
+mod earlier;
 mod generate;
 mod paths;
 mod slow;

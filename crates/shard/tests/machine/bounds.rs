@@ -9,7 +9,7 @@ use tributary_epoch::{
 use tributary_schema::*;
 use tributary_shard::*;
 use tributary_store::MemoryStore;
-use tributary_value::{Comparison, Expr, Row, SqlState, Value, key, row};
+use tributary_value::{Comparison, Expr, Function, PatternOp, Row, SqlState, Value, key, row};
 
 use crate::fixture::*;
 
@@ -274,6 +274,24 @@ fn the_entries_of_an_earlier_release_do_what_they_did_then() {
     replica.restart();
     replica.write(vec![truncate(&threads)]).unwrap();
     assert_eq!(read(&replica, late.0, &moment(replica.last())), Err(ReadFailure::Untold));
+}
+
+/// An open bug. The release that logged it took this pattern, and acknowledged the write.
+#[test]
+#[should_panic(expected = "the write was lost")]
+fn an_earlier_releases_write_is_replayed_though_its_pattern_is_now_refused() {
+    let votes = table(1, 1, 2);
+    let mut replica = Replica::new(1, 0..=u32::MAX, Arc::new(MemoryStore::new()));
+    let earlier = postcard::to_stdvec(&(4_u8, catalog(std::slice::from_ref(&votes), &[]))).unwrap();
+    replica.commit(postcard::from_bytes(&earlier).unwrap());
+    replica.write(vec![insert(&votes, &[1, 0])]).unwrap();
+    let args = ["a", "a++"].map(|it| Expr::Const(it.into())).to_vec();
+    let matches = Expr::Call(Function::Pattern(PatternOp::Matches), args);
+    let set = vec![(1, Expr::Const(Value::Int(1)))];
+    assert!(
+        replica.write(vec![update(&votes, 1, Some(matches), set)]).is_ok(),
+        "the write was lost"
+    );
 }
 
 /// A table whose row 1 has a text of 8 MiB in its second column.

@@ -6,7 +6,8 @@
 //!
 //! Invariant: a definition without such a literal is left alone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use pg_query::protobuf::{ObjectType, Token};
@@ -74,13 +75,17 @@ pub(super) fn with_literals_replaced(
         Some(Vec::from_iter(literals.filter_map(|it| Some((replacement(&it)?, it)))))
     };
     let mut left = may_have_literal(sql).then(|| unwanted(sql))?.filter(|it| !it.is_empty())?;
+    let wanted = BTreeSet::from_iter(left.iter().map(|(_, it)| &it.text));
+    let mut strings = strings_of(sql)?;
+    strings.retain(|(_, word)| wanted.contains(word));
+    let at_once = replaced_at_once(sql, &strings, &wording, &replacement);
+    if at_once.as_deref().and_then(unwanted).is_some_and(|it| it.is_empty()) {
+        return at_once;
+    }
     let mut text = sql.to_owned();
-    let is_string = |token: Token| matches!(token, Token::Sconst | Token::Usconst);
-    for token in scan(sql).ok()?.iter().rev().filter(|it| is_string(it.token())) {
-        let (start, end) = (token.start as usize, token.end as usize);
-        let word = read_expression(&sql[start..end]).ok().and_then(|it| ast::word(&it));
+    for (Range { start, end }, word) in strings.into_iter().rev() {
         // The same string may be a literal of another type elsewhere.
-        let alike = left.iter().filter(|(_, it)| Some(&it.text) == word.as_ref());
+        let alike = left.iter().filter(|(_, it)| it.text == word);
         for new in BTreeSet::from_iter(alike.map(|(new, _)| new.clone())) {
             let edited = [&text[..start], &new, &text[end..]].concat();
             if let Some(fewer) = unwanted(&edited).filter(|it| it.len() < left.len()) {
@@ -90,6 +95,38 @@ pub(super) fn with_literals_replaced(
         }
     }
     (text != sql).then_some(text)
+}
+
+/// Where each string of `sql` is, and what it says.
+fn strings_of(sql: &str) -> Option<Vec<(Range<usize>, String)>> {
+    let mut tokens = scan(sql).ok()?;
+    tokens.retain(|it| matches!(it.token(), Token::Sconst | Token::Usconst));
+    let word = |at: Range<usize>| Some((at.clone(), ast::word(&read_expression(&sql[at]).ok()?)?));
+    Some(tokens.iter().filter_map(|it| word(it.start as usize..it.end as usize)).collect())
+}
+
+/// Finds which `strings` are literals with one binding, in which each is replaced by a mark. `None` if
+/// one that is no literal does not take that, as `'t'::bool`.
+fn replaced_at_once(
+    sql: &str,
+    strings: &[(Range<usize>, String)],
+    wording: impl Fn(&str) -> Option<Wording>,
+    replacement: impl Fn(&Literal) -> Option<String>,
+) -> Option<String> {
+    let mark = |number: usize| format!("string {number}");
+    let spliced = |new: &dyn Fn(usize) -> Option<String>| {
+        let (mut text, mut done) = (String::new(), 0);
+        for (at, new) in strings.iter().enumerate().filter_map(|(n, it)| Some((&it.0, new(n)?))) {
+            text.extend([&sql[done..at.start], &new]);
+            done = at.end;
+        }
+        text + &sql[done..]
+    };
+    let found = wording(&spliced(&|number| Some(string(&mark(number)))))?.literals;
+    let found = BTreeMap::from_iter(found.into_iter().map(|it| (it.text, it.named)));
+    Some(spliced(&|number| {
+        replacement(&Literal { named: *found.get(&mark(number))?, text: strings[number].1.clone() })
+    }))
 }
 
 pub(super) fn string(text: &str) -> String {

@@ -4,9 +4,9 @@
 //! An earlier release may have left such a one, or a dump may have brought it. Here it is looked up only when it
 //! is used, so it is shown in the spelling that means that: `'name'::text::regclass`.
 //!
-//! Invariant: a text whose literals would all load is shown as it is stored.
+//! Invariant: a text whose literals would all load is shown as it is stored, unless it is [stale](super::stale).
 
-use std::cell::LazyCell;
+use std::cell::{Cell, LazyCell};
 
 use tributary_schema::{
     Catalog, Column, DATABASE, IndexText, Table, View, public_name, qualified, schema_name,
@@ -15,22 +15,39 @@ use tributary_value::{Named, Type, meter};
 
 use super::Editor;
 use super::literals::{default_meaning, expressions, row_wording, string, with_literals_replaced};
-use super::view_text::meaning;
-use crate::bind::{Literal, Wording};
+use super::stale::{in_any_zone, mended_view};
+use super::view_text::{bind_text, meaning};
+use crate::bind::{Binder, Literal, Wording};
+use crate::spelling::{fits_default, read_expression};
 
 /// About what it takes to bind one byte of a text.
-const BYTE_STEPS: u64 = 500;
+pub(super) const BYTE_STEPS: u64 = 500;
+/// The most that is bound for the literals of one text. With more, the expression that shows it would
+/// fail, and so would the whole dump.
+const MOST_BYTES: usize = 1 << 20;
 
 pub fn shown_view(view: &View, catalog: &Catalog) -> String {
     let wording = |sql: &str| Some(meaning(sql, catalog)?.1);
-    shown(&view.sql, catalog, wording, |_, name| name == view.name, looked_up_late)
+    let sql = mended_view(view, catalog).unwrap_or_else(|| view.sql.clone());
+    let sql = in_any_zone(&sql, catalog, bind_text).unwrap_or(sql);
+    shown(&sql, catalog, wording, |_, name| name == view.name, looked_up_late)
 }
 
 /// A dump sets defaults before it loads the rows, and makes indexes after.
 pub fn shown_default(sql: &str, column: &Column, catalog: &Catalog) -> String {
     let wording = |sql: &str| Some(default_meaning(sql, column, catalog)?.1);
     let is_index = |editor: &Editor, name: &str| editor.table_with_index(name).is_some();
-    shown(sql, catalog, wording, is_index, looked_up_late)
+    let bind =
+        |sql: &str, binder: &mut Binder| binder.column_default(&read_expression(sql)?, column);
+    let zoned = in_any_zone(sql, catalog, bind);
+    let sql = shown(zoned.as_deref().unwrap_or(sql), catalog, wording, is_index, looked_up_late);
+    // An earlier release left the parentheses out.
+    if sql.contains(' ') && !fits_default(&sql) { format!("({sql})") } else { sql }
+}
+
+pub fn shown_check(sql: &str, table: &Table, catalog: &Catalog) -> String {
+    let bind = |sql: &str, binder: &mut Binder| binder.check(&read_expression(sql)?, table);
+    in_any_zone(sql, catalog, bind).unwrap_or_else(|| sql.to_owned())
 }
 
 /// PostgreSQL lets no index look a name up. Nothing here evaluates these expressions, so it gets the oid of nothing.
@@ -73,7 +90,9 @@ fn shown(
         schema_name(first).is_ok_and(|it| it == DATABASE).then(|| string(rest))
     };
     // Each try binds the whole text, and the statement must notice its timeout.
+    let bytes_left = Cell::new(MOST_BYTES);
     let wording = |sql: &str| {
+        bytes_left.set(bytes_left.get().checked_sub(sql.len())?);
         meter::spend(BYTE_STEPS * sql.len() as u64).ok()?;
         wording(sql)
     };

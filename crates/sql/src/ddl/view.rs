@@ -7,7 +7,7 @@ use pg_query::protobuf::ViewCheckOption;
 use tributary_schema::{Query, View};
 use tributary_value::SqlResult;
 
-use super::view_text::meaning;
+use super::view_text::{meaning, with_names};
 use super::{Editor, new_name};
 use crate::Parsed;
 use crate::ast::{self, pg, required};
@@ -39,9 +39,7 @@ impl Editor {
         name_columns(&mut new.query, &ast::names(&view.aliases))?;
         if !view.aliases.is_empty() {
             // The text is all that tools see of it.
-            let quoted = |name: &&str| format!("\"{}\"", name.replace('"', "\"\""));
-            let names: Vec<_> = ast::names(&view.aliases).iter().map(quoted).collect();
-            new.sql = format!("SELECT * FROM ({}\n) AS named ({})", new.sql, names.join(", "));
+            new.sql = with_names(&new.sql, &ast::names(&view.aliases));
         }
         let View { query, views, .. } = &new;
         match self.catalog.views.get(name).filter(|_| view.replace) {

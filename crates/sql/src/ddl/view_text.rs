@@ -10,10 +10,13 @@ use std::sync::Arc;
 
 use pg_query::protobuf::{ScanToken, Token};
 use tributary_schema::{Catalog, Query, Table};
+use tributary_value::SqlResult;
 
 use super::Editor;
-use crate::ast::N;
+use super::stale::mended_view;
+use crate::ast::{N, required};
 use crate::bind::{Binder, Mention, Star, Wording};
+use crate::error::unsupported;
 use crate::parse::{Syntax, parse, scan};
 use crate::spelling::write_column;
 
@@ -29,7 +32,12 @@ impl Editor {
                 let (old, new) = (before.tables.get(&id)?, self.catalog.tables.get(&id)?);
                 (old.name != new.name || old.columns != new.columns).then_some((old, new))
             });
-            let sql = altered.and_then(|tables| reworded(&view.sql, tables, before, &self.catalog));
+            let sql = altered.and_then(|tables| {
+                // Or else a stale text would be made to keep its wrong meaning.
+                let mended = mended_view(view, before);
+                let sql = mended.as_ref().unwrap_or(&view.sql);
+                reworded(sql, tables, before, &self.catalog).or(mended)
+            });
             if let (Some(sql), Some(view)) = (sql, self.catalog.views.get_mut(&view.name)) {
                 Arc::make_mut(view).sql = sql;
             }
@@ -38,14 +46,26 @@ impl Editor {
 }
 
 pub(super) fn meaning(sql: &str, catalog: &Catalog) -> Option<(Query, Wording)> {
-    let parsed = parse(sql).ok()?.pop()?;
-    let Syntax::Postgres(N::SelectStmt(select)) = &*parsed.syntax else { return None };
     let mut binder = Binder::new(catalog);
-    Some((binder.view("", sql, select).ok()?.query, binder.into_wording()))
+    Some((bind_text(sql, &mut binder).ok()?, binder.into_wording()))
+}
+
+pub(super) fn bind_text(sql: &str, binder: &mut Binder) -> SqlResult<Query> {
+    let parsed = parse(sql)?.pop();
+    let Syntax::Postgres(N::SelectStmt(select)) = &*required(&parsed)?.syntax else {
+        return unsupported("a view that is no query");
+    };
+    Ok(binder.view("", sql, select)?.query)
+}
+
+/// A text whose columns have these names.
+pub(super) fn with_names(sql: &str, names: &[&str]) -> String {
+    let names = Vec::from_iter(names.iter().map(|it| format!("\"{}\"", it.replace('"', "\"\""))));
+    format!("SELECT * FROM ({sql}\n) AS named ({})", names.join(", "))
 }
 
 /// `None` if `sql` means what it did, or cannot be made to.
-fn reworded(
+pub(super) fn reworded(
     sql: &str,
     (old, new): (&Arc<Table>, &Arc<Table>),
     before: &Catalog,
