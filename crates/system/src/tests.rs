@@ -107,7 +107,8 @@ fn a_text_that_is_true_is_shown_as_it_is_stored() {
         CREATE VIEW c (x) AS SELECT n, '2024-01-01'::timestamp FROM t WHERE EXISTS (TABLE u);
         ALTER TABLE t ADD j int; CREATE VIEW d AS WITH unused AS (TABLE u) SELECT j FROM a, t";
     let mut catalog = apply(Catalog::default(), &format!("{TABLES}; {views}"));
-    for change in ["u ADD i int", "t ADD o int", "t ADD p int"] {
+    for change in ["u ADD i int", "t RENAME n TO o", "t ADD n int", "t RENAME TO w", "w ADD p int"]
+    {
         catalog = apply(catalog, &format!("ALTER TABLE {change}"));
         for view in catalog.views.values() {
             assert_eq!(view_definition(view, &catalog), format!(" {};", view.sql), "{change}");
@@ -150,7 +151,7 @@ fn a_view_with_thousands_of_literals_is_shown_within_what_an_expression_may_take
     assert!(shown("nextval('tributary.public.q')").is_some());
 }
 
-/// An open bug. The text misses no name, and no one swap makes it bind to what is stored.
+/// An open bug. The text binds, and reads the same columns.
 #[test]
 #[should_panic(expected = "the text means another view")]
 fn a_stale_text_is_mended_though_three_columns_have_taken_each_others_names() {

@@ -28,7 +28,7 @@ const MOST_BYTES: usize = 1 << 20;
 
 pub fn shown_view(view: &View, catalog: &Catalog) -> String {
     let wording = |sql: &str| Some(meaning(sql, catalog)?.1);
-    let sql = mended_view(view, catalog).unwrap_or_else(|| view.sql.clone());
+    let sql = mended_view(view, catalog, BYTE_STEPS).unwrap_or_else(|| view.sql.clone());
     let sql = in_any_zone(&sql, catalog, bind_text).unwrap_or(sql);
     shown(&sql, catalog, wording, |_, name| name == view.name, looked_up_late)
 }

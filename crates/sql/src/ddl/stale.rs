@@ -13,7 +13,7 @@ use pg_query::protobuf::Token;
 use tributary_schema::{Catalog, Query, Rel, Table, TableId, View};
 use tributary_value::{SqlResult, SqlState, meter};
 
-use super::lineage::reads_column;
+use super::lineage::{reads_column, reads_table};
 use super::shown::BYTE_STEPS;
 use super::view_text::{bind_text, meaning, reworded, with_names};
 use crate::ast::{self, N};
@@ -23,31 +23,36 @@ use crate::spelling::{read_expression, with_offsets};
 
 /// The most that is bound in one search, in bytes of text. It is a quarter of what an expression may take.
 const MOST_BYTES: usize = 512 << 10;
-const MOST_TRIES: usize = 256;
+const MOST_TRIES: usize = 64;
 
-/// The text that means under `catalog` what `view` was bound to, if that is not its own.
-pub(super) fn mended_view(view: &View, catalog: &Catalog) -> Option<String> {
+/// The text that means under `catalog` what `view` was bound to, if that is not its own. Each try spends
+/// `byte_steps` for each byte.
+pub(super) fn mended_view(view: &View, catalog: &Catalog, byte_steps: u64) -> Option<String> {
     let sql = without_names(&view.sql);
     let tries = (MOST_BYTES / sql.len().max(1)).min(MOST_TRIES);
-    let mut search = Search { sql: sql.to_owned(), meant: &view.query.rel, tries };
+    let mut search = Search { sql: sql.to_owned(), meant: &view.query.rel, tries, byte_steps };
     let names = Vec::from_iter(view.query.columns.iter().map(|it| it.name.as_str()));
     let has_names = |query: &Query| query.columns.iter().map(|it| &it.name).eq(&names);
-    if search.bind(catalog)?.is_ok_and(|it| it == view.query) {
+    let bound = search.bind(catalog)?.ok();
+    if bound.as_ref() == Some(&view.query) {
         return None;
     }
+    // A true text need not bind alike: it may have been reworded, and the binder has changed. It must
+    // not pay for a search.
+    let is_false =
+        || bound.as_ref().is_none_or(|it| misses_some(&it.rel, &view.query.rel, catalog));
     let narrow = narrowed(&view.query.rel, catalog)?;
     let past = match search.bind(&narrow)? {
-        // It need not bind alike: it may have been reworded, and the binder has changed.
-        Ok(query) => search.swapped(&query.rel, &narrow).unwrap_or(narrow.clone()),
-        Err(_) => {
-            let mut past = search.renamed(&narrow, &[]);
-            // It may have been reworded for one table, and not for another.
-            if let Some(earlier) = past.is_none().then(|| without_stand_ins(sql)).flatten() {
-                search.sql = earlier;
-                past = search.renamed(&narrow, &[]);
-            }
-            past?
+        Ok(query) if is_false() => search.swapped(&query.rel, &narrow).unwrap_or(narrow.clone()),
+        Ok(_) => narrow.clone(),
+        // It may have been reworded for one table, and not for another.
+        Err(_) if is_false() => {
+            without_stand_ins(sql).into_iter().chain([sql.into()]).find_map(|sql| {
+                search.sql = sql;
+                search.renamed(&narrow, &[])
+            })?
         }
+        Err(_) => return None,
     };
     let mended = carried(carried(search.sql, past, &narrow)?, narrow, catalog)?;
     if mended == sql && has_names(&meaning(&view.sql, catalog)?.0) {
@@ -134,6 +139,20 @@ fn with_name((id, column): Slot, name: &str, catalog: &Catalog) -> Catalog {
     catalog
 }
 
+/// The columns that `rel` reads.
+fn read_by(rel: &Rel, catalog: &Catalog) -> Vec<Slot> {
+    let tables = rel.tables().into_iter().filter_map(|id| catalog.tables.get(&id));
+    let columns = tables.flat_map(|it| it.visible_columns().map(|(at, _)| (it.id, at)));
+    columns.filter(|(id, at)| reads_column(rel, *id, *at)).map(|(id, at)| (id, Some(at))).collect()
+}
+
+/// Whether `meant` reads a table or a column that `bound` does not.
+fn misses_some(bound: &Rel, meant: &Rel, catalog: &Catalog) -> bool {
+    let read = read_by(bound, catalog);
+    meant.tables().into_iter().any(|id| !reads_table(bound, id))
+        || read_by(meant, catalog).iter().any(|it| !read.contains(it))
+}
+
 fn operators(rel: &Rel) -> usize {
     1 + rel.inputs().into_iter().map(|(input, _)| operators(input)).sum::<usize>()
 }
@@ -143,25 +162,15 @@ struct Search<'a> {
     sql: String,
     meant: &'a Rel,
     tries: usize,
+    byte_steps: u64,
 }
 
 impl Search<'_> {
     /// `None` once it has tried enough.
     fn bind(&mut self, catalog: &Catalog) -> Option<SqlResult<Query>> {
         self.tries = self.tries.checked_sub(1)?;
-        meter::spend(BYTE_STEPS * self.sql.len() as u64).ok()?;
+        meter::spend(self.byte_steps * self.sql.len() as u64).ok()?;
         Some(bind_text(&self.sql, &mut Binder::new(catalog)))
-    }
-
-    /// The columns that `rel` reads.
-    fn read_by(rel: &Rel, catalog: &Catalog) -> Vec<Slot> {
-        let columns = catalog.tables.values().flat_map(|table| {
-            table
-                .visible_columns()
-                .filter(|(at, _)| reads_column(rel, table.id, *at))
-                .map(|(at, _)| (table.id, Some(at)))
-        });
-        columns.collect()
     }
 
     /// Gives each name that the text misses to whatever has not `taken` one yet.
@@ -172,7 +181,7 @@ impl Search<'_> {
         };
         let mut slots = match error.state {
             SqlState::UNDEFINED_TABLE => catalog.tables.keys().map(|id| (*id, None)).collect(),
-            SqlState::UNDEFINED_COLUMN => Self::read_by(self.meant, catalog),
+            SqlState::UNDEFINED_COLUMN => read_by(self.meant, catalog),
             _ => return None,
         };
         let name = name_at(&self.sql, error.position?)?;
@@ -190,8 +199,8 @@ impl Search<'_> {
         if bound == meant || operators(bound) != operators(meant) {
             return None;
         }
-        let others = Self::read_by(bound, catalog);
-        for one in Self::read_by(meant, catalog) {
+        let others = read_by(bound, catalog);
+        for one in read_by(meant, catalog).into_iter().filter(|it| !others.contains(it)) {
             for &other in others.iter().filter(|it| it.0 == one.0 && **it != one) {
                 let half = with_name(one, name_of(other, catalog), catalog);
                 let swapped = with_name(other, name_of(one, catalog), &half);

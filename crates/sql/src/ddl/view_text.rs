@@ -34,7 +34,7 @@ impl Editor {
             });
             let sql = altered.and_then(|tables| {
                 // Or else a stale text would be made to keep its wrong meaning.
-                let mended = mended_view(view, before);
+                let mended = mended_view(view, before, 0);
                 let sql = mended.as_ref().unwrap_or(&view.sql);
                 reworded(sql, tables, before, &self.catalog).or(mended)
             });
