@@ -8,6 +8,6 @@ others had `1e+23`, and lacked an acknowledged row whose `CHECK` had a regular e
 **Fix.** Until [the entry that marks this release](an-earlier-log-was-replayed-by-new-rules.md), each of those places goes by its earlier rule (`value/src/earlier.rs`). They were found by reading all changes of `value` since `cad0be8`. Only the bits of a NaN
 are left out, which [depended on the machine](m1-floats-differ-between-machines.md). Sources that hold the earlier values are [built again](an-upgrade-kept-what-a-loss-had-left-wrong.md).
 
-**Test.** `crates/shard/tests/machine/bounds.rs`: `the_expressions_of_an_earlier_release_give_what_they_gave_then` and `a_backfill_of_an_earlier_release_gets_as_far_as_it_did_then`. The three real nodes now agree.
+**Test.** `crates/shard/tests/machine/bounds.rs`: `the_expressions_of_an_earlier_release_give_what_they_gave_then`, `an_earlier_releases_write_is_replayed_though_its_pattern_is_now_refused` and `a_backfill_of_an_earlier_release_gets_as_far_as_it_did_then`. The three real nodes now agree.
 
 **Cost.** A flag is read in those places. The builds between `cad0be8` and the mark had some of the new rules, and their logs are replayed by the old ones too, so stop those cleanly.

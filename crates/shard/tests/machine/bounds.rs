@@ -339,6 +339,23 @@ fn a_backfill_of_an_earlier_release_gets_as_far_as_it_did_then() {
     assert!(!replica.reader.status().is_backfilling());
 }
 
+/// The release that logged it took this pattern, and acknowledged the write.
+#[test]
+fn an_earlier_releases_write_is_replayed_though_its_pattern_is_now_refused() {
+    let votes = table(1, 1, 2);
+    let mut replica = Replica::new(1, 0..=u32::MAX, Arc::new(MemoryStore::new()));
+    let earlier = postcard::to_stdvec(&(4_u8, catalog(std::slice::from_ref(&votes), &[]))).unwrap();
+    replica.commit(postcard::from_bytes(&earlier).unwrap());
+    replica.write(vec![insert(&votes, &[1, 0])]).unwrap();
+    let args = ["a", "a++"].map(|it| Expr::Const(it.into())).to_vec();
+    let matches = Expr::Call(Function::Pattern(PatternOp::Matches), args);
+    let set = vec![(1, Expr::Const(Value::Int(1)))];
+    assert!(
+        replica.write(vec![update(&votes, 1, Some(matches), set)]).is_ok(),
+        "the write was lost"
+    );
+}
+
 /// A table whose row 1 has a text of 8 MiB in its second column.
 fn with_long_text() -> (Replica, Table) {
     let notes = table(1, 1, 12);
