@@ -7,23 +7,32 @@
 
 use std::time::Duration;
 
+use tokio::time::Instant;
 use tributary_epoch::Cluster;
 use tributary_query::Engine;
 use tributary_schema::{Catalog, Constraint, TableId};
-use tributary_value::{SqlError, SqlResult};
+use tributary_value::SqlError;
 
 /// Between attempts, while some shard cannot be read or the catalog keeps changing.
 const RETRY: Duration = Duration::from_millis(200);
+/// The log says this often why they have not been mended.
+const COMPLAINT_EVERY: Duration = Duration::from_secs(10);
 
 pub async fn mend_after_losses(cluster: Cluster, engine: Engine) {
-    let mut schema = cluster.watch_schema();
+    let (mut schema, mut next_complaint) = (cluster.watch_schema(), Instant::now());
     loop {
         let catalog = cluster.catalog();
         if catalog.doubt_of_claims().is_some() {
             let is_first = cluster.membership().live_nodes().first() == Some(&cluster.node_id());
             // A migration's tables take no other's writes, and an unfinished statement may be undone.
-            if is_first && catalog.leases.is_empty() {
-                _ = Box::pin(mend(&cluster, &engine, &catalog)).await;
+            let obstacle = match is_first {
+                false => None,
+                true if !catalog.leases.is_empty() => Some("some DDL has yet to end".into()),
+                true => Box::pin(mend(&cluster, &engine, &catalog)).await.err(),
+            };
+            if let Some(obstacle) = obstacle.filter(|_| Instant::now() >= next_complaint) {
+                next_complaint = Instant::now() + COMPLAINT_EVERY;
+                tracing::warn!("writes that need a UNIQUE are still refused: {obstacle}");
             }
             tokio::time::sleep(RETRY).await;
             continue;
@@ -35,14 +44,17 @@ pub async fn mend_after_losses(cluster: Cluster, engine: Engine) {
     }
 }
 
-async fn mend(cluster: &Cluster, engine: &Engine, catalog: &Catalog) -> SqlResult<()> {
+/// Fails with what is to be logged.
+async fn mend(cluster: &Cluster, engine: &Engine, catalog: &Catalog) -> Result<(), String> {
     let mut sound = Vec::<(TableId, Constraint)>::new();
     // Also one that has been validated since, which deletes no claims.
     let tables = catalog.tables.values();
     let uniques = tables.flat_map(|table| table.uniques.iter().map(|it| (table.id, it.claims)));
     let uniques = Vec::from_iter(uniques);
     for &(table, claims) in &uniques {
-        match engine.mend_claims(table, claims, catalog).await? {
+        let name = &catalog.tables[&table].name;
+        let unchecked = |error| format!("table \"{name}\" could not be checked: {error}");
+        match engine.mend_claims(table, claims, catalog).await.map_err(unchecked)? {
             None => sound.push((table, Constraint::Unique(claims))),
             Some(SqlError { message, .. }) => tracing::warn!(
                 "after the loss, {message}: remove the duplicates, and run VALIDATE CONSTRAINT"

@@ -16,7 +16,7 @@ use tributary_value::{Row, SqlError, SqlResult, key};
 
 use crate::ambient::{Ambience, Tape, clock};
 use crate::engine::{Attempts, is_outdated, serialization_failure};
-use crate::exec::fetch;
+use crate::exec::{fetch, fetch_selected};
 use crate::tables::{Overlaid, Overlay, Selection, Stored, Tables, encoded_key, guard};
 use crate::write::{Link, Target};
 use crate::{Context, Engine, Outcome};
@@ -195,16 +195,22 @@ impl<'a> Builder<'a> {
         }
     }
 
+    /// The columns that a claim is made of. A batch of whole rows could be gigabytes.
+    fn claimed(&self) -> Selection {
+        let table = &self.target.table;
+        let columns = self.unique.columns.iter().chain(&table.key).copied().collect();
+        Selection { columns, ..Selection::whole(table) }
+    }
+
     /// Ops that delete each claim that its row does not make, provided that neither has changed.
     async fn stale_claims(&self, keys: &[Vec<u8>], epoch: Epoch) -> SqlResult<Vec<Op>> {
         let Self { target, unique, claims, .. } = self;
         let (tables, width) = (self.engine.stored(self.catalog, epoch), unique.columns.len());
         let held = Vec::from_iter(fetch(&tables, claims, keys).await?.into_iter().flatten());
         let claimants = Vec::from_iter(held.iter().map(|claim| key::encode(&claim[width..])));
-        let rows = fetch(&tables, &target.table, &claimants).await?;
+        let claimed = self.claimed();
+        let rows = fetch_selected(&tables, &claimed, &claimants).await?;
 
-        let columns = unique.columns.iter().copied().collect();
-        let claimed = Selection { columns, ..Selection::whole(&target.table) };
         let mut ops = Vec::new();
         for (claim, row) in held.into_iter().zip(rows) {
             let made = row.as_ref().and_then(|row| target.claim(unique, row));
@@ -222,14 +228,13 @@ impl<'a> Builder<'a> {
     async fn missing_claims(&self, keys: &[Vec<u8>], epoch: Epoch) -> SqlResult<Vec<Op>> {
         let Self { target, unique, claims, .. } = self;
         let tables = self.engine.stored(self.catalog, epoch);
-        let rows = fetch(&tables, &target.table, keys).await?.into_iter().flatten();
+        let claimed = self.claimed();
+        let rows = fetch_selected(&tables, &claimed, keys).await?.into_iter().flatten();
         let rows = rows.filter_map(|row| Some((target.claim(unique, &row)?, row)));
         let rows: Vec<(Row, Row)> = rows.collect();
         let keys: Vec<_> = rows.iter().map(|(claim, _)| encoded_key(claims, claim)).collect();
         let holders = fetch(&tables, claims, &keys).await?;
 
-        let columns = unique.columns.iter().copied().collect();
-        let claimed = Selection { columns, ..Selection::whole(&target.table) };
         let (mut ops, mut taken) = (Vec::new(), BTreeSet::new());
         for (((claim, row), key), holder) in rows.into_iter().zip(keys).zip(holders) {
             let claimant = |claim: &Row| key::encode(&claim[unique.columns.len()..]);

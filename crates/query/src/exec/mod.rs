@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 pub use aggregate::aggregate;
 use futures::{StreamExt, TryStreamExt, stream};
-pub(crate) use read::fetch;
+pub(crate) use read::{fetch, fetch_selected};
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 use tributary_schema::{Catalog, Rel};

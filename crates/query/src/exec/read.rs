@@ -29,10 +29,19 @@ pub(crate) async fn fetch(
     table: &Arc<Table>,
     keys: &[Vec<u8>],
 ) -> SqlResult<Vec<Option<Row>>> {
-    let (selection, mut rows) = (Selection::whole(table), Vec::with_capacity(keys.len()));
+    fetch_selected(tables, &Selection::whole(table), keys).await
+}
+
+/// The same for only some of their columns.
+pub(crate) async fn fetch_selected(
+    tables: &dyn Tables,
+    selection: &Selection,
+    keys: &[Vec<u8>],
+) -> SqlResult<Vec<Option<Row>>> {
+    let (table, mut rows) = (&selection.table, Vec::with_capacity(keys.len()));
     for keys in keys.chunks(REQUEST_RANGES) {
         let ranges: Vec<_> = keys.iter().map(|key| KeyRange::all(key.clone().into())).collect();
-        let pages = tables.lookup(&selection, KeyOrder::whole(table), &ranges).await?;
+        let pages = tables.lookup(selection, KeyOrder::whole(table), &ranges).await?;
         rows.extend(pages.into_iter().map(|mut page| page.rows.pop()));
     }
     Ok(rows)

@@ -138,3 +138,18 @@ async fn an_upgrade_that_cannot_end_yet_refuses_only_what_needs_it() {
     sleep(30 * SECOND).await;
     assert_eq!(failure_of(&stage, insert).await, None);
 }
+
+/// A batch of whole rows could be gigabytes. Here they would take too long to send.
+#[tokio::test(start_paused = true)]
+async fn an_upgrade_reads_only_the_columns_that_claims_are_made_of() {
+    let stage = populate(Layout { nodes: 9, shards: 3, ..Layout::default() }).await;
+    stage.run("ALTER TABLE people ADD photo text").await;
+    for id in 0..60 {
+        stage.run(&format!("UPDATE people SET photo = repeat('x', 200000) WHERE id = {id}")).await;
+    }
+    tamper(&stage, |_| {}).await;
+    sleep(SECOND).await;
+    stage.fleet.network.set_byte_time(Duration::from_micros(4));
+    upgrade(&stage).await;
+    assert_eq!(failure_of(&stage, "INSERT INTO people VALUES (70, 70)").await, None);
+}
