@@ -75,6 +75,7 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
 - In front of a PostgreSQL, the publication's comment holds [a roll of the nodes](bugs/x41-a-drained-node-went-on-acknowledging.md). Outages are served only if Tributary's role can write it, and
   a node that is cut off needs one more connection to acknowledge a commit. After an accepted loss [every table is copied again](bugs/a-loss-left-followed-copies-wrong.md).
 - A shard's log [keeps its commit index](bugs/a-late-node-forgot-what-it-had-committed.md): a small record with most writes, and up to ten more syncs a second on each node.
+- A shard that has ever been resumed [may take 15 s longer](bugs/a-late-node-stopped-the-majority.md) to elect a replica that has just restarted, if no other can be elected.
 - A node that was missing while a loss was accepted [also stops for entries that were never acknowledged](bugs/late-log-was-erased-after-a-loss.md).
 - A query that is bound and left waiting [runs at once](bugs/z19-small-differences.md). One that cannot, because it locks rows, gets `0A000` if its transaction writes to its table before `Execute`. No cache serves a query with `current_schema`.
 

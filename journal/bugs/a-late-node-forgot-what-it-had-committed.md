@@ -22,3 +22,5 @@ So the operator's word decides, and each choice is wrong in one story. Both are 
 
 - After a plain `resume` the replica rejoins, as is promised for current disks. If they were old, and it had not saved the commit of even the first lost write, those writes are overwritten.
 - Under `--accept-data-loss` it stops, since the disks may be old. If they were not, it has stopped for nothing.
+
+That rules out telling the two apart, and so serving those writes. A replica could still put a copy aside of whatever it overwrites after a leap. That was not done: the runbook says to copy the directory first.

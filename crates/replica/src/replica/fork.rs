@@ -20,9 +20,12 @@ use crate::EntryId;
 use crate::leaps::{LEAST_LEAP, LOSS_LEAP, Leap};
 use crate::membership::{Seat, Seating, raft_id};
 use crate::recovery::Evidence;
+use crate::wire::Standing;
 
 /// A leap is longer by a random number below this, so that two from the same term part as well.
 const LEAP_SPREAD: u64 = 1 << 20;
+/// How long those who have lost their leader try to elect one that they do not [suspect](Replica::suspects_fork).
+const SUSPICION_TICKS: u64 = 150;
 
 impl Replica {
     /// Whether it is for the survey that has just ended to accept a loss. If other voters have their
@@ -63,6 +66,17 @@ impl Replica {
         }
         self.recovery.finish();
         self.join_elections();
+    }
+
+    /// Whether a candidate whose log ends at `last` may be back from another leap than ours, which
+    /// chanced to go further. As leader it would stop all who went on without it. They had a leader
+    /// until it called, so they can elect one of their own, and it is then the one to stop.
+    pub(super) fn suspects_fork(&self, candidate: u64, last: EntryId) -> bool {
+        !self.group.urgent
+            && last.term > self.last_entry().term
+            && self.peers.get(&candidate).is_some_and(|it| it.standing == Standing::CatchingUp)
+            && self.election.led_at.is_some_and(|at| self.now < at + SUSPICION_TICKS)
+            && !self.group.leaps.lock().is_empty()
     }
 
     /// Whether one of these, which are in the leader's log, is in the place of another that we have

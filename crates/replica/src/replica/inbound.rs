@@ -153,6 +153,11 @@ impl Replica {
             {
                 true
             }
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
+                if self.suspects_fork(message.from, theirs) =>
+            {
+                false
+            }
             // A pre-vote promises nothing, and its answer is how a candidate learns of our term.
             MessageType::MsgRequestPreVote => self.recovery.may_support(u64::MAX, theirs),
             MessageType::MsgRequestVote => self.recovery.may_support(message.term, theirs),

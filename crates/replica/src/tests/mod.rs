@@ -7,6 +7,7 @@ mod faults;
 mod history;
 mod recovery;
 mod replay;
+mod resumes;
 mod service;
 
 use std::cell::Cell;

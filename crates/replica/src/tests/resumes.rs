@@ -1,0 +1,47 @@
+//! Two resumes from the same old disks. Each leaps by chance, so the first may have reached the later term.
+
+use tokio::time::sleep;
+
+use super::cluster::{Cluster, SECOND, simulate};
+
+/// The oracle objects to the loss, so it is not asked.
+async fn resume_and_write(cluster: &Cluster, nodes: &[usize]) {
+    nodes.iter().for_each(|node| cluster.running(*node).replicas.trust_disk());
+    sleep(15 * SECOND).await;
+    let leader = cluster.leader(0).expect("a resume elects one");
+    cluster.propose(leader, 0).await.unwrap().unwrap();
+    sleep(SECOND).await;
+}
+
+/// Node 0 takes part in the first and misses the second. Says who has stopped after it has returned.
+async fn stopped_after_two_resumes(seed: u64, size: usize, restarts_all: bool) -> Vec<usize> {
+    let mut cluster = Cluster::settled(seed, size).await;
+    let old = Vec::from_iter(cluster.nodes.iter().map(|node| node.disk.image()));
+    for nodes in [Vec::from_iter(0..size - 1), Vec::from_iter(1..size)] {
+        (0..size).for_each(|node| cluster.crash(node));
+        nodes.iter().for_each(|node| cluster.restart_on(*node, old[*node].image()));
+        resume_and_write(&cluster, &nodes).await;
+    }
+    (0..if restarts_all { size } else { 1 }).for_each(|node| cluster.start(node));
+    sleep(20 * SECOND).await;
+    let failures = cluster.network.failures();
+    (0..size).filter(|node| failures.iter().any(|it| it.0 == *cluster.address(*node))).collect()
+}
+
+#[test]
+fn a_late_node_does_not_stop_those_that_went_on_after_a_second_resume() {
+    for (seed, size) in (0..30).flat_map(|seed| [(seed, 3), (seed, 5)]) {
+        let stopped = simulate(stopped_after_two_resumes(seed, size, false));
+        assert_eq!(stopped, [0], "seed {seed}, of {size}");
+    }
+}
+
+/// An open bug, in the README's known issues.
+#[test]
+#[should_panic(expected = "the others stopped")]
+fn a_late_node_does_not_stop_those_of_a_second_resume_that_restart_with_it() {
+    for seed in 0..30 {
+        let stopped = simulate(stopped_after_two_resumes(seed, 3, true));
+        assert_eq!(stopped, [0], "the others stopped, with seed {seed}");
+    }
+}
