@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
 use std::ops::Range;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -185,6 +185,8 @@ struct Track {
 pub(crate) struct Ambience<'a> {
     engine: &'a Engine,
     catalog: &'a Catalog,
+    /// See [`Ambience::shown_catalog`].
+    shown: OnceLock<Box<Catalog>>,
     environment: &'a dyn Environment,
     deadline: Instant,
     now: Value,
@@ -244,7 +246,12 @@ impl<'a> Ambience<'a> {
         let Context { catalog, environment, deadline, .. } = *context;
         let state =
             Mutex::new(State { session: context.session, tape, wanted: None, census: None });
-        Self { engine, catalog, environment, deadline, now, state }
+        Self { engine, catalog, shown: OnceLock::new(), environment, deadline, now, state }
+    }
+
+    /// What the system relations and their functions describe: nothing that may yet be taken back.
+    fn shown_catalog(&self) -> &Catalog {
+        self.shown.get_or_init(|| Box::new(tributary_system::without_unfinished(self.catalog)))
     }
 
     pub fn into_tape(self) -> Tape {
@@ -434,7 +441,7 @@ impl World for Ambience<'_> {
         match (call, args) {
             (AmbientCall::Now, _) => return Ok(self.now.clone()),
             (AmbientCall::Catalog(call), _) => {
-                return tributary_system::call(call, args, self.catalog);
+                return tributary_system::call(call, args, self.shown_catalog());
             }
             (AmbientCall::StatementTimestamp, _) => {
                 let started = &mut self.state.lock().tape.started;
@@ -470,7 +477,7 @@ impl World for Ambience<'_> {
         match cluster {
             Some(rows) => Ok(rows),
             None if name == "pg_catalog.pg_settings" => Ok(self.environment.settings()),
-            None => tributary_system::rows(name, self.catalog),
+            None => tributary_system::rows(name, self.shown_catalog()),
         }
     }
 }

@@ -76,6 +76,11 @@ impl Catalog {
         self.unfinished().any(|statement| statement.table() == table)
     }
 
+    /// Whether one of those has added this column, and so may yet remove it.
+    pub fn is_being_added(&self, table: TableId, column: usize) -> bool {
+        self.provisional.contains(&(table, column)) && self.is_being_altered(table)
+    }
+
     /// Records a statement whose additions this catalog has.
     pub fn start_statement(&mut self, statement: Unfinished) {
         self.leases.insert(statement.owner, Arc::default());

@@ -16,6 +16,7 @@ mod tests;
 
 pub use functions::call;
 use tributary_schema::{Catalog, SYSTEM_RELATIONS};
+pub use tributary_sql::without_unfinished;
 use tributary_value::{Row, SqlError, SqlResult};
 
 pub const USER: &str = tributary_schema::BUILT_IN_ROLE;

@@ -12,8 +12,7 @@ use super::*;
 impl Definitions {
     pub fn of(catalog: &Catalog, drawn: &BTreeMap<SequenceId, u64>) -> Self {
         // Nobody would finish these statements in a restored cluster, and they may yet fail here.
-        let owners = catalog.unfinished().map(|statement| statement.owner);
-        let catalog = &owners.fold(catalog.clone(), tributary_sql::abandon);
+        let catalog = &tributary_sql::without_unfinished(catalog);
         let drawn = drawn.iter().filter(|(id, _)| catalog.sequences.contains_key(*id));
         // Any other hidden table means something only in the cluster that has it.
         let visible = catalog.tables.values().filter(|table| !table.hidden);

@@ -3,7 +3,7 @@
 //! DDL that is a transaction of its own builds the next catalog from this node's and swaps it in at
 //! the sequencer, starting over if another got there first. It locks nothing, and a new constraint
 //! is checked while writes go on. If it is cut short meanwhile, it is [taken back](crate::leases).
-//! With other statements, or if it adds a foreign key, it is part of a [migration](super::migration).
+//! With other statements, or if it [needs locks](Ddl::needs_locks), it is part of a [migration](super::migration).
 //! Neither has a `statement_timeout`, unless the client has chosen one.
 //!
 //! Invariant: when DDL has committed, every node that is up has the change, and what it built is

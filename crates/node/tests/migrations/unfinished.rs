@@ -7,13 +7,13 @@ use super::*;
 const UNIQUE: &str = "CREATE UNIQUE INDEX IF NOT EXISTS once ON u (name)";
 const DUPLICATE: &str = "INSERT INTO u VALUES (3, 'ann')";
 
-/// Runs `statement` only until `node` has heard of its constraint. It checks no row before every
+/// Runs `statement` only until `node` has heard of its lease. It checks no row before every
 /// node has.
 async fn begin(statement: Pin<&mut impl Future>, node: &Node) {
     let mut schema = node.cluster.watch_schema();
     tokio::select! {
         biased;
-        _ = schema.wait_for(|it| !it.catalog.unvalidated.is_empty()) => {}
+        _ = schema.wait_for(|it| !it.catalog.leases.is_empty()) => {}
         _ = statement => panic!("it ended at once"),
     }
     sleep(Duration::from_millis(100)).await;
@@ -49,9 +49,10 @@ async fn an_upsert_does_not_rely_on_an_index_that_is_being_built() {
 
 #[tokio::test(start_paused = true)]
 async fn a_statement_whose_session_or_node_is_lost_leaves_nothing() {
-    let all = "ALTER TABLE u ADD n int DEFAULT 1 CHECK (n > 0), ADD UNIQUE (name), \
-        ALTER name SET DEFAULT 'anon', ALTER name SET NOT NULL, ADD CHECK (id < 3)";
-    for is_killed in [false, true] {
+    let lone = "ALTER TABLE u ADD n int DEFAULT 1 CHECK (n > 0), ADD UNIQUE (name), \
+        ALTER name SET NOT NULL, ADD CHECK (id < 3)";
+    let locking = &*format!("{lone}, ALTER name SET DEFAULT 'anon'");
+    for (all, is_killed) in [(lone, false), (lone, true), (locking, false), (locking, true)] {
         let (network, nodes) = start(61).await;
         let [mut other, _, mut builder] = sessions(&nodes);
         let mut building = Box::pin(async move { attempt(&mut builder, all).await });
@@ -130,4 +131,52 @@ async fn no_cache_is_made_on_a_column_that_may_yet_be_removed() {
     begin(checking.as_mut(), &nodes[1]).await;
     let create = attempt(&mut other, "CREATE CACHE ns AS SELECT n FROM u WHERE id = $1");
     assert_eq!(overlap(checking, create).await.1, Err(SqlState::UNDEFINED_COLUMN));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_default_of_a_statement_that_fails_gets_into_no_row() {
+    let (_network, nodes) = start(67).await;
+    let [mut failing, mut other] = sessions(&nodes);
+    run(&mut other, "CREATE SEQUENCE s; ALTER TABLE u ADD n int").await;
+    run(&mut other, "ALTER TABLE u ALTER n SET DEFAULT nextval('s')").await;
+    let alter = "ALTER TABLE u ALTER n SET DEFAULT 0, ADD CHECK (id > 1)";
+    let mut checking = pin!(attempt(&mut failing, alter));
+    begin(checking.as_mut(), &nodes[1]).await;
+    let meanwhile = run(&mut other, "INSERT INTO u VALUES (3); SELECT setval('s', 100)");
+    assert_eq!(overlap(checking, meanwhile).await.0, Err(SqlState::CHECK_VIOLATION));
+    let script = "INSERT INTO u VALUES (4); SELECT id, n FROM u WHERE id > 2 ORDER BY id";
+    assert_eq!(run(&mut other, script).await, "3 1, 4 101");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nobody_sees_what_a_statement_may_yet_take_back() {
+    let (_network, nodes) = start(68).await;
+    let [mut builder, mut other] = sessions(&nodes);
+    let alter = "ALTER TABLE u ADD n int DEFAULT 7, ADD CHECK (id > 0), ADD UNIQUE (id, name)";
+    let mut checking = pin!(run(&mut builder, alter));
+    begin(checking.as_mut(), &nodes[1]).await;
+    let constraints = "SELECT pg_get_constraintdef(oid) FROM pg_constraint \
+        WHERE conrelid = 'u'::regclass AND contype IN ('c', 'u') ORDER BY 1";
+    let columns = "SELECT count(*) FROM information_schema.columns WHERE table_name = 'u'";
+    assert_eq!(run(&mut other, constraints).await, "");
+    assert_eq!(run(&mut other, columns).await, "2");
+    assert_eq!(run(&mut other, "INSERT INTO u VALUES (3, 'cy') RETURNING *").await, "3 cy");
+    assert_eq!(run(&mut other, ALL).await, "1 ann, 2 bob, 3 cy");
+    assert_eq!(attempt(&mut other, "SELECT n FROM u").await, Err(SqlState::UNDEFINED_COLUMN));
+    checking.await;
+    assert_eq!(run(&mut other, constraints).await, "CHECK (id > 0), UNIQUE (id, name)");
+    assert_eq!(run(&mut other, columns).await, "3");
+    assert_eq!(run(&mut other, ALL).await, "1 ann 7, 2 bob 7, 3 cy 7");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_statement_that_fails_drops_no_sequence_of_anothers() {
+    let (_network, nodes) = start(69).await;
+    let [mut failing, mut other] = sessions(&nodes);
+    run(&mut other, "CREATE SEQUENCE s").await;
+    let mut checking = pin!(attempt(&mut failing, "ALTER TABLE u ADD n int NOT NULL"));
+    begin(checking.as_mut(), &nodes[1]).await;
+    let own = attempt(&mut other, "ALTER SEQUENCE s OWNED BY u.n");
+    assert_eq!(overlap(checking, own).await.1, Err(SqlState::UNDEFINED_COLUMN));
+    assert_eq!(run(&mut other, "SELECT nextval('s')").await, "1");
 }

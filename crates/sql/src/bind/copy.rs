@@ -29,7 +29,10 @@ impl Binder<'_> {
             return Ok(Statement::CopyTo { query, options });
         }
         let table = self.table(required(&copy.relation)?)?;
-        let columns = listed_columns(table, &ast::names(&copy.attlist))?;
+        let mut columns = listed_columns(table, &ast::names(&copy.attlist))?;
+        if copy.attlist.is_empty() && !copy.is_from {
+            columns.retain(|column| !self.catalog.is_being_added(table.id, *column));
+        }
         let mut fields: Vec<_> =
             columns.iter().map(|&column| table.columns[column].field()).collect();
         if !copy.is_from {

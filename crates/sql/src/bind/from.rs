@@ -99,7 +99,7 @@ impl Binder<'_> {
         if let Some(table) = self.catalog.table_named(name) {
             let (location, has_alias) = (relation.location, relation.alias.is_some());
             self.wording.mentions.push(Mention { table: table.id, location, has_alias });
-            let mut scope = Scope::of_table(table, name);
+            let mut scope = Scope::of_table(table, name, self.catalog);
             let mut added_key = table.uniques.iter().filter(|it| it.name == table.key_name);
             if added_key.any(|key| !self.catalog.is_validated(table.id, key)) {
                 scope = scope.keyed_by(&table.key);

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pg_query::protobuf::{OnConflictAction, OverridingKind};
-use tributary_schema::{Action, Arbiter, Field, Mutation, OnConflict, Rel, Restart, Table, Upsert};
+use tributary_schema::{
+    Action, Arbiter, Catalog, Field, Mutation, OnConflict, Rel, Restart, Table, Upsert,
+};
 use tributary_value::{AmbientCall, Expr, Function, SqlResult};
 
 use super::from::Named;
@@ -20,11 +22,15 @@ use crate::{Statement, build};
 struct Target<'a> {
     table: &'a Table,
     name: &'a str,
+    catalog: &'a Catalog,
 }
 
 impl Target<'_> {
     fn named(self) -> Named {
-        Named { rel: build::scan(self.table), scope: Scope::of_table(self.table, self.name) }
+        Named {
+            rel: build::scan(self.table),
+            scope: Scope::of_table(self.table, self.name, self.catalog),
+        }
     }
 }
 
@@ -88,7 +94,7 @@ impl<'a> Binder<'a> {
     {
         let relation = required(relation)?;
         let name = relation.alias.as_ref().map_or(&relation.relname, |alias| &alias.aliasname);
-        Ok(Target { table: self.table(relation)?, name })
+        Ok(Target { table: self.table(relation)?, name, catalog: self.catalog })
     }
 
     /// Refuses a value that could be acknowledged, and then dropped with its column.
@@ -262,7 +268,8 @@ impl<'a> Binder<'a> {
                 "ON CONFLICT DO UPDATE requires inference specification or constraint name"
             );
         }
-        let excluded = Scope::of_table(target.table, "excluded").offset(target.table.columns.len());
+        let excluded = Scope::of_table(target.table, "excluded", self.catalog)
+            .offset(target.table.columns.len());
         let bind = |binder: &mut Self| {
             let set = binder.assignments(target.table, &clause.target_list)?;
             let condition =

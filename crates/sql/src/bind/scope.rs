@@ -1,6 +1,6 @@
 //! What names mean: the columns of `FROM`, at each level of subquery.
 
-use tributary_schema::{Aggregate, Field, SystemRelation, Table};
+use tributary_schema::{Aggregate, Catalog, Field, SystemRelation, Table};
 use tributary_value::{Expr, SqlError, SqlResult, Type, Value, planning};
 
 use super::subquery::Appended;
@@ -99,8 +99,10 @@ impl Scope {
         Scope::of_columns(name, columns.chain([Output::table_oid(relation.oid)]).collect())
     }
 
-    pub fn of_table(table: &Table, name: &str) -> Scope {
-        let columns = table.visible_columns().map(|(i, column)| Output::column(i, column.field()));
+    pub fn of_table(table: &Table, name: &str, catalog: &Catalog) -> Scope {
+        let columns =
+            table.visible_columns().filter(|(i, _)| !catalog.is_being_added(table.id, *i));
+        let columns = columns.map(|(i, column)| Output::column(i, column.field()));
         let mut scope = Scope::of_columns(name, columns.collect());
         scope.items[0].key = Some(table.declared_key().unwrap_or(&table.key).to_vec());
         scope.items[0].whole.witness =

@@ -47,6 +47,24 @@ impl Pass {
     }
 }
 
+/// Whether the statement changes the default of a column that was there before, and may also have to
+/// check the older rows.
+pub(super) fn checks_under_new_default(alter: &pg::AlterTableStmt) -> bool {
+    let commands = || each!(AlterTableCmd, alter.cmds);
+    let adds = |name: &str| {
+        commands().filter(|it| it.subtype() == Kind::AtAddColumn && !it.missing_ok).any(|it| {
+            let definition = it.def.as_deref().and_then(|node| node.node.as_ref());
+            matches!(definition, Some(N::ColumnDef(column)) if column.colname == name)
+        })
+    };
+    let may_check = |kind| {
+        use Kind::{AtAddColumn, AtAddConstraint, AtSetNotNull, AtValidateConstraint};
+        matches!(kind, AtAddColumn | AtAddConstraint | AtSetNotNull | AtValidateConstraint)
+    };
+    commands().any(|it| may_check(it.subtype()))
+        && commands().any(|it| it.subtype() == Kind::AtColumnDefault && !adds(&it.name))
+}
+
 impl Editor {
     pub(super) fn alter_table(&mut self, alter: &pg::AlterTableStmt) -> SqlResult<()> {
         let Some(id) = self.altered_table(required(&alter.relation)?, alter.missing_ok)? else {

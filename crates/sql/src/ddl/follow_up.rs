@@ -47,6 +47,11 @@ pub fn abandon(mut catalog: Catalog, owner: LeaseId) -> Catalog {
     }
 }
 
+/// `catalog` with nothing of its unfinished statements, which may yet fail.
+pub fn without_unfinished(catalog: &Catalog) -> Catalog {
+    catalog.unfinished().map(|statement| statement.owner).fold(catalog.clone(), abandon)
+}
+
 /// Work on existing rows. Install [`Applied::catalog`](super::Applied::catalog), wait until it
 /// binds every new write, and run the tasks. Then install [`FollowUp::confirm`], or
 /// [`FollowUp::undo`] if one failed.

@@ -27,7 +27,9 @@ use pg_query::protobuf::ObjectType;
 use tributary_schema::{Catalog, Constraint, Table, TableId};
 use tributary_value::{SqlResult, Value, Zone};
 
-pub use self::follow_up::{FollowUp, Task, abandon, check_finished, is_being_altered};
+pub use self::follow_up::{
+    FollowUp, Task, abandon, check_finished, is_being_altered, without_unfinished,
+};
 pub use self::index::build_indexes;
 pub use self::literals::type_in;
 pub(crate) use self::names::has_own_constraint;
@@ -96,9 +98,10 @@ impl Ddl {
 
     /// Whether it has to lock its tables, and so be a transaction even by itself. A foreign key cannot
     /// be checked while writes go on, since they would cascade along it though it may yet fail.
+    /// Likewise they would store a default that may yet be taken back.
     pub fn needs_locks(&self) -> bool {
         matches!(&*self.parsed.syntax, Syntax::Postgres(N::AlterTableStmt(alter))
-            if foreign::binds_foreign_key(alter))
+            if foreign::binds_foreign_key(alter) || alter::checks_under_new_default(alter))
     }
 
     /// The command tag, such as `CREATE TABLE`.

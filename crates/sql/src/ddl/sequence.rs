@@ -6,6 +6,7 @@ use tributary_schema::{Catalog, Identity, Restart, Sequence, SequenceId, TableId
 use tributary_value::resolve::{self, Coercion};
 use tributary_value::{AmbientCall, Expr, Function, SqlResult, Type, Value};
 
+use super::follow_up::table_is_being_altered;
 use super::{Editor, new_name};
 use crate::ast::{self, N, Node, each, option_flag, option_text, pg, required};
 use crate::bind::{column_of, type_named};
@@ -124,6 +125,9 @@ impl Editor {
             bail!(UNDEFINED_TABLE, "relation \"{table}\" does not exist")
         };
         let column = column_of(table, column)?;
+        if self.catalog.is_being_added(table.id, column) {
+            return Err(table_is_being_altered());
+        }
         refuse(&[(
             self.catalog.sequence_of(table.id, column).is_some(),
             "a second sequence for one column",
