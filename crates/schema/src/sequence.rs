@@ -65,6 +65,13 @@ impl Sequence {
 }
 
 impl Catalog {
+    /// The sequence whose `nextval`, `currval` or `setval` `node` is.
+    pub fn sequence_called(&self, node: &Expr) -> Option<&Sequence> {
+        let Expr::Call(_, args) = node else { return None };
+        let id = u32::try_from(args.first()?.as_const()?.as_int()?).ok()?;
+        self.sequences.get(&SequenceId(id)).map(|it| &**it).filter(|it| it.is_called_by(node))
+    }
+
     /// Refuses a value for a column that is `GENERATED ALWAYS`.
     pub fn check_writable(&self, table: &Table, column: usize) -> SqlResult<()> {
         let sequence = self.sequence_of(table.id, column);

@@ -14,7 +14,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tributary_query::{Amended, Transaction};
-use tributary_schema::{Catalog, Delta, Lease, Role, Table, TableId};
+use tributary_schema::{Catalog, Delta, Lease, Map, Role, SequenceId, Table, TableId};
 use tributary_value::{Enum, SqlError, SqlResult, SqlState};
 
 use super::caller::Caller;
@@ -64,6 +64,46 @@ pub struct Alteration {
     enums: Vec<Arc<Enum>>,
     /// As it found those that it changed. It knows them by name, which another role may have next.
     roles: Vec<Option<Role>>,
+    /// It knows these by name too, and must not come upon others.
+    subjects: BTreeSet<Subject>,
+}
+
+/// Something that a statement has dropped, or a sequence that its tables draw from. No lease covers it.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    /// A view or a cache, by its name and text.
+    Query(String, String),
+    Sequence(SequenceId),
+    Enum(u32),
+}
+
+/// Those of a statement that has made `new` of `old`, and changed `tables`.
+fn subjects(old: &Catalog, new: &Catalog, tables: &BTreeSet<TableId>) -> BTreeSet<Subject> {
+    fn dropped<'a, K: Ord + Clone, V: PartialEq + Clone>(
+        old: &'a Map<K, V>,
+        new: &Map<K, V>,
+    ) -> impl Iterator<Item = &'a V> {
+        let edits = old.edits(new).into_iter();
+        edits.filter(|(_, now)| now.is_none()).filter_map(|(key, _)| old.get(&key))
+    }
+    let mut subjects = BTreeSet::new();
+    let columns = tables.iter().filter_map(|id| new.tables.get(id)).flat_map(|it| &it.columns);
+    for default in columns.filter_map(|column| column.default.as_ref()) {
+        default.visit(&mut |node| {
+            subjects.extend(new.sequence_called(node).map(|it| Subject::Sequence(new.first_id(it))))
+        });
+    }
+    // What goes with a table goes whenever it was made.
+    if tables.is_empty() {
+        let views = dropped(&old.views, &new.views).map(|it| (&it.name, &it.sql));
+        let caches = dropped(&old.caches, &new.caches).map(|it| (&it.name, &it.sql));
+        let queries = views.chain(caches);
+        subjects.extend(queries.map(|(name, sql)| Subject::Query(name.clone(), sql.clone())));
+        let sequences = dropped(&old.sequences, &new.sequences);
+        subjects.extend(sequences.map(|it| Subject::Sequence(old.first_id(it))));
+        subjects.extend(dropped(&old.enums, &new.enums).map(|it| Subject::Enum(it.oid)));
+    }
+    subjects
 }
 
 pub fn overtaken() -> SqlError {
@@ -88,7 +128,8 @@ impl Alteration {
         let columns = tables.iter().filter_map(|id| new.tables.get(id)).flat_map(|it| &it.columns);
         let changed = delta.definitions.enums.iter().filter_map(|(_, it)| it.as_ref());
         let enums = columns.filter_map(|it| new.enum_of(it.ty)).chain(changed).cloned().collect();
-        Alteration { change, tables, ids, enums, roles }
+        let subjects = subjects(old, new, &tables);
+        Alteration { change, tables, ids, enums, roles, subjects }
     }
 
     fn apply(&self, mut catalog: Catalog) -> SqlResult<Catalog> {
@@ -101,6 +142,7 @@ impl Alteration {
             || again.ids != self.ids
             || again.enums != self.enums
             || again.roles != self.roles
+            || !again.subjects.is_subset(&self.subjects)
         {
             return Err(overtaken());
         }

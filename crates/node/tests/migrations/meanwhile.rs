@@ -297,3 +297,33 @@ async fn a_slow_commit_is_not_starved_by_ddl_on_other_tables() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_migration_neither_drops_nor_draws_from_what_took_a_name_meanwhile() {
+    let (_network, nodes) = start(90).await;
+    let [mut migrator, mut other] = sessions(&nodes);
+    let table = "CREATE TABLE o (id int DEFAULT nextval('s')); INSERT INTO o DEFAULT VALUES";
+    for (own, others) in [
+        ("DROP VIEW IF EXISTS v", "CREATE VIEW v AS SELECT 1"),
+        ("DROP VIEW v", "DROP VIEW v; CREATE VIEW v AS SELECT 2"),
+        ("DROP CACHE IF EXISTS c", "CREATE CACHE c AS SELECT name FROM u WHERE id = $1"),
+        ("DROP TYPE IF EXISTS e", "CREATE TYPE e AS ENUM ('a')"),
+        ("DROP SEQUENCE IF EXISTS s", "CREATE SEQUENCE s"),
+        ("DROP SEQUENCE s", "DROP SEQUENCE s; CREATE SEQUENCE s"),
+        (table, "DROP SEQUENCE s; CREATE SEQUENCE s"),
+    ] {
+        run(&mut migrator, &format!("BEGIN; {own}")).await;
+        run(&mut other, others).await;
+        assert_eq!(attempt(&mut migrator, "COMMIT").await, Err(SqlState::REFUSED), "{own}");
+    }
+    // A sequence that is only set is still the same one.
+    for own in [table, "DROP TABLE o; DROP SEQUENCE IF EXISTS none"] {
+        run(&mut migrator, &format!("BEGIN; {own}")).await;
+        let others = if own == table { "SELECT setval('s', 100)" } else { "DROP VIEW v" };
+        run(&mut other, others).await;
+        run(&mut migrator, "COMMIT").await;
+    }
+    run(&mut migrator, "BEGIN; DROP SEQUENCE s").await;
+    run(&mut other, "SELECT setval('s', 200)").await;
+    run(&mut migrator, "COMMIT").await;
+}
