@@ -80,7 +80,7 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
 - In front of a PostgreSQL, the publication's comment holds [a roll of the nodes](bugs/x41-a-drained-node-went-on-acknowledging.md). Outages are served only if Tributary's role can write it, and
   a node that is cut off needs one more connection to acknowledge a commit. It acknowledges none if the comment is lost meanwhile. After an accepted loss [every table is copied again](bugs/a-loss-left-followed-copies-wrong.md).
 - A shard's log [keeps its commit index](bugs/a-late-node-forgot-what-it-had-committed.md): a small record with most writes, and up to ten more syncs a second on each node.
-- There too, an `EXPLAIN` that PostgreSQL answers waits as a commit does, and after an unknown function a session's [prepared statements are listed](bugs/x44-functions-that-act-unseen.md): about 3 µs each.
+- There too, an `EXPLAIN` that PostgreSQL answers waits as a commit does. After PostgreSQL has run a query or a write, the session's next cached read or prepared `BEGIN` [has its prepared statements listed](bugs/x44-functions-that-act-unseen.md): about 3 µs each.
 - A node that was missing while a loss was accepted [also stops for entries that were never acknowledged](bugs/late-log-was-erased-after-a-loss.md).
 - The catalogs [bind a definition](bugs/z19-names-paths-and-last-values.md) to show it, if it has a `regclass` or like literal. `DROP TYPE` is refused for more of the uses that PostgreSQL counts.
 - A query that is bound and left waiting [runs at once](bugs/z19-small-differences.md). With `FOR UPDATE` it [runs twice](bugs/z19-portals-that-ran-late.md). One that cannot run early gets `0A000` if its transaction writes to its table before `Execute`, and no cache serves it. No cache serves a query with `current_schema`.

@@ -199,6 +199,8 @@ pub struct Finished {
     pub has_said_commit: bool,
     /// Whether it failed only because the witness may not be called.
     pub is_witness_refused: bool,
+    /// Whether code of the database's own may have run, in it or at a commit.
+    pub has_run_code: bool,
     pub timed: Option<Timed>,
 }
 
@@ -372,9 +374,10 @@ impl Conversation {
         }
     }
 
-    /// Whether a cache could answer for a statement that PostgreSQL holds by name.
-    pub fn has_named_queries(&self) -> bool {
-        self.statements.iter().any(|(name, it)| !name.is_empty() && it.traits.kind == Kind::Select)
+    /// Whether a statement that PostgreSQL holds by name could be answered without it.
+    pub fn has_answerable_names(&self) -> bool {
+        let is_answerable = |kind| matches!(kind, Kind::Select | Kind::Begin(_) | Kind::End(_));
+        self.statements.iter().any(|(name, it)| !name.is_empty() && is_answerable(it.traits.kind))
     }
 
     /// Forgets the named statements that PostgreSQL, which must be idle, should have and has not.
@@ -661,6 +664,7 @@ impl Conversation {
         }
         let may_have_written = batch.may_have_written_unseen(status != b'I');
         let is_witness_refused = batch.witness == Witness::Refused;
+        let runs_code = batch.runs_code() || batch.effects.writes;
         let Batch { effects, has_failed, has_said_commit, agreements, timed, .. } = batch;
         for (name, route) in agreements.into_iter().filter(|_| !has_failed) {
             if let Some(statement) =
@@ -677,7 +681,16 @@ impl Conversation {
             true if effects.commits || has_said_commit => self.block,
             true => Effects::default(),
         };
-        Finished { effects, committed, has_failed, has_said_commit, is_witness_refused, timed }
+        let has_run_code = runs_code || committed.reads || committed.writes;
+        Finished {
+            effects,
+            committed,
+            has_failed,
+            has_said_commit,
+            is_witness_refused,
+            has_run_code,
+            timed,
+        }
     }
 }
 

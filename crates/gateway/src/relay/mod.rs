@@ -449,12 +449,11 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     }
 
     fn finish(&mut self, finished: Finished) {
-        let Finished { effects, committed, has_failed, has_said_commit, is_witness_refused, timed } =
-            finished;
+        let Finished { effects, committed, has_failed, has_said_commit, timed, .. } = finished;
         let (shared, freshness) = (self.shared(), self.freshness());
         freshness.note_reply();
         self.completion.release(&mut self.out.0);
-        if is_witness_refused {
+        if finished.is_witness_refused {
             shared.relaying.witness_refused.fetch_max(self.last_sent_under, Relaxed);
         }
         self.spill = None;
@@ -465,7 +464,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             self.seen = freshness.now();
         }
         self.reader.distrust(effects.alters_session);
-        self.reader.may_have_freed |= effects.alters_session && effects.reads;
+        self.reader.may_have_freed |= finished.has_run_code;
         self.owe(committed);
         if let Some(Timed { route, sent, arguments, bytes }) =
             timed.filter(|_| effects.reads && !effects.writes && !has_failed)

@@ -280,6 +280,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         };
         let mut plan = Vec::new();
         if !has_params {
+            self.reader.distrust(false);
+            self.reader.may_have_freed = true;
             plan = self.lines_of(text).await?;
             self.account_for_planning().await?;
         }
@@ -289,7 +291,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
 
     /// The planner may have called a function that writes, though it is said to be immutable.
     async fn account_for_planning(&mut self) -> Attempt<()> {
-        self.reader.distrust(false);
+        self.vet_in_mid_batch().await?;
         if self.talk.in_upstream_block() {
             match self.inquire_upstream(WITNESS).await {
                 Ok(rows) if rows == [[None]] => {}

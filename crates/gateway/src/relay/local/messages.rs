@@ -67,6 +67,11 @@ impl<C: Client> RelayedSession<'_, C> {
                 _ => return Err(Stop::RelayedSession),
             }
         }
+        // Only now, so that a batch which is relayed anyway is not vetted first.
+        if draft.has_named_control && !draft.has_own && self.reader.may_have_freed {
+            require(!self.talk.has_other_encoding)?;
+            return Err(Stop::Unvetted);
+        }
         Ok(())
     }
 
@@ -152,6 +157,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let statement =
             drafted.cloned().or_else(|| self.talk.statement(name).cloned()).or_relay()?;
         require(statement.traits.kind != Kind::Explain { has_params: true })?;
+        draft.has_named_control |= !name.is_empty() && !statement.is_own();
         self.other_action(statement.traits.kind, statement.text().or_relay()?, draft)
     }
 

@@ -39,7 +39,7 @@ pub struct Reader {
     has_lapsed: bool,
     /// Whether a statement since has looked as if it changed the session.
     is_altered: bool,
-    /// Whether one has called a function that is not known, and that may have freed a statement.
+    /// Whether code of the database's own may have run, and freed a statement, since they were listed.
     pub may_have_freed: bool,
     portal: Option<Portal>,
     /// After an error in a statement of ours, until `Sync`.
@@ -138,13 +138,22 @@ struct Draft {
     begin: Option<Bytes>,
     reads: u64,
     has_own: bool,
+    /// Whether it has used a `BEGIN` or an end of a transaction that PostgreSQL holds by name.
+    has_named_control: bool,
     /// A statement of ours has run, so it is too late to relay the batch.
     is_final: bool,
 }
 
 impl Draft {
     fn new(begin: Option<Bytes>) -> Draft {
-        Draft { parsed: SmallVec::new(), begin, reads: 0, has_own: false, is_final: false }
+        Draft {
+            parsed: SmallVec::new(),
+            begin,
+            reads: 0,
+            has_own: false,
+            has_named_control: false,
+            is_final: false,
+        }
     }
 }
 

@@ -77,6 +77,13 @@ impl<C: Client> RelayedSession<'_, C> {
         if vetted.is_ok() { vetted } else { self.lose_upstream().await.map(|()| true) }
     }
 
+    /// For a statement of ours, after which the batch could not start again for a read that follows it.
+    pub(in crate::relay) async fn vet_in_mid_batch(&mut self) -> Result<(), Ended> {
+        let zones = self.reader.vetted.iter().flat_map(|it| &it.zones);
+        let zones = zones.map(|(zone, _)| zone.clone()).collect();
+        if self.vet().await? { self.vet_zones(zones).await } else { Ok(()) }
+    }
+
     /// Succeeds if a batch that has stopped is worth starting again.
     pub(super) async fn remedy(&mut self, stop: Stop, efforts: &mut Efforts) -> Attempt<()> {
         match stop {
@@ -127,10 +134,9 @@ impl<C: Client> RelayedSession<'_, C> {
         let Some(upstream) = upstream else { return Ok(false) };
         let (mut aside, asked) = (BytesMut::new(), self.freshness().now());
         let mut question = vet::question(&catalog, upstream);
-        // PostgreSQL copies the text of every statement to list them, which is too much after each batch.
-        let lists_statements = self.reader.may_have_freed
-            && !self.talk.has_other_encoding
-            && self.talk.has_named_queries();
+        // PostgreSQL copies the text of every statement to list them, so it is asked only when in doubt.
+        let is_in_doubt = self.reader.may_have_freed && self.talk.has_answerable_names();
+        let lists_statements = is_in_doubt && !self.talk.has_other_encoding;
         question.extend(lists_statements.then_some(vet::STATEMENTS));
         let answer = self.inquire(&question, &mut aside).await?;
         self.out.0.extend_from_slice(&aside);
@@ -150,7 +156,8 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         self.reader.vetted = Some(vetted);
         (self.reader.is_distrusted, self.reader.is_altered) = (false, false);
-        (self.reader.has_lapsed, self.reader.may_have_freed) = (false, false);
+        self.reader.has_lapsed = false;
+        self.reader.may_have_freed = is_in_doubt && !lists_statements;
         Ok(true)
     }
 }

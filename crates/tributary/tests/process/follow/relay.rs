@@ -532,6 +532,61 @@ async fn no_cache_answers_for_a_statement_that_a_function_has_freed() {
     }
 }
 
+#[tokio::test]
+async fn no_statement_is_answered_for_once_a_view_or_a_trigger_has_freed_it() {
+    let pair = Pair::start(1).await;
+    let free = "CREATE FUNCTION free() RETURNS int LANGUAGE plpgsql AS 'BEGIN DEALLOCATE s; RETURN 1; END';
+        CREATE FUNCTION folded() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT free()';
+        CREATE VIEW freeing AS SELECT free(); CREATE VIEW folding AS SELECT folded(); CREATE TABLE u (a int);
+        CREATE FUNCTION replace() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN DEALLOCATE s; PREPARE s AS SELECT 7777; RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER replace AFTER INSERT ON u INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION replace()";
+    run(&pair.through(0, "app").await, &format!("{TABLE}; {free}")).await;
+    for statement in [READ, "BEGIN"] {
+        for (acts, expected) in [
+            (&["TABLE freeing"][..], "26000"),
+            (&["EXPLAIN SELECT * FROM folding"], "26000"),
+            (&["BEGIN", "INSERT INTO u VALUES (1)", &format!("EXPLAIN {READ}"), "COMMIT"], "7777"),
+        ] {
+            let mut raw = Raw::start(pair.cluster.port(0), "app");
+            batch(&mut raw, &[&format!("Parse s | {statement}")]);
+            batch(&mut raw, &["Bind | s", "Execute"]);
+            raw.query("ROLLBACK");
+            acts.iter().for_each(|sql| drop(raw.query(sql)));
+            let replies = batch(&mut raw, &["Bind | s", "Execute"]).concat();
+            assert!(replies.contains(expected), "{statement}, {acts:?}: {replies}");
+        }
+    }
+}
+
+/// As JDBC sends them.
+#[tokio::test]
+async fn a_prepared_begin_and_read_are_cached_right_after_a_relayed_query() {
+    let pair = Pair::start(1).await;
+    run(&pair.through(0, "app").await, TABLE).await;
+    let mut raw = Raw::start(pair.cluster.port(0), "app");
+    batch(&mut raw, &["Parse b | BEGIN", &format!("Parse s | {READ}")]);
+    let before = pair.cached_reads(0);
+    until("a cache to answer", async || {
+        raw.query("SELECT count(*) FROM t");
+        batch(&mut raw, &["Bind | b", "Execute", "Bind | s", "Execute"]);
+        raw.query("COMMIT");
+        pair.cached_reads(0) > before
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_cached_read_may_follow_an_explain_in_its_batch() {
+    let pair = Pair::start(1).await;
+    run(&pair.through(0, "app").await, TABLE).await;
+    let mut raw = Raw::start(pair.cluster.port(0), "app");
+    let read = format!("Parse | {READ}");
+    let lines = ["Parse | EXPLAIN SELECT 1", "Bind", "Execute", &read, "Bind", "Execute"];
+    until("a cache to answer", async || !batch(&mut raw, &lines).concat().contains("0A000")).await;
+}
+
 /// The notice makes PostgreSQL send what it has before the commit.
 #[tokio::test]
 async fn a_simple_query_is_not_said_to_be_complete_before_its_commit() {
