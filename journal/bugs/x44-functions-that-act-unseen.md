@@ -12,6 +12,7 @@ After any batch that may have run the database's own code, a deferred trigger in
 At first only a statement that named an unknown function led to this, which missed views and triggers.
 
 **Attempts to break it.** An `EXPLAIN` left the session unvetted, so a cached read after it in one batch was refused with `0A000`. It now vets the session again.
+And a write that a function had put in the place of a harmless statement was not held. Now a named query always has a witness, and any other named statement counts as a write if its reply is that of a query or a write.
 
 **Test.** In `crates/tributary/tests/process/follow/relay.rs`: `a_commit_is_held_for_a_write_while_a_statement_is_parsed_or_planned`, `no_cache_answers_for_a_statement_that_a_function_has_freed`,
 `no_statement_is_answered_for_once_a_view_or_a_trigger_has_freed_it` and `a_cached_read_may_follow_an_explain_in_its_batch`.

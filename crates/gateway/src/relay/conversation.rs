@@ -33,6 +33,8 @@ const MAX_STATEMENT_BYTES: usize = 64 << 20;
 const OURS: &[u8] = b"tributary\x01relay\0";
 /// The tags of statements that may have committed by the time that they complete.
 const COMMITTING: &[&[u8]] = &[b"COMMIT\0", b"COMMIT PREPARED\0", b"CALL\0", b"DO\0"];
+/// How the tags begin of the statements that `PREPARE` takes.
+const PREPARABLE: &[&[u8]] = &[b"SELECT", b"INSERT", b"UPDATE", b"DELETE", b"MERGE"];
 pub const WITNESS: &str = "SELECT pg_catalog.txid_current_if_assigned()";
 /// A `DataRow` of one null.
 const NO_ID: &[u8] = b"D\0\0\0\x0a\0\x01\xff\xff\xff\xff";
@@ -102,6 +104,9 @@ pub struct Batch {
     ends_in_query: bool,
     has_bound_query: bool,
     has_parsed_literal: bool,
+    /// A function can put any query or write in the place of a named statement, however harmless that was.
+    has_bound_name: bool,
+    may_have_run_replacement: bool,
     /// The last that it bound. Any other may be from an earlier batch, and show rows or write.
     portal: Option<Name>,
     witness: Witness,
@@ -165,7 +170,7 @@ impl Batch {
 
     /// Whether it may run code of the database's own.
     fn runs_code(&self) -> bool {
-        self.effects.reads || self.has_parsed_literal
+        self.effects.reads || self.has_parsed_literal || self.may_have_run_replacement
     }
 
     fn note_parsing(&mut self, parsing: Parsing) {
@@ -451,8 +456,11 @@ impl Conversation {
             b'B' => {
                 self.is_portal_unfinished |= body.0.starts_with(&[0]);
                 let portal = body.name().ok().map(Name::from);
+                let is_named = !body.0.starts_with(&[0]);
                 traits = body.name().map_or(Traits::UNKNOWN, |name| self.uses(name));
                 let batch = self.open_batch();
+                batch.has_bound_name |= is_named;
+                batch.may_have_run_replacement |= is_named && traits.kind == Kind::Select;
                 batch.has_bound_query = matches!(traits.kind, Kind::Select | Kind::Explain { .. });
                 (batch.portal, batch.ends_in_query) = (portal, batch.has_bound_query);
             }
@@ -593,6 +601,9 @@ impl Conversation {
         if batch.hides(message, is_answer) {
             return Reply::Hide;
         }
+        let is_preparable = || PREPARABLE.iter().any(|it| message[5..].starts_with(it));
+        batch.may_have_run_replacement |=
+            batch.has_bound_name && (tag == b's' || (tag == b'C' && is_preparable()));
         batch.has_said_commit |= message == b"C\0\0\0\x0bCOMMIT\0";
         batch.has_early_commit |= tag == b'C' && COMMITTING.contains(&&message[5..]);
         match tag {
@@ -647,6 +658,7 @@ impl Conversation {
         let first = &mut self.batches[0];
         first.effects |= next.effects;
         first.has_parsed_literal |= next.has_parsed_literal;
+        first.has_bound_name |= next.has_bound_name;
         first.parses.extend(next.parses);
         first.describes.extend(next.describes);
         first.witness = next.witness;

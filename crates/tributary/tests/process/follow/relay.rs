@@ -466,8 +466,15 @@ async fn a_commit_is_held_for_a_write_while_a_statement_is_parsed_or_planned() {
         CREATE FUNCTION folded() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT bump()'";
     run(&reader, &format!("{TABLE}; {BUMP}; {writers}")).await;
     let mut writer = Raw::start(pair.cluster.port(0), "app");
+    let replace = "CREATE FUNCTION swap() RETURNS void LANGUAGE plpgsql AS 'BEGIN DEALLOCATE ALL;
+        PREPARE b AS UPDATE t SET n = n + 1; PREPARE s AS SELECT bump(); END'";
+    run(&reader, replace).await;
+    batch(&mut writer, &["Parse b | SHOW port", "Parse s | SELECT 1"]);
+    writer.query("SELECT swap()");
     for lines in [
-        &["Parse | SELECT '{1}'::d[]", "Sync"][..],
+        &["Bind | b", "Execute", "Sync"][..],
+        &["Bind | s", "Execute", "Sync"],
+        &["Parse | SELECT '{1}'::d[]", "Sync"],
         &["Parse | INSERT INTO u VALUES ($${1}$$)", "Sync"],
         &["Parse | CREATE TABLE v AS SELECT '{1}'::d[]", "Sync"],
         &["Query BEGIN", "Parse | SELECT '{1}'::d[]", "Sync", "Query COMMIT"],
@@ -484,7 +491,7 @@ async fn a_commit_is_held_for_a_write_while_a_statement_is_parsed_or_planned() {
         _ = sender.map(|pid| kill_process(pid, Signal::STOP));
         for line in lines {
             writer.send(&encode(line));
-            _ = (!line.starts_with("Parse")).then(|| writer.read_through("Z"));
+            _ = (line.starts_with("Query") || *line == "Sync").then(|| writer.read_through("Z"));
         }
         let (cached, after) = (answer(&reader, READ).await, answer(&admin, READ).await);
         _ = sender.map(|pid| kill_process(pid, Signal::CONT));
