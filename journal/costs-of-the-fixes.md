@@ -81,7 +81,7 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
   a node that is cut off needs one more connection to acknowledge a commit. It acknowledges none if the comment is lost meanwhile. After an accepted loss [every table is copied again](bugs/a-loss-left-followed-copies-wrong.md).
 - A shard's log [keeps its commit index](bugs/a-late-node-forgot-what-it-had-committed.md): a small record with most writes, and up to ten more syncs a second on each node.
 - There too, an `EXPLAIN` that PostgreSQL answers waits as a commit does, and after an unknown function a session's [prepared statements are listed](bugs/x44-functions-that-act-unseen.md): about 3 µs each.
-- A shard that has ever been resumed [may take 15 s longer](bugs/a-late-node-stopped-the-majority.md) to elect a replica that has just restarted, if no other can be elected.
+- A shard that has ever been resumed [may take 15 s longer](bugs/a-late-node-stopped-the-majority.md) to elect a replica that has just restarted, if no other can be elected and a voter has missed a resume or over 64 elections.
 - A node that was missing while a loss was accepted [also stops for entries that were never acknowledged](bugs/late-log-was-erased-after-a-loss.md).
 - Showing a view, or altering its table, [binds its text](bugs/stale-texts-were-still-dumped.md) to see if an earlier release left it stale.
 - The catalogs [bind a definition](bugs/z19-names-paths-and-last-values.md) to show it, if it has a `regclass` or like literal. `DROP TYPE` is refused for more of the uses that PostgreSQL counts.

@@ -26,6 +26,8 @@ use crate::wire::Standing;
 const LEAP_SPREAD: u64 = 1 << 20;
 /// How long those who have lost their leader try to elect one that they do not [suspect](Replica::suspects_fork).
 const SUSPICION_TICKS: u64 = 150;
+/// More elections than can be held in that time. Two leaps end closer together once in ten thousand times.
+const MISSED_TERMS: u64 = 64;
 
 impl Replica {
     /// Whether it is for the survey that has just ended to accept a loss. If other voters have their
@@ -71,9 +73,10 @@ impl Replica {
     /// Whether a candidate whose log ends at `last` may be back from another leap than ours, which
     /// chanced to go further. As leader it would stop all who went on without it. They had a leader
     /// until it called, so they can elect one of their own, and it is then the one to stop.
+    /// One that is only a few elections ahead of that leader may be the only one left that can lead.
     pub(super) fn suspects_fork(&self, candidate: u64, last: EntryId) -> bool {
         !self.group.urgent
-            && last.term > self.last_entry().term
+            && last.term > self.election.settled_term + MISSED_TERMS
             && self.peers.get(&candidate).is_some_and(|it| it.standing == Standing::CatchingUp)
             && self.election.led_at.is_some_and(|at| self.now < at + SUSPICION_TICKS)
             && !self.group.leaps.lock().is_empty()
