@@ -69,6 +69,18 @@ impl Node {
         log: Arc<dyn Log>,
         config: Config,
     ) -> Result<Node, Refusal> {
+        Self::start_telling(host, store, log, config, drop).await
+    }
+
+    /// The same, and `admitted` is given the replicas before an upgrade can hold the node up. They
+    /// may lead by then, so whoever stops the node has to take their leave.
+    pub async fn start_telling(
+        host: Host,
+        store: Arc<dyn Store>,
+        log: Arc<dyn Log>,
+        config: Config,
+        admitted: impl FnOnce(Replicas),
+    ) -> Result<Node, Refusal> {
         let store: Arc<dyn Store> = Arc::new(BucketCache::new(store, config.lookup_memory));
         let replicas = Replicas::start(host.clone(), store.clone(), log, config.replicas);
         let joining = Fleet::start(host.clone(), store.clone(), replicas.clone(), config.cluster)?;
@@ -79,6 +91,7 @@ impl Node {
         let mirrors = MirrorConfig { memory, survey_every: config.survey_every };
         let shards = Shards::start(host.clone(), &fleet, store, replicas.clone(), mirrors);
         cluster.admitted().await;
+        admitted(replicas.clone());
         let views = tributary_view::Config {
             budget: config.cache_memory,
             eager_results: config.eager_results,

@@ -13,7 +13,7 @@ use tributary_fleet::{Init, Inquiry};
 use tributary_host::{Address, Host};
 use tributary_host::{Bug, memory::Network};
 use tributary_node::{Config, Node};
-use tributary_replica::MemoryLog;
+use tributary_replica::{MemoryLog, Replicas};
 use tributary_store::{Error, MemoryStore};
 
 use crate::{Connection, Verdict};
@@ -92,6 +92,8 @@ pub(crate) struct Machine {
     pub disk: RefCell<Disk>,
     /// Of the latest boot, once it has joined.
     node: RefCell<Arc<OnceLock<Node>>>,
+    /// What a stop takes leave of. It is there before the node, if an upgrade holds that up.
+    admitted: RefCell<Arc<OnceLock<(Host, Replicas)>>>,
     /// Odd while the machine is paused. It counts, so that a client can tell that it was.
     pub pauses: Rc<Cell<u64>>,
     /// Whether a drain of it was ever asked for.
@@ -128,6 +130,7 @@ impl Fleet {
             address: self.layout.address(index),
             disk: RefCell::default(),
             node: RefCell::default(),
+            admitted: RefCell::default(),
             pauses: Rc::default(),
             was_drained: Cell::new(false),
             is_retired: Cell::new(false),
@@ -175,9 +178,13 @@ impl Fleet {
         let (host, slot) = (self.network.start(machine.address.clone()), Arc::new(OnceLock::new()));
         self.layout.bug.into_iter().for_each(|bug| host.plant(bug));
         machine.node.replace(slot.clone());
+        machine.admitted.take();
+        let early = machine.admitted.borrow().clone();
         let Disk { store, log } = machine.disk.borrow().clone();
         host.clone().spawn(async move {
-            match Node::start(host.clone(), Arc::new(store), Arc::new(log), config).await {
+            let (store, log) = (Arc::new(store), Arc::new(log));
+            let admitted = |replicas| _ = early.set((host.clone(), replicas));
+            match Node::start_telling(host.clone(), store, log, config, admitted).await {
                 Ok(node) => _ = slot.set(node),
                 Err(refusal) => host.fail(refusal),
             }
@@ -191,7 +198,9 @@ impl Fleet {
 
     /// As on `SIGTERM`: hands over what it leads, says farewell, and ends.
     pub async fn stop(&self, index: usize) {
-        if let Some(Node { host, replicas, .. }) = self.node(index) {
+        let admitted = self.machine(index).admitted.borrow().get().cloned();
+        let is_running = self.network.is_running(&self.address(index));
+        if let Some((host, replicas)) = admitted.filter(|_| is_running) {
             let leave = host.run(async move {
                 _ = timeout(STOP_PATIENCE, replicas.resign()).await;
                 _ = timeout(STOP_PATIENCE, replicas.depart()).await;

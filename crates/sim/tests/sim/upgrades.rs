@@ -139,6 +139,31 @@ async fn an_upgrade_that_cannot_end_yet_refuses_only_what_needs_it() {
     assert_eq!(failure_of(&stage, insert).await, None);
 }
 
+/// Only after a clean stop can it help a shard of which another replica is dead.
+#[tokio::test(start_paused = true)]
+async fn a_node_stops_cleanly_while_an_upgrade_keeps_its_clients_waiting() {
+    let stage = populate(Layout { nodes: 9, shards: 3, ..Layout::default() }).await;
+    let (fleet, membership) = (&stage.fleet, stage.fleet.membership().unwrap());
+    let voters = membership.sequencer().replicas.iter().map(|id| fleet.machine_of(*id).unwrap());
+    let voters = Vec::from_iter(voters.chain([0]));
+    let shards = Vec::from_iter(membership.shards().map(|shard| holders(&stage, shard.id)));
+    let missing = *shards.iter().flatten().find(|node| !voters.contains(node)).unwrap();
+    let other = shards.iter().find(|it| !it.contains(&missing) && !it.contains(&0)).unwrap();
+    let (dead, stopped) = (other[0], other[1]);
+    tamper(&stage, |_| {}).await;
+    fleet.members().into_iter().for_each(|node| fleet.kill(node));
+    fleet.members().into_iter().filter(|it| *it != missing).for_each(|node| fleet.boot(node));
+    sleep(5 * SECOND).await;
+    fleet.kill(dead);
+    sleep(2 * SECOND).await;
+    assert!(fleet.node(stopped).is_none(), "it is still waiting");
+    fleet.stop(stopped).await;
+    fleet.boot(stopped);
+    fleet.boot(missing);
+    sleep(30 * SECOND).await;
+    assert_eq!(failure_of(&stage, "UPDATE people SET team = 1").await, None);
+}
+
 /// A batch of whole rows could be gigabytes. Here they would take too long to send.
 #[tokio::test(start_paused = true)]
 async fn an_upgrade_reads_only_the_columns_that_claims_are_made_of() {

@@ -11,11 +11,11 @@ use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::pin::pin;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
@@ -23,7 +23,7 @@ use tracing_subscriber::EnvFilter;
 use tributary_host::workers::Workers;
 use tributary_host::{Address, Counter, Host, Ousted, tcp};
 use tributary_node::Node;
-use tributary_replica::DiskLog;
+use tributary_replica::{DiskLog, Replicas};
 use tributary_security::NodeSecrets;
 use tributary_store::{RocksStore, Store};
 
@@ -168,10 +168,13 @@ async fn serve(
     host.spawn(scrub(host.clone(), store.clone()));
     host.spawn(sync_marks(host.clone(), log.clone()));
     tracing::info!(peer = %host.address(), version = env!("CARGO_PKG_VERSION"), "waiting to join a cluster");
+    let replicas = Arc::new(OnceLock::new());
     let run = async {
         let mut config = options.config(secrets.clone());
         config.cluster.epochs.has_lost_disk = directory.has_set_aside();
-        let starting = Node::start(host.clone(), store.clone(), log, config);
+        let slot = replicas.clone();
+        let admitted = move |replicas| _ = slot.set(replicas);
+        let starting = Node::start_telling(host.clone(), store.clone(), log, config, admitted);
         let node = join(host.run(starting), &process, options).await?;
         tracing::info!(node = node.cluster.node_id().0, sql = %options.sql, http = %options.http, "serving");
         gauges::of_cluster(&node);
@@ -194,7 +197,7 @@ async fn serve(
     tracing::info!("stopping");
     process.stopping.get_or_init(|| ());
     accepting.abort();
-    stop(&process, store).await;
+    stop(&process, replicas.get(), store).await;
     Ok(())
 }
 
@@ -214,13 +217,14 @@ async fn join<E: Into<anyhow::Error>>(
     }
 }
 
-async fn stop(process: &Process, store: Arc<RocksStore>) {
-    if let Some(node) = process.node.get() {
+async fn stop(process: &Process, replicas: Option<&Replicas>, store: Arc<RocksStore>) {
+    if let Some(replicas) = replicas {
+        let statements = OptionFuture::from(process.node.get().map(|it| it.gateway.shut_down()));
         _ = tokio::join!(
-            timeout(HAND_OVER_PATIENCE, node.replicas.resign()),
-            timeout(STATEMENT_PATIENCE, node.gateway.shut_down()),
+            timeout(HAND_OVER_PATIENCE, replicas.resign()),
+            timeout(STATEMENT_PATIENCE, statements),
         );
-        _ = timeout(FAREWELL_PATIENCE, node.replicas.depart()).await;
+        _ = timeout(FAREWELL_PATIENCE, replicas.depart()).await;
     }
     // The log has everything. Flushing only spares the next start from replaying it.
     _ = timeout(FLUSH_PATIENCE, process.host.blocking(move || store.flush())).await;
