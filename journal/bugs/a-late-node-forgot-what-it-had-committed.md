@@ -23,4 +23,19 @@ So the operator's word decides, and each choice is wrong in one story. Both are 
 - After a plain `resume` the replica rejoins, as is promised for current disks. If they were old, and it had not saved the commit of even the first lost write, those writes are overwritten.
 - Under `--accept-data-loss` it stops, since the disks may be old. If they were not, it has stopped for nothing.
 
-That rules out telling the two apart, and so serving those writes. A replica could still put a copy aside of whatever it overwrites after a leap. That was not done: the runbook says to copy the directory first.
+That rules out telling the two apart, and so serving those writes.
+
+## Setting aside what is overwritten
+
+That would not give the write back to the cluster: its clients have read and written without it since the `resume`. It could only let an operator look it up. An entry is a command against the state before it, and no row,
+so only a node can read it, by applying it. We tried in the simulator what has to be kept for that. Each copy was taken before the node's return, and started among empty nodes under `--accept-data-loss`.
+
+| What was set aside | Outcome |
+|---|---|
+| The whole log, beside the store as it had gone on | The new history, without the write |
+| The whole log, whose start had been discarded, beside an empty store | The cluster did not come up |
+| The whole data directory | The write is there |
+
+So the overwritten entries are of no use alone. A node would have to copy its store and log before it rejoins, and also when the disks *were* current and it has only a dead leader's last entries, since it cannot tell.
+That needs up to twice the disk, and keeps it from a shard that is one replica short. It was not built. The runbook tells an operator who doubts a disk to make that copy, and how to read it.
+`a_copy_of_the_late_disk_gives_back_the_write_that_was_overwritten` checks that. The bug stays open.

@@ -6,7 +6,7 @@ use tokio::time::{sleep, timeout};
 use tributary_epoch::ShardId;
 use tributary_sim::Layout;
 
-use crate::losses::holders;
+use crate::losses::{holders, restart_all};
 use crate::stage::Stage;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -70,6 +70,24 @@ async fn a_late_log_is_kept_after_a_power_cut_and_a_resume_on_old_disks() {
 async fn a_late_log_is_kept_for_a_write_that_was_acknowledged_just_as_the_power_failed() {
     let is_kept = is_kept_after_old_disks(1, Duration::ZERO, 900 * SECOND).await;
     assert!(is_kept, "the only copy was erased");
+}
+
+/// The runbook's way round that: a copy from before its return, among empty nodes under an accepted loss.
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_the_late_disk_gives_back_the_write_that_was_overwritten() {
+    let mut stage = stage(900 * SECOND).await;
+    let (fleet, late) = (&stage.fleet, holders(&stage, ShardId(1))[2]);
+    let old = Vec::from_iter((0..4).filter(|it| *it != late).map(|it| (it, fleet.copy_disk(it))));
+    stage.run("INSERT INTO threads VALUES (1, 0, 0)").await;
+    fleet.cut_power(late);
+    let copy = fleet.copy_disk(late);
+    old.into_iter().for_each(|(node, disk)| fleet.swap_disk(node, disk));
+    stops_on_its_return(&stage, late).await;
+
+    (0..4).for_each(|node| fleet.empty_disk(node));
+    fleet.swap_disk(late, copy);
+    restart_all(&mut stage, true).await;
+    stage.expect("SELECT count(*), sum(score) FROM threads", "2,0").await;
 }
 
 /// The shard's leader logs a write that reaches no other, and then the power is cut. No disk is old.
