@@ -114,6 +114,20 @@ async fn a_casual_call_goes_by_a_third_node_until_it_is_frequent_or_fails() {
     assert_eq!(call(&c).await, Ok(echo("a")));
 }
 
+/// By way of a third node, it would measure that one's link.
+#[tokio::test(start_paused = true)]
+async fn a_sounding_is_never_casual() {
+    #[derive(Serialize, Deserialize)]
+    struct Sound;
+    tributary_host::requests! { Sound("test.sound", Soundings) -> (); }
+    let network = Network::new(1);
+    let [a, via, b] = ["a", "via", "b"].map(|name| network.start(name));
+    a.route_casual_calls(|_| Some("via".into()));
+    b.on_request(|_, _: Sound, responder| responder.reply(()));
+    network.pause(via.address());
+    assert_eq!(a.call(b.address(), Sound, PATIENCE).await, Ok(()));
+}
+
 fn arrivals(seed: u64) -> Vec<Echo> {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_time().start_paused(true).build().unwrap().block_on(async {
