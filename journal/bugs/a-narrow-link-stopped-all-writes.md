@@ -23,7 +23,7 @@ The test is `writes_wait_for_a_node_that_takes_seconds_over_every_batch`.
 **Fix.** A write that is its own transaction tells its client nothing before the second wait, which covers the first. So it searches as soon as its node has the epoch (`Caller::confirm_unsettled`).
 A statement in a transaction still waits, but only once, and `COMMIT` has a timeout of its own.
 
-**Test.** `pools.rs`: `a_write_that_searches_gets_through_while_each_epoch_is_held_for_seconds`.
+**Test.** `pools.rs`: `a_write_that_searches_gets_through_while_each_epoch_is_held_for_seconds`. `a_write_that_changes_nothing_tells_of_no_epoch_before_all_nodes_show_it` checks that an error or a count of 0 waits too.
 
 **Cost.** If such a write is refused, its session is at an epoch that may not have settled, as after a `local` write.
 
@@ -41,6 +41,9 @@ and gets nothing back. If its followers are too late for a hand-over, it steps d
 Three drafts were wrong. Timing only commits missed the sequencer's leader, whose link was filled by one follower's reports while the other answered at once. Timing the whole echo took a long way for a
 narrow one. And one small echo between the followers can pass as a burst, so they must keep their rate up over larger ones.
 
+A review found a fourth mistake. In a cluster so large that [seldom-used calls go by a third node](../../crates/host/src/onward.rs), echoes did too, and measured that node's link. They now go directly
+(`a_sounding_is_never_casual`, in `crates/host/tests/peers.rs`).
+
 **Test.** `pools.rs`: `writes_go_on_without_a_leader_whose_link_is_too_narrow_for_them`. `narrows.rs` has either kind of leader, a link that widens, a narrow node that alone can lead, a narrow follower, and a network that is narrow everywhere.
 In the simulator the node makes way after about three seconds, and only writes of the first two fail.
 
@@ -48,7 +51,8 @@ Three processes were also run for 45 s, with 1 Mbit/s out of the sequencer's lea
 With 1 Mbit/s for all three, or 20 Mbit/s for all of five under large writes, no sounding found a node narrow.
 
 **What is left.** It takes longer than the 2 s in which writes resume after a death. A link that echoes 512 KiB in half a second beside its work is never narrow, however much is written. Nor is a node
-whose groups have fewer than three replicas.
+whose groups have fewer than three replicas. If one of the two followers that are compared is narrow as well, nothing is found. In the simulator no node was found narrow under jitter of up to 600 ms or beside a follower
+that kept pausing. One was, in one of six runs in which every node's tasks stalled for up to 900 ms, which cost some fifty elections in any case.
 
 **Cost.** There is a fifth lane, and two new messages. A node of an earlier version answers neither, and nothing then changes. A sounding sends up to 700 KB each way over two links, at first every 5 s and then every 30 s,
 while any follower is late. A narrow node stands for election 2 s later than others, even if only it can win, and until its next sounding even if its link has widened.

@@ -12,6 +12,9 @@ which a slow disk can keep from the node for longer than that. A new leader coun
 **Test.** `crates/sim/tests/sim/operations.rs`: `a_drained_node_that_is_cut_off_for_a_moment_goes_on_serving` and `a_slow_sequencer_gives_a_drained_node_as_long_to_come_back`.
 The second also fails if the time counts from the decision.
 
+The second was itself wrong at first. Syncs of two seconds cost the sequencer its leader, and it wrote as soon as it had made the disks quick, while slow syncs were still under way. On most network seeds that write
+was rightly refused. It now waits four seconds first, after the cuts have been judged. A review found that on each of four seeds it passes, and still fails with no wait before retirement, and with the time counted from the decision.
+
 The fix moves the seed's schedule, since it delays an earlier retirement too. So the seed was also run with the wait for the last one alone. Its log was the same up to
 the line that had retired the node. The node was `up` again 184 ms after it was called down, and the seed passed.
 

@@ -6,8 +6,10 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
+use tributary_epoch::Epoch;
 use tributary_host::memory::Conditions;
 use tributary_sim::{Connection, Fleet, Layout};
 use tributary_value::{SqlState, Value};
@@ -641,31 +643,83 @@ async fn writes_go_on_without_a_leader_whose_link_is_too_narrow_for_them() {
 }
 
 /// Any node may lose a frame and its warnings. It has then been cut off for as long as writes wait.
+/// So has one that got the frame and whose answer was lost, and it is not waited for again until it is heard.
 #[tokio::test(start_paused = true)]
 async fn where_messages_are_lost_only_a_node_that_was_waited_for_in_vain_misses_a_write() {
     let stage = stage(3).await;
     let fleet = &stage.fleet;
     let mut connections = [0, 1, 2].map(|node| fleet.connect(node).unwrap());
+    let clusters = [0, 1, 2].map(|node| fleet.node(node).unwrap().cluster);
     fleet.network.set_conditions(Conditions { loss: 0.3, ..NETWORK });
-    let (mut sent, mut misses) = (BTreeMap::new(), 0);
-    for turn in 0..3000 {
-        sleep(MS).await;
-        let started = Instant::now();
-        let Ok(written) = connections[turn % 3].execute(WRITE, &[]).await else { continue };
-        let epoch = connections[turn % 3].epoch();
-        sent.insert(epoch, started);
-        for (node, reader) in connections.iter_mut().enumerate() {
-            let cluster = fleet.node(node).unwrap().cluster;
-            let (newest, asked) = (cluster.newest(), Instant::now());
-            if reader.execute(CACHED, &[]).await.is_ok_and(|it| it.rows < written.rows) {
-                let first_lacked = sent.range(newest.next()..).next();
-                let waited = asked - *first_lacked.expect("it had the write").1;
-                assert!(waited >= 160 * MS, "node {node} was given {waited:?} for {epoch:?}");
-                misses += 1;
+    // When each epoch's write was sent, or else when some node first had it.
+    let (begun, mut misses) = (&RefCell::new(BTreeMap::new()), 0);
+    // The last for which the root had every node's answer before the write was sent.
+    let mut answered = clusters[0].newest();
+    let note_epochs = clusters.iter().map(async |cluster| {
+        loop {
+            let next = cluster.newest().next();
+            cluster.wait_epoch(next).await;
+            for epoch in next.0..=cluster.newest().0 {
+                begun.borrow_mut().entry(Epoch(epoch)).or_insert(Instant::now());
             }
         }
-    }
+    });
+    let write_and_read = async {
+        for turn in 0..3000 {
+            sleep(MS).await;
+            while clusters
+                .iter()
+                .any(|it| it.wait_unanimous(answered.next()).now_or_never().is_some())
+            {
+                answered = answered.next();
+            }
+            let started = Instant::now();
+            let Ok(written) = connections[turn % 3].execute(WRITE, &[]).await else { continue };
+            let epoch = connections[turn % 3].epoch();
+            begun.borrow_mut().insert(epoch, started);
+            for (node, reader) in connections.iter_mut().enumerate() {
+                let (newest, asked) = (clusters[node].newest(), Instant::now());
+                let trails = clusters[node].is_trailing();
+                if reader.execute(CACHED, &[]).await.is_ok_and(|it| it.rows < written.rows) {
+                    assert!(newest < epoch, "node {node} had {epoch:?}");
+                    // If it trails, it is the read that waits, until the node finds that it is cut off.
+                    let given_up = if trails { Instant::now() } else { asked };
+                    let waited = given_up - begun.borrow()[&newest.min(answered).next()];
+                    assert!(waited >= 160 * MS, "node {node} was given {waited:?} for {epoch:?}");
+                    misses += 1;
+                }
+            }
+        }
+    };
+    tokio::select! { biased; _ = join_all(note_epochs) => {} () = write_and_read => {} }
     assert!(misses > 0);
+}
+
+/// It searches at an epoch that has not settled, and has no epoch of its own to wait for.
+#[tokio::test(start_paused = true)]
+async fn a_write_that_changes_nothing_tells_of_no_epoch_before_all_nodes_show_it() {
+    for (sql, told) in [
+        ("DELETE FROM threads WHERE author = 0 AND score = 0", "DELETE 0"),
+        ("UPDATE threads SET author = 1 / (score - 1) WHERE author = 0", "22012"),
+        ("INSERT INTO threads SELECT score, 0, 0 FROM threads WHERE author = 0", "23505"),
+        ("UPDATE threads SET author = 0 WHERE author = 0 AND score = 1 RETURNING 1", "UPDATE 1"),
+    ] {
+        let stage = stage(3).await;
+        let (fleet, root) = (&stage.fleet, root(&stage.fleet));
+        let membership = fleet.membership().unwrap();
+        let leaders =
+            Vec::from_iter(membership.groups().map(|(_, it)| fleet.machine_of(it.leader?)));
+        let late = (0..3).find(|node| !leaders.contains(&Some(*node))).unwrap();
+        let [mut writer, mut searcher, mut reader] =
+            [root, root, late].map(|it| fleet.connect(it).unwrap());
+        delay_links(fleet, late, 60 * MS);
+        writer.execute("SET synchronous_commit = local", &[]).await.unwrap();
+        let written = writer.execute(WRITE, &[]).await.unwrap();
+        let answer = searcher.execute(sql, &[]).await;
+        let answer = answer.map_or_else(|error| error.to_string(), |answer| answer.tag);
+        assert!(answer.starts_with(told), "{sql}: {answer}");
+        assert_eq!(reader.execute(CACHED, &[]).await.unwrap().rows, written.rows, "{sql}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
