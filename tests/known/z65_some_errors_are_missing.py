@@ -2,9 +2,9 @@
 from lib import *
 
 CASES = [
-    # value/src/eval.rs: a constant that cannot be folded fails only for a row that reaches it.
-    ("UPDATE t SET name = 'too long' WHERE id = 9", "22001"),
-    ("SELECT 1 / 0 FROM t", "22012"),
+    # sql/src/bind/constants.rs: any other constant that cannot be folded fails only for a row that reaches it.
+    ("SELECT abs(1 / 0) FROM t", "22012"),
+    ("SELECT n FROM (SELECT 1 / 0 AS n FROM t) nested", "22012"),
 ]
 c = Cluster(1).conn(0); c.q("CREATE TABLE t (id int PRIMARY KEY, name varchar(2))")
 wrong = [sql for sql, state in CASES if not str(c.t(sql)).startswith(f"ERROR {state}")]

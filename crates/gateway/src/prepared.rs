@@ -9,7 +9,7 @@ use parking_lot::RwLock;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tributary_query::PreparedWrite;
 use tributary_schema::{Action, Cache, Catalog, Field, Query};
-use tributary_sql::{Bound, LockedTables, Parsed, Statement};
+use tributary_sql::{Bound, Constants, LockedTables, Parsed, Statement};
 use tributary_value::heap::{self, Claim};
 use tributary_value::{
     Expr, Meter, SqlError, SqlResult, SqlState, Type, Value, Zone, meter, panics, planning,
@@ -45,6 +45,9 @@ pub struct Prepared {
     pub literal_zone: Option<Zone>,
     /// See [`Bound::named_zones`].
     pub named_zones: Vec<Expr>,
+    pub constants: Constants,
+    /// What they make it fail with whenever it is run, whatever its parameters.
+    pub certain_error: Option<Box<SqlError>>,
     pub locked_tables: LockedTables,
     /// `None` unless it returns rows.
     pub description: Option<RowDescription>,
@@ -142,19 +145,24 @@ impl Prepared {
         catalog: Arc<Catalog>,
         [zone, literal_zone]: [Option<&Zone>; 2],
     ) -> SqlResult<Prepared> {
-        let Bound { statement, reads_zone, has_local_literal, named_zones, locked_tables } =
-            match &parsed {
-                Some(parsed) => {
-                    tributary_sql::bind_in(parsed, &catalog, declared, zone, literal_zone)?
-                }
-                None => Bound {
-                    statement: Statement::Nothing { tag: "" },
-                    reads_zone: false,
-                    has_local_literal: false,
-                    named_zones: Vec::new(),
-                    locked_tables: LockedTables::default(),
-                },
-            };
+        let Bound {
+            statement,
+            reads_zone,
+            has_local_literal,
+            named_zones,
+            constants,
+            locked_tables,
+        } = match &parsed {
+            Some(parsed) => tributary_sql::bind_in(parsed, &catalog, declared, zone, literal_zone)?,
+            None => Bound {
+                statement: Statement::Nothing { tag: "" },
+                reads_zone: false,
+                has_local_literal: false,
+                named_zones: Vec::new(),
+                constants: Constants::default(),
+                locked_tables: LockedTables::default(),
+            },
+        };
         // A client sends a value for each parameter that it declared, used or not.
         let mut params = statement.params().to_vec();
         params.extend(declared.iter().skip(params.len()).map(|ty| ty.unwrap_or(Type::Text)));
@@ -176,6 +184,8 @@ impl Prepared {
             has_local_literal,
             literal_zone: literal_zone.cloned(),
             named_zones,
+            certain_error: constants.error(&[]).map(Box::new),
+            constants,
             locked_tables,
             reads_zone: reads_zone || params.iter().any(|ty| is_instant(*ty)),
             parsed,

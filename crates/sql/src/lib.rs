@@ -25,7 +25,7 @@ mod statement;
 mod template;
 mod trace;
 
-pub use bind::{Arguments, Bound, bind, bind_in};
+pub use bind::{Arguments, Bound, Constants, bind, bind_in};
 pub use ddl::{
     Applied, Ddl, FollowUp, Notice, Task, abandon, apply_ddl, build_indexes, check_finished,
     is_being_altered, restart_sequence, shown_default, shown_index, shown_view, type_in,

@@ -281,6 +281,9 @@ impl Session {
         self.blocks.refresh_catalog();
         let rebound = self.binder().rebound(call.prepared)?;
         let call = Call { prepared: rebound.as_ref().unwrap_or(call.prepared), ..call };
+        if let Some(error) = &call.prepared.certain_error {
+            return Err(SqlError::clone(error));
+        }
         self.warn_of_unenforced_key(call.prepared);
         if let Statement::Truncate(.., cascaded) = &call.prepared.statement {
             for table in cascaded {

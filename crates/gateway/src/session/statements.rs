@@ -280,7 +280,8 @@ impl<'a> Binder<'a> {
             return None;
         }
         let params = template.arguments(&prepared.params, &prepared.catalog)?;
-        (prepared.write.is_some() || prepared.matches_a_cache()).then_some((prepared, params))
+        let is_wanted = prepared.write.is_some() || prepared.matches_a_cache();
+        (is_wanted && prepared.constants.error(&params).is_none()).then_some((prepared, params))
     }
 
     pub async fn bind_and_share(

@@ -167,3 +167,20 @@ async fn what_postgresql_keeps_out_of_a_transaction_is_refused_in_one() {
         .await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_constant_that_postgresql_always_works_out_fails_without_a_row() {
+    tell(
+        "a CREATE TABLE t (id int PRIMARY KEY, name varchar(2), n smallint)
+         a UPDATE t SET name = 'too long' WHERE id = 9 => 22001
+         a UPDATE t SET name = 'ok' WHERE id = 9
+         a UPDATE t SET n = 40000 => 22003
+         a DELETE FROM accounts; SELECT id, 1 / 0 FROM t => 22012
+         a SELECT count(*) FROM accounts => 2
+         a PREPARE p AS SELECT 1 / 0 FROM t
+         a EXECUTE p => 22012
+         a SELECT id FROM (SELECT id, 1 / 0 FROM t) unused WHERE EXISTS (SELECT 1 / 0 FROM t)
+         a UPDATE t SET name = concat('too', 'long'), n = CASE WHEN false THEN 1 / 0 END",
+    )
+    .await;
+}

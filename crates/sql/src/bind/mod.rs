@@ -5,6 +5,7 @@
 //! and size, however much inlining and rewriting repeat, so the layers below may recurse over it.
 
 mod cache;
+mod constants;
 mod copy;
 mod effects;
 mod expr;
@@ -31,6 +32,7 @@ use tributary_schema::{Catalog, Column, Query, Rel, Strength, Table, View};
 use tributary_value::resolve::Coercion;
 use tributary_value::{Expr, Named, SqlResult, Type, Zone, panics, planning};
 
+pub use self::constants::Constants;
 pub(crate) use self::expr::check_collation;
 pub(crate) use self::expr::column_name;
 pub(crate) use self::function::assume_default_path;
@@ -64,6 +66,7 @@ pub struct Bound {
     pub has_local_literal: bool,
     /// What follows each `AT TIME ZONE`, even one that has been folded into a constant.
     pub named_zones: Vec<Expr>,
+    pub constants: Constants,
     pub locked_tables: LockedTables,
 }
 
@@ -80,8 +83,15 @@ pub fn bind_in(
     let statement = binder.parsed(parsed, declared)?;
     let ZoneUse { literal, computed } = binder.zone_use;
     let (reads_zone, named_zones) = (literal || computed, binder.named_zones);
-    let locked_tables = binder.locked_tables;
-    Ok(Bound { statement, reads_zone, has_local_literal: literal, named_zones, locked_tables })
+    let Binder { locked_tables, constants, .. } = binder;
+    Ok(Bound {
+        statement,
+        reads_zone,
+        has_local_literal: literal,
+        named_zones,
+        constants,
+        locked_tables,
+    })
 }
 
 /// Resolves names and types. `declared` holds the parameter types that the client stated.
@@ -142,6 +152,7 @@ pub(crate) struct Binder<'a> {
     /// The zone of literals, if that is not the session's.
     literal_zone: Option<Zone>,
     named_zones: Vec<Expr>,
+    constants: Constants,
     /// Of the column of the scalar subquery that was bound last.
     subquery_name: String,
     /// Whether the statement is a `SELECT`.
@@ -170,6 +181,7 @@ impl<'a> Binder<'a> {
             zone_use: ZoneUse::default(),
             literal_zone: None,
             named_zones: Vec::new(),
+            constants: Constants::default(),
             subquery_name: String::new(),
             selects: false,
             marks_padding: false,
@@ -208,6 +220,7 @@ impl<'a> Binder<'a> {
             N::SelectStmt(select) => {
                 self.selects = true;
                 let query = self.query(select)?;
+                self.note_selected_constants(&select.target_list);
                 if self.locks {
                     self.locked_tables =
                         LockedTables::of(select, &query.rel, self.locking, self.catalog);

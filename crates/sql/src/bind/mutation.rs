@@ -368,6 +368,7 @@ impl<'a> Binder<'a> {
                 |binder, mut stage| {
                     binder.check_returning(target, &update.returning_clause)?;
                     let mut set = binder.assignments(target.table, &update.target_list)?;
+                    binder.note_assigned_constants(&update.target_list, &set);
                     set.iter_mut().try_for_each(|(_, value)| binder.place(&mut stage, value))?;
                     Ok(Action::Update { target: stage.rel, set })
                 },
