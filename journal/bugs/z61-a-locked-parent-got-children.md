@@ -14,7 +14,10 @@ watched its row.
 - A `FOR UPDATE` leaves a mark of its own kind at its commit, an *exclusion*. A child's writer that goes on to read fails if its parent has had one, or was removed. Updates and the weaker locks leave none, so
   counters on a parent cost nothing.
 - Children give way to a holder that has lost to them twice, as they do to a delete (`shard/src/service/courtesy.rs`). Without that, a holder beside three writers of children committed 0 times in 133. They
-  give way at all of its rows, or a holder of thousands would lose at another each time. Holders that insert children do not give way to each other.
+  give way at all of its rows, or a holder of thousands would lose at another each time. Holders that insert children do not give way to each other. An attempt that
+  waits for a lock is judged twice in a row, so a later setback never shortens the time that children give way. While it did, a holder that took half a second committed 0 times in 6.
+- Holders give way in turn to a child's writer that has lost to them twice. Without that, one of a hundred statements committed only once the holders had stopped.
+- A child's writer that cannot run its statements again, as above `READ COMMITTED`, sends the same ops again for as long as the parent exists. So giving way is a wait for it too.
 
 The upsert has a guard too.
 
@@ -23,13 +26,14 @@ those writers that read after their insert. It halved the commits of a holder of
 answer had changed. So it was left out. `tests/known/z61_a_holder_misses_what_a_childs_writer_wrote_elsewhere.py` shows it.
 
 **Test.** `crates/node/tests/isolation/locks.rs`: `a_locked_parent_gets_no_child_behind_the_back_of_its_holder`, `a_child_that_was_not_found_by_a_whole_key_is_noticed_too`,
-`what_a_childs_writer_reads_is_kept_from_a_holder_of_the_parent`, `a_holder_gets_through_a_steady_stream_of_children`, `the_weaker_locks_let_children_in` and
-`repeatable_read_notices_a_write_to_a_row_that_an_upsert_only_locks`.
+`what_a_childs_writer_reads_is_kept_from_a_holder_of_the_parent`, `a_holder_gets_through_a_steady_stream_of_children`, `the_weaker_locks_let_children_in`,
+`a_child_that_gives_way_waits_though_its_statements_cannot_run_again` and `repeatable_read_notices_a_write_to_a_row_that_an_upsert_only_locks`.
+`crates/shard/src/service/rewrites.rs`: `children_give_way_for_as_long_as_a_slow_holder_needs` and `holders_give_way_to_a_childs_writer_that_keeps_losing`.
 
 **Cost.** Measured on one hot parent, with three clients writing children without a pause, on a debug build:
 
-- A holder that counts the children gets `40001` twice for each commit, and takes about 0.1 s. The children's rate falls by 40%. If holders do not retry, children may wait up to 2 s, and
-  one above `READ COMMITTED` gets `40001` instead of waiting.
-- Children's writers that read after their insert commit at 40% of their rate beside a holder that commits 20 times a second.
+- A holder that counts the children gets `40001` twice for each commit, and takes about 0.1 s. The children's rate falls by 40%. If holders do not retry, children may wait up to 2 s.
+- Children's writers that read after their insert commit at 40% of their rate beside a holder that commits 20 times a second, and at 10 to 35% beside 70 a second, with waits of
+  up to 0.6 s. They get `40001` instead if a query of theirs is volatile. Holders wait for them too, or get `40001` if they cannot run their statements again.
 - `FOR UPDATE` of a row whose `UNIQUE` a key refers to takes one more lookup, and locks that value too, often on another shard.
 - The logs have two new kinds of expectation, so directories are of format 8 and the peers' protocol is 9.

@@ -678,6 +678,14 @@ impl Transaction {
                 && self.room_for_queries.is_some()
                 && failed_op(&error).is_some_and(|op| op >= guards.len());
             if !(may_repeat && is_outdated(&error)) {
+                let reference = self.failed_reference(&error, guards.len(), catalog);
+                if let Some(reference) = reference
+                    && attempts.again(commit).await.is_ok()
+                    && Box::pin(self.has_parent(&reference, catalog, attempts.epoch())).await
+                {
+                    // It was only asked to give way.
+                    continue;
+                }
                 return Outcome { result: Err(as_told(error)), epoch, commit };
             }
             if let Err(error) = attempts.again(commit).await {

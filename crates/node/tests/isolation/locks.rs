@@ -243,3 +243,22 @@ async fn a_unique_value_is_claimed_as_it_is_worked_out_at_the_commit() {
     )
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_child_that_gives_way_waits_though_its_statements_cannot_run_again() {
+    for (meanwhile, expected) in [("SELECT 1", true), ("DELETE FROM folders WHERE id = 1", false)] {
+        let (_network, nodes) = wire::start(0).await;
+        let mut holder = Connection::to(&nodes[0]).await;
+        let mut adder = Connection::to(&nodes[1]).await;
+        holder.ok(FOLDERS).await;
+        for id in 0..2 {
+            sleep(Duration::from_millis(200)).await;
+            holder.ok(&format!("BEGIN; {LOCK}; SELECT count(*) FROM files")).await;
+            adder.ok(&format!("INSERT INTO files VALUES ({id}, 1)")).await;
+            assert!(holder.query("INSERT INTO folders VALUES (3, 'z'); COMMIT").await.is_err());
+        }
+        adder.ok("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO files VALUES (2, 1)").await;
+        holder.ok(meanwhile).await;
+        assert_eq!(adder.query("COMMIT").await.is_ok(), expected);
+    }
+}

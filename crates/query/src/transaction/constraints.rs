@@ -5,14 +5,16 @@
 //! Invariant: no check is owed when the ops are sent, however often the steps have been drafted.
 
 use tributary_epoch::Epoch;
-use tributary_schema::TableId;
-use tributary_value::SqlResult;
+use tributary_schema::{Catalog, TableId};
+use tributary_shard::{Expect, Op, Verb, WriteError};
+use tributary_value::{Scope, SqlResult, key};
 
 use super::Transaction;
 use super::repeat::{Repeatable, Work};
 use crate::Context;
 use crate::ambient::{Ambience, Tape};
 use crate::engine::serialization_failure;
+use crate::exec::fetch;
 use crate::locks::Cut;
 use crate::tables::{Scrutiny, Tables, Witness};
 use crate::write::{Draft, Schedule};
@@ -116,5 +118,27 @@ impl Transaction {
             draft.locks.date(&draft.ops, &mut cut);
         }
         Ok(draft)
+    }
+
+    /// The op that a commit failed at, after so many `guards`, if all it needs is a stored parent.
+    pub(super) fn failed_reference(
+        &self,
+        error: &WriteError,
+        guards: usize,
+        catalog: &Catalog,
+    ) -> Option<Op> {
+        let WriteError::Conflict { op } = error else { return None };
+        let op = self.ops(catalog).ok()?.into_iter().nth(op.checked_sub(guards)?)?;
+        (op.expect == Some(Expect::Referring) && !self.overlay.holds_any()).then_some(op)
+    }
+
+    /// Whether such a `reference` would find its parent at `epoch`, as far as that can be read.
+    pub(super) async fn has_parent(&self, reference: &Op, catalog: &Catalog, epoch: Epoch) -> bool {
+        let Verb::Read { key, filter } = &reference.verb else { return false };
+        let Some(table) = catalog.tables.get(&reference.table) else { return false };
+        let rows = fetch(&self.engine.stored(catalog, epoch), table, &[key::encode(key)]).await;
+        rows.into_iter().flatten().flatten().any(|row| {
+            filter.iter().all(|it| it.holds(&row, &Scope::default()).is_ok_and(|holds| holds))
+        })
     }
 }

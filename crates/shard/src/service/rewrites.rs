@@ -192,18 +192,29 @@ impl Rewrites {
         let row = |op: &Op| Some((op.table, hash(prefix_of(op, catalog)?)));
         let held: BTreeSet<_> =
             ops.iter().filter(|op| who_is_owed(op) == Some(Owed::Holder)).filter_map(row).collect();
-        let is_barred = |op: &Op| {
-            op.is_referring()
-                && row(op).is_some_and(|it| self.courtesy.bars(it, held.contains(&it)))
+        let excludes = ops.iter().any(|op| op.expect == Some(Expect::Excluding));
+        // A holder that adds children is owed nothing for those, or it would bar itself.
+        let is_adder = |op: &&Op| !excludes && matches!(op.expect, Some(Expect::ReferringSince(_)));
+        let added_to: BTreeSet<_> = ops.iter().filter(is_adder).filter_map(row).collect();
+        let is_barred = |op: &Op| match op.expect {
+            Some(Expect::Excluding) => row(op).is_some_and(|it| self.courtesy.bars_holders(it)),
+            _ => {
+                op.is_referring()
+                    && row(op).is_some_and(|it| self.courtesy.bars(it, held.contains(&it)))
+            }
         };
         let first = ops.iter().position(|op| self.is_outdated(op, catalog) || is_barred(op));
         let Some(first) = first else {
             // Another shard may yet fail it, but one that writes nothing leaves no later sign of success.
-            if !held.is_empty() && !ops.iter().any(|op| op.expect == Some(Expect::Excluding)) {
+            if !excludes {
                 held.into_iter().for_each(|it| self.courtesy.note_success(it, Owed::Holder));
             }
+            added_to.into_iter().for_each(|it| self.courtesy.note_success(it, Owed::Adder));
             return true;
         };
+        let outrun =
+            ops[first..].iter().filter(is_adder).filter(|op| self.is_outdated(op, catalog));
+        let outrun: BTreeSet<_> = outrun.filter_map(row).collect();
         let have_met = |owed, by| {
             let (this, guards) = (&*self, ops[first..].iter());
             guards.filter(move |op| {
@@ -223,6 +234,7 @@ impl Rewrites {
             held.into_iter().for_each(|parent| self.courtesy.note_setback(parent, Owed::Holder));
         }
         kept.into_iter().for_each(|parent| self.courtesy.note_setback(parent, Owed::Remover));
+        outrun.into_iter().for_each(|parent| self.courtesy.note_setback(parent, Owed::Adder));
         ops[first].expect = Some(Expect::Never);
         false
     }
@@ -271,6 +283,10 @@ impl Rewrites {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use tokio::time::advance;
+
     use super::*;
 
     fn guard(table: u32, key: i64, position: u64) -> Op {
@@ -283,6 +299,52 @@ mod tests {
             expect: Some(Expect::Unwritten { shard, position, epoch }),
             loading: false,
         }
+    }
+
+    /// A leader whose one row was `disturbed` at position 6.
+    fn leader_after(disturbed: Disturbance) -> Rewrites {
+        let mut rewrites = Rewrites::new(ShardId(1), Position(5));
+        let shown = ShownFrom { position: Position(6), epoch: Epoch(0) };
+        rewrites.note((TableId(1), disturbed, hash([&Value::Int(0)])), shown);
+        rewrites
+    }
+
+    fn passes(rewrites: &mut Rewrites, expect: Expect) -> bool {
+        rewrites.judge(&mut [Op { expect: Some(expect), ..guard(1, 0, 0) }], &Catalog::default())
+    }
+
+    fn since(position: u64) -> Since {
+        Since { shard: ShardId(1), position: Position(position), epoch: Epoch(1) }
+    }
+
+    fn holder(position: u64) -> Expect {
+        Expect::Undisturbed { since: since(position), by: Disturbance::Reference, must_count: true }
+    }
+
+    /// Two attempts of half a second, each of which is judged twice, and most of a third.
+    async fn keep_losing(rewrites: &mut Rewrites, expect: Expect) {
+        for pause in [1, 500, 1, 400] {
+            assert!(!passes(rewrites, expect.clone()));
+            advance(Duration::from_millis(pause)).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn children_give_way_for_as_long_as_a_slow_holder_needs() {
+        let mut rewrites = leader_after(Disturbance::Reference);
+        keep_losing(&mut rewrites, holder(5)).await;
+        assert!(!passes(&mut rewrites, Expect::Referring));
+        assert!(passes(&mut rewrites, holder(6)));
+        assert!(passes(&mut rewrites, Expect::Referring));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn holders_give_way_to_a_childs_writer_that_keeps_losing() {
+        let mut rewrites = leader_after(Disturbance::Exclusion);
+        keep_losing(&mut rewrites, Expect::ReferringSince(since(5))).await;
+        assert!(!passes(&mut rewrites, Expect::Excluding));
+        assert!(passes(&mut rewrites, Expect::ReferringSince(since(6))));
+        assert!(passes(&mut rewrites, Expect::Excluding));
     }
 
     #[test]
