@@ -83,6 +83,7 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
 - A query that is bound and left waiting [runs at once](bugs/z19-small-differences.md). With `FOR UPDATE` it [runs twice](bugs/z19-portals-that-ran-late.md). One that cannot run early gets `0A000` if its transaction writes to its table before `Execute`, and no cache serves it. No cache serves a query with `current_schema`.
 - A statement of over 32 KiB [gets `40001` if parsing it outlasts its timeout](bugs/a-long-statement-waited-for-its-parser.md), even if it is DDL under the default one.
 - A lone `ALTER TABLE` that changes a default and may check rows [holds up the table's writes](bugs/a-failed-alter-left-its-default-in-rows.md). An index that is unique [is not listed until it is built](bugs/a-failed-alter-was-seen-and-dumped.md).
+- A migration that restarts a sequence [holds up others' `nextval` and `setval`](bugs/a-migrations-restart-repeated-numbers.md). One that makes a view [gets `40001`](bugs/a-migrations-view-read-another-table.md) if its names have come to mean something else.
 
 ## Formats
 

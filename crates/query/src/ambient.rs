@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout_at};
 use tributary_host::Host;
 use tributary_host::workers::aside_if_costly;
-use tributary_schema::{Catalog, Restart, SEQUENCE_PREFIX, Sequence, SequenceId};
+use tributary_schema::{Catalog, LeaseId, Restart, SEQUENCE_PREFIX, Sequence, SequenceId};
 use tributary_value::heap::Account;
 use tributary_value::{
     AmbientCall, Meter, Row, SqlError, SqlResult, SqlState, Type, Value, key, meter, panics,
@@ -64,6 +64,8 @@ pub trait Environment: Send + Sync {
 pub struct SessionState {
     pub(crate) drawn: Arc<Drawn>,
     restarts: BTreeMap<String, Restart>,
+    /// The last that it has taken, whose locks are its own.
+    pub lease: Option<LeaseId>,
 }
 
 /// What `currval` and `lastval` answer.
@@ -201,10 +203,12 @@ struct State<'a> {
     census: Option<BTreeMap<SequenceId, u64>>,
 }
 
-/// What an evaluation had to stop for, since only the sequencer has it.
+/// What an evaluation had to stop for, since it comes from the sequencer.
 enum Want {
     Numbers(SequenceId),
     Census,
+    /// The end of a lease that has locked a sequence.
+    Release(LeaseId),
 }
 
 pub(crate) fn clock(host: &Host) -> Value {
@@ -315,9 +319,30 @@ impl<'a> Ambience<'a> {
     }
 
     async fn supply(&self, want: Want) -> SqlResult<()> {
-        if let Want::Numbers(sequence) = want {
-            return self.refill(sequence).await;
+        match want {
+            Want::Numbers(sequence) => self.refill(sequence).await,
+            Want::Census => self.take_census().await,
+            Want::Release(lease) => Box::pin(self.await_release(lease)).await,
         }
+    }
+
+    async fn await_release(&self, lease: LeaseId) -> SqlResult<()> {
+        /// How often it looks whether the statement is still wanted.
+        const GLANCE: Duration = Duration::from_millis(100);
+        let mut schema = self.engine.cluster().watch_schema();
+        while Instant::now() < self.deadline {
+            self.environment.check_is_wanted()?;
+            let ended = schema.wait_for(|it| !it.catalog.leases.contains_key(&lease));
+            match timeout_at(self.deadline.min(Instant::now() + GLANCE), ended).await {
+                Ok(Ok(_)) => return Ok(()),
+                Ok(Err(_)) => break,
+                Err(_) => {}
+            }
+        }
+        Err(timed_out().with_detail("A transaction that has not committed restarts the sequence."))
+    }
+
+    async fn take_census(&self) -> SqlResult<()> {
         let census = timeout_at(self.deadline, self.engine.cluster().census());
         let census = census.await.map_err(|_| timed_out())?;
         let census = census.map_err(|_| SqlError::refused("the sequencer cannot be reached"))?;
@@ -396,11 +421,17 @@ impl<'a> Ambience<'a> {
 
     fn next_value(&self, state: &mut State, sequence: &Sequence) -> SqlResult<Value> {
         self.environment.check_may_move_sequences()?;
-        let successor = self.successor(sequence);
-        let (catalog, sequence) = match &successor {
-            Some((newest, successor)) => (&**newest, &**successor),
+        let newest = &*self.engine.cluster().schema().catalog;
+        let (catalog, sequence) = match successor(sequence, newest) {
+            Some(successor) => (newest, successor),
             None => (self.catalog, sequence),
         };
+        // A migration that has restarted it draws the same numbers in private.
+        let lessee = newest.lessee(sequence.id.lock());
+        if let Some(lease) = lessee.filter(|it| Some(*it) != state.session.lease) {
+            state.wanted = Some(Want::Release(lease));
+            return Err(SqlError::refused("a sequence is locked"));
+        }
         let in_range = |value: Option<i64>| {
             let value = value.filter(|it| self.catalog.sequence_range(sequence).contains(it));
             value.ok_or_else(|| exhausted(sequence))
@@ -423,17 +454,15 @@ impl<'a> Ambience<'a> {
             SqlError::refused("a sequence has no numbers at hand")
         })
     }
+}
 
-    /// What others have restarted `sequence` as since the statement's catalog, which may be a
-    /// snapshot's. Drawing from both would give the same numbers twice. It comes with its catalog.
-    fn successor(&self, sequence: &Sequence) -> Option<(Arc<Catalog>, Arc<Sequence>)> {
-        let newest = &self.engine.cluster().schema().catalog;
-        if newest.sequences.contains_key(&sequence.id) {
-            return None;
-        }
-        let successor = newest.sequence_named(&sequence.name).filter(|it| it.id > sequence.id)?;
-        Some((newest.clone(), successor.clone()))
+/// What others have restarted `sequence` as since a statement's catalog, which may be a snapshot's.
+/// Drawing from both would give the same numbers twice.
+fn successor<'a>(sequence: &Sequence, newest: &'a Catalog) -> Option<&'a Sequence> {
+    if newest.sequences.contains_key(&sequence.id) {
+        return None;
     }
+    newest.sequence_named(&sequence.name).map(|it| &**it).filter(|it| it.id > sequence.id)
 }
 
 impl World for Ambience<'_> {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Table, TableId};
+use crate::{Catalog, SequenceId, Table, TableId};
 
 /// The [`Table::revision`] that shards have for a table in a lease.
 pub const LEASED: u32 = u32::MAX;
@@ -28,10 +28,18 @@ pub struct LeaseId {
 /// The tables that one migration keeps others from writing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Lease {
+    /// Also has the [lock](SequenceId::lock) of each sequence that it restarts or makes anew.
     pub locked: BTreeSet<TableId>,
     /// Each as it was first defined. Shards hold their rows, and drop them with the lease unless
     /// the tables enter the catalog at that moment.
     pub created: BTreeMap<TableId, Arc<Table>>,
+}
+
+impl SequenceId {
+    /// What stands for it in a lease. No table has the id of a sequence.
+    pub fn lock(self) -> TableId {
+        TableId(self.0)
+    }
 }
 
 impl Catalog {

@@ -78,7 +78,10 @@ impl Catalog {
 
     /// Whether one of those has added this column, and so may yet remove it.
     pub fn is_being_added(&self, table: TableId, column: usize) -> bool {
-        self.provisional.contains(&(table, column)) && self.is_being_altered(table)
+        // An earlier release may have left an older column provisional for good.
+        let adds =
+            |it: &Unfinished| it.table() == table && column >= it.addition.before.columns.len();
+        self.provisional.contains(&(table, column)) && self.unfinished().any(adds)
     }
 
     /// Records a statement whose additions this catalog has.

@@ -117,7 +117,8 @@ impl Definer<'_> {
                 let changed = delta.definitions.tables.iter().map(|(table, _)| *table);
                 let checked =
                     next.unfinished().filter(|it| !current.leases.contains_key(&it.owner));
-                let mut tables = changed.chain(checked.map(Unfinished::table));
+                let sequences = delta.definitions.sequences.iter().map(|(id, _)| id.lock());
+                let mut tables = changed.chain(checked.map(Unfinished::table)).chain(sequences);
                 tables.any(|it| catalog.lessee(it).is_some_and(|lessee| Some(lessee) != own))
             };
             if is_locked(&current) {

@@ -14,7 +14,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tributary_query::{Amended, Transaction};
-use tributary_schema::{Catalog, Delta, Lease, Map, Role, SequenceId, Table, TableId};
+use tributary_schema::{Catalog, Delta, Lease, Map, Role, SequenceId, Table, TableId, View};
+use tributary_sql::reads_column;
 use tributary_value::{Enum, SqlError, SqlResult, SqlState};
 
 use super::caller::Caller;
@@ -68,13 +69,32 @@ pub struct Alteration {
     subjects: BTreeSet<Subject>,
 }
 
-/// Something that a statement has dropped, or a sequence that its tables draw from. No lease covers it.
+/// Something that a statement has dropped, that its views read, or that its tables draw from. No lease
+/// covers it.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
     /// A view or a cache, by its name and text.
     Query(String, String),
     Sequence(SequenceId),
     Enum(u32),
+    Table(TableId, String),
+    Column(TableId, usize, String),
+}
+
+/// What the names in `view` have been bound to.
+fn inputs(view: &View, catalog: &Catalog) -> Vec<Subject> {
+    let rel = &view.query.rel;
+    let views = view.views.iter().filter_map(|name| catalog.views.get(name));
+    let mut inputs: Vec<_> =
+        views.map(|it| Subject::Query(it.name.clone(), it.sql.clone())).collect();
+    let sequences = catalog.sequences.values().filter(|it| it.is_used_by(rel));
+    inputs.extend(sequences.map(|it| Subject::Sequence(catalog.first_id(it))));
+    for table in rel.tables().iter().filter_map(|id| catalog.tables.get(id)) {
+        inputs.push(Subject::Table(table.id, table.name.clone()));
+        let read = table.visible_columns().filter(|(at, _)| reads_column(rel, table.id, *at));
+        inputs.extend(read.map(|(at, column)| Subject::Column(table.id, at, column.name.clone())));
+    }
+    inputs
 }
 
 /// Those of a statement that has made `new` of `old`, and changed `tables`.
@@ -102,6 +122,12 @@ fn subjects(old: &Catalog, new: &Catalog, tables: &BTreeSet<TableId>) -> BTreeSe
         let sequences = dropped(&old.sequences, &new.sequences);
         subjects.extend(sequences.map(|it| Subject::Sequence(old.first_id(it))));
         subjects.extend(dropped(&old.enums, &new.enums).map(|it| Subject::Enum(it.oid)));
+        for view in old.views.edits(&new.views).iter().filter_map(|(_, it)| it.as_ref()) {
+            // A restart changes the views that draw from its sequence, but binds none of their names.
+            if old.views.get(&view.name).is_none_or(|it| it.sql != view.sql) {
+                subjects.extend(inputs(view, new));
+            }
+        }
     }
     subjects
 }
@@ -250,6 +276,7 @@ impl Migration {
     }
 
     /// Its lease, with all of `tables`, which `next` or the private catalog defines, and their claims.
+    /// And with the sequences that `next` has restarted or made anew, since it draws from its own.
     pub fn lease_for(&self, tables: &BTreeSet<TableId>, next: &Catalog) -> Lease {
         let mut lease = self.lease.clone();
         for id in with_claims(tables, &self.private).into_iter().chain(with_claims(tables, next)) {
@@ -259,6 +286,13 @@ impl Migration {
                 lease.created.entry(id).or_insert_with(|| table.clone());
             }
         }
+        let made = self.private.sequences.edits(&next.sequences);
+        let made = made.iter().filter_map(|(id, it)| {
+            it.as_ref().filter(|_| !self.private.sequences.contains_key(id))
+        });
+        lease.locked.extend(
+            made.filter_map(|it| self.base.sequence_named(&it.name)).map(|it| it.id.lock()),
+        );
         lease
     }
 

@@ -186,6 +186,7 @@ impl<'a> Migrator<'a> {
         let migration = self.blocks.open.as_mut().and_then(|block| block.migration.as_mut());
         let migration = migration.expect("it was there above");
         (migration.lease, migration.base) = (lease, Arc::new(next));
+        self.caller.locals.state.lease = Some(id);
         Ok(true)
     }
 

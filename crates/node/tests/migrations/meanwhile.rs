@@ -327,3 +327,80 @@ async fn a_migration_neither_drops_nor_draws_from_what_took_a_name_meanwhile() {
     run(&mut other, "SELECT setval('s', 200)").await;
     run(&mut migrator, "COMMIT").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn others_wait_for_a_sequence_that_a_migration_has_restarted() {
+    let restart = "ALTER SEQUENCE s RESTART";
+    for (own, others, end, answer, next) in [
+        (restart, "SELECT (nextval('s') > 1)::text", "COMMIT", "true", "true"),
+        (restart, "SELECT (nextval('s') = 1)::text", "ROLLBACK", "true", "true"),
+        (restart, "SELECT setval('s', 5000)", "COMMIT", "5000", "false"),
+        (restart, "BEGIN; ALTER SEQUENCE s RESTART 5000; COMMIT", "COMMIT", "", "false"),
+        (
+            "DROP SEQUENCE s; CREATE SEQUENCE s",
+            "SELECT setval('s', 5000)",
+            "COMMIT",
+            "5000",
+            "false",
+        ),
+    ] {
+        let (_network, nodes) = start(91).await;
+        let [mut migrator, mut other] = sessions(&nodes);
+        run(&mut other, "CREATE SEQUENCE s").await;
+        run(&mut migrator, &format!("BEGIN; {own}")).await;
+        let finish = async {
+            sleep(Duration::from_millis(300)).await;
+            assert_eq!(run(&mut migrator, "SELECT nextval('s')").await, "1", "{others}");
+            run(&mut migrator, end).await;
+        };
+        let began = tokio::time::Instant::now();
+        let waiting = async { (run(&mut other, others).await, began.elapsed()) };
+        let ((given, waited), ()) = tokio::join!(waiting, finish);
+        assert_eq!(given, answer, "{others}");
+        assert!(waited >= Duration::from_millis(300), "{others}");
+        assert_eq!(
+            run(&mut migrator, "SELECT (nextval('s') < 5000)::text").await,
+            next,
+            "{others}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_migration_does_not_wait_for_a_sequence_that_it_has_locked_itself() {
+    let (_network, nodes) = start(92).await;
+    let [mut migrator, mut other] = sessions(&nodes);
+    run(&mut other, "CREATE SEQUENCE s; CREATE SEQUENCE free").await;
+    run(&mut migrator, "BEGIN; SAVEPOINT p; ALTER SEQUENCE s RESTART 50; ROLLBACK TO p").await;
+    assert_eq!(attempt(&mut other, "SELECT nextval('s')").await, REFUSED);
+    assert_eq!(run(&mut other, "SELECT nextval('free')").await, "1");
+    assert_eq!(run(&mut migrator, "SELECT nextval('s')").await, "1");
+    run(&mut migrator, "SELECT setval('s', 7)").await;
+    run(&mut migrator, "COMMIT").await;
+    assert_eq!(run(&mut other, "SELECT nextval('s')").await, "8");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_migrations_view_reads_nothing_that_took_a_name_meanwhile() {
+    let swap = "ALTER TABLE u RENAME TO retired; ALTER TABLE other RENAME TO u";
+    let columns = "ALTER TABLE u RENAME name TO was; ALTER TABLE u ADD name text";
+    for (query, others, commits) in [
+        ("SELECT name FROM u", swap, false),
+        ("SELECT count(*) FROM u", swap, false),
+        ("SELECT name FROM u", columns, false),
+        ("SELECT * FROM u", "ALTER TABLE u ADD n int", false),
+        ("SELECT * FROM w", "CREATE OR REPLACE VIEW w AS SELECT 2 AS n", false),
+        ("SELECT nextval('s')", "DROP SEQUENCE s; CREATE SEQUENCE s", false),
+        ("SELECT name FROM u", "ALTER TABLE u ADD n int; CREATE INDEX ON u (name)", true),
+        ("SELECT nextval('s') FROM w", "SELECT setval('s', 9)", true),
+    ] {
+        let (_network, nodes) = start(93).await;
+        let [mut migrator, mut other] = sessions(&nodes);
+        run(&mut other, &format!("{OTHER}; CREATE VIEW w AS SELECT 1 AS n; CREATE SEQUENCE s"))
+            .await;
+        run(&mut migrator, &format!("BEGIN; CREATE VIEW v AS {query}")).await;
+        run(&mut other, others).await;
+        let expected = if commits { Ok(String::new()) } else { REFUSED };
+        assert_eq!(attempt(&mut migrator, "COMMIT").await, expected, "{query}; {others}");
+    }
+}

@@ -134,6 +134,24 @@ async fn no_cache_is_made_on_a_column_that_may_yet_be_removed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_cache_or_view_waits_for_the_columns_that_are_being_added() {
+    for (create, read) in [
+        ("CREATE VIEW v AS SELECT * FROM u", "SELECT * FROM v WHERE id = 1"),
+        ("CREATE CACHE c AS SELECT * FROM u WHERE id = $1", "SELECT * FROM u WHERE id = 1"),
+    ] {
+        let (_network, nodes) = start(70).await;
+        let [mut builder, mut other] = sessions(&nodes);
+        let mut checking =
+            pin!(run(&mut builder, "ALTER TABLE u ADD n int DEFAULT 7 CHECK (n > 0)"));
+        begin(checking.as_mut(), &nodes[1]).await;
+        let began = tokio::time::Instant::now();
+        let waiting = async { (run(&mut other, create).await, began.elapsed()) };
+        assert!(overlap(checking, waiting).await.1.1 >= Duration::from_secs(1), "{create}");
+        assert_eq!(run(&mut other, read).await, "1 ann 7");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_default_of_a_statement_that_fails_gets_into_no_row() {
     let (_network, nodes) = start(67).await;
     let [mut failing, mut other] = sessions(&nodes);

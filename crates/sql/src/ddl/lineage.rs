@@ -8,7 +8,8 @@ pub(super) fn reads_table(rel: &Rel, id: TableId) -> bool {
     rel.any(&|rel| matches!(rel, Rel::Table { table, .. } if *table == id))
 }
 
-pub(super) fn reads_column(rel: &Rel, table: TableId, column: usize) -> bool {
+/// Whether `rel` makes any use of that column.
+pub fn reads_column(rel: &Rel, table: TableId, column: usize) -> bool {
     let mut search = Search { table, column, rows: Vec::new(), found: false };
     search.walk(rel);
     search.found

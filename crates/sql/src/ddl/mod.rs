@@ -31,6 +31,7 @@ pub use self::follow_up::{
     FollowUp, Task, abandon, check_finished, is_being_altered, without_unfinished,
 };
 pub use self::index::build_indexes;
+pub use self::lineage::reads_column;
 pub use self::literals::type_in;
 pub(crate) use self::names::has_own_constraint;
 pub use self::sequence::restart_sequence;
