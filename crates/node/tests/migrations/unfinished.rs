@@ -198,3 +198,14 @@ async fn a_statement_that_fails_drops_no_sequence_of_anothers() {
     assert_eq!(overlap(checking, own).await.1, Err(SqlState::UNDEFINED_COLUMN));
     assert_eq!(run(&mut other, "SELECT nextval('s')").await, "1");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_check_of_a_column_that_is_being_added_stops_no_writer_outside_utc() {
+    let (_network, nodes) = start(71).await;
+    let [mut builder, mut other] = sessions(&nodes);
+    let alter = "ALTER TABLE u ADD seen timestamptz CHECK (seen > '2000-01-01 00:00+00')";
+    let mut checking = pin!(run(&mut builder, alter));
+    begin(checking.as_mut(), &nodes[1]).await;
+    run(&mut other, "SET timezone = 'Asia/Tokyo'; INSERT INTO u VALUES (3, 'cy')").await;
+    checking.await;
+}

@@ -292,7 +292,7 @@ impl<'a> Binder<'a> {
 
     pub(crate) fn check(&mut self, node: &Node, table: &Table) -> SqlResult<Expr> {
         let bind = |binder: &mut Self| binder.boolean(node, "CHECK");
-        let scope = Scope::of_table(table, &table.name, self.catalog);
+        let scope = Scope::of_definition(table);
         let mut condition = self.within(scope, Clause::scalar("check constraints"), bind)?.0;
         assume_default_path(&mut condition);
         Ok(condition)
@@ -300,7 +300,7 @@ impl<'a> Binder<'a> {
 
     /// An expression over a row of `table`, such as the `USING` of a change of type.
     pub(crate) fn conversion(&mut self, node: &Node, table: &Table) -> SqlResult<Expr> {
-        let scope = Scope::of_table(table, &table.name, self.catalog);
+        let scope = Scope::of_definition(table);
         Ok(self.within(scope, Clause::scalar("USING"), |binder| binder.expr(node))?.0.expr)
     }
 

@@ -99,9 +99,18 @@ impl Scope {
         Scope::of_columns(name, columns.chain([Output::table_oid(relation.oid)]).collect())
     }
 
+    /// As a query sees it, without the columns that are being added.
     pub fn of_table(table: &Table, name: &str, catalog: &Catalog) -> Scope {
-        let columns =
-            table.visible_columns().filter(|(i, _)| !catalog.is_being_added(table.id, *i));
+        Scope::of_some(table, name, |column| !catalog.is_being_added(table.id, column))
+    }
+
+    /// As the table's own definitions see it. A `CHECK` may come with the column that it reads.
+    pub fn of_definition(table: &Table) -> Scope {
+        Scope::of_some(table, &table.name, |_| true)
+    }
+
+    fn of_some(table: &Table, name: &str, is_shown: impl Fn(usize) -> bool) -> Scope {
+        let columns = table.visible_columns().filter(|(i, _)| is_shown(*i));
         let columns = columns.map(|(i, column)| Output::column(i, column.field()));
         let mut scope = Scope::of_columns(name, columns.collect());
         scope.items[0].key = Some(table.declared_key().unwrap_or(&table.key).to_vec());
