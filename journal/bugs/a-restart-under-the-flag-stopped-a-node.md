@@ -8,7 +8,7 @@ the old leader's last entries, which nobody had acknowledged, made its log look 
 **Fix.** A survey marks a loss only if no other voter's has ended. If a minority's have, it also does when it went on without a member, or the logs fall short of the cut
 (`may_be_losing`, in `replica/src/replica/fork.rs`). Any other takes the short leap of a `resume`.
 
-**Test.** `crates/sim/tests/sim/leftovers.rs`: `crashes_under_load_stop_no_node_although_the_flag_was_left_on`.
+**Test.** `crates/sim/tests/sim/latecomers.rs`: `crashes_under_load_stop_no_node_although_the_flag_was_left_on`.
 
 **Cost.** None. The flag together with `tributary resume` is still the acceptance of a loss, so the missing node may stop for entries that were never acknowledged, as in 2 more of those seeds.
 The running disks look the same if they are all old, and that node then has the only copy.

@@ -11,7 +11,7 @@ about the same sequence or setting, if either changes it. Calls about different 
 A failed statement keeps no `setval` if it has one in a subquery (`gateway/src/session/ddl.rs`).
 At first a sequence that `pg_get_serial_sequence` named was taken for any other, which refused a child's insert that read its parent's new id in a subquery.
 
-**Test.** `crates/sim/tests/sim/answers.rs`: `a_subquery_may_read_the_serial_of_another_table`, `a_subquery_is_not_seen_to_run_before_what_is_written_earlier`, `a_subquery_that_is_skipped_has_no_effect`.
+**Test.** `crates/sim/tests/sim/effects.rs`: `a_subquery_may_read_the_serial_of_another_table`, `a_subquery_is_not_seen_to_run_before_what_is_written_earlier`, `a_subquery_that_is_skipped_has_no_effect`.
 
 **Cost.** Some statements that were answered rightly are refused too. A failed statement can still lack a `setval` that PostgreSQL would have kept (x60).
 Both were [later mended for select lists](x60-a-select-list-ran-its-subqueries-early.md), and x60 [for the other clauses](x60-a-setval-outside-a-select-list-was-lost.md).

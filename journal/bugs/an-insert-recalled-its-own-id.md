@@ -6,6 +6,6 @@
 
 **Fix.** If a `lastval` or `currval` could see a number that is drawn for the same row, the values are evaluated first, as they are written, and then the defaults (`sql/src/bind/mutation.rs`).
 
-**Test.** `crates/sim/tests/sim/answers.rs`, `the_query_of_an_insert_recalls_a_number_before_its_row_draws_one`.
+**Test.** `crates/sim/tests/sim/effects.rs`, `the_query_of_an_insert_recalls_a_number_before_its_row_draws_one`.
 
 **Cost.** Such an `INSERT` of several `VALUES` looks for duplicates before it is sent, as an `INSERT … SELECT` does.

@@ -11,7 +11,7 @@ The node could still be cut off after the voters' last answer, and before they h
 So it no longer goes on alone while they may elect. It counts itself as one more voter, is elected by those that give way, and sends them its log. Once they have committed an entry of its term,
 it takes its old seat again and they elect one of their own (`replica/src/replica/bequest.rs`). It never serves as leader. If it is cut off before that, they go on in a later term, and it is the one that stops.
 
-**Test.** `crates/sim/tests/sim/leftovers.rs`: `a_better_log_that_is_cut_off_after_a_resume_does_not_go_on_alone`.
+**Test.** `crates/sim/tests/sim/latecomers.rs`: `a_better_log_that_is_cut_off_after_a_resume_does_not_go_on_alone`.
 Also `a_better_log_that_is_cut_off_just_as_it_goes_on_alone_is_the_only_leader` and `voters_outlast_a_better_log_that_is_cut_off_while_it_gives_them_its_entries`.
 That it still gets through: `a_better_log_reaches_the_voters_by_a_slow_snapshot`.
 

@@ -18,7 +18,7 @@ A replica of the sequencer names none, since what that loses is rebuilt. At firs
 
 That needed the member's log of that time, and so [did not last](late-log-was-erased-after-a-loss.md).
 
-**Test.** `crates/sim/tests/sim/leftovers.rs`: `a_replica_that_was_being_moved_away_is_enough_to_go_on_from` and `a_replica_that_was_being_moved_away_is_preferred_to_a_voter_with_an_older_disk`.
+**Test.** `crates/sim/tests/sim/latecomers.rs`: `a_replica_that_was_being_moved_away_is_enough_to_go_on_from` and `a_replica_that_was_being_moved_away_is_preferred_to_a_voter_with_an_older_disk`.
 Also `a_shard_that_is_resumed_without_a_node_still_goes_on_from_the_best_log` and `a_better_log_that_returns_after_the_shard_went_on_without_it_is_not_erased`.
 That others still go: `a_spare_that_missed_a_harmless_resume_is_released` and `a_spare_of_a_sequencer_that_has_been_rebuilt_is_released`.
 

@@ -6,4 +6,4 @@
 
 **Fix.** The session keeps the sequence's name too, and a `setval` of that one replaces the number (`query/src/ambient.rs`).
 
-**Test.** `crates/sim/tests/sim/answers.rs`, `lastval_follows_a_setval_of_the_sequence_that_was_last_drawn_from`.
+**Test.** `crates/sim/tests/sim/effects.rs`, `lastval_follows_a_setval_of_the_sequence_that_was_last_drawn_from`.

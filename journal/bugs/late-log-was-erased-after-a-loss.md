@@ -10,7 +10,7 @@ and a power cut makes it forget most of that.
 carry them (`replica/src/leaps.rs`). A late replica whose log is better than the one that the shard went on from stops its node with `Two histories`, be it offered entries, a snapshot or its release.
 A spare is released only if a leap shows that it has nothing more. One of another history altogether, as when its shard was split off twice, is kept.
 
-**Test.** `crates/sim/tests/sim/leftovers.rs`: `a_better_log_is_not_erased_although_the_shard_has_discarded_that_part_of_its_own`,
+**Test.** `crates/sim/tests/sim/latecomers.rs`: `a_better_log_is_not_erased_although_the_shard_has_discarded_that_part_of_its_own`,
 `a_snapshot_replaces_a_late_voter_only_if_that_has_nothing_that_the_shard_lost` and `a_late_log_is_kept_although_it_has_forgotten_what_it_committed`.
 That others still go: `a_late_spare_that_has_nothing_that_the_shard_lost_is_released`. That one of another history stays: `a_late_child_of_a_split_that_was_lost_is_not_erased`.
 

@@ -9,6 +9,6 @@ where the runbook said that it would stop.
 
 It does not stop for entries whose commit a crash has made it forget, which [are now very few](a-late-node-forgot-what-it-had-committed.md).
 
-**Test.** `crates/sim/tests/sim/leftovers.rs`: `a_late_log_is_kept_long_after_a_resume_on_an_old_disk`. That others still go: `a_spare_that_missed_a_harmless_resume_is_released`.
+**Test.** `crates/sim/tests/sim/latecomers.rs`: `a_late_log_is_kept_long_after_a_resume_on_an_old_disk`. That others still go: `a_spare_that_missed_a_harmless_resume_is_released`.
 
 **Cost.** A shard that has been resumed has one more key in the store and in its snapshots, which grows by a few dozen bytes each time.

@@ -12,7 +12,7 @@ are apart, unless `ORDER BY` repeats one. `currval` or `lastval` in the `RETURNI
 So is `setval` or `set_config` in a subquery that `CASE` or `COALESCE` may skip, which ran all the same and could rewind a sequence.
 That includes each `WHEN` after the first, which was at first overlooked.
 
-**Test.** `crates/sim/tests/sim/answers.rs`: `a_call_with_an_effect_is_made_though_its_value_is_not_read`, `a_sequence_moves_only_where_its_call_is_reached`,
+**Test.** `crates/sim/tests/sim/answers.rs` and `effects.rs`: `a_call_with_an_effect_is_made_though_its_value_is_not_read`, `a_sequence_moves_only_where_its_call_is_reached`,
 `an_effect_shows_to_what_is_evaluated_next` and `volatile_aggregates_are_apart_unless_one_is_sorted_by`.
 
 **Cost.** An `UPDATE` by key or an upsert that assigns a `nextval` now reads its row first, and may have to try again.

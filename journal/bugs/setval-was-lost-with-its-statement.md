@@ -7,4 +7,4 @@
 **Fix.** They are carried out then too (`gateway/src/session/ddl.rs`). Two errors still drop them: `40001`, which says that nothing
 happened, and that of a constant such as `1 / 0`, which PostgreSQL meets before it runs anything.
 
-**Test.** `crates/sim/tests/sim/answers.rs`, `setval_outlasts_the_failure_of_its_statement`.
+**Test.** `crates/sim/tests/sim/effects.rs`, `setval_outlasts_the_failure_of_its_statement`.

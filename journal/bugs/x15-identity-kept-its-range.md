@@ -6,4 +6,4 @@
 
 **Fix.** It is forgotten then, for an identity. A `serial`'s stays, as in PostgreSQL.
 
-**Test.** `crates/sim/tests/sim/answers.rs`, `an_identity_is_widened_with_its_column`.
+**Test.** `crates/sim/tests/sim/effects.rs`, `an_identity_is_widened_with_its_column`.

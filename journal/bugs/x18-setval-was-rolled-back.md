@@ -7,4 +7,4 @@
 **Fix.** It changes the cluster's at once, passes its own locks, and applies its DDL again on top. As in PostgreSQL, only a sequence that the transaction
 has made, restarted or given another type stays private.
 
-**Test.** `crates/sim/tests/sim/answers.rs`, `setval_is_rolled_back_only_with_the_sequence_itself`.
+**Test.** `crates/sim/tests/sim/effects.rs`, `setval_is_rolled_back_only_with_the_sequence_itself`.

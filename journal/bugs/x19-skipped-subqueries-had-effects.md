@@ -8,7 +8,7 @@ drew a number, which was the last part of q12.
 **Fix.** Under `AND`, `OR`, `CASE` and `COALESCE`, a subquery with an effect gets a `LIMIT` that is 0 where the earlier operands have
 decided (`sql/src/bind/subquery.rs`). What was refused is now answered.
 
-**Test.** `crates/sim/tests/sim/answers.rs`, `a_subquery_that_is_skipped_has_no_effect`.
+**Test.** `crates/sim/tests/sim/effects.rs`, `a_subquery_that_is_skipped_has_no_effect`.
 
 **Cost.** The earlier operands are evaluated twice, so the statement is refused with `0A000` if one of them is volatile.
 

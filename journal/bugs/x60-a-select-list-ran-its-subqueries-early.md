@@ -16,7 +16,7 @@ Now only a column with an effect is kept. And a `nextval` no longer counts as so
 
 To keep every `setval` would not close the rest: `WHERE 1 / n = (SELECT setval('s', 50))` would then wind back a sequence that PostgreSQL leaves alone. Nor can it be refused, since it works when nothing fails.
 
-**Test.** `crates/sim/tests/sim/answers.rs`: `a_select_list_runs_a_subquery_where_it_reaches_it`, `a_failed_statement_keeps_the_setval_that_it_had_reached`,
+**Test.** `crates/sim/tests/sim/effects.rs`: `a_select_list_runs_a_subquery_where_it_reaches_it`, `a_failed_statement_keeps_the_setval_that_it_had_reached`,
 `a_column_that_nobody_reads_is_evaluated_only_for_an_effect`.
 
 **Cost.** Such a select list runs its subqueries one at a time, where it ran sixteen.

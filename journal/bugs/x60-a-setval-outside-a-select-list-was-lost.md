@@ -17,6 +17,6 @@ SELECT n FROM t WHERE 1 / (n - 1) > 0 AND n < (SELECT setval('s', 50)) + 0 + 0 +
 PostgreSQL 15 fails with `22012` under either plan. The next number is then 51 if it read the index, and 1 if it scanned the table. Its plan also
 decides which row comes first. We take conditions in their written order, except that one without a subquery goes first if it cannot fail, or if the `setval` is made for each row.
 
-**Test.** `crates/sim/tests/sim/answers.rs`: `a_failed_statement_keeps_the_setval_that_it_had_reached`.
+**Test.** `crates/sim/tests/sim/effects.rs`: `a_failed_statement_keeps_the_setval_that_it_had_reached`.
 
 **Cost.** A condition that can fail, and is written after such a subquery, is not used for an index or a join.

@@ -7,4 +7,4 @@
 
 **Fix.** A name stays known, and empty, for the session (up to 256 of them). `lastval` needs its sequence to exist, and a new sequence has nothing to do with a dropped one of its name (z19).
 
-**Test.** `crates/sim/tests/sim/answers.rs`: `a_setting_of_the_application_is_empty_after_its_transaction`, `a_session_recalls_no_number_of_a_sequence_that_was_dropped`.
+**Test.** `crates/sim/tests/sim/answers.rs` and `effects.rs`: `a_setting_of_the_application_is_empty_after_its_transaction`, `a_session_recalls_no_number_of_a_sequence_that_was_dropped`.
