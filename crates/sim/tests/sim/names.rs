@@ -101,6 +101,7 @@ async fn a_search_path_is_a_list_of_identifiers() {
             "SET search_path = '$user', 'a\"b', '', public; SHOW search_path",
             r#""$user", "a""b", "", public"#,
         ),
+        ("SET search_path = 1, '2', -1.5, public; SHOW search_path", r#"1, "2", -1.5, public"#),
         ("SET search_path = 'PG_CATALOG', 'x,pg_catalog', public; SELECT current_schema", "public"),
         ("SELECT set_config('search_path', 'x , PUBLIC', false); SELECT current_schema", "public"),
         (
@@ -137,8 +138,9 @@ async fn current_schemas_follows_the_path() {
 async fn a_write_whose_pattern_says_how_it_is_to_be_read_still_fails() {
     expect_all(&[
         ("CREATE TABLE t (id int PRIMARY KEY, pattern text CHECK ('a' ~ pattern))", ""),
-        ("INSERT INTO t VALUES (1, '***=a')", "2201B"),
-        ("INSERT INTO t VALUES (1, '***:a')", "2201B"),
+        ("INSERT INTO t VALUES (1, '***=a')", "0A000"),
+        ("INSERT INTO t VALUES (1, '***:a')", "0A000"),
+        ("INSERT INTO t VALUES (1, '***a')", "2201B"),
     ])
     .await;
 }

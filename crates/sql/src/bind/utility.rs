@@ -1,5 +1,6 @@
 //! Statements about the session: transactions, settings, prepared statements and `EXPLAIN`.
 
+use pg_query::protobuf::a_const::Val;
 use pg_query::protobuf::{DiscardMode, FetchDirection, TransactionStmtKind, VariableSetKind};
 use tributary_schema::{Catalog, Declaration, Timing};
 use tributary_value::{Expr, SqlError, SqlResult, Type, Zone};
@@ -232,8 +233,13 @@ fn setting(set: &pg::VariableSetStmt) -> SqlResult<Statement> {
         }
         (VariableSetKind::VarSetValue, name) if name.eq_ignore_ascii_case("search_path") => {
             // Each is one name, whatever it has in it.
-            let names = set.args.iter().filter_map(ast::word).map(|name| crate::quoted(&name));
-            Some(Vec::from_iter(names).join(", "))
+            let name = |arg: &pg::Node| match &arg.node {
+                Some(N::AConst(pg::AConst { val: Some(Val::Ival(_) | Val::Fval(_)), .. })) => {
+                    ast::word(arg)
+                }
+                _ => Some(crate::quoted(&ast::word(arg)?)),
+            };
+            Some(Vec::from_iter(set.args.iter().filter_map(name)).join(", "))
         }
         (VariableSetKind::VarSetValue, _) => {
             Some(set.args.iter().filter_map(ast::word).collect::<Vec<_>>().join(", "))

@@ -192,6 +192,9 @@ pub(super) fn lazily(pattern: &str) -> Option<String> {
 
 /// Refuses what the library lacks or reads otherwise, such as `\b`, which is PostgreSQL's backspace.
 fn check_dialect(pattern: &str) -> SqlResult<()> {
+    if pattern.starts_with("***=") || pattern.starts_with("***:") {
+        return Err(SqlError::unsupported("a regular expression that starts with ***= or ***:"));
+    }
     let pattern = pattern.strip_prefix("(?i)").unwrap_or(pattern);
     let is_foreign_escape = |escape: &str| match escape.as_bytes() {
         [b'x', digits @ ..] => digits.iter().take_while(|c| c.is_ascii_hexdigit()).count() != 2,
