@@ -207,7 +207,10 @@ fn constraint_definition(oid: i64, catalog: &Catalog) -> SqlResult<Option<String
     else {
         return Ok(None);
     };
-    Ok(constraints.iter().find(|known| known.oid == oid).map(|known| known.definition(table)))
+    Ok(constraints
+        .iter()
+        .find(|known| known.oid == oid)
+        .map(|known| known.definition(table, catalog)))
 }
 
 pub fn view_definition(view: &View, catalog: &Catalog) -> String {

@@ -4,8 +4,6 @@
 //! constraints are numbered within it. Views, which have no ids, are numbered by name. So an oid
 //! leads to its object without a search, and only those of tables outlast other DDL.
 
-use std::borrow::Cow;
-
 use tributary_schema::{
     self as schema, Catalog, Field, Identity, IndexKey, IndexPart, IndexText, SYSTEM_RELATIONS,
     Sequence, SequenceId, Table, TableId, View,
@@ -55,7 +53,7 @@ pub struct Constraint<'a> {
     pub index: i64,
     pub references: Option<(&'a Table, &'a [usize])>,
     /// See [`schema::Texts::constraints`].
-    pub text: Cow<'a, str>,
+    pub text: &'a str,
     pub valid: bool,
     /// A foreign key whose columns an older version may have paired wrongly.
     is_doubtful: bool,
@@ -158,7 +156,7 @@ fn constraints<'a>(table: &'a Table, catalog: &'a Catalog) -> Vec<Constraint<'a>
             columns: columns.to_vec(),
             index: 0,
             references: None,
-            text: text.into(),
+            text,
             valid: true,
             is_doubtful: false,
         }
@@ -184,9 +182,7 @@ fn constraints<'a>(table: &'a Table, catalog: &'a Catalog) -> Vec<Constraint<'a>
         let valid = !catalog
             .unvalidated
             .contains(&(table.id, schema::Constraint::Check(check.name.clone())));
-        let stored = new(&check.name, "c", &Vec::from_iter(check.condition.columns()));
-        let text = tributary_sql::shown_check(&stored.text, table, catalog).into();
-        Constraint { valid, text, ..stored }
+        Constraint { valid, ..new(&check.name, "c", &Vec::from_iter(check.condition.columns())) }
     }));
     all
 }
@@ -262,8 +258,14 @@ impl Constraint<'_> {
         Index { text, primary: self.kind == "p", valid: self.valid }
     }
 
-    pub fn definition(&self, table: &Table) -> String {
-        let (columns, text) = (listed(table, &self.columns), &*self.text);
+    /// Of a `CHECK`. This may bind it, which is too slow for each time that its table is listed.
+    pub fn condition(&self, table: &Table, catalog: &Catalog) -> Option<String> {
+        (self.kind == "c").then(|| tributary_sql::shown_check(self.text, table, catalog))
+    }
+
+    pub fn definition(&self, table: &Table, catalog: &Catalog) -> String {
+        let (columns, condition) = (listed(table, &self.columns), self.condition(table, catalog));
+        let text = condition.as_deref().unwrap_or(self.text);
         let validity = if self.valid { "" } else { " NOT VALID" };
         let (text, remark) =
             if self.is_doubtful { without_actions(text) } else { (text.into(), String::new()) };

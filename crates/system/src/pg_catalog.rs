@@ -115,7 +115,7 @@ fn about(relation: &Relation, name: &str, catalog: &Catalog) -> Vec<Record> {
             return attributes().filter_map(default).collect();
         }
         ("pg_constraint", Kind::Table(table, constraints)) => {
-            return constraints.iter().map(|known| constraint(table, known)).collect();
+            return constraints.iter().map(|known| constraint(table, known, catalog)).collect();
         }
         ("pg_class", _) => class(relation, catalog),
         ("pg_index", Kind::Index(table, known)) => index(oid, table, known, catalog),
@@ -293,7 +293,7 @@ fn index(oid: i64, table: &Table, index: &Index, catalog: &Catalog) -> Record {
     }
 }
 
-fn constraint(table: &Table, constraint: &Constraint) -> Record {
+fn constraint(table: &Table, constraint: &Constraint, catalog: &Catalog) -> Record {
     let numbers = |table, columns: &[usize]| {
         Value::array(columns.iter().map(|column| column_number(table, *column).into()))
     };
@@ -312,7 +312,7 @@ fn constraint(table: &Table, constraint: &Constraint) -> Record {
         conrelid: oid_of(table.id.0), conindid: constraint.index, conislocal: true,
         coninhcount: 0_i64, connoinherit: constraint.kind != "c",
         conkey: numbers(table, &constraint.columns),
-        conbin: (constraint.kind == "c").then_some(&*constraint.text),
+        conbin: constraint.condition(table, catalog),
     };
     common.and(match constraint.references {
         Some((parent, key)) => record! {

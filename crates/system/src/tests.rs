@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tributary_schema::Catalog;
 use tributary_sql::{Statement, apply_ddl, bind, parse};
-use tributary_value::{Meter, meter};
+use tributary_value::{CatalogCall, Meter, Named, meter};
 
 use crate::functions::view_definition;
 use crate::objects::{Kind, relations};
@@ -130,8 +130,29 @@ fn an_earlier_releases_defaults_and_checks_are_shown_with_offsets_and_parenthese
     let table = relations(&catalog).unwrap().into_iter().find(|it| it.name == "t").unwrap();
     let defaults = Vec::from_iter(table.attributes(&catalog).into_iter().flat_map(|it| it.default));
     assert_eq!(defaults, ["'2030-01-01 00:00:00+00'".into(), format!("({local})")]);
-    let Kind::Table(_, constraints) = table.kind else { panic!("it is a table") };
-    assert_eq!(constraints[0].text, "a > '2024-01-01 00:00:00+00'");
+    let Kind::Table(table, constraints) = table.kind else { panic!("it is a table") };
+    assert_eq!(constraints[0].definition(table, &catalog), "CHECK (a > '2024-01-01 00:00:00+00')");
+}
+
+#[test]
+fn a_name_is_looked_up_however_long_the_checks_of_all_tables_are() {
+    let code = "1".repeat(200_000);
+    let table = |n| format!("CREATE TABLE t{n} (a text CHECK (a <> '{code}'));");
+    let catalog = apply(Catalog::default(), &String::from_iter((0..12).map(table)));
+    Meter::new(meter::EVALUATION_STEPS).run(|| {
+        crate::call(CatalogCall::Lookup(Named::Relation), &["pg_class".into()], &catalog).unwrap();
+        meter::spend(0).unwrap();
+    });
+}
+
+#[test]
+fn a_view_is_reworded_for_a_table_that_only_an_unused_with_query_reads() {
+    let view = "CREATE VIEW v AS WITH unused AS (SELECT k FROM u) SELECT n FROM t";
+    let mut catalog = apply(Catalog::default(), &format!("{TABLES}; {view}"));
+    for change in ["u RENAME k TO j", "u RENAME TO w", "t RENAME n TO o", "w RENAME TO x"] {
+        catalog = apply(catalog, &format!("ALTER TABLE {change}"));
+        assert_eq!(meaning(&catalog), describe(&catalog), "{change}");
+    }
 }
 
 #[test]

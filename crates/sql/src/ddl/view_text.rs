@@ -9,10 +9,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use pg_query::protobuf::{ScanToken, Token};
-use tributary_schema::{Catalog, Query, Table};
+use tributary_schema::{Catalog, Query, Table, View};
 use tributary_value::SqlResult;
 
 use super::Editor;
+use super::lineage::reads_table;
 use super::stale::mended_view;
 use crate::ast::{N, required};
 use crate::bind::{Binder, Mention, Star, Wording};
@@ -22,27 +23,35 @@ use crate::spelling::write_column;
 
 impl Editor {
     pub(super) fn keep_view_texts(&mut self, before: &Catalog) {
+        let changed = Vec::from_iter(before.tables.values().filter_map(|old| {
+            let new = self.catalog.tables.get(&old.id)?;
+            (old.name != new.name || old.columns != new.columns).then(|| (old, new.clone()))
+        }));
         for view in before
             .views
             .values()
             .filter(|it| self.catalog.views.contains_key(&it.name))
             .collect::<Vec<_>>()
         {
-            let altered = view.query.rel.tables().into_iter().find_map(|id| {
-                let (old, new) = (before.tables.get(&id)?, self.catalog.tables.get(&id)?);
-                (old.name != new.name || old.columns != new.columns).then_some((old, new))
-            });
-            let sql = altered.and_then(|tables| {
+            let altered = changed.iter().find(|(old, _)| may_name(view, old));
+            let sql = altered.and_then(|(old, new)| {
                 // Or else a stale text would be made to keep its wrong meaning.
                 let mended = mended_view(view, before, 0);
                 let sql = mended.as_ref().unwrap_or(&view.sql);
-                reworded(sql, tables, before, &self.catalog).or(mended)
+                reworded(sql, (old, new), before, &self.catalog).or(mended)
             });
             if let (Some(sql), Some(view)) = (sql, self.catalog.views.get_mut(&view.name)) {
                 Arc::make_mut(view).sql = sql;
             }
         }
     }
+}
+
+/// A `WITH` query that nothing reads is in the text alone.
+fn may_name(view: &View, table: &Table) -> bool {
+    let text = view.sql.to_ascii_lowercase();
+    let name = table.name.replace('"', "\"\"").to_ascii_lowercase();
+    reads_table(&view.query.rel, table.id) || text.contains("with") && text.contains(&name)
 }
 
 pub(super) fn meaning(sql: &str, catalog: &Catalog) -> Option<(Query, Wording)> {
