@@ -13,6 +13,14 @@ literal gets its offset, and a default gets its parentheses.
 
 **Cost.** Showing a view binds its text, a few times if its tables have grown, and up to 64 times if it plainly misses something. So does altering its table. With 300 views of 40 columns in a debug build, `pg_views` takes 0.3 s where it took 0.01 s, and `ALTER TABLE` up to three times as long. No format changed.
 
+**Tried against it.** About 2,400 random views, made by this release or the one before, were dumped between random changes of their tables, and their rows compared in PostgreSQL. The mending spoiled none. But:
+
+- Every `CHECK` with four digits in a string was bound whenever tables were listed, as for `'pg_class'::regclass`. With 200 of them that took 90 times as long, and with 2 MB of them `pg_dump` failed.
+  One is now bound only when it is shown (`a_name_is_looked_up_however_long_the_checks_of_all_tables_are`).
+- A table that only an unused `WITH` query reads is not in the bound view. So the view was not reworded when that was altered, and could be dumped before it. This was so before the fix.
+  Both now go by the text, which is bound if it has the word `with` (the two tests with `unused_with_query` in their names). A text that went stale so is not mended.
+  Such a table can still be dropped, and the view's dump then does not load (`tests/known/z19_small_differences.py`).
+
 **Still open.** These are shown as they are stored: a view whose past is not found, as after a rename of a column in `USING`, or of columns that it reads to each other's names; one that was reworded when it was already wrong, and still binds;
 a `CHECK` or an index that names its table by an old name; a default whose column was retyped; and a cast to an enum that has been dropped.
 `a_stale_text_is_mended_though_three_columns_have_taken_each_others_names` is the expected failure.

@@ -24,11 +24,15 @@
 - `current_schemas` ignored the path in an earlier release's view. It now reads it as it runs (`crates/query/tests/query/earlier.rs`).
 - `to_regclass('"".t')` failed, where it had been null.
 - Taking patterns that start with `***=` or `***:` **was undone**. An `INSERT` that had failed on one in a `CHECK` took effect when the new release replayed the log, and replicas
-  that replay from different points would differ. They are refused as before (`a_write_whose_pattern_says_how_it_is_to_be_read_still_fails`).
+  that replay from different points would differ. They are still refused, now with `0A000` (`a_write_whose_pattern_says_how_it_is_to_be_read_still_fails`).
+- A number in `SET search_path` was shown in quotes (`a_search_path_is_a_list_of_identifiers`).
 
 **Still open.**
 
-- The exception for `pg_dump`. Without it, every name in a text would have to be qualified. That was not tried.
+- The exception for `pg_dump`. Without it, every name in a text has to be qualified under an empty path. A prototype of 40 lines did that for relations, enums, sequences, foreign keys and literals,
+  and the dumps that were tried loaded into both PostgreSQL and Tributary. **So a fix is possible, but it was not finished.** The prototype passed the path in a thread-local, and counted the name in `nextval` as a literal,
+  which DDL also reads. It found those names by binding the text once for each, so one view with 1,500 of them took 9 s to dump. With the usual bound on that, or a text that no longer binds, a name would stay bare and the dump would not load.
+  The binder would have to say where each literal is.
 - With `check_function_bodies` off a literal may name nothing, since the dumps of earlier releases name what they make later. It no longer breaks a dump.
 - A few [texts that an earlier release stored wrongly](stale-texts-were-still-dumped.md) are still dumped so.
 - A view that an earlier release bound keeps `current_schema` as the constant `public`. Nothing tells that from any other constant.

@@ -29,7 +29,7 @@ pub use bind::{Arguments, Bound, bind, bind_in};
 pub use ddl::{
     Applied, Ddl, FollowUp, Notice, Task, abandon, apply_ddl, build_indexes, check_finished,
     is_being_altered, restart_sequence, shown_check, shown_default, shown_index, shown_view,
-    type_in,
+    tables_of, type_in,
 };
 pub use parse::{Parsed, parse, parse_in_passing};
 pub use role::RoleChange;

@@ -64,7 +64,9 @@ pub fn all(relations: &[Relation], catalog: &Catalog) -> Vec<Record> {
             Kind::View(view) => {
                 let rule = (PG_REWRITE, relation.oid);
                 all.push(depends(rule, this, "i"));
-                all.extend(read_by(view, relations).into_iter().map(|it| depends(rule, it, "n")));
+                all.extend(
+                    read_by(view, relations, catalog).into_iter().map(|it| depends(rule, it, "n")),
+                );
             }
         }
     }
@@ -80,8 +82,8 @@ fn named_in<'r, 'a>(expr: &Expr, relations: &'r [Relation<'a>]) -> Vec<&'r Relat
     names.iter().filter_map(find).collect()
 }
 
-fn read_by(view: &View, relations: &[Relation]) -> Vec<(i64, i64)> {
-    let tables = view.query.rel.tables();
+fn read_by(view: &View, relations: &[Relation], catalog: &Catalog) -> Vec<(i64, i64)> {
+    let tables = tributary_sql::tables_of(view, catalog);
     // Grouping by a primary key lets it show the table's other columns.
     let groups =
         view.query.rel.any(&|rel| matches!(rel, Rel::Aggregate { groups, .. } if groups.len() > 1));

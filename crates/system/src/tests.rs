@@ -172,6 +172,15 @@ fn a_view_with_thousands_of_literals_is_shown_within_what_an_expression_may_take
     assert!(shown("nextval('tributary.public.q')").is_some());
 }
 
+#[test]
+fn a_view_depends_on_a_table_that_only_an_unused_with_query_reads() {
+    let dependencies = |query: &str| {
+        let catalog = apply(Catalog::default(), &format!("{TABLES}; CREATE VIEW v AS {query}"));
+        crate::rows("pg_catalog.pg_depend", &catalog).unwrap()
+    };
+    assert_eq!(dependencies("WITH unused AS (TABLE u) SELECT 1"), dependencies("TABLE u"));
+}
+
 /// An open bug. The text binds, and reads the same columns.
 #[test]
 #[should_panic(expected = "the text means another view")]

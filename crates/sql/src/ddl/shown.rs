@@ -9,7 +9,7 @@
 use std::cell::{Cell, LazyCell};
 
 use tributary_schema::{
-    Catalog, Column, DATABASE, IndexText, Table, View, public_name, qualified, schema_name,
+    Catalog, Column, DATABASE, IndexText, Table, TableId, View, public_name, qualified, schema_name,
 };
 use tributary_value::{Named, Type, meter};
 
@@ -31,6 +31,14 @@ pub fn shown_view(view: &View, catalog: &Catalog) -> String {
     let sql = mended_view(view, catalog, BYTE_STEPS).unwrap_or_else(|| view.sql.clone());
     let sql = in_any_zone(&sql, catalog, bind_text).unwrap_or(sql);
     shown(&sql, catalog, wording, |_, name| name == view.name, looked_up_late)
+}
+
+/// Those that have to be there for its text to load. A `WITH` query that nothing reads is in the text alone.
+pub fn tables_of(view: &View, catalog: &Catalog) -> Vec<TableId> {
+    let has_with = view.sql.to_ascii_lowercase().contains("with");
+    let bound = has_with.then(|| meaning(&view.sql, catalog)).flatten();
+    let named = bound.into_iter().flat_map(|(_, wording)| wording.mentions).map(|it| it.table);
+    view.query.rel.tables().into_iter().chain(named).collect()
 }
 
 /// A dump sets defaults before it loads the rows, and makes indexes after.
