@@ -38,7 +38,11 @@ fn set_byte_time(fleet: &Fleet, node: usize, byte_time: Duration) {
 /// Thirty clients on other nodes than `narrow` each write forty rows a second. Returns the seconds
 /// in which a write that failed began.
 async fn failures(stage: &Stage, narrow: usize, seconds: u64) -> Vec<u64> {
-    let others = &Vec::from_iter(stage.fleet.members().into_iter().filter(|it| *it != narrow));
+    let others = Vec::from_iter(stage.fleet.members().into_iter().filter(|it| *it != narrow));
+    failures_on(stage, &others, seconds).await
+}
+
+async fn failures_on(stage: &Stage, others: &[usize], seconds: u64) -> Vec<u64> {
     let (started, failures, written) = (Instant::now(), &RefCell::new(Vec::new()), &Cell::new(0));
     let write = async |id: u32| {
         let mut writer = stage.fleet.connect(others[id as usize % others.len()]).unwrap();
@@ -139,4 +143,19 @@ async fn no_leader_makes_way_where_all_links_are_narrow() {
     }
     assert!(has_compared(&stage));
     assert_eq!(stage.total(ELECTIONS), before);
+}
+
+/// An open bug. Each may compare its link with the other's, and find no difference.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "writes still fail")]
+async fn writes_go_on_without_two_narrow_nodes_of_five() {
+    for offset in 1..5 {
+        let stage = stage(5, 3).await;
+        let leader = leaders(&stage.fleet)[0];
+        let narrow = [leader, (leader + offset) % 5];
+        narrow.into_iter().for_each(|node| set_byte_time(&stage.fleet, node, NARROW));
+        let wide = Vec::from_iter((0..5).filter(|node| !narrow.contains(node)));
+        let failures = failures_on(&stage, &wide, 20).await;
+        assert!(failures.iter().all(|second| *second < 5), "writes still fail: {failures:?}");
+    }
 }
