@@ -80,6 +80,15 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
 - In front of a PostgreSQL, the publication's comment holds [a roll of the nodes](bugs/x41-a-drained-node-went-on-acknowledging.md). Outages are served only if Tributary's role can write it, and
   a node that is cut off needs one more connection to acknowledge a commit. It acknowledges none if the comment is lost meanwhile. After an accepted loss [every table is copied again](bugs/a-loss-left-followed-copies-wrong.md).
 - A shard's log [keeps its commit index](bugs/a-late-node-forgot-what-it-had-committed.md): a small record with most writes, and up to ten more syncs a second on each node.
+  A write can wait behind one. These are mean times of an `INSERT` in the simulator, without and with those syncs, on three nodes whose writers never pause:
+
+  | A sync takes | 1 writer, 1 shard | 1 writer, 6 shards | 20 writers, 1 shard | 20 writers, 6 shards |
+  |---|---|---|---|---|
+  | 1 ms | 10 → 10 ms | 10 → 10 ms | 15 → 15 ms | 15 → 15 ms |
+  | 20 ms | 48 → 50 ms | 48 → 56 ms | 120 → 148 ms | 93 → 97 ms |
+  | 100 ms | 210 → 302 ms | 210 → 302 ms | 599 → 600 ms | 462 → 461 ms |
+
+  The p99 rose most for 20 writers on one shard at 20 ms, from 126 to 200 ms. For writers that pause for up to 300 ms, no mean rose by more than 6%.
 - There too, an `EXPLAIN` that PostgreSQL answers waits as a commit does. After PostgreSQL has run a query or a write, the session's next cached read or prepared `BEGIN` [has its prepared statements listed](bugs/x44-functions-that-act-unseen.md): about 3 µs each.
 - A shard that has ever been resumed [may take 15 s longer](bugs/a-late-node-stopped-the-majority.md) to elect a replica that has just restarted, if no other can be elected and a voter has missed a resume or over 64 elections.
 - A node that was missing while a loss was accepted [also stops for entries that were never acknowledged](bugs/late-log-was-erased-after-a-loss.md).

@@ -15,5 +15,6 @@
   In the fourth, the wait was over an epoch that held no acknowledged write. The test now counts from the first epoch that the node lacked or that was not yet unanimous.
   On two more seeds of 200, a node that trailed heard nothing for 350 ms, and its read then gave up, as that of a node that is cut off does. So such a read's own wait counts too.
   The workload, the seed and the 160 ms are the same. It still fails if warnings are not waited on, or if a node that is warned does not trail.
+  A review found that it then passed if a trailing read gave up after only 170 ms, which the first test caught. Such a read may now miss only an epoch that began 350 ms before its answer.
 
 Another suspicion, PostgreSQL's "could not map filenode", [was a bug](a-new-slot-overlooked-a-migration.md).

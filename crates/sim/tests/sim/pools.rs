@@ -682,10 +682,12 @@ async fn where_messages_are_lost_only_a_node_that_was_waited_for_in_vain_misses_
                 let trails = clusters[node].is_trailing();
                 if reader.execute(CACHED, &[]).await.is_ok_and(|it| it.rows < written.rows) {
                     assert!(newest < epoch, "node {node} had {epoch:?}");
-                    // If it trails, it is the read that waits, until the node finds that it is cut off.
-                    let given_up = if trails { Instant::now() } else { asked };
-                    let waited = given_up - begun.borrow()[&newest.min(answered).next()];
-                    assert!(waited >= 160 * MS, "node {node} was given {waited:?} for {epoch:?}");
+                    let (waited, least) = match trails {
+                        // It is the read that waits, for the silence after which a node is cut off.
+                        true => (begun.borrow()[&newest.next()].elapsed(), 350 * MS),
+                        false => (asked - begun.borrow()[&newest.min(answered).next()], 160 * MS),
+                    };
+                    assert!(waited >= least, "node {node} was given {waited:?} for {epoch:?}");
                     misses += 1;
                 }
             }
