@@ -8,3 +8,4 @@ Started again, it could not help that shard, which took no writes.
 **Fix.** Whoever starts a node is given its replicas as soon as it is admitted (`Node::start_telling`), and stops those.
 
 **Test.** `crates/sim/tests/sim/upgrades.rs`: `a_node_stops_cleanly_while_an_upgrade_keeps_its_clients_waiting`. It uses the simulator's stop. No test sends the signal to a process during that wait.
+A review did so by hand, to eight nodes that waited for a ninth. Each ended in about a second at most, and all rows were there afterwards.
