@@ -50,8 +50,8 @@ In the simulator the node makes way after about three seconds, and only writes o
 Three processes were also run for 45 s, with 1 Mbit/s out of the sequencer's leader. There were 52 elections and 800 writes before, and 4 and 1,189 after (one run of each, the second in a debug build).
 With 1 Mbit/s for all three, or 20 Mbit/s for all of five under large writes, no sounding found a node narrow.
 
-**What is left.** It takes longer than the 2 s in which writes resume after a death. A link that echoes 512 KiB in half a second beside its work is never narrow, however much is written. Nor is a node
-whose groups have fewer than three replicas. If one of the two followers that are compared is narrow as well, nothing is found. In the simulator no node was found narrow under jitter of up to 600 ms or beside a follower
+**Still open.** It takes longer than the 2 s in which writes resume after a death. A link that echoes 512 KiB in half a second beside its work is never narrow, however much is written. Nor is a node
+whose groups have fewer than three replicas. If one of the two followers that are compared is narrow as well, nothing is found: `writes_go_on_without_two_narrow_nodes_of_five` is the expected failure. In the simulator no node was found narrow under jitter of up to 600 ms or beside a follower
 that kept pausing. One was, in one of six runs in which every node's tasks stalled for up to 900 ms, which cost some fifty elections in any case.
 
 **Cost.** There is a fifth lane, and two new messages. A node of an earlier version answers neither, and nothing then changes. A sounding sends up to 700 KB each way over two links, at first every 5 s and then every 30 s,
