@@ -42,6 +42,9 @@ cannot tell it from a restart beside dead nodes, and is admitted. That is [the c
 
 Two clusters on one database, an event trigger that logs the `COMMENT`, and a PostgreSQL that was put back to a snapshot did no harm.
 
+One suspicion comes from reading, and was not reproduced. A process that PostgreSQL has refused the comment needs no entry until it next writes one. If it is then cut off, the refusal is lifted, it is
+struck off and the comment is lost, it is admitted until the roll is written again.
+
 **Test.** In `crates/tributary/tests/process/follow/roll.rs`: `a_node_that_is_drained_while_it_is_cut_off_acknowledges_no_commit`,
 `a_machine_that_is_replaced_while_it_is_cut_off_acknowledges_no_commit`, `a_roll_that_is_lost_with_the_publication_is_written_again` and
 `no_outage_is_served_without_a_node_that_could_not_be_struck_off`. `a_drain_and_a_restart_stop_neither_the_last_nodes_commits_nor_reads_in_an_outage` holds what worked before.
