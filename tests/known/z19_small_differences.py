@@ -41,4 +41,10 @@ for query, first, writer, writes, expected in PORTALS:
     except Err as e: got = e.code
     if got != expected: wrong.append(f"{query} after {writes[0]}")
     own.q("ROLLBACK")
-verdict(wrong, f"{len(wrong)} of {len(CASES) + len(PORTALS)} differ: {wrong}")
+
+# query/src/ambient.rs: a `nextval` that has waited for a migration goes on with its old catalog, and its node's reserved numbers. PostgreSQL fails.
+own.q("CREATE SEQUENCE s"); other.q("SELECT nextval('s')"); own.q("BEGIN; ALTER SEQUENCE s RESTART")
+other.start("SELECT nextval('s')"); time.sleep(.5); own.q("DROP SEQUENCE s; COMMIT")
+try: other.results(); wrong.append("nextval of a sequence that was dropped while it waited")
+except Err: pass
+verdict(wrong, f"{len(wrong)} of {len(CASES) + len(PORTALS) + 1} differ: {wrong}")

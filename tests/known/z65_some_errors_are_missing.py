@@ -1,4 +1,4 @@
-"""Statements that succeed here, and that PostgreSQL 15 rejects before it reads a row. Each case has its cause, and PostgreSQL's SQLSTATE."""
+"""Statements that succeed here, and that PostgreSQL 15 rejects before it reads a row, and one that fails too early. Each case has its cause, and PostgreSQL's SQLSTATE."""
 from lib import *
 
 CASES = [
@@ -8,4 +8,7 @@ CASES = [
 ]
 c = Cluster(1).conn(0); c.q("CREATE TABLE t (id int PRIMARY KEY, name varchar(2))")
 wrong = [sql for sql, state in CASES if not str(c.t(sql)).startswith(f"ERROR {state}")]
-verdict(wrong, f"{len(wrong)} of {len(CASES)} differ: {wrong}")
+# The literal is fitted to its column when the statement is bound. PostgreSQL fails only at `EXECUTE`.
+early = "PREPARE p AS UPDATE t SET name = 'too long'"
+if c.t(early) != []: wrong.append(early)
+verdict(wrong, f"{len(wrong)} of {len(CASES) + 1} differ: {wrong}")

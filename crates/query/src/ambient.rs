@@ -330,11 +330,19 @@ impl<'a> Ambience<'a> {
     async fn await_release(&self, lease: LeaseId) -> SqlResult<()> {
         /// How often it looks whether the statement is still wanted.
         const GLANCE: Duration = Duration::from_millis(100);
+        /// How long it waits if it holds locks itself, since the other may be waiting for those.
+        const PATIENCE: Duration = Duration::from_secs(15);
+        let own = self.state.lock().session.lease;
+        let own = own.and_then(|id| self.engine.cluster().catalog().leases.get(&id).cloned());
+        let deadline = match own.is_some_and(|it| !it.locked.is_empty()) {
+            true => self.deadline.min(Instant::now() + PATIENCE),
+            false => self.deadline,
+        };
         let mut schema = self.engine.cluster().watch_schema();
-        while Instant::now() < self.deadline {
+        while Instant::now() < deadline {
             self.environment.check_is_wanted()?;
             let ended = schema.wait_for(|it| !it.catalog.leases.contains_key(&lease));
-            match timeout_at(self.deadline.min(Instant::now() + GLANCE), ended).await {
+            match timeout_at(deadline.min(Instant::now() + GLANCE), ended).await {
                 Ok(Ok(_)) => return Ok(()),
                 Ok(Err(_)) => break,
                 Err(_) => {}

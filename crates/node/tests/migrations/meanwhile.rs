@@ -381,6 +381,24 @@ async fn a_migration_does_not_wait_for_a_sequence_that_it_has_locked_itself() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn migrations_that_draw_from_each_others_sequences_do_not_wait_for_ever() {
+    let (_network, nodes) = start(94).await;
+    let [mut first, mut second] = sessions(&nodes);
+    run(&mut first, "CREATE SEQUENCE a; CREATE SEQUENCE b").await;
+    run(&mut first, "SET statement_timeout = 0; BEGIN; ALTER SEQUENCE a RESTART").await;
+    run(&mut second, "SET statement_timeout = 0; BEGIN; ALTER SEQUENCE b RESTART").await;
+    let both = async {
+        tokio::join!(
+            attempt(&mut first, "SELECT nextval('b')"),
+            attempt(&mut second, "SELECT nextval('a')")
+        )
+    };
+    let ended = tokio::time::timeout(Duration::from_secs(20), both).await;
+    let (one, other) = ended.expect("the deadlock ends");
+    assert!(one == REFUSED || other == REFUSED);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_migrations_view_reads_nothing_that_took_a_name_meanwhile() {
     let swap = "ALTER TABLE u RENAME TO retired; ALTER TABLE other RENAME TO u";
     let columns = "ALTER TABLE u RENAME name TO was; ALTER TABLE u ADD name text";
