@@ -36,6 +36,6 @@ answer had changed. So it was left out. `tests/known/z61_a_holder_misses_what_a_
 - Children's writers that read after their insert commit at 40% of their rate beside a holder that commits 20 times a second, and at 20 to 35% beside 70 a second, with waits of
   up to 0.6 s. They get `40001` instead if a query of theirs is volatile. Holders wait for them too, or get `40001` if they cannot run their statements again.
 - With several holders and other children on the same parent too, such a writer can starve: among ten busy clients two of them committed a sixteenth as often as before, and one got `40001` at its timeout.
-  Letting it go ahead of holders that are owed was tried, and did not end waits of seconds.
+  Letting it go ahead of holders that are owed was tried, and did not end waits of seconds. `tests/known/z66_a_childs_writer_starves_beside_holders.py` shows it.
 - `FOR UPDATE` of a row whose `UNIQUE` a key refers to takes one more lookup, and locks that value too, often on another shard.
 - The logs have two new kinds of expectation, so directories are of format 8 and the peers' protocol is 9.
