@@ -5,7 +5,7 @@ Cause: crates/shard/src/service/courtesy.rs.
 """
 from lib import *
 
-SECONDS, TOO_LONG = 10, 3
+SECONDS, TOO_LONG = 10, 1
 cluster = Cluster(3)
 cluster.conn(0).q("CREATE TABLE p (id int PRIMARY KEY); INSERT INTO p VALUES (1); CREATE TABLE c (id int PRIMARY KEY, p int REFERENCES p);"
                   "CREATE TABLE k (id int PRIMARY KEY, n int); INSERT INTO k SELECT g, 0 FROM generate_series(0, 9) g")
