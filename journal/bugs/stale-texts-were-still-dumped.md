@@ -19,7 +19,7 @@ literal gets its offset, and a default gets its parentheses.
   One is now bound only when it is shown (`a_name_is_looked_up_however_long_the_checks_of_all_tables_are`).
 - A table that only an unused `WITH` query reads is not in the bound view. So the view was not reworded when that was altered, and could be dumped before it. This was so before the fix.
   Both now go by the text, which is bound if it has the word `with` (the two tests with `unused_with_query` in their names). A text that went stale so is not mended.
-  Such a table can still be dropped, and the view's dump then does not load (`tests/known/z19_small_differences.py`).
+  Such a table [could also be dropped](an-unused-with-query-held-nothing.md).
 
 **Still open.** These are shown as they are stored: a view whose past is not found, as after a rename of a column in `USING`, or of columns that it reads to each other's names; one that was reworded when it was already wrong, and still binds;
 a `CHECK` or an index that names its table by an old name; a default whose column was retyped; and a cast to an enum that has been dropped.

@@ -6,8 +6,8 @@ CASES = [
     (["SELECT set_config('search_path', '', false)", "SET synchronize_seqscans = off", "SELECT current_schemas(false)"], [("{}",)]),
     # sql/src/ddl/literals.rs: older dumps name what they make later, and have to load.
     (["SET check_function_bodies = off", "CREATE VIEW v AS SELECT 'missing'::regclass::text"], "42P01"),
-    # sql/src/ddl/drop.rs: a `WITH` query that nothing reads is not in the bound view. The view goes on working, but its dump does not load.
-    (["CREATE TABLE u (id int)", "CREATE VIEW w AS WITH unused AS (TABLE u) SELECT 1", "DROP TABLE u"], "2BP01"),
+    # sql/src/ddl/unused.rs: nothing tells whether a `*` that nothing reads had the column when the view was made. The view works, and its dump loads.
+    (["CREATE TABLE u (id int, k int)", "CREATE VIEW w AS WITH unused AS (TABLE u) SELECT 1", "ALTER TABLE u DROP k"], "2BP01"),
 ]
 cluster, wrong = Cluster(1), []
 for statements, expected in CASES:

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tributary_schema::Catalog;
 use tributary_sql::{Statement, apply_ddl, bind, parse};
-use tributary_value::{CatalogCall, Meter, Named, meter};
+use tributary_value::{CatalogCall, Meter, Named, SqlState, meter};
 
 use crate::functions::view_definition;
 use crate::objects::{Kind, relations};
@@ -179,6 +179,58 @@ fn a_view_depends_on_a_table_that_only_an_unused_with_query_reads() {
         crate::rows("pg_catalog.pg_depend", &catalog).unwrap()
     };
     assert_eq!(dependencies("WITH unused AS (TABLE u) SELECT 1"), dependencies("TABLE u"));
+}
+
+#[test]
+fn what_only_an_unused_with_query_reads_is_dropped_with_its_view_or_not_at_all() {
+    for (query, change) in [
+        ("TABLE u", "DROP TABLE u"),
+        ("SELECT k + 1 FROM u", "ALTER TABLE u DROP k"),
+        ("TABLE base", "DROP VIEW base"),
+        ("TABLE base", "DROP TABLE t"),
+        ("TABLE base", "ALTER TABLE t DROP n"),
+        ("SELECT nextval('q')", "DROP SEQUENCE q"),
+    ] {
+        let script = format!(
+            "{TABLES}; CREATE SEQUENCE q; CREATE VIEW base AS SELECT n FROM t;
+            CREATE VIEW v AS WITH unused AS ({query}) SELECT 1; CREATE VIEW above AS TABLE v"
+        );
+        let catalog = apply(Catalog::default(), &script);
+        let Ok(Statement::Ddl(ddl)) = bind(&parse(change).unwrap()[0], &catalog, &[]) else {
+            panic!("it is no DDL")
+        };
+        let refusal = apply_ddl(&catalog, &ddl).err().map(|it| it.state);
+        assert_eq!(refusal, Some(SqlState::DEPENDENT_OBJECTS_STILL_EXIST), "{change}");
+        let views = apply(catalog, &format!("{change} CASCADE")).views;
+        assert!(views.keys().all(|name| name == "base"), "{change}");
+    }
+}
+
+#[test]
+fn an_unused_with_query_holds_nothing_that_it_does_not_need() {
+    let text = "WITH unused AS (SELECT id FROM u), whole AS (TABLE t) SELECT 1 AS one";
+    for changes in [
+        "ALTER TABLE u DROP k",
+        "ALTER TABLE u RENAME TO w; ALTER TABLE w DROP k",
+        "ALTER TABLE t ADD o int; ALTER TABLE t DROP o",
+        "ALTER TABLE u RENAME TO w; CREATE TABLE u (id int); DROP TABLE u",
+    ] {
+        let script = format!("{TABLES}; CREATE VIEW v AS {text}; {changes}");
+        let catalog = apply(Catalog::default(), &script);
+        assert_eq!(meaning(&catalog), describe(&catalog), "{changes}");
+    }
+    let changes = "ALTER TABLE u RENAME TO w; CREATE TABLE u (id int, k int)";
+    apply(with_stale_view("WITH c AS (TABLE u) TABLE c", changes), "DROP TABLE u");
+}
+
+#[test]
+fn a_view_is_reworded_though_a_cascade_changes_a_table_that_it_only_seems_to_name() {
+    let script = "CREATE TABLE t (n int); CREATE TABLE u (id int, k int, s serial);
+        ALTER TABLE t ALTER n SET DEFAULT nextval('u_s_seq');
+        CREATE VIEW v AS WITH c AS (SELECT a FROM u AS x (a, b, d)) TABLE c;
+        ALTER TABLE u DROP s CASCADE";
+    let catalog = apply(Catalog::default(), script);
+    assert_eq!(meaning(&catalog), describe(&catalog));
 }
 
 /// An open bug. The text binds, and reads the same columns.

@@ -129,6 +129,8 @@ pub(crate) struct Wording {
     pub literals: Vec<Literal>,
     /// The oids of the enums that it casts to.
     pub enums: BTreeSet<u32>,
+    /// The `WITH` queries that nothing reads, but for those in the subquery of an expression.
+    pub unused: Vec<Rel>,
 }
 
 pub(crate) struct Binder<'a> {

@@ -202,7 +202,9 @@ impl Binder<'_> {
             self.ctes.push(Cte { name, named, levels, is_volatile, is_used: false });
         }
         let bound = bind(self);
-        self.ctes.truncate(outer);
+        let own = self.ctes.split_off(outer.min(self.ctes.len())).into_iter();
+        let unused = own.filter(|cte| !cte.is_used && cte.levels == 0);
+        self.wording.unused.extend(unused.map(|cte| cte.named.rel));
         bound
     }
 

@@ -133,6 +133,7 @@ impl Editor {
             }
             (Kind::AtDropColumn, _) => {
                 self.drop_column(id, column_of(&table, name)?, cascade)?;
+                self.drop_unused_readers(cascade)?;
                 self.drop_literals(cascade)?;
             }
             (Kind::AtDropConstraint | Kind::AtValidateConstraint, _)

@@ -19,6 +19,7 @@ mod shown;
 mod stale;
 mod table;
 mod texts;
+mod unused;
 mod view;
 mod view_text;
 

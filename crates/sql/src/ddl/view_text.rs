@@ -33,12 +33,16 @@ impl Editor {
             .filter(|it| self.catalog.views.contains_key(&it.name))
             .collect::<Vec<_>>()
         {
-            let altered = changed.iter().find(|(old, _)| may_name(view, old));
-            let sql = altered.and_then(|(old, new)| {
+            let altered = Vec::from_iter(changed.iter().filter(|(old, _)| may_name(view, old)));
+            let sql = altered.first().and_then(|_| {
                 // Or else a stale text would be made to keep its wrong meaning.
                 let mended = mended_view(view, before, 0);
                 let sql = mended.as_ref().unwrap_or(&view.sql);
-                reworded(sql, (old, new), before, &self.catalog).or(mended)
+                // A cascade changes other tables too, and the text may only seem to name them.
+                let text = altered.iter().find_map(|(old, new)| {
+                    reworded(sql, (old, new), before, &self.catalog).filter(|it| it != sql)
+                });
+                text.or(mended)
             });
             if let (Some(sql), Some(view)) = (sql, self.catalog.views.get_mut(&view.name)) {
                 Arc::make_mut(view).sql = sql;
@@ -269,6 +273,10 @@ fn append(text: &mut String, more: &str) {
         text.push(' ');
     }
     *text += more;
+}
+
+pub(super) fn has_stand_in(sql: &str, table: &Table) -> bool {
+    write_column(&table.name).is_ok_and(|name| sql.contains(&format!(" FROM public.{name}) AS ")))
 }
 
 /// A subquery over `new` with the columns of `old`. No view uses one that has been dropped.

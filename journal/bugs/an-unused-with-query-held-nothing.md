@@ -1,0 +1,17 @@
+# What only an unused `WITH` query of a view reads could be dropped
+
+**How it showed.** After `CREATE VIEW w AS WITH unused AS (TABLE u) SELECT 1`, `DROP TABLE u` succeeded. The view went on working, but its dump did not load.
+So it was with a column, a sequence, and a view that went in a cascade.
+
+**Cause.** Drops looked only at the bound view, which lacks such a query.
+
+**Fix.** A drop also binds the text of each view that has the word `with` (`crates/sql/src/ddl/unused.rs`), and fails with `2BP01`, or under `CASCADE` drops the view and its readers.
+A stale text whose names now lead to other tables holds nothing. Old logs are not affected: a gateway applies DDL once, and what is logged is the catalog.
+
+A view was also reworded only for the first changed table that its text seemed to name, as `with` seems to name `t`. A cascade can change several, so each is now tried.
+
+**Test.** In `crates/system/src/tests.rs`: `what_only_an_unused_with_query_reads_is_dropped_with_its_view_or_not_at_all`, `an_unused_with_query_holds_nothing_that_it_does_not_need`
+and `a_view_is_reworded_though_a_cascade_changes_a_table_that_it_only_seems_to_name`.
+
+**Still open.** A column can be dropped if such a query has it only by a `*`, or if the view has been reworded for its table: neither tells what the view first read (`tests/known/z19_small_differences.py`).
+So can a column or sequence if the `WITH` is in the subquery of an expression. A reworded text has `NULL` for the column, and loads unless its type mattered.
