@@ -84,6 +84,7 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
 - A shard that has ever been resumed [may take 15 s longer](bugs/a-late-node-stopped-the-majority.md) to elect a replica that has just restarted, if no other can be elected and a voter has missed a resume or over 64 elections.
 - A node that was missing while a loss was accepted [also stops for entries that were never acknowledged](bugs/late-log-was-erased-after-a-loss.md).
 - Showing a view, or altering its table, [binds its text](bugs/stale-texts-were-still-dumped.md) to see if an earlier release left it stale. Reading `pg_depend` binds each view that has the word `with`.
+- A `DROP` of a relation or a column binds the text of every view that has the word `with`, since [an unused `WITH` query](bugs/an-unused-with-query-held-nothing.md) is only there.
 - The catalogs [bind a definition](bugs/z19-names-paths-and-last-values.md) to show it, if it has a `regclass` or like literal. `DROP TYPE` is refused for more of the uses that PostgreSQL counts.
 - A query that is bound and left waiting [runs at once](bugs/z19-small-differences.md). With `FOR UPDATE` it [runs twice](bugs/z19-portals-that-ran-late.md). One that cannot run early gets `0A000` if its transaction writes to its table before `Execute`, and no cache serves it. No cache serves a query with `current_schema`.
 - A statement of over 32 KiB [gets `40001` if parsing it outlasts its timeout](bugs/a-long-statement-waited-for-its-parser.md), even if it is DDL under the default one.

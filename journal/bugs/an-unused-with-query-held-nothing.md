@@ -9,9 +9,10 @@ So it was with a column, a sequence, and a view that went in a cascade.
 A stale text whose names now lead to other tables holds nothing. Old logs are not affected: a gateway applies DDL once, and what is logged is the catalog.
 
 A view was also reworded only for the first changed table that its text seemed to name, as `with` seems to name `t`. A cascade can change several, so each is now tried.
+And `pg_depend` lacked the primary key that such a query groups by, and the sequences and literals in it, so the view could be dumped before them.
 
-**Test.** In `crates/system/src/tests.rs`: `what_only_an_unused_with_query_reads_is_dropped_with_its_view_or_not_at_all`, `an_unused_with_query_holds_nothing_that_it_does_not_need`
-and `a_view_is_reworded_though_a_cascade_changes_a_table_that_it_only_seems_to_name`.
+**Test.** In `crates/system/src/tests.rs`: `what_only_an_unused_with_query_reads_is_dropped_with_its_view_or_not_at_all`, `an_unused_with_query_holds_nothing_that_it_does_not_need`,
+`a_view_depends_on_a_table_that_only_an_unused_with_query_reads` and `a_view_is_reworded_though_a_cascade_changes_a_table_that_it_only_seems_to_name`.
 
 **Still open.** A column can be dropped if such a query has it only by a `*`, or if the view has been reworded for its table: neither tells what the view first read (`tests/known/z19_small_differences.py`).
-So can a column or sequence if the `WITH` is in the subquery of an expression. A reworded text has `NULL` for the column, and loads unless its type mattered.
+So can a column or sequence if the `WITH` is in the subquery of an expression, where `pg_depend` too knows only of its tables and views. A reworded text has `NULL` for the column, and loads unless its type mattered.

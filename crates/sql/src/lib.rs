@@ -28,8 +28,8 @@ mod trace;
 pub use bind::{Arguments, Bound, Constants, bind, bind_in};
 pub use ddl::{
     Applied, Ddl, FollowUp, Notice, Task, abandon, apply_ddl, build_indexes, check_finished,
-    is_being_altered, reads_column, restart_sequence, shown_check, shown_default, shown_index,
-    shown_view, tables_of, type_in, without_unfinished,
+    is_being_altered, needs_of, reads_column, restart_sequence, shown_check, shown_default,
+    shown_index, shown_view, type_in, without_unfinished,
 };
 pub use parse::{Parsed, parse, parse_in_passing};
 pub use role::RoleChange;

@@ -83,17 +83,20 @@ fn named_in<'r, 'a>(expr: &Expr, relations: &'r [Relation<'a>]) -> Vec<&'r Relat
 }
 
 fn read_by(view: &View, relations: &[Relation], catalog: &Catalog) -> Vec<(i64, i64)> {
-    let tables = tributary_sql::tables_of(view, catalog);
+    let (tables, unused) = tributary_sql::needs_of(view, catalog);
+    let queries = || unused.iter().chain([&view.query.rel]);
     // Grouping by a primary key lets it show the table's other columns.
-    let groups =
-        view.query.rel.any(&|rel| matches!(rel, Rel::Aggregate { groups, .. } if groups.len() > 1));
+    let groups = queries()
+        .any(|it| it.any(&|rel| matches!(rel, Rel::Aggregate { groups, .. } if groups.len() > 1)));
     // Few views use any sequence, and there may be thousands of each.
-    let uses_some = view.query.rel.is_volatile()
-        || view.query.rel.any(&|rel| matches!(rel, Rel::System { .. }));
+    let uses_some =
+        queries().any(|it| it.is_volatile() || it.any(&|rel| matches!(rel, Rel::System { .. })));
     let mut read = Vec::new();
-    view.query.rel.each_expression(0, &mut |expr, _| {
-        read.extend(named_in(expr, relations).iter().map(|it| (PG_CLASS, it.oid)))
-    });
+    for query in queries() {
+        query.each_expression(0, &mut |expr, _| {
+            read.extend(named_in(expr, relations).iter().map(|it| (PG_CLASS, it.oid)))
+        });
+    }
     for relation in relations {
         match &relation.kind {
             Kind::View(other) if view.views.contains(&other.name) => {
@@ -104,7 +107,9 @@ fn read_by(view: &View, relations: &[Relation], catalog: &Catalog) -> Vec<(i64, 
                 let key = constraints.iter().find(|it| groups && it.kind == "p");
                 read.extend(key.map(|key| (PG_CONSTRAINT, key.oid)));
             }
-            Kind::Sequence(sequence) if uses_some && sequence.is_used_by(&view.query.rel) => {
+            Kind::Sequence(sequence)
+                if uses_some && queries().any(|it| sequence.is_used_by(it)) =>
+            {
                 read.push((PG_CLASS, relation.oid))
             }
             _ => {}

@@ -175,10 +175,19 @@ fn a_view_with_thousands_of_literals_is_shown_within_what_an_expression_may_take
 #[test]
 fn a_view_depends_on_a_table_that_only_an_unused_with_query_reads() {
     let dependencies = |query: &str| {
-        let catalog = apply(Catalog::default(), &format!("{TABLES}; CREATE VIEW v AS {query}"));
-        crate::rows("pg_catalog.pg_depend", &catalog).unwrap()
+        let script = format!("{TABLES}; CREATE SEQUENCE q; CREATE VIEW v AS {query}");
+        crate::rows("pg_catalog.pg_depend", &apply(Catalog::default(), &script)).unwrap()
     };
-    assert_eq!(dependencies("WITH unused AS (TABLE u) SELECT 1"), dependencies("TABLE u"));
+    for query in [
+        "TABLE u",
+        "SELECT id, k FROM u GROUP BY id",
+        "SELECT nextval('q')",
+        "TABLE q",
+        "SELECT 'u'::regclass::text",
+    ] {
+        let unused = format!("WITH unused AS ({query}) SELECT 1");
+        assert_eq!(dependencies(&unused), dependencies(query), "{query}");
+    }
 }
 
 #[test]

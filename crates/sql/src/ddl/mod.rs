@@ -37,7 +37,7 @@ pub use self::lineage::reads_column;
 pub use self::literals::type_in;
 pub(crate) use self::names::has_own_constraint;
 pub use self::sequence::restart_sequence;
-pub use self::shown::{shown_check, shown_default, shown_index, shown_view, tables_of};
+pub use self::shown::{needs_of, shown_check, shown_default, shown_index, shown_view};
 use crate::Parsed;
 use crate::ast::{self, N, pg};
 use crate::bind::Literal;

@@ -9,7 +9,8 @@
 use std::cell::{Cell, LazyCell};
 
 use tributary_schema::{
-    Catalog, Column, DATABASE, IndexText, Table, TableId, View, public_name, qualified, schema_name,
+    Catalog, Column, DATABASE, IndexText, Rel, Table, TableId, View, public_name, qualified,
+    schema_name,
 };
 use tributary_value::{Named, Type, meter};
 
@@ -33,12 +34,13 @@ pub fn shown_view(view: &View, catalog: &Catalog) -> String {
     shown(&sql, catalog, wording, |_, name| name == view.name, looked_up_late)
 }
 
-/// Those that have to be there for its text to load. A `WITH` query that nothing reads is in the text alone.
-pub fn tables_of(view: &View, catalog: &Catalog) -> Vec<TableId> {
+/// The tables that have to be there for its text to load, and the `WITH` queries that are in the text alone.
+pub fn needs_of(view: &View, catalog: &Catalog) -> (Vec<TableId>, Vec<Rel>) {
     let has_with = view.sql.to_ascii_lowercase().contains("with");
     let bound = has_with.then(|| meaning(&view.sql, catalog)).flatten();
-    let named = bound.into_iter().flat_map(|(_, wording)| wording.mentions).map(|it| it.table);
-    view.query.rel.tables().into_iter().chain(named).collect()
+    let Wording { mentions, unused, .. } = bound.map(|it| it.1).unwrap_or_default();
+    let named = mentions.into_iter().map(|it| it.table);
+    (view.query.rel.tables().into_iter().chain(named).collect(), unused)
 }
 
 /// A dump sets defaults before it loads the rows, and makes indexes after.
