@@ -6,7 +6,7 @@ So it was with a column, a sequence, and a view that went in a cascade.
 **Cause.** Drops looked only at the bound view, which lacks such a query.
 
 **Fix.** A drop also binds the text of each view that has the word `with` (`crates/sql/src/ddl/unused.rs`), and fails with `2BP01`, or under `CASCADE` drops the view and its readers.
-A stale text whose names now lead to other tables holds nothing. Old logs are not affected: a gateway applies DDL once, and what is logged is the catalog.
+A stale text holds nothing if the queries that are read now lead to other tables. Old logs are not affected: a gateway applies DDL once, and what is logged is the catalog.
 
 A view was also reworded only for the first changed table that its text seemed to name, as `with` seems to name `t`. A cascade can change several, so each is now tried.
 And `pg_depend` lacked the primary key that such a query groups by, and the sequences and literals in it, so the view could be dumped before them.
@@ -15,4 +15,7 @@ And `pg_depend` lacked the primary key that such a query groups by, and the sequ
 `a_view_depends_on_a_table_that_only_an_unused_with_query_reads` and `a_view_is_reworded_though_a_cascade_changes_a_table_that_it_only_seems_to_name`.
 
 **Still open.** A column can be dropped if such a query has it only by a `*`, or if the view has been reworded for its table: neither tells what the view first read (`tests/known/z19_small_differences.py`).
-So can a column or sequence if the `WITH` is in the subquery of an expression, where `pg_depend` too knows only of its tables and views. A reworded text has `NULL` for the column, and loads unless its type mattered.
+So can a column or sequence if the `WITH` is in a `LATERAL` subquery or that of an expression, where `pg_depend` too knows only of its tables and views. A reworded text has `NULL` for the column, and loads unless its type mattered.
+
+Two drops that PostgreSQL allows now get `2BP01`, or under `CASCADE` take the view. One is of a sequence that such a query names only as text, as in `nextval('q'::text)`, which any other query of a view holds too.
+The other is of a table that has taken the name of one that only such a query reads, if an earlier release renamed that one: the text is all that is left to go by. Drop the view and make it again.
