@@ -8,6 +8,8 @@ CASES = [
     (["SET check_function_bodies = off", "CREATE VIEW v AS SELECT 'missing'::regclass::text"], "42P01"),
     # sql/src/ddl/unused.rs: nothing tells whether a `*` that nothing reads had the column when the view was made. The view works, and its dump loads.
     (["CREATE TABLE u (id int, k int)", "CREATE VIEW w AS WITH unused AS (TABLE u) SELECT 1", "ALTER TABLE u DROP k"], "2BP01"),
+    # The same: a sequence that is named as a text is bound like any other, so the view holds it.
+    (["CREATE SEQUENCE q", "CREATE VIEW x AS WITH unused AS (SELECT nextval('q'::text)) SELECT 1", "DROP SEQUENCE q"], []),
 ]
 cluster, wrong = Cluster(1), []
 for statements, expected in CASES:

@@ -232,6 +232,14 @@ fn an_unused_with_query_holds_nothing_that_it_does_not_need() {
     apply(with_stale_view("WITH c AS (TABLE u) TABLE c", changes), "DROP TABLE u");
 }
 
+/// An open bug. Only the stale text says what that query read.
+#[test]
+#[should_panic(expected = "view v")]
+fn a_stale_unused_with_query_does_not_hold_the_table_that_took_its_name() {
+    let changes = "ALTER TABLE u RENAME TO w; CREATE TABLE u (id int, k int)";
+    apply(with_stale_view("WITH unused AS (TABLE u) SELECT 1 AS one", changes), "DROP TABLE u");
+}
+
 #[test]
 fn a_view_is_reworded_though_a_cascade_changes_a_table_that_it_only_seems_to_name() {
     let script = "CREATE TABLE t (n int); CREATE TABLE u (id int, k int, s serial);
