@@ -6,4 +6,4 @@
 
 **Fix.** Each knows how many savepoints it was bound under, and ends with those or with the transaction (`gateway/src/wire/portal.rs`).
 
-**Test.** `crates/node/tests/sessions.rs`: `a_portal_ends_with_its_transaction_or_savepoint`.
+**Test.** `crates/node/tests/sessions/portals.rs`: `a_portal_ends_with_its_transaction_or_savepoint`.

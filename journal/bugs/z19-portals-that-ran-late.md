@@ -12,7 +12,7 @@
 **Cost.** A query with `FOR UPDATE` runs twice if anything comes between its `Bind` and its `Execute`. A portal that runs late is not served by a cache. It gets `40001` if
 its epoch is forgotten while a later portal waits. A connection's portals may hold up to twice as much as before, within the node's room.
 
-**Test.** `crates/node/tests/sessions.rs`: `a_portal_that_runs_late_shows_no_later_state_than_the_next`, and the seven that follow it. `gateway/src/wire/rows.rs`: `an_unfetched_row_does_not_keep_the_whole_result_alive`.
+**Test.** `crates/node/tests/sessions/portals.rs`: `a_portal_that_runs_late_shows_no_later_state_than_the_next`, and the seven that follow it. `gateway/src/wire/rows.rs`: `an_unfetched_row_does_not_keep_the_whole_result_alive`.
 
 **Tried against it.** Random exchanges of `Bind`, `Execute` with and without a limit, savepoints and writes, over joins, views and `WITH`, were compared with PostgreSQL message for message. With
 the transaction's own writes, they differed only by `0A000`: 6% of them, where it had been 23%, and another 3% had given other rows. With another's writes, they differed as below, and in when a conflict is told.

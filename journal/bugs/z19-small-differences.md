@@ -22,7 +22,7 @@
 a query with `current_schema`. The note is one more entry among the catalog's texts, so no format changed.
 
 **Test.** `crates/sim/tests/sim/answers.rs`: `rare_forms_are_read_as_in_postgresql`, `added_columns_keep_their_written_order`, and the six that follow it.
-`crates/node/tests/sessions.rs`: `a_copy_sets_what_its_defaults_set_and_takes_rows_without_columns`, `a_portal_sees_no_write_that_follows_its_bind`,
+`crates/node/tests/sessions.rs` and `sessions/portals.rs`: `a_copy_sets_what_its_defaults_set_and_takes_rows_without_columns`, `a_portal_sees_no_write_that_follows_its_bind`,
 `a_result_that_no_portal_may_hold_waits_for_its_execute`.
 
 **Tried against it.** 6,500 random exchanges of `Bind`, `Execute` with and without a limit, `Flush`, `Sync`, `Close`, writes and savepoints, at each isolation
