@@ -762,3 +762,50 @@ None of these gave a wrong answer or lost a write that it had to keep. Each *swe
 2. `SELECT 1`, and a small write of one row that reads nothing, took at most 1.8 s. Other small writes took up to 7.9 s, or 9.7 s in a run with other priorities, and an `INSERT` with 20,000 rows in its text took 18.8 s. The node's threads were looked at twice while a small write was 2 s overdue.
    Both times it was reading the node's own replica, which a statement does on its own task, where no timer can end it. Once it was scanning a page. Once the readers waited for the store's `layers` lock, whose holder waited for RocksDB's mutex, which a
    flush of low priority seemed to have. 48223, 48224 and 48240 ran twice, side by side, and 48241 once, to try ordinary priorities for the threads aside or for the store's. Neither ended it. That [is open](bugs/x92-a-starved-node-outlives-the-timeout.md). The long `INSERT` [waited for its parser](bugs/a-long-statement-waited-for-its-parser.md), which has since been fixed.
+
+## `2ae0099`
+
+A release build, made after the last fix, with new seeds, by a tenth checker who had written none of the server. **All 23 runs kept every promise that they judge.** No seed was repeated.
+Three ran at a time on eighteen cores of their own, and the last alone. The known bugs' original scripts and the simulator's seeds ran on the other cores. The outside checker was mended as before.
+
+| tool | seed | nodes | seconds | options | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| history | 49101 | 3 | 50 | `--foreign-keys --traps --migrations --joins` | 26 | kept |
+| outside | 49102 | 5 | 45 | `--search` | 26 | kept |
+| history | 49103 | 3 | 45 | `--follow --joins --foreign-keys` | 26 | kept |
+| history | 49104 | 12 | 45 | `--traps --foreign-keys` | 32 | kept |
+| outside | 49105 | 1 | 30 | `--search --faults proc,io,power` | 33 | kept |
+| history | 49106 | 1 | 25 | `--traps --migrations --joins --foreign-keys` | 35 | kept |
+| history | 49107 | 5 | 45 | `--fault storm --foreign-keys --migrations --backups` | 33 | kept |
+| outside | 49108 | 5 | 40 | `--search --loads bank,uniq,trunc,mig,ddl,evict,seq,copyout,twin,backup,copyin,bulk --bulk-mb 20 --bulk-pause 1000` | 34 | kept |
+| history | 49109 | 8 | 40 | `--shards 2 --fault old-disks --migrations --foreign-keys` | 39 | kept |
+| history | 49110 | 5 | 45 | `--follow --joins --fault storm` | 34 | kept |
+| outside | 49111 | 12 | 40 | `--search` | 31 | kept |
+| history | 49112 | 3 | 35 | `--fault isolate --foreign-keys --traps` | 32 | kept |
+| history | 49113 | 5 | 40 | `--secure --backups --foreign-keys --migrations` | 38 | kept |
+| outside | 49114 | 3 | 40 | `--search --rude` | 44 | kept |
+| history | 49115 | 5 | 35 | `--fault lost-shard --foreign-keys --joins --migrations` | 42 | kept |
+| history | 49116 | 12 | 35 | `--shards 4 --fault empty-disks --traps search,constrain` | 36 | kept |
+| history | 49117 | 5 | 40 | `--fault kill --traps sum --joins --cache-memory 512KiB --ballast 5000` | 35 | kept |
+| outside | 49118 | 3 | 35 | `--search --slow-sync 5 --faults power,proc,disk` | 33 | kept |
+| history | 49119 | 3 | 30 | `--follow --joins --fault cut-postgres` | 35 | kept |
+| history | 49120 | 3 | 35 | `--fault split-kill --foreign-keys --migrations --traps sum` | 33 | kept |
+| history | 49121 | 5 | 30 | `--fault stutter --traps sum,search --joins --foreign-keys` | 30 | kept |
+| history | 49122 | 3 | 30 | `--fault corrupt --foreign-keys --joins` | 28 | kept |
+| history | 49123 | 40 | 60 | `--joins` | 24 | kept |
+
+Freshness was at most 18 ms at p99, and 28 ms in front of a PostgreSQL. Writes resumed within 1.03 s of the loss of a node.
+One backup, in 49108, did not finish: the checker, which holds it to 400 KB a second, ended it after 90 s. Its count of rows had begun again twice amid the faults. Only the start of its output was kept,
+so whether it was still advancing is not known. The other 21 were right.
+
+### Aimed by hand at `2ae0099`
+
+In each *upgrade*, twelve writers and three readers run against three nodes of `2f42f51`. One node is killed, and up to 1.5 s later the others are stopped. This build starts on their directories, under the same load.
+Then every node's tables are held against each write's reply, and its indexes and caches against scans. So they are again after all three are killed and restarted.
+
+| seed | nodes | what | verdict |
+| --- | --- | --- | --- |
+| | 3, 7 | the case that `2f42f51` failed: a process paused between the handshake of a `Reads` connection and its first packet, and then [replaced](bugs/calls-went-to-a-paused-process-that-was-replaced.md) | kept. In 284 rounds, no statement failed or took over 1.5 s |
+| | 3 | the same on `2f42f51`, side by side | **Calls still went to it,** in each of 20 rounds, as before |
+| 49201 to 49204 | 3 | four upgrades, with 84,274 acknowledged writes, and races for `UNIQUE` values throughout. Then 3,600 lookups and cached reads, every `UNIQUE` value of one table looked up, and 4,800 duplicates tried | kept. All nodes were up within 1.4 s, and every duplicate was refused |
+| 49205 | 1 | a test of the outside checker itself: `--lying-sync --faults power`, whose disk drops what it said that it had synced | it reported the lost writes, as it must. It was ended after 80 s with no last verdict, as the node refused its damaged store |
