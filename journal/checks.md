@@ -809,3 +809,11 @@ Then every node's tables are held against each write's reply, and its indexes an
 | | 3 | the same on `2f42f51`, side by side | **Calls still went to it,** in each of 20 rounds, as before |
 | 49201 to 49204 | 3 | four upgrades, with 84,274 acknowledged writes, and races for `UNIQUE` values throughout. Then 3,600 lookups and cached reads, every `UNIQUE` value of one table looked up, and 4,800 duplicates tried | kept. All nodes were up within 1.4 s, and every duplicate was refused |
 | 49205 | 1 | a test of the outside checker itself: `--lying-sync --faults power`, whose disk drops what it said that it had synced | it reported the lost writes, as it must. It was ended after 80 s with no last verdict, as the node refused its damaged store |
+
+### The original scripts, and the test suite on a busy machine
+
+Of the outside check's 105 scripts, 104 pass on `2ae0099`. The other, f5, waits for a statement that [f1's fix](bugs/f1-create-cache-ran-a-strangers-code.md) no longer sends. b2, t5 and t13 now prove less than they did, since they look in the catalogs
+for a constraint that is half built, and [that is no longer shown](bugs/a-failed-alter-was-seen-and-dumped.md). The project's own tests still reach that moment.
+
+One run of `scripts/test`, on the way to that commit, shared its cores and its disk with up to eight other builds and their tests, at a load of 50 to 120. Four tests failed, all for time, and none was changed. Three were fault tests that did too little
+to tell. Two of those also broke `Resumes`, by about 11 s: their writes have a timeout of 0.5 s, and the median write took that long from before the kill until after the node was back. In the fourth, reads were seconds behind their schedule. The next run passed.
