@@ -1,21 +1,21 @@
 # What the fixes since `cad0be8` cost
 
 Searching writes, row locks and `REPEATABLE READ` now take about a millisecond more, and an upgrade needs all nodes stopped. Each [bug's file](bugs) has its own cost; this page gathers those
-that most users will meet. Throughput and the p99 of writes did not change by more than runs differ.
+that most users will meet. Throughput and the p99 of writes are no worse.
 
 ## Throughput
 
 `tributary bench --generator-cores 14 --duration 20 --check-keys 3000`, each commit with its own generator and a profile of its own code. They took turns on an idle 32-core virtual machine, and these are all the runs.
 
-| | `cad0be8` | `13f548e` |
-| --- | --- | --- |
-| reads/s/core | 25,540, **22,249**, 11,067 | 23,168, **22,716**, 21,362 |
-| write p99, ms | 28.1, **23.2**, 20.9 | 20.5, 22.1, **21.2** |
-| hits, % | 87.4, 87.3, 87.1 | 87.1, 86.8, 87.1 |
-| stale or wrong answers | 0 | 0 |
+| | `cad0be8` | `13f548e` | `cad0be8`, a day later | `2ae0099`, the last fix |
+| --- | --- | --- | --- | --- |
+| reads/s/core | 25,540, **22,249**, 11,067 | 23,168, **22,716**, 21,362 | **20,489**, 20,505, 15,675 | **25,734**, 26,888, 22,514 |
+| write p99, ms | 28.1, **23.2**, 20.9 | 20.5, 22.1, **21.2** | 43.0, **24.9**, 22.1 | **22.5**, 22.5, 21.2 |
+| hits, % | 87.4, 87.3, 87.1 | 87.1, 86.8, 87.1 | 87.6, 87.2, 87.0 | 87.0, 87.1, 87.0 |
+| stale or wrong answers | 0 | 0 | 0 | 0 |
 
-In the third run of `cad0be8` the machine's CPUs waited 52 s for their host, and under 2 s in every other. Without that run, the later commit's mean is 6% lower, and the ranges still overlap.
-The fixes after `13f548e` were not measured.
+In each third run of `cad0be8` the machine's CPUs waited for their host, for 52 and 24 s, and under 2 s in every other. `13f548e` was a little slower than the runs beside it, and `2ae0099` a quarter faster.
+But `cad0be8` itself ranges from 20,500 to 25,500 without those two, so this shows no cost, and no gain either.
 
 ## Time
 
@@ -89,7 +89,7 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
   | 100 ms | 210 → 302 ms | 210 → 302 ms | 599 → 600 ms | 462 → 461 ms |
 
   The p99 rose most for 20 writers on one shard at 20 ms, from 126 to 200 ms. For writers that pause for up to 300 ms, no mean rose by more than 6%.
-- There too, an `EXPLAIN` that PostgreSQL answers waits as a commit does. After PostgreSQL has run a query or a write, the session's next cached read or prepared `BEGIN` [has its prepared statements listed](bugs/x44-functions-that-act-unseen.md): about 3 µs each.
+- In front of a PostgreSQL, an `EXPLAIN` that PostgreSQL answers waits as a commit does. After PostgreSQL has run a query or a write, the session's next cached read or prepared `BEGIN` [has its prepared statements listed](bugs/x44-functions-that-act-unseen.md): about 3 µs each.
 - A shard that has ever been resumed [may take 15 s longer](bugs/a-late-node-stopped-the-majority.md) to elect a replica that has just restarted, if no other can be elected and a voter has missed a resume or over 64 elections.
 - A node that was missing while a loss was accepted [also stops for entries that were never acknowledged](bugs/late-log-was-erased-after-a-loss.md).
 - Showing a view, or altering its table, [binds its text](bugs/stale-texts-were-still-dumped.md) to see if an earlier release left it stale. Reading `pg_depend` binds each view that has the word `with`.
