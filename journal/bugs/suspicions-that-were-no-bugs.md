@@ -12,7 +12,7 @@
   `where_messages_are_lost_only_a_node_that_was_waited_for_in_vain_misses_a_write` is the test.
 - **That test failed on 4 of 16 network seeds,** with a miss 12 to 102 ms after the write was sent. The test was wrong, since it took the epoch that was waited for to be the first write's that the node lacked.
   In three, the root had waited its 160 ms over the epoch before, which the node came to have. Both warnings were lost, then its answer and the next frame, and a node is not waited for again until it is heard.
-  In the fourth, the wait was over an epoch that held no acknowledged write. The test now counts from the first epoch that the node lacked or that was not yet unanimous.
+  In the fourth, the wait was over an epoch that held no acknowledged write. The test now counts from the first epoch that the node lacked or that was not yet unanimous. It makes its earlier check too, which holds for its own seed.
   On two more seeds of 200, a node that trailed heard nothing for 350 ms, and its read then gave up, as that of a node that is cut off does. So such a read's own wait counts too.
   The workload, the seed and the 160 ms are the same. It still fails if warnings are not waited on, or if a node that is warned does not trail.
   A review found that it then passed if a trailing read gave up after only 170 ms, which the first test caught. Such a read may now miss only an epoch that began 350 ms before its answer.

@@ -665,6 +665,7 @@ async fn where_messages_are_lost_only_a_node_that_was_waited_for_in_vain_misses_
         }
     });
     let write_and_read = async {
+        let mut sent = BTreeMap::new();
         for turn in 0..3000 {
             sleep(MS).await;
             while clusters
@@ -677,6 +678,7 @@ async fn where_messages_are_lost_only_a_node_that_was_waited_for_in_vain_misses_
             let Ok(written) = connections[turn % 3].execute(WRITE, &[]).await else { continue };
             let epoch = connections[turn % 3].epoch();
             begun.borrow_mut().insert(epoch, started);
+            sent.insert(epoch, started);
             for (node, reader) in connections.iter_mut().enumerate() {
                 let (newest, asked) = (clusters[node].newest(), Instant::now());
                 let trails = clusters[node].is_trailing();
@@ -688,6 +690,10 @@ async fn where_messages_are_lost_only_a_node_that_was_waited_for_in_vain_misses_
                         false => (asked - begun.borrow()[&newest.min(answered).next()], 160 * MS),
                     };
                     assert!(waited >= least, "node {node} was given {waited:?} for {epoch:?}");
+                    // This asks more than is promised, and holds for this seed but not for all.
+                    let first_lacked = sent.range(newest.next()..).next();
+                    let waited = asked - *first_lacked.expect("it had the write").1;
+                    assert!(waited >= 160 * MS, "node {node} was given {waited:?} for {epoch:?}");
                     misses += 1;
                 }
             }
