@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_schema::{Catalog, Query, Table, TableId, Unique};
-use tributary_shard::{OnDuplicate, Op, Verb, Written, duplicate};
+use tributary_shard::{OnDuplicate, Op, Verb, Written, duplicated};
 use tributary_value::{Row, SqlError, SqlResult, key};
 
 use crate::ambient::{Ambience, Tape, clock};
@@ -242,9 +242,9 @@ impl<'a> Builder<'a> {
                 || holder.as_ref().is_some_and(|it| claimant(it) != claimant(&claim))
             {
                 if !self.is_mending {
-                    return Err(duplicated(claims, &claim));
+                    return Err(duplicated(&target.table, claims, &claim));
                 }
-                self.duplicate.get_or_init(|| duplicated(claims, &claim));
+                self.duplicate.get_or_init(|| duplicated(&target.table, claims, &claim));
             } else if holder.is_none() {
                 if !self.is_mending {
                     check_key(claims, &claim)?;
@@ -254,14 +254,5 @@ impl<'a> Builder<'a> {
             }
         }
         Ok(ops)
-    }
-}
-
-pub(crate) fn duplicated(claims: &Table, claim: &Row) -> SqlError {
-    let error = duplicate(claims, claim);
-    SqlError {
-        message: format!("could not create unique index \"{}\"", claims.key_name),
-        detail: error.detail.as_ref().map(|it| it.replace(") already exists.", ") is duplicated.")),
-        ..error
     }
 }

@@ -116,6 +116,13 @@ impl Catalog {
         self.tables.values().find(|table| !table.hidden && table.name == name)
     }
 
+    /// The table whose claims `table` holds, if it holds any, and otherwise `table`.
+    pub fn claimant<'a>(&'a self, table: &'a Table) -> &'a Table {
+        let claims_here = |it: &&Arc<Table>| it.uniques.iter().any(|it| it.claims == table.id);
+        let found = table.hidden.then(|| self.tables.values().find(claims_here));
+        found.flatten().map_or(table, |claimant| claimant)
+    }
+
     /// It goes through all the caches.
     pub fn cache_named(&self, name: &str) -> Option<&Arc<Cache>> {
         self.caches.values().find(|cache| cache.name == name)

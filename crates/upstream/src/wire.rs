@@ -186,7 +186,7 @@ impl Message {
                 b'C' => error.state = value.try_into().map_or(error.state, SqlState),
                 b'M' => error.message = text,
                 b'D' => error.detail = Some(text),
-                b'H' => error.hint = Some(text),
+                b'H' => error.hint = Some(text.into()),
                 _ => {}
             }
         }

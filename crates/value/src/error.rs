@@ -1,4 +1,6 @@
 //! The errors that a client sees.
+//!
+//! Invariant: texts are for people. What a program acts on is in [`SqlState`], [`Subject`] and [`Cause`].
 
 use std::fmt;
 
@@ -109,9 +111,36 @@ pub struct SqlError {
     pub state: SqlState,
     pub message: String,
     pub detail: Option<String>,
-    pub hint: Option<String>,
+    pub hint: Option<Box<str>>,
     /// The character of the statement that is at fault, counted from 1.
     pub position: Option<u32>,
+    pub subject: Option<Box<Subject>>,
+    pub cause: Option<Cause>,
+}
+
+/// What a broken constraint's error is about, which applications read from fields of their own.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Subject {
+    pub table: String,
+    pub column: Option<String>,
+    pub constraint: Option<String>,
+}
+
+/// Tells an error that some caller of ours handles from others with the same [`SqlState`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Cause {
+    /// A [contained](crate::panics::contain) panic, here or on the node that the error came from.
+    Panic,
+    /// The statement has done nothing, and has to wait for an unfinished `ALTER TABLE`.
+    TableBeingAltered,
+    /// The statement has done nothing, and only has to be bound again.
+    CatalogChanged,
+    /// A shard no longer has the epoch, table or source that was to be read.
+    Overtaken,
+    /// A node had too many reads to take this one.
+    Overloaded,
+    /// A fill failed only because of the memory that others hold.
+    NoRoomToFill,
 }
 
 pub type SqlResult<T> = Result<T, SqlError>;
@@ -129,7 +158,16 @@ impl SqlError {
     pub const MAX_TEXT_BYTES: usize = 8 << 10;
 
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {
-        Self { state, message: shortened(message.into()), detail: None, hint: None, position: None }
+        let message = shortened(message.into());
+        Self {
+            state,
+            message,
+            detail: None,
+            hint: None,
+            position: None,
+            subject: None,
+            cause: None,
+        }
     }
 
     pub fn refused(reason: impl Into<String>) -> Self {
@@ -145,7 +183,27 @@ impl SqlError {
     }
 
     pub fn with_hint(self, hint: impl Into<String>) -> Self {
-        Self { hint: Some(hint.into()), ..self }
+        Self { hint: Some(hint.into().into()), ..self }
+    }
+
+    pub fn about_constraint(self, table: &str, constraint: &str) -> Self {
+        let subject =
+            Subject { table: table.into(), column: None, constraint: Some(constraint.into()) };
+        Self { subject: Some(Box::new(subject)), ..self }
+    }
+
+    pub fn about_column(self, table: &str, column: &str) -> Self {
+        let subject =
+            Subject { table: table.into(), column: Some(column.into()), constraint: None };
+        Self { subject: Some(Box::new(subject)), ..self }
+    }
+
+    pub fn because(self, cause: Cause) -> Self {
+        Self { cause: Some(cause), ..self }
+    }
+
+    pub fn is(&self, cause: Cause) -> bool {
+        self.cause == Some(cause)
     }
 
     /// Something that only a bug of ours can cause, but that need not stop the node.

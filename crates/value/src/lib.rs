@@ -35,7 +35,7 @@ pub mod wire;
 pub use ambient::{Ambient, AmbientCall, CatalogCall};
 pub use datetime::zone::{Zone, ZoneOp};
 pub use enumeration::Enum;
-pub use error::{SqlError, SqlResult, SqlState};
+pub use error::{Cause, SqlError, SqlResult, SqlState, Subject};
 pub use eval::Scope;
 pub use expr::{Comparison, Expr};
 pub use function::{ArrayOp, Function, JsonOp, MathOp, PatternOp, TextOp, TimeOp, row_count};

@@ -14,7 +14,7 @@
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use crate::{SqlError, SqlResult, SqlState};
+use crate::{Cause, SqlError, SqlResult};
 
 const MESSAGE: &str = "the statement met a bug in Tributary, which a node has logged";
 
@@ -44,7 +44,7 @@ pub fn contain<T>(work: impl FnOnce() -> SqlResult<T>) -> SqlResult<T> {
     let outcome = catch_unwind(AssertUnwindSafe(work));
     match (outcome, PLACE.replace(Place::Exposed)) {
         (Ok(result), _) => result,
-        (Err(_), Place::Claimed) => Err(SqlError::internal(MESSAGE)),
+        (Err(_), Place::Claimed) => Err(SqlError::internal(MESSAGE).because(Cause::Panic)),
         (Err(panic), _) => resume_unwind(panic),
     }
 }
@@ -85,6 +85,6 @@ pub fn claim() -> bool {
 impl SqlError {
     /// Whether it stands for a contained panic, here or on the node that it came from.
     pub fn is_panic(&self) -> bool {
-        self.state == SqlState::INTERNAL_ERROR && self.message.starts_with(MESSAGE)
+        self.is(Cause::Panic)
     }
 }

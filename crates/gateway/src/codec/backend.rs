@@ -6,7 +6,7 @@ use tributary_value::wire::{self, Format};
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Type, Zone, panics};
 
 use super::frontend::Body;
-use super::{Subject, is_instant};
+use super::is_instant;
 
 /// The messages that have no body.
 #[derive(Clone, Copy)]
@@ -216,8 +216,8 @@ impl Output {
         self.message(b'S', |body| [name, value].iter().for_each(|text| put_string(body, text)));
     }
 
-    pub fn error(&mut self, error: &SqlError, subject: &Subject) {
-        self.diagnostic_about(b'E', "ERROR", error, subject);
+    pub fn error(&mut self, error: &SqlError) {
+        self.diagnostic(b'E', "ERROR", error);
     }
 
     pub fn fatal(&mut self, error: &SqlError) {
@@ -233,10 +233,7 @@ impl Output {
     }
 
     fn diagnostic(&mut self, tag: u8, severity: &str, error: &SqlError) {
-        self.diagnostic_about(tag, severity, error, &Subject::default());
-    }
-
-    fn diagnostic_about(&mut self, tag: u8, severity: &str, error: &SqlError, subject: &Subject) {
+        let subject = error.subject.as_deref();
         let position = error.position.map(|position| position.to_string());
         let fields = [
             (b'S', Some(severity)),
@@ -246,10 +243,10 @@ impl Output {
             (b'D', error.detail.as_deref()),
             (b'H', error.hint.as_deref()),
             (b'P', position.as_deref()),
-            (b's', subject.table.and(Some("public"))),
-            (b't', subject.table),
-            (b'c', subject.column),
-            (b'n', subject.constraint),
+            (b's', subject.and(Some("public"))),
+            (b't', subject.map(|it| &*it.table)),
+            (b'c', subject.and_then(|it| it.column.as_deref())),
+            (b'n', subject.and_then(|it| it.constraint.as_deref())),
         ];
         self.message(tag, |body| {
             for (code, text) in fields.into_iter().filter_map(|(code, text)| Some((code, text?))) {

@@ -12,12 +12,10 @@ use std::time::Duration;
 
 use tributary_epoch::{Cluster, Epoch};
 use tributary_schema::{Catalog, Rel};
-use tributary_value::{SqlError, SqlResult};
+use tributary_value::{Cause, SqlError, SqlResult};
 
 use super::block::{Block, Blocks};
 use super::caller::Caller;
-
-const OUTDATED: &str = "the catalog changed while the statement was starting";
 
 /// A read that a shard has overtaken starts again after this long,
 pub const OVERTAKEN_PAUSE: Duration = Duration::from_millis(20);
@@ -26,12 +24,13 @@ pub const OVERTAKEN_PATIENCE: Duration = Duration::from_secs(2);
 
 /// See [`is_outdated`].
 pub fn outdated() -> SqlError {
-    SqlError::refused(OUTDATED)
+    SqlError::refused("the catalog changed while the statement was starting")
+        .because(Cause::CatalogChanged)
 }
 
 /// Whether the statement has done nothing yet, and only has to be bound again.
 pub fn is_outdated(error: &SqlError) -> bool {
-    error.message == OUTDATED
+    error.is(Cause::CatalogChanged)
 }
 
 /// [`epoch_now`], once this node has caught up with the session and the catalog.

@@ -394,7 +394,7 @@ fn precedes_effects(error: &SqlError, query: &Query, params: &[Value]) -> bool {
     let is_cause = |expr: &Expr| {
         expr.is_row_independent()
             && expr.is_deterministic()
-            && expr.eval(&[], &Scope::new(params)).is_err_and(|own| own.message == error.message)
+            && expr.eval(&[], &Scope::new(params)).is_err_and(|own| own == *error)
     };
     let has_cause =
         || query.rel.any(&|rel| rel.expressions().iter().any(|it| it.contains(&is_cause)));

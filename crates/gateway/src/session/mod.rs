@@ -52,11 +52,10 @@ use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_query::{Schedule, SessionState};
 use tributary_schema::{Catalog, Query};
-use tributary_shard::ReadError;
 use tributary_sql::{Arguments, Statement};
 use tributary_value::heap::Claim;
 use tributary_value::wire::Format;
-use tributary_value::{Expr, SqlError, SqlResult, SqlState, Value};
+use tributary_value::{Cause, Expr, SqlError, SqlResult, SqlState, Value};
 
 use self::block::Blocks;
 use self::caller::Caller;
@@ -86,7 +85,7 @@ use self::statements::{Binder, Named, as_told, same_result};
 pub(crate) use self::statements::{Held, Name};
 use self::write::{Deferred, Writer};
 use crate::Shared;
-use crate::codec::{Output, Subject, Tag, Unsent};
+use crate::codec::{Output, Tag, Unsent};
 use crate::prepared::Prepared;
 use crate::sampler::Countdown;
 
@@ -337,7 +336,7 @@ impl Session {
     /// it. The read can then start again, unless it has a snapshot or failed for taking so long.
     fn is_overtaken(&self, error: &SqlError, began: Instant) -> bool {
         let is_free = |block: &block::Block| block.pinned.is_none() && block.migration.is_none();
-        [ReadError::TooOld, ReadError::Gone].into_iter().any(|it| *error == it.into())
+        error.is(Cause::Overtaken)
             && self.blocks.open.as_deref().is_none_or(is_free)
             && began.elapsed() < catalog::OVERTAKEN_PATIENCE
             && !self.caller.is_overdue()
@@ -466,8 +465,6 @@ impl Session {
         let error = as_told(error, self.named.is_fresh);
         // Writes that came before are answered first, and one of them may fail instead.
         let error = self.writer().undefer().await.err().unwrap_or(error);
-        // Taken first, since the error may be about a table that goes with the transaction.
-        let catalog = self.blocks.catalog();
         self.controller().abort();
         match error.state {
             SqlState::REFUSED | SqlState::OUTCOME_UNKNOWN => {
@@ -475,7 +472,7 @@ impl Session {
             }
             _ => self.shared.metrics.errors.increment(),
         }
-        self.out.error(&error, &Subject::of(&error, &catalog));
+        self.out.error(&error);
     }
 
     /// Ends a reply with `ReadyForQuery`.

@@ -153,7 +153,11 @@ fn breaks_constraint(error: &SqlError) -> bool {
 
 /// Whether `error` is about a key that `old` has, and that has been dropped or changed in `new`.
 fn names_former_key(error: &SqlError, old: &Catalog, new: &Catalog) -> bool {
-    let is_named = |key: &&Declaration| error.message.contains(&format!("\"{}\"", key.name));
+    let Some(subject) = &error.subject else { return false };
+    let is_named = |key: &&Declaration| {
+        subject.constraint.as_ref() == Some(&key.name)
+            && old.tables.get(&key.table).is_some_and(|table| table.name == subject.table)
+    };
     // A migration's own catalog has a higher version than any of the cluster's.
     new.version > old.version
         && old.declarations.iter().filter(is_named).any(|key| !new.declarations.contains(key))

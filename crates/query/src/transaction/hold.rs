@@ -14,12 +14,12 @@ use futures::TryStreamExt;
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_schema::{Catalog, LEASED, Query, Table, TableId};
-use tributary_shard::{Commit, OnDuplicate, Op, Verb, WriteError, Written};
+use tributary_shard::{Commit, OnDuplicate, Op, Verb, WriteError, Written, duplicated};
 use tributary_value::{Row, SqlError, SqlResult, key};
 
 use super::{Transaction, as_told};
 use crate::ambient::{Ambience, Tape};
-use crate::backfill::{BATCH_ROWS, BATCH_TIME, duplicated};
+use crate::backfill::{BATCH_ROWS, BATCH_TIME};
 use crate::digest::Digester;
 use crate::engine::{is_outdated, serialization_failure};
 use crate::locks::{Cut, forbid_references};
@@ -166,7 +166,7 @@ impl Transaction {
             rows.iter().try_for_each(|claim| check_key(claims, claim))?;
             if self.snapshot.is_none() {
                 for rows in rows.chunks(BATCH_ROWS) {
-                    epoch = epoch.max(self.store_claims(claims, rows).await?);
+                    epoch = epoch.max(self.store_claims(&target.table, claims, rows).await?);
                 }
                 continue;
             }
@@ -174,7 +174,7 @@ impl Transaction {
             for claim in rows {
                 let key = encoded_key(claims, &claim);
                 if !taken.insert(key.clone()) {
-                    return Err(duplicated(claims, &claim));
+                    return Err(duplicated(&target.table, claims, &claim));
                 }
                 buffered.add_row(claims.id, key, claim)?;
             }
@@ -185,7 +185,7 @@ impl Transaction {
         Ok(epoch)
     }
 
-    async fn store_claims(&self, claims: &Table, rows: &[Row]) -> SqlResult<Epoch> {
+    async fn store_claims(&self, table: &Table, claims: &Table, rows: &[Row]) -> SqlResult<Epoch> {
         let insert = |row: &Row| Verb::Insert { row: row.clone(), on_duplicate: OnDuplicate::Fail };
         let ops = rows.iter().map(|row| Op { revision: LEASED, ..Op::new(claims, insert(row)) });
         let catalog = self.engine.cluster().catalog().for_shards();
@@ -197,7 +197,11 @@ impl Transaction {
                 tokio::time::timeout_at(deadline, visible).await.map_err(|_| unfinished())
             }
             Written { result: Err(error @ WriteError::Failed { op, .. }), .. } => {
-                Err(if is_outdated(&error) { duplicated(claims, &rows[op]) } else { error.into() })
+                Err(if is_outdated(&error) {
+                    duplicated(table, claims, &rows[op])
+                } else {
+                    error.into()
+                })
             }
             // Whatever did arrive will never be seen.
             _ => Err(unfinished()),

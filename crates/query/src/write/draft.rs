@@ -386,7 +386,7 @@ impl<'a> Writer<'a> {
                 checked => checked?,
             }
             if taken {
-                return Err(duplicate(table, &row));
+                return Err(duplicate(self.statement.catalog, table, &row));
             }
             let op =
                 Op::new(table, Verb::Insert { row: row.clone(), on_duplicate: OnDuplicate::Fail });

@@ -184,7 +184,7 @@ impl Link {
         let message = format!(
             "insert or update on table \"{table}\" violates foreign key constraint \"{name}\""
         );
-        SqlError::new(SqlState::FOREIGN_KEY_VIOLATION, message)
+        SqlError::new(SqlState::FOREIGN_KEY_VIOLATION, message).about_constraint(table, name)
     }
 
     /// The error for a `child` that is an orphan.
@@ -207,6 +207,7 @@ impl Link {
         let key = show(&self.parent, &self.referenced, reference);
         SqlError::new(SqlState::FOREIGN_KEY_VIOLATION, message)
             .with_detail(format!("Key {key} is still referenced from table \"{child}\"."))
+            .about_constraint(child, name)
     }
 }
 

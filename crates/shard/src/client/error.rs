@@ -3,7 +3,7 @@
 //! Invariant: every [`WriteError`] but `Unknown` means that the write has had no effect and never
 //! will.
 
-use tributary_value::{SqlError, SqlState};
+use tributary_value::{Cause, SqlError, SqlState};
 
 /// Why there is no answer. None of these is ever traded for a wrong one.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -31,10 +31,13 @@ pub enum ReadError {
 
 impl From<ReadError> for SqlError {
     fn from(error: ReadError) -> Self {
-        match error {
-            ReadError::Sql(error) => error,
-            other => SqlError::refused(other.to_string()),
-        }
+        let cause = match error {
+            ReadError::Sql(error) => return error,
+            ReadError::TooOld | ReadError::Gone => Some(Cause::Overtaken),
+            ReadError::Overloaded => Some(Cause::Overloaded),
+            ReadError::Owed | ReadError::Unavailable | ReadError::Untold => None,
+        };
+        SqlError { cause, ..SqlError::refused(error.to_string()) }
     }
 }
 

@@ -62,7 +62,7 @@ use self::log::Record;
 pub(crate) use self::lookup::Sheet;
 pub(crate) use self::loss::KnownLosses;
 pub use self::mend::Mending;
-pub use self::ops::{check_constraints, duplicate};
+pub use self::ops::{check_constraints, duplicate, duplicated};
 use self::progress::Patches;
 pub use self::reader::Reader;
 use self::reader::Shared;

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use tributary_epoch::{Naming, ShardId};
-use tributary_schema::{Table, Upsert};
+use tributary_schema::{Catalog, Table, Upsert};
 use tributary_store::{self as store, KeyRange, PREFIX_LEN};
 use tributary_value::{Expr, Row, Scope, SqlError, SqlState, Value, key, meter, row, wire};
 
@@ -71,7 +71,17 @@ fn run_admitted(
         let shares = |other: Option<&Op>| other.is_some_and(|it| insert_together(op, it, table));
         let starts_run = shares(ops.get(at + LONG_RUN - 1)) && !shares(ops[..at].last());
         let reply = Reply::default();
-        let run = Run { op, table, layout, naming, edits, prices, starts_run, reply };
+        let run = Run {
+            op,
+            catalog: &status.catalog,
+            table,
+            layout,
+            naming,
+            edits,
+            prices,
+            starts_run,
+            reply,
+        };
         let failure = match run.finish() {
             Ok(reply) => {
                 replies.push(reply);
@@ -129,6 +139,7 @@ fn admit(ops: &[Op], participants: &[ShardId], status: &Status) -> Result<(), Fa
 /// One op in progress.
 struct Run<'r, 'a> {
     op: &'r Op,
+    catalog: &'r Catalog,
     table: &'r Table,
     layout: &'r Layout,
     naming: &'r Naming,
@@ -221,7 +232,9 @@ impl Run<'_, '_> {
         };
         read_row(stored.len())?;
         match on_duplicate {
-            OnDuplicate::Fail => Err(duplicate_at(self.prices, self.table, row).into()),
+            OnDuplicate::Fail => {
+                Err(duplicate_at(self.prices, self.catalog, self.table, row).into())
+            }
             OnDuplicate::Nothing => Ok(()),
             OnDuplicate::Update(upsert) => self.upsert(self.found(key, stored)?, row, upsert),
         }
@@ -393,7 +406,7 @@ fn check_constraints_at(prices: Prices, table: &Table, row: &Row) -> Result<(), 
     let broken = |state, message: String| {
         let shown = (0..row.len()).filter(|&column| !table.columns[column].hidden);
         let detail = format!("Failing row contains ({}).", show(prices, table, row, shown));
-        Err(SqlError::new(state, message).with_detail(detail))
+        SqlError::new(state, message).with_detail(detail)
     };
     let relation = &table.name;
     let mut columns = table.columns.iter().zip(row);
@@ -402,7 +415,8 @@ fn check_constraints_at(prices: Prices, table: &Table, row: &Row) -> Result<(), 
             "null value in column \"{}\" of relation \"{relation}\" violates not-null constraint",
             column.name
         );
-        return broken(SqlState::NOT_NULL_VIOLATION, message);
+        let error = broken(SqlState::NOT_NULL_VIOLATION, message);
+        return Err(error.about_column(relation, &column.name));
     }
     for check in &table.checks {
         if check.condition.eval(row, &Scope::default())? == Value::Bool(false) {
@@ -410,23 +424,36 @@ fn check_constraints_at(prices: Prices, table: &Table, row: &Row) -> Result<(), 
                 "new row for relation \"{relation}\" violates check constraint \"{}\"",
                 check.name
             );
-            return broken(SqlState::CHECK_VIOLATION, message);
+            let error = broken(SqlState::CHECK_VIOLATION, message);
+            return Err(error.about_constraint(relation, &check.name));
         }
     }
     Ok(())
 }
 
 /// The error for a `row` whose key is taken.
-pub fn duplicate(table: &Table, row: &Row) -> SqlError {
-    duplicate_at(Prices::Current, table, row)
+pub fn duplicate(catalog: &Catalog, table: &Table, row: &Row) -> SqlError {
+    duplicate_at(Prices::Current, catalog, table, row)
 }
 
-fn duplicate_at(prices: Prices, table: &Table, row: &Row) -> SqlError {
-    let names: Vec<&str> = table.key.iter().map(|&column| &*table.columns[column].name).collect();
-    let values = show(prices, table, row, table.key.iter().copied());
+fn duplicate_at(prices: Prices, catalog: &Catalog, table: &Table, row: &Row) -> SqlError {
     let message = format!("duplicate key value violates unique constraint \"{}\"", table.key_name);
     SqlError::new(SqlState::UNIQUE_VIOLATION, message)
-        .with_detail(format!("Key ({})=({values}) already exists.", names.join(", ")))
+        .with_detail(format!("Key {} already exists.", show_key(prices, table, row)))
+        .about_constraint(&catalog.claimant(table).name, &table.key_name)
+}
+
+/// The error for a `claim` that a second row of `table` makes while its `UNIQUE` is being built.
+pub fn duplicated(table: &Table, claims: &Table, claim: &Row) -> SqlError {
+    let message = format!("could not create unique index \"{}\"", claims.key_name);
+    SqlError::new(SqlState::UNIQUE_VIOLATION, message)
+        .with_detail(format!("Key {} is duplicated.", show_key(Prices::Current, claims, claim)))
+        .about_constraint(&table.name, &claims.key_name)
+}
+
+fn show_key(prices: Prices, table: &Table, row: &Row) -> String {
+    let names: Vec<&str> = table.key.iter().map(|&column| &*table.columns[column].name).collect();
+    format!("({})=({})", names.join(", "), show(prices, table, row, table.key.iter().copied()))
 }
 
 /// Errors are remembered with their requests, so long values are cut short, as PostgreSQL does. Nothing

@@ -16,7 +16,7 @@ use tributary_epoch::{Cluster, Epoch, ShardId};
 use tributary_host::{Host, Request};
 use tributary_schema::TableId;
 
-use super::{Freeze, Purpose, Read, Release, Renew, Reply};
+use super::{Failure, Freeze, Purpose, Read, Release, Renew, Reply};
 use crate::service::Service;
 use crate::{Frozen, Page, ReadFailure};
 
@@ -31,7 +31,6 @@ const PAGE_BYTES: usize = 128 << 10;
 const MOST_EXPORTS: usize = 256;
 /// How many pages a node reads at once. The others wait, and are few: see [`Purpose::limit`].
 const READS: usize = 8;
-pub(super) const NOT_HELD: &str = "the node has restarted, or the snapshot's lease has run out";
 
 struct Freezing {
     purpose: Purpose,
@@ -66,7 +65,7 @@ pub(crate) fn serve(host: Host, cluster: Cluster, service: Arc<Service>) {
     freezer.answer(Freezer::freeze);
     freezer.answer(Freezer::read);
     freezer.answer(async |this, Renew(id)| {
-        this.holds.lock().get_mut(&id).ok_or(NOT_HELD)?.until = Instant::now() + LEASE;
+        this.holds.lock().get_mut(&id).ok_or(Failure::NotHeld)?.until = Instant::now() + LEASE;
         Ok(())
     });
     freezer.answer(async |this, Release(id)| {
@@ -110,7 +109,7 @@ impl Freezer {
     async fn freeze(self, request: Freeze) -> Reply<Vec<(ShardId, RangeInclusive<u32>)>> {
         let Freeze { id, purpose, cluster, epoch, ref tables } = request;
         if self.cluster.id() != cluster {
-            return Err("it is of another cluster".into());
+            return Err(Failure::Other("it is of another cluster".into()));
         }
         self.reserve(id, purpose)?;
         let (node, membership) = (self.cluster.node_id(), Arc::clone(&self.cluster.membership()));
@@ -124,7 +123,7 @@ impl Freezer {
         let frozen = join_all(here.map(|shard| freeze(shard.id)).collect::<Vec<_>>()).await;
         let frozen: BTreeMap<_, _> = frozen.into_iter().flatten().collect();
         let list = frozen.iter().map(|(shard, it)| (*shard, it.hashes().clone())).collect();
-        self.holds.lock().get_mut(&id).ok_or(NOT_HELD)?.replicas = frozen;
+        self.holds.lock().get_mut(&id).ok_or(Failure::NotHeld)?.replicas = frozen;
         Ok(list)
     }
 
@@ -132,10 +131,10 @@ impl Freezer {
         let mut holds = self.holds.lock();
         let (limit, readers) = purpose.limit();
         if count(&holds, |it| it == purpose) >= limit {
-            return Err(format!("{limit} {readers} are already running"));
+            return Err(Failure::Other(format!("{limit} {readers} are already running")));
         }
         if purpose.is_export() && count(&holds, Purpose::is_export) >= MOST_EXPORTS {
-            return Err(format!("{MOST_EXPORTS} exports are already running"));
+            return Err(Failure::Other(format!("{MOST_EXPORTS} exports are already running")));
         }
         holds.insert(
             id,
@@ -156,8 +155,8 @@ impl Freezer {
     async fn read(self, Read { id, shard, table, from }: Read) -> Reply<Page> {
         let _turn = self.reads.acquire().await;
         let replica = self.holds.lock().get(&id).and_then(|it| it.replicas.get(&shard).cloned());
-        let replica = replica.ok_or(NOT_HELD)?;
+        let replica = replica.ok_or(Failure::NotHeld)?;
         let page = move || replica.page(table, from.as_deref(), PAGE_BYTES);
-        self.host.blocking(page).await.map_err(|error| error.to_string())
+        self.host.blocking(page).await.map_err(|error| Failure::Other(error.to_string()))
     }
 }

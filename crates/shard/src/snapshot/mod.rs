@@ -23,7 +23,7 @@ use tributary_host::{Address, Host, Request, requests};
 use tributary_schema::TableId;
 
 pub(crate) use self::freezer::serve;
-use self::freezer::{CATCH_UP, LEASE, NOT_HELD};
+use self::freezer::{CATCH_UP, LEASE};
 use crate::Page;
 
 /// How many times each replica is asked for a page, at least, before the read fails.
@@ -35,8 +35,17 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Enough to keep several nodes reading, and a bound on what is held here.
 const PAGES_IN_FLIGHT: usize = 8;
 
-/// The error is for a person to read.
-type Reply<T> = Result<T, String>;
+type Reply<T> = Result<T, Failure>;
+
+/// Why a node did not do what a snapshot asked of it.
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+enum Failure {
+    /// Asking again is of no use.
+    #[error("the node has restarted, or the snapshot's lease has run out")]
+    NotHeld,
+    #[error("{0}")]
+    Other(String),
+}
 
 /// Each has an allowance of its own, so that no client can keep a backup from being taken, and
 /// no role can keep another from exporting.
@@ -96,8 +105,8 @@ async fn ask<R, T>(host: &Host, node: &Address, request: R, patience: Duration) 
 where
     R: Request<Response = Reply<T>>,
 {
-    let reply = host.call(node, request, patience).await.map_err(|error| error.to_string());
-    reply.flatten().map_err(|why| format!("{node}: {why}"))
+    let reply = host.call(node, request, patience).await;
+    reply.map_err(|error| Failure::Other(error.to_string())).flatten()
 }
 
 /// It lasts while [`Snapshot::keep_leases`] runs. Its holder need not be a node.
@@ -132,7 +141,8 @@ impl Snapshot {
         let mut holders: BTreeMap<_, _> = membership.shards().map(|it| (it.id, vec![])).collect();
         let mut complaint = "they are down or behind, or the epoch is too old".to_owned();
         for (node, answer) in asked.iter().zip(answers) {
-            for (shard, hashes) in answer.map_err(|why| complaint = why).unwrap_or_default() {
+            let frozen = answer.map_err(|why| complaint = format!("{node}: {why}"));
+            for (shard, hashes) in frozen.unwrap_or_default() {
                 // The shards of one membership cover every hash once, so these must be just those.
                 if membership.shard(shard).is_some_and(|info| info.hashes == hashes) {
                     holders.entry(shard).or_default().push(node.clone());
@@ -203,21 +213,23 @@ impl Snapshot {
 
     /// Starts with one of the shard's replicas, and says which one answered. A backup may have taken
     /// hours, so it goes on asking for as long as a replica can still hold its snapshot.
-    async fn read(&self, read: Read, first: usize) -> Reply<(Read, usize, Page)> {
+    async fn read(&self, read: Read, first: usize) -> Result<(Read, usize, Page), String> {
         let (holders, mut replica) = (&self.holders[&read.shard], first);
         let (began, mut lost) = (Instant::now(), BTreeSet::new());
         loop {
             let holder = &holders[replica % holders.len()];
             let page = ask(&self.host, holder, read.clone(), CALL_TIMEOUT).await;
             let failures = replica - first + 1;
-            lost.extend(page.as_ref().is_err_and(|why| why.ends_with(NOT_HELD)).then_some(holder));
+            lost.extend(matches!(page, Err(Failure::NotHeld)).then_some(holder));
             let is_patient = !self.purpose.is_export() && began.elapsed() < LEASE;
             let has_hope = is_patient || failures < READ_ROUNDS * holders.len();
             match page {
                 Ok(page) => return Ok((read, replica, page)),
                 Err(why) if lost.len() == holders.len() || !has_hope => {
                     let shard = read.shard.0;
-                    return Err(format!("every snapshot of shard {shard} is out of reach: {why}"));
+                    return Err(format!(
+                        "every snapshot of shard {shard} is out of reach: {holder}: {why}"
+                    ));
                 }
                 Err(_) if failures.is_multiple_of(holders.len()) => sleep(RETRY).await,
                 Err(_) => {}
@@ -244,7 +256,7 @@ mod tests {
         let mended = Instant::now() + LEASE / 2;
         node.on_request(move |_, _: Read, responder| {
             let page = (Instant::now() >= mended).then(|| Page { rows: Vec::new(), next: None });
-            responder.reply(page.ok_or("no route".into()));
+            responder.reply(page.ok_or(Failure::Other("no route".into())));
         });
         let page = snapshot.rows(vec![TableId(1)]).next().await;
         assert_eq!(page, Some(Ok((TableId(1), Vec::new()))));

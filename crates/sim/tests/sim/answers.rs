@@ -304,6 +304,35 @@ async fn an_error_names_its_constraint() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_error_gives_whole_names_whatever_they_hold() {
+    let stage = Stage::new().await;
+    stage.run(r#"CREATE TABLE "p"" q" (id int PRIMARY KEY); INSERT INTO "p"" q" VALUES (1)"#).await;
+    let table = r#"CREATE TABLE "a"" b" (id int CONSTRAINT "k"" table ""x" PRIMARY KEY,
+        u int CONSTRAINT "u"" v" UNIQUE, "n"" m" int NOT NULL CONSTRAINT "c"" d" CHECK ("n"" m" > 0),
+        p int CONSTRAINT "f"" g" REFERENCES "p"" q")"#;
+    stage.run(table).await;
+    stage.run(r#"INSERT INTO "a"" b" VALUES (1, 1, 1, 1), (2, NULL, 1, 1)"#).await;
+    for (sql, field) in [
+        (r#"INSERT INTO "a"" b" VALUES (1, 3, 1)"#, r#"nk" table "x"#),
+        (r#"INSERT INTO "a"" b" VALUES (3, 1, 1)"#, r#"nu" v"#),
+        (r#"INSERT INTO "a"" b" SELECT 3, u, 1 FROM "a"" b" WHERE id = 1"#, r#"nu" v"#),
+        (r#"INSERT INTO "a"" b" VALUES (3, 3, NULL)"#, r#"cn" m"#),
+        (r#"INSERT INTO "a"" b" VALUES (3, 3, 0)"#, r#"nc" d"#),
+        (r#"INSERT INTO "a"" b" VALUES (3, 3, 1, 9)"#, r#"nf" g"#),
+        (r#"DELETE FROM "p"" q""#, r#"nf" g"#),
+        (r#"ALTER TABLE "a"" b" ALTER u SET NOT NULL"#, "cu"),
+        (r#"ALTER TABLE "a"" b" ADD "x"" y" int NOT NULL"#, r#"cx" y"#),
+        (r#"ALTER TABLE "a"" b" ADD CONSTRAINT "x"" y" CHECK (id > 1)"#, r#"nx" y"#),
+        (r#"ALTER TABLE "a"" b" ADD CONSTRAINT "x"" y" UNIQUE (p)"#, r#"nx" y"#),
+        (r#"SELECT 1; ALTER TABLE "a"" b" ADD CONSTRAINT "x"" y" UNIQUE (p)"#, r#"nx" y"#),
+    ] {
+        let replies = stage.converse(&[sql]).await;
+        let fields = format!("\0spublic\0ta\" b\0{field}\0\0Z");
+        assert!(replies.contains(&fields), "{sql}: {replies:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn substring_takes_two_untyped_arguments_for_a_pattern_and_its_escape() {
     expect_all(&[
         ("SELECT substring('abc', NULL, NULL) IS NULL, substring('abc', '1', NULL) IS NULL", "t,t"),

@@ -175,7 +175,8 @@ impl Editor {
                 let error = error!(
                     NOT_NULL_VIOLATION,
                     "column \"{name}\" of relation \"{relation}\" contains null values"
-                );
+                )
+                .about_column(relation, name);
                 self.forbid(
                     id,
                     Some(constraint.clone()),
@@ -195,7 +196,8 @@ impl Editor {
                 let error = error!(
                     CHECK_VIOLATION,
                     "check constraint \"{name}\" of relation \"{relation}\" is violated by some row"
-                );
+                )
+                .about_constraint(relation, name);
                 self.forbid(
                     id,
                     Some(constraint.clone()),

@@ -7,20 +7,19 @@
 //! DDL on its table waits, and any node can [`abandon`] it.
 
 use tributary_schema::{Addition, Catalog, Constraint, LeaseId, Query, TableId};
-use tributary_value::{SqlError, SqlResult};
+use tributary_value::{Cause, SqlError, SqlResult};
 
 use super::Editor;
 
-const BEING_ALTERED: &str = "another statement is still checking the rows of the table";
-
 /// The error of a statement that has done nothing, and has to wait for an unfinished one.
 pub(super) fn table_is_being_altered() -> SqlError {
-    SqlError::refused(BEING_ALTERED)
+    SqlError::refused("another statement is still checking the rows of the table")
+        .because(Cause::TableBeingAltered)
 }
 
 /// Whether a statement failed only because it has to wait for an unfinished one.
 pub fn is_being_altered(error: &SqlError) -> bool {
-    error.message == BEING_ALTERED
+    error.is(Cause::TableBeingAltered)
 }
 
 /// Fails if `next` changes, or defines a query on, a table that a statement in `current` is altering.

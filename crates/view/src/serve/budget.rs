@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tributary_host::workers::is_one_too_many;
-use tributary_value::{Meter, SqlError, SqlResult, meter};
+use tributary_value::{Cause, Meter, SqlError, SqlResult, meter};
 
 /// For one fill: about a second, or 256 MiB. Past it, the fill fails with `54000`.
 const MOST_STEPS: u64 = 1 << 30;
@@ -17,12 +17,6 @@ const MOST_STEPS: u64 = 1 << 30;
 const MOST_BYTES_IN_ALL: usize = 1 << 30;
 /// One more, for resident keys alone, so that misses cannot keep those waiting.
 const RESERVED_BYTES: usize = 1 << 28;
-const NO_ROOM: &str = "too many large keys are being filled";
-
-/// Whether a fill failed only because of the others.
-pub fn is_want_of_room(error: &SqlError) -> bool {
-    error.message == NO_ROOM
-}
 
 /// The bytes that a node's large fills hold.
 #[derive(Default)]
@@ -52,7 +46,8 @@ impl Share<'_> {
         let bytes = (steps / meter::STEPS_PER_BYTE) as usize;
         let more = bytes - self.own.swap(bytes, Relaxed);
         if self.all.fetch_add(more, Relaxed) + more > self.most || is_one_too_many() {
-            return Err(SqlError::refused(NO_ROOM));
+            let refusal = SqlError::refused("too many large keys are being filled");
+            return Err(refusal.because(Cause::NoRoomToFill));
         }
         Ok(())
     }

@@ -19,9 +19,9 @@ use tributary_epoch::Epoch;
 use tributary_host::workers::aside_if_costly;
 use tributary_schema::{Blob, Change, Plan, Source, SourceId, Window};
 use tributary_shard::{Calls, KeyRange, Loan, ReadClass, Shards, Work, Worth};
-use tributary_value::{SqlError, SqlResult, Value, meter};
+use tributary_value::{Cause, SqlError, SqlResult, Value, meter};
 
-use super::budget::{FillBudget, is_want_of_room};
+use super::budget::FillBudget;
 use super::commons::Commons;
 use super::together::{Part, Together};
 use crate::dataflow::{Circuit, Page, Sources, count_read, flat};
@@ -211,7 +211,9 @@ impl Evaluator {
                 false => aside_if_costly(cache.fill_cost.usual_time(), evaluating).right_future(),
             });
             match admission.run(work, evaluating).await? {
-                Err(error) if order.is_owed && is_want_of_room(&error) => sleep(RETRY_AFTER).await,
+                Err(error) if order.is_owed && error.is(Cause::NoRoomToFill) => {
+                    sleep(RETRY_AFTER).await
+                }
                 evaluated => return evaluated,
             }
         }

@@ -21,10 +21,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::BytesMut;
 use tributary_epoch::Epoch;
-use tributary_shard::ReadError;
-use tributary_value::{SqlError, SqlResult, SqlState};
+use tributary_value::{Cause, SqlError, SqlResult, SqlState};
 
-use self::budget::is_want_of_room;
 use self::elsewhere::Elsewhere;
 pub use self::filler::FillFlight;
 use self::filler::{Filler, Standing};
@@ -157,5 +155,5 @@ impl Misses {
 }
 
 fn is_overload(error: &SqlError) -> bool {
-    is_want_of_room(error) || error.message == SqlError::from(ReadError::Overloaded).message
+    matches!(error.cause, Some(Cause::NoRoomToFill | Cause::Overloaded))
 }

@@ -23,7 +23,7 @@ use super::conversation::Statement;
 use super::routes::Route;
 use super::vet::Vetted;
 use super::{Client, Ended, RelayedSession};
-use crate::codec::{Subject, messages};
+use crate::codec::messages;
 use crate::session::Name;
 
 type Params = SmallVec<[Value; 4]>;
@@ -218,7 +218,7 @@ impl<C: Client> RelayedSession<'_, C> {
         self.talk.withheld_begin = draft.begin;
         self.shared().relaying.cached_reads.add(draft.reads);
         if let Some(error) = &error {
-            self.out.error(error, &Subject::default());
+            self.out.error(error);
             self.reader.is_skipping = true;
         }
         let last = messages(batch).last().map_or(b'H', |message| message[0]);
