@@ -403,6 +403,16 @@ impl Cluster {
         self.node().questions.confirm().await
     }
 
+    /// Whether this node has every epoch that has settled.
+    pub fn holds_lease(&self) -> bool {
+        !self.is_trailing() && !self.is_cut_off()
+    }
+
+    /// Returns once this node has every epoch that had settled when this was called.
+    pub async fn assure(&self) -> Result<(), Unreachable> {
+        (!self.is_cut_off() && self.confirm_floor().await).then_some(()).ok_or(Unreachable)
+    }
+
     /// An epoch that shows every write that was visible anywhere when this was called, however far
     /// behind this node is. The sequencer confirms it. Returns once it is here, and has settled.
     pub async fn confirmed(&self) -> Result<Epoch, Unreachable> {

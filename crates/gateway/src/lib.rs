@@ -18,11 +18,13 @@ mod prepared;
 mod relay;
 mod sampler;
 mod session;
+mod staleness;
 mod uncached;
 pub mod upgrade;
 mod wire;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tributary_epoch::Cluster;
 use tributary_follow::Follow;
@@ -35,6 +37,7 @@ use tributary_view::Views;
 pub use advice::{Advice, Adviser};
 pub use sampler::{KeyReads, Totals};
 pub use session::{Answer, Session, verifier_of};
+pub use staleness::parse as parse_staleness;
 pub use uncached::Cost;
 pub use wire::refuse;
 
@@ -42,13 +45,15 @@ pub use wire::refuse;
 #[derive(Clone, Debug)]
 pub struct Config {
     pub max_connections: usize,
+    /// The most that `tributary.max_staleness` can allow a session.
+    pub max_staleness: Duration,
     /// With these, clients need TLS and a password. Without, they are the built-in administrator.
     pub secrets: Option<Arc<NodeSecrets>>,
 }
 
 impl Default for Config {
     fn default() -> Config {
-        Config { max_connections: 10_000, secrets: None }
+        Config { max_connections: 10_000, max_staleness: Duration::ZERO, secrets: None }
     }
 }
 
@@ -78,6 +83,7 @@ struct Shared {
     /// And to be bound. That frees their trees, so it must not queue behind the parsing of more.
     binding_turns: Arc<tokio::sync::Semaphore>,
     tenants: Arc<leases::Tenants>,
+    max_staleness: Duration,
     secrets: Option<Arc<NodeSecrets>>,
     metrics: Metrics,
 }
@@ -138,6 +144,7 @@ impl Gateway {
             parsing_turns: Arc::new(tokio::sync::Semaphore::new(2)),
             binding_turns: Arc::new(tokio::sync::Semaphore::new(2)),
             tenants: leases::Tenants::start(&host, &cluster),
+            max_staleness: config.max_staleness,
             secrets: config.secrets,
             metrics,
             host,

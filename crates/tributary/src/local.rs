@@ -92,6 +92,9 @@ pub struct Up {
     /// Each node's memory for caching the tables on disk [default: 256MiB, or as before]
     #[arg(long, value_name = "SIZE")]
     storage_cache: Option<Size>,
+    /// The most that a session's tributary.max_staleness can allow [default: 0, or as before]
+    #[arg(long, value_name = "TIME", value_parser = crate::node::time)]
+    max_staleness: Option<Duration>,
     /// Each node's threads [default: its share of the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -268,6 +271,7 @@ impl Up {
             ("--certs-dir", certs_dir.map(|certs_dir| certs_dir.display().to_string())),
             ("--cache-memory", self.cache_memory.map(|size| size.to_string())),
             ("--storage-cache", self.storage_cache.map(|size| size.to_string())),
+            ("--max-staleness", self.max_staleness.map(|time| format!("{}ms", time.as_millis()))),
             (
                 "--threads",
                 threads

@@ -81,7 +81,7 @@ pub(crate) use self::report::{reads_tables, report_fields, uncached_rows};
 use self::roles::change_roles;
 pub(crate) use self::set::set_at_startup;
 use self::settings::Settings;
-pub(crate) use self::settings::TOKEN;
+pub(crate) use self::settings::{TOKEN, parse_millis};
 use self::statements::{Binder, Named, as_told, same_result};
 pub(crate) use self::statements::{Held, Name};
 use self::write::{Deferred, Writer};
@@ -313,6 +313,15 @@ impl Session {
         }
     }
 
+    fn warn_of_capped_staleness(&mut self) {
+        let asked = self.caller.settings().max_staleness();
+        let allowed = self.shared.allowed_staleness(asked);
+        if allowed < asked {
+            let message = format!("this node's --max-staleness allows only {allowed:?}");
+            self.out.warning(SqlState::WARNING, &message);
+        }
+    }
+
     /// Once for each connection.
     fn warn_of_unenforced_key(&mut self, prepared: &Prepared) {
         if let Some(name) = &prepared.unenforced_key
@@ -421,6 +430,8 @@ impl Session {
                     set::set(&mut self.caller, &mut self.blocks, name, value.as_deref(), *local)?;
                 if name == settings::TOKEN {
                     self.caller.check_token().await?;
+                } else if name == crate::staleness::SETTING {
+                    self.warn_of_capped_staleness();
                 }
                 tag
             }

@@ -18,6 +18,7 @@ use tributary_value::{AmbientCall, Row, SqlError, SqlResult, SqlState, Value, Zo
 use super::interrupts::Canceller;
 use super::login::Login;
 use crate::codec::Output;
+use crate::staleness;
 
 pub const CHECK_BODIES: &str = "check_function_bodies";
 pub const COPY_IN_BATCHES: &str = "tributary.copy_in_batches";
@@ -144,6 +145,7 @@ const DEFINITIONS: &[Definition] = {
         quiet(READ_ONLY, "off", Boolean),
         quiet("transaction_timeout", "0", Only(&["0", "0ms", "0s"])),
         quiet(COPY_IN_BATCHES, "off", Boolean),
+        quiet(staleness::SETTING, "0", Time),
         quiet("work_mem", "4MB", Anything),
         quiet("xmloption", "content", Anything),
     ]
@@ -171,7 +173,7 @@ pub fn unrecognized(name: &str) -> SqlError {
 const TIME_UNITS: [(&str, u64); 5] =
     [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
 
-fn parse_millis(text: &str) -> Option<u64> {
+pub fn parse_millis(text: &str) -> Option<u64> {
     let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
     let scale =
         if unit.is_empty() { 1 } else { TIME_UNITS.iter().find(|known| known.0 == unit)?.1 };
@@ -372,6 +374,11 @@ impl Settings {
 
     pub fn lock_timeout(&self) -> Option<Duration> {
         self.limit("lock_timeout")
+    }
+
+    /// What the session has asked for. Its node may allow less.
+    pub fn max_staleness(&self) -> Duration {
+        self.limit(staleness::SETTING).unwrap_or_default()
     }
 
     pub fn idle_timeout(&self, in_transaction: bool) -> Option<Duration> {

@@ -27,7 +27,7 @@ use tributary_replica::{DiskLog, Replicas};
 use tributary_security::NodeSecrets;
 use tributary_store::{RocksStore, Store};
 
-pub use self::options::{Options, host_and_port};
+pub use self::options::{Options, host_and_port, time};
 use crate::data_dir::{self, DataDir};
 use crate::gauges;
 use crate::http::{self, Process};

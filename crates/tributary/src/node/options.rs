@@ -98,6 +98,10 @@ pub struct Options {
     /// Clients beyond this many are turned away
     #[arg(long, value_name = "N", default_value_t = Config::default().gateway.max_connections, env = "TRIBUTARY_MAX_CONNECTIONS")]
     pub(super) max_connections: usize,
+    /// The most that a session's tributary.max_staleness can allow: how old an answer, or a role's
+    /// rights, may be while this node is cut off. Such as 30s or 5min
+    #[arg(long, value_name = "TIME", default_value = "0", value_parser = time, env = "TRIBUTARY_MAX_STALENESS")]
+    max_staleness: Duration,
     /// Require TLS, and passwords or certificates, on every port. `tributary certs` makes it
     #[arg(long, value_name = "DIR", env = "TRIBUTARY_CERTS_DIR")]
     pub(super) certs_dir: Option<PathBuf>,
@@ -117,6 +121,10 @@ pub fn host_and_port(text: &str) -> Result<Address, &'static str> {
         Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
         _ => Err("expected a host and a port, such as 127.0.0.1:7401"),
     }
+}
+
+pub fn time(text: &str) -> Result<Duration, &'static str> {
+    tributary_gateway::parse_staleness(text).ok_or("expected a time such as 30s or 5min")
 }
 
 impl Options {
@@ -165,6 +173,7 @@ impl Options {
         let splitting = Splitting { bytes: self.split_size.0 as u64, operations: self.split_load };
         config.cluster.splitting = (!self.no_auto_split).then_some(splitting);
         config.gateway.max_connections = self.max_connections;
+        config.gateway.max_staleness = self.max_staleness;
         config.gateway.secrets = secrets;
         config
     }
