@@ -1,0 +1,3 @@
+//! What earlier releases stored, and its one-way conversion.
+
+pub mod v8;
