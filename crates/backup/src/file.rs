@@ -15,14 +15,16 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tributary_schema::TableId;
+use tributary_schema::{TableId, Tagged};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use crate::format::{Definitions, first, second};
+use crate::format::Definitions;
+use crate::format::earlier::{Contents, first};
 
 const MAGIC: &[u8; 17] = b"tributary backup\n";
 /// See [`crate::format`]. The first format went by the version of the program that wrote it.
-const FORMAT: &str = "4";
+const FORMAT: &str = "5";
+const FOURTH_FORMAT: &str = "4";
 /// The same, except that it has no enforced foreign keys.
 const THIRD_FORMAT: &str = "3";
 const SECOND_FORMAT: &str = "2";
@@ -91,7 +93,7 @@ impl<W: Write> Writer<W> {
         let counted = manifest.definitions.visible_tables();
         let mut writer = Writer { out, checksum: 0, counted, totals: Totals::default() };
         writer.write(&FORMAT)?;
-        writer.write(manifest)?;
+        writer.write(&Tagged(manifest))?;
         Ok(writer)
     }
 
@@ -150,6 +152,19 @@ impl<R: Read> Records<R> {
         let record = postcard::take_from_bytes(&body).ok().filter(|(_, rest)| rest.is_empty());
         Ok(record.context("the backup has a record that this version of Tributary cannot read")?.0)
     }
+
+    fn earlier<T: DeserializeOwned>(
+        &mut self,
+        convert: impl FnOnce(T) -> Result<Definitions>,
+    ) -> Result<Manifest> {
+        let (id, cluster, epoch, contents) = self.next()?;
+        Ok(Manifest { id, cluster, epoch, definitions: trusting(|| convert(contents))? })
+    }
+}
+
+/// For work that takes for granted that the definitions fit each other, as the planner does.
+fn trusting<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(work)).map_err(|_| anyhow!(NONSENSE))?
 }
 
 pub struct Reader<R> {
@@ -165,14 +180,13 @@ impl<R: Read> Reader<R> {
         ensure!(records.array()? == *MAGIC, "this is not a Tributary backup");
         records.offset = MAGIC.len() as u64;
         let manifest: Manifest = match &*records.next::<String>()? {
-            FORMAT | THIRD_FORMAT => records.next()?,
-            SECOND_FORMAT => {
-                let (id, cluster, epoch, contents): (_, _, _, second::Contents) = records.next()?;
-                Manifest { id, cluster, epoch, definitions: contents.into() }
+            FORMAT => records.next::<Tagged<_>>()?.0,
+            FOURTH_FORMAT | THIRD_FORMAT => {
+                records.earlier(|(contents, enums)| Contents::converted(contents, enums))?
             }
+            SECOND_FORMAT => records.earlier(|it: Contents| it.converted(Vec::new()))?,
             FIRST_FORMAT => {
-                let (id, cluster, epoch, contents): (_, _, _, first::Contents) = records.next()?;
-                Manifest { id, cluster, epoch, definitions: contents.into() }
+                records.earlier(|it: first::Contents| Contents::from(it).converted(Vec::new()))?
             }
             other => bail!("the backup is in format {other}, which needs a later Tributary"),
         };
@@ -204,9 +218,7 @@ impl<R: Read> Reader<R> {
 /// Reads a whole backup, and fails unless every byte of it is as it was written, and makes sense.
 pub fn check(input: impl Read) -> Result<(Manifest, Totals)> {
     let mut reader = Reader::open(input)?;
-    // The planner takes for granted that a query fits its tables.
-    catch_unwind(AssertUnwindSafe(|| reader.manifest.definitions.catalog()))
-        .map_err(|_| anyhow!(NONSENSE))??;
+    trusting(|| reader.manifest.definitions.catalog())?;
     while reader.next()?.is_some() {}
     Ok((reader.manifest, reader.totals))
 }
@@ -225,8 +237,7 @@ mod tests {
     fn manifest(tamper: fn(&mut Catalog, &mut Table)) -> Manifest {
         let mut catalog = Catalog { last_id: 1, ..Catalog::default() };
         let columns = vec![Column::required("id", Type::Text), Column::required("n", Type::Int4)];
-        let locks = Table::clone(&catalog.tables[&TableId::LOCKS]);
-        let mut table = Table { id: TableId(1), columns, hidden: false, ..locks };
+        let mut table = Table { columns, key: vec![0], ..Table::empty(TableId(1), "t") };
         tamper(&mut catalog, &mut table);
         catalog.tables.insert(table.id, Arc::new(table));
         let definitions = Definitions::of(&catalog, &Default::default());

@@ -54,7 +54,7 @@ pub async fn restore<R: Read>(
     let (target, building) = (Target::new(host, &found), Some(Restoring::Building(manifest.id)));
     // The step stays noted if the command is never run again, and the tables may be dropped since.
     let mut tables = manifest.definitions.visible_tables().into_iter();
-    let is_loaded = found.catalog.restoring() == building
+    let is_loaded = found.catalog.restoring == building
         && tables.all(|table| found.catalog.tables.contains_key(&table));
     if !is_loaded {
         target.stage(&found.catalog, &manifest).await?;
@@ -65,20 +65,12 @@ pub async fn restore<R: Read>(
         );
         let loaded = target.load(&mut reader, manifest.id, |done| progress(done, totals));
         loaded.await.context(UNFINISHED)?;
-        let mut finished = manifest.definitions.catalog()?.with_restoring(building);
-        // Its claims were loaded as they were, and that release may have left them wrong.
-        if finished.awaits_upgrade() {
-            finished = finished.with_claims_in_doubt();
-        }
-        let is_staged = |it: &Catalog| it.restoring() == Some(Restoring::Loading(manifest.id));
+        let finished = manifest.definitions.catalog()?.with_restoring(building);
+        let is_staged = |it: &Catalog| it.restoring == Some(Restoring::Loading(manifest.id));
         target.install(is_staged, finished, manifest.definitions.drawn()).await?;
     }
     target.finish().await.context(UNBUILT)?;
     Ok((manifest, totals))
-}
-
-fn is_same(one: &Catalog, other: &Catalog) -> bool {
-    *one == Catalog { version: one.version, ..other.clone() }
 }
 
 /// The tables have no constraints, since old rows may break one that was never validated. Their
@@ -133,10 +125,9 @@ impl<'a> Target<'a> {
 
     async fn stage(&self, found: &Catalog, manifest: &Manifest) -> Result<()> {
         let (staged, loading) = (staged(manifest), Some(Restoring::Loading(manifest.id)));
-        // An id is never used twice in a cluster, and the backup's tables come with theirs. An earlier
-        // version staged the same tables, and did not note the step.
+        // An id is never used twice in a cluster, and the backup's tables come with theirs.
         ensure!(
-            found.last_id == 0 || found.restoring() == loading || is_same(found, &staged),
+            found.last_id == 0 || found.restoring == loading,
             "a backup can only be restored into a new cluster, in which nothing has been created"
         );
         let is_found = |it: &Catalog| it.version == found.version;
@@ -148,10 +139,9 @@ impl<'a> Target<'a> {
         let mut deadline = None;
         loop {
             let Surveyed { catalog, is_built, .. } = self.survey().await?;
-            if catalog.restoring().is_none() {
+            if catalog.restoring.is_none() {
                 return Ok(());
-            } else if is_built && catalog.doubt_of_claims().is_none() && !catalog.has_older_plans()
-            {
+            } else if is_built && catalog.doubts.claims.is_none() && !catalog.has_older_plans() {
                 let deadline = *deadline.get_or_insert(Instant::now() + GIVE_UP);
                 let (expected, catalog) = (catalog.version, Catalog::clone(&catalog));
                 let (catalog, drawn) = (catalog.with_restoring(None), BTreeMap::new());
@@ -176,7 +166,7 @@ impl<'a> Target<'a> {
         let deadline = Instant::now() + GIVE_UP;
         loop {
             let current = self.survey().await?.catalog;
-            if current.restoring() == request.catalog.restoring() {
+            if current.restoring == request.catalog.restoring {
                 return Ok(());
             } else if !is_old(&current) {
                 bail!("another client changed the catalog during the restore");

@@ -115,7 +115,7 @@ impl Service {
         self.belongs_to(cluster)?;
         let (catalog, membership) =
             (self.cluster.catalog(), Arc::clone(&self.cluster.membership()));
-        let is_staged = catalog.restoring() == Some(Restoring::Loading(backup));
+        let is_staged = catalog.restoring == Some(Restoring::Loading(backup));
         let table = catalog.tables.get(&page.table).filter(|_| is_staged);
         let table = table.ok_or("the catalog is not the one that the restore made")?;
         let mut batches = BTreeMap::<ShardId, Vec<Op>>::new();

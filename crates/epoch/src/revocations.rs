@@ -4,7 +4,7 @@
 //! node has it that is not down. One that is down may still be running, and reach the shards. So from
 //! then on they refuse a write that was sent before its node had heard of the change.
 //!
-//! They do the same when claims [fall into doubt](Catalog::doubt_of_claims), since each node checks that too.
+//! They do the same when claims [fall into doubt](tributary_schema::Doubts::claims), since each node checks that too.
 //!
 //! Invariant: `enforced` is never past `last`.
 
@@ -32,7 +32,7 @@ impl Revocations {
         if old.version != new.version && old.roles.edits(&new.roles).iter().any(has_lost) {
             self.last.fetch_max(new.version, SeqCst);
         }
-        if new.doubt_of_claims().is_some_and(|it| old.doubt_of_claims() != Some(it)) {
+        if new.doubts.claims.is_some() && new.doubts.claims != old.doubts.claims {
             self.last.fetch_max(new.version, SeqCst);
             self.enforced.fetch_max(new.version, SeqCst);
         }

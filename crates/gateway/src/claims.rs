@@ -22,7 +22,7 @@ pub async fn mend_after_losses(cluster: Cluster, engine: Engine) {
     let (mut schema, mut next_complaint) = (cluster.watch_schema(), Instant::now());
     loop {
         let catalog = cluster.catalog();
-        if catalog.doubt_of_claims().is_some() {
+        if catalog.doubts.claims.is_some() {
             let is_first = cluster.membership().live_nodes().first() == Some(&cluster.node_id());
             // A migration's tables take no other's writes, and an unfinished statement may be undone.
             let obstacle = match is_first {
@@ -63,14 +63,12 @@ async fn mend(cluster: &Cluster, engine: &Engine, catalog: &Catalog) -> Result<(
     }
     loop {
         let mut next = Catalog { since: cluster.newest().0, ..Catalog::clone(&cluster.catalog()) };
-        if next.doubt_of_claims() != catalog.doubt_of_claims() {
+        if next.doubts.claims != catalog.doubts.claims {
             return Ok(());
         }
         next.unvalidated.retain(|entry| !sound.contains(entry));
-        next.end_doubt_of_claims();
-        if sound.len() == uniques.len() {
-            next.rule_out_duplicates();
-        }
+        next.doubts.claims = None;
+        next.doubts.duplicates &= sound.len() < uniques.len();
         if cluster.swap_catalog(next.version, next).await.is_ok() {
             return Ok(());
         }

@@ -53,8 +53,6 @@ pub struct Prepared {
     pub description: Option<RowDescription>,
     /// The analysed form of a mutation or `TRUNCATE`, and its command tag.
     pub write: Option<(Arc<PreparedWrite>, &'static str)>,
-    /// The name of a foreign key on a table that it writes, if an older version declared one. Those are not enforced.
-    pub unenforced_key: Option<String>,
     caches: Vec<Match>,
     shape: OnceLock<String>,
     /// At most what its constants take, which may be far more than their text.
@@ -176,7 +174,6 @@ impl Prepared {
         Ok(Prepared {
             description: fields(&statement).map(RowDescription::new),
             write: analyse_write(&statement, &catalog)?,
-            unenforced_key: unenforced_key(&statement, &catalog),
             shape: OnceLock::new(),
             constant_bytes: 0,
             claim: Arc::default(),
@@ -317,16 +314,6 @@ fn analyse_write(
         }
         _ => None,
     })
-}
-
-fn unenforced_key(statement: &Statement, catalog: &Catalog) -> Option<String> {
-    let key = match statement {
-        Statement::Mutation(mutation) => catalog.unenforced_key(mutation.table),
-        Statement::CopyFrom(copy) => catalog.unenforced_key(copy.table),
-        Statement::Truncate(all, ..) => all.iter().find_map(|it| catalog.unenforced_key(it.table)),
-        _ => None,
-    };
-    key.map(|key| key.name.clone())
 }
 
 /// Recently used statements, by their text and declared parameter types.

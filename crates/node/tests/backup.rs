@@ -542,7 +542,7 @@ async fn a_backup_of_every_earlier_format_restores() {
         let world = World::start(0, 3, 2).await;
         world.restore(file, || {}).await.unwrap();
         if format < 4 {
-            declare_the_old_key_again(&world).await;
+            validate_the_old_key(&world).await;
         }
         for (answer, expected) in answers(world).await.iter().zip(&expected) {
             assert_eq!(answer, expected);
@@ -563,7 +563,7 @@ async fn the_claims_in_an_earlier_releases_backup_are_mended() {
     for (table, sql) in [(bare, "UPDATE people SET mail = 2"), (whole, "SELECT")] {
         let mut next = Arc::unwrap_or_clone(cluster.catalog());
         next.tables.insert(table.id, table);
-        next.texts.constraints = Default::default();
+        next.doubts.upgrade = tributary_schema::Upgrade::Due;
         cluster.swap_catalog(next.version, next).await.unwrap();
         world.query(sql).await;
     }
@@ -579,29 +579,20 @@ async fn the_claims_in_an_earlier_releases_backup_are_mended() {
     assert_eq!(again.unwrap_err().state, SqlState::UNIQUE_VIOLATION);
 }
 
-/// Until then it is not enforced, and says so.
-async fn declare_the_old_key_again(world: &World) {
+/// Its release did not enforce it, so it binds only new writes until then.
+async fn validate_the_old_key(world: &World) {
     let valid = "SELECT count(*) FROM pg_constraint WHERE contype = 'f' AND convalidated";
     assert_eq!(world.number(valid).await, 0);
-    for sql in ["DELETE FROM people", "TRUNCATE people", "COPY posts FROM STDIN"] {
-        let (mut replies, sql) = (Vec::new(), format!("BEGIN; {sql}\0"));
-        let length = (sql.len() as u32 + 4).to_be_bytes();
-        let sent =
-            [b"\0\0\0\x18\0\x03\0\0user\0tributary\0\0Q", &length[..], sql.as_bytes()].concat();
-        world.nodes[0].gateway.serve(tokio::io::join(&sent[..], &mut replies)).await;
-        assert!(String::from_utf8_lossy(&replies).contains("is not enforced"), "{sql}");
-    }
     let mut session = world.nodes[0].gateway.session();
+    let orphan = session.execute("UPDATE posts SET author = -99", &[]).await;
+    assert_eq!(orphan.unwrap_err().state, SqlState::FOREIGN_KEY_VIOLATION);
     for sql in ["BEGIN", "DELETE FROM people WHERE id = -1"] {
         session.execute(sql, &[]).await.unwrap();
     }
     let posts = session.execute("SELECT FROM posts WHERE author = -1", &[]).await.unwrap();
-    assert_eq!(posts.rows.len(), 2);
-    let validate = session.execute("ALTER TABLE posts VALIDATE CONSTRAINT posts_author_fkey", &[]);
-    assert_eq!(validate.await.unwrap_err().state, SqlState::NOT_SUPPORTED);
-    let again = "ALTER TABLE posts DROP CONSTRAINT posts_author_fkey,
-        ADD FOREIGN KEY (author) REFERENCES people ON DELETE CASCADE";
-    world.query(again).await;
+    assert!(posts.rows.is_empty(), "it cascades");
+    session.execute("ROLLBACK", &[]).await.unwrap();
+    world.query("ALTER TABLE posts VALIDATE CONSTRAINT posts_author_fkey").await;
 }
 
 #[tokio::test(start_paused = true)]

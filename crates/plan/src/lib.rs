@@ -65,7 +65,7 @@ fn add_cache(catalog: &Catalog, name: &str, sql: &str, query: Query) -> SqlResul
     let ranked = translate::translate(catalog, &query)?;
     let mut catalog = catalog.clone();
     if catalog.caches.is_empty() {
-        catalog.vouch_for_plans();
+        catalog.doubts.plans = false;
     }
     let mut sources = access::Sources::new(&mut catalog);
     let plan = lower::lower(&mut sources, ranked, query.params.len());

@@ -103,7 +103,7 @@ impl Engine {
     ) -> SqlResult<Option<SqlError>> {
         // No other may read the claims meanwhile.
         let mut catalog = catalog.clone();
-        catalog.end_doubt_of_claims();
+        catalog.doubts.claims = None;
         let mut builder = Builder::new(self, &catalog, table, claims)?;
         builder.is_mending = true;
         builder.sweep(self.cluster().newest()).await?;

@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 use tributary_value::wire::{self, Format};
 use tributary_value::{Enum, Expr, SqlResult, Type, Value};
 
-use crate::foreign::StoredDeclaration;
+use crate::tagged::always_tagged;
 use crate::{
-    Field, Input, Lease, LeaseId, Map, Plan, Query, Role, Rules, Source, Texts, Unfinished,
-    Upstream,
+    Addition, Doubts, Field, Input, Lease, LeaseId, Map, NotedLoss, Plan, Query, Reference,
+    Restoring, Resumption, Role, Source, Texts, Upstream,
 };
 
 /// The only database, unless a PostgreSQL is followed.
@@ -32,13 +32,9 @@ macro_rules! ids {
 }
 ids!(TableId, SourceId, CacheId, SequenceId);
 
-impl TableId {
-    /// A hidden table that every catalog has. Only the logs of older versions write to it.
-    pub const LOCKS: TableId = TableId(1 << 31);
-}
-
 /// A catalog is immutable. DDL builds the next version and swaps it in at the sequencer.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self", default)]
 pub struct Catalog {
     pub version: u64,
     /// Ids of all kinds come from this one counter.
@@ -53,9 +49,8 @@ pub struct Catalog {
     /// Constraints that bind new writes, but that older rows may still break. No read may rely on
     /// one: in particular, the claims of such a [`Unique`] are incomplete.
     pub unvalidated: BTreeSet<(TableId, Constraint)>,
-    /// New columns whose constraints are still being checked. A failed check removes them, so no
-    /// write may give them a value.
-    pub provisional: BTreeSet<(TableId, usize)>,
+    /// The lone statements that are checking older rows, by their owners.
+    pub unfinished: Map<LeaseId, Arc<Addition>>,
     pub texts: Texts,
     /// The first epoch at which the rows are as this catalog says: its constraints hold, and what
     /// its migrations wrote is there. Nothing that is bound to it may read at an earlier one.
@@ -68,31 +63,14 @@ pub struct Catalog {
     pub upstream: Option<Arc<Upstream>>,
     /// By oid.
     pub enums: Map<u32, Arc<Enum>>,
+    pub doubts: Doubts,
+    /// The last of each shard that has had one.
+    pub losses: Map<u32, NotedLoss>,
+    /// The restore that has begun here and not returned, if one has.
+    pub restoring: Option<Restoring>,
 }
 
-impl Default for Catalog {
-    fn default() -> Self {
-        Self {
-            version: 0,
-            last_id: 0,
-            tables: [(TableId::LOCKS, Arc::new(Table::of_locks()))].into(),
-            sources: Default::default(),
-            caches: Default::default(),
-            views: Default::default(),
-            sequences: Default::default(),
-            roles: Default::default(),
-            declarations: Default::default(),
-            unvalidated: Default::default(),
-            provisional: Default::default(),
-            texts: Default::default(),
-            since: 0,
-            leases: Default::default(),
-            rewritten: Default::default(),
-            upstream: None,
-            enums: Default::default(),
-        }
-    }
-}
+always_tagged!(Catalog);
 
 impl Catalog {
     /// Tables, sources, caches and sequences share one series of ids, so none is ever reused.
@@ -165,8 +143,8 @@ impl Catalog {
     /// [`Table::declared_key`] in the order in which it was written, wherever its shard key stood.
     pub fn written_key(&self, table: &Table) -> Option<Vec<usize>> {
         let mut key = table.declared_key()?.to_vec();
-        let place = self.texts.constraints.get(&(table.id, table.key_name.clone()));
-        if let Some(moved) = place.and_then(|text| key.get_mut(..=text.parse().ok()?)) {
+        let place = self.texts.shard_key_places.get(&table.id);
+        if let Some(moved) = place.and_then(|place| key.get_mut(..=*place)) {
             moved.rotate_left(1);
         }
         Some(key)
@@ -225,24 +203,24 @@ pub struct Table {
     pub checks: Vec<Check>,
     pub uniques: Vec<Unique>,
     pub indexes: Vec<Index>,
-    /// Whether this only holds the claims of another table's [`Unique`], or is [`TableId::LOCKS`].
+    /// Whether no statement can name it, as when it only holds the claims of another table's [`Unique`].
     pub hidden: bool,
 }
 
 impl Table {
-    fn of_locks() -> Self {
-        let column = |name| Column::required(name, Type::Int8);
-        Self {
-            id: TableId::LOCKS,
-            name: "locks".into(),
+    /// A visible table with no columns yet.
+    pub fn empty(id: TableId, name: &str) -> Table {
+        Table {
+            id,
+            name: name.to_owned(),
             revision: 0,
-            columns: vec![column("slot"), column("stamp")],
-            key: vec![0],
+            columns: Vec::new(),
+            key: Vec::new(),
             key_name: String::new(),
             checks: Vec::new(),
             uniques: Vec::new(),
             indexes: Vec::new(),
-            hidden: true,
+            hidden: false,
         }
     }
 
@@ -363,6 +341,15 @@ pub struct Sequence {
     /// The `serial` or identity column that it is dropped with.
     pub owner: Option<(TableId, usize)>,
     pub identity: Option<Identity>,
+    /// Its `AS`.
+    pub declared: Option<Type>,
+    /// Each restart gives it a new id. This one stays, and tells it from others that have had its name.
+    pub first_id: SequenceId,
+    pub resumption: Resumption,
+    /// `None` for `NO MINVALUE`.
+    pub min: Option<i64>,
+    pub max: Option<i64>,
+    pub cache: i64,
 }
 
 /// Whether an `INSERT` may give an identity column a value of its own.
@@ -374,22 +361,19 @@ pub enum Identity {
 
 /// A constraint that no shard has to know of.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(from = "StoredDeclaration", into = "StoredDeclaration")]
 pub struct Declaration {
     pub table: TableId,
     pub name: String,
     pub columns: Vec<usize>,
     /// For a foreign key, what it refers to. Otherwise this is a `UNIQUE`
     /// that holds the whole primary key, and so cannot be broken.
-    pub references: Option<(TableId, Vec<usize>)>,
-    /// For a foreign key that is enforced.
-    pub rules: Option<Rules>,
+    pub references: Option<Reference>,
 }
 
 impl Declaration {
     /// Whether it is a foreign key to that table.
     pub fn refers_to(&self, table: TableId) -> bool {
-        self.references.as_ref().is_some_and(|(referenced, _)| *referenced == table)
+        self.references.as_ref().is_some_and(|it| it.parent == table)
     }
 }
 
@@ -401,6 +385,4 @@ pub enum Constraint {
     Check(String),
     /// By its table of claims.
     Unique(TableId),
-    /// All that one running statement has added, taken together.
-    Unfinished(Arc<Unfinished>),
 }

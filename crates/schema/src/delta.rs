@@ -10,13 +10,16 @@ use serde::{Deserialize, Serialize};
 use tributary_value::Enum;
 
 use crate::map::Edits;
+use crate::tagged::always_tagged;
 use crate::{
-    Cache, CacheId, Catalog, Constraint, Declaration, DefaultText, IndexText, Lease, LeaseId, Role,
-    Sequence, SequenceId, Source, SourceId, Table, TableId, Texts, Upstream, View,
+    Addition, Cache, CacheId, Catalog, Constraint, Declaration, DefaultText, Doubts, IndexText,
+    Lease, LeaseId, NotedLoss, Restoring, Role, Sequence, SequenceId, Source, SourceId, Table,
+    TableId, Texts, Upstream, View,
 };
 
 /// The difference between two catalogs, so that a small change of a large one is a small message.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self", default)]
 pub struct Delta {
     pub version: u64,
     pub last_id: u32,
@@ -25,8 +28,11 @@ pub struct Delta {
     pub definitions: Definitions,
 }
 
+always_tagged!(Delta);
+
 /// The part of a [`Delta`] that a statement can tell.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Definitions {
     pub tables: Edits<TableId, Arc<Table>>,
     pub sources: Edits<SourceId, Arc<Source>>,
@@ -38,12 +44,24 @@ pub struct Definitions {
     declarations: Splice,
     /// The members that come or go.
     unvalidated: Vec<(TableId, Constraint)>,
-    provisional: Vec<(TableId, usize)>,
+    unfinished: Edits<LeaseId, Arc<Addition>>,
     rewritten: Edits<TableId, u32>,
     defaults: Edits<(TableId, usize), DefaultText>,
-    constraints: Edits<(TableId, String), String>,
+    checks: Edits<(TableId, String), String>,
+    shard_key_places: Edits<TableId, usize>,
     indexes: Edits<String, IndexText>,
-    upstream: Option<Option<Arc<Upstream>>>,
+    upstream: Update<Option<Arc<Upstream>>>,
+    doubts: Update<Doubts>,
+    losses: Edits<u32, NotedLoss>,
+    restoring: Update<Option<Restoring>>,
+}
+
+/// Not an `Option`, since MessagePack cannot tell `Some(None)` from `None`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+enum Update<T> {
+    #[default]
+    Same,
+    To(T),
 }
 
 /// `inserted` takes the place of `removed` declarations, from `start` on.
@@ -69,15 +87,18 @@ impl Delta {
             roles,
             declarations,
             unvalidated,
-            provisional,
+            unfinished,
             texts,
             since,
             leases,
             rewritten,
             upstream,
             enums,
+            doubts,
+            losses,
+            restoring,
         } = new;
-        let Texts { defaults, constraints, indexes } = texts;
+        let Texts { defaults, checks, shard_key_places, indexes } = texts;
         let definitions = Definitions {
             tables: old.tables.edits(tables),
             sources: old.sources.edits(sources),
@@ -88,12 +109,16 @@ impl Delta {
             roles: old.roles.edits(roles),
             declarations: Splice::between(&old.declarations, declarations),
             unvalidated: old.unvalidated.symmetric_difference(unvalidated).cloned().collect(),
-            provisional: old.provisional.symmetric_difference(provisional).cloned().collect(),
+            unfinished: old.unfinished.edits(unfinished),
             rewritten: old.rewritten.edits(rewritten),
             defaults: old.texts.defaults.edits(defaults),
-            constraints: old.texts.constraints.edits(constraints),
+            checks: old.texts.checks.edits(checks),
+            shard_key_places: old.texts.shard_key_places.edits(shard_key_places),
             indexes: old.texts.indexes.edits(indexes),
-            upstream: (old.upstream != *upstream).then(|| upstream.clone()),
+            upstream: Update::between(&old.upstream, upstream),
+            doubts: Update::between(&old.doubts, doubts),
+            losses: old.losses.edits(losses),
+            restoring: Update::between(&old.restoring, restoring),
         };
         let leases = old.leases.edits(leases);
         Delta { version: *version, last_id: *last_id, since: *since, leases, definitions }
@@ -114,14 +139,16 @@ impl Delta {
         catalog.roles.edit(&changed.roles);
         changed.declarations.apply(&mut catalog.declarations);
         toggle(&mut catalog.unvalidated, &changed.unvalidated);
-        toggle(&mut catalog.provisional, &changed.provisional);
+        catalog.unfinished.edit(&changed.unfinished);
         catalog.rewritten.edit(&changed.rewritten);
         catalog.texts.defaults.edit(&changed.defaults);
-        catalog.texts.constraints.edit(&changed.constraints);
+        catalog.texts.checks.edit(&changed.checks);
+        catalog.texts.shard_key_places.edit(&changed.shard_key_places);
         catalog.texts.indexes.edit(&changed.indexes);
-        if let Some(upstream) = &changed.upstream {
-            catalog.upstream = upstream.clone();
-        }
+        changed.upstream.apply(&mut catalog.upstream);
+        changed.doubts.apply(&mut catalog.doubts);
+        catalog.losses.edit(&changed.losses);
+        changed.restoring.apply(&mut catalog.restoring);
     }
 
     /// Whether it would change nothing but counters.
@@ -134,6 +161,18 @@ impl Definitions {
     /// Whether it defines, changes and drops nothing.
     pub fn is_empty(&self) -> bool {
         *self == Definitions::default()
+    }
+}
+
+impl<T: Clone + PartialEq> Update<T> {
+    fn between(old: &T, new: &T) -> Self {
+        if old == new { Update::Same } else { Update::To(new.clone()) }
+    }
+
+    fn apply(&self, value: &mut T) {
+        if let Update::To(new) = self {
+            value.clone_from(new);
+        }
     }
 }
 

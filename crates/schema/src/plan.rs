@@ -9,31 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tributary_value::Expr;
 
-use crate::{Aggregate, Catalog, SortKey, Source, TableId};
-
-/// Rises when a planner is found to have made plans that give wrong answers, or that one write can
-/// take out of use, or that keep a herd from sharing its fills.
-const PLANNER: &str = "2";
-/// Where [`Texts::constraints`](crate::Texts::constraints) has that. No sequence has this name.
-const PLANNED_BY: (TableId, String) = (TableId::LOCKS, String::new());
-
-impl Catalog {
-    /// Whether some cache may have an older planner's plan. None is then read until they are checked.
-    pub fn has_older_plans(&self) -> bool {
-        !self.caches.is_empty()
-            && self.texts.constraints.get(&PLANNED_BY).is_none_or(|it| it != PLANNER)
-    }
-
-    /// Records that every cache has the plan that this version gives it.
-    pub fn vouch_for_plans(&mut self) {
-        self.texts.constraints.insert(PLANNED_BY, PLANNER.into());
-    }
-
-    /// Has every cache planned again, since something that its plan may rely on no longer holds.
-    pub(crate) fn doubt_plans(&mut self) {
-        self.texts.constraints.remove(&PLANNED_BY);
-    }
-}
+use crate::{Aggregate, SortKey, Source};
 
 /// A result is the ranked rows of `body`, each extended by `decorations` and mapped by `outputs`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -2,20 +2,10 @@
 
 use std::ops::RangeInclusive;
 
+use serde::{Deserialize, Serialize};
 use tributary_value::{AmbientCall, Expr, Function, SqlError, SqlResult, SqlState, Type, Value};
 
-use crate::{Catalog, Identity, Rel, SEQUENCE_PREFIX, Sequence, SequenceId, Table, TableId};
-
-/// Where [`Texts::constraints`](crate::Texts::constraints) has the `AS` of a sequence. That table has
-/// no constraints of its own.
-fn place(sequence: &str) -> (TableId, String) {
-    (TableId::LOCKS, sequence.to_owned())
-}
-
-/// Where it has the sequence's first id, and whether its last restart counts as a call.
-fn place_of_restart(sequence: &str) -> (TableId, String) {
-    (TableId::LOCKS, ["\0restart ", sequence].concat())
-}
+use crate::{Catalog, Identity, Rel, SEQUENCE_PREFIX, Sequence, SequenceId, Table};
 
 /// Where `setval` or `RESTART` has a sequence go on.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -36,8 +26,16 @@ impl Restart {
     }
 }
 
-/// Noted in place of `is_called` if no `bigint` follows the value, which is then itself the `start`.
-const SPENT: &str = "spent";
+/// What a sequence's last restart says of the values before its `start`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Resumption {
+    /// None counts as drawn.
+    Fresh,
+    /// The one just before it does.
+    Called,
+    /// No `bigint` follows the value that was set, which is then itself the `start`.
+    Spent,
+}
 
 fn largest(ty: Type) -> i64 {
     i64::MAX >> (64 - 8 * ty.size())
@@ -48,6 +46,44 @@ fn holds(ty: Type, value: i64) -> bool {
 }
 
 impl Sequence {
+    /// One that starts at 1, and has no options.
+    pub fn new(id: SequenceId, name: String) -> Sequence {
+        Sequence {
+            id,
+            name,
+            start: 1,
+            first: 1,
+            increment: 1,
+            owner: None,
+            identity: None,
+            declared: None,
+            first_id: id,
+            resumption: Resumption::Fresh,
+            min: None,
+            max: None,
+            cache: 1,
+        }
+    }
+
+    /// Itself under a new id, as it goes on from `restart`.
+    pub fn restarted(&self, id: SequenceId, restart: Restart) -> Sequence {
+        let (start, resumption) = match restart.next(self) {
+            None => (restart.value, Resumption::Spent),
+            Some(next) if restart.is_called => (next, Resumption::Called),
+            Some(next) => (next, Resumption::Fresh),
+        };
+        Sequence { id, start, resumption, ..self.clone() }
+    }
+
+    /// The value that `setval` has made count as drawn, if it has.
+    pub fn value_set(&self) -> Option<i64> {
+        match self.resumption {
+            Resumption::Fresh => None,
+            Resumption::Called => self.start.checked_sub(self.increment),
+            Resumption::Spent => Some(self.start),
+        }
+    }
+
     /// Whether `node` is its `nextval`, `currval` or `setval`.
     pub fn is_called_by(&self, node: &Expr) -> bool {
         use AmbientCall::{CurrVal, NextVal, SetVal};
@@ -84,54 +120,19 @@ impl Catalog {
         Ok(())
     }
 
-    /// Records the `AS` of the sequence with this name, or forgets it.
-    pub fn declare_sequence_type(&mut self, sequence: &str, ty: Option<Type>) {
-        match ty {
-            Some(ty) => self.texts.constraints.insert(place(sequence), ty.to_string()),
-            None => self.texts.constraints.remove(&place(sequence)),
-        };
-    }
-
-    /// Before `sequence` is replaced by its restarted self. Returns the `start` of that.
-    pub fn note_restart(&mut self, sequence: &Sequence, restart: Restart) -> i64 {
-        let next = restart.next(sequence);
-        let state = next.map_or(SPENT.into(), |_| restart.is_called.to_string());
-        let note = format!("{} {state}", self.first_id(sequence).0);
-        self.texts.constraints.insert(place_of_restart(&sequence.name), note);
-        next.unwrap_or(restart.value)
-    }
-
-    /// For one that is dropped.
-    pub fn forget_sequence(&mut self, name: &str) {
-        self.declare_sequence_type(name, None);
-        self.texts.constraints.remove(&place_of_restart(name));
-    }
-
-    fn last_restart(&self, sequence: &Sequence) -> Option<(SequenceId, &str)> {
-        let note = self.texts.constraints.get(&place_of_restart(&sequence.name))?;
-        let (id, state) = note.split_once(' ')?;
-        Some((SequenceId(id.parse().ok()?), state))
-    }
-
-    /// Each restart gives it a new id. This one stays, and tells it from others that have had its name.
+    /// See [`Sequence::first_id`].
     pub fn first_id(&self, sequence: &Sequence) -> SequenceId {
-        self.last_restart(sequence).map_or(sequence.id, |(id, _)| id)
+        sequence.first_id
     }
 
-    /// The value that `setval` has made count as drawn, if it has.
+    /// See [`Sequence::value_set`].
     pub fn value_set(&self, sequence: &Sequence) -> Option<i64> {
-        match self.last_restart(sequence)?.1 {
-            SPENT => Some(sequence.start),
-            "true" => sequence.start.checked_sub(sequence.increment),
-            _ => None,
-        }
+        sequence.value_set()
     }
 
     /// Whether `setval` has left it no value to give, not even its `start`.
     pub fn is_spent(&self, sequence: &Sequence) -> bool {
-        // This is asked for each number, and few sequences are so near their end.
-        sequence.start.checked_add(sequence.increment).is_none()
-            && self.last_restart(sequence).is_some_and(|(_, state)| state == SPENT)
+        sequence.resumption == Resumption::Spent
     }
 
     /// Its type or that of the column that it fills, whichever runs out first.
@@ -143,10 +144,7 @@ impl Catalog {
 
     /// Its `AS`, or else the type of the `serial` or identity column that it fills, or `bigint`.
     pub fn sequence_type(&self, sequence: &Sequence) -> Type {
-        let declared = self.texts.constraints.get(&place(&sequence.name)).and_then(|text| {
-            [Type::Int2, Type::Int4, Type::Int8].into_iter().find(|ty| ty.to_string() == *text)
-        });
-        let ty = declared.or_else(|| self.type_filled_by(sequence));
+        let ty = sequence.declared.or_else(|| self.type_filled_by(sequence));
         ty.filter(|ty| holds(*ty, sequence.first)).unwrap_or(Type::Int8)
     }
 

@@ -11,13 +11,14 @@ use crate::{Map, TableId};
 
 /// The SQL of definitions as it was written, for dumps and for tools that inspect a schema.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Texts {
     /// By column. A `serial` or identity column has none.
     pub defaults: Map<(TableId, usize), DefaultText>,
-    /// The condition of a `CHECK`, or what follows the columns that a foreign key refers to. For a
-    /// primary key that does not start with its shard key, where that stands in it. And the `AS` of
-    /// each sequence that has one, its last restart, and which planner made the caches.
-    pub constraints: Map<(TableId, String), String>,
+    /// The conditions of `CHECK`s, by name.
+    pub checks: Map<(TableId, String), String>,
+    /// For each primary key that was not written with its shard key first, where that stood in it.
+    pub shard_key_places: Map<TableId, usize>,
     /// All that `CREATE INDEX` made, by name, even those that were not built.
     pub indexes: Map<String, IndexText>,
 }

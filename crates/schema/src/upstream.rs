@@ -73,6 +73,9 @@ pub struct Server {
     pub user: String,
     pub password: Option<Secret>,
     pub tls: Tls,
+    /// As libpq's `channel_binding=require`: a login shows that nobody is in between.
+    #[serde(default)]
+    pub is_bound: bool,
 }
 
 impl Server {
@@ -92,19 +95,6 @@ pub enum Tls {
     Verify(String),
     /// The same, whatever host the certificate names.
     VerifyCa(String),
-    /// Any of the above, with libpq's `channel_binding=require`: a login shows that nobody is in between.
-    Bound(Box<Tls>),
-}
-
-impl Tls {
-    /// Whether or not it is bound.
-    pub fn mode(&self) -> &Tls {
-        if let Tls::Bound(mode) = self { mode.mode() } else { self }
-    }
-
-    pub fn is_bound(&self) -> bool {
-        matches!(self, Tls::Bound(_))
-    }
 }
 
 /// What `CREATE CACHE` asked for.

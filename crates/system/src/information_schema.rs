@@ -77,7 +77,8 @@ fn about_constraint(table: &Table, constraint: &Constraint, name: &str) -> Vec<R
                 .collect()
         }
         "constraint_column_usage" => {
-            let (table, columns) = constraint.references.unwrap_or((table, &constraint.columns));
+            let referenced = constraint.references.map(|(parent, key)| (parent, &key.columns));
+            let (table, columns) = referenced.unwrap_or((table, &constraint.columns));
             columns.iter().map(|known| column(table, known)).collect()
         }
         _ => Vec::new(),

@@ -5,8 +5,8 @@
 //! leads to its object without a search, and only those of tables outlast other DDL.
 
 use tributary_schema::{
-    self as schema, Catalog, Field, Identity, IndexKey, IndexPart, IndexText, SYSTEM_RELATIONS,
-    Sequence, SequenceId, Table, TableId, View,
+    self as schema, Catalog, Field, Identity, IndexKey, IndexPart, IndexText, Reaction, Reference,
+    Rules, SYSTEM_RELATIONS, Sequence, SequenceId, Table, TableId, Timing, View,
 };
 use tributary_sql::quoted;
 use tributary_value::{
@@ -51,12 +51,10 @@ pub struct Constraint<'a> {
     pub columns: Vec<usize>,
     /// The oid of its index, or 0.
     pub index: i64,
-    pub references: Option<(&'a Table, &'a [usize])>,
-    /// See [`schema::Texts::constraints`].
-    pub text: &'a str,
+    pub references: Option<(&'a Table, &'a Reference)>,
+    /// The condition of a `CHECK`.
+    text: &'a str,
     pub valid: bool,
-    /// A foreign key whose columns an older version may have paired wrongly.
-    is_doubtful: bool,
 }
 
 pub struct Attribute {
@@ -148,7 +146,7 @@ pub fn near(oid: i64, catalog: &Catalog) -> SqlResult<Vec<Relation<'_>>> {
 fn constraints<'a>(table: &'a Table, catalog: &'a Catalog) -> Vec<Constraint<'a>> {
     let new = |name: &'a str, kind, columns: &[usize]| {
         let text =
-            catalog.texts.constraints.get(&(table.id, name.to_owned())).map_or("", String::as_str);
+            catalog.texts.checks.get(&(table.id, name.to_owned())).map_or("", String::as_str);
         Constraint {
             oid: 0,
             name,
@@ -158,7 +156,6 @@ fn constraints<'a>(table: &'a Table, catalog: &'a Catalog) -> Vec<Constraint<'a>
             references: None,
             text,
             valid: true,
-            is_doubtful: false,
         }
     };
     let mut all = Vec::from_iter(table.declared_key().map(|key| new(&table.key_name, "p", key)));
@@ -169,12 +166,10 @@ fn constraints<'a>(table: &'a Table, catalog: &'a Catalog) -> Vec<Constraint<'a>
         }
     }));
     all.extend(catalog.declarations_of(table.id).map(|declared| {
-        let references =
-            declared.references.as_ref().map(|(id, columns)| (&*catalog.tables[id], &columns[..]));
+        let references = declared.references.as_ref().map(|it| (&*catalog.tables[&it.parent], it));
         Constraint {
             references,
             valid: catalog.is_valid_key(declared),
-            is_doubtful: declared.is_unenforced() && declared.columns.len() > 1,
             ..new(&declared.name, if references.is_some() { "f" } else { "u" }, &declared.columns)
         }
     }));
@@ -228,16 +223,15 @@ fn listed(table: &Table, columns: &[usize]) -> String {
     columns.iter().map(|column| quoted(&table.columns[*column].name)).collect::<Vec<_>>().join(", ")
 }
 
-/// A foreign key's options without its actions, and those as a comment. Whatever loads a dump enforces
-/// its keys, and no check of the rows can show that the columns are the right ones. Without its
-/// actions, a wrong key can refuse a write, but destroys no row.
-fn without_actions(options: &str) -> (String, String) {
-    let Some(start) = options.find(" ON ") else { return (options.into(), String::new()) };
-    let actions = options[start..].trim_end_matches(" INITIALLY DEFERRED");
-    let actions = actions.trim_end_matches(" DEFERRABLE");
-    // A column's name must not open or close a comment.
-    let remark = format!(" /* check the columns before adding{} */", actions.replace('*', " * "));
-    ([&options[..start], &options[start + actions.len()..]].concat(), remark)
+/// Its code in `pg_constraint`, and its SQL unless it is the default.
+pub fn action(reaction: Reaction) -> (&'static str, Option<&'static str>) {
+    match reaction {
+        Reaction::NoAction => ("a", None),
+        Reaction::Restrict => ("r", Some("RESTRICT")),
+        Reaction::Cascade => ("c", Some("CASCADE")),
+        Reaction::SetNull => ("n", Some("SET NULL")),
+        Reaction::SetDefault => ("d", Some("SET DEFAULT")),
+    }
 }
 
 impl Constraint<'_> {
@@ -267,13 +261,12 @@ impl Constraint<'_> {
         let (columns, condition) = (listed(table, &self.columns), self.condition(table, catalog));
         let text = condition.as_deref().unwrap_or(self.text);
         let validity = if self.valid { "" } else { " NOT VALID" };
-        let (text, remark) =
-            if self.is_doubtful { without_actions(text) } else { (text.into(), String::new()) };
         match (self.kind, self.references) {
             (_, Some((parent, key))) => format!(
-                "FOREIGN KEY ({columns}) REFERENCES {}({}){text}{validity}{remark}",
+                "FOREIGN KEY ({columns}) REFERENCES {}({}){}{validity}",
                 quoted(&parent.name),
-                listed(parent, key)
+                listed(parent, &key.columns),
+                self.options(table, &key.rules)
             ),
             ("p", _) => format!("PRIMARY KEY ({columns})"),
             ("u", _) => format!("UNIQUE ({columns})"),
@@ -281,12 +274,27 @@ impl Constraint<'_> {
         }
     }
 
+    /// What follows the columns that a foreign key refers to.
+    fn options(&self, table: &Table, rules: &Rules) -> String {
+        let on = |event, reaction| action(reaction).1.map(|sql| format!(" ON {event} {sql}"));
+        let sets_some = rules.set_on_delete != self.columns;
+        let options = [
+            rules.is_match_full.then(|| " MATCH FULL".into()),
+            on("UPDATE", rules.on_update),
+            on("DELETE", rules.on_delete),
+            sets_some.then(|| format!(" ({})", listed(table, &rules.set_on_delete))),
+            self.is_deferrable().then(|| " DEFERRABLE".into()),
+            self.is_deferred().then(|| " INITIALLY DEFERRED".into()),
+        ];
+        options.into_iter().flatten().collect()
+    }
+
     pub fn is_deferrable(&self) -> bool {
-        self.kind == "f" && self.text.contains("DEFERRABLE")
+        self.references.is_some_and(|(_, it)| it.rules.timing != Timing::NotDeferrable)
     }
 
     pub fn is_deferred(&self) -> bool {
-        self.kind == "f" && self.text.contains("DEFERRED")
+        self.references.is_some_and(|(_, it)| it.rules.timing == Timing::Deferred)
     }
 }
 
@@ -402,16 +410,7 @@ mod tests {
         for last_id in [7, 7 + schema::ID_PERIOD, 7 + 3 * schema::ID_PERIOD, 4_200_000_000] {
             catalog.last_id = last_id;
             let (id, name) = (SequenceId(catalog.next_id()), last_id.to_string());
-            let made = Sequence {
-                id,
-                name,
-                start: 1,
-                first: 1,
-                increment: 1,
-                owner: None,
-                identity: None,
-            };
-            catalog.sequences.insert(id, Arc::new(made));
+            catalog.sequences.insert(id, Arc::new(Sequence::new(id, name)));
         }
         for known in catalog.sequences.values() {
             let oid = sequence(known).oid;

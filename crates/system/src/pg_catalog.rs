@@ -2,13 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use tributary_schema::{Access, Catalog, Identity, IndexKey, IndexPart, Role, Sequence, Table};
+use tributary_schema::{
+    Access, Catalog, Identity, IndexKey, IndexPart, Reference, Role, Sequence, Table,
+};
 use tributary_value::{Type, Value};
 
 use crate::functions::{all_types, view_definition};
 use crate::objects::{
-    Attribute, Constraint, Index, Kind, OWNER, Relation, SCHEMAS, column_number, default_oid,
-    oid_of, schema_oid,
+    Attribute, Constraint, Index, Kind, OWNER, Relation, SCHEMAS, action, column_number,
+    default_oid, oid_of, schema_oid,
 };
 use crate::record::{Record, record};
 use crate::{DATABASE, USER, dependencies, enums};
@@ -297,14 +299,6 @@ fn constraint(table: &Table, constraint: &Constraint, catalog: &Catalog) -> Reco
     let numbers = |table, columns: &[usize]| {
         Value::array(columns.iter().map(|column| column_number(table, *column).into()))
     };
-    let action = |event: &str| {
-        let actions =
-            [("RESTRICT", "r"), ("CASCADE", "c"), ("SET NULL", "n"), ("SET DEFAULT", "d")];
-        let written = actions
-            .iter()
-            .find(|(action, _)| constraint.text.contains(&format!("ON {event} {action}")));
-        written.map_or("a", |(_, code)| code)
-    };
     let common = record! {
         oid: constraint.oid, conname: constraint.name, connamespace: SCHEMAS[1].1,
         contype: constraint.kind, condeferrable: constraint.is_deferrable(),
@@ -315,10 +309,10 @@ fn constraint(table: &Table, constraint: &Constraint, catalog: &Catalog) -> Reco
         conbin: constraint.condition(table, catalog),
     };
     common.and(match constraint.references {
-        Some((parent, key)) => record! {
-            confrelid: oid_of(parent.id.0), confkey: numbers(parent, key),
-            confupdtype: action("UPDATE"), confdeltype: action("DELETE"),
-            confmatchtype: if constraint.text.contains("MATCH FULL") { "f" } else { "s" },
+        Some((parent, Reference { columns, rules, .. })) => record! {
+            confrelid: oid_of(parent.id.0), confkey: numbers(parent, columns),
+            confupdtype: action(rules.on_update).0, confdeltype: action(rules.on_delete).0,
+            confmatchtype: if rules.is_match_full { "f" } else { "s" },
         },
         None => record! { confupdtype: " ", confdeltype: " ", confmatchtype: " " },
     })

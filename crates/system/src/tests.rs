@@ -126,7 +126,7 @@ fn an_earlier_releases_defaults_and_checks_are_shown_with_offsets_and_parenthese
     let id = catalog.table_named("t").unwrap().id;
     catalog.texts.defaults[&(id, 0)].sql = day.into();
     catalog.texts.defaults[&(id, 1)].sql = local.into();
-    catalog.texts.constraints.insert((id, "c".into()), check.into());
+    catalog.texts.checks.insert((id, "c".into()), check.into());
     let table = relations(&catalog).unwrap().into_iter().find(|it| it.name == "t").unwrap();
     let defaults = Vec::from_iter(table.attributes(&catalog).into_iter().flat_map(|it| it.default));
     assert_eq!(defaults, ["'2030-01-01 00:00:00+00'".into(), format!("({local})")]);

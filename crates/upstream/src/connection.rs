@@ -80,14 +80,13 @@ impl Connection {
             let missing = || SqlError::new(SqlState::INVALID_PASSWORD, "a password is needed");
             server.password.as_ref().map(|secret| secret.0.as_bytes()).ok_or_else(missing)
         };
-        let mut must_bind = server.tls.is_bound();
+        let mut must_bind = server.is_bound;
         loop {
             let message = self.0.receive().await?;
             match (message.tag, &message.body[..]) {
                 (b'E', _) => return Err(message.error()),
                 (b'R', [0, 0, 0, 10, offered @ ..]) => {
-                    prove_by_scram(&mut self.0, password()?, offered, server.tls.is_bound())
-                        .await?;
+                    prove_by_scram(&mut self.0, password()?, offered, server.is_bound).await?;
                     must_bind = false;
                 }
                 // Before the password is given to whoever asks for it.

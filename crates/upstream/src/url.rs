@@ -48,7 +48,8 @@ pub fn parse_url(url: &str) -> Result<Server, String> {
         database: config.get_dbname().unwrap_or(user).into(),
         user: user.into(),
         password: password.or(std::env::var("PGPASSWORD").ok()).map(Secret),
-        tls: if is_bound { Tls::Bound(tls.into()) } else { tls },
+        tls,
+        is_bound,
     })
 }
 
@@ -79,10 +80,7 @@ mod tests {
             "postgres://u@h?ssl%6dode=require",
             "postgres://u@h?channel_binding=require",
         ] {
-            assert!(
-                !matches!(parse_url(url).unwrap().tls.mode(), Tls::Disable | Tls::Prefer),
-                "{url}"
-            );
+            assert!(!matches!(parse_url(url).unwrap().tls, Tls::Disable | Tls::Prefer), "{url}");
         }
     }
 }

@@ -85,9 +85,8 @@ impl Wire {
         timeout(CONNECT_PATIENCE, Wire::dial(server)).await.map_err(|_| lost("it is silent"))?
     }
 
-    async fn dial(Server { host, port, tls, .. }: &Server) -> SqlResult<Wire> {
+    async fn dial(Server { host, port, tls, is_bound, .. }: &Server) -> SqlResult<Wire> {
         let wire = |stream, certificate| Wire { stream, input: BytesMut::new(), certificate };
-        let (is_bound, tls) = (tls.is_bound(), tls.mode());
         if host.starts_with('/') {
             let stream = UnixStream::connect(socket_path(host, *port)).await;
             return Ok(wire(Box::new(stream.map_err(lost)?), None));
@@ -102,7 +101,7 @@ impl Wire {
                 let trust = match tls {
                     Tls::Verify(pem) => Trust::Host(pem),
                     Tls::VerifyCa(pem) => Trust::Authority(pem),
-                    _ if is_bound => Trust::KeyHolder,
+                    _ if *is_bound => Trust::KeyHolder,
                     _ => Trust::Anyone,
                 };
                 let stream = tributary_security::encrypt_to(stream, host, trust).await;

@@ -62,7 +62,7 @@ impl Definitions {
             catalog = tributary_plan::create_cache(&catalog, name, sql, query.clone())
                 .with_context(|| format!("cannot plan the cache {name}"))?;
         }
-        Ok(catalog)
+        Ok(if self.notes.are_claims_in_doubt { catalog.with_claims_in_doubt() } else { catalog })
     }
 
     pub fn drawn(&self) -> BTreeMap<SequenceId, u64> {
@@ -133,24 +133,63 @@ impl View {
 
 impl Sequence {
     fn of(sequence: &schema::Sequence) -> Self {
-        let schema::Sequence { id, name, start, first, increment, owner, identity } =
-            sequence.clone();
-        let owner = owner.map(|(table, column)| (table.0, column));
-        let identity = identity.map(|identity| match identity {
+        let schema::Sequence { start, first, increment, declared, min, max, cache, .. } = *sequence;
+        let (id, first_id, name) = (sequence.id.0, sequence.first_id.0, sequence.name.clone());
+        let owner = sequence.owner.map(|(table, column)| (table.0, column));
+        let identity = sequence.identity.map(|identity| match identity {
             schema::Identity::Always => Identity::Always,
             schema::Identity::ByDefault => Identity::ByDefault,
         });
-        Self { id: id.0, name, start, first, increment, owner, identity }
+        let resumption = match sequence.resumption {
+            schema::Resumption::Fresh => Resumption::Fresh,
+            schema::Resumption::Called => Resumption::Called,
+            schema::Resumption::Spent => Resumption::Spent,
+        };
+        Self {
+            id,
+            name,
+            start,
+            first,
+            increment,
+            owner,
+            identity,
+            declared,
+            first_id,
+            resumption,
+            min,
+            max,
+            cache,
+        }
     }
 
     fn restored(self) -> schema::Sequence {
-        let Self { id, name, start, first, increment, owner, identity } = self;
-        let owner = owner.map(|(table, column)| (TableId(table), column));
-        let identity = identity.map(|identity| match identity {
+        let Self { name, start, first, increment, declared, min, max, cache, .. } = self;
+        let (id, first_id) = (SequenceId(self.id), SequenceId(self.first_id));
+        let owner = self.owner.map(|(table, column)| (TableId(table), column));
+        let identity = self.identity.map(|identity| match identity {
             Identity::Always => schema::Identity::Always,
             Identity::ByDefault => schema::Identity::ByDefault,
         });
-        schema::Sequence { id: SequenceId(id), name, start, first, increment, owner, identity }
+        let resumption = match self.resumption {
+            Resumption::Fresh => schema::Resumption::Fresh,
+            Resumption::Called => schema::Resumption::Called,
+            Resumption::Spent => schema::Resumption::Spent,
+        };
+        schema::Sequence {
+            id,
+            name,
+            start,
+            first,
+            increment,
+            owner,
+            identity,
+            declared,
+            first_id,
+            resumption,
+            min,
+            max,
+            cache,
+        }
     }
 }
 
@@ -160,19 +199,20 @@ impl Notes {
             schema::Constraint::NotNull(column) => (table.0, Constraint::NotNull(column)),
             schema::Constraint::Check(name) => (table.0, Constraint::Check(name)),
             schema::Constraint::Unique(claims) => (table.0, Constraint::Unique(claims.0)),
-            schema::Constraint::Unfinished(_) => unreachable!("these have been undone"),
         };
-        let schema::Texts { defaults, constraints, indexes } = &catalog.texts;
+        let schema::Texts { defaults, checks, shard_key_places, indexes } = &catalog.texts;
         Self {
             roles: catalog.roles.iter().map(|(name, it)| (name.clone(), Role::of(it))).collect(),
             declarations: catalog.declarations.iter().cloned().map(Declaration::of).collect(),
             unvalidated: catalog.unvalidated.iter().cloned().map(unvalidated).collect(),
-            provisional: catalog.provisional.iter().map(|(table, at)| (table.0, *at)).collect(),
+            are_claims_in_doubt: catalog.doubts.claims.is_some() || catalog.awaits_upgrade(),
+            may_have_duplicates: catalog.doubts.duplicates,
+            shard_key_places: shard_key_places.iter().map(|(table, at)| (table.0, *at)).collect(),
             defaults: defaults
                 .iter()
                 .map(|((table, at), it)| ((table.0, *at), (it.sql.clone(), it.reads_zone)))
                 .collect(),
-            constraints: constraints
+            checks: checks
                 .iter()
                 .map(|((table, name), sql)| ((table.0, name.clone()), sql.clone()))
                 .collect(),
@@ -189,15 +229,16 @@ impl Notes {
         let default = |((table, at), (sql, reads_zone))| {
             ((TableId(table), at), schema::DefaultText { sql, reads_zone })
         };
-        let constraint = |((table, name), sql)| ((TableId(table), name), sql);
+        let check = |((table, name), sql)| ((TableId(table), name), sql);
         catalog.roles = self.roles.into_iter().map(|(name, it)| (name, it.restored())).collect();
         catalog.declarations = self.declarations.into_iter().map(Declaration::restored).collect();
         catalog.unvalidated = self.unvalidated.into_iter().map(unvalidated).collect();
-        catalog.provisional =
-            self.provisional.into_iter().map(|(table, at)| (TableId(table), at)).collect();
+        catalog.doubts.duplicates = self.may_have_duplicates;
+        let places = self.shard_key_places.into_iter();
         catalog.texts = schema::Texts {
             defaults: self.defaults.into_iter().map(default).collect(),
-            constraints: self.constraints.into_iter().map(constraint).collect(),
+            checks: self.checks.into_iter().map(check).collect(),
+            shard_key_places: places.map(|(table, at)| (TableId(table), at)).collect(),
             indexes: self.indexes.into_iter().map(|(name, it)| (name, it.restored())).collect(),
         };
     }

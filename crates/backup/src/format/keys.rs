@@ -2,27 +2,23 @@
 
 use tributary_schema::{self as schema, TableId, Timing};
 
-use super::{Declaration, Reaction, References, Rules};
+use super::{Declaration, Reaction, Rules};
 
 impl Declaration {
     pub(super) fn of(declaration: schema::Declaration) -> Self {
-        let schema::Declaration { table, name, columns, references, rules } = declaration;
-        let references = match (references, rules) {
-            (None, _) => References::Nothing,
-            (Some((parent, key)), None) => References::Unenforced(parent.0, key),
-            (Some((parent, key)), Some(it)) => References::Enforced(parent.0, key, Rules::of(it)),
-        };
+        let schema::Declaration { table, name, columns, references } = declaration;
+        let references = references.map(|it| (it.parent.0, it.columns, Rules::of(it.rules)));
         Self { table: table.0, name, columns, references }
     }
 
     pub(super) fn restored(self) -> schema::Declaration {
         let Self { table, name, columns, references } = self;
-        let (references, rules) = match references {
-            References::Nothing => (None, None),
-            References::Unenforced(id, key) => (Some((TableId(id), key)), None),
-            References::Enforced(id, key, it) => (Some((TableId(id), key)), Some(it.restored())),
-        };
-        schema::Declaration { table: TableId(table), name, columns, references, rules }
+        let references = references.map(|(parent, columns, rules)| schema::Reference {
+            parent: TableId(parent),
+            columns,
+            rules: rules.restored(),
+        });
+        schema::Declaration { table: TableId(table), name, columns, references }
     }
 }
 

@@ -4,16 +4,17 @@
 //! only what users defined. Whatever is derived, such as plans and sources, is made afresh by the
 //! version that restores.
 //!
-//! Invariant: no type here ever changes. A new format is a new module beside [`first`], which turns
-//! into the newest. Only `Type`, `Value`, `Expr` and `Query` are shared with the rest of the program,
-//! because a definition's text may name what has since been renamed. They may only gain variants at
-//! their ends, and the test that restores a backup of each format holds them to that.
+//! They are stored [with their names](tributary_schema::Tagged).
+//!
+//! Invariant: a type here may gain a variant, or a field with a default, and changes in no other way. Any other
+//! change is a new format, and this one then joins the [`earlier`]. Only `Type`, `Value`, `Expr` and `Query` are shared
+//! with the rest of the program, since only they say exactly what a definition means. The same rule holds for
+//! them, and the test that restores a backup of each format holds them to it.
 
 mod convert;
-pub mod first;
+pub mod earlier;
 mod keys;
 pub mod rows;
-pub mod second;
 mod validate;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -109,6 +110,19 @@ struct Sequence {
     increment: i64,
     owner: Option<(Id, usize)>,
     identity: Option<Identity>,
+    declared: Option<Type>,
+    first_id: Id,
+    resumption: Resumption,
+    min: Option<i64>,
+    max: Option<i64>,
+    cache: i64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Resumption {
+    Fresh,
+    Called,
+    Spent,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -130,10 +144,13 @@ struct Notes {
     roles: BTreeMap<String, Role>,
     declarations: Vec<Declaration>,
     unvalidated: Vec<(Id, Constraint)>,
-    provisional: Vec<(Id, usize)>,
+    /// Whether the claims of every `UNIQUE` have to be mended once they are loaded.
+    are_claims_in_doubt: bool,
+    may_have_duplicates: bool,
     /// By column: the text, and whether it depends on the time zone.
     defaults: BTreeMap<(Id, usize), (String, bool)>,
-    constraints: BTreeMap<(Id, String), String>,
+    checks: BTreeMap<(Id, String), String>,
+    shard_key_places: BTreeMap<Id, usize>,
     indexes: BTreeMap<String, Index>,
 }
 
@@ -156,15 +173,8 @@ struct Declaration {
     table: Id,
     name: String,
     columns: Vec<usize>,
-    references: References,
-}
-
-/// The first two are encoded as the `Option` that was here before foreign keys were enforced.
-#[derive(Clone, Serialize, Deserialize)]
-enum References {
-    Nothing,
-    Unenforced(Id, Vec<usize>),
-    Enforced(Id, Vec<usize>, Rules),
+    /// The parent of a foreign key, and its columns.
+    references: Option<(Id, Vec<usize>, Rules)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use tributary_schema::TableId;
 use tributary_value::{Type, Value};
 
-use super::{Column, Declaration, Definitions, Id, IndexKey, References, Table, rows};
+use super::{Column, Declaration, Definitions, Id, IndexKey, Table, rows};
 
 /// Whether `value` is held as those of its type are.
 fn fits(value: &Value, ty: Type) -> bool {
@@ -47,7 +47,7 @@ impl Definitions {
     pub fn validate(&self) -> Result<()> {
         let ids = self.tables.iter().map(|it| it.id).chain(self.sequences.iter().map(|it| it.id));
         let (mut seen, mut names) = (BTreeSet::new(), BTreeSet::new());
-        ensure!(self.last_id < TableId::LOCKS.0, "its last id is out of range");
+        ensure!(self.last_id < 1 << 31, "its last id is out of range");
         for id in ids.chain(self.notes.roles.values().map(|role| role.id)) {
             ensure!(id <= self.last_id && seen.insert(id), "the id {id} could be used twice");
         }
@@ -56,7 +56,7 @@ impl Definitions {
             self.validate_table(table).with_context(|| format!("in the table {}", table.name))?;
         }
         for Declaration { table, columns, references, .. } in &self.notes.declarations {
-            if let References::Enforced(parent, key, rules) = references {
+            if let Some((parent, key, rules)) = references {
                 self.table(*table)?.has(columns.iter().chain(&rules.set_on_delete))?;
                 self.table(*parent)?.has(key)?;
                 ensure!(!key.is_empty() && key.len() == columns.len(), "a foreign key is uneven");

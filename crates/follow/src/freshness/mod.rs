@@ -245,7 +245,7 @@ mod tests {
 
     fn nowhere() -> Server {
         let (host, port, database, user, password) = Default::default();
-        Server { host, port, database, user, password, tls: Tls::Disable }
+        Server { host, port, database, user, password, tls: Tls::Disable, is_bound: false }
     }
 
     fn with_a_cache(catalog: &Catalog) -> Catalog {

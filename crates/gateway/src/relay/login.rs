@@ -49,7 +49,7 @@ impl Proven {
         let is_shown = |(to, proven): &(Server, Vec<u8>)| {
             to == server && wire.certificate.as_ref() == Some(proven)
         };
-        if !server.tls.is_bound() || self.0.lock().as_ref().is_some_and(is_shown) {
+        if !server.is_bound || self.0.lock().as_ref().is_some_and(is_shown) {
             return Ok(());
         }
         let bound = Connection::open(server).await?;
@@ -97,7 +97,7 @@ pub async fn log_in(
             (b'R', [0, 0, 0, 0]) if is_secure && !was_asked => return Err(trusted()),
             (b'R', [0, 0, 0, 0 | 12, ..]) => put_message(&mut login.greeting, tag, &[body]),
             (b'R', _) => {
-                login.challenge(client, &message, is_secure, server.tls.is_bound()).await?;
+                login.challenge(client, &message, is_secure, server.is_bound).await?;
                 was_asked = true;
             }
             _ => put_message(&mut login.greeting, tag, &[body]),

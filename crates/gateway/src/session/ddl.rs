@@ -14,9 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use tributary_schema::{
-    CacheId, Catalog, Delta, LeaseId, Query, Rel, Restart, SourceId, Unfinished,
-};
+use tributary_schema::{CacheId, Catalog, Delta, LeaseId, Query, Rel, Restart, SourceId};
 use tributary_sql::{Applied, Ddl, FollowUp, Notice, Statement, Task, is_being_altered};
 use tributary_value::meter::Meter;
 use tributary_value::{AmbientCall, Expr, Scope, SqlError, SqlResult, SqlState, Value, planning};
@@ -116,9 +114,9 @@ impl Definer<'_> {
             let is_locked = |catalog: &Catalog| {
                 let changed = delta.definitions.tables.iter().map(|(table, _)| *table);
                 let checked =
-                    next.unfinished().filter(|it| !current.leases.contains_key(&it.owner));
+                    next.unfinished.iter().filter(|it| !current.leases.contains_key(it.0));
                 let sequences = delta.definitions.sequences.iter().map(|(id, _)| id.lock());
-                let mut tables = changed.chain(checked.map(Unfinished::table)).chain(sequences);
+                let mut tables = changed.chain(checked.map(|it| it.1.table())).chain(sequences);
                 tables.any(|it| catalog.lessee(it).is_some_and(|lessee| Some(lessee) != own))
             };
             if is_locked(&current) {
@@ -188,7 +186,7 @@ impl Definer<'_> {
             // The new names may not be read with the rows of before the writes that led up to them.
             catalog.since = seen.max(cluster.newest()).0;
             if let Some(FollowUp { addition, .. }) = &follow_up {
-                catalog.start_statement(Unfinished { owner, addition: addition.clone() });
+                catalog.start_statement(owner, addition.clone());
             }
             let rewritten = old.rewritten.edits(&catalog.rewritten);
             let reshapes = rewritten.iter().any(|(_, revision)| revision.is_some());

@@ -101,7 +101,6 @@ pub struct Session {
     pub(crate) cursors: Cursors,
     deferred: Deferred,
     next_sample: Countdown,
-    knows_of_unenforced_keys: bool,
 }
 
 /// One execution of a statement.
@@ -160,7 +159,6 @@ impl Session {
             cursors: Cursors::default(),
             deferred: Deferred::default(),
             next_sample: shared.sampler.countdown(),
-            knows_of_unenforced_keys: false,
             shared,
         }
     }
@@ -283,7 +281,6 @@ impl Session {
         if let Some(error) = &call.prepared.certain_error {
             return Err(SqlError::clone(error));
         }
-        self.warn_of_unenforced_key(call.prepared);
         if let Statement::Truncate(.., cascaded) = &call.prepared.statement {
             for table in cascaded {
                 self.out.notice(&format!("truncate cascades to table \"{table}\""));
@@ -317,19 +314,6 @@ impl Session {
         let allowed = self.shared.allowed_staleness(asked);
         if allowed < asked {
             let message = format!("this node's --max-staleness allows only {allowed:?}");
-            self.out.warning(SqlState::WARNING, &message);
-        }
-    }
-
-    /// Once for each connection.
-    fn warn_of_unenforced_key(&mut self, prepared: &Prepared) {
-        if let Some(name) = &prepared.unenforced_key
-            && !std::mem::replace(&mut self.knows_of_unenforced_keys, true)
-        {
-            let message = format!(
-                "foreign key \"{name}\" is not enforced, since an older version declared it: \
-                 drop it and add it again"
-            );
             self.out.warning(SqlState::WARNING, &message);
         }
     }

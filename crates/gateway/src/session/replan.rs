@@ -21,7 +21,7 @@ pub async fn renew_older_plans(cluster: Cluster) {
     loop {
         let catalog = cluster.catalog();
         // A plan that is made while claims are in doubt would do without them for good.
-        if catalog.has_older_plans() && catalog.doubt_of_claims().is_none() {
+        if catalog.has_older_plans() && catalog.doubts.claims.is_none() {
             // By name, since a cache whose sources start afresh gets another id.
             for name in catalog.caches.values().map(|cache| &cache.name) {
                 while !renew(&cluster, name).await {
@@ -69,6 +69,6 @@ async fn vouch(cluster: &Cluster, first: &Catalog) -> bool {
         return true;
     }
     let mut next = Catalog::clone(&current);
-    next.vouch_for_plans();
+    next.doubts.plans = false;
     !current.has_older_plans() || cluster.swap_catalog(current.version, next).await.is_ok()
 }

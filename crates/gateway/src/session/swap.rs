@@ -62,7 +62,7 @@ pub async fn swap(caller: &mut Caller, current: &Catalog, next: Catalog) -> SqlR
 
 /// Waits until one of the unfinished statements of `catalog` has been confirmed or undone.
 pub async fn await_finished(caller: &mut Caller, catalog: &Catalog) -> SqlResult<()> {
-    let owners: Vec<_> = catalog.unfinished().map(|statement| statement.owner).collect();
+    let owners: Vec<_> = catalog.unfinished.keys().copied().collect();
     // They wait for no lock themselves, so this cannot deadlock.
     let are_running = |now: &Catalog| owners.iter().all(|owner| now.leases.contains_key(owner));
     caller.await_unlocked(Instant::now() + NO_TIMEOUT, are_running).await

@@ -90,7 +90,7 @@ async fn a_statement_that_has_lost_its_lease_is_refused_although_its_check_passe
     begin(building.as_mut(), &nodes[1]).await;
     let current = nodes[1].cluster.catalog();
     let mut next = Arc::unwrap_or_clone(current.clone());
-    next.end_lease(current.unfinished().next().unwrap().owner);
+    next.end_lease(*current.unfinished.keys().next().unwrap());
     nodes[1].cluster.swap_catalog(current.version, next).await.unwrap();
     assert_eq!(building.await, Err(SqlState::REFUSED));
 }

@@ -123,23 +123,3 @@ async fn claims_are_built_while_writes_go_on() {
     // A claim that outlived its row would refuse one of these.
     client.ok("DELETE FROM t; INSERT INTO t SELECT n, n FROM generate_series(0, 8999) n").await;
 }
-
-/// A dump has these texts, and whatever loads it enforces them.
-#[tokio::test(start_paused = true)]
-async fn an_older_versions_key_that_may_be_wrong_is_shown_without_its_actions() {
-    let tables = "CREATE TABLE t (a int UNIQUE, b int, PRIMARY KEY (a, b));
-        CREATE TABLE u (a int REFERENCES t (a) ON DELETE CASCADE, \"*/\" int,
-            FOREIGN KEY (a, \"*/\") REFERENCES t MATCH FULL ON DELETE SET NULL (\"*/\") DEFERRABLE)";
-    let database = Database::start(0, tables).await;
-    let mut catalog = crate::client::define(tables);
-    catalog.declarations.iter_mut().for_each(|key| key.rules = None);
-    database.cluster.define(catalog).await;
-    let shown =
-        "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'f' ORDER BY 1";
-    let expected = [
-        "FOREIGN KEY (a) REFERENCES t(a) ON DELETE CASCADE NOT VALID",
-        "FOREIGN KEY (a, \"*/\") REFERENCES t(a, b) MATCH FULL DEFERRABLE NOT VALID \
-         /* check the columns before adding ON DELETE SET NULL (\" * /\") */",
-    ];
-    assert_eq!(database.connect(0).ok(shown).await, expected);
-}

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use tributary_epoch::Epoch;
-use tributary_schema::{Catalog, Delta, Source, Table};
+use tributary_schema::{Catalog, Delta, Source, Table, Tagged};
 use tributary_store::{Batch, KeyRange, Order, Reader, Result};
 
 use super::apply::Applier;
@@ -22,10 +22,10 @@ pub(super) fn load(store: &dyn Reader, layout: &Layout) -> Result<Catalog> {
     let Some((version, last_id)) = layout.load(store, Private::Catalog)? else {
         return Ok(Catalog::default());
     };
-    let tables = records::<Arc<Table>>(store, &layout.tables())?;
-    let sources = records::<Arc<Source>>(store, &layout.sources())?;
-    let tables = tables.into_iter().map(|table| (table.id, table)).collect();
-    let sources = sources.into_iter().map(|source| (source.id, source)).collect();
+    let tables = records::<Tagged<Arc<Table>>>(store, &layout.tables())?;
+    let sources = records::<Tagged<Arc<Source>>>(store, &layout.sources())?;
+    let tables = tables.into_iter().map(|Tagged(table)| (table.id, table)).collect();
+    let sources = sources.into_iter().map(|Tagged(source)| (source.id, source)).collect();
     Ok(Catalog { version, last_id, tables, sources, ..Catalog::default() })
 }
 
@@ -40,16 +40,19 @@ pub(super) fn records<T: DeserializeOwned>(store: &dyn Reader, range: &KeyRange)
 
 /// For a shard that has none stored.
 pub(super) fn save_whole(catalog: &Catalog, layout: &Layout, batch: &mut Batch) {
-    let nothing = Catalog { tables: Default::default(), ..Catalog::default() };
-    save(&Delta::between(&nothing, catalog), layout, batch);
+    save(&Delta::between(&Catalog::default(), catalog), layout, batch);
+}
+
+fn tagged(definition: &impl serde::Serialize) -> bytes::Bytes {
+    encode(&Tagged(definition))
 }
 
 /// Makes the stored catalog the one that `delta` leads to.
 fn save(delta: &Delta, layout: &Layout, batch: &mut Batch) {
     batch.put(layout.private(Private::Catalog), encode(&(delta.version, delta.last_id)));
     let (tables, sources) = (delta.definitions.tables.iter(), delta.definitions.sources.iter());
-    let tables = tables.map(|(id, it)| (Private::Table(*id), it.as_ref().map(encode)));
-    let sources = sources.map(|(id, it)| (Private::Source(*id), it.as_ref().map(encode)));
+    let tables = tables.map(|(id, it)| (Private::Table(*id), it.as_ref().map(tagged)));
+    let sources = sources.map(|(id, it)| (Private::Source(*id), it.as_ref().map(tagged)));
     for (piece, record) in tables.chain(sources) {
         match record {
             Some(record) => batch.put(layout.private(piece), record),

@@ -20,7 +20,7 @@ use crate::machine::KnownLosses;
 const PAUSE: Duration = Duration::from_millis(20);
 
 fn known_losses(Context { cluster, shard, .. }: &Context) -> KnownLosses {
-    KnownLosses { birth: shard.birth, noted: cluster.catalog().noted_loss(shard.id.0) }
+    KnownLosses { birth: shard.birth, noted: cluster.catalog().losses.get(&shard.id.0).copied() }
 }
 
 /// Whether the catalog has yet to allow for a loss, so that writers still trust the shard's claims.
@@ -65,7 +65,7 @@ async fn note(Context { cluster, shard, .. }: &Context, through: Position) {
     tracing::warn!(shard = shard.id.0, "writes were lost, so caches and indexes are built again");
     loop {
         let mut next = Catalog::clone(&cluster.catalog());
-        next.note_loss(shard.id.0, NotedLoss { through: through.0, since: since.0 });
+        next.losses.insert(shard.id.0, NotedLoss { through: through.0, since: since.0 });
         if cluster.swap_catalog(next.version, next).await.is_ok() {
             return;
         }

@@ -313,7 +313,9 @@ mod tests {
     use std::time::Duration;
 
     use tokio::time::sleep;
-    use tributary_schema::TableId;
+    use tributary_schema::{Catalog, Column, Table, TableId};
+
+    use std::sync::Arc;
 
     use super::*;
     use crate::testing::{Setup, TestCluster};
@@ -323,12 +325,16 @@ mod tests {
     async fn a_repeated_prepare_does_not_wait_for_one_that_waits_for_it() {
         let setup = Setup { nodes: 1, shards: 2, replicas: 1, ..Setup::default() };
         let cluster = TestCluster::start(setup).await;
+        let columns = vec![Column::required("id", tributary_value::Type::Int8)];
+        let table = Arc::new(Table { columns, key: vec![0], ..Table::empty(TableId(1), "t") });
+        let tables = [(table.id, table.clone())].into();
+        cluster.define(Catalog { last_id: 1, tables, ..Catalog::default() }).await;
         let node = cluster.node(0).await;
         let begin = || node.cluster.begin(vec![ShardId(1), ShardId(2)], Duration::from_secs(4));
         let (older, younger) = (begin(), begin());
         let canvass = |transaction: &Transaction, began| {
             let verb = Verb::Delete { key: Default::default(), filter: None };
-            let ops = vec![Op::new(&node.cluster.catalog().tables[&TableId::LOCKS], verb)];
+            let ops = vec![Op::new(&table, verb)];
             let canvass = Canvass {
                 shard: ShardId(1),
                 catalog: node.cluster.catalog_version(),

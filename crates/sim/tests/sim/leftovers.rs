@@ -354,7 +354,7 @@ async fn claims_are_mended_whatever_ddl_runs_meanwhile() {
             sleep(SECOND / 200).await;
         }
         let catalog = || fleet.node(node).unwrap().cluster.catalog();
-        assert!(catalog().doubt_of_claims().is_some());
+        assert!(catalog().doubts.claims.is_some());
         let steps = if ddl.starts_with("BEGIN") { vec![ddl] } else { ddl.split(';').collect() };
         for step in steps {
             while let Err(error) = stage.try_on(node, step).await {
@@ -363,7 +363,7 @@ async fn claims_are_mended_whatever_ddl_runs_meanwhile() {
                 sleep(SECOND / 10).await;
             }
         }
-        while catalog().doubt_of_claims().is_some() {
+        while catalog().doubts.claims.is_some() {
             assert!(began.elapsed() < 120 * SECOND, "nothing is mended after {ddl}");
             sleep(SECOND).await;
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use tributary_schema::{Catalog, Table};
+use tributary_schema::{Catalog, Doubts, Table, Upgrade};
 use tributary_sim::Layout;
 use tributary_value::{SqlState, Value};
 
@@ -37,7 +37,7 @@ async fn tamper(stage: &Stage, change: impl FnOnce(&mut Table)) {
     let mut next = Catalog::clone(&catalog(stage));
     let id = next.table_named("people").unwrap().id;
     change(Arc::make_mut(&mut next.tables[&id]));
-    next.texts.constraints = Default::default();
+    next.doubts = Doubts { plans: true, upgrade: Upgrade::Due, ..Doubts::default() };
     stage.fleet.node(0).unwrap().cluster.swap_catalog(next.version, next).await.unwrap();
 }
 

@@ -99,12 +99,8 @@ impl<'a> Binder<'a> {
 
     /// Refuses a value that could be acknowledged, and then dropped with its column.
     pub(super) fn check_lasting(&self, table: &Table, column: usize) -> SqlResult<()> {
-        if self.catalog.provisional.contains(&(table.id, column)) {
-            let error =
-                error!(REFUSED, "column \"{}\" is still being added", table.columns[column].name);
-            return Err(
-                error.with_hint("If no ALTER TABLE is running, drop the column and add it again.")
-            );
+        if self.catalog.is_being_added(table.id, column) {
+            bail!(REFUSED, "column \"{}\" is still being added", table.columns[column].name);
         }
         Ok(())
     }

@@ -105,9 +105,8 @@ impl Binder<'_> {
         for relation in each!(RangeVar, set.constraints) {
             let name = ast::relation_name(relation)?;
             let declared = self.catalog.declarations.iter().filter(|known| known.name == name);
-            let is_fixed = |known: &Declaration| match &known.rules {
-                Some(rules) => rules.timing == Timing::NotDeferrable,
-                None => !known.is_unenforced(),
+            let is_fixed = |known: &Declaration| {
+                known.references.as_ref().is_none_or(|it| it.rules.timing == Timing::NotDeferrable)
             };
             let is_other = self.catalog.tables.values().any(|it| has_own_constraint(it, name));
             if !is_other && declared.clone().next().is_none() {

@@ -142,8 +142,7 @@ impl Binder<'_> {
     /// Shards evaluate a `CHECK` in UTC, whoever writes.
     fn check_checks(&mut self, table: &Table) -> SqlResult<()> {
         for check in &table.checks {
-            let Some(sql) = self.catalog.texts.constraints.get(&(table.id, check.name.clone()))
-            else {
+            let Some(sql) = self.catalog.texts.checks.get(&(table.id, check.name.clone())) else {
                 continue;
             };
             let mut binder = Binder::new(self.catalog);

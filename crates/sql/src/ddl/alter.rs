@@ -70,7 +70,6 @@ impl Editor {
         let Some(id) = self.altered_table(required(&alter.relation)?, alter.missing_ok)? else {
             return Ok(());
         };
-        let width = self.table(id).columns.len();
         let mut commands: Vec<_> = each!(AlterTableCmd, alter.cmds).collect();
         commands.sort_by_cached_key(|command| Pass::of(command));
         let (early, late) =
@@ -79,10 +78,6 @@ impl Editor {
         early.iter().try_for_each(|command| self.alter(id, command, &mut keys))?;
         keys.drain(..).try_for_each(|key| self.add_constraint(id, key))?;
         late.iter().try_for_each(|command| self.alter(id, command, &mut keys))?;
-        if !self.pending.is_empty() {
-            let added = width..self.table(id).columns.len();
-            self.catalog.provisional.extend(added.map(|column| (id, column)));
-        }
         // These could not be undone if the check failed, unless it is in a transaction.
         let is_final = each!(AlterTableCmd, alter.cmds).any(|command| {
             use Kind::{AtAlterColumnType, AtDropColumn, AtDropConstraint, AtDropNotNull};
@@ -156,10 +151,7 @@ impl Editor {
                 self.drop_constraint(id, name, cascade)?;
                 self.drop_literals(cascade)?;
             }
-            (Kind::AtValidateConstraint, _) => {
-                self.check_enforced(id, name)?;
-                self.validate_named(id, name)
-            }
+            (Kind::AtValidateConstraint, _) => self.validate_named(id, name),
             (Kind::AtEnableTrigAll, _) => self.switch_foreign_keys(id, true),
             (Kind::AtDisableTrigAll, _) => self.switch_foreign_keys(id, false),
             (Kind::AtEnableTrigUser | Kind::AtDisableTrigUser, _) => {}
@@ -241,7 +233,7 @@ impl Editor {
         default.is_deterministic().then(|| default.eval(&[], &Scope::default())).transpose()
     }
 
-    /// After `NOT VALID`, or a statement that was cut short in a version that did not undo those.
+    /// After `NOT VALID`, or a loss that left duplicates.
     pub(super) fn validate_named(&mut self, id: TableId, name: &str) {
         let unique = self.table(id).uniques.iter().find(|unique| unique.name == name);
         let constraint = unique
@@ -324,8 +316,8 @@ impl Editor {
         self.revise(id).columns[index] = Column { default, ..new };
         // An identity takes its column's type, whatever `AS` it has been given.
         let identity = self.catalog.sequence_of(id, index).filter(|it| it.identity.is_some());
-        if let Some(name) = identity.map(|sequence| sequence.name.clone()) {
-            self.catalog.declare_sequence_type(&name, None);
+        if let Some(sequence) = identity.map(|it| it.id) {
+            self.sequence_mut(sequence).declared = None;
         }
         for unique in &table.uniques {
             let claims = self
@@ -367,7 +359,7 @@ impl Editor {
     fn rebind_checks(&mut self, id: TableId, column: usize) -> SqlResult<()> {
         let table = self.table(id).clone();
         for (at, check) in table.checks.iter().enumerate() {
-            let sql = self.catalog.texts.constraints.get(&(id, check.name.clone()));
+            let sql = self.catalog.texts.checks.get(&(id, check.name.clone()));
             let Some(sql) = sql.filter(|_| check.condition.columns().contains(&column)) else {
                 continue;
             };

@@ -8,7 +8,7 @@ use tributary_schema::{
 };
 use tributary_value::{Expr, SqlError, SqlResult, Type, Value};
 
-use super::table::{empty_table, plain_column};
+use super::table::plain_column;
 use super::{Editor, Task};
 use crate::ast::{self, Node, pg, required};
 use crate::bind::{Binder, ZoneUse, check_equality, column_of};
@@ -208,7 +208,6 @@ impl Editor {
             &Constraint::Unique(claims) => {
                 self.postpone(id, Some(constraint), Task::BuildClaims { table: id, claims })
             }
-            Constraint::Unfinished(_) => unreachable!("no statement can name one"),
         }
     }
 
@@ -245,7 +244,7 @@ impl Editor {
             let meaning = |sql: &str| spelling::read_expression(sql).and_then(bind);
             sql = spelling::with_offsets(&sql, |sql| meaning(sql).is_ok_and(|it| it == condition))?;
         }
-        self.catalog.texts.constraints.insert((id, name.clone()), sql);
+        self.catalog.texts.checks.insert((id, name.clone()), sql);
         let checks = &mut self.revise(id).checks;
         // PostgreSQL reports the first that fails, by name.
         let place = checks.partition_point(|check| check.name < name);
@@ -285,7 +284,6 @@ impl Editor {
                 name,
                 columns,
                 references: None,
-                rules: None,
             });
         }
         let copied = columns.iter().chain(&table.key).map(|&column| {
@@ -298,7 +296,7 @@ impl Editor {
             key: (0..columns.len()).collect(),
             key_name: name.clone(),
             hidden: true,
-            ..empty_table(claims, &name)
+            ..Table::empty(claims, &name)
         };
         self.catalog.tables.insert(claims, Arc::new(definition));
         self.revise(id).uniques.push(Unique { name, columns, claims });

@@ -182,7 +182,6 @@ impl Editor {
     /// Also removes, and names, the defaults and views that use it.
     fn remove_sequence(&mut self, id: SequenceId) -> Vec<String> {
         let Some(sequence) = self.catalog.sequences.remove(&id) else { return Vec::new() };
-        self.catalog.forget_sequence(&sequence.name);
         let draws = |expr: &Expr| expr.contains(&|node| sequence.is_called_by(node));
         let reads = |rel: &Rel| sequence.is_used_by(rel);
         let mut dependents = self.remove_dependents(reads, |_| false);
@@ -210,12 +209,10 @@ impl Editor {
         self.remove_constraint(id, name);
         let keys = self.unique_keys(id);
         let has_lost_its_key = |key: &Declaration| {
-            let referenced = key.references.as_ref().filter(|(table, _)| *table == id);
-            // As in PostgreSQL, another `UNIQUE` of the same columns cannot take over.
-            let anchor = key.enforced().and_then(|key| before.anchor(key));
-            referenced.is_some_and(|(_, columns)| {
-                !keys.contains(&columns.iter().copied().collect())
-                    || anchor.is_some_and(|unique| unique.name == name)
+            key.foreign_key().filter(|key| key.parent == id).is_some_and(|key| {
+                // As in PostgreSQL, another `UNIQUE` of the same columns cannot take over.
+                !keys.contains(&key.referenced.iter().copied().collect())
+                    || before.anchor(key).is_some_and(|unique| unique.name == name)
             })
         };
         let dependents = self.remove_dependents(|_| false, has_lost_its_key);
@@ -282,7 +279,11 @@ impl Editor {
             ..table.columns[column].clone()
         };
 
-        let refers = |key: &Declaration| matches!(&key.references, Some((t, c)) if *t == id && c.contains(&column));
+        let refers = |key: &Declaration| {
+            key.references
+                .as_ref()
+                .is_some_and(|it| it.parent == id && it.columns.contains(&column))
+        };
         let mut dependents = self.remove_dependents(|rel| reads_column(rel, id, column), refers);
         dependents.extend(self.remove_sequence_of(id, column));
         dependents

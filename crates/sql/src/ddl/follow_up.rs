@@ -3,7 +3,7 @@
 //! The constraint is installed first, marked as unvalidated. Once it binds every new write, the
 //! older rows are a fixed set, and can be checked without stopping anyone.
 //!
-//! Meanwhile the catalog lists the statement as [unfinished](tributary_schema::Unfinished). Other
+//! Meanwhile the catalog lists the statement as [unfinished](Catalog::unfinished). Other
 //! DDL on its table waits, and any node can [`abandon`] it.
 
 use tributary_schema::{Addition, Catalog, Constraint, LeaseId, Query, TableId};
@@ -24,7 +24,7 @@ pub fn is_being_altered(error: &SqlError) -> bool {
 
 /// Fails if `next` changes, or defines a query on, a table that a statement in `current` is altering.
 pub fn check_finished(current: &Catalog, next: &Catalog) -> SqlResult<()> {
-    for table in current.unfinished().map(|statement| statement.table()) {
+    for table in current.unfinished.values().map(|it| it.table()) {
         let (caches, views) =
             (current.caches.edits(&next.caches), current.views.edits(&next.views));
         let caches = caches.iter().flat_map(|(_, cache)| cache).map(|cache| &cache.query);
@@ -48,7 +48,7 @@ pub fn abandon(mut catalog: Catalog, owner: LeaseId) -> Catalog {
 
 /// `catalog` with nothing of its unfinished statements, which may yet fail.
 pub fn without_unfinished(catalog: &Catalog) -> Catalog {
-    catalog.unfinished().map(|statement| statement.owner).fold(catalog.clone(), abandon)
+    catalog.unfinished.keys().copied().fold(catalog.clone(), abandon)
 }
 
 /// Work on existing rows. Install [`Applied::catalog`](super::Applied::catalog), wait until it
@@ -92,12 +92,9 @@ impl Editor {
 
 impl FollowUp {
     pub fn confirm(&self, catalog: &Catalog) -> Catalog {
-        let (Addition { before, after, .. }, mut catalog) = (&self.addition, catalog.clone());
-        for added in before.columns.len()..after.columns.len() {
-            catalog.provisional.remove(&(after.id, added));
-        }
+        let mut catalog = catalog.clone();
         for constraint in &self.constraints {
-            catalog.unvalidated.remove(&(after.id, constraint.clone()));
+            catalog.unvalidated.remove(&(self.addition.table(), constraint.clone()));
         }
         catalog
     }

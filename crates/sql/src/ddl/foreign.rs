@@ -7,7 +7,9 @@
 use std::collections::BTreeSet;
 
 use pg_query::protobuf::{AlterTableType as Kind, ConstrType};
-use tributary_schema::{Constraint, Declaration, ForeignKey, Reaction, Rules, TableId, Timing};
+use tributary_schema::{
+    Constraint, Declaration, ForeignKey, Reaction, Reference, Rules, TableId, Timing,
+};
 use tributary_value::resolve::{self, Coercion};
 use tributary_value::{Expr, SqlError, SqlResult, Type};
 
@@ -49,7 +51,7 @@ fn reaction(code: &str) -> Reaction {
     }
 }
 
-pub(super) fn timing(written: Written) -> SqlResult<Timing> {
+fn timing(written: Written) -> SqlResult<Timing> {
     use ConstrType::*;
     let key = written.constraint;
     let attributes = each!(Constraint, written.attributes).map(|it| it.contype());
@@ -117,10 +119,8 @@ impl Editor {
             )?;
         }
         let rules = self.rules(id, &columns, written)?;
-        let text = super::texts::foreign_key_options(written)?;
-        self.catalog.texts.constraints.insert((id, name.clone()), text);
-        let (references, rules) = (Some((parent, referenced)), Some(rules));
-        let declaration = Declaration { table: id, name: name.clone(), columns, references, rules };
+        let references = Some(Reference { parent, columns: referenced, rules });
+        let declaration = Declaration { table: id, name: name.clone(), columns, references };
         self.check_anchor(&declaration)?;
         let is_vacuous = declaration.columns.iter().all(|column| self.is_all_null(id, *column));
         self.catalog.declarations.push_back(declaration);
@@ -163,7 +163,7 @@ impl Editor {
 
     /// A parent could not be found through claims that an earlier statement left incomplete.
     fn check_anchor(&self, declaration: &Declaration) -> SqlResult<()> {
-        let Some(key) = declaration.enforced() else { return Ok(()) };
+        let Some(key) = declaration.foreign_key() else { return Ok(()) };
         match self.catalog.anchor(key) {
             Some(unique) if !self.original.is_validated(key.parent, unique) => {
                 Err(no_matching_key(&self.table(key.parent).name))
@@ -177,20 +177,11 @@ impl Editor {
         self.postpone(table, Some(constraint), Task::FindParents { table, name });
     }
 
-    /// `VALIDATE CONSTRAINT` must not start to enforce what may have been stored wrongly.
-    pub(super) fn check_enforced(&self, id: TableId, name: &str) -> SqlResult<()> {
-        if self.catalog.declarations_of(id).any(|it| it.name == name && it.is_unenforced()) {
-            let error = SqlError::unsupported("validating a foreign key from an older version");
-            return Err(error.with_hint("Drop the constraint and add it again."));
-        }
-        Ok(())
-    }
-
     /// `ENABLE` or `DISABLE TRIGGER ALL`. Foreign keys are the only triggers that there are.
     pub(super) fn switch_foreign_keys(&mut self, id: TableId, on: bool) {
         for declaration in self.catalog.declarations.iter_mut() {
             let (is_child, is_parent) = (declaration.table == id, declaration.refers_to(id));
-            let Some(rules) = &mut declaration.rules else { continue };
+            let Some(Reference { rules, .. }) = &mut declaration.references else { continue };
             rules.binds_children = if is_child { on } else { rules.binds_children };
             rules.binds_parents = if is_parent { on } else { rules.binds_parents };
         }
@@ -254,14 +245,14 @@ impl Editor {
     }
 }
 
-/// The enforced keys among `these` that `those` lack.
+/// The foreign keys among `these` that `those` lack.
 fn lacking<'a>(
     these: impl IntoIterator<Item = &'a Declaration> + Copy,
     those: impl IntoIterator<Item = &'a Declaration> + Copy,
 ) -> impl Iterator<Item = ForeignKey<'a>> {
     let kept = these.into_iter().zip(those).take_while(|(this, that)| this == that).count();
     let is_lacking = move |it: &&Declaration| !those.into_iter().skip(kept).any(|that| that == *it);
-    these.into_iter().skip(kept).filter(is_lacking).filter_map(Declaration::enforced)
+    these.into_iter().skip(kept).filter(is_lacking).filter_map(Declaration::foreign_key)
 }
 
 fn no_matching_key(table: &str) -> SqlError {

@@ -333,7 +333,7 @@ impl Editor {
                 return self.drop_index(name, cascade).map(|()| true);
             }
         }
-        for ((id, name), sql) in new.texts.constraints.iter().filter(|it| may_cast(it.1)) {
+        for ((id, name), sql) in new.texts.checks.iter().filter(|it| may_cast(it.1)) {
             let has_check = |table: &&Arc<Table>| table.checks.iter().any(|it| it.name == *name);
             let table = new.tables.get(id).filter(has_check);
             if let Some(subject) = self.lost(before, table.and_then(|it| row_wording(sql, it, old)))

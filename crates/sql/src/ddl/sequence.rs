@@ -35,10 +35,9 @@ pub fn restart_sequence(catalog: &Catalog, name: &str, restart: Restart) -> SqlR
 impl Editor {
     /// The sequence gets a new id, which voids the numbers that nodes have taken in advance.
     fn restart(&mut self, old: &Sequence, restart: Restart) {
-        let start = self.catalog.note_restart(old, restart);
         let id = SequenceId(self.catalog.next_id());
         self.catalog.sequences.remove(&old.id);
-        self.catalog.sequences.insert(id, Arc::new(Sequence { id, start, ..old.clone() }));
+        self.catalog.sequences.insert(id, Arc::new(old.restarted(id, restart)));
         let draws = |expr: &Expr| expr.contains(&|node| old.is_called_by(node));
         let renumber = |expr: &mut Expr| {
             expr.visit_mut(&mut |node| {
@@ -92,17 +91,13 @@ impl Editor {
                         "changing the owner of an identity's sequence",
                     )])?;
                     // Or else it would pass for that of a `serial`, and take its column's type.
-                    if owner != sequence.owner
-                        && self.catalog.sequence_type(&sequence) == Type::Int8
-                    {
-                        self.catalog.declare_sequence_type(name, Some(Type::Int8));
-                    }
-                    self.catalog.sequences.insert(
-                        sequence.id,
-                        Arc::new(Sequence { owner, ..Sequence::clone(&sequence) }),
-                    );
+                    let is_wide = owner != sequence.owner
+                        && self.catalog.sequence_type(&sequence) == Type::Int8;
+                    let altered = self.sequence_mut(sequence.id);
+                    altered.owner = owner;
+                    altered.declared = is_wide.then_some(Type::Int8).or(sequence.declared);
                 }
-                "as" => self.declare_type(name, option)?,
+                "as" => self.sequence_mut(sequence.id).declared = Some(self.declared_type(option)?),
                 "cache" => {}
                 other => {
                     return unsupported(format_args!(
@@ -113,6 +108,10 @@ impl Editor {
             }
         }
         Ok(())
+    }
+
+    pub(super) fn sequence_mut(&mut self, id: SequenceId) -> &mut Sequence {
+        Arc::make_mut(&mut self.catalog.sequences[&id])
     }
 
     fn owner(&self, path: &[&str]) -> SqlResult<Option<(TableId, usize)>> {
@@ -174,7 +173,7 @@ impl Editor {
     }
 
     fn sequence(&mut self, name: String, options: &[Node]) -> SqlResult<Sequence> {
-        let (mut first, mut restart, mut increment) = (None, None, 1);
+        let (mut first, mut restart, mut declared, mut increment) = (None, None, None, 1);
         for option in each!(DefElem, options) {
             match option.defname.as_str() {
                 "start" => first = Some(number(option)?),
@@ -182,7 +181,7 @@ impl Editor {
                 // Every node takes values in blocks anyway.
                 "cache" => {}
                 "restart" if option.arg.is_some() => restart = Some(number(option)?),
-                "as" => self.declare_type(&name, option)?,
+                "as" => declared = Some(self.declared_type(option)?),
                 "cycle" if !option_flag(option)? => {}
                 "minvalue" | "maxvalue" if option.arg.is_none() => {}
                 other => {
@@ -195,18 +194,16 @@ impl Editor {
         }
         let (id, first) = (SequenceId(self.catalog.next_id()), first.unwrap_or(increment.signum()));
         let start = restart.unwrap_or(first);
-        Ok(Sequence { id, name, start, first, increment, owner: None, identity: None })
+        Ok(Sequence { start, first, increment, declared, ..Sequence::new(id, name) })
     }
 
-    fn declare_type(&mut self, sequence: &str, option: &pg::DefElem) -> SqlResult<()> {
+    fn declared_type(&self, option: &pg::DefElem) -> SqlResult<Type> {
         let ty = match ast::kind(required(&option.arg)?)? {
             N::TypeName(name) => Some(type_named(name, &self.catalog)?.0),
             _ => None,
         };
-        if !ty.is_some_and(Type::is_integer) {
-            bail!(INVALID_PARAMETER_VALUE, "sequence type must be smallint, integer, or bigint");
-        }
-        self.catalog.declare_sequence_type(sequence, ty);
-        Ok(())
+        ty.filter(|ty| ty.is_integer()).ok_or_else(|| {
+            error!(INVALID_PARAMETER_VALUE, "sequence type must be smallint, integer, or bigint")
+        })
     }
 }

@@ -18,21 +18,6 @@ use crate::spelling;
 /// PostgreSQL's limit, which also counts dropped columns.
 const MAX_COLUMNS: usize = 1600;
 
-pub(super) fn empty_table(id: TableId, name: &str) -> Table {
-    Table {
-        id,
-        name: name.to_owned(),
-        revision: 0,
-        columns: Vec::new(),
-        key: Vec::new(),
-        key_name: String::new(),
-        checks: Vec::new(),
-        uniques: Vec::new(),
-        indexes: Vec::new(),
-        hidden: false,
-    }
-}
-
 pub(super) fn plain_column(name: &str, ty: Type, modifier: i32) -> Column {
     let name = name.to_owned();
     Column {
@@ -82,11 +67,8 @@ impl Editor {
             return Ok(());
         }
         self.check_not_enum(name)?;
-        if self.catalog.tables.values().all(|table| table.hidden) {
-            self.catalog.vouch_for_derived();
-        }
         let id = TableId(self.catalog.next_id());
-        self.catalog.tables.insert(id, Arc::new(empty_table(id, name)));
+        self.catalog.tables.insert(id, Arc::new(Table::empty(id, name)));
         let mut constraints = Vec::new();
         for element in &create.table_elts {
             match ast::kind(element)? {
@@ -146,8 +128,7 @@ impl Editor {
                 self.index_name(id, &written.constraint.conname, &[], "pkey")?;
         }
         if moved_from > 0 {
-            let key_name = self.table(id).key_name.clone();
-            self.catalog.texts.constraints.insert((id, key_name), moved_from.to_string());
+            self.catalog.texts.shard_key_places.insert(id, moved_from);
         }
         let table = self.annotate(id);
         if key.is_empty() {

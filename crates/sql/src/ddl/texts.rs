@@ -2,14 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use tributary_schema::{IndexKey, TableId, Timing};
+use tributary_schema::{IndexKey, TableId};
 use tributary_value::SqlResult;
 
 use super::Editor;
-use super::constraint::Written;
 use super::names::has_own_constraint;
-use crate::ast;
-use crate::spelling::write_column;
 
 impl Editor {
     pub(super) fn forget_dropped(&mut self) {
@@ -27,13 +24,13 @@ impl Editor {
         texts
             .defaults
             .retain(|(id, at), _| column(id, *at).is_some_and(|column| column.default.is_some()));
-        texts.constraints.retain(|(id, name), _| *id == TableId::LOCKS || has_constraint(id, name));
+        texts.checks.retain(|(id, name), _| has_constraint(id, name));
+        texts.shard_key_places.retain(|id, _| tables.contains_key(id));
         texts.indexes.retain(|name, index| {
             tables.contains_key(&index.table)
                 && index.reads.iter().all(|at| column(&index.table, *at).is_some())
                 && (!index.unique || has_constraint(&index.table, name))
         });
-        self.catalog.provisional.retain(|(id, at)| column(id, *at).is_some());
         self.catalog.texts = texts;
     }
 
@@ -44,9 +41,8 @@ impl Editor {
         rename: impl Fn(&mut String) -> SqlResult<()>,
     ) -> SqlResult<()> {
         let checks = self.table(id).checks.iter().map(|check| check.name.clone());
-        let keys = self.catalog.declarations_of(id).map(|key| key.name.clone());
-        for name in checks.chain(keys).collect::<Vec<_>>() {
-            self.catalog.texts.constraints.get_mut(&(id, name)).map_or(Ok(()), &rename)?;
+        for name in checks.collect::<Vec<_>>() {
+            self.catalog.texts.checks.get_mut(&(id, name)).map_or(Ok(()), &rename)?;
         }
         let indexes = &mut self.catalog.texts.indexes;
         for (name, _) in indexes.clone().iter().filter(|(_, index)| index.table == id) {
@@ -59,27 +55,4 @@ impl Editor {
         }
         Ok(())
     }
-}
-
-/// What follows the columns that a foreign key refers to.
-pub(super) fn foreign_key_options(written: Written) -> SqlResult<String> {
-    let (key, timing) = (written.constraint, super::foreign::timing(written)?);
-    let set = ast::names(&key.fk_del_set_cols).into_iter().map(write_column);
-    let set = set.collect::<SqlResult<Vec<_>>>()?.join(", ");
-    let action = |event: &str, code: &str| {
-        let actions =
-            [("r", "RESTRICT"), ("c", "CASCADE"), ("n", "SET NULL"), ("d", "SET DEFAULT")];
-        let action = actions.iter().find(|(known, _)| *known == code);
-        action.map(|(_, action)| format!(" ON {event} {action}")).unwrap_or_default()
-    };
-    let word = |present: bool, word: &'static str| if present { word } else { "" };
-    let options = [
-        word(key.fk_matchtype == "f", " MATCH FULL"),
-        &action("UPDATE", &key.fk_upd_action),
-        &action("DELETE", &key.fk_del_action),
-        &if set.is_empty() { set } else { format!(" ({set})") },
-        word(timing != Timing::NotDeferrable, " DEFERRABLE"),
-        word(timing == Timing::Deferred, " INITIALLY DEFERRED"),
-    ];
-    Ok(options.concat())
 }

@@ -133,7 +133,7 @@ fn defined(database: &mut Database, ddl: &Ddl) -> SqlResult<Vec<String>> {
             (catalog.sources.len(), catalog.sequences.len(), catalog.unvalidated.len());
         format!(
             "{} tables, {sources} sources, {sequences} sequences, {unvalidated} unvalidated",
-            catalog.tables.keys().filter(|id| **id != tributary_schema::TableId::LOCKS).count()
+            catalog.tables.len()
         )
     };
     let before = database.catalog.clone();

@@ -88,7 +88,7 @@ fn splits_that_only_the_shards_know_of_are_entered() {
 fn a_table_that_only_the_shards_know_of_is_never_dropped() {
     let (basis, mut evidence) = two_shards();
     let mut newer = Catalog { version: 1, last_id: 5000, ..Catalog::default() };
-    let table = Table { id: TableId(5000), ..Table::clone(&newer.tables[&TableId::LOCKS]) };
+    let table = Table::empty(TableId(5000), "t");
     newer.tables.insert(table.id, Arc::new(table));
     evidence.shards.entry(SHARDS[0]).or_default().catalog = Some(Arc::new(newer.clone()));
     assert!(plan(basis.clone(), &evidence, 7).unwrap_err().contains("runbook"));

@@ -6,10 +6,11 @@
 use std::collections::BTreeMap;
 
 use serde::Deserialize;
-use tributary_schema::{Aggregate, Query, SortKey};
-use tributary_value::Expr;
+use tributary_migrate::v8::{
+    Aggregate, Check, Column, Expr, Query, Sequence, SortKey, Unique, View,
+};
 
-use super::{Column, Definitions, Id, Notes, Sequence, Unique, View};
+use super::{Id, Notes};
 
 #[derive(Deserialize)]
 pub struct Contents {
@@ -24,7 +25,7 @@ pub struct Contents {
     drawn: BTreeMap<Id, u64>,
 }
 
-impl From<Contents> for Definitions {
+impl From<Contents> for super::Contents {
     fn from(
         Contents { last_id, tables, caches, views, sequences, notes, drawn, .. }: Contents,
     ) -> Self {
@@ -41,7 +42,6 @@ impl From<Contents> for Definitions {
             sequences: sequences.into_values().collect(),
             drawn,
             notes,
-            enums: Vec::new(),
         }
     }
 }
@@ -54,7 +54,7 @@ struct Table {
     columns: Vec<Column>,
     key: Vec<usize>,
     key_name: String,
-    checks: Vec<(String, Expr)>,
+    checks: Vec<Check>,
     uniques: Vec<Unique>,
     _indexes: Vec<(String, Vec<usize>, Id)>,
     hidden: bool,
