@@ -7,7 +7,7 @@ use std::fs::Permissions;
 use std::net::TcpListener;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 /// Another process can take a port between our finding it free and the server binding it.
@@ -31,12 +31,7 @@ impl Postgres {
 
     /// With more lines for `postgresql.conf`.
     pub fn start_with(settings: &str) -> Postgres {
-        let site = Site::new();
-        let mut janitor = site.command("sh".into());
-        janitor.args(["-c", JANITOR]).arg(Self::binary("pg_ctl")).process_group(0);
-        janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
-        let mut postgres =
-            Postgres { port: 0, janitor: janitor.spawn().expect("sh should run"), site };
+        let mut postgres = Postgres::without_data(0);
         postgres.site.initialize();
         postgres.write("postgresql.auto.conf", settings);
         let serve = |_| {
@@ -47,6 +42,28 @@ impl Postgres {
         postgres.port =
             port.unwrap_or_else(|| panic!("PostgreSQL did not start: {}", postgres.log()));
         postgres
+    }
+
+    /// On a data directory that exists already, which it takes over.
+    pub fn start_on(data: &Path, port: u16) -> Postgres {
+        let postgres = Postgres::without_data(port);
+        let Site { dir, owner } = &postgres.site;
+        std::fs::rename(data, dir.join("data")).expect("both are temporary directories");
+        if let Some((user, group)) = owner {
+            let given =
+                Command::new("chown").arg("-R").arg(format!("{user}:{group}")).arg(dir).status();
+            assert!(given.is_ok_and(|it| it.success()), "root can give a directory away");
+        }
+        postgres.resume();
+        postgres
+    }
+
+    fn without_data(port: u16) -> Postgres {
+        let site = Site::new();
+        let mut janitor = site.command("sh".into());
+        janitor.args(["-c", JANITOR]).arg(Self::binary("pg_ctl")).process_group(0);
+        janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+        Postgres { port, janitor: janitor.spawn().expect("sh should run"), site }
     }
 
     /// Replaces a file of its data directory, such as `pg_hba.conf`.

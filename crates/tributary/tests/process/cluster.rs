@@ -1,6 +1,7 @@
 //! A cluster made by `tributary cluster up`, and stopped when dropped.
 
-use std::net::TcpListener;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 
@@ -11,7 +12,7 @@ use tokio_postgres::{Client, NoTls};
 /// Ports that no other test uses while this lives. They are below those that the kernel hands out.
 pub struct Ports {
     pub base: u16,
-    _claim: TcpListener,
+    _claim: Option<TcpListener>,
 }
 
 impl Ports {
@@ -20,7 +21,7 @@ impl Ports {
         let block = |start: u16| {
             let claim = bind(start)?;
             (start + 1..start + 20).try_for_each(|port| bind(port).map(drop))?;
-            Some(Ports { base: start + 1, _claim: claim })
+            Some(Ports { base: start + 1, _claim: Some(claim) })
         };
         (29_000..30_000).step_by(20).find_map(block).expect("a free block of ports")
     }
@@ -56,6 +57,33 @@ impl Cluster {
 
     pub fn stopped(nodes: usize) -> Cluster {
         Cluster { dir: TempDir::new().unwrap(), ports: Ports::claim(), nodes }
+    }
+
+    /// A stopped cluster whose ports are its own already, and outside those that [`Ports`] claims.
+    pub fn found_in(dir: TempDir) -> Cluster {
+        let nodes = manifest(dir.path())["nodes"].take();
+        let first: SocketAddr = nodes[0]["sql"].as_str().unwrap().parse().unwrap();
+        let ports = Ports { base: first.port(), _claim: None };
+        Cluster { dir, ports, nodes: nodes.as_array().unwrap().len() }
+    }
+
+    pub fn nodes(&self) -> usize {
+        self.nodes
+    }
+
+    /// The sum over that metric's labels.
+    pub fn metric(&self, node: usize, name: &str) -> f64 {
+        let of_name = |line: &&str| line.split([' ', '{']).next() == Some(name);
+        let value = |line: &str| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap();
+        self.metrics(node).lines().filter(of_name).map(value).sum()
+    }
+
+    pub fn metrics(&self, node: usize) -> String {
+        let mut stream = TcpStream::connect(self.describe(node, "http")).unwrap();
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        let mut page = String::new();
+        stream.read_to_string(&mut page).unwrap();
+        page
     }
 
     pub fn start_secure(nodes: usize) -> Cluster {
@@ -104,9 +132,7 @@ impl Cluster {
     }
 
     fn entry(&self, node: usize) -> serde_json::Value {
-        let manifest = std::fs::read(self.dir().join("cluster.json")).unwrap();
-        let mut manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
-        manifest["nodes"][node].take()
+        manifest(self.dir())["nodes"][node].take()
     }
 
     /// Returns once the process is gone.
@@ -140,6 +166,10 @@ impl Cluster {
     pub async fn connect(&self, node: usize) -> Client {
         connect(&self.url(node)).await.unwrap()
     }
+}
+
+fn manifest(dir: &Path) -> serde_json::Value {
+    serde_json::from_slice(&std::fs::read(dir.join("cluster.json")).unwrap()).unwrap()
 }
 
 pub async fn connect(url: &str) -> Result<Client, tokio_postgres::Error> {

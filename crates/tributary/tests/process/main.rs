@@ -9,6 +9,7 @@ mod departures;
 mod directories;
 mod drivers;
 mod dumps;
+mod fixtures;
 mod follow;
 mod hostile;
 mod majorities;

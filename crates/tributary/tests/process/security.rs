@@ -19,12 +19,12 @@ pub fn certs_dir(cluster: &Cluster) -> PathBuf {
     cluster.dir().join("certs")
 }
 
-fn admin_password(cluster: &Cluster) -> String {
+pub fn admin_password(cluster: &Cluster) -> String {
     certs::read(&certs_dir(cluster), certs::ADMIN_PASSWORD).unwrap()
 }
 
 /// It insists on channel binding.
-fn url(cluster: &Cluster, node: usize, user: &str, password: &str) -> String {
+pub fn url(cluster: &Cluster, node: usize, user: &str, password: &str) -> String {
     let (port, authority) = (cluster.port(node), certs_dir(cluster).join(certs::CA_CERTIFICATE));
     let options =
         format!("sslmode=verify-full&channel_binding=require&sslrootcert={}", authority.display());

@@ -17,8 +17,6 @@ mod roll;
 mod silence;
 mod tampered;
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use tokio_postgres::{Client, SimpleQueryMessage};
@@ -69,11 +67,7 @@ impl Pair {
     }
 
     pub fn metrics(&self, node: usize) -> String {
-        let mut stream = TcpStream::connect(self.cluster.describe(node, "http")).unwrap();
-        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-        let mut page = String::new();
-        stream.read_to_string(&mut page).unwrap();
-        page
+        self.cluster.metrics(node)
     }
 
     /// How often PostgreSQL has been asked for a table's rows, if it logs the follower's statements.
