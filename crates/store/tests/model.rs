@@ -25,10 +25,16 @@ fn key() -> impl Strategy<Value = Vec<u8>> {
     vec(byte, 0..5).prop_map(|tail| [&[0, 0, 0, 1, 0, 0], &tail[..]].concat())
 }
 
+/// One in eight is long enough for a disk to abridge it.
+fn any_key() -> impl Strategy<Value = Vec<u8>> {
+    let long = (key(), key()).prop_map(|(first, last)| [first, vec![7; 4090], last].concat());
+    prop_oneof![7 => key(), 1 => long]
+}
+
 fn write() -> impl Strategy<Value = Write> {
     prop_oneof![
-        12 => (key(), any::<u8>()).prop_map(|(key, value)| Write::Put(key, value)),
-        4 => key().prop_map(Write::Delete),
+        12 => (any_key(), any::<u8>()).prop_map(|(key, value)| Write::Put(key, value)),
+        4 => any_key().prop_map(Write::Delete),
         1 => (key(), key()).prop_map(|(start, end)| Write::DeleteRange(start, end)),
     ]
 }
@@ -89,7 +95,7 @@ proptest! {
     #[test]
     fn stores_agree_with_a_map(
         rounds in vec((vec(write(), 0..30), vec(write(), 0..10), any::<bool>()), 1..8),
-        probes in vec((key(), key(), 1..20usize), 30),
+        probes in vec((any_key(), any_key(), 1..20usize), 30),
     ) {
         let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
         // The small one's buffer keeps filling, and some batches count as bulk writes.

@@ -12,6 +12,7 @@
 mod buffer;
 mod cursors;
 mod disk;
+mod long_keys;
 mod pace;
 mod reclaim;
 mod upkeep;
@@ -42,6 +43,8 @@ const BULK_BYTES: usize = 64 << 10;
 const MAX_BUFFER_BYTES: usize = 64 << 20;
 /// The chores follow trends that take seconds.
 const CHORES_INTERVAL: Duration = Duration::from_secs(1);
+/// No space has this number.
+const PAST_ALL: &[u8] = &[0xff; 4];
 
 /// The store on a disk.
 pub struct RocksStore {
@@ -110,6 +113,25 @@ impl RocksStore {
         *next = self.shared.disk.verify(&next, Inspection::lasting(time))?;
         self.is_verified.fetch_or(next.is_empty(), SeqCst);
         Ok(())
+    }
+
+    /// For a migration, before any other use: formats up to 8 stored long keys whole. It reads the
+    /// whole store, and can be repeated after a crash.
+    pub fn abridge_long_keys(&self) -> Result<()> {
+        let (disk, mut start) = (&self.shared.disk, Vec::new());
+        let next = |start: &[u8]| {
+            long_keys::next_whole(&mut disk.cursor(start, PAST_ALL), start, PAST_ALL)
+        };
+        while let Some((key, value)) = next(&start)? {
+            let mut batch = Batch::new();
+            batch.put(key.clone(), value);
+            let batch = long_keys::for_disk(&batch, key.len());
+            let abridged = batch.keys.iter().map(|(key, write)| (&key[..], write.value.as_deref()));
+            disk.write(std::iter::empty(), abridged.chain([(&key[..], None)]), 0)?;
+            start = key;
+        }
+        self.shared.renew_iterators();
+        disk.flush()
     }
 }
 
@@ -225,8 +247,10 @@ impl Layers {
 
 impl Reader for RocksStore {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        let buffered = self.shared.layers.read().buffers().find_map(|buffer| buffer.get(key));
-        buffered.map_or_else(|| self.shared.disk.get(key), Ok)
+        long_keys::get(key, |key| {
+            let buffered = self.shared.layers.read().buffers().find_map(|buffer| buffer.get(key));
+            buffered.map_or_else(|| self.shared.disk.get(key), Ok)
+        })
     }
 
     fn cursor(&self) -> Box<dyn Cursor + '_> {
@@ -239,8 +263,9 @@ impl Cursor for &Shared {
         if start >= end {
             return Ok(());
         }
-        let is_narrow = seeks_within_prefix(start, end, order);
-        let matters = |buffer: &Buffer| !is_narrow || buffer.may_affect(start, end);
+        let (first, past) = long_keys::widen(start, end);
+        let is_narrow = seeks_within_prefix(first, &past, order);
+        let matters = |buffer: &Buffer| !is_narrow || buffer.may_affect(first, &past);
         let layers = self.layers.read();
         let active = matters(&layers.active).then(|| layers.active.clone());
         let frozen = layers.frozen.as_ref().filter(|it| matters(it)).cloned();
@@ -248,11 +273,11 @@ impl Cursor for &Shared {
         if is_narrow {
             let mut cursor = self.disk.borrow_cursor(&layers.iterators);
             drop(layers);
-            Buffered(&buffers, &mut cursor).scan(start, end, order, visit)
+            long_keys::scan(&mut Buffered(&buffers, &mut cursor), start, end, order, visit)
         } else {
-            let mut cursor = self.disk.cursor(start, end);
+            let mut cursor = self.disk.cursor(first, &past);
             drop(layers);
-            Buffered(&buffers, &mut cursor).scan(start, end, order, visit)
+            long_keys::scan(&mut Buffered(&buffers, &mut cursor), start, end, order, visit)
         }
     }
 }
@@ -262,6 +287,7 @@ impl Store for RocksStore {
         let shared = &*self.shared;
         shared.check()?;
         let (weight, limit) = (buffer::weigh(batch), shared.buffer_bytes);
+        let batch = &*long_keys::for_disk(batch, weight);
         let mut layers = shared.layers.write();
         if weight >= BULK_BYTES {
             layers.bulk = (layers.bulk + weight).min(limit * 3 / 2);
@@ -315,8 +341,10 @@ struct Snapshot {
 
 impl Reader for Snapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        let buffered = self.buffers.iter().find_map(|buffer| buffer.get(key));
-        buffered.map_or_else(|| self.disk.get(key), Ok)
+        long_keys::get(key, |key| {
+            let buffered = self.buffers.iter().find_map(|buffer| buffer.get(key));
+            buffered.map_or_else(|| self.disk.get(key), Ok)
+        })
     }
 
     fn cursor(&self) -> Box<dyn Cursor + '_> {
@@ -330,6 +358,8 @@ impl Cursor for &Snapshot {
             return Ok(());
         }
         let buffers: Vec<_> = self.buffers.iter().collect();
-        Buffered(&buffers, &mut self.disk.cursor(start, end)).scan(start, end, order, visit)
+        let (first, past) = long_keys::widen(start, end);
+        let mut cursor = self.disk.cursor(first, &past);
+        long_keys::scan(&mut Buffered(&buffers, &mut cursor), start, end, order, visit)
     }
 }
