@@ -21,7 +21,7 @@ const ERA: u64 = 1 << 40;
 
 /// Each recent leader's first epoch and its mark, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Lineage(VecDeque<(Epoch, u64)>);
+pub struct Lineage(VecDeque<(Epoch, u64)>);
 
 impl Lineage {
     pub fn begin(&mut self, epoch: Epoch, mark: u64) {

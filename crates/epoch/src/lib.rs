@@ -61,6 +61,7 @@ pub use report::*;
 pub use reporter::Reporter;
 pub use revocations::Revocations;
 pub use sequencer::command::Census;
+pub use sequencer::stored;
 pub use state::{Schema, SourceState};
 pub use status::Status;
 pub use timeline::Touch;

@@ -64,7 +64,7 @@ impl Schema {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct State {
+pub struct State {
     pub epoch: Epoch,
     pub shards: BTreeMap<ShardId, ShardState>,
     pub schema: Arc<Schema>,
@@ -77,7 +77,7 @@ pub(crate) struct State {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct ShardState {
+pub struct ShardState {
     /// Its place in the cut, and that entry's term.
     pub position: Position,
     pub term: u64,

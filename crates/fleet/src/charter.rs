@@ -34,7 +34,7 @@ const ROUNDS_PER_WARNING: u64 = 100;
 const MAX_CALLERS: usize = 1 << 14;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Charter {
+pub struct Charter {
     pub cluster: u64,
     /// The nodes that hold a replica of the sequencer, or are to.
     pub voters: Vec<Address>,
@@ -383,7 +383,7 @@ impl Registry {
             record(&self.host, self.store.clone(), b"charter", value).await?;
             *saved = Some(charter.clone());
         }
-        // A log without an id is empty, or from an earlier version and beside the store that it had.
+        // A log without an id is empty, or was converted together with this store.
         if self.replicas.cluster().is_none() {
             self.replicas.set_cluster(charter.cluster).await.map_err(unrecorded)?;
         }
@@ -444,9 +444,7 @@ pub fn voters_on_disk(store: &dyn Store, address: &Address) -> Option<Vec<Addres
 
 fn load(store: &dyn Store, address: &Address) -> Result<Option<Charter>, Refusal> {
     let record = store.get(&LOCAL.key(b"charter")).map_err(|error| unreadable(&error))?;
-    let Some(mut record) = record.map(Vec::from) else { return Ok(None) };
-    // An older record ends before `solos`, and these bytes say that there were none.
-    record.extend([0, 0]);
+    let Some(record) = record else { return Ok(None) };
     let (format, owner, charter): (u32, Address, Charter) =
         postcard::from_bytes(&record).map_err(|error| unreadable(&error))?;
     if format != FORMAT {

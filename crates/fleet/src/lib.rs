@@ -40,7 +40,7 @@ mod solo;
 mod steward;
 
 pub use admin::{Init, drain, init, inquire, resume, split, status};
-pub use charter::voters_on_disk;
+pub use charter::{Charter, voters_on_disk};
 pub use config::{Config, Splitting};
 pub use hosting::{Opening, ShardHost};
 pub use join::{Fleet, Joining};

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 const REMEMBERED: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Solos {
+pub struct Solos {
     count: u64,
     /// The marks of the latest, oldest first.
     marks: VecDeque<u64>,

@@ -19,7 +19,6 @@ mod relay;
 mod sampler;
 mod session;
 mod uncached;
-pub mod upgrade;
 mod wire;
 
 use std::sync::Arc;

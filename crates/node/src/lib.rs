@@ -9,8 +9,9 @@ use std::time::Duration;
 use tributary_dashboard::Dashboard;
 use tributary_epoch::{Cluster, Refusal};
 use tributary_fleet::Fleet;
-use tributary_gateway::{Gateway, upgrade};
+use tributary_gateway::Gateway;
 use tributary_host::Host;
+use tributary_migrate::rederive;
 use tributary_replica::{Log, Replicas};
 use tributary_shard::{MirrorConfig, Shards};
 use tributary_store::{BucketCache, Store};
@@ -98,7 +99,7 @@ impl Node {
             thresholds: config.thresholds,
         };
         let views = Views::start(host.clone(), cluster.clone(), shards.clone(), views);
-        upgrade::begin(&cluster).await;
+        rederive::begin(&cluster).await;
         let gateway = Gateway::new(
             host.clone(),
             cluster.clone(),
@@ -106,7 +107,7 @@ impl Node {
             views.clone(),
             config.gateway,
         );
-        upgrade::await_end(&cluster).await;
+        rederive::await_end(&cluster).await;
         cluster.take_clients();
         let dashboard = Dashboard::start(host.clone(), cluster.clone(), views, gateway.clone());
         tributary_backup::serve(host.clone(), cluster.clone(), shards.clone());

@@ -1,38 +1,60 @@
 //! How records and log entries are laid out on disk.
 //!
-//! Each starts with a version byte, and one of an unknown version is an error, never a guess.
+//! A record starts with a version byte. An entry's data, and a memento, start with the number of the
+//! [`Rules`] that they were made under. An unknown version or number is an error, never a guess.
 //! Checksums are left to the log and the store.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tributary_store::{Error, Result};
+use tributary_value::Rules;
 
 /// The first byte of what is stored, so that another format is refused and not misread.
 const VERSION: u8 = 1;
 
 pub fn encode(record: &impl Serialize) -> Vec<u8> {
+    encode_after(VERSION, record)
+}
+
+/// For what a machine defines.
+pub fn encode_under(rules: Rules, record: &impl Serialize) -> Vec<u8> {
+    encode_after(rules as u8, record)
+}
+
+fn encode_after(first: u8, record: &impl Serialize) -> Vec<u8> {
     let mut encoded = Vec::with_capacity(128);
-    encoded.push(VERSION);
+    encoded.push(first);
     postcard::to_extend(record, encoded).expect("records can be encoded")
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    let corrupt = |why: String| Error::Corrupt(format!("{}: {why}", std::any::type_name::<T>()));
-    match bytes {
-        [VERSION, rest @ ..] => postcard::from_bytes(rest).map_err(|why| corrupt(why.to_string())),
-        _ => Err(corrupt(format!("unknown format version {:?}", bytes.first()))),
-    }
+    decode_after(bytes, |first| (first == VERSION).then_some(())).map(|((), record)| record)
 }
 
-/// An entry's data: the number of commands, then each, already encoded.
+pub fn decode_under<T: DeserializeOwned>(bytes: &[u8]) -> Result<(Rules, T)> {
+    decode_after(bytes, Rules::numbered)
+}
+
+fn decode_after<K, T: DeserializeOwned>(
+    bytes: &[u8],
+    known: impl FnOnce(u8) -> Option<K>,
+) -> Result<(K, T)> {
+    let corrupt = |why: String| Error::Corrupt(format!("{}: {why}", std::any::type_name::<T>()));
+    let Some(first) = bytes.first().copied().and_then(known) else {
+        return Err(corrupt(format!("unknown format version {:?}", bytes.first())));
+    };
+    Ok((first, postcard::from_bytes(&bytes[1..]).map_err(|why| corrupt(why.to_string()))?))
+}
+
+/// An entry's data: its rules, the number of commands, then each, already encoded.
 pub fn encode_commands<'a>(commands: impl ExactSizeIterator<Item = &'a [u8]> + Clone) -> Vec<u8> {
-    let mut data = encode(&commands.len());
+    let mut data = encode_under(Rules::LATEST, &commands.len());
     data.reserve_exact(commands.clone().map(<[u8]>::len).sum());
     commands.for_each(|command| data.extend_from_slice(command));
     data
 }
 
 /// Raft's own entries have no data, and so no commands.
-pub fn decode_commands<C: DeserializeOwned>(data: &[u8]) -> Result<Vec<C>> {
-    if data.is_empty() { Ok(Vec::new()) } else { decode(data) }
+pub fn decode_commands<C: DeserializeOwned>(data: &[u8]) -> Result<(Rules, Vec<C>)> {
+    if data.is_empty() { Ok((Rules::LATEST, Vec::new())) } else { decode_under(data) }
 }

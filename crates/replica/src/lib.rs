@@ -33,6 +33,7 @@ mod snapshot;
 mod soundings;
 mod stalls;
 mod storage;
+pub mod stored;
 #[cfg(test)]
 mod tests;
 mod wire;

@@ -31,7 +31,7 @@ pub enum Haste {
 /// Any error is taken for a failed disk, and stops the node. A command that every replica would
 /// reject is a [`Machine::Reply`].
 pub trait Machine: Send + 'static {
-    /// Stored in the log with `postcard`, so add variants only at the end.
+    /// Stored in the log with `postcard`, so a change needs a new format of data directories.
     type Command: Serialize + DeserializeOwned + Send + 'static;
     /// What applying a command gives its proposer.
     type Reply: Send + 'static;
@@ -56,7 +56,8 @@ pub trait Machine: Send + 'static {
     }
 
     /// Applies one entry, deterministically, and returns one reply for each command. It sees every
-    /// index in turn; those of elections and membership have no commands.
+    /// index in turn; those of elections and membership have no commands. The entry's
+    /// [rules](tributary_value::Rules) are in force meanwhile.
     ///
     /// `batch` holds this group's earlier writes of the turn, which the store does not have yet:
     /// read through [`Batch::over`].

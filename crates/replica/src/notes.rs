@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tributary_host::watch;
 use tributary_store::Result;
+use tributary_value::Rules;
 
 use crate::{GroupId, Log, LogWrite, format};
 
@@ -33,7 +34,7 @@ pub struct Postmark {
 
 /// What has yet to be refilled of a log that was found blank or cut short, or that did not meet the store.
 #[derive(Serialize, Deserialize)]
-struct Losses {
+pub struct Losses {
     /// There may be groups that have not even been opened since.
     is_refilling: bool,
     /// [`LOSSES`] is among them while a log that [fell short](Log::fell_short) is being refilled.
@@ -114,7 +115,7 @@ impl Notes {
     }
 
     pub fn keep(&self, memento: &impl Serialize) -> usize {
-        let memento = format::encode(memento);
+        let memento = format::encode_under(Rules::LATEST, memento);
         let size = memento.len();
         *self.memento.lock() = Some(memento);
         self.kept.fetch_add(1, Ordering::SeqCst);
@@ -157,7 +158,7 @@ impl Notes {
 }
 
 pub fn memento<T: serde::de::DeserializeOwned>(log: &dyn Log) -> Result<Option<T>> {
-    log.state(MEMENTO).map(|bytes| format::decode(&bytes)).transpose()
+    log.state(MEMENTO).map(|bytes| Ok(format::decode_under(&bytes)?.1)).transpose()
 }
 
 /// The groups that have a record in the log.

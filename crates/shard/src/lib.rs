@@ -19,7 +19,7 @@ pub mod testing;
 pub use client::*;
 pub use machine::{
     Division, Extent, Frozen, Locks, Mending, Pending, Progress, Reader, ShardMachine, Stage,
-    Status, check_constraints, duplicate,
+    Status, check_constraints, duplicate, stored,
 };
 pub use protocol::*;
 pub use service::{Admission, Calls, Work, Worth};

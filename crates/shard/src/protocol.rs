@@ -337,21 +337,10 @@ pub struct Mend {
 /// What a shard's log holds. An entry may have several, but a prepare or a split has one to itself.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
-    /// [`Command::Write`] in the log of a release that counted its work otherwise.
-    EarlierWrite(Vec<Request>),
-    /// And its [`Command::Prepare`].
-    EarlierPrepare(Prepare),
     /// Votes against a transaction, unless the shard has voted.
     Refuse(Transaction),
     /// What epochs have decided. Repeats are harmless.
     Resolve(Vec<Unresolved>),
-    /// [`Command::Catalog`] in the log of a release that left no changes untold.
-    EarlierCatalog(Arc<Catalog>),
-    /// And its [`Command::Amend`].
-    EarlierAmend {
-        after: u64,
-        delta: Arc<Delta>,
-    },
     /// Takes the first unfinished backfill up to `rows` base rows further. Writes wait meanwhile,
     /// a few microseconds for each row.
     Backfill {
@@ -373,7 +362,6 @@ pub enum Command {
     Cede(Split),
     Mend(Mend),
     /// Ignored unless it is newer than the shard's. It drops what is gone and switches on new sources.
-    /// Either way, [changes may go untold](crate::Status::may_leave_untold) from here on.
     Catalog(Arc<Catalog>),
     /// The same in short. Ignored unless the shard's catalog has the version `after`.
     Amend {

@@ -4,61 +4,61 @@
 //! acknowledgements on a disk were made under one address, and are false under any other.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{ErrorKind, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
-use serde::{Deserialize, Serialize};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use tributary_fleet::voters_on_disk;
 use tributary_host::Address;
+use tributary_migrate::{FORMAT, Migration, earlier_voters};
 use tributary_replica::{DiskLog, Log, find_gap};
 use tributary_store::{Error, RocksStore, corruption, durable};
 
-/// Changes whenever the store or the log holds something that an earlier version would misread.
-const FORMAT: u32 = 8;
-/// Formats from this one on are read too, and then labelled anew, so that the versions which wrote
-/// them keep out.
-const EARLIEST_FORMAT: u32 = 3;
-const LABEL: &str = "node.json";
+use crate::label::{self, Label};
+
 const LOCK: &str = "lock";
 const STORE: &str = "store";
 const LOG: &str = "raft";
+const IN_USE: &str = "it is locked by another running node";
 /// Ten seconds in all, which is ample for a look at the lock even on a starved machine.
 const LOCK_ATTEMPTS: u32 = 1000;
 const LOCK_PAUSE: Duration = Duration::from_millis(10);
-
-#[derive(Serialize, Deserialize)]
-struct Nameplate {
-    format: u32,
-    peer: Address,
-}
 
 /// Holds the lock for as long as it lives.
 pub struct DataDir {
     path: PathBuf,
     peer: Address,
+    /// As it was found.
+    label: Label,
     _lock: File,
 }
 
 impl DataDir {
     pub fn open(path: &Path, peer: &Address) -> Result<DataDir> {
         let open = || -> Result<DataDir> {
+            // Before the lock, whose file would be a change to a directory that is refused.
+            ensure!(!is_in_use(path), IN_USE);
+            let read_label = || Label::read(path, &[STORE, LOG], peer);
+            read_label()?;
             // One that is there may serve other purposes too. The store and the log are always private.
             if path.exists() { durable::dir(path) } else { durable::private_dir(path) }?;
             let mut lock = File::options().create(true).append(true).open(path.join(LOCK))?;
             take_lock(&lock, path)?;
             lock.set_len(0)?;
             write!(lock, "{}", std::process::id())?;
-            check_label(path, peer)?;
-            Ok(DataDir { path: path.into(), peer: peer.clone(), _lock: lock })
+            let label = match read_label()? {
+                Some(label) => label,
+                None => Label::new(peer).write(path).map(|()| Label::new(peer))?,
+            };
+            Ok(DataDir { path: path.into(), peer: peer.clone(), label, _lock: lock })
         };
         open().with_context(|| format!("cannot use the data directory {}", path.display()))
     }
 
-    /// Opens the store and the log. If either is corrupt and other nodes can supply the data, both
+    /// Opens the store and the log, in the current format. If either is corrupt and other nodes can supply the data, both
     /// are set aside and the node starts empty. They are never deleted: they may be the last copy.
-    pub fn open_disks(
+    pub async fn open_disks(
         &self,
         storage_cache: usize,
         has_peers: bool,
@@ -77,17 +77,44 @@ impl DataDir {
             }
             disks => disks,
         };
-        disks.with_context(|| {
+        let (store, log) = disks.with_context(|| {
             let path = self.path.display();
             format!(
                 "cannot open {path}; if other nodes are up, move it away and this one will catch up"
             )
-        })
+        })?;
+        self.migrate(&store, &log).await?;
+        Ok((store, log))
+    }
+
+    /// Also stamps a new store, and checks that an old one and its log are what the label says.
+    async fn migrate(&self, store: &RocksStore, log: &DiskLog) -> Result<()> {
+        let (path, format, started) =
+            (self.path.display(), self.label.data_format(), Instant::now());
+        let migration = Migration::plan(store, log, format).map_err(|why| {
+            anyhow!(
+                "cannot read {path} as format {format}, which its {} gives: {why:#}. Its data has not \
+                 been changed. If other nodes are up, move it away and this one will catch up. \
+                 Otherwise put back the files that belong together, or run the version that wrote \
+                 it and move the data with `tributary backup`",
+                label::NAME
+            )
+        })?;
+        if format == FORMAT {
+            return Ok(migration.carry_out(store, log).await?);
+        }
+        tracing::info!(from = format, to = FORMAT, "converting the data directory");
+        self.label.migrating().write(&self.path)?;
+        migration.carry_out(store, log).await.with_context(|| format!("cannot convert {path}"))?;
+        Label::new(&self.peer).write(&self.path)?;
+        tracing::info!(took = ?started.elapsed(), "converted the data directory");
+        Ok(())
     }
 
     /// Unless it `may_fall_short`, a log of which there is no other copy has to continue the store.
     fn open_log(&self, store: &RocksStore, may_fall_short: bool) -> Result<DiskLog, Error> {
-        let (dir, voters) = (self.path.join(LOG), voters_on_disk(store, &self.peer));
+        let voters = earlier_voters(store).or_else(|| voters_on_disk(store, &self.peer));
+        let dir = self.path.join(LOG);
         let is_missing = voters.is_some() && !DiskLog::exists(&dir)?;
         let must_be_whole = !may_fall_short && voters.is_some_and(|it| it == [self.peer.clone()]);
         if must_be_whole && is_missing {
@@ -121,6 +148,7 @@ impl DataDir {
         );
         let aside = name(copies.len() + 1);
         durable::private_dir(&aside)?;
+        self.label.write(&aside)?;
         for part in [LOG, STORE].into_iter().filter(|part| self.path.join(part).exists()) {
             fs::rename(self.path.join(part), aside.join(part))?;
         }
@@ -159,7 +187,7 @@ fn take_lock(lock: &File, path: &Path) -> Result<()> {
             locked => return Ok(locked?),
         }
     }
-    bail!("it is locked by another running node")
+    bail!(IN_USE)
 }
 
 /// Whether a node is running on this directory.
@@ -172,36 +200,6 @@ pub fn is_in_use(path: &Path) -> bool {
 pub fn holder(path: &Path) -> Option<i32> {
     let pid = fs::read_to_string(path.join(LOCK)).ok()?.parse().ok()?;
     (pid > 0 && is_in_use(path)).then_some(pid)
-}
-
-fn check_label(path: &Path, peer: &Address) -> Result<()> {
-    let label = match fs::read(path.join(LABEL)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return write_label(path, peer),
-        label => label?,
-    };
-    let Ok(label) = serde_json::from_slice::<Nameplate>(&label) else {
-        // It holds nothing that the command line does not.
-        tracing::warn!("{LABEL} is damaged, and is written anew");
-        return write_label(path, peer);
-    };
-    ensure!(
-        (EARLIEST_FORMAT..=FORMAT).contains(&label.format),
-        "it has format {}, and this version reads {FORMAT}; run the version that wrote it, or move \
-         the data: `tributary backup` with that version, then `tributary restore` into a new \
-         cluster of this one",
-        label.format
-    );
-    ensure!(
-        label.peer == *peer,
-        "it belongs to the node at {}, not {peer}; use that address, or an empty directory",
-        label.peer
-    );
-    if label.format == FORMAT { Ok(()) } else { write_label(path, peer) }
-}
-
-fn write_label(path: &Path, peer: &Address) -> Result<()> {
-    let label = serde_json::to_vec(&Nameplate { format: FORMAT, peer: peer.clone() })?;
-    Ok(durable::replace(&path.join(LABEL), &label)?)
 }
 
 #[cfg(test)]
@@ -223,17 +221,5 @@ mod tests {
         });
         let _running = open(dir.path()).unwrap();
         assert!(open(dir.path()).is_err());
-    }
-
-    #[test]
-    fn a_directory_of_an_earlier_format_opens_and_is_labelled_anew() {
-        for format in [3, 4, 5] {
-            let dir = tempfile::tempdir().unwrap();
-            let label = dir.path().join(LABEL);
-            fs::write(&label, format!(r#"{{"format": {format}, "peer": "127.0.0.1:1"}}"#)).unwrap();
-            open(dir.path()).unwrap();
-            let label: Nameplate = serde_json::from_slice(&fs::read(label).unwrap()).unwrap();
-            assert!(label.format > 5);
-        }
     }
 }

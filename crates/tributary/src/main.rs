@@ -7,6 +7,7 @@ mod follow;
 mod gauges;
 mod http;
 mod https;
+mod label;
 mod local;
 mod node;
 mod size;

@@ -5,7 +5,7 @@ use crate::resolve::Coercion;
 use crate::types::MODIFIER_BIAS;
 use crate::value::{DAY, NAN};
 use crate::{
-    Interval, Numeric, SqlError, SqlResult, SqlState, Type, Value, datetime, earlier, json::Json,
+    Interval, Numeric, Rules, SqlError, SqlResult, SqlState, Type, Value, datetime, json::Json,
     wire,
 };
 
@@ -228,7 +228,7 @@ fn constrain(value: Value, modifier: i32, explicit: bool) -> SqlResult<Value> {
         }
         Value::Numeric(number) => Value::Numeric(number.fit(modifier)?),
         Value::Time(micros) => Value::Time(datetime::round_micros(*micros, modifier)),
-        Value::Timestamp(at) if earlier::apply() => {
+        Value::Timestamp(at) if !Rules::V7.hold() => {
             Value::Timestamp(datetime::round_micros(*at, modifier))
         }
         Value::Timestamp(at) if !datetime::is_infinite(*at) => {

@@ -10,7 +10,6 @@
 mod ambient;
 mod cast;
 mod datetime;
-pub mod earlier;
 mod enumeration;
 mod error;
 mod eval;
@@ -27,6 +26,7 @@ pub mod panics;
 pub mod planning;
 pub mod resolve;
 pub mod row;
+mod rules;
 mod sum;
 mod types;
 mod value;
@@ -42,6 +42,7 @@ pub use function::{ArrayOp, Function, JsonOp, MathOp, PatternOp, TextOp, TimeOp,
 pub use meter::Meter;
 pub use needle::sorted_distinct;
 pub use numeric::Numeric;
+pub use rules::Rules;
 pub use sum::Sum;
 pub use types::{Element, Named, Type};
 pub use value::{Direction, Float, Interval, Row, Value};

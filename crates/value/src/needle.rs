@@ -9,7 +9,7 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use crate::{Value, earlier, key};
+use crate::{Rules, Value, key};
 
 /// Up to this [weight](Value::weight), a comparison takes about as long as making a key.
 const SHORT: usize = 256;
@@ -23,12 +23,12 @@ pub(crate) struct Needle<'a> {
 fn is_slow_to_compare(value: &Value) -> bool {
     matches!(value, Value::Padded(_) | Value::Numeric(_) | Value::Array(_))
         && value.weight() > SHORT
-        && !earlier::apply()
+        && Rules::V7.hold()
 }
 
 /// Counts the work.
 pub(crate) fn key_of(value: &Value) -> Vec<u8> {
-    earlier::count_since(50 + 2 * value.weight() as u64);
+    Rules::V7.count(50 + 2 * value.weight() as u64);
     key::encode([value])
 }
 

@@ -14,7 +14,7 @@ use bigdecimal::{BigDecimal, RoundingMode, Signed, ToPrimitive, Zero};
 use serde::{Deserialize, Serialize};
 
 use crate::types::precision_and_scale;
-use crate::{SqlError, SqlResult, SqlState, Type, earlier, meter};
+use crate::{Rules, SqlError, SqlResult, SqlState, Type, meter};
 
 const MAX_WHOLE_DIGITS: i64 = 131_072;
 const MAX_SCALE: i64 = 16_383;
@@ -89,7 +89,7 @@ impl Numeric {
     pub(crate) fn sql_cmp(&self, other: &Numeric) -> Ordering {
         // At unlike scales, all but small numbers are compared by their decimal digits.
         if self.scale() != other.scale() {
-            earlier::count_since((self.weight() + other.weight()) as u64);
+            Rules::V7.count((self.weight() + other.weight()) as u64);
         }
         self.0.cmp(&other.0)
     }
@@ -146,7 +146,7 @@ impl Numeric {
             return Err(SqlError::unsupported("so large a power of a numeric"));
         }
         // The exact power may be far longer than the arguments and the result, which are paid for.
-        if !earlier::apply() {
+        if Rules::V7.hold() {
             meter::make(weight_of_words(size as usize / WORD_DIGITS))?;
         }
         let units = units.pow(exponent.unsigned_abs() as u32);

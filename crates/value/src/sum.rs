@@ -8,7 +8,7 @@ use bigdecimal::BigDecimal;
 use serde::{Deserialize, Serialize};
 
 use crate::numeric::weight_of;
-use crate::{Interval, Numeric, SqlError, SqlResult, Type, Value, cast, earlier, meter};
+use crate::{Interval, Numeric, Rules, SqlError, SqlResult, Type, Value, cast, meter};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sum {
@@ -192,7 +192,7 @@ fn merge_numeric(
     scales.retain(|(_, count)| *count != 0);
     // One long number makes every later addition as slow, however short what is added.
     let bytes = weight_of(&a) + weight_of(b) + scales.len();
-    earlier::count_since(meter::STEPS_PER_BYTE * bytes as u64);
+    Rules::V7.count(meter::STEPS_PER_BYTE * bytes as u64);
     Total::Numeric((a + b * BigDecimal::from(times)).normalized(), scales)
 }
 

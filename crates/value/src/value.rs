@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Numeric, SqlError, SqlResult, earlier, meter};
+use crate::{Numeric, Rules, SqlError, SqlResult, meter};
 
 /// A value does not know its exact type: all integer widths are `Int`, most strings are `Text`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -154,7 +154,7 @@ impl Value {
             (Value::Numeric(a), Value::Numeric(b)) => a.sql_cmp(b),
             (Value::Padded(a), Value::Padded(b)) => {
                 let (bare_a, bare_b) = (a.trim_end_matches(' '), b.trim_end_matches(' '));
-                earlier::count_since((a.len() - bare_a.len() + b.len() - bare_b.len()) as u64);
+                Rules::V7.count((a.len() - bare_a.len() + b.len() - bare_b.len()) as u64);
                 bare_a.cmp(bare_b)
             }
             (Value::Interval(a), Value::Interval(b)) => a.length().cmp(&b.length()),

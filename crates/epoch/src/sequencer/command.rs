@@ -14,7 +14,7 @@ use crate::{Amendment, ClusterTime, Epoch, Frame, NodeId, Report, ShardId, Trans
 
 /// Makes at most one epoch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Command {
+pub struct Command {
     pub now: ClusterTime,
     /// Each shard's in order. One that does not start at the shard's place is ignored.
     pub reports: Vec<Arc<ShardReport>>,
@@ -24,7 +24,7 @@ pub(crate) struct Command {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct ShardReport {
+pub struct ShardReport {
     pub shard: ShardId,
     /// The term of the leader that made it.
     pub term: u64,
@@ -33,7 +33,7 @@ pub(crate) struct ShardReport {
 
 /// What the leader concluded from the state at `base`. Void if another epoch got in between.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Orders {
+pub struct Orders {
     pub base: Epoch,
     pub amendments: Vec<Amendment>,
     /// Indexes that every shard has ingested past their backfill.
@@ -44,7 +44,7 @@ pub(crate) struct Orders {
 
 /// Something that a node asks for and waits on. Each is safe to repeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Request {
+pub enum Request {
     /// Creates the first membership, unless there is one.
     Found(Vec<Amendment>),
     /// A node has started.
@@ -102,13 +102,13 @@ impl Request {
 /// A change of the catalog that rests on a transaction. That aborts unless the catalog's version is
 /// still `expected`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Stake {
+pub struct Stake {
     pub expected: u64,
     pub delta: Arc<Delta>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Answer {
+pub enum Answer {
     /// Holds from this epoch on.
     Done(Epoch),
     /// Nothing happened, because of how things stood at this epoch.
@@ -133,7 +133,7 @@ pub struct Census {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Applied {
+pub struct Applied {
     pub frame: Option<Arc<Frame>>,
     /// One for each request.
     pub answers: Vec<Answer>,

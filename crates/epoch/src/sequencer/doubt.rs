@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::{ClusterTime, ShardId, Transaction, TransactionId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Doubt {
+pub struct Doubt {
     /// For each, the ledger's clock at the time. Whatever had an earlier deadline was decided.
     shards: BTreeMap<ShardId, ClusterTime>,
     /// The marks drawn meanwhile, each with the clock at the first such start after it, if any.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tributary_host::Address;
 use tributary_schema::{Delta, SequenceId, SourceId};
 use tributary_store::{Batch, Reader, Result};
+use tributary_value::Rules;
 
 use super::command::{Answer, Applied, Census, Command, Orders, Request, ShardReport};
 use super::doubt::Doubt;
@@ -38,7 +39,7 @@ const CHECKPOINT_INTERVAL: u64 = 1 << 14;
 const REMEMBERED_SWAPS: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Counters {
+pub struct Counters {
     clock: ClusterTime,
     /// The size of all frames ever made.
     bytes: u64,
@@ -47,7 +48,7 @@ struct Counters {
 
 /// An epoch at which the horizon may stop.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Mark {
+pub struct Mark {
     epoch: Epoch,
     time: ClusterTime,
     bytes: u64,
@@ -56,7 +57,7 @@ struct Mark {
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct Ledger {
+pub struct Ledger {
     state: State,
     counters: Counters,
     transactions: Transactions,
@@ -107,7 +108,7 @@ impl Draft<'_> {
 
 impl Ledger {
     pub fn load(store: &dyn Reader) -> Result<Ledger> {
-        let mut state: State = Kind::Checkpoint.grown(store)?;
+        let mut state: State = Kind::Checkpoint.single(store)?;
         while let Some(frames) = stored_frames(store, state.epoch, 1 << 20)? {
             frames.iter().for_each(|frame| state.apply(frame));
         }
@@ -351,10 +352,10 @@ impl Ledger {
                 let next = self.sequences.entry(sequence).or_default();
                 let first = std::mem::replace(next, next.saturating_add(count));
                 Kind::Sequence.put(draft.batch, sequence.0, &(sequence, *next));
-                // Before any mark this made no epoch, and such a log must replay as it first ran.
-                let is_marked = self.state.lineage.mark_at(self.state.epoch).is_some()
-                    || draft.frame.events.iter().any(|it| matches!(it, Event::Mark(_)));
-                draft.frame.events.extend(is_marked.then_some(Event::Drawn(sequence, *next)));
+                draft
+                    .frame
+                    .events
+                    .extend(Rules::V7.hold().then_some(Event::Drawn(sequence, *next)));
                 return Answer::Allocated(first);
             }
             Request::Newest | Request::Heard(_) => true,

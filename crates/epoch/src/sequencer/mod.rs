@@ -17,5 +17,15 @@ mod transactions;
 
 use tributary_replica::GroupId;
 
+/// What the sequencer logs and stores, for whoever converts a data directory.
+pub mod stored {
+    pub use super::command::{Command, Request, Stake};
+    pub use super::doubt::Doubt;
+    pub use super::ledger::{Counters, Ledger, Mark};
+    pub use super::rebuild::Rebuilt;
+    pub use super::transactions::Open;
+    pub use crate::state::State;
+}
+
 /// The sequencer's Raft group. Shards' are numbered from 1.
 pub const GROUP: GroupId = GroupId(0);

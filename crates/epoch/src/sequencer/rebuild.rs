@@ -56,7 +56,7 @@ pub(super) struct Evidence {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Rebuilt {
+pub struct Rebuilt {
     pub state: State,
     pub clock: ClusterTime,
     /// The state has the ledger's changes of the catalog through this epoch.

@@ -48,12 +48,6 @@ impl Kind {
         store.get(&self.key(0))?.map_or_else(|| Ok(T::default()), |value| decode(&value))
     }
 
-    /// The same for a record that has gained fields at its end. In an older one, they are empty.
-    pub fn grown<T: DeserializeOwned + Default>(self, store: &dyn Reader) -> Result<T> {
-        let padded = store.get(&self.key(0))?.map(|value| [&value[..], &[0; 8]].concat());
-        padded.map_or_else(|| Ok(T::default()), |value| decode(&value))
-    }
-
     pub fn clear(self, batch: &mut Batch) {
         batch.delete_range(KeyRange::prefix(&GROUP.key(&[self as u8])));
     }

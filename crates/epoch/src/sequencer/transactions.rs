@@ -21,17 +21,17 @@ use crate::{ClusterTime, Decision, Position, Prepare, ShardId, Transaction, Tran
 const LONGEST_OPEN: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Open {
-    transaction: Transaction,
+pub struct Open {
+    pub transaction: Transaction,
     /// The deadline, or sooner.
-    expires: ClusterTime,
-    voted: BTreeSet<ShardId>,
+    pub expires: ClusterTime,
+    pub voted: BTreeSet<ShardId>,
     /// Those that no decision has named yet.
-    prepares: Vec<(ShardId, Prepare)>,
-    doomed: bool,
+    pub prepares: Vec<(ShardId, Prepare)>,
+    pub doomed: bool,
     /// An epoch has aborted it.
-    aborted: bool,
-    stake: Option<Stake>,
+    pub aborted: bool,
+    pub stake: Option<Stake>,
 }
 
 impl Open {

@@ -99,9 +99,9 @@ impl<M: Machine> AnyMachine for M {
         batch: &mut Batch,
         wanted: bool,
     ) -> Result<(usize, Vec<Reply>)> {
-        let commands = format::decode_commands(data)?;
+        let (rules, commands) = format::decode_commands(data)?;
         let count = commands.len();
-        let replies = Machine::apply(self, entry, commands, batch)?;
+        let replies = rules.govern(|| Machine::apply(self, entry, commands, batch))?;
         assert_eq!(replies.len(), count, "a machine gives one reply for each command");
         let replies = replies.into_iter().filter(|_| wanted).map(|reply| Box::new(reply) as Reply);
         Ok((count, replies.collect()))
@@ -109,7 +109,9 @@ impl<M: Machine> AnyMachine for M {
 
     /// An entry that does not decode is reported when it is applied.
     fn read_ahead(&self, data: &[u8]) {
-        Machine::read_ahead(self, &format::decode_commands(data).unwrap_or_default());
+        if let Ok((_, commands)) = format::decode_commands(data) {
+            Machine::read_ahead(self, &commands);
+        }
     }
 
     fn seated(&mut self, voters: Vec<Address>) {

@@ -13,7 +13,7 @@
 //! is cached, so every replica stops at the same point.
 
 use tributary_value::meter::{self, STEPS_PER_BYTE};
-use tributary_value::{Meter, SqlError, SqlResult, SqlState, Value};
+use tributary_value::{Meter, Rules, SqlError, SqlResult, SqlState, Value};
 
 use crate::{Expect, Failure, Op, Verb, WriteResult};
 
@@ -49,47 +49,35 @@ pub(super) fn read_row(bytes: usize) -> SqlResult<()> {
     meter::make(ROW + bytes)
 }
 
-/// How a write's work is counted.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Prices {
-    Current,
-    /// For a [`Command::EarlierWrite`](crate::Command::EarlierWrite), which other replicas may have applied
-    /// before an upgrade. Decoded values were free then, and an error printed each value whole.
-    Earlier,
+/// Counts the time of decoding a row of so many stored `bytes`.
+pub(super) fn decode_row(row: &[Value], bytes: usize) -> SqlResult<()> {
+    spend_on_values(row, bytes, 8)
 }
 
-impl Prices {
-    /// Counts the time of decoding a row of so many stored `bytes`.
-    pub fn decode_row(self, row: &[Value], bytes: usize) -> SqlResult<()> {
-        self.spend_on_values(row, bytes, 8)
-    }
+/// Counts the memory of a decoded row that a write keeps, at a step for each byte.
+pub(super) fn hold_row(row: &[Value], bytes: usize) -> SqlResult<()> {
+    spend_on_values(row, bytes, 24)
+}
 
-    /// Counts the memory of a decoded row that a write keeps, at a step for each byte.
-    pub fn hold_row(self, row: &[Value], bytes: usize) -> SqlResult<()> {
-        self.spend_on_values(row, bytes, 24)
+/// [`read_row`] has paid for an ordinary row. But an array's element may be stored in one byte, and a
+/// column that was added later in none.
+fn spend_on_values(row: &[Value], bytes: usize, steps_each: u64) -> SqlResult<()> {
+    if !Rules::V8.hold() {
+        return Ok(());
     }
-
-    /// [`read_row`] has paid for an ordinary row. But an array's element may be stored in one byte, and a
-    /// column that was added later in none.
-    fn spend_on_values(self, row: &[Value], bytes: usize, steps_each: u64) -> SqlResult<()> {
-        if self == Prices::Earlier {
-            return Ok(());
-        }
-        let elements: usize = row.iter().filter_map(Value::as_array).map(<[Value]>::len).sum();
-        let paid = (ROW + bytes) as u64 * STEPS_PER_BYTE;
-        meter::spend((steps_each * (row.len() + elements) as u64).saturating_sub(paid))
-    }
+    let elements: usize = row.iter().filter_map(Value::as_array).map(<[Value]>::len).sum();
+    let paid = (ROW + bytes) as u64 * STEPS_PER_BYTE;
+    meter::spend((steps_each * (row.len() + elements) as u64).saturating_sub(paid))
 }
 
 /// What is left for the writes of an entry.
 pub(super) struct Allowance {
     reserve: u64,
-    pub prices: Prices,
 }
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self { reserve: RESERVE, prices: Prices::Current }
+        Self { reserve: RESERVE }
     }
 }
 

@@ -9,9 +9,9 @@ use std::sync::atomic::Ordering;
 use tributary_epoch::{ClusterTime, Position, TransactionId};
 use tributary_schema::{Map, SourceId, SourceKind};
 use tributary_store::{Batch, KeyRange, Order, Reader, Result, Write};
-use tributary_value::earlier;
+use tributary_value::Rules;
 
-use super::allowance::{Allowance, Effort, Prices};
+use super::allowance::{Allowance, Effort};
 use super::derive;
 use super::edits::{Edit, Edited, Edits, HotRows};
 use super::lapse::{Following, Missed};
@@ -61,17 +61,11 @@ impl<'a> Applier<'a> {
     }
 
     pub fn run(mut self, commands: Vec<Command>) -> Result<Vec<Applied>> {
-        let commands: Vec<_> = commands.into_iter().map(|it| self.up_to_date(it)).collect();
         let alone = commands.len() == 1;
         let mut replies = Vec::with_capacity(commands.len());
         let mut commands = commands.into_iter().peekable();
         while let Some(command) = commands.next() {
             self.state.rehearsal.take_if(|_| !Rehearsal::outlasts(&command));
-            if matches!(command, Command::Catalog(_) | Command::Amend { .. }) {
-                self.allow_untold();
-            }
-            // All that comes before the first of those is an earlier release's.
-            let _rules = earlier::Rules::apply_if(!self.state.status.may_leave_untold);
             match command {
                 Command::Write(first) => {
                     let mut writes = vec![first];
@@ -98,25 +92,12 @@ impl<'a> Applier<'a> {
         Ok(replies)
     }
 
-    /// One leader makes all of an entry, so its writes have the same prices.
-    fn up_to_date(&mut self, command: Command) -> Command {
-        let command = match command {
-            Command::EarlierWrite(requests) => Command::Write(requests),
-            Command::EarlierPrepare(prepare) => Command::Prepare(prepare),
-            other => return other,
-        };
-        self.allowance.prices = Prices::Earlier;
-        command
-    }
-
     fn housekeep(&mut self, command: Command) -> Result<()> {
         match command {
             Command::Resolve(outcomes) => outcomes.iter().try_for_each(|it| self.resolve(it)),
             Command::WriteOff(known) => self.write_off(&known),
-            Command::Catalog(catalog) | Command::EarlierCatalog(catalog) => self.install(&catalog),
-            Command::Amend { after, delta } | Command::EarlierAmend { after, delta } => {
-                self.amend(after, &delta)
-            }
+            Command::Catalog(catalog) => self.install(&catalog),
+            Command::Amend { after, delta } => self.amend(after, &delta),
             Command::Backfill { rows } => self.backfill(rows),
             Command::Ingest(ingests) => ingests.into_iter().try_for_each(|it| self.ingest(it)),
             Command::Mend(mend) => self.mend(mend),
@@ -125,9 +106,7 @@ impl<'a> Applier<'a> {
                 self.trim_log(log)
             }
             Command::Write(_)
-            | Command::EarlierWrite(_)
             | Command::Prepare(_)
-            | Command::EarlierPrepare(_)
             | Command::Refuse(_)
             | Command::Split(_)
             | Command::Cede(_) => {
@@ -147,8 +126,10 @@ impl<'a> Applier<'a> {
         }
         let stored = encode(&self.record);
         status.visible = self.position;
-        status.log_bytes += stored.len() as u64;
-        self.state.log_end += stored.len() as u64;
+        // Where it was applied before an upgrade, it had no `untold`, which takes a byte when empty.
+        let size = stored.len() as u64 - u64::from(!Rules::V7.hold());
+        status.log_bytes += size;
+        self.state.log_end += size;
         self.shared.tail.push(self.record, stored.len());
         self.batch.put(layout.private(Private::Record(self.position)), stored);
     }

@@ -61,8 +61,6 @@ pub(super) enum Private {
     Division,
     Loss,
     Mending,
-    /// Whether changes may go untold.
-    Untold,
     Gateway(u64),
     /// By deadline first, so that old votes form one range.
     Vote(ClusterTime, TransactionId),
@@ -109,7 +107,6 @@ impl Layout {
             Private::Division => b"d".to_vec(),
             Private::Loss => b"l".to_vec(),
             Private::Mending => b"m".to_vec(),
-            Private::Untold => b"u".to_vec(),
             Private::Gateway(id) => [&b"g"[..], &id.to_be_bytes()].concat(),
             Private::Vote(deadline, id) => {
                 [&b"v"[..], &deadline.0.to_be_bytes(), &id.0.to_be_bytes()].concat()

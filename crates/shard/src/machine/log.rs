@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use tributary_epoch::{Birth, Position, Roster, Transaction, TransactionId};
 use tributary_schema::{SourceId, TableId};
 
@@ -20,7 +20,7 @@ use crate::KeyChanges;
 const TAIL_BYTES: usize = 128 << 10;
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Record {
+pub struct Record {
     /// The size of all earlier records, trimmed or not. First, so that it and the position can be
     /// decoded alone.
     pub offset: u64,
@@ -39,21 +39,15 @@ pub(super) struct Record {
     /// The sources whose changes are not known from here on.
     pub lapsed: Vec<SourceId>,
     /// They are `prepared`'s, if there is one, and otherwise go with `changes`.
-    #[serde(deserialize_with = "unless_older")]
     pub untold: Vec<Untold>,
 }
 
 /// The keys of a source whose changes were [too much to derive](super::untold).
 pub(super) type Untold = (SourceId, Roster);
 
-/// The records of earlier formats end before this field.
-fn unless_older<'de, D: Deserializer<'de>>(rest: D) -> Result<Vec<Untold>, D::Error> {
-    Ok(Vec::deserialize(rest).unwrap_or_default())
-}
-
 /// What a transaction will do here if it commits.
 #[derive(Serialize, Deserialize)]
-pub(super) struct PreparedRows {
+pub struct PreparedRows {
     pub transaction: Transaction,
     pub locks: Locks,
     /// The new table rows, in order of key.

@@ -73,6 +73,13 @@ pub use self::status::{Division, Extent, Locks, Pending, Progress, Stage, Status
 use self::transaction::Rehearsal;
 use crate::{Applied, Command};
 
+/// What is stored and has no other reason to be public, for whoever converts a data directory.
+pub mod stored {
+    pub use super::Header;
+    pub use super::log::{PreparedRows, Record};
+    pub use super::requests::KnownGateway;
+}
+
 /// One replica of a shard: what its Raft log is applied to.
 pub struct ShardMachine {
     shared: Arc<Shared>,
@@ -100,7 +107,7 @@ struct State {
 
 /// The state that is small and changes with most entries.
 #[derive(Default, Serialize, Deserialize)]
-struct Header {
+pub struct Header {
     visible: Position,
     pending: Vec<Position>,
     log_floor: Position,
@@ -258,7 +265,6 @@ impl State {
             division: layout.load(store, Private::Division)?,
             lost_through: layout.load(store, Private::Loss)?.unwrap_or_default(),
             mending: layout.load(store, Private::Mending)?.unwrap_or_default(),
-            may_leave_untold: layout.load(store, Private::Untold)?.unwrap_or_default(),
         };
         Ok(Self {
             derivers: Derivers::new(&status.catalog, layout),

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use tributary_epoch::{Naming, ShardId};
 use tributary_schema::{Table, Upsert};
 use tributary_store::{self as store, KeyRange, PREFIX_LEN};
-use tributary_value::{Expr, Row, Scope, SqlError, SqlState, Value, key, meter, row, wire};
+use tributary_value::{Expr, Row, Rules, Scope, SqlError, SqlState, Value, key, meter, row, wire};
 
-use super::allowance::{Allowance, Prices, ROW, read_row};
+use super::allowance::{Allowance, ROW, decode_row, hold_row, read_row};
 use super::edits::{Edits, Wipe};
 use super::layout::{BucketId, Layout, corrupt};
 use super::reader::Shared;
@@ -54,8 +54,7 @@ pub(super) fn run(
     if let Err(failure) = admit(ops, participants, status) {
         return Ok(Err(failure));
     }
-    let prices = allowance.prices;
-    allowance.run(ops, || run_admitted(ops, status, shared, edits, prices))
+    allowance.run(ops, || run_admitted(ops, status, shared, edits))
 }
 
 fn run_admitted(
@@ -63,7 +62,6 @@ fn run_admitted(
     status: &Status,
     Shared { layout, naming, .. }: &Shared,
     edits: &mut Edits,
-    prices: Prices,
 ) -> store::Result<WriteResult> {
     let mut replies = Vec::with_capacity(ops.len());
     for (at, op) in ops.iter().enumerate() {
@@ -71,7 +69,7 @@ fn run_admitted(
         let shares = |other: Option<&Op>| other.is_some_and(|it| insert_together(op, it, table));
         let starts_run = shares(ops.get(at + LONG_RUN - 1)) && !shares(ops[..at].last());
         let reply = Reply::default();
-        let run = Run { op, table, layout, naming, edits, prices, starts_run, reply };
+        let run = Run { op, table, layout, naming, edits, starts_run, reply };
         let failure = match run.finish() {
             Ok(reply) => {
                 replies.push(reply);
@@ -133,7 +131,6 @@ struct Run<'r, 'a> {
     layout: &'r Layout,
     naming: &'r Naming,
     edits: &'r mut Edits<'a>,
-    prices: Prices,
     starts_run: bool,
     reply: Reply,
 }
@@ -221,7 +218,7 @@ impl Run<'_, '_> {
         };
         read_row(stored.len())?;
         match on_duplicate {
-            OnDuplicate::Fail => Err(duplicate_at(self.prices, self.table, row).into()),
+            OnDuplicate::Fail => Err(duplicate(self.table, row).into()),
             OnDuplicate::Nothing => Ok(()),
             OnDuplicate::Update(upsert) => self.upsert(self.found(key, stored)?, row, upsert),
         }
@@ -289,7 +286,7 @@ impl Run<'_, '_> {
             let found = self.found(key, stored)?;
             if passes(filter, &found.row)? {
                 if is_held {
-                    self.prices.hold_row(&found.row, found.stored.len())?;
+                    hold_row(&found.row, found.stored.len())?;
                 }
                 matches.push(found);
             }
@@ -307,7 +304,7 @@ impl Run<'_, '_> {
         // These count as if they were stored, since a reply holds a copy for each row.
         meter::make(added.clone().map(|column| column.missing.weight()).sum())?;
         row.extend(added.map(|column| column.missing.clone()));
-        self.prices.decode_row(&row, stored.len())?;
+        decode_row(&row, stored.len())?;
         Ok(Found { key, stored, row })
     }
 
@@ -355,7 +352,7 @@ impl Run<'_, '_> {
 
     /// The key under which `row` may be stored.
     fn check(&self, row: &Row) -> OpResult<Bytes> {
-        check_constraints_at(self.prices, self.table, row)?;
+        check_constraints(self.table, row)?;
         self.stored_key(self.table.key.iter().map(|&column| &row[column]))
     }
 
@@ -383,16 +380,12 @@ fn assign(row: &Row, set: &[(usize, Expr)], input: &[Value]) -> Result<Row, SqlE
 
 /// Fails unless `row` meets the table's `NOT NULL` and `CHECK` constraints.
 pub fn check_constraints(table: &Table, row: &Row) -> Result<(), SqlError> {
-    check_constraints_at(Prices::Current, table, row)
-}
-
-fn check_constraints_at(prices: Prices, table: &Table, row: &Row) -> Result<(), SqlError> {
     if row.len() != table.columns.len() {
         return Err(SqlError::internal("a row is not as wide as its table"));
     }
     let broken = |state, message: String| {
         let shown = (0..row.len()).filter(|&column| !table.columns[column].hidden);
-        let detail = format!("Failing row contains ({}).", show(prices, table, row, shown));
+        let detail = format!("Failing row contains ({}).", show(table, row, shown));
         Err(SqlError::new(state, message).with_detail(detail))
     };
     let relation = &table.name;
@@ -418,12 +411,8 @@ fn check_constraints_at(prices: Prices, table: &Table, row: &Row) -> Result<(), 
 
 /// The error for a `row` whose key is taken.
 pub fn duplicate(table: &Table, row: &Row) -> SqlError {
-    duplicate_at(Prices::Current, table, row)
-}
-
-fn duplicate_at(prices: Prices, table: &Table, row: &Row) -> SqlError {
     let names: Vec<&str> = table.key.iter().map(|&column| &*table.columns[column].name).collect();
-    let values = show(prices, table, row, table.key.iter().copied());
+    let values = show(table, row, table.key.iter().copied());
     let message = format!("duplicate key value violates unique constraint \"{}\"", table.key_name);
     SqlError::new(SqlState::UNIQUE_VIOLATION, message)
         .with_detail(format!("Key ({})=({values}) already exists.", names.join(", ")))
@@ -431,9 +420,9 @@ fn duplicate_at(prices: Prices, table: &Table, row: &Row) -> SqlError {
 
 /// Errors are remembered with their requests, so long values are cut short, as PostgreSQL does. Nothing
 /// can stop this, and the row may hold one huge value in every column. So only what is shown is printed.
-fn show(prices: Prices, table: &Table, row: &Row, columns: impl Iterator<Item = usize>) -> String {
+fn show(table: &Table, row: &Row, columns: impl Iterator<Item = usize>) -> String {
     // What printing counts is taken from the reserve, and so may decide the entry's later writes.
-    let prints_all = prices == Prices::Earlier;
+    let prints_all = !Rules::V8.hold();
     let part = if prints_all { Value::clone } else { start };
     let text = |column: usize| match wire::to_text(&part(&row[column]), table.columns[column].ty) {
         Some(text) if text.len() > SHOWN_BYTES => {

@@ -37,8 +37,8 @@ pub(super) fn for_commands(commands: &[Command], state: &State, store: &dyn Read
 
 fn ops(command: &Command) -> impl Iterator<Item = &Op> {
     let (requests, prepared) = match command {
-        Command::Write(requests) | Command::EarlierWrite(requests) => (&requests[..], &[][..]),
-        Command::Prepare(prepare) | Command::EarlierPrepare(prepare) => (&[][..], &prepare.ops[..]),
+        Command::Write(requests) => (&requests[..], &[][..]),
+        Command::Prepare(prepare) => (&[][..], &prepare.ops[..]),
         _ => (&[][..], &[][..]),
     };
     requests.iter().flat_map(|request| &request.writes).flatten().chain(prepared)

@@ -28,7 +28,7 @@ pub(super) struct Requests {
 }
 
 #[derive(Serialize, Deserialize)]
-struct KnownGateway {
+pub struct KnownGateway {
     id: u64,
     low_water: u64,
     /// Requests issued by this epoch may date from before the gateway was last forgotten.

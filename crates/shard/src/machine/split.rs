@@ -147,9 +147,6 @@ impl Applier<'_> {
         self.batch.put(upper.private(Private::Header), encode(&header));
         install::save_whole(&status.catalog, upper, self.batch);
         self.batch.put(upper.private(Private::Sources), encode(&status.sources));
-        if status.may_leave_untold {
-            self.batch.put(upper.private(Private::Untold), encode(&true));
-        }
         self.batch.put(upper.private(Private::Extent), encode(&extent(upper, since, Vec::new())));
         self.state.offspring = Some(split.child.group());
         self.record.birth = Some(Birth { split, voters: self.state.voters.clone() });

@@ -41,9 +41,6 @@ pub struct Status {
     pub lost_through: Position,
     /// The indexes that are being mended, which is seldom any.
     pub mending: Arc<BTreeMap<SourceId, Mending>>,
-    /// Not while the entries are an earlier release's. Their sources lapsed on the replicas that
-    /// applied them then, and must on those that apply them now.
-    pub may_leave_untold: bool,
 }
 
 /// What splits have left of a shard.

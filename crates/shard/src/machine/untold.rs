@@ -20,12 +20,13 @@ use bytes::Bytes;
 use tributary_epoch::{Position, Roster};
 use tributary_schema::{Definition, Input, Source, SourceId, SourceKind};
 use tributary_store::{KeyRange, Result};
+use tributary_value::Rules;
 
 use super::apply::Applier;
 use super::derive::{Deriver, tallies};
 use super::edits::{HotRows, Stored};
 use super::lapse::Following;
-use super::layout::{Layout, Private, encode};
+use super::layout::Layout;
 use super::status::{Stage, Status};
 use crate::KeyChanges;
 
@@ -63,7 +64,7 @@ pub(super) fn may_go_untold(source: &Source, status: &Status, read: &BTreeSet<So
     let is_split = status.division.is_some()
         && (source.definition.kind == SourceKind::Scattered
             || matches!(stage, Stage::Stuck { .. }));
-    status.may_leave_untold
+    Rules::V7.hold()
         && (matches!(stage, Stage::Ready { .. }) || stage.is_hollow())
         && !(is_index || is_split || read.contains(&source.id))
 }
@@ -179,13 +180,6 @@ impl Following<'_, '_> {
 }
 
 impl Applier<'_> {
-    /// For an entry that no earlier release can have applied.
-    pub(super) fn allow_untold(&mut self) {
-        if !std::mem::replace(&mut self.state.status.may_leave_untold, true) {
-            self.batch.put(self.shared.layout.private(Private::Untold), encode(&true));
-        }
-    }
-
     /// Deletes a source's entries. `stage` covers no rows.
     pub(super) fn hollow(&mut self, source: SourceId, stage: Stage) {
         self.shared.close();

@@ -149,7 +149,6 @@ impl<'a> Leader<'a> {
         let mut schema = self.context.cluster.watch_schema();
         let mut membership = self.context.cluster.watch_membership();
         self.write_off();
-        self.repeat_earlier_catalog();
         let mut arrived = Vec::new();
         let mut alarm = pin!(sleep_until(Instant::now()));
         loop {
@@ -192,14 +191,6 @@ impl<'a> Leader<'a> {
             self.propose(&Command::WriteOff(self.reporter.unresolved()), Purpose::WriteOff);
         } else {
             self.tell_of_loss();
-        }
-    }
-
-    /// Marks where an earlier release's entries end, without waiting for the catalog to change.
-    fn repeat_earlier_catalog(&mut self) {
-        let version = self.catalog.version;
-        if version > 0 && !self.context.reader.status().may_leave_untold {
-            self.propose(&Command::Catalog(self.catalog.clone()), Purpose::Catalog(version));
         }
     }
 

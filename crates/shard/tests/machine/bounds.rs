@@ -10,7 +10,7 @@ use tributary_schema::*;
 use tributary_shard::*;
 use tributary_store::MemoryStore;
 use tributary_value::{
-    Comparison, Expr, Function, PatternOp, Row, SqlState, Type, Value, key, meter, row,
+    Comparison, Expr, Function, PatternOp, Row, Rules, SqlState, Type, Value, key, meter, row,
 };
 
 use crate::fixture::*;
@@ -253,26 +253,22 @@ fn many_shards_together_read_no_more_of_a_truncated_table_than_a_few() {
 /// one step filled the new source, and a split that came next did not have to wait.
 #[test]
 fn the_entries_of_an_earlier_release_do_what_they_did_then() {
-    let log_as_earlier = |replica: &mut Replica, catalog: &Catalog| {
-        let stored = postcard::to_stdvec(&(4_u8, catalog)).unwrap();
-        replica.commit(postcard::from_bytes(&stored).unwrap());
-    };
     let (votes, threads) = (table(1, 2, 3), table(2, 1, 2));
     let mut catalog = catalog(&[votes.clone(), threads.clone()], &[tally_of(&votes, &[])]);
     let naming = Naming { small_table: 0, ..Naming::default() };
     let mut replica = Replica::with_naming(1, 0..=u32::MAX, Arc::new(MemoryStore::new()), naming);
-    log_as_earlier(&mut replica, &catalog);
+    replica.rules = Rules::V3;
+    replica.commit(Command::Catalog(Arc::new(catalog.clone())));
     replica.write(vec![insert(&threads, &[7, 1]), insert(&votes, &[7, 1, 0])]).unwrap();
     let late = add_source(&mut catalog, tally_of(&threads, &[]));
     catalog.version += 1;
-    log_as_earlier(&mut replica, &catalog);
+    replica.commit(Command::Catalog(Arc::new(catalog)));
     replica.write(vec![truncate(&votes)]).unwrap();
     replica.commit(Command::Backfill { rows: 10 });
     assert_eq!(read(&replica, late.0, &moment(replica.last())), Ok(vec![ints(&[7, 1])]));
     assert_eq!(lapsed(&replica), [SourceId(3)]);
 
-    // This release's first leader repeats the catalog.
-    replica.commit(Command::Catalog(Arc::new(catalog)));
+    replica.rules = Rules::LATEST;
     replica.restart();
     replica.write(vec![truncate(&threads)]).unwrap();
     assert_eq!(read(&replica, late.0, &moment(replica.last())), Err(ReadFailure::Untold));
@@ -280,7 +276,8 @@ fn the_entries_of_an_earlier_release_do_what_they_did_then() {
 
 fn install_as_earlier(catalog: &Catalog) -> Replica {
     let mut replica = Replica::new(1, 0..=u32::MAX, Arc::new(MemoryStore::new()));
-    replica.commit(Command::EarlierCatalog(Arc::new(catalog.clone())));
+    replica.rules = Rules::V3;
+    replica.commit(Command::Catalog(Arc::new(catalog.clone())));
     replica
 }
 
@@ -318,7 +315,7 @@ fn the_expressions_of_an_earlier_release_give_what_they_gave_then() {
             let result = replica.write(vec![update(&notes, 1, None, vec![(1, expr.clone())])]);
             let stored = rows(&replica, &notes, &moment(replica.last())).unwrap().remove(0);
             assert_eq!(result.ok().and(stored[1].as_str()), expected, "{expr:?}");
-            replica.commit(Command::Catalog(Arc::new(catalog.clone())));
+            replica.rules = Rules::LATEST;
         }
     }
 }
@@ -334,7 +331,7 @@ fn a_backfill_of_an_earlier_release_gets_as_far_as_it_did_then() {
     let filter = Some(Expr::Compare(Comparison::Eq, spaces.clone(), spaces));
     add_source(&mut catalog, Definition { filter, ..tally_of(&votes, &[]) });
     catalog.version += 1;
-    replica.commit(Command::EarlierCatalog(Arc::new(catalog)));
+    replica.commit(Command::Catalog(Arc::new(catalog)));
     replica.commit(Command::Backfill { rows: 1024 });
     assert!(!replica.reader.status().is_backfilling());
 }
@@ -343,9 +340,7 @@ fn a_backfill_of_an_earlier_release_gets_as_far_as_it_did_then() {
 #[test]
 fn an_earlier_releases_write_is_replayed_though_its_pattern_is_now_refused() {
     let votes = table(1, 1, 2);
-    let mut replica = Replica::new(1, 0..=u32::MAX, Arc::new(MemoryStore::new()));
-    let earlier = postcard::to_stdvec(&(4_u8, catalog(std::slice::from_ref(&votes), &[]))).unwrap();
-    replica.commit(postcard::from_bytes(&earlier).unwrap());
+    let mut replica = install_as_earlier(&catalog(std::slice::from_ref(&votes), &[]));
     replica.write(vec![insert(&votes, &[1, 0])]).unwrap();
     let args = ["a", "a++"].map(|it| Expr::Const(it.into())).to_vec();
     let matches = Expr::Call(Function::Pattern(PatternOp::Matches), args);
@@ -486,28 +481,22 @@ fn a_write_cannot_hold_gigabytes_of_rows_that_are_stored_in_far_less() {
 /// A client has been told what they did, and another replica may have applied them before the upgrade.
 #[test]
 fn the_writes_of_an_earlier_release_are_counted_as_they_were() {
-    let logged = |stored: Vec<u8>| postcard::from_bytes::<Command>(&stored).unwrap();
-    let write = |replica: &mut Replica, ops| {
-        let requests = vec![request(0, replica.last().0, vec![ops])];
-        let applied = replica.commit(logged(postcard::to_stdvec(&(0_u8, requests)).unwrap()));
-        let Applied::Written { mut results, .. } = applied else { panic!() };
-        results.remove(0).remove(0)
-    };
     let (mut replica, wide) = widened();
     let search = Op::new(&wide, Verb::Read { key: ints(&[7]), filter: Some(Expr::FALSE) });
     let searches = vec![search; 3];
     assert_eq!(state(&replica.write(searches.clone())), Some(SqlState::PROGRAM_LIMIT_EXCEEDED));
-    assert_eq!(state(&write(&mut replica, searches.clone())), None);
+    replica.rules = Rules::V7;
+    assert_eq!(state(&replica.write(searches.clone())), None);
 
     // Each of these floats counts a thousand steps when it is printed.
     let mut row = ints(&[8; 1600]);
     row[1] = Value::array(vec![Value::float(1e23); 1000]);
     let insert = Op::new(&wide, Verb::Insert { row, on_duplicate: OnDuplicate::Fail });
     let before = meter::taken();
-    assert_eq!(state(&write(&mut replica, vec![insert; 2])), Some(SqlState::UNIQUE_VIOLATION));
+    assert_eq!(state(&replica.write(vec![insert; 2])), Some(SqlState::UNIQUE_VIOLATION));
     assert!(meter::taken() - before > 1_000_000);
 
     let prepare = Prepare { transaction: transaction(1), last_try: true, ops: searches };
-    let vote = replica.commit(logged(postcard::to_stdvec(&(1_u8, prepare)).unwrap()));
+    let vote = replica.commit(Command::Prepare(prepare));
     assert!(matches!(vote, Applied::Voted { result: Ok(_), .. }), "{vote:?}");
 }

@@ -11,12 +11,14 @@ use tributary_replica::{EntryId, GroupId, Machine};
 use tributary_schema::*;
 use tributary_shard::*;
 use tributary_store::{Batch, MemoryStore, Order, Reader as _, Store};
-use tributary_value::{Direction, Expr, Row, Type, Value, key};
+use tributary_value::{Direction, Expr, Row, Rules, Type, Value, key};
 
 pub struct Replica {
     pub store: Arc<MemoryStore>,
     pub machine: ShardMachine,
     pub reader: Reader,
+    /// Those that its next entries name.
+    pub rules: Rules,
     batch: Batch,
     last: EntryId,
 }
@@ -35,7 +37,14 @@ impl Replica {
         let mut machine = ShardMachine::with_naming(GroupId(group), hashes, store.clone(), naming);
         machine.load(EntryId::default()).unwrap();
         let reader = machine.reader();
-        Self { store, machine, reader, batch: Batch::new(), last: EntryId::default() }
+        Self {
+            store,
+            machine,
+            reader,
+            rules: Rules::LATEST,
+            batch: Batch::new(),
+            last: EntryId::default(),
+        }
     }
 
     /// The only shard of its cluster.
@@ -52,7 +61,7 @@ impl Replica {
     /// Applies an entry, and leaves the turn open.
     pub fn apply(&mut self, commands: Vec<Command>) -> Vec<Applied> {
         self.last.index += 1;
-        self.machine.apply(self.last, commands, &mut self.batch).unwrap()
+        self.rules.govern(|| self.machine.apply(self.last, commands, &mut self.batch)).unwrap()
     }
 
     /// Writes the turn's batch, but does not yet tell the machine.

@@ -160,7 +160,7 @@ async fn serve(
         host.spawn(clients::accept(sql, workers, process.clone(), options.max_connections));
 
     let (store, log) =
-        directory.open_disks(options.block_cache(), has_peers, options.accept_data_loss)?;
+        directory.open_disks(options.block_cache(), has_peers, options.accept_data_loss).await?;
     let (store, log) = (Arc::new(store), Arc::new(log));
     if !options.no_polling {
         host.spawn(polling::poll_while_busy(host.clone(), workers));

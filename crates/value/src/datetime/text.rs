@@ -6,7 +6,7 @@ use bytes::BufMut;
 
 use super::{Civil, HOUR, MINUTE, SECOND, Unit};
 use crate::value::{DAY, UNIX_TO_POSTGRES};
-use crate::{Interval, SqlError, SqlResult, SqlState, Type, earlier};
+use crate::{Interval, Rules, SqlError, SqlResult, SqlState, Type};
 
 fn write_padded(out: &mut impl BufMut, number: u64, width: usize) {
     let mut buffer = itoa::Buffer::new();
@@ -140,10 +140,10 @@ impl<'a> Cursor<'a> {
             return (first.len() == 8).then_some(compact);
         };
         // Three digits there would be a day of the year, and a fourth part is not an offset.
-        let month = Some(self.digits()).filter(|digits| digits.len() != 3 || earlier::apply());
+        let month = Some(self.digits()).filter(|digits| digits.len() != 3 || !Rules::V7.hold());
         let month = month?.parse::<u32>().ok()?;
         let day = (first.len() > 2 && self.eat(separator)).then(|| self.number())??;
-        (separator == "/" || !self.0.starts_with('-') || earlier::apply()).then_some(Civil {
+        (separator == "/" || !self.0.starts_with('-') || !Rules::V7.hold()).then_some(Civil {
             year,
             month: month.into(),
             day,
@@ -181,7 +181,7 @@ impl<'a> Cursor<'a> {
             (number, part()?, part()?)
         };
         let offset = hours * HOUR + minutes * MINUTE + seconds * SECOND;
-        let has_usual_parts = minutes < 60 && seconds < 60 || earlier::apply();
+        let has_usual_parts = minutes < 60 && seconds < 60 || !Rules::V7.hold();
         Some((sign * offset, offset < 16 * HOUR && has_usual_parts))
     }
 }
@@ -353,7 +353,7 @@ fn worded_parts(text: &str, is_in_range: &mut bool) -> Option<[i128; 3]> {
             used.push(Unit::Months(1));
             let (years, months) = (cursor.number()?, cursor.eat("-").then(|| cursor.number())??);
             // Or else a date would pass for years and months, less some seconds.
-            let is_whole = !cursor.0.starts_with('-') || earlier::apply();
+            let is_whole = !cursor.0.starts_with('-') || !Rules::V7.hold();
             *is_in_range &= months < 12;
             [(is_whole || months >= 12).then_some(years * 12 + months)?.into(), 0, 0]
         } else {

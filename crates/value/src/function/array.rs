@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{TimeOp, mistyped, text};
 use crate::needle::{Needle, key_of};
-use crate::{Interval, SqlError, SqlResult, Value, earlier, meter};
+use crate::{Interval, Rules, SqlError, SqlResult, Value, meter};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ArrayOp {
@@ -87,7 +87,7 @@ fn membership(array: &[Value], questions: usize) -> SqlResult<impl Fn(&Value) ->
     const FEW: usize = 8;
     // A pass for each of a few questions, or hashing, which takes about as long.
     let weight: usize = array.iter().map(Value::weight_as_element).sum();
-    if !earlier::apply() {
+    if Rules::V7.hold() {
         meter::spend((questions.min(FEW) * weight) as u64)?;
     }
     // Nothing depends on the order of this set, which differs from one process to the next.

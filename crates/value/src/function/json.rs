@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{check_size, mistyped};
 use crate::json::{self, Json};
-use crate::{SqlError, SqlResult, Type, Value, earlier, meter, wire};
+use crate::{Rules, SqlError, SqlResult, Type, Value, meter, wire};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum JsonOp {
@@ -171,7 +171,7 @@ fn get<'a>(mut document: &'a str, step: &Value) -> SqlResult<Option<&'a str>> {
         let level = Json::read(document)?;
         let index = || {
             let text = step.as_str()?;
-            let digits = if earlier::apply() { text } else { text.trim_ascii_start() };
+            let digits = if !Rules::V7.hold() { text } else { text.trim_ascii_start() };
             level.get(&Value::Int(digits.parse::<i32>().ok()?.into()))
         };
         let Some(inner) = level.get(step).or_else(index) else { return Ok(None) };

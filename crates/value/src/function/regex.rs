@@ -10,7 +10,7 @@ use std::rc::Rc;
 use regex_lite::RegexBuilder;
 
 use crate::meter::{self, Receipt};
-use crate::{SqlError, SqlResult, SqlState, earlier};
+use crate::{Rules, SqlError, SqlResult, SqlState};
 
 /// The most that a pattern's size times its groups may be. A search then holds about 2 MiB.
 const MAX_CELLS: u64 = 1 << 16;
@@ -18,7 +18,7 @@ const MAX_CELLS: u64 = 1 << 16;
 pub(super) struct Regex {
     compiled: regex_lite::Regex,
     any_case: bool,
-    /// It was let in by the [`earlier`] rules, and no evaluation by today's may find it.
+    /// It was let in by [`Rules::V3`], and no evaluation by later ones may find it.
     is_earlier: bool,
     shape: Shape,
 }
@@ -31,7 +31,7 @@ impl Regex {
         const KEPT: usize = 8;
         thread_local!(static RECENT: RefCell<Vec<(Rc<Regex>, Receipt)>> = RefCell::default());
         RECENT.with_borrow_mut(|recent| {
-            let is_earlier = earlier::apply();
+            let is_earlier = !Rules::V7.hold();
             let is_it = |known: &Regex| {
                 (known.any_case, known.is_earlier, known.compiled.as_str())
                     == (any_case, is_earlier, pattern)
@@ -264,7 +264,7 @@ fn check_quantifiers(pattern: &str) -> SqlResult<()> {
 
 fn compile(pattern: &str, any_case: bool) -> SqlResult<regex_lite::Regex> {
     check_dialect(pattern)?;
-    if !earlier::apply() {
+    if Rules::V7.hold() {
         check_quantifiers(pattern)?;
         check_ranges(pattern)?;
     }

@@ -4,7 +4,7 @@ use std::num::IntErrorKind;
 
 use crate::datetime::text as datetime;
 use crate::inet::Inet;
-use crate::{SqlError, SqlResult, SqlState, Type, Value, cast, earlier, json, meter};
+use crate::{Rules, SqlError, SqlResult, SqlState, Type, Value, cast, json, meter};
 
 const NAME_BYTES: usize = 63;
 
@@ -41,13 +41,13 @@ pub fn parse(text: &str, ty: Type) -> SqlResult<Value> {
 
 /// As C has it, which unlike Rust counts the vertical tab.
 fn is_space(letter: char) -> bool {
-    letter.is_ascii_whitespace() || letter == '\x0b' && !earlier::apply()
+    letter.is_ascii_whitespace() || letter == '\x0b' && Rules::V7.hold()
 }
 
 /// The first byte, or the one that is written as in `\101`.
 fn one_byte(text: &str) -> SqlResult<Value> {
     let byte = match *text.as_bytes() {
-        [b'\\', a @ b'0'..=b'7', b @ b'0'..=b'7', c @ b'0'..=b'7'] if !earlier::apply() => {
+        [b'\\', a @ b'0'..=b'7', b @ b'0'..=b'7', c @ b'0'..=b'7'] if Rules::V7.hold() => {
             (a & 3) << 6 | (b & 7) << 3 | c & 7
         }
         [first, ..] => first,

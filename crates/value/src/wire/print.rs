@@ -7,7 +7,7 @@ use super::Buffer;
 use crate::datetime::text as datetime;
 use crate::enumeration::label_of;
 use crate::inet::Inet;
-use crate::{Type, Value, earlier, meter};
+use crate::{Rules, Type, Value, meter};
 
 /// Null writes nothing.
 #[inline]
@@ -98,7 +98,7 @@ where
         let mirrored = low_bits_of(text).wrapping_mul(2).wrapping_sub(low_bits(value));
         neighbours.map(low_bits).contains(&mirrored)
     };
-    if value.into().abs() > LARGEST || earlier::apply() || !is_halfway(&shortest) {
+    if value.into().abs() > LARGEST || !Rules::V7.hold() || !is_halfway(&shortest) {
         return shortest;
     }
     meter::count(STEPS);

@@ -1,0 +1,60 @@
+//! Working types, made of frozen ones.
+//!
+//! What is large, or has changed, is converted by hand, so the compiler sees any further change. The rest goes
+//! [`by_name`].
+//!
+//! Invariant: a result depends on nothing but the arguments, so it is the same on every node.
+
+mod catalog;
+pub(crate) mod sequencer;
+pub(crate) mod shard;
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use catalog::{catalog, source, table};
+
+/// Recodes by the names of fields and variants. The working type may have them in another order, lack fields,
+/// and have more variants or optional fields.
+pub fn by_name<New: DeserializeOwned>(old: &impl Serialize) -> Result<New> {
+    let named = rmp_serde::to_vec_named(old)?;
+    let mut reader = rmp_serde::Deserializer::from_read_ref(&named);
+    reader.set_max_depth(u16::MAX.into());
+    New::deserialize(&mut reader).with_context(|| format!("no {}", std::any::type_name::<New>()))
+}
+
+/// `postcard` cannot tell one type from another, so bytes that are left over are the only sign of a wrong one.
+pub(crate) fn decode<Old: DeserializeOwned>(stored: &[u8]) -> Result<Old> {
+    let name = std::any::type_name::<Old>();
+    let (old, rest) = postcard::take_from_bytes(stored).with_context(|| format!("no {name}"))?;
+    ensure!(rest.is_empty(), "more than a {name}");
+    Ok(old)
+}
+
+pub(crate) fn encode(new: &impl Serialize) -> Result<Vec<u8>> {
+    Ok(postcard::to_stdvec(new)?)
+}
+
+/// A stored `Old`, as a stored `New`.
+pub(crate) fn recode<Old, New>(stored: &[u8]) -> Result<Vec<u8>>
+where
+    Old: Serialize + DeserializeOwned,
+    New: Serialize + DeserializeOwned,
+{
+    encode(&by_name::<New>(&decode::<Old>(stored)?)?)
+}
+
+fn each<Old, New>(all: Vec<Old>, convert: impl FnMut(Old) -> Result<New>) -> Result<Vec<New>> {
+    all.into_iter().map(convert).collect()
+}
+
+/// Converts one replica: first the keys of its group's own state, in order, and then its log.
+pub(crate) trait Converter {
+    /// What is stored under the group's key with this suffix from now on, if anything.
+    fn record(&mut self, suffix: &[u8], stored: &[u8]) -> Result<Option<Vec<u8>>>;
+
+    /// Takes the data of each entry that has commands, without its first byte. The state has the first `applied`
+    /// of them. Returns their new data, from the first that can be kept. That is never one after `applied`.
+    fn entries(&mut self, entries: &[&[u8]], applied: usize) -> Result<Vec<Vec<u8>>>;
+}

@@ -1,0 +1,123 @@
+//! Takes one node's store and log to the current format, so that a kill at any point loses nothing.
+//!
+//! All is converted in memory before anything is written, so a directory that cannot be converted is left as it
+//! was. The writes are then one for each group's log, one for the memento, and a last one for the whole store. Each is atomic,
+//! and shows that it has been made: an entry or a memento by its first byte, and the store by its *stamp*. A
+//! migration that is planned again leaves those out.
+//!
+//! Only the groups' own keys are read, so it takes as long whatever the number of rows.
+//!
+//! Invariant: the store is converted last, since the logs' conversion reads it as it was.
+
+use anyhow::{Context, Result, bail, ensure};
+use tributary_fleet::Charter;
+use tributary_host::Address;
+use tributary_replica::stored::{encode_under, first_writes};
+use tributary_replica::{GroupId, Log, LogWrite};
+use tributary_store::{Batch, KeyRange, Reader, Store};
+use tributary_value::Rules;
+
+use crate::convert::{by_name, decode, encode, sequencer};
+use crate::replicas::{Replica, first_key, groups};
+use crate::v8::{self, replica as old};
+
+/// Changes whenever the store or the log holds something that an earlier release would misread.
+pub const FORMAT: u32 = Rules::LATEST as u32;
+/// Data of a format before this one can be moved only by a backup.
+pub const EARLIEST_FORMAT: u32 = 3;
+
+const LOCAL: GroupId = GroupId(old::LOCAL);
+const STAMP: &[u8] = b"format";
+const CHARTER: &[u8] = b"charter";
+const MEMENTO: GroupId = GroupId(old::note::MEMENTO);
+/// A conversion recurses as deep as an expression is, with larger frames than evaluating it. Only what is used
+/// takes memory.
+const STACK_BYTES: usize = 512 << 20;
+
+/// The writes that a store and its log still need.
+pub struct Migration {
+    logs: Vec<LogWrite>,
+    store: Batch,
+}
+
+impl Migration {
+    /// Changes nothing. The directory's `label` is the format that it says it has, or had before a migration
+    /// that may not have ended.
+    pub fn plan(store: &dyn Reader, log: &dyn Log, label: u32) -> Result<Migration> {
+        let mut migration = Migration { logs: Vec::new(), store: Batch::new() };
+        let stamp = store.get(&LOCAL.key(STAMP))?.map(|it| decode::<u32>(&it)).transpose()?;
+        match stamp {
+            Some(FORMAT) => {}
+            Some(other) => bail!("its store has format {other}"),
+            None => migration.store.put(LOCAL.key(STAMP), encode(&FORMAT)?),
+        }
+        if stamp.is_none() && label < FORMAT {
+            std::thread::scope(|scope| {
+                let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
+                let converting = thread.spawn_scoped(scope, || migration.convert(store, log))?;
+                converting.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+            })?;
+        } else {
+            let is_blank = first_key(store, &KeyRange::prefix(&[0; 4]))?.is_none();
+            ensure!(stamp.is_some() || is_blank, "its store is of a format before {FORMAT}");
+            ensure!(!is_earlier(store, log)?, "its log is of a format before {FORMAT}");
+        }
+        Ok(migration)
+    }
+
+    fn convert(&mut self, store: &dyn Reader, log: &dyn Log) -> Result<()> {
+        for group in groups(store, log)? {
+            let write = Replica { group, store, log }.convert(&mut self.store);
+            self.logs.extend(write.with_context(|| format!("in group {}", group.0))?);
+        }
+        if let Some([old::VERSION, memento @ ..]) = log.state(MEMENTO).as_deref() {
+            let memento = sequencer::state(v8::grown(memento).context("in its memento")?)?;
+            let (entries, state) = (Vec::new(), Some(encode_under(Rules::V8, &memento)));
+            self.logs.push(LogWrite {
+                group: MEMENTO,
+                clear: false,
+                discard_through: None,
+                entries,
+                state,
+            });
+        }
+        if let Some(old::StoredCharter { format, owner, charter }) = charter(store)? {
+            let converted = encode(&(format, owner, by_name::<Charter>(&charter)?))?;
+            self.store.put(LOCAL.key(CHARTER), converted);
+        }
+        Ok(())
+    }
+
+    /// Nothing else may have written to the log since it was opened.
+    pub async fn carry_out(self, store: &dyn Store, log: &dyn Log) -> tributary_store::Result<()> {
+        let mut writes = first_writes(log);
+        for write in self.logs {
+            writes.push(write);
+            log.write(std::mem::take(&mut writes)).await?;
+        }
+        if !self.store.is_empty() {
+            store.write(&self.store)?;
+            store.flush()?;
+        }
+        Ok(())
+    }
+}
+
+fn is_earlier(store: &dyn Reader, log: &dyn Log) -> Result<bool> {
+    for group in log.groups().into_iter().filter(|group| group.0 < old::note::LOSSES) {
+        if (Replica { group, store, log }).has_earlier_entries()? {
+            return Ok(true);
+        }
+    }
+    Ok(log.state(MEMENTO).is_some_and(|it| it.first() == Some(&old::VERSION)))
+}
+
+fn charter(store: &dyn Reader) -> Result<Option<old::StoredCharter>> {
+    store.get(&LOCAL.key(CHARTER))?.map(|it| v8::grown(&it).context("in its charter")).transpose()
+}
+
+/// The sequencer's voters, if a store that has yet to be converted says that it has been in a cluster.
+pub fn earlier_voters(store: &dyn Reader) -> Option<Vec<Address>> {
+    let is_earlier = store.get(&LOCAL.key(STAMP)).ok()?.is_none();
+    by_name(&charter(store).ok()?.filter(|_| is_earlier)?.charter.voters).ok()
+}

@@ -1,0 +1,205 @@
+//! Finds one replica's state and entries on a disk of format 8, and hands them to its converter.
+//!
+//! Raft's own records are the same in format 9. A replica's state is in the store, or in a snapshot that is
+//! staged there, and it is told which as opening the replica will tell.
+//!
+//! Invariant: every entry that is kept has the index and the term that it had.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::{BufMut, Bytes};
+use serde::de::DeserializeOwned;
+use tributary_replica::stored::{LogState, encode, unpack};
+use tributary_replica::{GroupId, Log, LogWrite};
+use tributary_store::{Batch, KeyRange, Order, Reader, successor};
+
+use crate::convert::sequencer::{self, Sequencer};
+use crate::convert::shard::Shard;
+use crate::convert::{Converter, by_name, decode};
+use crate::v8::replica::{self as old, EntryId, own};
+
+/// How much of a log is read at a time.
+const PAGE_BYTES: usize = 4 << 20;
+
+/// Those that have anything in the store or the log.
+pub fn groups(store: &dyn Reader, log: &dyn Log) -> Result<BTreeSet<GroupId>> {
+    let mut groups = BTreeSet::from_iter(log.groups());
+    // The groups' own keys, and then those of their replicas.
+    for prefix in [vec![0; 4], GroupId(u32::MAX).key(&[])] {
+        let mut rest = KeyRange::prefix(&prefix);
+        while let Some(key) = first_key(store, &rest)? {
+            let id = key[prefix.len()..].first_chunk().context("a key that is too short")?;
+            groups.insert(GroupId(u32::from_be_bytes(*id)));
+            rest.start = successor(&key[..prefix.len() + id.len()]).into();
+        }
+    }
+    groups.retain(|group| group.0 < old::note::LOSSES);
+    Ok(groups)
+}
+
+pub fn first_key(store: &dyn Reader, range: &KeyRange) -> Result<Option<Vec<u8>>> {
+    let mut first = None;
+    if range.start < range.end {
+        store.scan(&range.start, &range.end, Order::Forward, &mut |key, _| {
+            first = Some(key.to_vec());
+            ControlFlow::Break(())
+        })?;
+    }
+    Ok(first)
+}
+
+/// Reads what begins with the version byte.
+pub fn versioned<T: DeserializeOwned>(stored: &[u8]) -> Result<T> {
+    let [old::VERSION, rest @ ..] = stored else { bail!("a record of an unknown version") };
+    decode(rest)
+}
+
+pub struct Replica<'a> {
+    pub group: GroupId,
+    pub store: &'a dyn Reader,
+    pub log: &'a dyn Log,
+}
+
+impl Replica<'_> {
+    /// Adds the changes of its state to `batch`, and returns that of its log, unless it needs none.
+    pub fn convert(&self, batch: &mut Batch) -> Result<Option<LogWrite>> {
+        let state = self.log_state()?;
+        let stored = match self.own(own::RECORD)? {
+            None => Some(EntryId::default()),
+            Some(old::Record::Applied(it)) => Some(it.entry),
+            Some(old::Record::Replacing) => None,
+        };
+        let (mut converter, mut applied) = (self.converter(), stored.unwrap_or_default());
+        match stored {
+            Some(_) => self.convert_stored(&mut *converter, batch)?,
+            // It is some part of the snapshot, which is copied again.
+            None => batch.delete_range(self.group.range()),
+        }
+        if let Some(old::Manifest { applied: staged, chunks }) = self.own(own::MANIFEST)? {
+            let mut other = self.converter();
+            (0..chunks).try_for_each(|chunk| self.convert_chunk(chunk, &mut *other, batch))?;
+            let base = state.base.index;
+            if stored.is_none_or(|it| it.index < base && base <= staged.entry.index) {
+                (converter, applied) = (other, staged.entry);
+            }
+        }
+        match self.has_earlier_entries()? {
+            true => self.convert_log(state, applied, &mut *converter).map(Some),
+            false => Ok(None),
+        }
+    }
+
+    /// A group's entries are converted all at once, so the first that has data speaks for them all.
+    pub fn has_earlier_entries(&self) -> Result<bool> {
+        let last = self.log.last_index(self.group).unwrap_or(0);
+        let mut next = self.log_state()?.base.index + 1;
+        while next <= last {
+            let page = self.log.read(self.group, next..next + 1, PAGE_BYTES)?;
+            if let Some(first) = page.first().and_then(|entry| entry.data.first()) {
+                return Ok(*first == old::VERSION);
+            }
+            next += 1;
+        }
+        Ok(false)
+    }
+
+    fn log_state(&self) -> Result<old::LogState> {
+        self.log.state(self.group).map_or(Ok(Default::default()), |it| versioned(&it))
+    }
+
+    fn converter(&self) -> Box<dyn Converter> {
+        match self.group {
+            sequencer::GROUP => Box::<Sequencer>::default(),
+            _ => Box::<Shard>::default(),
+        }
+    }
+
+    fn own_key(&self, suffix: &[u8]) -> Vec<u8> {
+        GroupId(u32::MAX).key(&[&self.group.0.to_be_bytes(), suffix].concat())
+    }
+
+    fn own<T: DeserializeOwned>(&self, suffix: &[u8]) -> Result<Option<T>> {
+        self.store.get(&self.own_key(suffix))?.map(|it| versioned(&it)).transpose()
+    }
+
+    fn convert_stored(&self, converter: &mut dyn Converter, batch: &mut Batch) -> Result<()> {
+        let (range, mut result) = (self.group.range(), Ok(()));
+        self.store.scan(&range.start, &range.end, Order::Forward, &mut |key, stored| {
+            result = self.record(converter, key, stored).map(|converted| match converted {
+                Some(converted) if converted == stored => {}
+                Some(converted) => batch.put(key.to_vec(), converted),
+                None => batch.delete(key.to_vec()),
+            });
+            if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        result
+    }
+
+    fn record(
+        &self,
+        with: &mut dyn Converter,
+        key: &[u8],
+        stored: &[u8],
+    ) -> Result<Option<Vec<u8>>> {
+        let suffix = &key[tributary_store::PREFIX_LEN..];
+        with.record(suffix, stored).with_context(|| format!("in its key {}", suffix.escape_ascii()))
+    }
+
+    fn convert_chunk(&self, chunk: u32, with: &mut dyn Converter, batch: &mut Batch) -> Result<()> {
+        let place = self.own_key(&[own::CHUNKS, &chunk.to_be_bytes()].concat());
+        let stored = self.store.get(&place)?.context("its staged snapshot lacks a chunk")?;
+        let (own, mut packed) = (self.group.key(&[]), Vec::with_capacity(stored.len()));
+        for (key, value) in unpack(stored.clone()).context("its staged snapshot is damaged")? {
+            let value = match key.starts_with(&own) {
+                true => self.record(with, &key, &value)?.map(Bytes::from),
+                false => Some(value),
+            };
+            for field in value.iter().flat_map(|value| [&key, value]) {
+                packed.put_u32_le(field.len().try_into()?);
+                packed.put_slice(field);
+            }
+        }
+        if packed != stored {
+            batch.put(place, packed);
+        }
+        Ok(())
+    }
+
+    fn convert_log(
+        &self,
+        mut state: old::LogState,
+        applied: EntryId,
+        converter: &mut dyn Converter,
+    ) -> Result<LogWrite> {
+        let (last, mut entries) = (self.log.last_index(self.group).unwrap_or(0), Vec::new());
+        while let next = state.base.index + 1 + entries.len() as u64
+            && next <= last
+        {
+            let page = self.log.read(self.group, next..last + 1, PAGE_BYTES)?;
+            ensure!(page.first().is_some_and(|it| it.index == next), "its log lacks entry {next}");
+            entries.extend(page);
+        }
+        let ids = entries.iter().map(|it| EntryId { term: it.term, index: it.index });
+        let ids = Vec::from_iter([state.base].into_iter().chain(ids));
+        let mut full = Vec::from_iter(entries.iter_mut().filter(|it| !it.data.is_empty()));
+        let mut discarded = 0;
+        if ids.contains(&applied) {
+            let data = Vec::from_iter(full.iter().map(|it| &it.data[1..]));
+            let in_state = full.partition_point(|it| it.index <= applied.index);
+            let converted = converter.entries(&data, in_state).context("in its log")?;
+            let kept = full.split_off(full.len() - converted.len());
+            kept.into_iter().zip(converted).for_each(|(entry, data)| entry.data = data.into());
+            discarded = full.last().map_or(0, |it| (it.index - state.base.index) as usize);
+        } else {
+            // A log that does not meet its state is from another time, and opening drops it unread.
+            full.into_iter().for_each(|entry| entry.data = Bytes::new());
+        }
+        entries.drain(..discarded);
+        state.base = ids[discarded];
+        state.commit = state.commit.max(state.base.index);
+        let state = Some(encode(&by_name::<LogState>(&state)?));
+        Ok(LogWrite { group: self.group, clear: true, discard_through: None, entries, state })
+    }
+}
