@@ -20,6 +20,7 @@ pub enum Rules {
     V7 = 7,
     /// Decoding a stored row counts, and an error prints only the start of a value.
     V8 = 8,
+    /// An error says what it is about.
     V9 = 9,
 }
 

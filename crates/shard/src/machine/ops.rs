@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use tributary_epoch::{Naming, ShardId};
-use tributary_schema::{Table, Upsert};
+use tributary_schema::{Catalog, Table, Upsert};
 use tributary_store::{self as store, KeyRange, PREFIX_LEN};
 use tributary_value::{Expr, Row, Rules, Scope, SqlError, SqlState, Value, key, meter, row, wire};
 
@@ -69,13 +69,18 @@ fn run_admitted(
         let shares = |other: Option<&Op>| other.is_some_and(|it| insert_together(op, it, table));
         let starts_run = shares(ops.get(at + LONG_RUN - 1)) && !shares(ops[..at].last());
         let reply = Reply::default();
-        let run = Run { op, table, layout, naming, edits, starts_run, reply };
+        let run =
+            Run { op, catalog: &status.catalog, table, layout, naming, edits, starts_run, reply };
         let failure = match run.finish() {
             Ok(reply) => {
                 replies.push(reply);
                 continue;
             }
-            Err(Stop::Sql(error)) => Failure::Error { op: at, error },
+            Err(Stop::Sql(error)) if Rules::V9.hold() => Failure::Error { op: at, error },
+            // It is stored, and has to be as on a replica that stored it before an upgrade.
+            Err(Stop::Sql(error)) => {
+                Failure::Error { op: at, error: SqlError { subject: None, cause: None, ..error } }
+            }
             Err(Stop::Conflict) => Failure::Conflict { op: at },
             Err(Stop::Disk(error)) => return Err(error),
         };
@@ -127,6 +132,7 @@ fn admit(ops: &[Op], participants: &[ShardId], status: &Status) -> Result<(), Fa
 /// One op in progress.
 struct Run<'r, 'a> {
     op: &'r Op,
+    catalog: &'r Catalog,
     table: &'r Table,
     layout: &'r Layout,
     naming: &'r Naming,
@@ -218,7 +224,7 @@ impl Run<'_, '_> {
         };
         read_row(stored.len())?;
         match on_duplicate {
-            OnDuplicate::Fail => Err(duplicate(self.table, row).into()),
+            OnDuplicate::Fail => Err(duplicate(self.catalog, self.table, row).into()),
             OnDuplicate::Nothing => Ok(()),
             OnDuplicate::Update(upsert) => self.upsert(self.found(key, stored)?, row, upsert),
         }
@@ -386,7 +392,7 @@ pub fn check_constraints(table: &Table, row: &Row) -> Result<(), SqlError> {
     let broken = |state, message: String| {
         let shown = (0..row.len()).filter(|&column| !table.columns[column].hidden);
         let detail = format!("Failing row contains ({}).", show(table, row, shown));
-        Err(SqlError::new(state, message).with_detail(detail))
+        SqlError::new(state, message).with_detail(detail)
     };
     let relation = &table.name;
     let mut columns = table.columns.iter().zip(row);
@@ -395,7 +401,8 @@ pub fn check_constraints(table: &Table, row: &Row) -> Result<(), SqlError> {
             "null value in column \"{}\" of relation \"{relation}\" violates not-null constraint",
             column.name
         );
-        return broken(SqlState::NOT_NULL_VIOLATION, message);
+        let error = broken(SqlState::NOT_NULL_VIOLATION, message);
+        return Err(error.about_column(relation, &column.name));
     }
     for check in &table.checks {
         if check.condition.eval(row, &Scope::default())? == Value::Bool(false) {
@@ -403,19 +410,32 @@ pub fn check_constraints(table: &Table, row: &Row) -> Result<(), SqlError> {
                 "new row for relation \"{relation}\" violates check constraint \"{}\"",
                 check.name
             );
-            return broken(SqlState::CHECK_VIOLATION, message);
+            let error = broken(SqlState::CHECK_VIOLATION, message);
+            return Err(error.about_constraint(relation, &check.name));
         }
     }
     Ok(())
 }
 
 /// The error for a `row` whose key is taken.
-pub fn duplicate(table: &Table, row: &Row) -> SqlError {
-    let names: Vec<&str> = table.key.iter().map(|&column| &*table.columns[column].name).collect();
-    let values = show(table, row, table.key.iter().copied());
+pub fn duplicate(catalog: &Catalog, table: &Table, row: &Row) -> SqlError {
     let message = format!("duplicate key value violates unique constraint \"{}\"", table.key_name);
     SqlError::new(SqlState::UNIQUE_VIOLATION, message)
-        .with_detail(format!("Key ({})=({values}) already exists.", names.join(", ")))
+        .with_detail(format!("Key {} already exists.", show_key(table, row)))
+        .about_constraint(&catalog.claimant(table).name, &table.key_name)
+}
+
+/// The error for a `claim` that a second row of `table` makes while its `UNIQUE` is being built.
+pub fn duplicated(table: &Table, claims: &Table, claim: &Row) -> SqlError {
+    let message = format!("could not create unique index \"{}\"", claims.key_name);
+    SqlError::new(SqlState::UNIQUE_VIOLATION, message)
+        .with_detail(format!("Key {} is duplicated.", show_key(claims, claim)))
+        .about_constraint(&table.name, &claims.key_name)
+}
+
+fn show_key(table: &Table, row: &Row) -> String {
+    let names: Vec<&str> = table.key.iter().map(|&column| &*table.columns[column].name).collect();
+    format!("({})=({})", names.join(", "), show(table, row, table.key.iter().copied()))
 }
 
 /// Errors are remembered with their requests, so long values are cut short, as PostgreSQL does. Nothing
