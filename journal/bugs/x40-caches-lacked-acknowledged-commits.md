@@ -32,7 +32,7 @@ A drained node is retired once it is silent, though it may only be cut off. It t
 
 **What is left.** While PostgreSQL is running but cut off from every node, caches lack what is written straight to it. Such an answer is whole, goes only forward and has every commit
 that a member acknowledged, but it is over a second old. If a process is replaced meanwhile, or that PostgreSQL has gone back to before it was struck off, what that process acknowledges counts as written straight to it.
-`tests/known/x40_a_postgresql_that_is_cut_off_counts_as_stopped.py` shows it.
+That has since been closed: see the end.
 
 **Why no fix keeps reads through an outage.** A node can go only by what it receives. For each way in which PostgreSQL stops, there is one in which it goes on committing, and
 the nodes receive the same. The last two rows were tried on PostgreSQL 15.
@@ -74,3 +74,10 @@ Caches are not served through an outage if a node is down, is cut off or takes o
 For a second after the last cache has gone, relayed reads wait as commits do.
 Each node sends each voter five small messages a second, or ten while there is no cache.
 `follow.enter`, `follow.vacancy`, `follow.promise` and `follow.cacheless` replace the request `follow.reach`.
+
+**Closed, with n4.** All of the above narrowed a rule that cannot be kept: nothing tells a PostgreSQL that has stopped from one that is cut off, so caches
+lacked direct writes and ignored a `REVOKE`. The promises and the roll are gone, with their 750 lines and tests; `bbb366f` is the last commit that has them.
+A node with no lease now answers only a session that has set `tributary.max_staleness`, and only while both the caches and the session's vetting are younger than that.
+
+`/readyz` fails when the node has no lease and cannot reach PostgreSQL. Failing it for lag alone would take every node out of service at once after one
+large transaction, although all can relay. The tests are in `crates/tributary/tests/process/follow/outage.rs`.

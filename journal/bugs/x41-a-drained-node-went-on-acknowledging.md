@@ -59,3 +59,5 @@ Each node connects twice more when it starts, when the follower does, and when a
 A node that is cut off acknowledges no commit if the comment or the publication is lost meanwhile, by `unfollow` too, or if it is new and had not yet entered itself.
 Once a node has restarted, joined or left, an outage that begins before the roll is checked, or before the next barrier, is not served. That goes for one just after a restart of PostgreSQL too.
 Nor is any after a restart or a drain, if Tributary's role does not own the publication. The nodes log that. No message or stored format has changed.
+
+**Since.** The roll is gone, with the reads that needed it: see [x40](x40-caches-lacked-acknowledged-commits.md).

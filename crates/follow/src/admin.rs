@@ -30,13 +30,18 @@ fn unready(message: impl Into<String>) -> SqlError {
 
 /// Fails with all that keeps the server from being followed, each with its remedy. Otherwise it
 /// returns advice. What `slot` already has is not asked for again.
-async fn check(server: &Server, slot: &str) -> SqlResult<Vec<String>> {
+async fn check(server: &Server, slot: &str, needs_limit: bool) -> SqlResult<Vec<String>> {
     let mut connection = Connection::open(server).await?;
     let sql = include_str!("sql/requirements.sql").replace("$1", &literal(slot));
     let (mut faults, mut advice) = (Vec::new(), Vec::new());
     for row in connection.query(&sql).await? {
-        if let [Some(kind), Some(text)] = &row[..] {
-            (if kind == "fault" { &mut faults } else { &mut advice }).push(text.clone());
+        let [Some(kind), Some(text)] = &row[..] else { continue };
+        match &**kind {
+            "fault" => faults.push(text.clone()),
+            "unlimited" if needs_limit => {
+                faults.push(format!("{text}\n  Or give --unlimited-slot, to take that risk."))
+            }
+            _ => advice.push(text.clone()),
         }
     }
     if faults.is_empty()
@@ -51,9 +56,14 @@ async fn check(server: &Server, slot: &str) -> SqlResult<Vec<String>> {
 }
 
 /// Puts the cluster of `peer` in front of `server`, or gives it that server's new address or
-/// password. It returns advice.
-pub async fn follow(host: &Host, peer: &Address, server: Server) -> SqlResult<Vec<String>> {
-    ask(host, peer, Start(server)).await?
+/// password. It returns advice. A new following needs a limit on the slot, unless it `may_be_unlimited`.
+pub async fn follow(
+    host: &Host,
+    peer: &Address,
+    server: Server,
+    may_be_unlimited: bool,
+) -> SqlResult<Vec<String>> {
+    ask(host, peer, Start { server, may_be_unlimited }).await?
 }
 
 /// For `tributary unfollow`: has the node at `peer` end the following of PostgreSQL.
@@ -75,9 +85,9 @@ async fn ask<R: Request>(host: &Host, peer: &Address, request: R) -> SqlResult<R
 
 pub(crate) fn answer_operators(node: &Arc<Node>) {
     let starting = node.clone();
-    node.host.on_request(move |_, Start(server), responder| {
+    node.host.on_request(move |_, request: Start, responder| {
         let node = starting.clone();
-        starting.host.spawn(async move { responder.reply(start(node, server).await) });
+        starting.host.spawn(async move { responder.reply(start(node, request).await) });
     });
     let asked = node.clone();
     node.host.on_request(move |_, AskStatus, responder| {
@@ -91,9 +101,13 @@ pub(crate) fn answer_operators(node: &Arc<Node>) {
     });
 }
 
-async fn start(node: Arc<Node>, server: Server) -> SqlResult<Vec<String>> {
-    let mut advice = check(&server, &slot_name(node.cluster.id())).await?;
+async fn start(
+    node: Arc<Node>,
+    Start { server, may_be_unlimited }: Start,
+) -> SqlResult<Vec<String>> {
     let old = node.cluster.catalog().upstream.as_ref().map(|upstream| upstream.server.clone());
+    let needs_limit = old.is_none() && !may_be_unlimited;
+    let mut advice = check(&server, &slot_name(node.cluster.id()), needs_limit).await?;
     if let Some(Server { host, port, .. }) = old.filter(|old| !old.is_at(&server)) {
         let name = slot_name(node.cluster.id());
         advice.push(format!(

@@ -11,11 +11,12 @@ use tributary_upstream::{Connection, identifier, literal};
 use tributary_value::planning::{self, Limits};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
+use crate::guard::{self, Guard};
 use crate::messages::{Progress, Report, Status, TableStatus};
 use crate::survey::Surveyor;
 use crate::{Follow, catalog, exact, follower_of, slot_name, upstream_mut, upstream_of};
 
-/// For the follower, and then for a table's lock. PostgreSQL takes a second to stop an autovacuum.
+/// For the follower to let go of a table.
 const UNPUBLISH_PATIENCE: Duration = Duration::from_secs(3);
 /// Any role can have a query examined, and there is no timeout for that. No cache is so large.
 const BINDING: Limits = Limits { nodes: 1 << 24, bytes: 64 << 20 };
@@ -65,6 +66,23 @@ pub fn tables_of(rel: &Rel, catalog: &Catalog) -> BTreeSet<String> {
     let reads = |id| rel.any(&|rel| matches!(rel, Rel::Table { table, .. } if *table == id));
     let tables = catalog.tables.values().filter(|table| reads(table.id));
     tables.map(|table| table.name.clone()).collect()
+}
+
+async fn unpublish(connection: &mut Connection, slot: &str, table: &str) -> SqlResult<()> {
+    let is_published = format!(
+        "SELECT FROM pg_publication_tables
+         WHERE (pubname, schemaname, tablename) = ('{slot}', 'public', {})",
+        literal(table)
+    );
+    let remove = format!("ALTER PUBLICATION {slot} DROP TABLE ONLY public.{}", identifier(table));
+    // The follower may get there first.
+    if !connection.query(&is_published).await?.is_empty()
+        && let Err(error) = connection.query(&remove).await
+        && !connection.query(&is_published).await?.is_empty()
+    {
+        return Err(error);
+    }
+    Ok(())
 }
 
 impl Follow {
@@ -164,26 +182,17 @@ impl Follow {
         };
         let mut schema = cluster.watch_schema();
         _ = timeout(UNPUBLISH_PATIENCE, schema.wait_for(|it| is_let_go(&it.catalog))).await;
-        let mut connection = Connection::open(&upstream_of(&cluster.catalog())?.server).await?;
-        let (slot, patience) = (slot_name(cluster.id()), UNPUBLISH_PATIENCE.as_millis());
-        connection.query(&format!("SET lock_timeout = {patience}")).await?;
-        for table in &unwanted - &catalog::wanted_tables(upstream_of(&cluster.catalog())?) {
-            let is_published = format!(
-                "SELECT FROM pg_publication_tables
-                 WHERE (pubname, schemaname, tablename) = ('{slot}', 'public', {})",
-                literal(&table)
-            );
-            let name = identifier(&table);
-            let remove = format!("ALTER PUBLICATION {slot} DROP TABLE ONLY public.{name}");
-            // The follower may get there first.
-            if !connection.query(&is_published).await?.is_empty()
-                && let Err(error) = connection.query(&remove).await
-                && !connection.query(&is_published).await?.is_empty()
-            {
-                return Err(error);
+        let (catalog, slot) = (cluster.catalog(), slot_name(cluster.id()));
+        let upstream = upstream_of(&catalog)?;
+        let group = format!("tributary {:x}", self.0.host.random());
+        let mut connection = guard::join(&upstream.server, &group).await?;
+        let remove_all = async move {
+            for table in &unwanted - &catalog::wanted_tables(upstream) {
+                unpublish(&mut connection, &slot, &table).await?;
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        Guard::post(&upstream.server, &group).await?.during(remove_all).await
     }
 
     /// `None` in a cluster with tables of its own.
@@ -204,7 +213,9 @@ impl Follow {
                     format!("{rows} of about {estimate} rows")
                 }
                 (_, Some(Progress::Copying { rows, .. })) => format!("{rows} rows"),
-                (_, Some(Progress::Waiting)) => "waiting for older transactions to end".into(),
+                (_, Some(Progress::Waiting)) => {
+                    "waiting for older transactions, a lock or its turn".into()
+                }
                 (_, None) => trouble.clone().unwrap_or("about to begin".into()),
             };
             TableStatus { name, state: state.into(), detail }

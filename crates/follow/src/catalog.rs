@@ -211,14 +211,13 @@ fn carry_on(
     relation: &Relation,
     copied: Option<u32>,
 ) -> Option<(Followed, Table)> {
-    if !before.is_copied {
-        let is_same = before.relation == Relation { membership: None, ..relation.clone() };
-        let mut followed = Followed { is_copied: copied.is_some(), ..before.clone() };
-        followed.relation.membership = copied;
-        let is_sound = is_same && copied.is_none_or(|copied| relation.membership == Some(copied));
-        return is_sound.then(|| (followed, table.clone()));
+    // Until it is copied, only the copy knows which membership it began under.
+    let is_copied = before.is_copied || copied.is_some();
+    let membership = copied.or(before.relation.membership);
+    if is_copied && relation.membership != membership {
+        return None;
     }
-    let identity = |it: &Relation| (it.oid, it.storage, it.membership, it.key.clone());
+    let identity = |it: &Relation| (it.oid, it.storage, it.key.clone());
     let added: Vec<_> =
         relation.attributes.iter().filter(|it| it.number > before.relation.last_number).collect();
     // A column that came and went unseen, or a name that has moved, makes rows in the stream ambiguous.
@@ -228,7 +227,11 @@ fn carry_on(
     if !is_traceable {
         return None;
     }
-    let mut followed = Followed { relation: relation.clone(), ..before.clone() };
+    let mut followed = Followed {
+        relation: Relation { membership, ..relation.clone() },
+        is_copied,
+        ..before.clone()
+    };
     followed.numbers.extend(added.iter().map(|attribute| attribute.number));
     let columns = (0..followed.numbers.len()).map(|at| match followed.attribute(at) {
         Some(attribute) => column(attribute, relation),

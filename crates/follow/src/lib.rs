@@ -18,12 +18,15 @@ mod admin;
 mod caches;
 mod catalog;
 mod exact;
+mod extensions;
 mod follower;
 mod freshness;
+mod guard;
 mod holding;
 mod messages;
 mod survey;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,7 +39,8 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 pub use admin::{follow, status, unfollow};
 pub use caches::{Candidate, tables_of};
 pub use exact::{Admitted, Origin, admit, check_names, is_array_of_enum};
-pub use freshness::{Freshness, LocalTime, Standing, Withheld};
+pub use extensions::{LIBRARIES, objection as objection_to_extensions};
+pub use freshness::{Freshness, LocalTime};
 pub use messages::{Progress, Status, TableStatus};
 
 /// When there is no follower, it falls to the node that owns this key.
@@ -54,13 +58,16 @@ struct Node {
     shards: Shards,
     freshness: Freshness,
     desk: follower::Desk,
+    spools: PathBuf,
 }
 
 impl Follow {
-    /// Every node does this. It stays idle until the catalog names a PostgreSQL.
-    pub fn start(host: Host, cluster: Cluster, shards: Shards) -> Follow {
+    /// Every node does this. It stays idle until the catalog names a PostgreSQL. The changes that
+    /// wait for a copy go to files in the directory `spools`.
+    pub fn start(host: Host, cluster: Cluster, shards: Shards, spools: PathBuf) -> Follow {
         let freshness = Freshness::new(host.clone(), cluster.clone());
-        let node = Arc::new(Node { host, cluster, shards, freshness, desk: Default::default() });
+        let node =
+            Arc::new(Node { host, cluster, shards, freshness, desk: Default::default(), spools });
         follower::answer_peers(&node);
         node.freshness.answer_peers();
         admin::answer_operators(&node);

@@ -15,7 +15,6 @@ requests! {
     Start("follow.start", Data) -> SqlResult<Vec<String>>;
     Stop("follow.stop", Data) -> SqlResult<()>;
     AskStatus("follow.status", Data) -> Option<Status>;
-    AskPromise("follow.promise", Control) -> Option<Promise>;
     Enter("follow.enter", Control) -> ();
     AskVacancy("follow.vacancy", Control) -> bool;
     AskCacheless("follow.cacheless", Control) -> bool;
@@ -31,21 +30,6 @@ pub struct Barrier {
 
 #[derive(Serialize, Deserialize)]
 pub struct AskReport;
-
-/// Asks a node that has no sign of PostgreSQL for an epoch that shows every commit which it has
-/// acknowledged, or will within a lease's time.
-#[derive(Serialize, Deserialize)]
-pub struct AskPromise {
-    /// All who are asked.
-    pub members: Vec<NodeId>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Promise {
-    pub epoch: Epoch,
-    /// If the node cannot answer for what it acknowledged before it started: how long ago that was.
-    pub uptime: Option<Duration>,
-}
 
 /// Tells a voter of a lease.
 #[derive(Serialize, Deserialize)]
@@ -78,7 +62,7 @@ pub struct Report {
 /// How far the copying of a table has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Progress {
-    /// For a lock, or for the transactions that began before the table was published.
+    /// For its turn, for a lock, or for the transactions that began before the table was published.
     #[default]
     Waiting,
     Copying {
@@ -112,7 +96,11 @@ pub struct TableStatus {
 
 /// Returns advice, once the stream is flowing or has long failed to.
 #[derive(Serialize, Deserialize)]
-pub struct Start(pub Server);
+pub struct Start {
+    pub server: Server,
+    /// Whether it may begin although PostgreSQL keeps any amount of log for a slot.
+    pub may_be_unlimited: bool,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Stop;

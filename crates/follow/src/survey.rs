@@ -12,6 +12,8 @@ use tributary_schema::{Collation, Relation};
 use tributary_upstream::{Connection, INCARNATION, Lsn, Snapshot, literal};
 use tributary_value::{SqlError, SqlResult};
 
+use crate::extensions;
+
 /// `$1` holds the names of the tables, and `$2` is the publication's.
 const PROBE: &str = include_str!("sql/probe.sql");
 const DEFINITIONS: &str = include_str!("sql/definitions.sql");
@@ -26,8 +28,6 @@ pub struct Probe {
     pub flushed: Lsn,
     /// Changes if the publication is dropped, or what it publishes is altered.
     pub publication: String,
-    /// The publication's, which holds the [roll](crate::freshness::Roll).
-    pub comment: String,
     pub fingerprint: String,
 }
 
@@ -41,6 +41,8 @@ pub struct Survey {
     /// The tables in the publication that we could put back, or whose updates PostgreSQL refuses for
     /// their being there. They go by oid, with their quoted names.
     pub published: BTreeMap<u32, String>,
+    /// As [`extensions::objection`] takes them.
+    extensions: Vec<(String, String)>,
 }
 
 /// A connection on which both are prepared.
@@ -52,7 +54,9 @@ pub struct Surveyor {
 impl Surveyor {
     pub async fn new(mut connection: Connection, publication: &str) -> SqlResult<Surveyor> {
         let probe = PROBE.replace("INCARNATION", INCARNATION);
-        let definitions = DEFINITIONS.replace("KNOWN_FUNCTIONS", KNOWN_FUNCTIONS);
+        let definitions = DEFINITIONS
+            .replace("KNOWN_FUNCTIONS", KNOWN_FUNCTIONS)
+            .replace("LIBRARIES", extensions::LIBRARIES);
         let prepare = format!(
             "PREPARE probe (name[], name) AS SELECT {probe}, '';
              PREPARE survey (name[], name) AS SELECT {probe}, ({definitions})"
@@ -73,10 +77,14 @@ impl Surveyor {
 
     pub async fn survey(&mut self, tables: &BTreeSet<String>) -> SqlResult<(Probe, Survey)> {
         let (probe, json) = self.execute("survey", tables).await?;
-        let survey = serde_json::from_str(&json).map_err(|error| {
+        let mut survey: Survey = serde_json::from_str(&json).map_err(|error| {
             SqlError::internal(format!("cannot read PostgreSQL's catalogs: {error}"))
-        });
-        Ok((probe, survey?))
+        })?;
+        let found = survey.extensions.iter().map(|(kind, list)| (&**kind, &**list));
+        if let Some(why) = extensions::objection(found) {
+            survey.relations.values_mut().for_each(|it| it.obstacle = Some(why.clone()));
+        }
+        Ok((probe, survey))
     }
 
     async fn execute(
@@ -87,10 +95,10 @@ impl Surveyor {
         let names: Vec<_> = tables.iter().map(|name| literal(name)).collect();
         let sql =
             format!("EXECUTE {what}(ARRAY[{}]::name[], {})", names.join(","), self.publication);
-        let [snapshot, inserted, flushed, publication, comment, fingerprint, rest] =
+        let [snapshot, inserted, flushed, publication, fingerprint, rest] =
             self.connection.query_one(&sql).await?;
         let (snapshot, inserted, flushed) =
             (snapshot.parse()?, inserted.parse()?, flushed.parse()?);
-        Ok((Probe { snapshot, inserted, flushed, publication, comment, fingerprint }, rest))
+        Ok((Probe { snapshot, inserted, flushed, publication, fingerprint }, rest))
     }
 }

@@ -22,6 +22,7 @@ mod staleness;
 mod uncached;
 mod wire;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -48,11 +49,18 @@ pub struct Config {
     pub max_staleness: Duration,
     /// With these, clients need TLS and a password. Without, they are the built-in administrator.
     pub secrets: Option<Arc<NodeSecrets>>,
+    /// The directory for changes that wait while a PostgreSQL's table is copied.
+    pub spools: PathBuf,
 }
 
 impl Default for Config {
     fn default() -> Config {
-        Config { max_connections: 10_000, max_staleness: Duration::ZERO, secrets: None }
+        Config {
+            max_connections: 10_000,
+            max_staleness: Duration::ZERO,
+            secrets: None,
+            spools: std::env::temp_dir(),
+        }
     }
 }
 
@@ -128,7 +136,8 @@ impl Gateway {
             uncached_reads: latency("uncached_read"),
             writes: latency("write"),
         };
-        let follow = Follow::start(host.clone(), cluster.clone(), shards.clone());
+        let follow =
+            Follow::start(host.clone(), cluster.clone(), shards.clone(), config.spools.clone());
         host.spawn(session::renew_older_plans(cluster.clone()));
         let shared = Arc::new(Shared {
             engine: Engine::new(host.clone(), cluster.clone(), shards.clone()),

@@ -38,6 +38,8 @@ impl Postgres {
         let mut postgres =
             Postgres { port: 0, janitor: janitor.spawn().expect("sh should run"), site };
         postgres.site.initialize();
+        // A cluster follows no server without it. The other file's settings come later, and so prevail.
+        postgres.shell("echo max_slot_wal_keep_size = 10GB >> data/postgresql.conf");
         postgres.write("postgresql.auto.conf", settings);
         let serve = |_| {
             let port = TcpListener::bind("127.0.0.1:0").ok()?.local_addr().ok()?.port();

@@ -12,13 +12,16 @@ pub struct Follow {
     /// Such as postgres://user:password@host:5432/database?sslmode=verify-full&sslrootcert=ca.crt
     #[arg(value_name = "POSTGRES_URL")]
     url: String,
+    /// Begin although max_slot_wal_keep_size is not set, so that a stopped cluster can fill PostgreSQL's disk
+    #[arg(long)]
+    unlimited_slot: bool,
     #[command(flatten)]
     at: Peer,
 }
 
 impl Follow {
     pub async fn run(self) -> Result<()> {
-        start(&self.at, server(&self.url)?).await
+        start(&self.at, server(&self.url)?, self.unlimited_slot).await
     }
 }
 
@@ -26,9 +29,10 @@ pub fn server(url: &str) -> Result<Server> {
     tributary_upstream::parse_url(url).map_err(|message| anyhow!(message))
 }
 
-pub async fn start(at: &Peer, server: Server) -> Result<()> {
+pub async fn start(at: &Peer, server: Server, may_be_unlimited: bool) -> Result<()> {
     let name = format!("database {} at {}:{}", server.database, server.host, server.port);
-    let advice = tributary_follow::follow(&at.host().await?, &at.peer, server).await;
+    let advice =
+        tributary_follow::follow(&at.host().await?, &at.peer, server, may_be_unlimited).await;
     for advice in advice.map_err(|error| anyhow!(error.message))? {
         eprintln!("note: {advice}");
     }

@@ -144,6 +144,9 @@ async fn overview(State(process): State<Arc<Process>>) -> Result<impl IntoRespon
 async fn ready(State(process): State<Arc<Process>>) -> impl IntoResponse {
     match process.node.get() {
         _ if process.stopping.get().is_some() => (StatusCode::SERVICE_UNAVAILABLE, "stopping\n"),
+        Some(node) if !node.gateway.follow().freshness().can_serve().await => {
+            (StatusCode::SERVICE_UNAVAILABLE, "cannot reach PostgreSQL\n")
+        }
         Some(_) => (StatusCode::OK, "ready\n"),
         None => (StatusCode::SERVICE_UNAVAILABLE, "waiting to join a cluster\n"),
     }

@@ -110,6 +110,9 @@ pub struct Up {
     /// Put the cluster in front of this PostgreSQL database, as `tributary follow` does
     #[arg(long, value_name = "POSTGRES_URL")]
     follow: Option<String>,
+    /// Begin to follow although max_slot_wal_keep_size is not set
+    #[arg(long, requires = "follow")]
+    unlimited_slot: bool,
 }
 
 #[derive(Clone)]
@@ -173,7 +176,8 @@ impl Up {
         let login = match &upstream {
             Some(server) => {
                 let peer = manifest.nodes[0].peer.to_string().into();
-                follow::start(&Peer { peer, certs_dir: certs_dir.clone() }, server.clone()).await?;
+                let at = Peer { peer, certs_dir: certs_dir.clone() };
+                follow::start(&at, server.clone(), self.unlimited_slot).await?;
                 format!("-U {} {}", server.user, server.database)
             }
             None => "-U tributary".into(),

@@ -2,8 +2,8 @@
 //!
 //! Invariant: its settings are ours, whatever the role's or the database's are. So values are
 //! printed as Tributary reads them, and no name can resolve to something that a user has defined.
-//! It is never given a client's SQL, nor a query of a user's table: parsing the one and planning the
-//! other can both run that user's functions.
+//! It is never given a client's SQL, nor a query of a table whose indexes have not been looked at: parsing
+//! the one and planning the other can both run a user's functions.
 
 use std::time::Duration;
 
@@ -41,6 +41,9 @@ const SETTINGS: &[(&str, &str)] = &[
     ("idle_in_transaction_session_timeout", "0"),
     ("wal_sender_timeout", "20s"),
 ];
+/// Each with the release that brought it. An earlier one would refuse a login that names it.
+const LATER_TIMEOUTS: [(&str, u32); 2] =
+    [("idle_session_timeout", 14), ("transaction_timeout", 17)];
 
 /// SQL for a text that tells one run of one server from any other, its own standbys and copies
 /// included. It means the same in any session.
@@ -53,15 +56,15 @@ pub struct Connection(pub(crate) Wire);
 
 impl Connection {
     pub async fn open(server: &Server) -> SqlResult<Connection> {
-        Connection::start(server, &[]).await
+        Connection::open_with(server, &[]).await
     }
 
     /// One that also takes the commands of the replication protocol.
     pub async fn open_for_replication(server: &Server) -> SqlResult<Connection> {
-        Connection::start(server, &[("replication", "database")]).await
+        Connection::open_with(server, &[("replication", "database")]).await
     }
 
-    async fn start(server: &Server, more: &[(&str, &str)]) -> SqlResult<Connection> {
+    async fn open_with(server: &Server, more: &[(&str, &str)]) -> SqlResult<Connection> {
         let mut body = [&[0, 3, 0, 0], KEEPALIVE_SETTINGS].concat();
         let identity = [("user", &*server.user), ("database", &*server.database)];
         for (name, value) in identity.iter().chain(SETTINGS).chain(more) {
@@ -71,16 +74,23 @@ impl Connection {
         let mut connection = Connection(Wire::open(server).await?);
         connection.0.send(&packet).await?;
         let login = timeout(LOGIN_PATIENCE, connection.log_in(server)).await;
-        login.map_err(|_| lost("it is silent"))??;
+        let release = login.map_err(|_| lost("it is silent"))??;
+        let known = LATER_TIMEOUTS.iter().filter(|(_, since)| release >= *since);
+        let off: String = known.map(|(name, _)| format!("SET {name} = 0;")).collect();
+        if !off.is_empty() {
+            let set = timeout(LOGIN_PATIENCE, connection.query(&off)).await;
+            set.map_err(|_| lost("it is silent"))??;
+        }
         Ok(connection)
     }
 
-    async fn log_in(&mut self, server: &Server) -> SqlResult<()> {
+    /// Returns the server's major release.
+    async fn log_in(&mut self, server: &Server) -> SqlResult<u32> {
         let password = || {
             let missing = || SqlError::new(SqlState::INVALID_PASSWORD, "a password is needed");
             server.password.as_ref().map(|secret| secret.0.as_bytes()).ok_or_else(missing)
         };
-        let mut must_bind = server.tls.is_bound();
+        let (mut must_bind, mut release) = (server.tls.is_bound(), 0);
         loop {
             let message = self.0.receive().await?;
             match (message.tag, &message.body[..]) {
@@ -92,7 +102,14 @@ impl Connection {
                 }
                 // Before the password is given to whoever asks for it.
                 (b'R' | b'Z', _) if must_bind => return Err(unbound()),
-                (b'Z', _) => return Ok(()),
+                (b'Z', _) => return Ok(release),
+                (b'S', setting) => {
+                    if let Some(version) = setting.strip_prefix(b"server_version\0") {
+                        let digits =
+                            version.iter().take(3).map_while(|it| char::from(*it).to_digit(10));
+                        release = digits.fold(0, |number, digit| 10 * number + digit);
+                    }
+                }
                 (b'R', [0, 0, 0, 0 | 12, ..]) => {}
                 (b'R', [0, 0, 0, 3]) => self.send(b'p', &[password()?, b"\0"]).await?,
                 (b'R', &[0, 0, 0, 5, a, b, c, d]) => {
@@ -146,8 +163,9 @@ impl Connection {
         Ok(incarnation)
     }
 
-    /// Starts a `COPY ... TO STDOUT`, whose lines [`Connection::next_line`] then gives.
-    pub async fn start_copy(&mut self, sql: &str) -> SqlResult<()> {
+    /// Sends statements without waiting for them. [`Connection::next_line`] then gives the lines of any
+    /// `COPY ... TO STDOUT` among them, and `None` when they have ended.
+    pub async fn start(&mut self, sql: &str) -> SqlResult<()> {
         self.send(b'Q', &[sql.as_bytes(), b"\0"]).await
     }
 

@@ -128,7 +128,8 @@ impl Replication {
             self.skip_logical_messages().await?;
             let message = self.connection.0.receive().await?;
             let event = match message.tag {
-                b'd' => self.decode(Reader(message.body))?,
+                // A change may be kept for long, and a slice would keep all of the socket's buffer.
+                b'd' => self.decode(Reader(Bytes::copy_from_slice(&message.body)))?,
                 b'E' => return Err(message.error()),
                 b'c' | b'C' => return Err(lost("it is shutting down")),
                 _ => None,

@@ -42,7 +42,8 @@ def setUpModule():
         subprocess.run([pg_ctl, "-s", "-D", "pg", *arguments], cwd=scratch, user=user, check=True)
 
     control("initdb", "-o", "-U postgres -A trust -E UTF8 --locale=C.UTF-8 -N")
-    control("start", "-l", "log", "-o", f"-p {POSTGRES} -k '' -c wal_level=logical -c fsync=off")
+    settings = "-c wal_level=logical -c max_slot_wal_keep_size=10GB -c fsync=off"
+    control("start", "-l", "log", "-o", f"-p {POSTGRES} -k '' {settings}")
     unittest.addModuleCleanup(control, "stop", "-m", "immediate")
     with psycopg.connect(port=POSTGRES, user="postgres", dbname="postgres", autocommit=True) as admin:
         admin.execute("CREATE ROLE board LOGIN REPLICATION")

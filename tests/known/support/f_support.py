@@ -62,7 +62,7 @@ class Postgres:
         assert r.returncode == 0, r.stderr
     def start(s, port=None, more=()):
         s.port = port or s.port
-        flags = [f for it in ["wal_level=logical", "unix_socket_directories=", "shared_buffers=32MB", "timezone=UTC", "max_prepared_transactions=10", *s.settings, *more] for f in ("-c", it)]
+        flags = [f for it in ["wal_level=logical", "unix_socket_directories=", "shared_buffers=32MB", "timezone=UTC", "max_prepared_transactions=10", "max_slot_wal_keep_size=10GB", *s.settings, *more] for f in ("-c", it)]
         log = open(s.dir + "/log", "a")
         s.p = subprocess.Popen([s.bindir + "/postgres", "-D", s.data, "-p", str(s.port), *flags], stdout=log, stderr=log, cwd="/", **s.who)
         for _ in range(600):

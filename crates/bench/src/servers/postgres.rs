@@ -112,8 +112,9 @@ async fn launch(
         format!("max_connections={}", resources.connections * 2 + 300),
     ];
     // The last value of a setting counts.
-    let replication =
-        ["wal_level=logical", "max_wal_senders=8"].into_iter().filter(|_| resources.follow);
+    let replication = ["wal_level=logical", "max_wal_senders=8", "max_slot_wal_keep_size=10GB"]
+        .into_iter()
+        .filter(|_| resources.follow);
     let settings = SETTINGS.into_iter().chain(replication).chain(sizes.iter().map(String::as_str));
     let options: String = settings.map(|setting| format!(" -c {setting}")).collect();
     if !pid_file.exists() {

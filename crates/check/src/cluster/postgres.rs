@@ -19,7 +19,8 @@ use crate::load::{Connection, Target};
 pub const FOR_NODES: usize = 250;
 const FOR_CLIENTS: usize = 251;
 /// Clients expect the same timeout as on own tables, and transfers deadlock all the time.
-const SETTINGS: &str = "wal_level=logical fsync=off max_connections=400 unix_socket_directories= \
+const SETTINGS: &str = "wal_level=logical max_slot_wal_keep_size=10GB fsync=off max_connections=400 \
+    unix_socket_directories= \
     statement_timeout=5s deadlock_timeout=20ms log_min_messages=fatal log_min_error_statement=panic";
 
 pub struct Postgres {

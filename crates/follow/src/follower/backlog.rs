@@ -21,7 +21,7 @@ use super::stream::{MAX_BYTES, MAX_CHANGES, Transaction};
 use crate::freshness::LEASE;
 
 /// A write of this many changes or bytes holds up no shard for long.
-pub const BATCH: Size = Size { changes: 10_000, bytes: 8 << 20 };
+const BATCH: Size = Size { changes: 10_000, bytes: 8 << 20 };
 /// What one write may hold: the largest transaction, and a batch beside it.
 const WRITE: Size = Size { changes: MAX_CHANGES + BATCH.changes, bytes: MAX_BYTES + BATCH.bytes };
 /// Time for a read that began under a lease to choose its epoch.
@@ -32,14 +32,14 @@ const MAX_CUTS: usize = 1024;
 const FLUSHING: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Default)]
-pub struct Size {
-    pub changes: usize,
-    pub bytes: usize,
+struct Size {
+    changes: usize,
+    bytes: usize,
 }
 
 impl Size {
     /// Returns whether the sum is still within `limit`.
-    pub fn grow(&mut self, changes: usize, bytes: usize, limit: Size) -> bool {
+    fn grow(&mut self, changes: usize, bytes: usize, limit: Size) -> bool {
         (self.changes, self.bytes) = (self.changes + changes, self.bytes + bytes);
         self.changes <= limit.changes && self.bytes <= limit.bytes
     }

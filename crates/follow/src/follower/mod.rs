@@ -7,9 +7,13 @@
 mod backlog;
 mod barriers;
 mod copy;
+mod load;
+mod pieces;
+mod publishing;
 mod rounds;
 mod rows;
 mod slot;
+mod spool;
 mod start;
 mod stream;
 mod tables;
@@ -29,7 +33,7 @@ use tributary_value::{SqlError, SqlState};
 
 pub(crate) use self::start::drop_slot;
 use crate::messages::{AskReport, Barrier, Report};
-use crate::{Node, Standing, catalog, follower_of, until_following, upstream_mut};
+use crate::{Node, catalog, follower_of, until_following, upstream_mut};
 
 /// How often a node looks whether following has fallen to it. That reads only memory.
 const TURN_CHECK: Duration = Duration::from_millis(50);
@@ -114,7 +118,7 @@ async fn relieve_the_stranded(node: &Node) {
         let is_stranded = async || node.report_of(follower).await.is_some_and(|it| it.is_stranded);
         // It is asked again, since it may only have been waiting for PostgreSQL to start.
         if let Some(upstream) = &catalog.upstream
-            && node.freshness.standing() == Standing::Late
+            && !node.freshness.is_leased()
             && is_stranded().await
             && Connection::open(&upstream.server).await.is_ok()
             && sleep(STRANDED_CHECK).then(|()| is_stranded()).await

@@ -18,9 +18,9 @@ use tributary_schema::{Catalog, Followed, TableId, Upstream};
 use tributary_shard::{Op, WriteError};
 use tributary_value::{SqlError, SqlResult};
 
-use super::backlog::{BATCH, Backlog, Batch, Cut, Mark, Size};
+use super::backlog::{Backlog, Batch, Cut, Mark};
 use super::barriers::Barriers;
-use super::copy::{CopyResult, write_visibly};
+use super::copy::CopyResult;
 use super::rows::{Misfit, Translator};
 use super::slot::Slot;
 use super::start::{Bookmark, WRITE_PATIENCE, promptly, slot_bytes};
@@ -29,7 +29,6 @@ use super::superseded;
 use super::tables::Tables;
 use crate::catalog;
 use crate::freshness::LEASE;
-use crate::freshness::Roll;
 use crate::survey::{Probe, Survey, Surveyor};
 use crate::{Node, slot_name, upstream_mut, upstream_of};
 
@@ -56,8 +55,6 @@ pub struct Follower {
     node: Arc<Node>,
     surveyor: Surveyor,
     publication: String,
-    /// On the publication, as it was last probed.
-    comment: String,
     stream: Stream,
     slot: Slot,
     /// As the shards have it.
@@ -99,7 +96,6 @@ impl Follower {
             barriers: Barriers::open(&node.desk),
             backlog: Backlog::new(position.mark.clone(), pending, now),
             slot: Slot::new(),
-            comment: String::new(),
             reconciled: None,
             must_unpublish: false,
             last_probe: None,
@@ -252,7 +248,6 @@ impl Follower {
                 let probe = promptly(self.surveyor.probe(&names)).await?;
                 if probe.fingerprint == upstream.fingerprint
                     && probe.publication == self.publication
-                    && probe.comment == self.comment
                 {
                     return Ok((probe, catalog));
                 }
@@ -261,11 +256,6 @@ impl Follower {
             if probe.publication != self.publication {
                 return Err(SqlError::refused("the publication was altered or dropped"));
             }
-            // Starting again makes a new term, at which every node checks the roll.
-            if !Roll::parse(&probe.comment).includes(&Roll::parse(&self.comment)) {
-                return Err(SqlError::refused("the comment on the publication was altered"));
-            }
-            self.comment.clone_from(&probe.comment);
             if let Some(catalog) = self.reconcile(&catalog, &probe, &survey).await? {
                 return Ok((probe, catalog));
             }
@@ -354,7 +344,7 @@ impl Follower {
         }
     }
 
-    /// Applies the backlog of each copy whose snapshot the stream has passed.
+    /// Finishes each copy whose last piece the stream has passed.
     async fn finish_copies(&mut self) -> SqlResult<()> {
         let caught_up: Vec<_> = self.tables.caught_up(self.backlog.reached()).collect();
         // What a copy holds made no write. Once the catalog calls it finished, a follower that
@@ -362,25 +352,9 @@ impl Follower {
         if caught_up.is_empty() || !self.store_position().await? {
             return Ok(());
         }
-        let catalog = self.node.cluster.catalog();
         for (id, membership) in caught_up {
             let Some(copy) = self.tables.copies.remove(&id) else { continue };
-            let mut translator = Translator::new(&catalog, &self.tables.earlier)?;
-            let apply = async {
-                let (mut ops, mut size) = (Vec::new(), Size::default());
-                for change in copy.lacking() {
-                    translator.translate(change, &mut ops)?;
-                    if !size.grow(1, change.bytes(), BATCH) {
-                        size = Size::default();
-                        write_visibly(&self.node, &catalog, std::mem::take(&mut ops)).await?;
-                    }
-                }
-                if !ops.is_empty() {
-                    write_visibly(&self.node, &catalog, ops).await?;
-                }
-                Ok(())
-            };
-            match apply.await {
+            match copy.finish(&self.node).await {
                 Ok(()) => _ = self.tables.findings.copied.insert(id, membership),
                 Err(misfit) => self.fail_copy(id, misfit),
             }
@@ -414,7 +388,7 @@ impl Follower {
             written = self.write(&catalog, ops, self.backlog.mark_after(batch), &mut cuts).await?;
         }
         match written {
-            Ok(()) => self.set_aside(batch, upstream_of(&catalog)?),
+            Ok(()) => self.set_aside(batch, &catalog)?,
             Err(Unwritten::Refused) => {}
             // It may only have been too much work.
             Err(Unwritten::Failed(_)) if batch.is_stretched => self.backlog.split(),
@@ -428,7 +402,7 @@ impl Follower {
         Ok(written.is_ok())
     }
 
-    /// Stops the reads that need no lease: those that go on when PostgreSQL is lost, and any that is
+    /// Stops the reads that need no lease: those of sessions that allow old answers, and any that is
     /// slow to choose its epoch. A session's first read under a new version of the catalog waits for a
     /// barrier, and none is answered until the pieces have come to a cut.
     async fn recall_readers(&mut self) -> SqlResult<()> {
@@ -510,21 +484,26 @@ impl Follower {
     }
 
     /// Lets go of a batch, but for its changes to tables that are being copied.
-    fn set_aside(&mut self, batch: Batch, upstream: &Upstream) {
+    fn set_aside(&mut self, batch: Batch, catalog: &Catalog) -> SqlResult<()> {
         self.are_readers_recalled &= !batch.is_whole;
-        let copying = upstream.tables.values().filter(|followed| !followed.is_copied);
-        let copying: BTreeMap<_, _> = copying.map(|it| (it.relation.oid, it.id)).collect();
+        let mut translator = Translator::new(catalog, &self.tables.earlier)?;
+        let mut failed = BTreeMap::new();
         for Transaction { xid, changes, .. } in self.backlog.remove(batch) {
             let Some(xid) = xid else { continue };
             self.transactions.increment();
             for change in changes {
-                if let Some(id) = copying.get(&change.layout.table)
-                    && let Some(copy) = self.tables.copies.get_mut(id)
-                    && let Err(misfit) = copy.set_aside(xid, change)
-                {
-                    self.fail_copy(*id, misfit);
-                }
+                let id = translator.tables.get(&change.layout.table).map(|it| it.id);
+                let copy = id.and_then(|id| self.tables.copies.get(&id)).filter(|it| !it.has(xid));
+                let Some((id, copy)) = id.filter(|id| !failed.contains_key(id)).zip(copy) else {
+                    continue;
+                };
+                let mut ops = Vec::new();
+                let kept = translator.translate(&change, &mut ops);
+                let kept = kept.and_then(|()| copy.set_aside(xid, &catalog.tables[&id], ops));
+                failed.extend(kept.err().map(|misfit| (id, misfit)));
             }
         }
+        failed.into_iter().for_each(|(id, misfit)| self.fail_copy(id, misfit));
+        Ok(())
     }
 }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use tributary_schema::{Catalog, Followed, Relation, Table, TableId};
 use tributary_shard::{Expect, OnDuplicate, Op, Verb};
 use tributary_upstream::{Cell, Change, Layout, Tuple};
-use tributary_value::{Expr, Row, SqlResult, Value};
+use tributary_value::{Expr, Row, SqlError, SqlResult, Value};
 
 use crate::holding::Decoder;
 use crate::upstream_of;
@@ -23,6 +23,18 @@ pub enum Misfit {
     /// The column of this number has a value that cannot be held.
     Irregular(i16),
     Lost(String),
+}
+
+impl From<SqlError> for Misfit {
+    fn from(error: SqlError) -> Misfit {
+        Misfit::Lost(error.message)
+    }
+}
+
+impl From<std::io::Error> for Misfit {
+    fn from(error: std::io::Error) -> Misfit {
+        Misfit::Lost(format!("its changes could not be kept on disk: {error}"))
+    }
 }
 
 impl Misfit {

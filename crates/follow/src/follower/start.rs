@@ -22,7 +22,8 @@ use tributary_upstream::{Commit, Connection, Lsn, Replication};
 use tributary_value::{Expr, Row, SqlError, SqlResult, Value};
 
 use super::backlog::{Held, Mark};
-use super::copy::{outlast_transactions, session_name};
+use super::pieces::session_prefix;
+use super::publishing::outlast_transactions;
 use super::rounds::Follower;
 use super::stream::{Stream, Transaction};
 use super::superseded;
@@ -241,12 +242,12 @@ async fn verify_history(
     Ok(pending)
 }
 
-/// A follower that is paused would otherwise keep the locks of its copies, and hold up migrations.
+/// A follower that is paused would otherwise keep the connections and the snapshots of its copies.
 async fn end_earlier_copies(connection: &mut Connection, slot: &str, term: u64) -> SqlResult<()> {
     let sql = format!(
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = session_user
-         AND starts_with(application_name, '{slot}') AND application_name <> '{}'",
-        session_name(slot, term)
+         AND starts_with(application_name, '{slot}') AND NOT starts_with(application_name, '{}')",
+        session_prefix(slot, term)
     );
     connection.query(&sql).await.map(drop)
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 use tributary_schema::{Catalog, Relation, TableId, Upstream};
 use tributary_value::SqlResult;
@@ -22,12 +22,15 @@ const HISTORY: usize = 16;
 const SETBACK: Duration = Duration::from_secs(1);
 /// Each attempt reads the whole table, so a hopeless one must be rare.
 const LONGEST_SETBACK: Duration = Duration::from_secs(300);
+/// Each copy that is reading takes three of PostgreSQL's connections.
+const COPIES_AT_ONCE: usize = 3;
 
 pub struct Tables {
     pub findings: Findings,
     pub copies: BTreeMap<TableId, Copy>,
     pub outcomes: (mpsc::UnboundedSender<CopyResult>, mpsc::UnboundedReceiver<CopyResult>),
     pub earlier: BTreeMap<TableId, Vec<Relation>>,
+    turns: Arc<Semaphore>,
     setbacks_end: Instant,
     next_setback: Duration,
 }
@@ -43,6 +46,7 @@ impl Tables {
             copies: BTreeMap::new(),
             outcomes: mpsc::unbounded_channel(),
             earlier: BTreeMap::new(),
+            turns: Arc::new(Semaphore::new(COPIES_AT_ONCE)),
             setbacks_end: Instant::now(),
             next_setback: SETBACK,
         }
@@ -103,7 +107,8 @@ impl Tables {
             }
             if !followed.is_copied && !self.copies.contains_key(&followed.id) {
                 let (snapshot, done) = (probe.snapshot.clone(), self.outcomes.0.clone());
-                let copy = Copy::start(node, catalog.clone(), followed.clone(), snapshot, done);
+                let table = catalog.tables[&followed.id].clone();
+                let copy = Copy::start(node, table, snapshot, self.turns.clone(), done);
                 self.copies.insert(followed.id, copy);
             }
         }

@@ -2,8 +2,8 @@
 //!
 //! Each barrier that passes is a lease: the caches may be read for one second from when it was
 //! *asked*. So whatever PostgreSQL commits, be it a row or a `REVOKE`, binds every node a second
-//! later, even if the follower is dead. A node that is late sends its reads upstream. The one
-//! exception is a PostgreSQL that no node can reach, when old answers are better than none ([`outage`]).
+//! later, even if the follower is dead. A node that is late sends its reads upstream, but for those
+//! of a session that has asked for older answers.
 //!
 //! A commit's reply waits for a barrier that no node is left out of, or for every lease to end. That
 //! takes a second, unless the [`register`] shows that none is held. A node's own lag shows nothing,
@@ -12,9 +12,7 @@
 //! Invariant: all that was committed upstream before `covered` is visible at `epoch`, which is settled.
 
 mod cacheless;
-mod outage;
 mod register;
-mod roll;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -26,14 +24,11 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tributary_epoch::{Cluster, Epoch, LONGEST_DISSENT};
 use tributary_host::Host;
-use tributary_schema::Server;
+use tributary_upstream::Connection;
+use tributary_value::SqlState;
 
 use self::cacheless::Cacheless;
-use self::outage::Outage;
-pub use self::outage::Withheld;
 use self::register::Register;
-use self::roll::Enrolment;
-pub(crate) use self::roll::Roll;
 use crate::messages::Barrier;
 
 /// The most that a cached answer may lag PostgreSQL. It is the second that is promised.
@@ -61,16 +56,6 @@ impl LocalTime {
     }
 }
 
-/// Who may answer this node's reads for now.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
-    Current,
-    /// The caches are behind, and PostgreSQL has to answer.
-    Late,
-    /// The caches are behind, but PostgreSQL cannot answer.
-    Alone,
-}
-
 /// What a node knows of how far its caches are behind PostgreSQL. Clones are cheap.
 #[derive(Clone)]
 pub struct Freshness(Arc<Inner>);
@@ -83,18 +68,14 @@ struct Inner {
     covered: AtomicU64,
     epoch: AtomicU64,
     register: Register,
-    outage: Outage,
     cacheless: Cacheless,
-    roll: Enrolment,
 }
 
 impl Freshness {
     pub(crate) fn new(host: Host, cluster: Cluster) -> Freshness {
-        let (covered, epoch, register, outage, cacheless) = Default::default();
-        let started = Instant::now();
-        let roll = Enrolment::new(cluster.newest(), cluster.catalog().version > 0);
+        let (covered, epoch, register, cacheless) = Default::default();
         let inner =
-            Inner { host, cluster, started, covered, epoch, register, outage, cacheless, roll };
+            Inner { host, cluster, started: Instant::now(), covered, epoch, register, cacheless };
         Freshness(Arc::new(inner))
     }
 
@@ -107,9 +88,10 @@ impl Freshness {
         LocalTime(self.0.covered.load(Acquire))
     }
 
-    /// Whether what PostgreSQL said at `moment` is now older than anything may be that a read relies on.
-    pub fn has_lapsed(&self, moment: LocalTime) -> bool {
-        self.now().since(moment) >= LEASE
+    /// Whether what PostgreSQL said at `moment` is too old to rely on, for a read that `allows` answers
+    /// of that age.
+    pub fn has_lapsed(&self, moment: LocalTime, allows: Duration) -> bool {
+        self.now().since(moment) >= LEASE.max(allows)
     }
 
     /// The caches show every commit that is older than this.
@@ -117,21 +99,27 @@ impl Freshness {
         self.now().since(self.covered())
     }
 
-    /// Whether the caches may answer now.
-    pub fn standing(&self) -> Standing {
-        if self.is_leased() {
-            Standing::Current
-        } else if self.is_alone() {
-            Standing::Alone
-        } else {
-            Standing::Late
+    /// Returns once a lease's time has passed, and this node holds none. That may be never.
+    pub async fn until_late(&self) {
+        sleep(LEASE).await;
+        while self.is_leased() {
+            sleep(RETRY).await;
         }
     }
 
-    /// Returns once PostgreSQL is known to be out of reach, which may be never.
-    pub async fn until_alone(&self) {
-        while self.standing() != Standing::Alone {
-            sleep(RETRY).await;
+    /// Whether this node can give current answers: from its caches, or else by relaying. A node that is
+    /// only behind must stay in service, since every other is too.
+    pub async fn can_serve(&self) -> bool {
+        let catalog = self.0.cluster.catalog();
+        let Some(upstream) = catalog.upstream.as_ref().filter(|_| !self.is_leased()) else {
+            return true;
+        };
+        match timeout(LEASE, Connection::open(&upstream.server)).await {
+            // It may turn our own role away, and still serve the app's.
+            Ok(Err(error)) => {
+                !matches!(error.state, SqlState::CONNECTION_FAILURE | SqlState::CANNOT_CONNECT_NOW)
+            }
+            opened => opened.is_ok(),
         }
     }
 
@@ -142,17 +130,15 @@ impl Freshness {
 
     /// The same, with a short wait for a barrier if need be.
     pub async fn catch_up(&self, moment: LocalTime) -> Option<Epoch> {
-        if self.epoch_after(moment).is_none() && self.standing() == Standing::Current {
+        if self.epoch_after(moment).is_none() && self.is_leased() {
             _ = timeout(SHORT_WAIT, self.barrier()).await;
         }
         self.epoch_after(moment)
     }
 
-    /// Returns once no node's caches can hide what has been committed on `server`: because they show it,
-    /// or because they have stopped being read. If it fails, the commit must not be acknowledged.
-    pub async fn await_everywhere(&self, server: &Server) -> Result<(), Withheld> {
-        self.note_reply();
-        let committed = self.now();
+    /// Returns once no node can hide what has been committed: because its caches show it, or because its
+    /// lease has ended.
+    pub async fn await_everywhere(&self) {
         // Settling leaves behind a node that has stalled or is cut off, whose lease may still run.
         let shown_by_all = async {
             self.barrier().await;
@@ -163,7 +149,6 @@ impl Freshness {
             _ = timeout(LEASE, shown_by_all) => {}
             () = self.until_no_lease_is_held() => {}
         }
-        self.keep_promises(committed, server).await
     }
 
     /// Returns once the caches show all that has been committed by now, which may be never.
@@ -201,11 +186,10 @@ impl Freshness {
 
     pub(crate) fn answer_peers(&self) {
         self.keep_register();
-        self.make_promises();
         self.say_if_cacheless();
     }
 
-    /// Renews the lease, and finds out why if that fails. It never ends.
+    /// Renews the lease. It never ends.
     pub(crate) async fn keep(&self) {
         let renew = async {
             let (mut ticks, mut asked) = (interval(RENEWAL), FuturesUnordered::new());
@@ -221,7 +205,17 @@ impl Freshness {
                 }
             }
         };
-        tokio::join!(renew, self.watch_for_outages(), self.watch_for_caches(), self.keep_roll());
+        tokio::join!(renew, self.gauge_lag(), self.watch_for_caches());
+    }
+
+    async fn gauge_lag(&self) {
+        let Inner { host, cluster, .. } = &*self.0;
+        let help = "The caches show every upstream commit that is older than this.";
+        let lag = host.metrics().gauge("tributary_follow_lag_seconds", help);
+        loop {
+            sleep(RENEWAL / 2).await;
+            lag.set(cluster.catalog().upstream.as_ref().map_or(0.0, |_| self.lag().as_secs_f64()));
+        }
     }
 
     async fn renew(&self) {
@@ -238,7 +232,7 @@ impl Freshness {
 mod tests {
     use std::sync::atomic::AtomicBool;
 
-    use tributary_schema::{Catalog, Tls, Wanted};
+    use tributary_schema::{Catalog, Server, Tls, Wanted};
     use tributary_shard::testing::{Setup, TestCluster, TestNode};
 
     use super::*;
@@ -288,9 +282,8 @@ mod tests {
         is_flowing.store(false, Release);
         sleep(5 * LEASE).await;
 
-        // No ping is sent here, so the commit also waits for a verdict on PostgreSQL.
         let began = Instant::now();
-        nodes[0].await_everywhere(&nowhere()).await.unwrap();
+        nodes[0].await_everywhere().await;
         assert!(began.elapsed().as_millis() < 900, "{:?}", began.elapsed());
     }
 }

@@ -86,7 +86,8 @@ impl Freshness {
         voters
     }
 
-    pub(super) fn is_leased(&self) -> bool {
+    /// Whether the caches may answer any session now.
+    pub fn is_leased(&self) -> bool {
         self.now().0 < self.0.register.lease_end.load(Acquire)
     }
 

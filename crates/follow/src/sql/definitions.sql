@@ -67,6 +67,13 @@ doubts (why) AS (
         AND NOT has_function_privilege('public', oid, 'EXECUTE')
     UNION ALL
     SELECT format('the built-in %s has been altered', pg_describe_object(catalog, object, 0)) FROM altered),
+extensions (kind, list) AS (
+    (LIBRARIES)
+    UNION ALL
+    SELECT CASE WHEN EXISTS (SELECT FROM pg_depend JOIN pg_proc p ON (classid, objid) = (p.tableoid, p.oid)
+        WHERE (refclassid, refobjid, deptype) = (e.tableoid, e.oid, 'e') AND prolang = 13)
+        THEN 'compiled' ELSE 'installed' END, extname::text
+    FROM pg_extension e),
 locales AS (
     SELECT oid, collisdeterministic AS equality, collprovider = 'c' AS is_libc, collcollate::text AS sort, collctype::text AS ctype
     FROM pg_collation WHERE collprovider <> 'd'
@@ -81,6 +88,7 @@ collations AS NOT MATERIALIZED (
     FROM locales)
 SELECT json_build_object(
     'collation', (SELECT traits FROM collations WHERE oid = 100),
+    'extensions', (SELECT coalesce(json_agg(json_build_array(kind, list)), '[]') FROM extensions),
     'overloaded', (
         SELECT coalesce(json_agg(name), '[]') FROM (
             SELECT oprname FROM operators
@@ -106,6 +114,9 @@ SELECT json_build_object(
             WHEN relkind = 'f' THEN 'it is a foreign table'
             WHEN relkind <> 'r' THEN 'it is a view'
             WHEN relpersistence <> 'p' THEN 'it is unlogged'
+            WHEN relam <> 2 THEN format('its access method is %s, and not heap', (SELECT amname FROM pg_am WHERE oid = relam))
+            WHEN EXISTS (SELECT FROM pg_seclabel WHERE (classoid, objoid) = ('pg_class'::regclass, tables.oid)) THEN
+                'it or one of its columns has a security label'
             WHEN relhassubclass THEN 'other tables inherit from it'
             WHEN relrowsecurity THEN 'it has row security'
             WHEN key IS NULL THEN 'it has no primary key, or no replica identity'

@@ -4,11 +4,10 @@ pg_current_snapshot(),
 pg_current_wal_insert_lsn(),
 pg_current_wal_flush_lsn(),
 (SELECT concat(oid, '.', xmin) FROM pg_publication WHERE pubname = $2),
-(SELECT obj_description(oid, 'pg_publication') FROM pg_publication
- WHERE pubname = $2 AND has_table_privilege('pg_description', 'SELECT')),
 INCARNATION || '/' || md5(concat_ws('|',
     (SELECT string_agg(concat_ws('.', c.oid, c.xmin,
         (SELECT sum(xmin::text::int8) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0),
+        (SELECT sum(xmin::text::int8) FROM pg_seclabel WHERE objoid = c.oid),
         (SELECT sum(xmin::text::int8) FROM pg_index
          WHERE indrelid = c.oid AND (indisprimary OR indisreplident))), ',' ORDER BY c.oid)
      FROM pg_class c WHERE (relname = ANY($1) OR oid = ANY(ARRAY(
@@ -19,6 +18,8 @@ INCARNATION || '/' || md5(concat_ws('|',
     (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_enum),
     (SELECT sum(xmin::text::int8) FROM pg_type WHERE oid = ANY(ARRAY(SELECT enumtypid FROM pg_enum))),
     (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_publication_rel),
+    (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_extension),
+    (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_db_role_setting),
     (SELECT string_agg(concat(oid, rolname, rolsuper, rolinherit), ',' ORDER BY oid) FROM pg_roles),
     -- What is built in has an xmin of 1 until it is altered, as by REVOKE.
     (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_proc WHERE xmin <> 1),

@@ -23,8 +23,12 @@ SELECT kind, text FROM (VALUES
     ('fault', NOT has_database_privilege(current_database(), 'CREATE')
             AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = $1),
         format(E'The role may not make a publication:\n    GRANT CREATE ON DATABASE %I TO %I;', current_database(), current_user)),
-    ('advice', current_setting('max_slot_wal_keep_size', true) = '-1',
-        E'While Tributary is down, PostgreSQL keeps its log without limit. To bound that:\n    ALTER SYSTEM SET max_slot_wal_keep_size = ''10GB''; SELECT pg_reload_conf();')
+    ('fault', NOT EXISTS (SELECT FROM pg_language WHERE lanname = 'plpgsql' AND has_language_privilege(oid, 'USAGE')),
+        format(E'The role may not use PL/pgSQL:\n    CREATE EXTENSION IF NOT EXISTS plpgsql; GRANT USAGE ON LANGUAGE plpgsql TO %I;', current_user)),
+    ('unlimited', current_setting('max_slot_wal_keep_size', true) = '-1',
+        E'While Tributary is down, PostgreSQL would keep its log without limit, and could fill its disk. To bound that:\n    ALTER SYSTEM SET max_slot_wal_keep_size = ''10GB''; SELECT pg_reload_conf();'),
+    ('advice', NOT pg_has_role('pg_read_all_settings', 'USAGE'),
+        format(E'The role cannot see a preloaded library that has no settings, though that could change queries:\n    GRANT pg_read_all_settings TO %I;', current_user))
 ) checks (kind, applies, text) WHERE applies
 UNION ALL
 SELECT DISTINCT 'advice', format(E'The tables of %s cannot be cached until the role may publish them:\n    GRANT %1$s TO %I;',

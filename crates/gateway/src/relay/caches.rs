@@ -27,6 +27,13 @@ const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
 const MAX_PUT_OFF: usize = 1000;
 /// A setting that holds the number of the last edit. PostgreSQL rolls it back as it would the edit.
 const LAST_PUT_OFF: &str = "tributary.last_put_off";
+/// While a query is described, which locks its tables. A migration must wait neither while that waits
+/// for another table, nor for long if this node stalls.
+const DESCRIBING: [&str; 3] = [
+    "search_path = public, pg_temp",
+    "lock_timeout = '100ms'",
+    "idle_in_transaction_session_timeout = '2s'",
+];
 
 #[derive(Clone)]
 pub struct Edit {
@@ -219,9 +226,7 @@ impl<C: Client> RelayedSession<'_, C> {
         self.ask_upstream(begin).await?;
         let start = self.out.0.len();
         let encoding = self.talk.has_other_encoding.then_some("client_encoding = 'UTF8'");
-        for setting in
-            encoding.into_iter().chain(["search_path = public, pg_temp", "lock_timeout = '2s'"])
-        {
+        for setting in encoding.into_iter().chain(DESCRIBING) {
             put_own_statement(&mut self.talk.to_send, format!("SET LOCAL {setting}").as_bytes());
         }
         put_own_description(&mut self.talk.to_send, sql.as_bytes());

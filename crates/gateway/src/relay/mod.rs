@@ -36,7 +36,7 @@ use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::Epoch;
-use tributary_follow::{Follow, Freshness, LocalTime, Withheld};
+use tributary_follow::{Follow, Freshness, LocalTime};
 use tributary_host::workers::HangUp;
 use tributary_host::{Counter, Host, MetricName};
 use tributary_schema::{Server, TableId, Upstream};
@@ -254,7 +254,7 @@ struct RelayedSession<'a, C> {
     committing: Option<bool>,
     /// An error that PostgreSQL sent unasked, as it does before it closes a connection.
     last_words: Option<Bytes>,
-    /// When the connection upstream was lost. Caches go on serving until PostgreSQL is back.
+    /// When the connection upstream was lost. Only a session that allows old answers outlives that.
     lost: Option<LocalTime>,
     next_sample: Countdown,
     canceller: Arc<Canceller>,
@@ -275,16 +275,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
 
     async fn run(&mut self) -> Result<std::convert::Infallible, Ended> {
         loop {
-            let (start, is_between_messages) = (self.out.0.len(), self.replies.passing == 0);
             let taken = self.take_replies();
-            if std::mem::take(&mut self.is_owed)
-                && let Err(Withheld) =
-                    Box::pin(self.freshness().await_everywhere(self.server)).await
-            {
-                self.out.take_back(start);
-                self.last_words = None;
-                self.lost = is_between_messages.then(|| self.freshness().now());
-                return Err(Ended);
+            if std::mem::take(&mut self.is_owed) {
+                Box::pin(self.freshness().await_everywhere()).await;
             }
             taken?;
             if let Some(has_failed) = self.committing.take() {
@@ -380,10 +373,10 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         if self.freshness().epoch_after(lost).is_some() { Err(Ended) } else { exchanged }
     }
 
-    /// Ends the session as PostgreSQL did, unless that is because PostgreSQL has stopped.
+    /// Ends the session as PostgreSQL did, unless that is out of reach and the session allows old answers.
     async fn lose_upstream(&mut self) -> Result<(), Ended> {
         self.lost = Some(self.freshness().now());
-        if !self.talk.is_idle() || self.talk.in_upstream_block() || !self.reader.is_vetted() {
+        if !self.talk.is_idle() || self.talk.in_upstream_block() || self.staleness().is_zero() {
             return Err(Ended);
         }
         sleep(STOPPING).await;
@@ -451,7 +444,6 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     fn finish(&mut self, finished: Finished) {
         let Finished { effects, committed, has_failed, has_said_commit, timed, .. } = finished;
         let (shared, freshness) = (self.shared(), self.freshness());
-        freshness.note_reply();
         self.completion.release(&mut self.out.0);
         if finished.is_witness_refused {
             shared.relaying.witness_refused.fetch_max(self.last_sent_under, Relaxed);
@@ -465,6 +457,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         }
         self.reader.distrust(effects.alters_session);
         self.reader.may_have_freed |= finished.has_run_code;
+        self.reader.may_have_loaded |= effects.defines;
         self.owe(committed);
         if let Some(Timed { route, sent, arguments, bytes }) =
             timed.filter(|_| effects.reads && !effects.writes && !has_failed)

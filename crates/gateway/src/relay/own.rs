@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytes::BytesMut;
-use tributary_follow::{Candidate, Follow, Standing};
+use tributary_follow::{Candidate, Follow};
 use tributary_schema::{Catalog, Field, Upstream};
 use tributary_sql::Statement;
 use tributary_upstream::Rows;
@@ -300,7 +300,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             }
         } else if self.freshness().may_hide_commits() {
             self.seen = self.freshness().now();
-            self.freshness().await_everywhere(self.server).await.map_err(|_| Stop::Ended)?;
+            self.freshness().await_everywhere().await;
         }
         Ok(())
     }
@@ -320,7 +320,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         let Some((matched, _)) = cached.prepared.cache(&shared.views) else {
             return Ok(Err("its cache is being built".into()));
         };
-        if self.freshness().standing() == Standing::Late {
+        if !self.is_fresh_enough() {
             return Ok(Err(format!("the caches are {:.1?} behind", self.freshness().lag())));
         }
         let shards = shared.cluster.membership().shards().len();

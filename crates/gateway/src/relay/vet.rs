@@ -9,13 +9,15 @@
 //! forge its answer.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use tributary_follow::LocalTime;
+use tributary_follow::{LocalTime, objection_to_extensions};
 use tributary_schema::{Catalog, Upstream};
 use tributary_upstream::{INCARNATION, Rows, identifier, literal};
 use tributary_value::Zone;
 
 use super::routes::Cached;
+use crate::staleness;
 
 /// Settings that could change an answer, and the values with which they do not.
 const REQUIRED: &[(&str, &[&str])] = &[
@@ -56,6 +58,10 @@ pub struct Vetted {
     /// Whether a cached read has to show all that an earlier read upstream did.
     pub is_monotonic: bool,
     pub has_timeout: bool,
+    /// As the session has set it. PostgreSQL takes any text for it, and one that is no time counts as zero.
+    pub max_staleness: Duration,
+    /// Why a library that the session has loaded keeps caches from answering.
+    pub hook: Option<String>,
     /// Whether PostgreSQL has our rules, for each zone that the session has needed.
     pub zones: Vec<(Zone, bool)>,
     /// Why no cache can answer.
@@ -70,7 +76,13 @@ pub struct Vetted {
 }
 
 pub fn question(catalog: &Catalog, upstream: &Upstream) -> String {
-    let names = REQUIRED.iter().map(|(name, _)| *name).chain([ZONE, TIMEOUT, QUOTE, MONOTONIC]);
+    let names = REQUIRED.iter().map(|(name, _)| *name).chain([
+        ZONE,
+        TIMEOUT,
+        QUOTE,
+        MONOTONIC,
+        staleness::SETTING,
+    ]);
     let settings =
         names.map(|name| format!("('{name}', pg_catalog.current_setting('{name}', true))"));
     let tables = upstream.tables.iter().map(|(name, followed)| {
@@ -102,6 +114,7 @@ impl Vetted {
         let pairs = answer
             .iter()
             .filter_map(|row| Some((row.first()?.as_deref()?, row.get(1)?.as_deref()?)));
+        let hook = objection_to_extensions(pairs.clone());
         let pairs: BTreeMap<_, _> = pairs.collect();
         let get = |name: &str| pairs.get(name).copied().unwrap_or_default();
         let zone = (!UTC.contains(&get(ZONE))).then(|| Zone::named(get(ZONE))).transpose();
@@ -117,6 +130,8 @@ impl Vetted {
             server: get(SERVER).into(),
             zones: Vec::new(),
             is_monotonic: !matches!(get(MONOTONIC), "off" | "false"),
+            max_staleness: staleness::parse(get(staleness::SETTING)).unwrap_or_default(),
+            hook,
             has_timeout: get(TIMEOUT) != "0",
             unfit: unfit.map(|name| format!("the session's {name} is '{}'", get(name))).or(astray),
             has_plain_intervals: get("IntervalStyle") == "postgres",
@@ -150,7 +165,7 @@ impl Vetted {
         } else if self.unfit.is_none() && cached.zones.iter().any(is_foreign) {
             Some("PostgreSQL has other rules for its time zone than are built into Tributary")
         } else {
-            self.unfit.as_deref()
+            self.unfit.as_deref().or(self.hook.as_deref())
         }
     }
 

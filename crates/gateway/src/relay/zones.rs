@@ -13,7 +13,6 @@ use std::time::Duration;
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tributary_follow::Standing;
 use tributary_upstream::literal;
 use tributary_value::Zone;
 
@@ -63,14 +62,11 @@ impl<C: Client> RelayedSession<'_, C> {
         Ok(())
     }
 
-    /// Not if PostgreSQL will not say, as for a zone that it lacks. While it is out of reach, the
-    /// last verdict stands.
+    /// Not if PostgreSQL will not say, as for a zone that it lacks.
     async fn has_our_rules(&mut self, zone: &Zone, incarnation: &str) -> Result<bool, Ended> {
         let verdicts = &self.shared().relaying.zones.0;
-        let is_alone = self.lost.is_some() || self.freshness().standing() == Standing::Alone;
-        let holds = |it: &&Verdict| {
-            it.incarnation == incarnation && (is_alone || it.given.elapsed() < LIFETIME)
-        };
+        let lifetime = LIFETIME.max(self.staleness_of_vetting());
+        let holds = |it: &&Verdict| it.incarnation == incarnation && it.given.elapsed() < lifetime;
         if let Some(agrees) = verdicts.lock().get(zone.name()).filter(holds).map(|it| it.agrees) {
             return Ok(agrees);
         }

@@ -175,6 +175,7 @@ impl Options {
         config.gateway.max_connections = self.max_connections;
         config.gateway.max_staleness = self.max_staleness;
         config.gateway.secrets = secrets;
+        config.gateway.spools.clone_from(&self.data_dir);
         config
     }
 }

@@ -41,6 +41,8 @@ pub struct Reader {
     is_altered: bool,
     /// Whether code of the database's own may have run, and freed a statement, since they were listed.
     pub may_have_freed: bool,
+    /// Whether a statement since the libraries were listed could have been a `LOAD`.
+    pub may_have_loaded: bool,
     portal: Option<Portal>,
     /// After an error in a statement of ours, until `Sync`.
     is_skipping: bool,
@@ -168,8 +170,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let mut efforts = Efforts::default();
         self.canceller.clear();
         loop {
-            let (freshness, vetted) = (self.freshness(), self.reader.vetted.as_ref());
-            self.reader.has_lapsed = vetted.is_some_and(|it| freshness.has_lapsed(it.asked));
+            self.note_lapse();
             let (start, mut draft) =
                 (self.out.0.len(), Draft::new(self.talk.withheld_begin.clone()));
             let error = match self.run_batch(batch, &mut draft).await {

@@ -57,7 +57,8 @@ impl<C: Client> RelayedSession<'_, C> {
             at: At::Latest(at),
         };
         let sample = shared.sampler.start(&mut self.next_sample);
-        let is_ready = at <= shared.cluster.newest() && !shared.cluster.is_trailing();
+        let is_ready =
+            at <= shared.cluster.newest() && (!shared.cluster.is_trailing() || self.allows_lag());
         let hit = is_ready.then(|| shared.views.hit(&request, &mut self.out.0)).flatten();
         // The results may be a moment ahead of the epoch, and so of the catalog, that readers are shown.
         let hit = hit.filter(|served| served.epoch <= shared.cluster.newest());
@@ -69,10 +70,11 @@ impl<C: Client> RelayedSession<'_, C> {
             None => {
                 self.out.take_back(start);
                 let started = Instant::now();
+                let allows_lag = self.allows_lag();
                 let miss = async {
                     shared.cluster.wait_epoch(at).await;
                     // Commits have not been waiting for this node, whatever is left of its lease.
-                    if !shared.cluster.confirm_floor().await {
+                    if !allows_lag && !shared.cluster.confirm_floor().await {
                         return None;
                     }
                     let served = shared.views.read(&request, &mut self.out.0).await.ok()?;

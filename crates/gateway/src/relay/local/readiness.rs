@@ -1,14 +1,15 @@
 //! Whether a session may be served now, and what is done so that it may: vetting it, or waiting for
 //! the caches.
 //!
-//! Invariant: a session is served only under a vetting of the route's own version of the catalog.
+//! Invariant: a session is served only under a vetting of the route's own version of the catalog. Neither
+//! that vetting nor the caches are older than a lease, or than what the session and the node both allow.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
 use tokio::time::{Instant, sleep, sleep_until};
-use tributary_follow::Standing;
+use tributary_follow::LIBRARIES;
 
 use super::{Attempt, Stop, require};
 use crate::relay::routes::{Cached, Route};
@@ -39,8 +40,10 @@ impl<C: Client> RelayedSession<'_, C> {
             return Err(Stop::RelayedSession);
         };
         require(self.talk.is_plain() && !self.talk.has_live_portal())?;
-        // A new session is vetted first, to learn how long it may wait.
-        if self.freshness().standing() == Standing::Late && self.reader.vetted.is_some() {
+        // A session is vetted first if that may tell how long it can wait, or that it need not.
+        let may_allow_lag =
+            || self.reader.is_distrusted && self.freshness().lag() < self.shared().max_staleness;
+        if !self.is_fresh_enough() && self.reader.vetted.is_some() && !may_allow_lag() {
             return Err(Stop::Unready);
         }
         require(self.vetted(route)?.objection(cached).is_none())?;
@@ -58,23 +61,55 @@ impl<C: Client> RelayedSession<'_, C> {
         }
     }
 
-    /// While PostgreSQL is out of reach, the last vetting stands.
-    pub(super) fn must_renew_vetting(&self) -> bool {
-        self.reader.has_lapsed
-            && self.reader.is_vetted()
-            && self.lost.is_none()
-            && self.freshness().standing() != Standing::Alone
+    /// How old the session allows an answer to be, from a node that has no lease.
+    pub(in crate::relay) fn staleness(&self) -> Duration {
+        let vetted = self.reader.vetted.as_ref().filter(|_| !self.reader.is_distrusted);
+        vetted.map_or(Duration::ZERO, |it| self.shared().allowed_staleness(it.max_staleness))
     }
 
-    /// As [`Self::vet`], but a session that only reads from caches outlives the loss of PostgreSQL.
+    /// The same of what PostgreSQL has said of the session. While all is well, it is simply asked again.
+    pub(in crate::relay) fn staleness_of_vetting(&self) -> Duration {
+        let allowed = self.staleness();
+        let is_strict = allowed.is_zero() || self.lost.is_none() && self.freshness().is_leased();
+        if is_strict { Duration::ZERO } else { allowed }
+    }
+
+    pub(super) fn allows_lag(&self) -> bool {
+        self.freshness().lag() < self.staleness()
+    }
+
+    pub(in crate::relay) fn is_fresh_enough(&self) -> bool {
+        self.freshness().is_leased() || self.allows_lag()
+    }
+
+    pub(super) fn note_lapse(&mut self) {
+        let (asked, allows) =
+            (self.reader.vetted.as_ref().map(|it| it.asked), self.staleness_of_vetting());
+        self.reader.has_lapsed = asked.is_some_and(|it| self.freshness().has_lapsed(it, allows));
+    }
+
+    pub(super) fn must_renew_vetting(&self) -> bool {
+        self.reader.has_lapsed && self.reader.is_vetted()
+    }
+
+    /// As [`Self::vet`], but a session that allows old answers outlives the loss of PostgreSQL, for as
+    /// long as its last vetting is young enough.
     pub(super) async fn renew_vetting(&mut self) -> Result<bool, Ended> {
-        let freshness = self.freshness();
-        let vetted = tokio::select! {
+        let (freshness, allows) = (self.freshness(), self.staleness());
+        let asked = self.reader.vetted.as_ref().map(|it| it.asked).unwrap_or_default();
+        if self.lost.is_some() || freshness.has_lapsed(asked, allows) {
+            return self.vet().await;
+        }
+        tokio::select! {
             biased;
-            vetted = self.vet() => vetted,
-            () = freshness.until_alone() => Err(Ended),
-        };
-        if vetted.is_ok() { vetted } else { self.lose_upstream().await.map(|()| true) }
+            vetted = self.vet() => if vetted.is_ok() {
+                return vetted;
+            },
+            () = freshness.until_late() => {}
+        }
+        self.lose_upstream().await?;
+        self.note_lapse();
+        Ok(true)
     }
 
     /// For a statement of ours, after which the batch could not start again for a read that follows it.
@@ -110,7 +145,7 @@ impl<C: Client> RelayedSession<'_, C> {
         if self.talk.status() != b'I' || self.reader.may_have_timeout() {
             limit = limit.min(TIMED_PATIENCE);
         }
-        require(freshness.standing() != Standing::Alone && since.elapsed() < limit)?;
+        require(self.lost.is_none() && since.elapsed() < limit)?;
         let turn = async {
             if !patience.is_zero() {
                 sleep(patience).await;
@@ -138,6 +173,16 @@ impl<C: Client> RelayedSession<'_, C> {
         let is_in_doubt = self.reader.may_have_freed && self.talk.has_answerable_names();
         let lists_statements = is_in_doubt && !self.talk.has_other_encoding;
         question.extend(lists_statements.then_some(vet::STATEMENTS));
+        // Listing these takes about a millisecond. A new catalog may be for one that has been vouched for.
+        let known = self
+            .reader
+            .vetted
+            .as_ref()
+            .filter(|it| it.version == catalog.version || it.hook.is_none());
+        let hook = known.filter(|_| !self.reader.may_have_loaded).map(|it| it.hook.clone());
+        if hook.is_none() {
+            question = format!("{question} UNION ALL ({LIBRARIES})");
+        }
         let answer = self.inquire(&question, &mut aside).await?;
         self.out.0.extend_from_slice(&aside);
         let Ok(answer) = answer else { return Ok(false) };
@@ -147,8 +192,9 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         // A new catalog may be ahead of the rows, and a new session should miss nothing that is done.
         // Nor should one that was not noting what it read, and now has to.
-        let (before, vetted) =
+        let (before, mut vetted) =
             (self.reader.vetted.take(), Vetted::new(catalog.version, upstream, asked, &answer));
+        vetted.hook = hook.unwrap_or(vetted.hook);
         if before.is_none_or(|before| {
             before.version != vetted.version || (vetted.is_monotonic && !before.is_monotonic)
         }) {
@@ -156,7 +202,7 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         self.reader.vetted = Some(vetted);
         (self.reader.is_distrusted, self.reader.is_altered) = (false, false);
-        self.reader.has_lapsed = false;
+        (self.reader.has_lapsed, self.reader.may_have_loaded) = (false, false);
         self.reader.may_have_freed = is_in_doubt && !lists_statements;
         Ok(true)
     }

@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use bytes::BufMut;
-use tributary_follow::Standing;
 use tributary_sql::Template;
 use tributary_value::Type;
 
@@ -126,6 +125,6 @@ impl<C: Client> RelayedSession<'_, C> {
             }
             has_cache = true;
         }
-        has_cache && self.talk.is_plain() && self.freshness().standing() == Standing::Current
+        has_cache && self.talk.is_plain() && self.is_fresh_enough()
     }
 }

@@ -6,13 +6,13 @@ use std::process::Command;
 use tokio_postgres::SimpleQueryMessage;
 use tributary_testkit::Postgres;
 
-use super::{Pair, answer, run, until};
+use super::{Pair, TOLERATE, answer, run, until};
 use crate::cluster::{succeed, tributary};
 
 const READ: &str = "SELECT id, n FROM t ORDER BY id";
 
 async fn with_table() -> Pair {
-    let pair = Pair::start(1).await;
+    let pair = Pair::start_tolerant(1).await;
     run(&pair.direct("postgres").await, "ALTER ROLE follower SET log_statement = 'all'").await;
     let table = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1), (2, 2)";
     run(&pair.through(0, "app").await, &format!("{table}; CREATE CACHE c AS {READ}")).await;
@@ -234,7 +234,7 @@ async fn no_session_reads_on_alone_from_a_backlog_that_is_half_applied() {
     let pair = with_table().await;
     let (admin, count) = (pair.direct("postgres").await, "SELECT count(*) FROM t");
     let reader = pair.through(0, "app").await;
-    run(&reader, &format!("CREATE CACHE d AS {count}")).await;
+    run(&reader, &format!("CREATE CACHE d AS {count}; {TOLERATE}")).await;
     pair.expect_cached(&reader, count, "2").await;
     // The follower cannot look meanwhile, so it finds all the rows at once.
     let blocker = pair.direct("postgres").await;
@@ -255,7 +255,7 @@ async fn no_session_reads_on_alone_from_a_backlog_that_is_half_applied() {
     run(&blocker, "COMMIT").await;
     until("the first piece", async || applied() != before).await;
     pair.postgres.stop();
-    // By then the node has found that it is alone. If not, the read fails, which is right too.
+    // By then the lease has ended. If the read fails, that is right too.
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;
     for message in reader.simple_query(count).await.unwrap_or_default() {
         if let SimpleQueryMessage::Row(row) = message {

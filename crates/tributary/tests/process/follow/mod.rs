@@ -5,14 +5,16 @@
 
 mod access;
 mod binding;
+mod copying;
 mod exactness;
+mod extensions;
 mod failover;
 mod harmless;
 mod history;
 mod migrations;
 mod operations;
+mod outage;
 mod relay;
-mod roll;
 #[cfg(target_os = "linux")]
 mod silence;
 mod tampered;
@@ -27,6 +29,8 @@ use tributary_testkit::Postgres;
 use crate::cluster::{Cluster, connect, succeed};
 
 const PATIENCE: Duration = Duration::from_secs(120);
+const TOLERANT: [&str; 2] = ["--max-staleness", "1h"];
+const TOLERATE: &str = "SET tributary.max_staleness = '1h'";
 
 /// The database `app` belongs to the role `app`, and the cluster follows it as no superuser.
 pub struct Pair {
@@ -37,10 +41,21 @@ pub struct Pair {
 
 impl Pair {
     pub async fn start(nodes: usize) -> Pair {
+        Pair::start_with(nodes, &[]).await
+    }
+
+    /// With nodes that let a session ask for old answers.
+    pub async fn start_tolerant(nodes: usize) -> Pair {
+        Pair::start_with(nodes, &TOLERANT).await
+    }
+
+    pub async fn start_with(nodes: usize, flags: &[&str]) -> Pair {
         let pair = Pair::prepare(nodes, "").await;
         // Several shards, so that a batch has to be made whole across them.
         let (url, shards) = (pair.upstream_url("follower"), (4 * nodes).to_string());
-        succeed(pair.cluster.up_command().args(["--follow", &url, "--shards", &shards]));
+        succeed(
+            pair.cluster.up_command().args(["--follow", &url, "--shards", &shards]).args(flags),
+        );
         pair
     }
 
@@ -69,8 +84,12 @@ impl Pair {
     }
 
     pub fn metrics(&self, node: usize) -> String {
+        self.page(node, "/metrics")
+    }
+
+    pub fn page(&self, node: usize, path: &str) -> String {
         let mut stream = TcpStream::connect(self.cluster.describe(node, "http")).unwrap();
-        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
         let mut page = String::new();
         stream.read_to_string(&mut page).unwrap();
         page

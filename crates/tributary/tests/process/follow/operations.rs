@@ -5,7 +5,7 @@ use std::process::Command;
 use rustix::process::Signal;
 use tributary_testkit::Postgres;
 
-use super::{Pair, answer, run, until};
+use super::{Pair, TOLERANT, TOLERATE, answer, run, until};
 use crate::cluster::{Cluster, connect, succeed, tributary};
 
 pub const READ: &str = "SELECT n FROM t WHERE id = 1";
@@ -83,6 +83,29 @@ async fn following_says_what_is_missing_and_unfollowing_leaves_nothing() {
 }
 
 #[tokio::test]
+async fn a_new_following_needs_a_limit_on_the_slot_or_the_flag() {
+    let pair = Pair::prepare(1, "").await;
+    let (cluster, admin) = (&pair.cluster, pair.direct("postgres").await);
+    run(&admin, "ALTER SYSTEM SET max_slot_wal_keep_size = -1").await;
+    run(&admin, "SELECT pg_reload_conf()").await;
+    until("that", async || answer(&admin, "SHOW max_slot_wal_keep_size").await == "-1").await;
+    let url = pair.upstream_url("follower");
+    let mut up = cluster.up_command();
+    up.args(["--follow", &url]);
+    assert!(complaint(up).contains("--unlimited-slot"));
+    cluster.up();
+    let follow = format!("follow {url}");
+    assert!(complaint(tool(cluster, &follow)).contains("SET max_slot_wal_keep_size"));
+    assert_eq!(answer(&admin, "SELECT count(*) FROM pg_replication_slots").await, "0");
+
+    succeed(tool(cluster, &follow).arg("--unlimited-slot"));
+    // It follows already.
+    succeed(&mut tool(cluster, &follow));
+    succeed(&mut tool(cluster, "unfollow"));
+    succeed(cluster.up_command().args(["--follow", &url, "--unlimited-slot"]));
+}
+
+#[tokio::test]
 async fn a_postgresql_that_is_only_slow_is_not_taken_for_gone() {
     let pair = Pair::start(1).await;
     let (client, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
@@ -111,13 +134,14 @@ async fn postgresql_probes_the_connections_of_the_nodes() {
 
 #[tokio::test]
 async fn caches_come_back_after_each_loss() {
-    let pair = Pair::start(3).await;
+    let pair = Pair::start_tolerant(3).await;
     run(&pair.through(0, "app").await, TABLE).await;
     let mut n = 0;
     let mut recovers = async || {
         n += 1;
         run(&pair.direct("app").await, "UPDATE t SET n = n + 1").await;
         let client = pair.through(0, "app").await;
+        run(&client, TOLERATE).await;
         pair.expect_cached(&client, READ, &n.to_string()).await;
         client
     };
@@ -222,7 +246,7 @@ async fn an_outage_does_not_hide_a_commit_that_was_acknowledged_before_it() {
 #[tokio::test]
 async fn a_node_that_has_acknowledged_nothing_does_not_stop_reads_in_an_outage() {
     let pair = Pair::prepare(3, "").await;
-    pair.cluster.up();
+    succeed(pair.cluster.up_command().args(TOLERANT));
     // So it is never told how far the caches have come.
     pair.cluster.signal(2, Signal::STOP);
     let (url, peer) = (pair.upstream_url("follower"), pair.cluster.describe(0, "peer"));
@@ -232,13 +256,13 @@ async fn a_node_that_has_acknowledged_nothing_does_not_stop_reads_in_an_outage()
     let mut readers = Vec::new();
     for _ in 0..30 {
         readers.push(pair.through(0, "app").await);
+        run(&readers[readers.len() - 1], TOLERATE).await;
         pair.expect_cached(&readers[readers.len() - 1], READ, "0").await;
     }
     pair.postgres.stop();
     pair.cluster.signal(2, Signal::CONT);
     let second = std::time::Duration::from_secs(1);
     tokio::time::sleep(second).await;
-    // One that reads before the nodes have agreed loses its session.
     while answer(&readers.pop().expect("one should be served"), READ).await != "0" {
         tokio::time::sleep(second).await;
     }
@@ -358,7 +382,7 @@ async fn an_outage_does_not_hide_the_commit_of_a_node_that_has_left() {
     .await;
 }
 
-pub async fn until_forgotten(cluster: &Cluster, peer: &str) {
+async fn until_forgotten(cluster: &Cluster, peer: &str) {
     until("the node to be forgotten", async || {
         let status = tool(cluster, "status").output().unwrap();
         status.status.success() && !String::from_utf8_lossy(&status.stdout).contains(peer)

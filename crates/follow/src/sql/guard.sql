@@ -1,0 +1,19 @@
+-- Ends the sessions that are called $1 once any of them is in another's way, be it by holding a lock or
+-- by being ahead in the queue for one. It commits at each look, so that it keeps no snapshot itself.
+DO $guard$
+DECLARE
+    ours int[];
+BEGIN
+    LOOP
+        -- The newest first, since it may rely on a lock that an older one holds.
+        ours := ARRAY(SELECT pid FROM pg_stat_activity
+            WHERE application_name = $1 AND usename = session_user ORDER BY backend_start DESC);
+        EXIT WHEN ours = '{}';
+        PERFORM pg_terminate_backend(pid) FROM unnest(ours) AS pid
+        WHERE EXISTS (SELECT FROM pg_locks waiter WHERE CASE
+            WHEN NOT granted AND waiter.pid <> ALL (ours) THEN pg_blocking_pids(waiter.pid) && ours END);
+        PERFORM pg_sleep(0.02);
+        COMMIT;
+    END LOOP;
+END
+$guard$

@@ -1,0 +1,10 @@
+# Each small write during a copy took 13 KB of memory
+
+**How it showed.** At 1,000 writes a second the follower grew by 10 MB a second, and its limit of 512 MiB never acted.
+
+**Cause.** A change's values were slices of the socket's buffer, so each kept up to 16 KiB alive, while only its own bytes were counted.
+The queue of transactions that wait for a cut had the same fault.
+
+**Fix.** Each message of the stream is copied out of that buffer. A copy's changes go to a file, and the limit is gone: see [copying](../copying.md).
+
+**Test.** `any_number_of_changes_come_back_in_order_from_bounded_memory`, in `crates/follow/src/follower/spool.rs`.
