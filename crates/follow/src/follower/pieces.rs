@@ -37,6 +37,9 @@ const PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// The follower takes in a change of definition within a few pauses, so after this many it has missed one.
 const OUTDATED_LOOKS: u32 = 100;
+/// The planner would otherwise look at the table's checks, or sort all the rest for each piece.
+const PLANNING: &str = "SET LOCAL constraint_exclusion = off; SET LOCAL enable_sort = off;
+    SET LOCAL max_parallel_workers_per_gather = 0";
 
 /// Why an attempt has ended early.
 enum Halt {
@@ -258,7 +261,7 @@ impl Reader {
         let order = self.hold(holder).await?;
         // A rewrite would hide the rows from an older snapshot, so the lock comes first.
         let begin = format!(
-            "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK ONLY {} IN ACCESS SHARE MODE",
+            "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK ONLY {} IN ACCESS SHARE MODE; {PLANNING}",
             self.name
         );
         surveyor.connection.query(&begin).await?;
@@ -323,11 +326,8 @@ impl Reader {
             let values = place.key.iter().map(|at| literal(&String::from_utf8_lossy(&fields[*at])));
             format!("WHERE ({key}) > ({})", list(values))
         });
-        // The planner would otherwise look at the table's checks, or sort all the rest for each piece.
         format!(
-            "SET LOCAL constraint_exclusion = off; SET LOCAL enable_sort = off;
-             SET LOCAL max_parallel_workers_per_gather = 0;
-             COPY (SELECT {columns} FROM ONLY {name} t {after} ORDER BY {key} LIMIT {}) TO STDOUT",
+            "COPY (SELECT {columns} FROM ONLY {name} t {after} ORDER BY {key} LIMIT {}) TO STDOUT",
             self.piece_rows
         )
     }
