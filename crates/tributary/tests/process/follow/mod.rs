@@ -19,8 +19,6 @@ mod relay;
 mod silence;
 mod tampered;
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use tokio_postgres::{Client, SimpleQueryMessage};
@@ -84,15 +82,7 @@ impl Pair {
     }
 
     pub fn metrics(&self, node: usize) -> String {
-        self.page(node, "/metrics")
-    }
-
-    pub fn page(&self, node: usize, path: &str) -> String {
-        let mut stream = TcpStream::connect(self.cluster.describe(node, "http")).unwrap();
-        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
-        let mut page = String::new();
-        stream.read_to_string(&mut page).unwrap();
-        page
+        self.cluster.metrics(node)
     }
 
     /// How often PostgreSQL has been asked for a table's rows, if it logs the follower's statements.

@@ -10,6 +10,7 @@ use super::failover::Failover;
 use super::operations::{READ, TABLE, tool};
 use super::{Pair, answer, run, until};
 use crate::cluster::{connect, succeed};
+use crate::directories::status_of;
 
 /// Beyond the documented bound, which holds however slow the machine is.
 const LAPSE: Duration = Duration::from_millis(1100);
@@ -23,7 +24,7 @@ async fn reader(pair: &Pair, user: &str, staleness: &str) -> Client {
 }
 
 fn is_ready(pair: &Pair) -> bool {
-    pair.page(0, "/readyz").starts_with("HTTP/1.0 200")
+    status_of(&pair.cluster.describe(0, "http"), "/readyz", "localhost") == Some(200)
 }
 
 #[tokio::test]
