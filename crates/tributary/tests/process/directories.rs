@@ -38,7 +38,7 @@ fn until(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
-fn status_of(address: &str, path: &str, host: &str) -> Option<u16> {
+pub fn status_of(address: &str, path: &str, host: &str) -> Option<u16> {
     let (mut stream, mut response) = (TcpStream::connect(address).ok()?, String::new());
     write!(stream, "GET {path} HTTP/1.0\r\nHost: {host}\r\n\r\n").ok()?;
     stream.read_to_string(&mut response).ok()?;
