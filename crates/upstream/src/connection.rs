@@ -96,8 +96,7 @@ impl Connection {
             match (message.tag, &message.body[..]) {
                 (b'E', _) => return Err(message.error()),
                 (b'R', [0, 0, 0, 10, offered @ ..]) => {
-                    prove_by_scram(&mut self.0, password()?, offered, server.is_bound)
-                        .await?;
+                    prove_by_scram(&mut self.0, password()?, offered, server.is_bound).await?;
                     must_bind = false;
                 }
                 // Before the password is given to whoever asks for it.
