@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: "The caches of {{ $labels.table }} are out of use. SHOW tributary.tables says why."
 
+      - alert: TributaryWritesSetAside
+        expr: tributary_set_aside_files > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} had writes that its shard may have gone on without. They are in raft/set-aside."
+
       - alert: TributaryDiskFilling
         expr: tributary_disk_free_bytes / tributary_disk_size_bytes < 0.2
         for: 5m

@@ -4,24 +4,19 @@
 
 **Cause.** After a `resume`, a late replica [stops only for entries that it has committed](late-log-was-erased-after-a-resume.md). The commit index reached the disk only with a vote, a membership or a flush of the store, so a crash could lose minutes of it.
 
-**Fix.** A shard's commit index is now saved with the next entries, or at the next tick if none come (`replica/src/storage.rs`). One lost entry that is known to be committed keeps the whole log.
+**Fix.** A replica [sets aside whatever it drops](#setting-aside-what-is-overwritten) from the end of its log, and rejoins (`replica/src/cuts.rs`).
 
-**Test.** `crates/sim/tests/sim/resumes.rs`: `a_late_log_is_kept_after_a_power_cut_and_a_resume_on_old_disks`. That a node with nothing to keep still returns: `a_dead_leader_comes_back_by_itself_after_a_resume_on_current_disks`.
+**First attempt.** A shard's commit index was saved with the next entries, or at the next tick if none came. That left a tenth of a second, and cost up to ten more syncs a second on each node. `bbb366f` is the last release that has it.
+
+**Test.** `crates/sim/tests/sim/resumes.rs`: `a_late_log_is_kept_for_a_write_that_was_acknowledged_just_as_the_power_failed`, as a voter and as a spare, and `a_late_log_is_set_aside_though_the_others_have_discarded_theirs`.
 
 The test of two histories in `histories.rs` had passed only through this bug. It ran `resume` on old disks to read a message, and a shard lost a committed entry by that. It now only asks, and
-`a_resume_between_two_histories_stops_only_the_nodes_whose_entries_it_lost` has the old story.
+`a_resume_between_two_histories_stops_no_node_that_lost_no_write` has the old story. The entry is only a catalog, for which a node stopped while the first attempt was in place.
 
-**Cost.** A record of under a hundred bytes or so with most writes to a shard's log, and up to ten more syncs a second on each node, for which nothing waits. It was not measured. No format changes.
-
-## What is left, and why
+## Why the replica cannot tell
 
 A replica can have an entry and not know whether it is committed. Take two stories that end with its crash at that moment. In one, the entry reached no other disk, and the others resume on current disks.
 In the other, it reached a second disk and was acknowledged, and that disk is then put back to before it. All disks are the same in both, so the replica does the same in both. To close the gap, every write would have to wait until *all* replicas had synced its commit, and one dead node would stop all writes.
-
-So the operator's word decides, and each choice is wrong in one story. Both are known issues, with expected failures in `resumes.rs`.
-
-- After a plain `resume` the replica rejoins, as is promised for current disks. If they were old, and it had not saved the commit of even the first lost write, those writes are overwritten.
-- Under `--accept-data-loss` it stops, since the disks may be old. If they were not, it has stopped for nothing.
 
 That rules out telling the two apart, and so serving those writes.
 
@@ -36,6 +31,22 @@ so only a node can read it, by applying it. We tried in the simulator what has t
 | The whole log, whose start had been discarded, beside an empty store | The cluster did not come up |
 | The whole data directory | The write is there |
 
-So the overwritten entries are of no use alone. A node would have to copy its store and log before it rejoins, and also when the disks *were* current and it has only a dead leader's last entries, since it cannot tell.
-That needs up to twice the disk, and keeps it from a shard that is one replica short. It was not built. The runbook tells an operator who doubts a disk to make that copy, and how to read it.
-`a_copy_of_the_late_disk_gives_back_the_write_that_was_overwritten` checks that. The bug stays open.
+So the entries are of no use to another node. From that we first concluded that a node would have to copy its store and log before it rejoins, with up to twice the disk, and left the bug open.
+That was wrong: an operator needs to *read* the writes, not to run them, and a shard's command names its table and holds its values.
+
+| How to keep them | For | Against |
+|---|---|---|
+| The whole directory | Whole rows | Twice the disk, after every harmless `resume` too |
+| The entries' bytes, and a command that prints them | Exact | One more stored format to migrate, and it needs the catalog of that time |
+| **A transcript, in JSON lines** | Needs no tool and no migration | An `UPDATE` that the shard computes shows its expression, not the row |
+
+A log loses its end in four ways, and all go through `Storage::cut_after`: a leader's entries replace it, a snapshot does, the replica is released, or the log does not meet the store when it is opened. The log's writer
+reads the entries from the disk and syncs their transcript before it makes the write that cuts them. The sequencer has no transcript, since what it loses is made up for.
+
+Every deposed leader drops entries, so an alert for each would be noise. A transcript is `lost-*` only if the group's term has leapt since the last entry that is kept, which only a `resume` or an accepted loss does, or if the log was ahead of
+the store. Those are never deleted, and a node stops if they reach 1 GiB. The others are `dropped-*`, of which the newest 64 MiB are kept.
+
+Under `--accept-data-loss` a replica with a longer log still stops. The operator has then said that disks are bad, and a directory that can be started is worth more than a transcript.
+
+**Cost.** Nothing on a write's path, and fewer syncs than before. A node that takes a snapshot after a crash first transcribes what it had logged since its store's last flush, about 32 MiB at most, and its other logs wait meanwhile.
+After a `resume` on old disks, a late node now stops less often, and sets aside more.

@@ -7,7 +7,7 @@ where the runbook said that it would stop.
 
 **Fix.** A shard keeps the shorter leap of a `resume` with its state too (`replica/src/leaps.rs`). A late voter or spare stops if it has committed another entry in that place.
 
-It does not stop for entries whose commit a crash has made it forget, which [are now very few](a-late-node-forgot-what-it-had-committed.md).
+It does not stop for entries whose commit a crash has made it forget, which [it sets aside](a-late-node-forgot-what-it-had-committed.md).
 
 **Test.** `crates/sim/tests/sim/latecomers.rs`: `a_late_log_is_kept_long_after_a_resume_on_an_old_disk`. That others still go: `a_spare_that_missed_a_harmless_resume_is_released`.
 

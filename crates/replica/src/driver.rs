@@ -15,6 +15,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until};
 use tributary_host::{Address, Host, Responder};
 use tributary_store::{Result, Store};
 
+use crate::cuts::{self, Cut};
 use crate::leaps::Leap;
 use crate::notes::Notes;
 use crate::recovery::Report;
@@ -64,6 +65,8 @@ pub enum Event {
 pub struct Turn {
     pub number: u64,
     pub writes: Vec<LogWrite>,
+    /// What those drop from the ends of logs.
+    pub cuts: Vec<Cut>,
     pub rounds: Rounds,
     /// Handed to the appliers since the last flush began.
     pub unflushed_bytes: usize,
@@ -79,6 +82,9 @@ impl Turn {
     }
 }
 
+/// A turn's number, and what it has for the log.
+type Turnout = (u64, Vec<LogWrite>, Vec<Cut>);
+
 struct Driver {
     node: Arc<Node>,
     replicas: BTreeMap<GroupId, Box<Replica>>,
@@ -88,7 +94,7 @@ struct Driver {
     /// By turn, the groups that wait for the log.
     syncing: VecDeque<(u64, GroupId)>,
     erasing: VecDeque<(u64, GroupId)>,
-    writer: mpsc::UnboundedSender<(u64, Vec<LogWrite>)>,
+    writer: mpsc::UnboundedSender<Turnout>,
     /// While the turn's writes wait for more: until when.
     gathering: Option<Instant>,
     flushing: bool,
@@ -101,6 +107,9 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
     let (kept_waiting, slow_groups) = mpsc::channel(1);
     host.on_message(move |from, bundle: Bundle| _ = bundles.try_send((from.clone(), bundle)));
     let notes = Notes::load(&*log);
+    let (help, aside) = ("Files of writes that may have been acknowledged and lost.", log.clone());
+    let lost = move || cuts::count_lost(&*aside).map_or(f64::NAN, |count| count as f64);
+    host.metrics().gauge_fn("tributary_set_aside_files", help, lost);
     let node = Arc::new(Node {
         metrics: Metrics::new(&host),
         groups: Mutex::default(),
@@ -126,6 +135,7 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
         turn: Turn {
             number: 0,
             writes: Vec::new(),
+            cuts: Vec::new(),
             rounds: Rounds::new(&node.options),
             unflushed_bytes: 0,
             fed: Vec::new(),
@@ -148,24 +158,23 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
     node
 }
 
-async fn write_log(
-    node: &Node,
-    mut turns: mpsc::UnboundedReceiver<(u64, Vec<LogWrite>)>,
-) -> Result<()> {
+async fn write_log(node: &Node, mut turns: mpsc::UnboundedReceiver<Turnout>) -> Result<()> {
     let mut noted_bytes = 0;
     loop {
-        let (mut number, mut writes) = tokio::select! {
+        let (mut number, mut writes, mut cuts) = tokio::select! {
             biased;
             turn = turns.recv() => match turn {
-                Some((number, writes)) => (Some(number), writes),
+                Some((number, writes, cuts)) => (Some(number), writes, cuts),
                 None => return Ok(()),
             },
-            () = node.notes.is_due.notified() => (None, Vec::new()),
+            () = node.notes.is_due.notified() => (None, Vec::new(), Vec::new()),
         };
-        while let Ok((later, more)) = turns.try_recv() {
+        while let Ok((later, more, more_cuts)) = turns.try_recv() {
             number = Some(later);
             writes.extend(more);
+            cuts.extend(more_cuts);
         }
+        cuts.into_iter().try_for_each(|cut| cuts::set_aside(node, cut))?;
         let kept = node.notes.kept();
         noted_bytes += node.notes.add_to(&mut writes);
         if writes.is_empty() {
@@ -313,7 +322,7 @@ impl Driver {
             Event::Emptied(id) => {
                 let replica =
                     self.replicas.remove(&id).expect("a group opens before it is removed");
-                self.turn.writes.push(replica.erase());
+                replica.erase(&mut self.turn);
                 self.erasing.push_back((self.turn.number, id));
             }
         }
@@ -347,12 +356,12 @@ impl Driver {
         self.act(touched)?;
         let latecomers = self.turn.rounds.latecomers();
         self.act(latecomers)?;
-        let Turn { number, writes, bundles, rounds, .. } = &mut self.turn;
+        let Turn { number, writes, cuts, bundles, rounds, .. } = &mut self.turn;
         let may_gather = !writes.is_empty() && self.node.company.is_thick();
         self.gathering = rounds.end_turn().filter(|_| may_gather);
         if !writes.is_empty() && self.gathering.is_none() {
             self.syncing.extend(writes.iter().map(|write| (*number, write.group)));
-            _ = self.writer.send((*number, std::mem::take(writes)));
+            _ = self.writer.send((*number, std::mem::take(writes), std::mem::take(cuts)));
             *number += 1;
         }
         for (to, envelopes) in std::mem::take(bundles) {

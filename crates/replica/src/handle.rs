@@ -172,6 +172,9 @@ impl Replicas {
         };
         let shared =
             Arc::new(Shared::new(id, M::URGENT, floor, applier.clone(), self.node.events.clone()));
+        if let Some(scribe) = crate::cuts::scribe_of(&machine) {
+            shared.scribe.get_or_init(|| scribe);
+        }
         let mut groups = self.node.groups.lock();
         assert!(groups.insert(id, shared.clone()).is_none(), "{id:?} is already open");
         applier.open(shared.clone(), founders.to_vec(), Box::new(machine));

@@ -15,6 +15,7 @@
 //! says how it earns its vote back.
 
 mod apply;
+mod cuts;
 mod driver;
 mod format;
 mod handle;
@@ -39,6 +40,7 @@ mod tests;
 mod wire;
 
 pub use apply::replay::EntryName;
+pub use cuts::{Entries, Scribe};
 pub use handle::{Goal, Group, GroupId, Options, Proposal, ProposeError, Replicas, Status};
 pub use log::{DiskLog, Log, LogWrite, MemoryLog};
 pub use machine::{EntryId, Haste, Machine};

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tributary_host::Address;
 use tributary_store::{Batch, KeyRange, Result};
 
-use crate::{GroupId, Status};
+use crate::{GroupId, Scribe, Status};
 
 /// A place in a group's log. The default is before the first entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -71,6 +71,12 @@ pub trait Machine: Send + 'static {
     /// Has the disk start on what these commands will read, without waiting for it. Only speed
     /// depends on this. Entries before them may have yet to be applied.
     fn read_ahead(&self, _commands: &[Self::Command]) {}
+
+    /// What says in words what its commands would have done, so that they can be set aside when the
+    /// end of its log is cut. `None` if whatever it loses is made up for.
+    fn scribe(&self) -> Option<Scribe<Vec<Self::Command>>> {
+        None
+    }
 
     /// The voters as of the entries applied so far, or none until the log has named them. In order
     /// with `apply`, so every replica has the same ones at the same entry.

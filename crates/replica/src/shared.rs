@@ -199,6 +199,8 @@ pub struct Shared {
     pub births: Mutex<BTreeSet<EntryId>>,
     /// All of those through `written`, oldest first.
     pub leaps: Mutex<Vec<Leap>>,
+    /// See [`Machine::scribe`](crate::Machine::scribe).
+    pub scribe: std::sync::OnceLock<crate::Scribe<bytes::Bytes>>,
     queue: Mutex<Queue>,
     pub applier: Applier,
     events: mpsc::UnboundedSender<Event>,
@@ -233,6 +235,7 @@ impl Shared {
             overlooks_loss: AtomicBool::new(false),
             recovered_at: AtomicU64::new(u64::MAX),
             opened_at: AtomicU64::new(0),
+            scribe: Default::default(),
             founders: Mutex::default(),
             goes_alone: AtomicBool::new(false),
             bequeaths: AtomicBool::new(false),

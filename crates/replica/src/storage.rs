@@ -12,6 +12,8 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 use tributary_store::{Error, Result};
 
+use crate::cuts::Cut;
+use crate::leaps::LEAST_LEAP;
 use crate::membership::Seating;
 use crate::shared::{Node, OVERHEAD_BYTES, Shared};
 use crate::{EntryId, GroupId, Log, LogWrite, format};
@@ -28,8 +30,7 @@ const ENTRIES_PER_READ: u64 = 16;
 pub struct LogState {
     pub term: u64,
     pub vote: u64,
-    /// A lower bound, which covers every membership entry but the last. A shard's is at most a tick
-    /// behind, since only what it has committed keeps a late replica from being [overwritten](crate::leaps).
+    /// A lower bound, which covers every membership entry but the last.
     pub commit: u64,
     /// The last entry that was discarded. The store holds it, flushed or as a staged snapshot.
     pub base: EntryId,
@@ -64,8 +65,6 @@ pub struct Storage {
     node: Arc<Node>,
     group: GroupId,
     state: LogState,
-    /// Whether the commit index is kept up on disk. What the sequencer loses is made up for.
-    keeps_commit: bool,
     initial_conf: ConfState,
     last_index: u64,
     /// Where each term starts, the first at or before the base.
@@ -76,6 +75,8 @@ pub struct Storage {
     /// Whether a follower's entries were not read, for lack of those.
     pub has_put_off: Cell<bool>,
     found: Found,
+    /// What the writes that it has returned drop from the log. They must go to the writer in the same turn.
+    pub cuts: Vec<Cut>,
 }
 
 /// What there was of a log when it was opened.
@@ -103,13 +104,13 @@ impl Storage {
         let mut storage = Self {
             last_index: node.log.last_index(group).unwrap_or(0).max(state.base.index),
             terms: vec![state.base],
-            keeps_commit: !replica.urgent,
             initial_conf: membership.conf_state(),
             recent: VecDeque::new(),
             recent_bytes: 0,
             reads_left: Cell::new(READS_PER_TURN),
             has_put_off: Cell::new(false),
             found: Found::Whole,
+            cuts: Vec::new(),
             node,
             group,
             state,
@@ -134,6 +135,10 @@ impl Storage {
             }
         }
         if mismatched {
+            // One that only stops short of the store has nothing more than that.
+            if storage.last_entry() > applied || storage.last_index >= applied.index {
+                storage.cut_after(storage.state.base.index, !replica.needs_snapshot(applied));
+            }
             storage.reset(applied);
         }
         if storage.state.term < applied.term {
@@ -224,9 +229,11 @@ impl Storage {
         if !state_matters && entries.is_empty() {
             return None;
         }
-        let state_matters = state_matters || self.keeps_commit && hard.commit > self.state.commit;
         if let Some(base) = snapshot {
             self.reset(base);
+        }
+        if let Some(first) = entries.first().filter(|first| first.index <= self.last_index) {
+            self.cut_after(first.index - 1, self.has_leapt(first.index - 1, hard.term));
         }
         self.append(&entries);
         (self.state.term, self.state.vote, self.state.commit) = (hard.term, hard.vote, hard.commit);
@@ -240,12 +247,30 @@ impl Storage {
         })
     }
 
-    /// The write for a commit that no later entries have taken to the disk. Nothing waits for it.
-    pub fn save_commit(&mut self, index: u64) -> Option<LogWrite> {
-        (self.keeps_commit && index > self.state.commit).then(|| {
-            self.state.commit = index;
-            self.state_write()
-        })
+    fn last_entry(&self) -> EntryId {
+        EntryId { term: self.term_at(self.last_index).unwrap_or(0), index: self.last_index }
+    }
+
+    /// For before the whole log is dropped in favour of the group's, which has `theirs`. Entries through
+    /// `committed` are in that too, or the replica has [stopped](crate::replica).
+    pub fn give_up_after(&mut self, committed: u64, theirs: EntryId) {
+        // One leader's entries are never replaced by its own.
+        let last = self.last_entry();
+        if last.term != theirs.term || last.index > theirs.index {
+            let kept = committed.max(self.state.base.index);
+            self.cut_after(kept, self.has_leapt(kept, theirs.term));
+        }
+    }
+
+    /// Whether the group may have made a [leap](crate::leaps) between our entry at `index` and `term`.
+    fn has_leapt(&self, index: u64, term: u64) -> bool {
+        self.term_at(index).is_none_or(|ours| ours + LEAST_LEAP <= term)
+    }
+
+    fn cut_after(&mut self, kept: u64, may_lose: bool) {
+        if kept < self.last_index {
+            self.cuts.push(Cut { group: self.group, base: self.state.base.index, kept, may_lose });
+        }
     }
 
     fn append(&mut self, entries: &[Entry]) {

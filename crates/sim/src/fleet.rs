@@ -67,6 +67,14 @@ pub struct Disk {
 }
 
 impl Disk {
+    /// The writes that its replicas have set aside in files of this kind, a line each.
+    pub fn writes_aside(&self, kind: &str) -> Vec<String> {
+        let lost = self.log.files_aside().into_iter().filter(|(name, _)| name.starts_with(kind));
+        let text: String =
+            lost.map(|(_, file)| String::from_utf8_lossy(&file).into_owned()).collect();
+        text.lines().map(String::from).collect()
+    }
+
     /// A copy of what is synced.
     pub fn image(&self) -> Disk {
         Disk { store: self.store.crash_image(), log: self.log.crash_image() }

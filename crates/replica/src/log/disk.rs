@@ -3,7 +3,8 @@
 //! A torn last write is dropped on opening. Damage anywhere else is an error. `files` tells the two
 //! apart, since the engine would take all of its newest file for the last write.
 
-use std::fs::File;
+use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -29,6 +30,7 @@ const SEAL_KEY: &[u8] = b"s";
 const PURGE_THRESHOLD: ReadableSize = ReadableSize::mb(256);
 /// For each group in turn, the index that it is applying or 0, in eight bytes.
 const APPLYING_FILE: &str = "applying";
+const ASIDE_DIR: &str = "set-aside";
 
 /// The Raft logs of all of a node's groups, in files that they share.
 pub struct DiskLog {
@@ -199,17 +201,21 @@ impl Log for DiskLog {
         self.engine.last_index(group.0.into())
     }
 
+    /// The engine looks up where entries are, and then reads them with no lock. [`Log::reclaim`] may
+    /// have moved them meanwhile, and deleted their file or given it to other entries. It unlists a file
+    /// first, so a read counts only if none was unlisted during it. A lock would make Raft wait for a
+    /// whole reclaiming, which can take seconds.
     fn read(&self, group: GroupId, indexes: Range<u64>, max_bytes: usize) -> Result<Vec<Entry>> {
-        let (mut entries, Range { start, end }) = (Vec::new(), indexes);
-        let (group, limit) = (group.0.into(), Some(max_bytes));
-        self.checked(self.engine.fetch_entries_to::<Entries>(
-            group,
-            start,
-            end,
-            limit,
-            &mut entries,
-        ))?;
-        Ok(entries)
+        let (group, limit, Range { start, end }) = (group.0.into(), Some(max_bytes), indexes);
+        let oldest_files = || in_use(&self.engine).map(|(oldest, _)| oldest);
+        loop {
+            let (before, mut entries) = (oldest_files(), Vec::new());
+            let read =
+                self.engine.fetch_entries_to::<Entries>(group, start, end, limit, &mut entries);
+            if oldest_files() == before {
+                return self.checked(read).map(|_| entries);
+            }
+        }
     }
 
     fn write(&self, writes: Vec<LogWrite>) -> Writing<'_> {
@@ -230,6 +236,28 @@ impl Log for DiskLog {
         files.note_progress(in_use(&self.engine))
     }
 
+    fn put_aside(&self, name: &str, contents: &[u8]) -> Result<()> {
+        let dir = self.dir.join(ASIDE_DIR);
+        durable::dir(&dir).and_then(|()| durable::replace(&dir.join(name), contents)).map_err(io)
+    }
+
+    fn aside(&self) -> Result<Vec<(String, u64)>> {
+        let describe = |file: std::io::Result<fs::DirEntry>| {
+            let file = file?;
+            let (name, metadata) = (file.file_name().to_string_lossy().into(), file.metadata()?);
+            Ok((metadata.modified()?, name, metadata.len()))
+        };
+        let listed = unless_gone(fs::read_dir(self.dir.join(ASIDE_DIR)))?;
+        let files = listed.into_iter().flatten().map(|file| unless_gone(describe(file)));
+        let mut files = files.filter_map(Result::transpose).collect::<Result<Vec<_>>>()?;
+        files.sort_unstable();
+        Ok(files.into_iter().map(|(_, name, bytes)| (name, bytes)).collect())
+    }
+
+    fn delete_aside(&self, name: &str) -> Result<()> {
+        unless_gone(fs::remove_file(self.dir.join(ASIDE_DIR).join(name))).map(drop)
+    }
+
     fn set_applying(&self, group: GroupId, index: Option<u64>) -> Result<()> {
         let note = index.unwrap_or(0).to_le_bytes();
         self.applying.write_all_at(&note, u64::from(group.0) * 8).map_err(io)
@@ -244,6 +272,14 @@ impl Log for DiskLog {
 
 fn in_use(engine: &Engine) -> InUse {
     [LogQueue::Append, LogQueue::Rewrite].map(|queue| engine.file_span(queue))
+}
+
+/// An operator may take away what has been set aside at any moment.
+fn unless_gone<T>(result: std::io::Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).map_err(io),
+    }
 }
 
 pub(super) fn io(error: std::io::Error) -> Error {

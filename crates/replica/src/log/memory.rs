@@ -22,6 +22,7 @@ pub struct MemoryLog(Arc<Mutex<Disk>>);
 struct Disk {
     cluster: Option<u64>,
     groups: BTreeMap<GroupId, GroupLog>,
+    aside: Vec<(String, Arc<[u8]>)>,
     fault: Option<Error>,
     latency: Duration,
 }
@@ -43,8 +44,14 @@ impl MemoryLog {
     /// Restart on it to simulate a crash, or keep it for later as an old disk.
     pub fn crash_image(&self) -> Self {
         let disk = self.0.lock();
-        let image = Disk { groups: disk.groups.clone(), fault: None, ..*disk };
+        let image =
+            Disk { groups: disk.groups.clone(), aside: disk.aside.clone(), fault: None, ..*disk };
         Self(Arc::new(Mutex::new(image)))
+    }
+
+    /// The files that have been [put aside](Log::put_aside), oldest first.
+    pub fn files_aside(&self) -> Vec<(String, Arc<[u8]>)> {
+        self.0.lock().aside.clone()
     }
 
     /// Makes every write fail from now on, or work again.
@@ -128,6 +135,23 @@ impl Log for MemoryLog {
     }
 
     fn reclaim(&self) -> Result<()> {
+        Ok(())
+    }
+
+    fn put_aside(&self, name: &str, contents: &[u8]) -> Result<()> {
+        self.delete_aside(name)?;
+        self.0.lock().aside.push((name.into(), contents.into()));
+        Ok(())
+    }
+
+    fn aside(&self) -> Result<Vec<(String, u64)>> {
+        Ok(self.files_aside().into_iter().map(|(name, file)| (name, file.len() as u64)).collect())
+    }
+
+    fn delete_aside(&self, name: &str) -> Result<()> {
+        let mut disk = self.0.lock();
+        disk.fault.clone().map_or(Ok(()), Err)?;
+        disk.aside.retain(|(other, _)| other != name);
         Ok(())
     }
 

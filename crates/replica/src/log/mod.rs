@@ -51,6 +51,14 @@ pub trait Log: Send + Sync + 'static {
     /// Gives the space of discarded entries back to the disk. It may block, beside a write.
     fn reclaim(&self) -> Result<()>;
 
+    /// Keeps a file beside the log, durably, in place of any of that name. It may block.
+    fn put_aside(&self, name: &str, contents: &[u8]) -> Result<()>;
+
+    /// The names and sizes of those files, oldest first.
+    fn aside(&self) -> Result<Vec<(String, u64)>>;
+
+    fn delete_aside(&self, name: &str) -> Result<()>;
+
     /// Notes which entry is being applied. The note outlives the process, but not a power loss.
     fn set_applying(&self, group: GroupId, index: Option<u64>) -> Result<()>;
 

@@ -9,7 +9,8 @@
 //! that it has committed. If a loss was accepted at one of them, it holds its whole log against that.
 //!
 //! Invariant: a replica that has committed an entry which its leader lacks stops its node, and keeps
-//! that entry. It may be the only copy of a write.
+//! that entry. It may be the only copy of a write. So may one whose commit it has forgotten, which it
+//! [sets aside](crate::cuts).
 
 use std::sync::atomic::Ordering::Relaxed;
 

@@ -30,7 +30,7 @@ use crate::shared::{Node, Shared, Waiter};
 use crate::snapshot::Applied;
 use crate::storage::Storage;
 use crate::wire::{Body, Envelope, Standing};
-use crate::{EntryId, Goal, LogWrite};
+use crate::{EntryId, Goal};
 
 /// For this many ticks after hearing from its leader, a follower helps nobody depose it. A leader
 /// steps down after as many without hearing from a majority.
@@ -61,6 +61,8 @@ pub struct Replica {
     trusted_since: Option<u64>,
     /// It is about to be erased, and only answers surveys.
     released: bool,
+    /// The committed entry that has released it, if one has.
+    release: EntryId,
     /// It has said farewell, and takes no further part.
     has_departed: bool,
     /// It has met a [`fork`], and must not be erased.
@@ -200,6 +202,7 @@ impl Replica {
             stuck_ticks: 0,
             trusted_since: None,
             released: false,
+            release: EntryId::default(),
             has_departed: false,
             has_stopped: false,
             farewells: Default::default(),
@@ -236,7 +239,6 @@ impl Replica {
         self.now += 1;
         self.group.applier.wake();
         self.publish_seats();
-        turn.writes.extend(self.raft.mut_store().save_commit(self.applied.entry.index));
         if self.has_departed {
             return;
         }
@@ -305,10 +307,13 @@ impl Replica {
         }
     }
 
-    /// The write that deletes the log.
-    pub fn erase(mut self) -> LogWrite {
+    /// Deletes the log.
+    pub fn erase(mut self, turn: &mut Turn) {
         self.node.notes.set_lost(self.group.id, false);
-        self.raft.mut_store().erase(self.recovery.newest)
+        let storage = self.raft.mut_store();
+        storage.give_up_after(self.applied.entry.index, self.release);
+        turn.writes.push(storage.erase(self.recovery.newest));
+        turn.cuts.append(&mut storage.cuts);
     }
 
     /// Every node that is thought to hold a replica. `None` until the group has been steered.

@@ -32,6 +32,7 @@ impl Replica {
         if self.raft.has_ready() {
             self.handle_ready(turn)?;
         }
+        turn.cuts.append(&mut self.raft.mut_store().cuts);
         self.end_bequest()?;
         self.attend_to_surveys(turn);
         self.campaign_if_due();
@@ -65,6 +66,7 @@ impl Replica {
         let (hard, snapshot) = (self.raft.raft.hard_state(), self.restoring.take());
         let base = snapshot.as_ref().map(|applied| applied.entry);
         let (entries, storage) = (ready.take_entries(), self.raft.mut_store());
+        base.into_iter().for_each(|base| storage.give_up_after(self.applied.entry.index, base));
         if let Some(write) = storage.save(&hard, base, entries, ready.committed_entries()) {
             turn.writes.push(write);
             let (turn, since) = (turn.number, self.now);

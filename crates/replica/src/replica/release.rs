@@ -100,7 +100,7 @@ impl Replica {
             && !self.owes_a_birth(births)
             && self.group.release()
         {
-            self.released = true;
+            (self.released, self.release) = (true, entry);
             self.step_down();
         }
     }

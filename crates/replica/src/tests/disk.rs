@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use raft::eraftpb::Entry;
 use rand::rngs::StdRng;
@@ -129,4 +130,62 @@ fn a_replica_on_real_files_restarts_and_catches_up() {
         }
         assert_eq!(snapshots, [0.0, 0.0, 0.0, 1.0, 0.0]);
     });
+}
+
+/// One group keeps a few old entries, as for a follower that lags. Another writes enough that they are moved.
+#[test]
+fn a_read_that_overlaps_a_reclaiming_finds_its_entries() {
+    const PURGES: usize = 6;
+    let (dir, (lagging, busy)) = (tempfile::tempdir().unwrap(), (GroupId(1), GroupId(2)));
+    let (log, mut next) = (DiskLog::open(dir.path()).unwrap(), 1);
+    let write = |group, index: u64, bytes, discard_through| {
+        let entries =
+            vec![Entry { index, term: 1, data: vec![7; bytes].into(), ..Entry::default() }];
+        drop(log.write(vec![LogWrite {
+            group,
+            clear: false,
+            discard_through,
+            entries,
+            state: None,
+        }]));
+    };
+    for first in (1..).step_by(20).take(PURGES) {
+        (first..first + 20).for_each(|index| write(lagging, index, 4096, Some(first - 1)));
+        for index in next..next + 70 {
+            write(busy, index, 4 << 20, Some(index - 1));
+        }
+        next += 70;
+        let is_done = AtomicBool::new(false);
+        let read = || {
+            while !is_done.load(SeqCst) {
+                assert_eq!(log.read(lagging, first..first + 20, 256 << 10).unwrap().len(), 20);
+            }
+        };
+        std::thread::scope(|scope| {
+            // More readers than cores, so that some are stopped in the middle.
+            (0..4 * std::thread::available_parallelism().unwrap().get())
+                .for_each(|_| _ = scope.spawn(read));
+            let reclaimed = log.reclaim();
+            is_done.store(true, SeqCst);
+            reclaimed.unwrap();
+        });
+    }
+    drop(log);
+    DiskLog::open(dir.path()).unwrap();
+}
+
+#[test]
+fn what_is_put_aside_is_found_again_and_may_be_taken_away() {
+    let dir = tempfile::tempdir().unwrap();
+    let log = DiskLog::open(dir.path()).unwrap();
+    assert_eq!(log.aside().unwrap(), []);
+    log.put_aside("lost-1.jsonl", b"a row").unwrap();
+    drop(log);
+    let log = DiskLog::open(dir.path()).unwrap();
+    assert_eq!(log.aside().unwrap(), [("lost-1.jsonl".into(), 5)]);
+    assert_eq!(std::fs::read(dir.path().join("set-aside/lost-1.jsonl")).unwrap(), b"a row");
+    std::fs::remove_dir_all(dir.path().join("set-aside")).unwrap();
+    log.delete_aside("lost-1.jsonl").unwrap();
+    log.put_aside("lost-2.jsonl", b"").unwrap();
+    assert_eq!(log.aside().unwrap().len(), 1);
 }

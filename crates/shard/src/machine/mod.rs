@@ -37,6 +37,7 @@ mod shape;
 mod split;
 mod status;
 mod transaction;
+mod transcript;
 mod undo;
 mod untold;
 
@@ -204,6 +205,13 @@ impl Machine for ShardMachine {
 
     fn read_ahead(&self, commands: &[Command]) {
         read_ahead::for_commands(commands, &self.state, &*self.shared.store);
+    }
+
+    fn scribe(&self) -> Option<tributary_replica::Scribe<Vec<Command>>> {
+        let shared = self.shared.clone();
+        Some(Box::new(move |entries, kept| {
+            transcript::transcribe(shared.status.load().catalog.clone(), entries, kept)
+        }))
     }
 
     fn seated(&mut self, voters: Vec<Address>) {

@@ -567,16 +567,17 @@ async fn two_histories_that_both_changed_the_catalog_are_kept_apart_until_an_ope
     stage.expect("SELECT count(*) FROM orders", "0").await;
 }
 
-/// The disks were not current, so a shard has gone on without what a node that was kept out had committed.
+/// The disks were not current, so a shard has gone on without a catalog that a node that was kept out had
+/// logged. That holds no row, so the node has nothing to stop for or to set aside.
 #[tokio::test(start_paused = true)]
-async fn a_resume_between_two_histories_stops_only_the_nodes_whose_entries_it_lost() {
+async fn a_resume_between_two_histories_stops_no_node_that_lost_no_write() {
     let stage = choose_between_two_histories(true).await;
     let fleet = &stage.fleet;
     sleep(LONG).await;
-    let [(stopped, why)] = &fleet.network.take_failures()[..] else { panic!("one is to stop") };
-    assert!(why.starts_with("group 1 went on without this node"), "{why}");
-    fleet.empty_disk((0..8).find(|node| fleet.address(*node) == *stopped).unwrap());
+    assert_eq!(fleet.network.take_failures(), []);
+    assert_eq!(stage.total("tributary_set_aside_files"), 0);
     boot_all(fleet).await;
+    fleet.check_consistent().unwrap();
     stage.expect("SELECT count(*) FROM orders", "0").await;
 }
 
