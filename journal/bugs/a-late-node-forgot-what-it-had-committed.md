@@ -6,12 +6,16 @@
 
 **Fix.** A replica [sets aside whatever it drops](#setting-aside-what-is-overwritten) from the end of its log, and rejoins (`replica/src/cuts.rs`).
 
-**First attempt.** A shard's commit index was saved with the next entries, or at the next tick if none came. That left a tenth of a second, and cost up to ten more syncs a second on each node. `bbb366f` is the last release that has it.
+**First attempt.** A shard's commit index was saved with the next entries, or at the next tick if none came. That left a tenth of a second, and cost up to ten more syncs a second on each node. The tick's
+write is gone; `bbb366f` is the last release that has it.
+
+We took out the other half too, and put it back. Without it a crash forgot up to 32 MiB of commits. Replicas of a second `resume` that restarted beside one of the first could then be overwritten, where they had stopped, and every snapshot
+after a crash first had to transcribe all that. It costs no sync.
 
 **Test.** `crates/sim/tests/sim/resumes.rs`: `a_late_log_is_kept_for_a_write_that_was_acknowledged_just_as_the_power_failed`, as a voter and as a spare, and `a_late_log_is_set_aside_though_the_others_have_discarded_theirs`.
 
 The test of two histories in `histories.rs` had passed only through this bug. It ran `resume` on old disks to read a message, and a shard lost a committed entry by that. It now only asks, and
-`a_resume_between_two_histories_stops_no_node_that_lost_no_write` has the old story. The entry is only a catalog, for which a node stopped while the first attempt was in place.
+`a_resume_between_two_histories_stops_only_the_nodes_whose_entries_it_lost` has the old story.
 
 ## Why the replica cannot tell
 
@@ -48,5 +52,4 @@ the store. Those are never deleted, and a node stops if they reach 1 GiB. The ot
 
 Under `--accept-data-loss` a replica with a longer log still stops. The operator has then said that disks are bad, and a directory that can be started is worth more than a transcript.
 
-**Cost.** Nothing on a write's path, and fewer syncs than before. A node that takes a snapshot after a crash first transcribes what it had logged since its store's last flush, about 32 MiB at most, and its other logs wait meanwhile.
-After a `resume` on old disks, a late node now stops less often, and sets aside more.
+**Cost.** Nothing on a write's path, and fewer syncs than before. While a transcript is written, the node's other logs wait.

@@ -2,7 +2,7 @@
 //!
 //! Raft drops only entries that were never committed, as long as disks keep what they were given. After an
 //! operator's word that old disks were current, it may drop the only copy of an acknowledged write, and
-//! the replica cannot tell: a crash makes it forget what was committed. So it keeps whatever it drops.
+//! the replica cannot tell: it may not know that its last entries were committed. So it keeps whatever it drops.
 //!
 //! Entries mean something only to their machine, and only in one release. So they are kept as its
 //! [transcript](crate::Machine::scribe), which an operator can read with no tool.

@@ -30,7 +30,8 @@ const ENTRIES_PER_READ: u64 = 16;
 pub struct LogState {
     pub term: u64,
     pub vote: u64,
-    /// A lower bound, which covers every membership entry but the last.
+    /// A lower bound, which covers every membership entry but the last. A shard's is saved with each
+    /// write of entries. So little is ever [set aside](crate::cuts), and a replica of another history stops.
     pub commit: u64,
     /// The last entry that was discarded. The store holds it, flushed or as a staged snapshot.
     pub base: EntryId,
@@ -65,6 +66,8 @@ pub struct Storage {
     node: Arc<Node>,
     group: GroupId,
     state: LogState,
+    /// Whether the commit index goes to the disk with entries. What the sequencer loses is made up for.
+    keeps_commit: bool,
     initial_conf: ConfState,
     last_index: u64,
     /// Where each term starts, the first at or before the base.
@@ -104,6 +107,7 @@ impl Storage {
         let mut storage = Self {
             last_index: node.log.last_index(group).unwrap_or(0).max(state.base.index),
             terms: vec![state.base],
+            keeps_commit: !replica.urgent,
             initial_conf: membership.conf_state(),
             recent: VecDeque::new(),
             recent_bytes: 0,
@@ -229,6 +233,7 @@ impl Storage {
         if !state_matters && entries.is_empty() {
             return None;
         }
+        let state_matters = state_matters || self.keeps_commit && hard.commit > self.state.commit;
         if let Some(base) = snapshot {
             self.reset(base);
         }
