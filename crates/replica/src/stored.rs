@@ -1,7 +1,7 @@
 //! What replicas keep in the log and the store, for whoever converts a data directory.
 
 pub use crate::apply::own_keys::{Manifest, Record};
-pub use crate::format::{encode, encode_under};
+pub use crate::format::{decode, decode_commands, encode, encode_under};
 pub use crate::leaps::Leap;
 pub use crate::notes::Losses;
 use crate::notes::Notes;

@@ -105,7 +105,9 @@ impl DataDir {
         }
         tracing::info!(from = format, to = FORMAT, "converting the data directory");
         self.label.migrating().write(&self.path)?;
-        migration.carry_out(store, log).await.with_context(|| format!("cannot convert {path}"))?;
+        let failed = || format!("cannot convert {path}");
+        store.abridge_long_keys().with_context(failed)?;
+        migration.carry_out(store, log).await.with_context(failed)?;
         Label::new(&self.peer).write(&self.path)?;
         tracing::info!(took = ?started.elapsed(), "converted the data directory");
         Ok(())

@@ -41,7 +41,7 @@ const REMEMBERED_SWAPS: usize = 256;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Counters {
     clock: ClusterTime,
-    /// The size of all frames ever made.
+    /// The size of the frames since the last mark. Unlike a running total, it forgets how older ones were encoded.
     bytes: u64,
     checkpoint: Epoch,
 }
@@ -51,6 +51,7 @@ pub struct Counters {
 pub struct Mark {
     epoch: Epoch,
     time: ClusterTime,
+    /// The size of the frames since the mark before.
     bytes: u64,
     /// What the shards' horizons would be, where that differs from the mark before.
     floors: Vec<(ShardId, Position)>,
@@ -163,10 +164,12 @@ impl Ledger {
     /// How far the horizon may move: past what is older than `retention` and not `needed` by an
     /// index, and past whatever exceeds `limit` bytes and is not still in use.
     pub fn next_horizon(&self, needed: Epoch, retention: Duration, limit: u64) -> Epoch {
+        let mut later = self.counters.bytes + self.marks.iter().map(|it| it.bytes).sum::<u64>();
         let expendable = |mark: &&Mark| {
+            later -= mark.bytes;
             let unwanted = mark.time + retention <= self.counters.clock && mark.epoch <= needed;
             let is_recent = mark.time + LEAST_RETENTION > self.counters.clock;
-            unwanted || !is_recent && self.counters.bytes - mark.bytes > limit
+            unwanted || !is_recent && later > limit
         };
         let passed = self.marks.iter().take(MARKS_PER_STEP).take_while(expendable);
         passed.last().map_or(self.state.horizon, |mark| mark.epoch)
@@ -444,7 +447,7 @@ impl Ledger {
         }
         floors.retain(|shard, floor| *floor > self.floors.get(shard).copied().unwrap_or_default());
         self.floors.extend(&floors);
-        let Counters { clock: time, bytes, .. } = self.counters;
+        let (time, bytes) = (self.counters.clock, std::mem::take(&mut self.counters.bytes));
         let mark =
             Mark { epoch: self.state.epoch, time, bytes, floors: floors.into_iter().collect() };
         Kind::Mark.put(batch, mark.epoch.0, &mark);

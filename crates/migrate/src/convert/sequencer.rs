@@ -66,7 +66,11 @@ pub struct Sequencer {
 impl Converter for Sequencer {
     fn record(&mut self, suffix: &[u8], stored: &[u8]) -> Result<Option<Vec<u8>>> {
         let converted = match suffix.first().copied().unwrap_or_default() {
-            kind::COUNTERS => recode::<old::Counters, Counters>(stored)?,
+            // These sizes were running totals. The frames so far are now let go by their age alone.
+            kind::COUNTERS => {
+                encode(&by_name::<Counters>(&old::Counters { bytes: 0, ..decode(stored)? })?)?
+            }
+            kind::MARK => encode(&by_name::<Mark>(&old::Mark { bytes: 0, ..decode(stored)? })?)?,
             kind::CHECKPOINT => {
                 let checkpoint: old::State = v8::grown(stored)?;
                 (self.checkpoint, self.is_marked) =
@@ -75,7 +79,6 @@ impl Converter for Sequencer {
                 encode(&state(checkpoint)?)?
             }
             kind::FRAME => encode(&self.frame(decode(stored)?)?)?,
-            kind::MARK => recode::<old::Mark, Mark>(stored)?,
             kind::TRANSACTION => {
                 let mut open: old::Open = decode(stored)?;
                 let stake = open.stake.take().map(|it| self.stake(it)).transpose()?;

@@ -55,11 +55,15 @@ impl Disk {
     /// The log of `tests/stages/RELEASE`, beside each of its stores, oldest first.
     pub fn stages(release: &str) -> [Disk; 3] {
         let dir = tempfile::tempdir().unwrap();
-        let tar = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/stages/{release}.tar.xz"));
-        assert!(Command::new("tar").arg("-xf").arg(tar).current_dir(&dir).status().unwrap().success());
+        let tar =
+            Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/stages/{release}.tar.xz"));
+        assert!(
+            Command::new("tar").arg("-xf").arg(tar).current_dir(&dir).status().unwrap().success()
+        );
         let log = DiskLog::open(&dir.path().join("raft")).unwrap();
         [0, 1, 2].map(|stage| {
-            let store = RocksStore::open(&dir.path().join(format!("store{stage}")), 8 << 20).unwrap();
+            let store =
+                RocksStore::open(&dir.path().join(format!("store{stage}")), 8 << 20).unwrap();
             Disk::copy_of(&store, &log)
         })
     }
@@ -94,7 +98,10 @@ impl Disk {
     }
 
     pub async fn migrate(&self) -> Result<()> {
-        Migration::plan(&*self.store, &self.log, 8).unwrap().carry_out(&*self.store, &self.log).await
+        Migration::plan(&*self.store, &self.log, 8)
+            .unwrap()
+            .carry_out(&*self.store, &self.log)
+            .await
     }
 
     pub fn migrated(self) -> Disk {
@@ -116,7 +123,9 @@ impl Disk {
     pub fn catch_up_with(&self, other: &Disk) -> usize {
         let due = |group, after: u64| {
             let wanted = after + 1..=other.applied(group).index;
-            let due = Vec::from_iter(entries(&self.log, group).into_iter().filter(|it| wanted.contains(&it.index)));
+            let due = Vec::from_iter(
+                entries(&self.log, group).into_iter().filter(|it| wanted.contains(&it.index)),
+            );
             assert_eq!(due.len(), wanted.count(), "the log has lost entries that the store lacks");
             due
         };
@@ -139,7 +148,9 @@ impl Disk {
                 let (rules, commands) = decode_commands(&data).unwrap();
                 count += commands.len();
                 let id = EntryId { term, index };
-                self.write(|batch| _ = rules.govern(|| machine.apply(id, commands, batch).unwrap()));
+                self.write(|batch| {
+                    _ = rules.govern(|| machine.apply(id, commands, batch).unwrap())
+                });
                 machine.written(id);
             }
         }

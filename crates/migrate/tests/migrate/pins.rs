@@ -25,7 +25,9 @@ fn samples<T: DeserializeOwned>() -> Vec<T> {
 }
 
 #[track_caller]
-fn converts<Old: Serialize + DeserializeOwned, New: DeserializeOwned>(is_by_name: impl Fn(&Old) -> bool) {
+fn converts<Old: Serialize + DeserializeOwned, New: DeserializeOwned>(
+    is_by_name: impl Fn(&Old) -> bool,
+) {
     samples().iter().filter(|it| is_by_name(it)).for_each(|it| _ = by_name::<New>(it).unwrap());
 }
 
@@ -54,7 +56,9 @@ fn every_variant_of_what_the_sequencer_stores_converts() {
 fn every_variant_of_what_a_shard_stores_converts() {
     fn put<T: Serialize + DeserializeOwned>(disk: &Disk, tag: u8) {
         let keys = (0_u32..).map(|id| GroupId(1).key(&[&[tag][..], &id.to_be_bytes()].concat()));
-        disk.write(|batch| keys.zip(samples::<T>()).for_each(|(key, it)| batch.put(key, encode(&it))));
+        disk.write(|batch| {
+            keys.zip(samples::<T>()).for_each(|(key, it)| batch.put(key, encode(&it)))
+        });
     }
     let disk = Disk { store: MemoryStore::new().into(), log: MemoryLog::new() };
     put::<(u32, Option<shard::Progress>)>(&disk, tag::PATCH);
@@ -63,7 +67,13 @@ fn every_variant_of_what_a_shard_stores_converts() {
     let data = encode(&(VERSION, samples::<shard::Command>())).into();
     let entries = vec![raft::eraftpb::Entry { term: 1, index: 1, data, ..Default::default() }];
     let state = Some(encode(&(VERSION, replica::LogState::default())));
-    disk.write_log(LogWrite { group: GroupId(1), clear: true, discard_through: None, entries, state });
+    disk.write_log(LogWrite {
+        group: GroupId(1),
+        clear: true,
+        discard_through: None,
+        entries,
+        state,
+    });
     disk.migrated();
 }
 

@@ -45,8 +45,13 @@ impl Sampler {
     pub fn shapes(&self) -> String {
         let mut lines = BTreeMap::<String, Vec<String>>::new();
         for ((owner, variant), fields) in &self.shapes {
-            let Some((name, _)) = owner.strip_prefix("tributary_").and_then(|it| it.split_once("::")) else { continue };
-            let field = |(name, ty): &(&str, &str)| format!("{name} {}", short(ty)).trim().to_owned();
+            let Some((name, _)) =
+                owner.strip_prefix("tributary_").and_then(|it| it.split_once("::"))
+            else {
+                continue;
+            };
+            let field =
+                |(name, ty): &(&str, &str)| format!("{name} {}", short(ty)).trim().to_owned();
             let fields = Vec::from_iter(fields.values().map(field)).join(", ");
             lines.entry(format!("{name} {}", short(owner))).or_default().push(match variant {
                 Some((_, variant)) if fields.is_empty() => variant.to_string(),
@@ -103,7 +108,10 @@ impl Fields<'_> {
 impl<'de> SeqAccess<'de> for Fields<'_> {
     type Error = Error;
 
-    fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, Error> {
+    fn next_element_seed<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, Error> {
         (self.next < self.end).then(|| self.value(seed)).transpose()
     }
 }
@@ -111,7 +119,10 @@ impl<'de> SeqAccess<'de> for Fields<'_> {
 impl<'de> MapAccess<'de> for Fields<'_> {
     type Error = Error;
 
-    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, Error> {
+    fn next_key_seed<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, Error> {
         let key = || match self.names.get(self.next % self.count.max(1)) {
             Some(name) => seed.deserialize(name.into_deserializer()),
             None => seed.deserialize(&mut *self.sampler),
@@ -151,7 +162,11 @@ impl<'de> VariantAccess<'de> for Variant<'_> {
         visitor.visit_seq(self.0.fields(self.1, &[], count))
     }
 
-    fn struct_variant<V: Visitor<'de>>(self, names: &'static [&'static str], visitor: V) -> Result<V::Value, Error> {
+    fn struct_variant<V: Visitor<'de>>(
+        self,
+        names: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, Error> {
         visitor.visit_map(self.0.fields(self.1, names, names.len()))
     }
 }
@@ -195,27 +210,51 @@ impl<'de> Deserializer<'de> for &mut Sampler {
         visitor.visit_map(self.fields(ELSEWHERE, &[], count.into()))
     }
 
-    fn deserialize_tuple<V: Visitor<'de>>(self, count: usize, visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_tuple<V: Visitor<'de>>(
+        self,
+        count: usize,
+        visitor: V,
+    ) -> Result<V::Value, Error> {
         visitor.visit_seq(self.fields(ELSEWHERE, &[], count))
     }
 
-    fn deserialize_tuple_struct<V: Visitor<'de>>(self, _: &str, count: usize, visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_tuple_struct<V: Visitor<'de>>(
+        self,
+        _: &str,
+        count: usize,
+        visitor: V,
+    ) -> Result<V::Value, Error> {
         visitor.visit_seq(self.fields((type_name::<V::Value>(), None), &[], count))
     }
 
-    fn deserialize_newtype_struct<V: Visitor<'de>>(self, name: &'static str, visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_newtype_struct<V: Visitor<'de>>(
+        self,
+        name: &'static str,
+        visitor: V,
+    ) -> Result<V::Value, Error> {
         self.deserialize_tuple_struct(name, 1, visitor)
     }
 
-    fn deserialize_struct<V: Visitor<'de>>(self, _: &str, names: &'static [&'static str], visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_struct<V: Visitor<'de>>(
+        self,
+        _: &str,
+        names: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, Error> {
         visitor.visit_map(self.fields((type_name::<V::Value>(), None), names, names.len()))
     }
 
     /// No enum's first variant holds that enum.
-    fn deserialize_enum<V: Visitor<'de>>(self, _: &str, names: &'static [&'static str], visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_enum<V: Visitor<'de>>(
+        self,
+        _: &str,
+        names: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, Error> {
         let place = |at: usize| (type_name::<V::Value>(), Some((at, names[at])));
         (0..names.len()).for_each(|at| _ = self.shapes.entry(place(at)).or_default());
-        let at = if self.spend() { self.turn((type_name::<V::Value>(), None), names.len()) } else { 0 };
+        let at =
+            if self.spend() { self.turn((type_name::<V::Value>(), None), names.len()) } else { 0 };
         visitor.visit_enum(Variant(self, place(at)))
     }
 }

@@ -96,7 +96,8 @@ fn rows_are_neither_read_nor_written() {
 
 /// Stages the group's own state in `donor` as a snapshot, a few keys to a chunk.
 fn stage(disk: &Disk, donor: &Disk, group: GroupId) {
-    let state = pairs(&*donor.store).into_iter().filter(|(key, _)| key.starts_with(&group.key(&[])));
+    let state =
+        pairs(&*donor.store).into_iter().filter(|(key, _)| key.starts_with(&group.key(&[])));
     let state = Vec::from_iter(state);
     let record = donor.store.get(&own_key(group, own::RECORD)).unwrap().unwrap();
     let Ok(Record::Applied(applied)) = decode(&record) else { panic!("it has a state") };
@@ -109,7 +110,8 @@ fn stage(disk: &Disk, donor: &Disk, group: GroupId) {
             }
             batch.put(own_key(group, &[own::CHUNKS, &number.to_be_bytes()].concat()), packed);
         }
-        let manifest = Manifest { applied: Applied::clone(&applied), chunks: state.len().div_ceil(5) as u32 };
+        let manifest =
+            Manifest { applied: Applied::clone(&applied), chunks: state.len().div_ceil(5) as u32 };
         batch.put(own_key(group, own::MANIFEST), encode(&manifest));
     });
 }
@@ -129,7 +131,9 @@ fn a_snapshot_that_was_being_copied_is_converted_with_the_log_that_follows_it() 
         let staged = Pairs::from_iter(chunks.flat_map(|it| unpack(it).unwrap()));
         assert_same(&staged, &under(&donor, &group.key(&[])));
         assert!(under(&disk, &group.key(&[])).is_empty());
-        let tail = |disk: &Disk| disk.log.read(group, donor.applied(group).index + 1..u64::MAX, usize::MAX);
+        let tail = |disk: &Disk| {
+            disk.log.read(group, donor.applied(group).index + 1..u64::MAX, usize::MAX)
+        };
         assert!(tail(&disk) == tail(&donor));
     }
 }
@@ -139,7 +143,8 @@ fn a_snapshot_that_was_being_copied_is_converted_with_the_log_that_follows_it() 
 fn a_log_that_ends_before_its_store_does_not_stop_a_migration() {
     let [.., disk] = Disk::stages("bbb366f");
     for group in [SEQUENCER, SHARD] {
-        let (entries, state) = (disk.log.read(group, 1..20, usize::MAX).unwrap(), disk.log.state(group));
+        let (entries, state) =
+            (disk.log.read(group, 1..20, usize::MAX).unwrap(), disk.log.state(group));
         disk.write_log(LogWrite { group, clear: true, discard_through: None, entries, state });
     }
     let disk = disk.migrated();

@@ -2,6 +2,7 @@
 //!
 //! Invariant: every expected answer is one that a released build gave on those disks.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -49,12 +50,15 @@ pub struct Fixture {
     postgres: Option<Postgres>,
     source: PathBuf,
     is_secure: bool,
+    _turn: File,
 }
 
 impl Fixture {
-    /// No two tests may have the same one, since its ports are fixed.
+    /// Tests that want the same one take turns, since its ports are fixed.
     pub fn unpack(name: &str) -> Fixture {
         let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures").join(name);
+        let turn = File::open(source.join("disks.tar.xz")).unwrap();
+        turn.lock().unwrap();
         let dir = TempDir::new().unwrap();
         let mut tar = Command::new("tar");
         tar.args(["--transform=s,^cluster,.,", "-xf"]).arg(source.join("disks.tar.xz"));
@@ -62,7 +66,7 @@ impl Fixture {
         let cluster = Cluster::found_in(dir);
         let data = Some(cluster.dir().join("postgres")).filter(|data| data.exists());
         let postgres = data.map(|it| Postgres::start_on(&it, cluster.port(0) + POSTGRES_OFFSET));
-        Fixture { cluster, postgres, source, is_secure: false }
+        Fixture { cluster, postgres, source, is_secure: false, _turn: turn }
     }
 
     /// Starts it twice, compares all that it holds each time, and then writes to it.
@@ -77,7 +81,7 @@ impl Fixture {
         self.replay(self.cluster.nodes() - 1, "afterwards.txt");
     }
 
-    fn replay(&self, node: usize, name: &str) {
+    pub fn replay(&self, node: usize, name: &str) {
         for exchange in transcript(&self.source.join(name)) {
             let hits = || self.cluster.metric(node, "tributary_cache_hits_total");
             let before = (exchange.prompt == "cached" && !self.is_secure).then(hits);

@@ -22,3 +22,4 @@ mod raw;
 mod restart;
 mod security;
 mod transfer;
+mod upgrades;

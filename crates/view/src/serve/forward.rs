@@ -127,9 +127,8 @@ impl Forwarder {
         out: &mut BytesMut,
     ) -> Option<SqlResult<Answer>> {
         let (owner, ask) = (self.other_owner(request, key)?, self.question(request, key, epoch));
-        let response = self.keeping.host.call(&owner, ask, LAST_PATIENCE).await.ok()?;
+        let reply = self.keeping.host.call(&owner, ask, LAST_PATIENCE).await.ok()??;
         let reads = self.keeping.policy.estimate(key.hash);
-        let reply = on_epoch(response, request, epoch)?;
         Some(reply.map(|reply| self.accept(request, key, reply, reads, out)))
     }
 
@@ -224,19 +223,12 @@ impl Forwarder {
             }
             () = stalled => Err(Unheard),
         };
-        let reply = reply.map(|response| on_epoch(response, request, epoch));
         if let Ok(Some(Ok(Reply { was_resident: true, .. }))) = reply {
             health.answered(sent.elapsed());
         }
         self.unanswered.add(u64::from(reply.as_ref().map_or(true, is_declined)));
         reply
     }
-}
-
-/// An owner of an earlier release takes a snapshot's epoch for a lower bound.
-fn on_epoch(response: Response, request: &Request, epoch: Epoch) -> Response {
-    let is_off = |reply: &Reply| request.is_exact() && reply.served.epoch != epoch;
-    response.filter(|reply| !reply.as_ref().is_ok_and(is_off))
 }
 
 /// Answers the reads that other nodes forward to this one.
