@@ -27,17 +27,25 @@ use crate::v8::{self, sequencer as old};
 pub const GROUP: GroupId = GroupId(0);
 
 /// One version of the catalog, in both forms.
-#[derive(Default)]
 struct Version {
     old: v8::Catalog,
     new: Arc<Catalog>,
 }
 
+/// That of a sequencer which has stored nothing.
+impl Default for Version {
+    fn default() -> Version {
+        let tables = [(v8::LOCKS, Arc::new(v8::Table::of_locks()))].into();
+        Version { old: v8::Catalog { tables, ..Default::default() }, new: Arc::default() }
+    }
+}
+
 impl Version {
     fn of(old: v8::Catalog) -> Result<Version> {
-        // A sequencer that has stored nothing has the default one, on any replica and in any release.
-        let new = if old.version == 0 { Catalog::default() } else { catalog(&old)? };
-        Ok(Version { old, new: Arc::new(new) })
+        match old.version {
+            0 => Ok(Version::default()),
+            _ => Ok(Version { new: Arc::new(catalog(&old)?), old }),
+        }
     }
 
     /// The version that `delta` leads to, and the converted delta.

@@ -22,6 +22,9 @@ const NOTES: u32 = u32::MAX - 20;
 
 pub type Pairs = BTreeMap<Bytes, Bytes>;
 
+/// Its record, and its entries.
+type GroupLog = (Option<Vec<u8>>, Vec<Entry>);
+
 pub struct Disk {
     pub store: Arc<MemoryStore>,
     pub log: MemoryLog,
@@ -92,7 +95,7 @@ impl Disk {
         self.log.write(vec![write]).now_or_never().unwrap().unwrap();
     }
 
-    pub fn contents(&self) -> (Pairs, Vec<(Option<Vec<u8>>, Vec<Entry>)>) {
+    pub fn contents(&self) -> (Pairs, Vec<GroupLog>) {
         let of = |group| (self.log.state(group), entries(&self.log, group));
         (pairs(&*self.store), self.log.groups().into_iter().map(of).collect())
     }
