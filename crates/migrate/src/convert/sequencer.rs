@@ -27,17 +27,25 @@ use crate::v8::{self, sequencer as old};
 pub const GROUP: GroupId = GroupId(0);
 
 /// One version of the catalog, in both forms.
-#[derive(Default)]
 struct Version {
     old: v8::Catalog,
     new: Arc<Catalog>,
 }
 
+/// That of a sequencer which has stored nothing.
+impl Default for Version {
+    fn default() -> Version {
+        let tables = [(v8::LOCKS, Arc::new(v8::Table::of_locks()))].into();
+        Version { old: v8::Catalog { tables, ..Default::default() }, new: Arc::default() }
+    }
+}
+
 impl Version {
     fn of(old: v8::Catalog) -> Result<Version> {
-        // A sequencer that has stored nothing has the default one, on any replica and in any release.
-        let new = if old.version == 0 { Catalog::default() } else { catalog(&old)? };
-        Ok(Version { old, new: Arc::new(new) })
+        match old.version {
+            0 => Ok(Version::default()),
+            _ => Ok(Version { new: Arc::new(catalog(&old)?), old }),
+        }
     }
 
     /// The version that `delta` leads to, and the converted delta.
@@ -66,7 +74,11 @@ pub struct Sequencer {
 impl Converter for Sequencer {
     fn record(&mut self, suffix: &[u8], stored: &[u8]) -> Result<Option<Vec<u8>>> {
         let converted = match suffix.first().copied().unwrap_or_default() {
-            kind::COUNTERS => recode::<old::Counters, Counters>(stored)?,
+            // These sizes were running totals. The frames so far are now let go by their age alone.
+            kind::COUNTERS => {
+                encode(&by_name::<Counters>(&old::Counters { bytes: 0, ..decode(stored)? })?)?
+            }
+            kind::MARK => encode(&by_name::<Mark>(&old::Mark { bytes: 0, ..decode(stored)? })?)?,
             kind::CHECKPOINT => {
                 let checkpoint: old::State = v8::grown(stored)?;
                 (self.checkpoint, self.is_marked) =
@@ -75,7 +87,6 @@ impl Converter for Sequencer {
                 encode(&state(checkpoint)?)?
             }
             kind::FRAME => encode(&self.frame(decode(stored)?)?)?,
-            kind::MARK => recode::<old::Mark, Mark>(stored)?,
             kind::TRANSACTION => {
                 let mut open: old::Open = decode(stored)?;
                 let stake = open.stake.take().map(|it| self.stake(it)).transpose()?;
