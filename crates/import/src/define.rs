@@ -176,13 +176,14 @@ impl Definer<'_> {
         chosen.is_some_and(|chosen| chosen.strip_prefix("public.") == Some(name))
     }
 
-    /// Adds the owners of sequences, and defaults. `made` is from [`Definer::create_sequences`].
+    /// Adds the owners of sequences, and returns the defaults, which may name what is still to be made.
+    /// `made` is from [`Definer::create_sequences`].
     pub async fn complete_columns(
         &mut self,
         tables: &[Table],
         sequences: &[Sequence],
         mut made: BTreeSet<String>,
-    ) -> Result<()> {
+    ) -> Result<Vec<Definition>> {
         for sequence @ Sequence { name, owner, is_identity, .. } in sequences {
             let is_owner = |it: &Table| owner.as_ref().is_some_and(|(table, _)| *table == it.name);
             if *is_identity && self.has_its_name(sequence).await {
@@ -194,6 +195,7 @@ impl Definer<'_> {
                 self.offer(format!("owner of sequence {name}"), &own).await?;
             }
         }
+        let mut defaults = Vec::new();
         for Table { name: table, columns, .. } in tables {
             for column @ Column { name, ty, default, .. } in columns {
                 let Some(default) = default.as_ref().filter(|_| !column.is_generated) else {
@@ -211,10 +213,11 @@ impl Definer<'_> {
                 let default = literal.filter(|it| it.starts_with('\'')).unwrap_or(default);
                 let alter =
                     format!("ALTER TABLE {table} ALTER COLUMN {name} SET DEFAULT {default}");
-                self.offer(format!("default of {table}.{name}"), &alter).await?;
+                defaults
+                    .push(Definition { what: format!("default of {table}.{name}"), sql: alter });
             }
         }
-        Ok(())
+        Ok(defaults)
     }
 
     /// What was refused is offered again while others are taken, since a view may need a later one.

@@ -65,8 +65,6 @@ pub async fn import(
     for lane in lanes {
         lane.target.batch_execute("SET tributary.copy_in_batches = on").await?;
     }
-    // Defaults are set before the views and indexes that they may name.
-    target.batch_execute("SET check_function_bodies = off").await?;
     source::share_snapshot(lanes, schema).await?;
     let tables = source::tables(source, schema).await?;
     let sequences = source::sequences(source, schema).await?;
@@ -102,8 +100,9 @@ pub async fn import(
     let tables = definer.create_tables(tables, &sequences).await?;
     let counts = rows::copy(lanes, spare.as_ref(), &tables, progress).await;
     let tables = definer.keep_copied(tables, counts).await?;
-    definer.complete_columns(&tables, &sequences, made).await?;
-    definer.add(source::definitions(source, schema).await?).await?;
+    let mut definitions = definer.complete_columns(&tables, &sequences, made).await?;
+    definitions.extend(source::definitions(source, schema).await?);
+    definer.add(definitions).await?;
     definer.report.omissions.extend(source::unportable(source, schema).await?);
     Ok(definer.report)
 }

@@ -255,8 +255,11 @@ impl<'a> Ambience<'a> {
     }
 
     /// What the system relations and their functions describe: nothing that may yet be taken back.
-    fn shown_catalog(&self) -> &Catalog {
-        self.shown.get_or_init(|| Box::new(tributary_system::without_unfinished(self.catalog)))
+    fn shown_catalog(&self) -> SqlResult<tributary_system::Viewpoint<'_>> {
+        let catalog =
+            self.shown.get_or_init(|| Box::new(tributary_system::without_unfinished(self.catalog)));
+        let path = self.environment.call(AmbientCall::CurrentSetting, &["search_path".into()])?;
+        Ok(tributary_system::Viewpoint::under(catalog, path.as_str().unwrap_or_default()))
     }
 
     pub fn into_tape(self) -> Tape {
@@ -478,13 +481,8 @@ impl World for Ambience<'_> {
     fn call(&self, call: AmbientCall, args: &[Value]) -> SqlResult<Value> {
         match (call, args) {
             (AmbientCall::Now, _) => return Ok(self.now.clone()),
-            // As an earlier release bound it, without the path.
-            (AmbientCall::Catalog(CatalogCall::CurrentSchemas), [with_implicit]) => {
-                let path = self.call(AmbientCall::CurrentSetting, &["search_path".into()])?;
-                return self.call(call, &[with_implicit.clone(), path]);
-            }
             (AmbientCall::Catalog(call), _) => {
-                return tributary_system::call(call, args, self.shown_catalog());
+                return tributary_system::call(call, args, &self.shown_catalog()?);
             }
             (AmbientCall::StatementTimestamp, _) => {
                 let started = &mut self.state.lock().tape.started;
@@ -520,7 +518,7 @@ impl World for Ambience<'_> {
         match cluster {
             Some(rows) => Ok(rows),
             None if name == "pg_catalog.pg_settings" => Ok(self.environment.settings()),
-            None => tributary_system::rows(name, self.shown_catalog()),
+            None => tributary_system::rows(name, &self.shown_catalog()?),
         }
     }
 }

@@ -13,7 +13,7 @@ use tributary_value::{Enum, Expr, SqlResult, Type, Value};
 use crate::tagged::always_tagged;
 use crate::{
     Addition, Doubts, Field, Input, Lease, LeaseId, Map, NotedLoss, Plan, Query, Reference,
-    Restoring, Resumption, Role, Source, Texts, Upstream,
+    Restoring, Resumption, Role, Source, Sql, Texts, Upstream,
 };
 
 /// The only database, unless a PostgreSQL is followed.
@@ -104,6 +104,19 @@ impl Catalog {
     /// It goes through all the caches.
     pub fn cache_named(&self, name: &str) -> Option<&Arc<Cache>> {
         self.caches.values().find(|cache| cache.name == name)
+    }
+
+    /// Their names, each after those of the views that it reads.
+    pub fn views_in_order(&self) -> Vec<String> {
+        let mut waiting = BTreeSet::from_iter(self.views.keys());
+        let (mut path, mut ordered) = (Vec::new(), Vec::new());
+        while let Some(name) = path.pop().or_else(|| waiting.pop_first()) {
+            match self.views[name].views.iter().find_map(|it| waiting.take(it)) {
+                Some(read) => path.extend([name, read]),
+                None => ordered.push(name.clone()),
+            }
+        }
+        ordered
     }
 
     /// It goes through all the sequences.
@@ -321,7 +334,7 @@ pub struct Cache {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct View {
     pub name: String,
-    pub sql: String,
+    pub sql: Sql,
     pub query: Query,
     /// The views that its text names.
     pub views: BTreeSet<String>,

@@ -12,9 +12,9 @@ use tributary_value::Enum;
 use crate::map::Edits;
 use crate::tagged::always_tagged;
 use crate::{
-    Addition, Cache, CacheId, Catalog, Constraint, Declaration, DefaultText, Doubts, IndexText,
-    Lease, LeaseId, NotedLoss, Restoring, Role, Sequence, SequenceId, Source, SourceId, Table,
-    TableId, Texts, Upstream, View,
+    Addition, Cache, CacheId, Catalog, CheckText, Constraint, Declaration, DefaultText, Doubts,
+    IndexText, Lease, LeaseId, NotedLoss, Restoring, Role, Sequence, SequenceId, Source, SourceId,
+    Table, TableId, Texts, Upstream, View,
 };
 
 /// The difference between two catalogs, so that a small change of a large one is a small message.
@@ -47,7 +47,7 @@ pub struct Definitions {
     unfinished: Edits<LeaseId, Arc<Addition>>,
     rewritten: Edits<TableId, u32>,
     defaults: Edits<(TableId, usize), DefaultText>,
-    checks: Edits<(TableId, String), String>,
+    checks: Edits<(TableId, String), CheckText>,
     shard_key_places: Edits<TableId, usize>,
     indexes: Edits<String, IndexText>,
     upstream: Update<Option<Arc<Upstream>>>,

@@ -23,6 +23,7 @@ mod restoring;
 mod role;
 mod sequence;
 mod source;
+mod sql;
 mod system;
 mod tagged;
 mod texts;
@@ -42,7 +43,7 @@ pub use map::Map;
 pub use mutation::*;
 pub use names::{
     identifiers, invalid_name, is_schema, no_relation, no_schema, no_type, public_name, qualified,
-    relation_looked_up, schema_among, schema_name,
+    schema_among, schema_name,
 };
 pub use pack::{Unpacked, pack};
 pub use plan::*;
@@ -51,6 +52,7 @@ pub use restoring::Restoring;
 pub use role::*;
 pub use sequence::{Restart, Resumption};
 pub use source::*;
+pub use sql::{Mention, MentionedColumn, Piece, Sql};
 pub use system::*;
 pub use tagged::Tagged;
 pub use texts::*;

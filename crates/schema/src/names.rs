@@ -1,8 +1,6 @@
-//! Relations, types and schemas that a string names, as in `'posts'::regclass`. The name is looked up each time it is used.
+//! Relations, types and schemas that a string names, as in `'posts'::regclass`.
 
-use tributary_value::{
-    AmbientCall, CatalogCall, Expr, Function, Named, SqlError, SqlResult, SqlState,
-};
+use tributary_value::{SqlError, SqlResult, SqlState};
 
 use crate::DATABASE;
 
@@ -137,11 +135,4 @@ pub fn no_type(text: &str) -> SqlError {
             SqlError::new(SqlState::UNDEFINED_OBJECT, message)
         }
     }
-}
-
-/// The relation that `expr` itself looks up, if a constant names it.
-pub fn relation_looked_up(expr: &Expr) -> Option<String> {
-    const LOOKUP: AmbientCall = AmbientCall::Catalog(CatalogCall::Lookup(Named::Relation));
-    let Expr::Call(Function::Ambient(LOOKUP), args) = expr else { return None };
-    public_name(args.first()?.as_const()?.as_str()?)
 }

@@ -7,16 +7,16 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tributary_value::Direction;
 
-use crate::{Map, TableId};
+use crate::{Map, Sql, TableId};
 
-/// The SQL of definitions as it was written, for dumps and for tools that inspect a schema.
+/// The SQL of definitions, for dumps and for tools that inspect a schema.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Texts {
     /// By column. A `serial` or identity column has none.
     pub defaults: Map<(TableId, usize), DefaultText>,
     /// The conditions of `CHECK`s, by name.
-    pub checks: Map<(TableId, String), String>,
+    pub checks: Map<(TableId, String), CheckText>,
     /// For each primary key that was not written with its shard key first, where that stood in it.
     pub shard_key_places: Map<TableId, usize>,
     /// All that `CREATE INDEX` made, by name, even those that were not built.
@@ -26,8 +26,16 @@ pub struct Texts {
 /// A column's default.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DefaultText {
-    pub sql: String,
+    pub sql: Sql,
     /// Whether each value depends on the writer's time zone, as `current_date` does.
+    pub reads_zone: bool,
+}
+
+/// The condition of a `CHECK`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CheckText {
+    pub sql: Sql,
+    /// Whether it would mean something else outside UTC, which is where shards evaluate it.
     pub reads_zone: bool,
 }
 
@@ -38,9 +46,28 @@ pub struct IndexText {
     pub unique: bool,
     pub method: String,
     pub parts: Vec<IndexPart>,
-    pub predicate: Option<String>,
+    pub predicate: Option<Sql>,
     /// The columns that it is dropped with.
     pub reads: BTreeSet<usize>,
+}
+
+impl IndexText {
+    /// Those among its parts, and its predicate.
+    pub fn expressions(&self) -> impl Iterator<Item = &Sql> {
+        let keys = self.parts.iter().filter_map(|part| match &part.key {
+            IndexKey::Column(_) => None,
+            IndexKey::Expression(sql) => Some(sql),
+        });
+        keys.chain(&self.predicate)
+    }
+
+    pub fn expressions_mut(&mut self) -> impl Iterator<Item = &mut Sql> {
+        let keys = self.parts.iter_mut().filter_map(|part| match &mut part.key {
+            IndexKey::Column(_) => None,
+            IndexKey::Expression(sql) => Some(sql),
+        });
+        keys.chain(&mut self.predicate)
+    }
 }
 
 /// One of its terms.
@@ -55,5 +82,5 @@ pub struct IndexPart {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum IndexKey {
     Column(usize),
-    Expression(String),
+    Expression(Sql),
 }

@@ -15,6 +15,7 @@ mod ast;
 mod bind;
 mod build;
 mod ddl;
+mod definition;
 mod error;
 mod parse;
 mod reference;
@@ -28,8 +29,11 @@ mod trace;
 pub use bind::{Arguments, Bound, Constants, bind, bind_in};
 pub use ddl::{
     Applied, Ddl, FollowUp, Notice, Task, abandon, apply_ddl, build_indexes, check_finished,
-    is_being_altered, needs_of, reads_column, restart_sequence, shown_check, shown_default,
-    shown_index, shown_view, type_in, without_unfinished,
+    is_being_altered, reads_column, restart_sequence, without_unfinished,
+};
+pub use definition::{
+    Recorded, Viewpoint, Word, record_check, record_default, record_index_expression, record_view,
+    relation_literal, type_in, with_names, words,
 };
 pub use parse::{Parsed, parse, parse_in_passing};
 pub use role::RoleChange;

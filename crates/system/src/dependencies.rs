@@ -3,10 +3,14 @@
 //! As in PostgreSQL, it is a view's *rule* that depends on what the view reads. A rule has the oid of
 //! its view. The schema `tributary` belongs to a built-in extension, so that it is not dumped.
 
-use tributary_schema::{Catalog, Rel, Sequence, View, relation_looked_up};
-use tributary_value::Expr;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::objects::{Kind, Relation, SCHEMAS, column_number, default_oid, oid_of, sequences_of};
+use tributary_schema::{Sequence, View};
+use tributary_sql::Viewpoint;
+
+use crate::objects::{
+    Kind, PUBLIC, Relation, SCHEMAS, column_number, default_oid, oid_of, sequences_of,
+};
 use crate::record::{Record, record};
 
 const PG_ATTRDEF: i64 = 2604;
@@ -35,8 +39,10 @@ fn depends((class, oid): (i64, i64), (on_class, on_oid): (i64, i64), kind: &'sta
     }
 }
 
-pub fn all(relations: &[Relation], catalog: &Catalog) -> Vec<Record> {
+pub fn all(relations: &[Relation], catalog: &Viewpoint) -> Vec<Record> {
     let mut all = vec![depends((PG_NAMESPACE, OWN_SCHEMA.1), EXTENSION, "e")];
+    let public = relations.iter().filter(|it| it.schema == PUBLIC);
+    let named = BTreeMap::from_iter(public.map(|it| (it.name, it)));
     for relation in relations {
         let this = (PG_CLASS, relation.oid);
         match &relation.kind {
@@ -53,19 +59,24 @@ pub fn all(relations: &[Relation], catalog: &Catalog) -> Vec<Record> {
             Kind::Table(table, _) => {
                 for (at, column) in table.visible_columns() {
                     let default = (PG_ATTRDEF, default_oid(relation.oid, column_number(table, at)));
-                    let drawn = column.default.iter().flat_map(sequences_of);
-                    all.extend(drawn.map(|id| depends(default, (PG_CLASS, oid_of(id.0)), "n")));
-                    let named = column.default.iter().flat_map(|it| named_in(it, relations));
+                    let drawn = column.default.iter().flat_map(sequences_of).map(|id| oid_of(id.0));
+                    let text = catalog.texts.defaults.get(&(table.id, at)).into_iter();
+                    let literals = text
+                        .flat_map(|it| it.sql.relations())
+                        .filter_map(|it| named.get(it.as_str()));
                     // A dump makes indexes last, so such a literal is shown as a later lookup.
-                    let named = named.filter(|it| !matches!(it.kind, Kind::Index(..)));
-                    all.extend(named.map(|it| depends(default, (PG_CLASS, it.oid), "n")));
+                    let literals = literals.filter(|it| !matches!(it.kind, Kind::Index(..)));
+                    let needed = BTreeSet::from_iter(drawn.chain(literals.map(|it| it.oid)));
+                    all.extend(
+                        needed.into_iter().map(|oid| depends(default, (PG_CLASS, oid), "n")),
+                    );
                 }
             }
             Kind::View(view) => {
                 let rule = (PG_REWRITE, relation.oid);
                 all.push(depends(rule, this, "i"));
                 all.extend(
-                    read_by(view, relations, catalog).into_iter().map(|it| depends(rule, it, "n")),
+                    read_by(view, &named, catalog).into_iter().map(|it| depends(rule, it, "n")),
                 );
             }
         }
@@ -73,46 +84,20 @@ pub fn all(relations: &[Relation], catalog: &Catalog) -> Vec<Record> {
     all
 }
 
-/// What has to exist for the `regclass` literals of `expr` to be read.
-fn named_in<'r, 'a>(expr: &Expr, relations: &'r [Relation<'a>]) -> Vec<&'r Relation<'a>> {
-    let mut names = Vec::new();
-    expr.visit(&mut |node| names.extend(relation_looked_up(node)));
-    let find =
-        |name: &String| relations.iter().find(|it| it.schema == "public" && it.name == *name);
-    names.iter().filter_map(find).collect()
-}
-
-fn read_by(view: &View, relations: &[Relation], catalog: &Catalog) -> Vec<(i64, i64)> {
-    let (tables, unused) = tributary_sql::needs_of(view, catalog);
-    let queries = || unused.iter().chain([&view.query.rel]);
-    // Grouping by a primary key lets it show the table's other columns.
-    let groups = queries()
-        .any(|it| it.any(&|rel| matches!(rel, Rel::Aggregate { groups, .. } if groups.len() > 1)));
-    // Few views use any sequence, and there may be thousands of each.
-    let uses_some =
-        queries().any(|it| it.is_volatile() || it.any(&|rel| matches!(rel, Rel::System { .. })));
-    let mut read = Vec::new();
-    for query in queries() {
-        query.each_expression(0, &mut |expr, _| {
-            read.extend(named_in(expr, relations).iter().map(|it| (PG_CLASS, it.oid)))
-        });
-    }
-    for relation in relations {
-        match &relation.kind {
-            Kind::View(other) if view.views.contains(&other.name) => {
-                read.push((PG_CLASS, relation.oid))
-            }
-            Kind::Table(table, constraints) if tables.contains(&table.id) => {
-                read.push((PG_CLASS, relation.oid));
-                let key = constraints.iter().find(|it| groups && it.kind == "p");
-                read.extend(key.map(|key| (PG_CONSTRAINT, key.oid)));
-            }
-            Kind::Sequence(sequence)
-                if uses_some && queries().any(|it| sequence.is_used_by(it)) =>
-            {
-                read.push((PG_CLASS, relation.oid))
-            }
-            _ => {}
+/// What has to exist for the SQL of `view` to load.
+fn read_by(
+    view: &View,
+    named: &BTreeMap<&str, &Relation>,
+    catalog: &Viewpoint,
+) -> BTreeSet<(i64, i64)> {
+    let relations = view.sql.relations().filter_map(|it| named.get(it.as_str()));
+    let mut read = BTreeSet::from_iter(relations.map(|it| (PG_CLASS, it.oid)));
+    for mention in view.sql.mentions() {
+        let table = named[catalog.tables[&mention.table].name.as_str()];
+        read.insert((PG_CLASS, table.oid));
+        if let (Kind::Table(_, constraints), true) = (&table.kind, mention.is_keyed) {
+            let key = constraints.iter().find(|it| it.kind == "p");
+            read.extend(key.map(|key| (PG_CONSTRAINT, key.oid)));
         }
     }
     read

@@ -1,9 +1,9 @@
 //! The functions that read the catalog. As in PostgreSQL, most give null for an unknown oid.
 
 use tributary_schema::{
-    Catalog, View, identifiers, is_schema, no_relation, no_schema, no_type, qualified, schema_name,
+    View, identifiers, is_schema, no_relation, no_schema, no_type, qualified, schema_name,
 };
-use tributary_sql::{quoted, type_in};
+use tributary_sql::{Viewpoint, quoted, type_in};
 use tributary_value::{CatalogCall, Named, SqlError, SqlResult, SqlState, Type, Value, meter};
 
 use crate::enums;
@@ -16,7 +16,7 @@ const RELATION_STEPS: u64 = 500;
 const PARSE_STEPS: u64 = 50_000;
 const MOST_PARSED_BYTES: usize = 256;
 
-pub fn call(call: CatalogCall, args: &[Value], catalog: &Catalog) -> SqlResult<Value> {
+pub fn call(call: CatalogCall, args: &[Value], catalog: &Viewpoint) -> SqlResult<Value> {
     use CatalogCall::*;
     let number = |at: usize| args.get(at).and_then(Value::as_int).unwrap_or_default();
     let text = |at: usize| args.get(at).and_then(Value::as_str).unwrap_or_default();
@@ -43,19 +43,18 @@ pub fn call(call: CatalogCall, args: &[Value], catalog: &Catalog) -> SqlResult<V
             .into(),
         TableIsVisible => relation(oid, catalog)?.map(|relation| relation.is_visible()).into(),
         IndexDefinition => relation(oid, catalog)?
-            .and_then(|index| index_definition(&index, number(1), flag(2)))
+            .and_then(|index| index_definition(&index, number(1), flag(2), catalog))
+            .transpose()?
             .into(),
         ConstraintDefinition => constraint_definition(oid, catalog)?.into(),
         ViewDefinition => match relation(oid, catalog)?.map(|relation| relation.kind) {
-            Some(Kind::View(view)) => view_definition(view, catalog).into(),
+            Some(Kind::View(view)) => view_definition(view, catalog)?.into(),
             _ => Value::Null,
         },
         UserName if oid == OWNER => crate::USER.into(),
         UserName => format!("unknown (OID={oid})").into(),
         EncodingName if oid == UTF8 => "UTF8".into(),
         EncodingName => return Err(SqlError::unsupported("an encoding other than UTF8")),
-        // For the third argument, see `current_schemas`.
-        CurrentSchemas if text(1).is_empty() && text(2) == "off" => schemas_in(PUBLIC, flag(0)),
         CurrentSchemas => schemas_in(text(1), flag(0)),
         QuoteIdentifier => quoted(text(0)).into(),
         QuoteLiteral => {
@@ -81,16 +80,16 @@ fn schemas_in(path: &str, with_implicit: bool) -> Value {
     Value::array(found.into_iter().map(Value::text))
 }
 
-pub fn all_types(catalog: &Catalog) -> impl Iterator<Item = Type> {
+pub fn all_types(catalog: &Viewpoint) -> impl Iterator<Item = Type> {
     let named = [Named::Relation, Named::Type, Named::Schema].map(Type::Reg);
     Type::ALL.iter().copied().chain(named).chain([Type::Int2Vector]).chain(enums::types(catalog))
 }
 
-fn type_of(oid: i64, catalog: &Catalog) -> Option<Type> {
+fn type_of(oid: i64, catalog: &Viewpoint) -> Option<Type> {
     all_types(catalog).find(|ty| i64::from(ty.oid()) == oid)
 }
 
-fn relation(oid: i64, catalog: &Catalog) -> SqlResult<Option<Relation<'_>>> {
+fn relation<'a>(oid: i64, catalog: &'a Viewpoint) -> SqlResult<Option<Relation<'a>>> {
     Ok(objects::near(oid, catalog)?.into_iter().find(|relation| relation.oid == oid))
 }
 
@@ -118,14 +117,14 @@ fn without_brackets(text: &str) -> (&str, bool) {
     (element, element.len() < whole.len())
 }
 
-fn enum_named(text: &str, catalog: &Catalog) -> Option<Type> {
+fn enum_named(text: &str, catalog: &Viewpoint) -> Option<Type> {
     let (element, is_array) = without_brackets(text);
     let (schema, name) = qualified(element).ok()?;
     let found = catalog.enum_named(&name).filter(|_| schema.is_none_or(|it| it == PUBLIC))?;
     if is_array { found.ty().array() } else { Some(found.ty()) }
 }
 
-fn lookup(named: Named, text: &str, catalog: &Catalog) -> SqlResult<Option<i64>> {
+fn lookup(named: Named, text: &str, catalog: &Viewpoint) -> SqlResult<Option<i64>> {
     if named == Named::Type {
         let mut found = type_named(text).or_else(|| enum_named(text, catalog));
         // Only the parser knows `int ARRAY`, or that `float(3)` is a `real`. It is too slow for every name.
@@ -143,6 +142,10 @@ fn lookup(named: Named, text: &str, catalog: &Catalog) -> SqlResult<Option<i64>>
     if let Some(table) = catalog.table_named(&name).filter(|_| is_public) {
         return Ok(Some(objects::oid_of(table.id.0)));
     }
+    // A default may ask this for each row.
+    if let Some(sequence) = catalog.sequence_named(&name).filter(|_| is_public) {
+        return Ok(Some(objects::oid_of(sequence.id.0)));
+    }
     let is_within = |relation: &Relation| {
         schema.as_ref().map_or(relation.is_visible(), |schema| relation.schema == schema)
     };
@@ -155,7 +158,7 @@ fn lookup(named: Named, text: &str, catalog: &Catalog) -> SqlResult<Option<i64>>
 }
 
 /// An oid may also be written as a number.
-fn required(named: Named, text: &str, catalog: &Catalog) -> SqlResult<i64> {
+fn required(named: Named, text: &str, catalog: &Viewpoint) -> SqlResult<i64> {
     if let Ok(oid) = text.parse::<u32>() {
         return Ok(oid.into());
     }
@@ -166,20 +169,21 @@ fn required(named: Named, text: &str, catalog: &Catalog) -> SqlResult<i64> {
     })
 }
 
-fn name_of(named: Named, oid: i64, catalog: &Catalog) -> SqlResult<Option<String>> {
+fn name_of(named: Named, oid: i64, catalog: &Viewpoint) -> SqlResult<Option<String>> {
     Ok(match named {
         Named::Type => type_of(oid, catalog).map(|ty| enums::spelled(ty, -1, catalog)),
         Named::Schema => {
             SCHEMAS.iter().find(|known| known.1 == oid).map(|known| known.0.to_owned())
         }
         Named::Relation => relation(oid, catalog)?.map(|relation| match relation.is_visible() {
+            true if relation.schema == PUBLIC => catalog.name(relation.name),
             true => quoted(relation.name),
             false => format!("{}.{}", relation.schema, relation.name),
         }),
     })
 }
 
-fn serial_sequence(table: &str, column: &str, catalog: &Catalog) -> SqlResult<Option<String>> {
+fn serial_sequence(table: &str, column: &str, catalog: &Viewpoint) -> SqlResult<Option<String>> {
     let found = relation(required(Named::Relation, table, catalog)?, catalog)?;
     let Some(Kind::Table(table, _)) = found.map(|relation| relation.kind) else { return Ok(None) };
     let Some(column) = table.column_named(column) else {
@@ -192,27 +196,38 @@ fn serial_sequence(table: &str, column: &str, catalog: &Catalog) -> SqlResult<Op
 }
 
 /// Of one column, counting from 1, or else of the whole.
-fn index_definition(relation: &Relation, column: i64, pretty: bool) -> Option<String> {
+fn index_definition(
+    relation: &Relation,
+    column: i64,
+    pretty: bool,
+    catalog: &Viewpoint,
+) -> Option<SqlResult<String>> {
     let Kind::Index(table, index) = &relation.kind else { return None };
     if column == 0 {
-        return Some(index.definition(relation.name, table, !pretty));
+        return Some(index.definition(table, !pretty, catalog));
     }
     let part = usize::try_from(column - 1).ok().and_then(|at| index.text.parts.get(at));
-    Some(part.map(|part| objects::key_text(table, &part.key)).unwrap_or_default())
+    Some(part.map_or(Ok(String::new()), |part| index.key(table, &part.key, catalog)))
 }
 
-fn constraint_definition(oid: i64, catalog: &Catalog) -> SqlResult<Option<String>> {
+fn constraint_definition(oid: i64, catalog: &Viewpoint) -> SqlResult<Option<String>> {
     let relations = objects::near(oid, catalog)?;
     let Some(Kind::Table(table, constraints)) = relations.first().map(|relation| &relation.kind)
     else {
         return Ok(None);
     };
-    Ok(constraints
-        .iter()
-        .find(|known| known.oid == oid)
-        .map(|known| known.definition(table, catalog)))
+    let found = constraints.iter().find(|known| known.oid == oid);
+    found.map(|known| known.definition(table, catalog)).transpose()
 }
 
-pub fn view_definition(view: &View, catalog: &Catalog) -> String {
-    format!(" {};", tributary_sql::shown_view(view, catalog))
+pub fn view_definition(view: &View, catalog: &Viewpoint) -> SqlResult<String> {
+    Ok(format!(" {};", catalog.view(view)?))
+}
+
+/// For a column of a catalog, where one definition that cannot be shown must not hide all the others. No server
+/// takes what stands for it as SQL.
+pub fn or_why_not(shown: SqlResult<String>) -> String {
+    shown.unwrap_or_else(|SqlError { message, hint, .. }| {
+        format!("[{}]", quoted(&format!("{message}. {}", hint.unwrap_or_default())))
+    })
 }

@@ -1,15 +1,16 @@
 //! The rows of `information_schema`.
 
-use tributary_schema::{Catalog, Field, Identity, Table};
+use tributary_schema::{Field, Identity, Table};
+use tributary_sql::Viewpoint;
 use tributary_value::Type;
 
 use crate::enums;
-use crate::functions::view_definition;
+use crate::functions::{or_why_not, view_definition};
 use crate::objects::{Attribute, Constraint, Kind, PUBLIC, Relation, SCHEMAS};
 use crate::record::{Record, record};
 use crate::{DATABASE, USER};
 
-pub fn records(name: &str, relations: &[Relation], catalog: &Catalog) -> Vec<Record> {
+pub fn records(name: &str, relations: &[Relation], catalog: &Viewpoint) -> Vec<Record> {
     if name == "schemata" {
         let schema = |(name, _): (&str, i64)| record! { catalog_name: DATABASE, schema_name: name, schema_owner: USER };
         return SCHEMAS.map(schema).into();
@@ -30,7 +31,7 @@ fn yes_or_no(answer: bool) -> &'static str {
 }
 
 /// The rows of `name` that describe one relation, less the columns that say which.
-fn about(relation: &Relation, name: &str, catalog: &Catalog) -> Vec<Record> {
+fn about(relation: &Relation, name: &str, catalog: &Viewpoint) -> Vec<Record> {
     match (name, &relation.kind) {
         (_, Kind::Index(..) | Kind::Sequence(_)) => Vec::new(),
         ("tables", Kind::Table(..)) => {
@@ -38,7 +39,7 @@ fn about(relation: &Relation, name: &str, catalog: &Catalog) -> Vec<Record> {
         }
         ("tables", _) => vec![record! { table_type: "VIEW", is_insertable_into: "NO" }],
         ("views", Kind::View(view)) => {
-            vec![record! { view_definition: view_definition(view, catalog) }]
+            vec![record! { view_definition: or_why_not(view_definition(view, catalog)) }]
         }
         ("columns", _) => {
             relation.attributes(catalog).into_iter().map(|it| column(it, catalog)).collect()
@@ -87,7 +88,7 @@ fn about_constraint(table: &Table, constraint: &Constraint, name: &str) -> Vec<R
 
 fn column(
     Attribute { number, field, not_null, default, identity }: Attribute,
-    catalog: &Catalog,
+    catalog: &Viewpoint,
 ) -> Record {
     let generation =
         identity.map(|identity| if identity == Identity::Always { "ALWAYS" } else { "BY DEFAULT" });

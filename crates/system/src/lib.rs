@@ -1,7 +1,7 @@
 //! The catalog as PostgreSQL's tools expect to find it: the rows of `pg_catalog` and
 //! `information_schema`, and the functions that go with them.
 //!
-//! Invariant: nothing is stored. All is computed from one [`Catalog`], so every node gives the same
+//! Invariant: nothing is stored. All is computed from one catalog and the search path, so every node gives the same
 //! rows and oids for it, and queries over them run like any other.
 
 mod dependencies;
@@ -15,15 +15,15 @@ mod record;
 mod tests;
 
 pub use functions::call;
-use tributary_schema::{Catalog, SYSTEM_RELATIONS};
-pub use tributary_sql::without_unfinished;
+use tributary_schema::SYSTEM_RELATIONS;
+pub use tributary_sql::{Viewpoint, without_unfinished};
 use tributary_value::{Row, SqlError, SqlResult};
 
 pub const USER: &str = tributary_schema::BUILT_IN_ROLE;
 pub const DATABASE: &str = tributary_schema::DATABASE;
 
 /// The rows of a relation of `pg_catalog` or `information_schema`, by its qualified name.
-pub fn rows(name: &str, catalog: &Catalog) -> SqlResult<Vec<Row>> {
+pub fn rows(name: &str, catalog: &Viewpoint) -> SqlResult<Vec<Row>> {
     let relation = SYSTEM_RELATIONS.iter().find(|relation| relation.name == name);
     let (Some(relation), Some((schema, name))) = (relation, name.split_once('.')) else {
         return Err(SqlError::unsupported(name));

@@ -5,13 +5,15 @@
 //! leads to its object without a search, and only those of tables outlast other DDL.
 
 use tributary_schema::{
-    self as schema, Catalog, Field, Identity, IndexKey, IndexPart, IndexText, Reaction, Reference,
-    Rules, SYSTEM_RELATIONS, Sequence, SequenceId, Table, TableId, Timing, View,
+    self as schema, Field, Identity, IndexKey, IndexPart, IndexText, Reaction, Reference, Rules,
+    SYSTEM_RELATIONS, Sequence, SequenceId, Table, TableId, Timing, View,
 };
-use tributary_sql::quoted;
+use tributary_sql::{Viewpoint, quoted};
 use tributary_value::{
     AmbientCall, Direction, Expr, Function, SqlError, SqlResult, SqlState, Type, Value,
 };
+
+use crate::functions::or_why_not;
 
 pub const PUBLIC: &str = "public";
 pub const SCHEMAS: [(&str, i64); 4] =
@@ -38,6 +40,7 @@ pub enum Kind<'a> {
 }
 
 pub struct Index {
+    name: String,
     pub text: IndexText,
     pub primary: bool,
     pub valid: bool,
@@ -52,8 +55,6 @@ pub struct Constraint<'a> {
     /// The oid of its index, or 0.
     pub index: i64,
     pub references: Option<(&'a Table, &'a Reference)>,
-    /// The condition of a `CHECK`.
-    text: &'a str,
     pub valid: bool,
 }
 
@@ -96,7 +97,7 @@ fn system_relations<'a>() -> impl Iterator<Item = Relation<'a>> {
     })
 }
 
-fn views(catalog: &Catalog) -> impl Iterator<Item = Relation<'_>> {
+fn views<'a>(catalog: &'a Viewpoint) -> impl Iterator<Item = Relation<'a>> {
     let views = catalog.views.values().zip(FIRST_VIEW..FIRST_BLOCK);
     views.map(|(view, oid)| Relation {
         oid,
@@ -115,7 +116,7 @@ fn sequence(sequence: &Sequence) -> Relation<'_> {
     }
 }
 
-pub fn relations(catalog: &Catalog) -> SqlResult<Vec<Relation<'_>>> {
+pub fn relations<'a>(catalog: &'a Viewpoint) -> SqlResult<Vec<Relation<'a>>> {
     let mut all: Vec<_> = system_relations().chain(views(catalog)).collect();
     all.extend(catalog.sequences.values().map(|known| sequence(known)));
     for table in catalog.tables.values().filter(|table| !table.hidden) {
@@ -125,7 +126,7 @@ pub fn relations(catalog: &Catalog) -> SqlResult<Vec<Relation<'_>>> {
 }
 
 /// The relations among which `oid` is, or whose constraint it is, if it is anything.
-pub fn near(oid: i64, catalog: &Catalog) -> SqlResult<Vec<Relation<'_>>> {
+pub fn near<'a>(oid: i64, catalog: &'a Viewpoint) -> SqlResult<Vec<Relation<'a>>> {
     let Ok(id) = u32::try_from((oid - FIRST_BLOCK).div_euclid(BLOCK)) else {
         return Ok(system_relations()
             .chain(views(catalog))
@@ -143,20 +144,15 @@ pub fn near(oid: i64, catalog: &Catalog) -> SqlResult<Vec<Relation<'_>>> {
     }
 }
 
-fn constraints<'a>(table: &'a Table, catalog: &'a Catalog) -> Vec<Constraint<'a>> {
-    let new = |name: &'a str, kind, columns: &[usize]| {
-        let text =
-            catalog.texts.checks.get(&(table.id, name.to_owned())).map_or("", String::as_str);
-        Constraint {
-            oid: 0,
-            name,
-            kind,
-            columns: columns.to_vec(),
-            index: 0,
-            references: None,
-            text,
-            valid: true,
-        }
+fn constraints<'a>(table: &'a Table, catalog: &'a Viewpoint) -> Vec<Constraint<'a>> {
+    let new = |name: &'a str, kind, columns: &[usize]| Constraint {
+        oid: 0,
+        name,
+        kind,
+        columns: columns.to_vec(),
+        index: 0,
+        references: None,
+        valid: true,
     };
     let mut all = Vec::from_iter(table.declared_key().map(|key| new(&table.key_name, "p", key)));
     all.extend(table.uniques.iter().filter(|unique| unique.name != table.key_name).map(|unique| {
@@ -182,7 +178,7 @@ fn constraints<'a>(table: &'a Table, catalog: &'a Catalog) -> Vec<Constraint<'a>
     all
 }
 
-fn table_and_indexes<'a>(table: &'a Table, catalog: &'a Catalog) -> SqlResult<Vec<Relation<'a>>> {
+fn table_and_indexes<'a>(table: &'a Table, catalog: &'a Viewpoint) -> SqlResult<Vec<Relation<'a>>> {
     let mut constraints = constraints(table, catalog);
     let (oid, mut all) = (oid_of(table.id.0), Vec::new());
     let mut last = oid;
@@ -197,8 +193,11 @@ fn table_and_indexes<'a>(table: &'a Table, catalog: &'a Catalog) -> SqlResult<Ve
         let unique =
             constraints.extract_if(.., |known| known.kind == "u" && known.name == name).next();
         let valid = unique.is_none_or(|unique| unique.valid);
-        let text = tributary_sql::shown_index(text, table, catalog);
-        all.push(index(next(), name.as_str(), Index { text, primary: false, valid }));
+        all.push(index(
+            next(),
+            name.as_str(),
+            Index { name: name.clone(), text: text.clone(), primary: false, valid },
+        ));
     }
     for constraint in &mut constraints {
         constraint.oid = next();
@@ -249,29 +248,30 @@ impl Constraint<'_> {
             predicate: None,
             reads: self.columns.iter().copied().collect(),
         };
-        Index { text, primary: self.kind == "p", valid: self.valid }
+        Index { name: self.name.into(), text, primary: self.kind == "p", valid: self.valid }
     }
 
-    /// Of a `CHECK`. This may bind it, which is too slow for each time that its table is listed.
-    pub fn condition(&self, table: &Table, catalog: &Catalog) -> Option<String> {
-        (self.kind == "c").then(|| tributary_sql::shown_check(self.text, table, catalog))
+    /// Of a `CHECK`.
+    pub fn condition(&self, table: &Table, catalog: &Viewpoint) -> Option<SqlResult<String>> {
+        let text = catalog.texts.checks.get(&(table.id, self.name.to_owned()))?;
+        Some(catalog.check(&text.sql, table, self.name))
     }
 
-    pub fn definition(&self, table: &Table, catalog: &Catalog) -> String {
-        let (columns, condition) = (listed(table, &self.columns), self.condition(table, catalog));
-        let text = condition.as_deref().unwrap_or(self.text);
+    pub fn definition(&self, table: &Table, catalog: &Viewpoint) -> SqlResult<String> {
+        let columns = listed(table, &self.columns);
+        let text = self.condition(table, catalog).transpose()?.unwrap_or_default();
         let validity = if self.valid { "" } else { " NOT VALID" };
-        match (self.kind, self.references) {
+        Ok(match (self.kind, self.references) {
             (_, Some((parent, key))) => format!(
                 "FOREIGN KEY ({columns}) REFERENCES {}({}){}{validity}",
-                quoted(&parent.name),
+                catalog.name(&parent.name),
                 listed(parent, &key.columns),
                 self.options(table, &key.rules)
             ),
             ("p", _) => format!("PRIMARY KEY ({columns})"),
             ("u", _) => format!("UNIQUE ({columns})"),
             _ => format!("CHECK ({text}){validity}"),
-        }
+        })
     }
 
     /// What follows the columns that a foreign key refers to.
@@ -298,15 +298,24 @@ impl Constraint<'_> {
     }
 }
 
-pub fn key_text(table: &Table, key: &IndexKey) -> String {
-    match key {
-        IndexKey::Column(column) => quoted(&table.columns[*column].name),
-        IndexKey::Expression(sql) => sql.clone(),
-    }
-}
-
 impl Index {
-    pub fn definition(&self, name: &str, table: &Table, qualified: bool) -> String {
+    pub fn key(&self, table: &Table, key: &IndexKey, catalog: &Viewpoint) -> SqlResult<String> {
+        match key {
+            IndexKey::Column(column) => Ok(quoted(&table.columns[*column].name)),
+            IndexKey::Expression(sql) => catalog.index_expression(sql, table, &self.name),
+        }
+    }
+
+    pub fn predicate(&self, table: &Table, catalog: &Viewpoint) -> Option<SqlResult<String>> {
+        Some(catalog.index_expression(self.text.predicate.as_ref()?, table, &self.name))
+    }
+
+    pub fn definition(
+        &self,
+        table: &Table,
+        qualified: bool,
+        catalog: &Viewpoint,
+    ) -> SqlResult<String> {
         let part = |IndexPart { key, class, direction }: &IndexPart| {
             let order = match (direction.descending, direction.nulls_first) {
                 (false, false) => "",
@@ -315,17 +324,18 @@ impl Index {
                 (true, false) => " DESC NULLS LAST",
             };
             let class = class.as_ref().map(|class| format!(" {class}")).unwrap_or_default();
-            format!("{}{class}{order}", key_text(table, key))
+            Ok(format!("{}{class}{order}", self.key(table, key, catalog)?))
         };
-        let IndexText { unique, method, parts, predicate, .. } = &self.text;
-        let (unique, schema) =
-            (if *unique { "UNIQUE " } else { "" }, if qualified { "public." } else { "" });
-        let (name, table) = (quoted(name), quoted(&table.name));
-        let parts = parts.iter().map(part).collect::<Vec<_>>().join(", ");
-        let predicate = predicate.as_ref().map(|sql| format!(" WHERE {sql}")).unwrap_or_default();
-        format!(
-            "CREATE {unique}INDEX {name} ON {schema}{table} USING {method} ({parts}){predicate}"
-        )
+        let IndexText { unique, method, parts, .. } = &self.text;
+        let parts = parts.iter().map(part).collect::<SqlResult<Vec<_>>>()?.join(", ");
+        let predicate = self.predicate(table, catalog).transpose()?;
+        let predicate = predicate.map(|sql| format!(" WHERE {sql}")).unwrap_or_default();
+        let (unique, name) = (if *unique { "UNIQUE " } else { "" }, quoted(&self.name));
+        let table = match qualified {
+            true => format!("{PUBLIC}.{}", quoted(&table.name)),
+            false => catalog.name(&table.name),
+        };
+        Ok(format!("CREATE {unique}INDEX {name} ON {table} USING {method} ({parts}){predicate}"))
     }
 }
 
@@ -341,14 +351,14 @@ pub fn sequences_of(default: &Expr) -> Vec<SequenceId> {
     ids
 }
 
-fn default_text(table: &Table, column: usize, catalog: &Catalog) -> Option<String> {
+fn default_text(table: &Table, column: usize, catalog: &Viewpoint) -> Option<String> {
     if let Some(default) = catalog.texts.defaults.get(&(table.id, column)) {
-        return Some(tributary_sql::shown_default(&default.sql, &table.columns[column], catalog));
+        return Some(or_why_not(catalog.default(&default.sql, table, column)));
     }
     // It is a `serial` column, whose sequence may have been given to another since.
     let id = *sequences_of(table.columns[column].default.as_ref()?).first()?;
     let sequence = catalog.sequences.get(&id).filter(|sequence| sequence.identity.is_none())?;
-    Some(format!("nextval('{}'::regclass)", quoted(&sequence.name).replace('\'', "''")))
+    Some(format!("nextval({}::regclass)", catalog.literal(&sequence.name)))
 }
 
 impl Relation<'_> {
@@ -357,7 +367,7 @@ impl Relation<'_> {
         matches!(self.schema, PUBLIC | "pg_catalog")
     }
 
-    pub fn attributes(&self, catalog: &Catalog) -> Vec<Attribute> {
+    pub fn attributes(&self, catalog: &Viewpoint) -> Vec<Attribute> {
         let field = |name: &str, ty| Field { name: name.into(), ty, modifier: -1 };
         let fields = match &self.kind {
             Kind::Table(table, _) => {
@@ -406,7 +416,7 @@ mod tests {
 
     #[test]
     fn oids_fit_and_differ_however_many_ids_have_been_used() {
-        let mut catalog = Catalog::default();
+        let mut catalog = schema::Catalog::default();
         for last_id in [7, 7 + schema::ID_PERIOD, 7 + 3 * schema::ID_PERIOD, 4_200_000_000] {
             catalog.last_id = last_id;
             let (id, name) = (SequenceId(catalog.next_id()), last_id.to_string());
@@ -415,7 +425,7 @@ mod tests {
         for known in catalog.sequences.values() {
             let oid = sequence(known).oid;
             assert!(default_oid(oid, 1600) <= u32::MAX.into());
-            assert_eq!(near(oid, &catalog).unwrap()[0].name, known.name);
+            assert_eq!(near(oid, &Viewpoint::of(&catalog)).unwrap()[0].name, known.name);
         }
     }
 }

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use tributary_schema::{
-    Access, Catalog, Identity, IndexKey, IndexPart, Reference, Role, Sequence, Table,
-};
+use tributary_schema::{Access, Identity, IndexKey, IndexPart, Reference, Role, Sequence, Table};
+use tributary_sql::Viewpoint;
 use tributary_value::{Type, Value};
 
-use crate::functions::{all_types, view_definition};
+use crate::functions::{all_types, or_why_not, view_definition};
 use crate::objects::{
     Attribute, Constraint, Index, Kind, OWNER, Relation, SCHEMAS, action, column_number,
     default_oid, oid_of, schema_oid,
@@ -31,7 +30,7 @@ const METHODS: [(&str, i64); 7] = [
 /// The operator classes that indexes name follow this one.
 const DEFAULT_CLASS: i64 = 10_000;
 
-pub fn records(name: &str, relations: &[Relation], catalog: &Catalog) -> Vec<Record> {
+pub fn records(name: &str, relations: &[Relation], catalog: &Viewpoint) -> Vec<Record> {
     match name {
 "pg_namespace" => SCHEMAS.map(namespace).into(),
 "pg_description" => vec![record! {
@@ -81,7 +80,7 @@ fn role_oid(role: &Role) -> i64 {
 }
 
 /// The levels of access are listed too, as the roles that the others are members of.
-fn roles(catalog: &Catalog) -> Vec<Record> {
+fn roles(catalog: &Viewpoint) -> Vec<Record> {
     let levels = Access::ALL.map(|level| (level_oid(level), level.name(), level, false));
     let users = catalog
         .roles
@@ -98,7 +97,7 @@ fn roles(catalog: &Catalog) -> Vec<Record> {
 }
 
 /// The rows of `name` that describe one relation.
-fn about(relation: &Relation, name: &str, catalog: &Catalog) -> Vec<Record> {
+fn about(relation: &Relation, name: &str, catalog: &Viewpoint) -> Vec<Record> {
     let &Relation { oid, schema, .. } = relation;
     let attributes = || relation.attributes(catalog).into_iter();
     let record = match (name, &relation.kind) {
@@ -130,29 +129,29 @@ fn about(relation: &Relation, name: &str, catalog: &Catalog) -> Vec<Record> {
         },
         ("pg_views", Kind::View(view)) => record! {
             schemaname: schema, viewname: relation.name, viewowner: USER,
-            definition: view_definition(view, catalog),
+            definition: or_why_not(view_definition(view, catalog)),
         },
         ("pg_indexes", Kind::Index(table, index)) => record! {
             schemaname: schema, tablename: table.name.as_str(), indexname: relation.name,
-            indexdef: index.definition(relation.name, table, true),
+            indexdef: or_why_not(index.definition(table, true, catalog)),
         },
         _ => return Vec::new(),
     };
     vec![record]
 }
 
-fn has_index(table: &Table, constraints: &[Constraint], catalog: &Catalog) -> bool {
+fn has_index(table: &Table, constraints: &[Constraint], catalog: &Viewpoint) -> bool {
     constraints.iter().any(|known| known.index != 0)
         || catalog.texts.indexes.values().any(|index| index.table == table.id)
 }
 
 /// PostgreSQL's are triggers, and psql only looks for them on a table that has some.
-fn has_foreign_key(table: &Table, constraints: &[Constraint], catalog: &Catalog) -> bool {
+fn has_foreign_key(table: &Table, constraints: &[Constraint], catalog: &Viewpoint) -> bool {
     constraints.iter().any(|known| known.kind == "f")
         || catalog.declarations.iter().any(|known| known.refers_to(table.id))
 }
 
-fn class(relation: &Relation, catalog: &Catalog) -> Record {
+fn class(relation: &Relation, catalog: &Viewpoint) -> Record {
     let method =
         |name: &str| METHODS.iter().find(|known| known.0 == name).map_or(0, |known| known.1);
     let common = record! {
@@ -221,7 +220,7 @@ fn storage(ty: Type) -> &'static str {
     if ty.size() < 0 { "x" } else { "p" }
 }
 
-fn type_record(ty: Type, catalog: &Catalog) -> Record {
+fn type_record(ty: Type, catalog: &Viewpoint) -> Record {
     use Type::*;
     let oid = |ty: Option<Type>| ty.map_or(0, |ty| i64::from(ty.oid()));
     let category = match ty {
@@ -259,12 +258,12 @@ fn type_record(ty: Type, catalog: &Catalog) -> Record {
     }
 }
 
-fn classes(catalog: &Catalog) -> BTreeSet<&str> {
+fn classes<'a>(catalog: &'a Viewpoint) -> BTreeSet<&'a str> {
     let parts = catalog.texts.indexes.values().flat_map(|index| &index.parts);
     parts.filter_map(|part| part.class.as_deref()).collect()
 }
 
-fn index(oid: i64, table: &Table, index: &Index, catalog: &Catalog) -> Record {
+fn index(oid: i64, table: &Table, index: &Index, catalog: &Viewpoint) -> Record {
     let parts = &index.text.parts;
     let each = |number: &dyn Fn(&IndexPart) -> i64| {
         Value::array(parts.iter().map(|part| number(part).into()))
@@ -283,7 +282,7 @@ fn index(oid: i64, table: &Table, index: &Index, catalog: &Catalog) -> Record {
     });
     let expressions = parts.iter().filter_map(|part| match &part.key {
         IndexKey::Column(_) => None,
-        IndexKey::Expression(sql) => Some(sql.clone()),
+        key => Some(or_why_not(index.key(table, key, catalog))),
     });
     record! {
         indexrelid: oid, indrelid: oid_of(table.id.0), indnatts: parts.len() as i64,
@@ -291,11 +290,11 @@ fn index(oid: i64, table: &Table, index: &Index, catalog: &Catalog) -> Record {
         indisprimary: index.primary, indimmediate: true, indisvalid: index.valid,
         indisready: true, indislive: true, indkey: keys, indclass: classes, indoption: options,
         indexprs: expressions.reduce(|all, next| format!("{all}, {next}")),
-        indpred: index.text.predicate.clone(),
+        indpred: index.predicate(table, catalog).map(or_why_not),
     }
 }
 
-fn constraint(table: &Table, constraint: &Constraint, catalog: &Catalog) -> Record {
+fn constraint(table: &Table, constraint: &Constraint, catalog: &Viewpoint) -> Record {
     let numbers = |table, columns: &[usize]| {
         Value::array(columns.iter().map(|column| column_number(table, *column).into()))
     };
@@ -306,7 +305,7 @@ fn constraint(table: &Table, constraint: &Constraint, catalog: &Catalog) -> Reco
         conrelid: oid_of(table.id.0), conindid: constraint.index, conislocal: true,
         coninhcount: 0_i64, connoinherit: constraint.kind != "c",
         conkey: numbers(table, &constraint.columns),
-        conbin: constraint.condition(table, catalog),
+        conbin: constraint.condition(table, catalog).map(or_why_not),
     };
     common.and(match constraint.references {
         Some((parent, Reference { columns, rules, .. })) => record! {
@@ -318,7 +317,7 @@ fn constraint(table: &Table, constraint: &Constraint, catalog: &Catalog) -> Reco
     })
 }
 
-fn sequence(sequence: &Sequence, catalog: &Catalog) -> Record {
+fn sequence(sequence: &Sequence, catalog: &Viewpoint) -> Record {
     let (ty, (least, most)) =
         (catalog.sequence_type(sequence), catalog.sequence_range(sequence).into_inner());
     record! {

@@ -214,7 +214,9 @@ impl Notes {
                 .collect(),
             checks: checks
                 .iter()
-                .map(|((table, name), sql)| ((table.0, name.clone()), sql.clone()))
+                .map(|((table, name), it)| {
+                    ((table.0, name.clone()), (it.sql.clone(), it.reads_zone))
+                })
                 .collect(),
             indexes: indexes.iter().map(|(name, it)| (name.clone(), Index::of(it))).collect(),
         }
@@ -229,7 +231,9 @@ impl Notes {
         let default = |((table, at), (sql, reads_zone))| {
             ((TableId(table), at), schema::DefaultText { sql, reads_zone })
         };
-        let check = |((table, name), sql)| ((TableId(table), name), sql);
+        let check = |((table, name), (sql, reads_zone))| {
+            ((TableId(table), name), schema::CheckText { sql, reads_zone })
+        };
         catalog.roles = self.roles.into_iter().map(|(name, it)| (name, it.restored())).collect();
         catalog.declarations = self.declarations.into_iter().map(Declaration::restored).collect();
         catalog.unvalidated = self.unvalidated.into_iter().map(unvalidated).collect();

@@ -7,7 +7,7 @@
 //! They are stored [with their names](tributary_schema::Tagged).
 //!
 //! Invariant: a type here may gain a variant, or a field with a default, and changes in no other way. Any other
-//! change is a new format, and this one then joins the [`earlier`]. Only `Type`, `Value`, `Expr` and `Query` are shared
+//! change is a new format, and this one then joins the [`earlier`]. Only `Type`, `Value`, `Expr`, `Query` and `Sql` are shared
 //! with the rest of the program, since only they say exactly what a definition means. The same rule holds for
 //! them, and the test that restores a backup of each format holds them to it.
 
@@ -20,7 +20,7 @@ mod validate;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tributary_schema::{Query, TableId};
+use tributary_schema::{Query, Sql, TableId};
 use tributary_value::{Expr, Type, Value};
 
 /// Of a table, a sequence or a role.
@@ -95,7 +95,7 @@ struct Cache {
 #[derive(Clone, Serialize, Deserialize)]
 struct View {
     name: String,
-    sql: String,
+    sql: Sql,
     query: Query,
     views: BTreeSet<String>,
     reads_zone: bool,
@@ -148,8 +148,9 @@ struct Notes {
     are_claims_in_doubt: bool,
     may_have_duplicates: bool,
     /// By column: the text, and whether it depends on the time zone.
-    defaults: BTreeMap<(Id, usize), (String, bool)>,
-    checks: BTreeMap<(Id, String), String>,
+    defaults: BTreeMap<(Id, usize), (Sql, bool)>,
+    /// Likewise, by name.
+    checks: BTreeMap<(Id, String), (Sql, bool)>,
     shard_key_places: BTreeMap<Id, usize>,
     indexes: BTreeMap<String, Index>,
 }
@@ -211,7 +212,7 @@ struct Index {
     unique: bool,
     method: String,
     parts: Vec<IndexPart>,
-    predicate: Option<String>,
+    predicate: Option<Sql>,
     reads: BTreeSet<usize>,
 }
 
@@ -226,5 +227,5 @@ struct IndexPart {
 #[derive(Clone, Serialize, Deserialize)]
 enum IndexKey {
     Column(usize),
-    Expression(String),
+    Expression(Sql),
 }

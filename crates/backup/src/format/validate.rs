@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use tributary_schema::TableId;
+use tributary_schema::{Piece, Sql, TableId};
 use tributary_value::{Type, Value};
 
 use super::{Column, Declaration, Definitions, Id, IndexKey, Table, rows};
@@ -68,7 +68,36 @@ impl Definitions {
                 IndexKey::Expression(_) => None,
             });
             self.table(index.table)?.has(keys.chain(&index.reads))?;
+            let expressions = index.parts.iter().filter_map(|part| match &part.key {
+                IndexKey::Column(_) => None,
+                IndexKey::Expression(sql) => Some(sql),
+            });
+            expressions
+                .chain(&index.predicate)
+                .try_for_each(|it| self.validate_sql(it, Some(index.table)))?;
         }
+        let checks = self.notes.checks.iter().map(|((table, _), it)| (&it.0, Some(*table)));
+        let defaults = self.notes.defaults.values().map(|it| (&it.0, None));
+        let mut all = self.views.iter().map(|it| (&it.sql, None)).chain(defaults).chain(checks);
+        all.try_for_each(|(sql, row)| self.validate_sql(sql, row))
+    }
+
+    /// Its columns are those of a `row` of that table.
+    fn validate_sql(&self, sql: &Sql, row: Option<Id>) -> Result<()> {
+        for piece in &sql.0 {
+            match piece {
+                Piece::Column(at) => {
+                    self.table(row.context("a column has no table")?)?.has([at])?
+                }
+                Piece::Table(it) => {
+                    self.table(it.table.0)?.has(it.columns.iter().map(|it| &it.at))?;
+                    ensure!(it.aliased <= it.columns.len(), "a view has too many aliases");
+                }
+                _ => {}
+            }
+        }
+        let is_known = |oid| self.enums.iter().any(|it| it.oid == oid);
+        ensure!(sql.enums().all(is_known), "a definition names an enum that it lacks");
         Ok(())
     }
 

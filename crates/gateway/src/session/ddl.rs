@@ -24,7 +24,6 @@ use super::caller::Caller;
 use super::interrupts::check_deadline;
 use super::migrator::Migrator;
 use super::set::apply_set_config;
-use super::settings::CHECK_BODIES;
 use super::settings::NO_TIMEOUT;
 use super::swap::{
     MAX_ATTEMPTS, PATIENCE, await_earlier_writes, await_finished, await_published, contended,
@@ -142,7 +141,6 @@ impl Definer<'_> {
             self.blocks.begin_implicitly(self.caller.settings());
         }
         let ddl = ddl.at(self.blocks.started());
-        let ddl = ddl.naming_ahead(self.caller.settings().get(CHECK_BODIES) == Some("off"));
         let tag = Tag::plain(ddl.tag());
         match self.blocks.open {
             Some(_) => self.define_in_block(ddl).await?,

@@ -14,7 +14,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tributary_query::{Amended, Transaction};
-use tributary_schema::{Catalog, Delta, Lease, Map, Role, SequenceId, Table, TableId, View};
+use tributary_schema::{Catalog, Delta, Lease, Map, Role, SequenceId, Sql, Table, TableId, View};
 use tributary_sql::reads_column;
 use tributary_value::{Enum, SqlError, SqlResult, SqlState};
 
@@ -73,8 +73,9 @@ pub struct Alteration {
 /// covers it.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
-    /// A view or a cache, by its name and text.
-    Query(String, String),
+    /// By its name and SQL.
+    View(String, Sql),
+    Cache(String, String),
     Sequence(SequenceId),
     Enum(u32),
     Table(TableId, String),
@@ -86,7 +87,7 @@ fn inputs(view: &View, catalog: &Catalog) -> Vec<Subject> {
     let rel = &view.query.rel;
     let views = view.views.iter().filter_map(|name| catalog.views.get(name));
     let mut inputs: Vec<_> =
-        views.map(|it| Subject::Query(it.name.clone(), it.sql.clone())).collect();
+        views.map(|it| Subject::View(it.name.clone(), it.sql.clone())).collect();
     let sequences = catalog.sequences.values().filter(|it| it.is_used_by(rel));
     inputs.extend(sequences.map(|it| Subject::Sequence(catalog.first_id(it))));
     for table in rel.tables().iter().filter_map(|id| catalog.tables.get(id)) {
@@ -115,10 +116,10 @@ fn subjects(old: &Catalog, new: &Catalog, tables: &BTreeSet<TableId>) -> BTreeSe
     }
     // What goes with a table goes whenever it was made.
     if tables.is_empty() {
-        let views = dropped(&old.views, &new.views).map(|it| (&it.name, &it.sql));
-        let caches = dropped(&old.caches, &new.caches).map(|it| (&it.name, &it.sql));
-        let queries = views.chain(caches);
-        subjects.extend(queries.map(|(name, sql)| Subject::Query(name.clone(), sql.clone())));
+        let views = dropped(&old.views, &new.views);
+        subjects.extend(views.map(|it| Subject::View(it.name.clone(), it.sql.clone())));
+        let caches = dropped(&old.caches, &new.caches);
+        subjects.extend(caches.map(|it| Subject::Cache(it.name.clone(), it.sql.clone())));
         let sequences = dropped(&old.sequences, &new.sequences);
         subjects.extend(sequences.map(|it| Subject::Sequence(old.first_id(it))));
         subjects.extend(dropped(&old.enums, &new.enums).map(|it| Subject::Enum(it.oid)));

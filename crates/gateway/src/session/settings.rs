@@ -20,7 +20,6 @@ use super::login::Login;
 use crate::codec::Output;
 use crate::staleness;
 
-pub const CHECK_BODIES: &str = "check_function_bodies";
 pub const COPY_IN_BATCHES: &str = "tributary.copy_in_batches";
 pub const TOKEN: &str = "tributary.token";
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
@@ -102,7 +101,7 @@ const DEFINITIONS: &[Definition] = {
     &[
         reported("application_name", "", Anything),
         quiet("bytea_output", "hex", Only(&["hex"])),
-        quiet(CHECK_BODIES, "on", Boolean),
+        quiet("check_function_bodies", "on", Boolean),
         reported("client_encoding", "UTF8", Only(UTF8)),
         quiet("client_min_messages", "notice", Anything),
         reported("DateStyle", "ISO, MDY", Only(&["iso", "mdy", "iso,mdy", "iso,us"])),

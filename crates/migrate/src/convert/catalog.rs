@@ -1,14 +1,21 @@
 //! The catalog.
 //!
 //! Invariant: a table or a source is converted from itself alone, since shards store them without the rest.
+//! Only a default may then be bound again.
 
 mod keys;
+mod lineage;
 mod notes;
+mod past;
+#[cfg(test)]
+mod tests;
+mod texts;
+mod unused;
 
 use std::sync::Arc;
 
 use anyhow::Result;
-use tributary_schema::{Catalog, Source, Table, TableId, Texts, Upstream};
+use tributary_schema::{Catalog, Source, Table, TableId, Upstream};
 
 use self::notes::Notes;
 use super::by_name;
@@ -21,9 +28,7 @@ pub fn catalog(old: &v8::Catalog) -> Result<Catalog> {
         version: old.version,
         last_id: old.last_id,
         caches: by_name(&old.caches)?,
-        views: by_name(&old.views)?,
         roles: by_name(&old.roles)?,
-        texts: texts(old)?,
         since: old.since,
         leases: by_name(&old.leases)?,
         rewritten: by_name(&old.rewritten)?,
@@ -43,6 +48,7 @@ pub fn catalog(old: &v8::Catalog) -> Result<Catalog> {
     for it in old.sequences.values().map(|it| notes.sequence(it)) {
         new.sequences.extend([it.map(|it| (it.id, Arc::new(it)))?]);
     }
+    texts::add_definitions(old, &mut new)?;
     keys::add_constraints(old, &mut new)?;
     Ok(new)
 }
@@ -53,25 +59,6 @@ pub fn table(old: &v8::Table) -> Result<Table> {
 
 pub fn source(old: &v8::Source) -> Result<Source> {
     by_name(old)
-}
-
-fn texts(old: &v8::Catalog) -> Result<Texts> {
-    let mut texts = Texts {
-        defaults: by_name(&old.texts.defaults)?,
-        indexes: by_name(&old.texts.indexes)?,
-        ..Texts::default()
-    };
-    for table in old.tables.values().filter(|it| !it.hidden) {
-        let text = |name: &String| old.texts.constraints.get(&(table.id, name.clone()));
-        for check in &table.checks {
-            let place = (TableId(table.id), check.name.clone());
-            texts.checks.extend(text(&check.name).map(|sql| (place, sql.clone())));
-        }
-        if let Some(place) = text(&table.key_name).and_then(|it| it.parse().ok()) {
-            texts.shard_key_places.insert(TableId(table.id), place);
-        }
-    }
-    Ok(texts)
 }
 
 fn upstream(old: &v8::Upstream) -> Result<Upstream> {

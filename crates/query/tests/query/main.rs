@@ -4,7 +4,6 @@ mod client;
 mod constraints;
 mod copy;
 mod differential;
-mod earlier;
 mod generate;
 mod paths;
 mod slow;

@@ -600,11 +600,6 @@ async fn a_regclass_literal_has_to_name_something() {
         ("CREATE INDEX ON t (name) WHERE 'no'::regclass::oid > 0", "42P01"),
         ("CREATE VIEW v AS SELECT 'pg_class'::regclass::text AS a, 'information_schema.tables'::regclass::text AS b,
             '1259'::regclass::text AS c, 'users_pkey'::regclass::text AS d, 'no'::text::regclass::text AS e", ""),
-        // A dump of an earlier release may name what it makes later.
-        ("SET check_function_bodies = false; CREATE VIEW early AS SELECT 'late'::regclass::text, name FROM t;
-            ALTER TABLE t ALTER name SET DEFAULT 'late'::regclass::text", ""),
-        ("ALTER TABLE t RENAME name TO word; ALTER TABLE t ADD n int; CREATE VIEW w AS TABLE early", ""),
-        ("CREATE TABLE late (n int); INSERT INTO t DEFAULT VALUES; TABLE w", "late,late"),
     ])
     .await;
 }

@@ -60,16 +60,50 @@ async fn an_enum_is_kept_by_each_definition_that_names_it() {
     expect_all(&Vec::from_iter(cases)).await;
 }
 
-/// PostgreSQL has no such definitions.
 #[tokio::test(start_paused = true)]
-async fn a_literal_that_names_nothing_is_shown_as_a_lookup_until_it_does() {
-    let shown = "SELECT pg_get_viewdef('v'::regclass)";
+async fn a_literal_has_to_name_something_under_the_settings_of_a_dump_too() {
+    let loaded = |sql| format!("SET check_function_bodies = off; {sql}");
     expect_all(&[
-        ("SET check_function_bodies = off; CREATE VIEW v AS SELECT 't' a, 't'::regclass::text b, 't'::regtype::text c", ""),
-        (shown, " SELECT 't' a, ('t'::text::regclass)::regclass::text b, ('t'::text::regtype)::regtype::text c;"),
-        ("CREATE SEQUENCE t", ""),
-        (shown, " SELECT 't' a, 't'::regclass::text b, ('t'::text::regtype)::regtype::text c;"),
-        ("DROP SEQUENCE t", "2BP01"),
+        (&loaded("CREATE VIEW v AS SELECT 'missing'::regclass::text"), "42P01"),
+        (&loaded("CREATE VIEW v AS SELECT 'missing'::regtype::text"), "42704"),
+        (&loaded("ALTER TABLE users ALTER name SET DEFAULT 'missing'::regclass::text"), "42P01"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sequence_that_a_definition_names_as_a_text_is_looked_up_each_time() {
+    expect_all(&[
+        ("CREATE SEQUENCE q; CREATE TABLE t (n int DEFAULT nextval('q'::text))", ""),
+        ("CREATE VIEW v AS SELECT nextval(('q'::text)::regclass)", ""),
+        ("INSERT INTO t DEFAULT VALUES RETURNING n", "1"),
+        ("TABLE v", "2"),
+        ("DROP SEQUENCE q", ""),
+        ("TABLE v", "42P01"),
+        ("INSERT INTO t DEFAULT VALUES", "42P01"),
+        ("CREATE SEQUENCE q START 50", ""),
+        ("INSERT INTO t VALUES (DEFAULT), (DEFAULT) RETURNING n", "50 51"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_catalogs_qualify_a_name_that_the_path_would_not_find() {
+    let dumping = |sql| {
+        format!(
+            "SELECT set_config('search_path', '', false); SET synchronize_seqscans = off; SELECT {sql}"
+        )
+    };
+    expect_all(&[
+        ("CREATE TYPE m AS ENUM (); CREATE TABLE t (id serial PRIMARY KEY, up int REFERENCES t, m m[])", ""),
+        (&dumping("current_schemas(false)"), "{}"),
+        (&dumping("'public.t'::regclass, 'pg_class'::regclass, 'public.m[]'::regtype"), "public.t,pg_class,public.m[]"),
+        (&dumping("pg_get_expr(adbin, adrelid) FROM pg_attrdef"), "nextval('public.t_id_seq'::regclass)"),
+        (
+            &dumping("pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 't_up_fkey'"),
+            "FOREIGN KEY (up) REFERENCES public.t(id)",
+        ),
+        ("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef", "nextval('t_id_seq'::regclass)"),
     ])
     .await;
 }

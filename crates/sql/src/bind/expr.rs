@@ -8,8 +8,9 @@ use pg_query::protobuf::{
 use tributary_value::resolve::{self, Coercion};
 use tributary_value::{Expr, Function, SqlResult, Type, Value};
 
-use super::Binder;
 use super::types::{Typed, array_of, type_named};
+use super::wording::Origin;
+use super::{Binder, Found};
 use crate::ast::{self, N, Node, each, pg, required};
 use crate::build::{self, is_null, not, not_if};
 use crate::error::{At, bail, unsupported};
@@ -23,7 +24,9 @@ impl Binder<'_> {
         match ast::kind(node)? {
             N::AConst(constant) => literal(constant),
             N::ColumnRef(column) if is_star(column) => unsupported("a whole row as a value"),
-            N::ColumnRef(column) => self.column(&ast::names(&column.fields)),
+            N::ColumnRef(column) => {
+                self.column(&ast::names(&column.fields)).inspect(|it| self.note_column(column, it))
+            }
             N::ParamRef(param) => self.param(param.number),
             N::TypeCast(cast) => self.type_cast(cast),
             N::AExpr(operation) => self.operation(operation),
@@ -85,7 +88,7 @@ impl Binder<'_> {
             return Ok(Typed::new(Expr::Const(function.into()), Type::Name));
         }
         let (ty, modifier) = type_named(name, self.catalog)?;
-        self.wording.enums.extend(ty.enum_oid());
+        ty.enum_oid().into_iter().for_each(|oid| self.note(name.location, || Found::Enum(oid)));
         let expr = match (ast::kind(input)?, ty.element()) {
             // The cast is what gives the elements their type, even if there are none.
             (N::AArrayExpr(array), Some(element)) => {
@@ -104,7 +107,7 @@ impl Binder<'_> {
                 self.cast(value, (ty, modifier), Coercion::Explicit).at(location)?
             }
         };
-        Ok(Typed { expr, ty, modifier })
+        Ok(Typed::modified(expr, ty, modifier))
     }
 
     fn logic(&mut self, logic: &pg::BoolExpr) -> SqlResult<Expr> {
@@ -239,7 +242,7 @@ impl Binder<'_> {
             Type::Date | Type::Time | Type::Timestamp => self.function("now", Vec::new())?.0,
             _ => Typed::new(signature.build(Vec::new()), ty),
         };
-        Ok(Typed { expr: self.cast(value, (ty, modifier), Coercion::Explicit)?, ty, modifier })
+        Ok(Typed::modified(self.cast(value, (ty, modifier), Coercion::Explicit)?, ty, modifier))
     }
 }
 
@@ -252,7 +255,7 @@ fn literal(constant: &pg::AConst) -> SqlResult<Typed> {
         Some(Val::Sval(text)) => (Value::text(&text.sval), Type::Unknown),
         Some(Val::Bsval(_)) => return unsupported("a bit string"),
     };
-    Ok(Typed::new(Expr::Const(value), ty))
+    Ok(Typed { origin: Origin::Literal(constant.location), ..Typed::new(Expr::Const(value), ty) })
 }
 
 pub(super) fn is_star(column: &pg::ColumnRef) -> bool {

@@ -7,7 +7,7 @@ use tributary_value::{Expr, Function, SqlResult, Type, Value};
 use super::scope::{Clause, Output, Scope};
 use super::subquery::joined_once;
 use super::types::Typed;
-use super::{Binder, Mention, check_depth, rel_size};
+use super::{Binder, Found, check_depth, rel_size};
 use crate::ast::{self, N, Node, pg, required};
 use crate::build;
 use crate::error::{At, bail, refuse, unsupported};
@@ -98,15 +98,15 @@ impl Binder<'_> {
             bail!(UNDEFINED_TABLE, "relation \"{schema}.{name}\" does not exist");
         }
         if let Some(table) = self.catalog.table_named(name) {
-            let (location, has_alias) = (relation.location, relation.alias.is_some());
-            self.wording.mentions.push(Mention { table: table.id, location, has_alias });
             let mut scope = Scope::of_table(table, name, self.catalog);
+            self.note_table(table, relation, &mut scope);
             let mut added_key = table.uniques.iter().filter(|it| it.name == table.key_name);
             if added_key.any(|key| !self.catalog.is_validated(table.id, key)) {
                 scope = scope.keyed_by(&table.key);
             }
             return Ok(Named { rel: build::scan(table), scope });
         }
+        self.note(relation.location, || Found::Relation(name.to_owned()));
         if self.catalog.sequence_named(name).is_some() {
             let columns =
                 [("last_value", Type::Int8), ("log_cnt", Type::Int8), ("is_called", Type::Bool)];

@@ -147,7 +147,7 @@ impl Binder<'_> {
     }
 
     fn sequence_id(&mut self, name: &Node) -> SqlResult<Expr> {
-        let Some(text) = ast::word(name) else {
+        let Some(text) = ast::word(name).filter(|text| self.note_sequence(name, text)) else {
             let name = self.expr(name)?;
             let oid = self.coerce(name, Type::Reg(Named::Relation))?;
             return Ok(Expr::Call(
@@ -155,9 +155,7 @@ impl Binder<'_> {
                 vec![oid],
             ));
         };
-        // What can name nothing in `public` is read whole, as earlier releases read stored definitions.
-        let whole = || text.strip_prefix("public.").unwrap_or(&text).to_ascii_lowercase();
-        let name = public_name(&text).unwrap_or_else(whole);
+        let name = public_name(&text).ok_or_else(|| no_relation(&text))?;
         let Some(sequence) = self.catalog.sequence_named(&name) else {
             if self.catalog.table_named(&name).is_some() || self.catalog.views.contains_key(&name) {
                 bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a sequence");
@@ -323,9 +321,10 @@ fn overload(name: &str, args: &[Typed]) -> SqlResult<(Agg, Type, Type)> {
 /// Has `current_schema` be `public`, for what is evaluated outside any session.
 pub(crate) fn assume_default_path(expr: &mut Expr) {
     const SCHEMAS: AmbientCall = AmbientCall::Catalog(CatalogCall::CurrentSchemas);
-    let asks = |node: &Expr| matches!(node, Expr::Call(Function::Ambient(SCHEMAS), args) if args.len() == 2);
+    let lists = |it: &Expr| matches!(it, Expr::Call(Function::Ambient(SCHEMAS), args) if args[0] == Expr::FALSE);
+    let asks = |node: &Expr| matches!(node, Expr::Call(Function::Subscript, args) if lists(&args[0]) && args[1] == Expr::Const(Value::Int(1)));
     if expr.contains(&asks) {
-        let public = Expr::Const(Value::array(["public".into()]));
+        let public = Expr::Const("public".into());
         *expr =
             expr.clone().transform(&mut |it| if asks(&it) { public.clone() } else { it }).fold();
     }

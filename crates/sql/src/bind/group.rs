@@ -31,10 +31,11 @@ impl Binder<'_> {
         for expr in afterwards {
             grouping.regroup(expr, 0)?;
         }
-        let width = grouping.groups.len();
+        let (width, mut all) = (grouping.groups.len(), grouping.groups);
         if let Rel::Aggregate { input, groups, .. } = &mut rel {
             **input = stage.rel;
-            groups.extend(grouping.groups.drain(groups.len()..));
+            self.note_determined(&all[groups.len()..]);
+            groups.extend(all.drain(groups.len()..));
         }
         Ok(Stage {
             rel,

@@ -108,6 +108,9 @@ impl Binder<'_> {
         };
         let clause = Clause::row("JOIN conditions");
         let (rel, scope) = self.without(siblings, |binder| binder.within(scope, clause, bind))?;
+        if join.alias.as_ref().is_some_and(|it| !it.colnames.is_empty()) {
+            self.note_positions(&scope.columns);
+        }
         checked(Named { rel, scope: scope.aliased(join.alias.as_ref())? })
     }
 
@@ -137,6 +140,7 @@ impl Binder<'_> {
             }
             let (first, second) =
                 (take(&mut left, &name, "left")?, take(&mut right, &name, "right")?);
+            [&first, &second].into_iter().for_each(|side| self.note_use(side));
             let (ty, modifier) = common("JOIN/USING", [&first, &second].into_iter())?;
             equalities.push(self.predicate("=", first.clone(), second.clone())?);
             let expr = match join.jointype() {
@@ -146,7 +150,7 @@ impl Binder<'_> {
                 }
                 _ => self.coerce(first, ty)?,
             };
-            merged.push(Output { name, value: Typed { expr, ty, modifier } });
+            merged.push(Output { name, value: Typed::modified(expr, ty, modifier) });
         }
         let mut scope = left.merge(right)?;
         scope.columns.splice(..0, merged);

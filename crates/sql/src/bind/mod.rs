@@ -24,13 +24,14 @@ mod subquery;
 mod types;
 mod utility;
 mod window;
+mod wording;
 mod zone;
 
 use std::collections::BTreeSet;
 
 use tributary_schema::{Catalog, Column, Query, Rel, Strength, Table, View};
 use tributary_value::resolve::Coercion;
-use tributary_value::{Expr, Named, SqlResult, Type, Zone, panics, planning};
+use tributary_value::{Expr, SqlResult, Type, Zone, panics, planning};
 
 pub use self::constants::Constants;
 pub(crate) use self::expr::check_collation;
@@ -43,7 +44,9 @@ pub(crate) use self::select::direction;
 use self::types::Typed;
 pub(crate) use self::types::{check_equality, type_named};
 pub use self::utility::Arguments;
-pub(crate) use self::zone::{ZoneUse, outside_utc};
+pub(crate) use self::wording::{Found, Literal, Wording};
+use self::zone::ZoneUse;
+pub(crate) use self::zone::outside_utc;
 use crate::ast::{N, Node, pg};
 use crate::error::{bail, too_complex, unsupported};
 use crate::parse::Syntax;
@@ -99,40 +102,6 @@ pub fn bind(parsed: &Parsed, catalog: &Catalog, declared: &[Option<Type>]) -> Sq
     panics::contain(|| planning::run(|| Binder::new(catalog).parsed(parsed, declared)))
 }
 
-/// A place where a query names a table.
-#[derive(PartialEq)]
-pub(crate) struct Mention {
-    pub table: tributary_schema::TableId,
-    pub location: i32,
-    pub has_alias: bool,
-}
-
-/// A `*` in a select list, and what it stands for: each column with its qualifier, if it has one.
-#[derive(PartialEq)]
-pub(crate) struct Star {
-    pub location: i32,
-    pub columns: Vec<(Option<String>, String)>,
-}
-
-/// A string that is read as a `regclass`, `regtype` or `regnamespace` at once, rather than by way of `text`.
-#[derive(Clone, PartialEq, Eq)]
-pub(crate) struct Literal {
-    pub named: Named,
-    pub text: String,
-}
-
-/// What the text of a definition says that may stop being true when a relation is altered.
-#[derive(Default)]
-pub(crate) struct Wording {
-    pub mentions: Vec<Mention>,
-    pub stars: Vec<Star>,
-    pub literals: Vec<Literal>,
-    /// The oids of the enums that it casts to.
-    pub enums: BTreeSet<u32>,
-    /// The `WITH` queries that nothing reads, but for those in the subquery of an expression.
-    pub unused: Vec<Rel>,
-}
-
 pub(crate) struct Binder<'a> {
     catalog: &'a Catalog,
     /// `Unknown` until a use decides. `None` where a statement cannot have parameters.
@@ -142,7 +111,8 @@ pub(crate) struct Binder<'a> {
     ctes: Vec<Cte>,
     views: BTreeSet<String>,
     strength: Strength,
-    wording: Wording,
+    /// Only for a definition.
+    wording: Option<Box<Wording>>,
     locks: bool,
     locked_tables: LockedTables,
     /// How many queries with a `FOR UPDATE` have been bound.
@@ -174,7 +144,7 @@ impl<'a> Binder<'a> {
             ctes,
             views,
             strength: Strength::Weak,
-            wording: Wording::default(),
+            wording: None,
             locks: false,
             locked_tables: LockedTables::default(),
             locking: 0,
@@ -273,22 +243,14 @@ impl<'a> Binder<'a> {
         Ok(params)
     }
 
-    pub(crate) fn view(
-        &mut self,
-        name: &str,
-        sql: &str,
-        select: &pg::SelectStmt,
-    ) -> SqlResult<View> {
+    /// Its SQL is left empty.
+    pub(crate) fn view(&mut self, name: &str, select: &pg::SelectStmt) -> SqlResult<View> {
         let query = self.query(select)?;
         if self.locks {
             return unsupported("FOR UPDATE in a view");
         }
         let (views, reads_zone) = (std::mem::take(&mut self.views), self.zone_use.computed);
-        Ok(View { name: name.to_owned(), sql: sql.to_owned(), query, views, reads_zone })
-    }
-
-    pub(crate) fn into_wording(self) -> Wording {
-        self.wording
+        Ok(View { name: name.to_owned(), sql: Default::default(), query, views, reads_zone })
     }
 
     pub(crate) fn zone_use(&self) -> ZoneUse {

@@ -138,12 +138,12 @@ impl Binder<'_> {
                 (self.repeat(&left.expr)?.into(), left.ty, left.modifier);
             let is_equal = signature.build(self.arguments(&signature, vec![left, right])?);
             let expr = Expr::Case { arms: vec![(is_equal, Expr::NULL)], otherwise };
-            return Ok(Typed { expr, ty, modifier });
+            return Ok(Typed::modified(expr, ty, modifier));
         }
         let kept = left.ty == signature.args[0] || (left.ty.is_integer() && right.ty.is_integer());
         let (ty, modifier) = if kept { (left.ty, left.modifier) } else { (signature.args[0], -1) };
         let args = self.arguments(&signature, vec![left, right])?;
-        Ok(Typed { expr: Expr::Call(Function::NullIf, args), ty, modifier })
+        Ok(Typed::modified(Expr::Call(Function::NullIf, args), ty, modifier))
     }
 
     fn is_distinct(&mut self, left: &Node, right: &Node) -> SqlResult<Expr> {

@@ -3,9 +3,9 @@
 use tributary_schema::{Aggregate, Catalog, Field, SystemRelation, Table};
 use tributary_value::{Expr, SqlError, SqlResult, Type, Value, planning};
 
+use super::Binder;
 use super::subquery::Appended;
 use super::types::Typed;
-use super::{Binder, Star};
 use crate::ast::{self, pg};
 use crate::error::{bail, error, refuse, unsupported};
 use crate::reference::{lift, reference};
@@ -35,7 +35,7 @@ impl Output {
 
     /// The column at `index` of some row.
     pub fn column(index: usize, field: Field) -> Output {
-        let value = Typed { expr: Expr::Column(index), ty: field.ty, modifier: field.modifier };
+        let value = Typed::modified(Expr::Column(index), field.ty, field.modifier);
         Output { name: field.name, value }
     }
 }
@@ -358,24 +358,17 @@ impl Binder<'_> {
             return unsupported("the whole row of a subquery in an outer join, here,");
         }
         let witness = witness.filter(|_| is_padded).map(|column| reference(reach, column));
-        Ok(Some(WholeRow { columns: self.star(path)?, witness }))
+        let columns = self.star(path)?;
+        columns.iter().for_each(|it| self.note_use(&it.value));
+        self.note_positions(&columns);
+        Ok(Some(WholeRow { columns, witness }))
     }
 
     /// A star in a select list. That of a definition is noted, since it must never grow.
     pub(super) fn listed_star(&mut self, star: &pg::ColumnRef) -> SqlResult<Vec<Output>> {
         let qualifier = ast::names(&star.fields);
         let outputs = self.star(&qualifier)?;
-        if self.params.is_none() {
-            let items = &self.level().scope.items;
-            let spelled = |column: &Output| {
-                let is_same = |it: &Output| it.name == column.name && it.value == column.value;
-                let owner = || items.iter().find(|it| it.columns.iter().any(is_same));
-                let owner = qualifier.last().copied().or_else(|| Some(&owner()?.name));
-                (owner.filter(|it| !it.is_empty()).map(str::to_owned), column.name.clone())
-            };
-            let columns = outputs.iter().map(spelled).collect();
-            self.wording.stars.push(Star { location: star.location, columns });
-        }
+        self.note_star(star, &outputs);
         Ok(outputs)
     }
 

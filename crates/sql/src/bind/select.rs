@@ -131,11 +131,10 @@ impl Binder<'_> {
             return self.select_once(select);
         }
         // Joins are bound before the expressions that turn out to need their marks.
-        let (params, mentions) = (self.params.clone(), self.wording.mentions.len());
+        let params = self.params.clone();
         match self.select_once(select) {
             Err(_) if self.marks_padding => {
                 self.params = params;
-                self.wording.mentions.truncate(mentions);
                 self.ctes.clear();
                 self.select_once(select)
             }
@@ -202,9 +201,7 @@ impl Binder<'_> {
             self.ctes.push(Cte { name, named, levels, is_volatile, is_used: false });
         }
         let bound = bind(self);
-        let own = self.ctes.split_off(outer.min(self.ctes.len())).into_iter();
-        let unused = own.filter(|cte| !cte.is_used && cte.levels == 0);
-        self.wording.unused.extend(unused.map(|cte| cte.named.rel));
+        self.ctes.truncate(outer);
         bound
     }
 

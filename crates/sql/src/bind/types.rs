@@ -5,8 +5,9 @@ use tributary_value::resolve::postgres::{self, Kind};
 use tributary_value::resolve::{self, Coercion, Signature};
 use tributary_value::{Enum, Expr, SqlResult, Type};
 
+use super::Binder;
 use super::scope::Output;
-use super::{Binder, Literal};
+use super::wording::Origin;
 use crate::ast::{self, Node, pg};
 use crate::build;
 use crate::error::{At, bail, error, refuse, unsupported};
@@ -16,11 +17,16 @@ pub(super) struct Typed {
     pub expr: Expr,
     pub ty: Type,
     pub modifier: i32,
+    pub origin: Origin,
 }
 
 impl Typed {
     pub fn new(expr: Expr, ty: Type) -> Typed {
-        Typed { expr, ty, modifier: -1 }
+        Typed::modified(expr, ty, -1)
+    }
+
+    pub fn modified(expr: Expr, ty: Type, modifier: i32) -> Typed {
+        Typed { expr, ty, modifier, origin: Origin::Elsewhere }
     }
 
     pub fn boolean(expr: Expr) -> Typed {
@@ -126,13 +132,10 @@ impl Binder<'_> {
         (to, modifier): (Type, i32),
         coercion: Coercion,
     ) -> SqlResult<Expr> {
+        self.note_literal(&value, to);
         // A client gives a `regclass` by its name.
-        if let (Type::Unknown, Type::Reg(named)) = (value.ty, to) {
+        if let (Type::Unknown, Type::Reg(_)) = (value.ty, to) {
             let name = self.coerce(value, Type::Text)?;
-            if self.params.is_none() {
-                let text = name.as_const().and_then(|it| it.as_str());
-                self.wording.literals.extend(text.map(|it| Literal { named, text: it.into() }));
-            }
             return resolve::cast(name, Type::Text, to, modifier, Coercion::Explicit);
         }
         if let (Type::Unknown, Expr::Param(index), Some(params)) =
@@ -204,7 +207,7 @@ impl Binder<'_> {
     ) -> SqlResult<Typed> {
         let (ty, modifier) = common(construct, values.iter())?;
         let exprs = values.into_iter().map(|value| self.coerce(value, ty));
-        Ok(Typed { expr: combine(exprs.collect::<SqlResult<_>>()?), ty, modifier })
+        Ok(Typed::modified(combine(exprs.collect::<SqlResult<_>>()?), ty, modifier))
     }
 
     pub(super) fn arguments(

@@ -14,6 +14,7 @@ use tributary_value::{Comparison, Expr, SqlError, SqlResult, Type, Value, Zone, 
 
 use super::Binder;
 use super::scope::{Clause, Scope};
+use crate::definition::Viewpoint;
 use crate::spelling;
 
 /// How something depends on the time zone.
@@ -142,15 +143,8 @@ impl Binder<'_> {
     /// Shards evaluate a `CHECK` in UTC, whoever writes.
     fn check_checks(&mut self, table: &Table) -> SqlResult<()> {
         for check in &table.checks {
-            let Some(sql) = self.catalog.texts.checks.get(&(table.id, check.name.clone())) else {
-                continue;
-            };
-            let mut binder = Binder::new(self.catalog);
-            let bound = spelling::read_expression(sql).and_then(|node| binder.check(&node, table));
-            // Its text may no longer bind, such as after its table was renamed.
-            let reads_instant =
-                || check.condition.columns().iter().any(|at| is_instant(table.columns[*at].ty));
-            let depends = if bound.is_ok() { binder.zone_use.computed } else { reads_instant() };
+            let text = self.catalog.texts.checks.get(&(table.id, check.name.clone()));
+            let depends = text.is_some_and(|it| it.reads_zone);
             if depends && self.zone_in_use().is_some() {
                 return outside_utc(format_args!("a write under the constraint {}", check.name));
             }
@@ -165,7 +159,8 @@ impl Binder<'_> {
         let defaults = self.catalog.texts.defaults.range((table.id, 0)..(table.id, usize::MAX));
         for (&(_, column), default) in defaults.filter(|(_, default)| default.reads_zone) {
             if self.zone_in_use().is_some() {
-                let node = spelling::read_expression(&default.sql)?;
+                let text = Viewpoint::of(self.catalog).default(&default.sql, table, column)?;
+                let node = spelling::read_expression(&text)?;
                 let bind = |binder: &mut Self| binder.assigned(&node, &table.columns[column]);
                 let (bound, _) =
                     self.within(Scope::default(), Clause::scalar("DEFAULT expressions"), bind)?;

@@ -2,7 +2,7 @@
 
 use pg_query::protobuf::a_const::Val;
 use pg_query::protobuf::{AlterTableType as Kind, ConstrType, DropBehavior, ObjectType};
-use tributary_schema::{Column, Constraint, TableId};
+use tributary_schema::{Column, Constraint, DefaultText, Piece, TableId};
 use tributary_value::resolve::{self, Coercion};
 use tributary_value::{AmbientCall, Expr, Function, Scope, SqlError, SqlResult, Type, Value};
 
@@ -14,8 +14,9 @@ use super::table::column_type;
 use crate::ast::{self, N, Node, each, pg, required};
 use crate::bind::{Binder, assume_default_path, column_of};
 use crate::build;
+use crate::definition::{Viewpoint, record_check};
 use crate::error::{bail, refuse, unsupported};
-use crate::spelling::{rename_column, rename_table};
+use crate::spelling::read_expression;
 
 /// As in PostgreSQL, the commands of a statement run in this order, and within each pass as written.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -128,8 +129,7 @@ impl Editor {
             }
             (Kind::AtDropColumn, _) => {
                 self.drop_column(id, column_of(&table, name)?, cascade)?;
-                self.drop_unused_readers(cascade)?;
-                self.drop_literals(cascade)?;
+                self.drop_dependents(cascade)?;
             }
             (Kind::AtDropConstraint | Kind::AtValidateConstraint, _)
                 if !self.has_constraint(id, name)
@@ -149,7 +149,7 @@ impl Editor {
             }
             (Kind::AtDropConstraint, _) => {
                 self.drop_constraint(id, name, cascade)?;
-                self.drop_literals(cascade)?;
+                self.drop_dependents(cascade)?;
             }
             (Kind::AtValidateConstraint, _) => self.validate_named(id, name),
             (Kind::AtEnableTrigAll, _) => self.switch_foreign_keys(id, true),
@@ -213,12 +213,16 @@ impl Editor {
         Ok(keys)
     }
 
+    fn written_default(&self, id: TableId, index: usize, text: &DefaultText) -> SqlResult<Node> {
+        read_expression(&Viewpoint::of(&self.catalog).default(&text.sql, self.table(id), index)?)
+    }
+
     /// The one value that the default has for all existing rows, if it has one.
     fn fixed_default(&self, id: TableId, index: usize) -> SqlResult<Option<Value>> {
         let column = &self.table(id).columns[index];
         let default = match self.catalog.texts.defaults.get(&(id, index)) {
             Some(text) if text.reads_zone && self.zone.is_some() => {
-                let node = crate::spelling::read_expression(&text.sql)?;
+                let node = self.written_default(id, index, text)?;
                 Binder::in_zone(&self.catalog, self.zone.as_ref()).column_default(&node, column)?
             }
             _ => column.default.clone().unwrap_or(Expr::NULL),
@@ -295,7 +299,10 @@ impl Editor {
             !is_identity || !is_wider(old, &new),
             "a change of type that would rewrite rows",
         )])?;
-        if let Some(reader) = self.readers(|rel| reads_column(rel, id, index)).first() {
+        let mut readers = self.readers(|rel| reads_column(rel, id, index));
+        let views = self.catalog.views.values().filter(|it| it.sql.uses_column(id, index));
+        readers.extend(views.map(|it| format!("view {}", it.name)));
+        if let Some(reader) = readers.first() {
             bail!(
                 NOT_SUPPORTED,
                 "cannot alter the type of column \"{}\" because {reader} depends on it",
@@ -305,13 +312,14 @@ impl Editor {
         self.check_retyped_key(id, index, ty)?;
         let default = self.refitted_default(id, index, &new)?;
         // A quoted literal was read as the old type, which rounded or reworded it.
-        if let Some(text) = self.catalog.texts.defaults.get_mut(&(id, index))
+        if let Some(text) = self.catalog.texts.defaults.get(&(id, index))
             && matches!(old.ty, Type::Float4 | Type::Jsonb)
             && old.ty != ty
             && let Some(N::AConst(pg::AConst { val: Some(Val::Sval(_)), .. })) =
-                crate::spelling::read_expression(&text.sql)?.node
+                self.written_default(id, index, text)?.node
         {
-            text.sql = format!("{}::{}", text.sql, old.ty);
+            let cast = Piece::Text(format!("::{}", old.ty));
+            self.catalog.texts.defaults[&(id, index)].sql.0.push(cast);
         }
         self.revise(id).columns[index] = Column { default, ..new };
         // An identity takes its column's type, whatever `AS` it has been given.
@@ -340,9 +348,8 @@ impl Editor {
         let fit =
             |expr, from| resolve::cast(expr, from, new.ty, new.modifier, Coercion::Assignment);
         let text = self.catalog.texts.defaults.get(&(id, index));
-        // A text keeps the names that sequences and labels had when it was written.
         let rebound = text.filter(|_| !stored.is_volatile()).and_then(|text| {
-            let node = crate::spelling::read_expression(&text.sql).ok()?;
+            let node = self.written_default(id, index, text).ok()?;
             Binder::new(&self.catalog).unfitted_default(&node).ok()
         });
         let fitted = match (rebound, stored) {
@@ -359,12 +366,12 @@ impl Editor {
     fn rebind_checks(&mut self, id: TableId, column: usize) -> SqlResult<()> {
         let table = self.table(id).clone();
         for (at, check) in table.checks.iter().enumerate() {
-            let sql = self.catalog.texts.checks.get(&(id, check.name.clone()));
-            let Some(sql) = sql.filter(|_| check.condition.columns().contains(&column)) else {
+            let text = self.catalog.texts.checks.get(&(id, check.name.clone()));
+            let Some(text) = text.filter(|_| check.condition.columns().contains(&column)) else {
                 continue;
             };
-            let node = crate::spelling::read_expression(sql)?;
-            let condition = Binder::new(&self.catalog).check(&node, &table)?;
+            let text = Viewpoint::of(&self.catalog).check(&text.sql, &table, &check.name)?;
+            let condition = record_check(&text, &table, &self.catalog)?.bound;
             // Wider integers give the same results, so the older rows need no second look.
             refuse(&[(
                 condition != check.condition && !table.columns[column].ty.is_integer(),
@@ -382,8 +389,8 @@ impl Editor {
         let name = rename.newname.clone();
         if rename.rename_type() == ObjectType::ObjectTable {
             self.is_new(&name, false)?;
-            let old = std::mem::replace(&mut self.annotate(id).name, name);
-            return self.rename_in_texts(id, |sql| rename_table(sql, &old, &rename.newname));
+            self.annotate(id).name = name;
+            return Ok(());
         }
         let table = self.annotate(id);
         let column = column_of(table, &rename.subname)?;
@@ -401,7 +408,7 @@ impl Editor {
                 self.annotate(unique.claims).columns[at].name = rename.newname.clone();
             }
         }
-        self.rename_in_texts(id, |sql| rename_column(sql, &rename.subname, &rename.newname))
+        Ok(())
     }
 }
 

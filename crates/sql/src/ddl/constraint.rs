@@ -4,16 +4,17 @@ use std::sync::Arc;
 
 use pg_query::protobuf::ConstrType;
 use tributary_schema::{
-    Check, Column, Constraint, Declaration, Query, Rel, Table, TableId, Unique,
+    Check, CheckText, Column, Constraint, Declaration, Query, Rel, Table, TableId, Unique,
 };
 use tributary_value::{Expr, SqlError, SqlResult, Type, Value};
 
 use super::table::plain_column;
 use super::{Editor, Task};
 use crate::ast::{self, Node, pg, required};
-use crate::bind::{Binder, ZoneUse, check_equality, column_of};
+use crate::bind::{Binder, check_equality, column_of};
+use crate::build;
+use crate::definition::{Recorded, record_check, recorded_as};
 use crate::error::{At, bail, error, refuse, unsupported};
-use crate::{build, spelling};
 
 /// PostgreSQL's limit on the columns of an index.
 pub(super) const MAX_KEY: usize = 32;
@@ -222,10 +223,11 @@ impl Editor {
     }
 
     fn add_check(&mut self, id: TableId, constraint: &pg::Constraint) -> SqlResult<()> {
-        let mut binder = Binder::new(&self.catalog);
-        let condition = binder.check(required(&constraint.raw_expr)?, self.table(id))?;
-        let ZoneUse { literal, computed } = binder.zone_use();
-        self.require_utc(literal || computed, "a CHECK that depends on the time zone")?;
+        let (node, table) = (required(&constraint.raw_expr)?, self.table(id));
+        let bind = || Binder::new(&self.catalog).check(node, table);
+        let Recorded { bound: condition, sql, reads_zone, has_local_literal, .. } =
+            recorded_as(node, bind, |text| record_check(text, table, &self.catalog))?;
+        self.require_utc(has_local_literal || reads_zone, "a CHECK that depends on the time zone")?;
         refuse(&[
             (!constraint.is_enforced, "NOT ENFORCED"),
             // Each replica evaluates it, and all must agree.
@@ -238,13 +240,7 @@ impl Editor {
             if read.len() == 1 { &read } else { &[] },
             "check",
         )?;
-        let mut sql = spelling::write_expression(required(&constraint.raw_expr)?)?;
-        if literal {
-            let bind = |node| Binder::new(&self.catalog).check(&node, self.table(id));
-            let meaning = |sql: &str| spelling::read_expression(sql).and_then(bind);
-            sql = spelling::with_offsets(&sql, |sql| meaning(sql).is_ok_and(|it| it == condition))?;
-        }
-        self.catalog.texts.checks.insert((id, name.clone()), sql);
+        self.catalog.texts.checks.insert((id, name.clone()), CheckText { sql, reads_zone });
         let checks = &mut self.revise(id).checks;
         // PostgreSQL reports the first that fails, by name.
         let place = checks.partition_point(|check| check.name < name);

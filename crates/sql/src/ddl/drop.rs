@@ -28,8 +28,7 @@ impl Editor {
             }
             _ => names.iter().try_for_each(|name| self.drop_named_sequence(name, cascade)),
         }?;
-        self.drop_unused_readers(cascade)?;
-        self.drop_literals(cascade)
+        self.drop_dependents(cascade)
     }
 
     fn is_droppable(&mut self, kind: ObjectType, name: &str, missing_ok: bool) -> SqlResult<bool> {

@@ -96,7 +96,7 @@ impl Editor {
                 None => bail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"),
             }
         }
-        self.drop_literals(cascade)
+        self.drop_dependents(cascade)
     }
 
     fn drop_enum(&mut self, oid: u32, name: &str, cascade: bool) -> SqlResult<()> {
@@ -111,7 +111,7 @@ impl Editor {
         Ok(())
     }
 
-    /// Something that takes or gives its values. What only names it is left to [`Editor::drop_literals`].
+    /// Something that takes or gives its values. What only names it is left to [`Editor::drop_dependents`].
     fn user_of_enum(&self, oid: u32) -> Option<String> {
         let is_it = |ty: Type| ty.enum_oid() == Some(oid);
         let uses = |query: &Query| {

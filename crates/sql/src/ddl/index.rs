@@ -17,8 +17,8 @@ use super::Editor;
 use super::constraint::{check_indexable, check_unique};
 use crate::ast::{self, N, Node, each, pg, required};
 use crate::bind::{Binder, check_collation, column_name, column_of, direction};
+use crate::definition::{record_index_expression, recorded_as};
 use crate::error::{bail, refuse};
-use crate::spelling::write_expression;
 
 /// Builds the indexes of a catalog that only describes them, as one from a backup does.
 pub fn build_indexes(catalog: &Catalog) -> Catalog {
@@ -105,10 +105,11 @@ impl Editor {
         }
         let mut reads = BTreeSet::new();
         let mut spell = |node: &Node| {
-            let mut binder = Binder::new(&self.catalog);
-            reads.extend(binder.conversion(node, table)?.columns());
-            self.check_literals(&binder.into_wording().literals)?;
-            write_expression(node)
+            let bind = || Binder::new(&self.catalog).conversion(node, table);
+            let recorded =
+                recorded_as(node, bind, |it| record_index_expression(it, table, &self.catalog))?;
+            reads.extend(recorded.bound.columns());
+            self.check_literals(&recorded.literals).map(|()| recorded.sql)
         };
         let predicate = index.where_clause.as_deref().map(&mut spell).transpose()?;
         let (mut parts, mut named) = (Vec::new(), Vec::new());
@@ -117,7 +118,7 @@ impl Editor {
                 Some(node) if matches!(node.node, Some(N::FuncCall(_))) => {
                     IndexKey::Expression(spell(node)?)
                 }
-                Some(node) => IndexKey::Expression(format!("({})", spell(node)?)),
+                Some(node) => IndexKey::Expression(spell(node)?.between("(", ")")),
                 None => {
                     let column = column_of(table, &element.name)?;
                     named.push(column);

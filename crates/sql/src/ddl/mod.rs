@@ -6,22 +6,18 @@
 
 mod alter;
 mod constraint;
+mod dependents;
 mod drop;
 mod enumeration;
 mod follow_up;
 mod foreign;
 mod index;
 mod lineage;
-mod literals;
 mod names;
 mod sequence;
-mod shown;
-mod stale;
 mod table;
 mod texts;
-mod unused;
 mod view;
-mod view_text;
 
 use std::sync::Arc;
 
@@ -34,13 +30,12 @@ pub use self::follow_up::{
 };
 pub use self::index::build_indexes;
 pub use self::lineage::reads_column;
-pub use self::literals::type_in;
-pub(crate) use self::names::has_own_constraint;
+pub(crate) use self::names::{has_own_constraint, is_relation, table_with_index};
 pub use self::sequence::restart_sequence;
-pub use self::shown::{needs_of, shown_check, shown_default, shown_index, shown_view};
 use crate::Parsed;
 use crate::ast::{self, N, pg};
 use crate::bind::Literal;
+use crate::definition::check_literal;
 use crate::error::{bail, unsupported};
 use crate::parse::Syntax;
 
@@ -51,7 +46,6 @@ pub struct Ddl {
     tag: &'static str,
     now: Option<Value>,
     zone: Option<Zone>,
-    names_ahead: bool,
 }
 
 impl Ddl {
@@ -81,7 +75,7 @@ impl Ddl {
             },
             _ => return None,
         };
-        Some(Ddl { parsed: parsed.clone(), tag, now: None, zone: None, names_ahead: false })
+        Some(Ddl { parsed: parsed.clone(), tag, now: None, zone: None })
     }
 
     /// For a session whose time zone is `zone`, or else UTC.
@@ -92,11 +86,6 @@ impl Ddl {
     /// With the timestamp that existing rows get in a new column whose default calls `now()`.
     pub fn at(&self, now: Value) -> Ddl {
         Ddl { now: Some(now), ..self.clone() }
-    }
-
-    /// With whether its `regclass` and like literals may name what is made later, as those of a dump may.
-    pub fn naming_ahead(self, names_ahead: bool) -> Ddl {
-        Ddl { names_ahead, ..self }
     }
 
     /// Whether it has to lock its tables, and so be a transaction even by itself. A foreign key cannot
@@ -137,8 +126,8 @@ pub struct Notice {
 }
 
 pub fn apply_ddl(catalog: &Catalog, ddl: &Ddl) -> SqlResult<Applied> {
-    let Ddl { now, zone, names_ahead, .. } = ddl.clone();
-    let mut editor = Editor { now, zone, names_ahead, ..Editor::new(catalog) };
+    let Ddl { now, zone, .. } = ddl.clone();
+    let mut editor = Editor { now, zone, ..Editor::new(catalog) };
     let outcome = match &*ddl.parsed.syntax {
         Syntax::Postgres(N::CreateStmt(create)) => editor.create_table(create),
         Syntax::Postgres(N::IndexStmt(index)) => editor.create_index(index),
@@ -162,9 +151,6 @@ pub fn apply_ddl(catalog: &Catalog, ddl: &Ddl) -> SqlResult<Applied> {
     };
     outcome.map_err(|error| ddl.parsed.locate(error))?;
     editor.check_literals(&editor.named_by_defaults)?;
-    if ddl.tag == "ALTER TABLE" {
-        editor.keep_view_texts(catalog);
-    }
     if let Syntax::Postgres(N::RenameStmt(rename)) = &*ddl.parsed.syntax {
         editor.rename_in_literals(rename)?;
     }
@@ -181,7 +167,6 @@ struct Editor {
     now: Option<Value>,
     /// The session's. What the catalog keeps is bound in UTC all the same.
     zone: Option<Zone>,
-    names_ahead: bool,
     /// The literals of new defaults, which may name anything that the statement makes.
     named_by_defaults: Vec<Literal>,
     notices: Vec<Notice>,
@@ -196,7 +181,6 @@ impl Editor {
             catalog: catalog.clone(),
             now: None,
             zone: None,
-            names_ahead: false,
             named_by_defaults: Vec::new(),
             notices: Vec::new(),
             pending: Vec::new(),
@@ -232,6 +216,11 @@ impl Editor {
             self.catalog.rewritten.retain(|id, _| self.catalog.tables.contains_key(id));
         }
         self.catalog
+    }
+
+    /// For a new definition. With a literal that names nothing, no dump would load.
+    fn check_literals(&self, literals: &[Literal]) -> SqlResult<()> {
+        literals.iter().try_for_each(|it| check_literal(it, &self.catalog))
     }
 
     fn require_utc(&self, needed: bool, construct: &str) -> SqlResult<()> {

@@ -1,32 +1,51 @@
 //! Which names are taken, and the ones that PostgreSQL would choose for what is left unnamed.
 
-use tributary_schema::{Table, TableId};
+use std::collections::BTreeSet;
+
+use tributary_schema::{Catalog, Table, TableId};
 
 use super::Editor;
 use crate::parse::MAX_NAME;
 
+/// Each index's name, with its table. A unique constraint is an index.
+fn indexes(catalog: &Catalog) -> impl Iterator<Item = (&String, TableId)> {
+    let tables = catalog.tables.values().filter(|table| !table.hidden);
+    let own = tables.flat_map(|table| {
+        let built = table.indexes.iter().map(|it| &it.name);
+        let names = built.chain(table.uniques.iter().map(|it| &it.name)).chain([&table.key_name]);
+        names.map(|name| (name, table.id))
+    });
+    let recorded = catalog.texts.indexes.iter().map(|(name, it)| (name, it.table));
+    let implied = catalog.declarations.iter().filter(|known| known.references.is_none());
+    own.chain(recorded).chain(implied.map(|it| (&it.name, it.table)))
+}
+
+pub(crate) fn table_with_index(catalog: &Catalog, name: &str) -> Option<TableId> {
+    indexes(catalog).find(|it| it.0 == name).map(|(_, table)| table)
+}
+
+/// Tables, views, sequences and indexes share one namespace.
+fn relations(catalog: &Catalog) -> impl Iterator<Item = &String> {
+    let tables = catalog.tables.values().filter(|table| !table.hidden).map(|it| &it.name);
+    let sequences = catalog.sequences.values().map(|it| &it.name);
+    sequences.chain(tables).chain(catalog.views.keys()).chain(indexes(catalog).map(|it| it.0))
+}
+
+pub(crate) fn is_relation(catalog: &Catalog, name: &str) -> bool {
+    relations(catalog).any(|it| it == name)
+}
+
+pub(super) fn relation_names(catalog: &Catalog) -> BTreeSet<&str> {
+    relations(catalog).map(String::as_str).collect()
+}
+
 impl Editor {
-    /// Tables, views, sequences and indexes share one namespace. A unique constraint is an index.
     pub(super) fn is_relation(&self, name: &str) -> bool {
-        self.catalog.table_named(name).is_some()
-            || self.catalog.views.contains_key(name)
-            || self.catalog.sequence_named(name).is_some()
-            || self.table_with_index(name).is_some()
+        is_relation(&self.catalog, name)
     }
 
     pub(super) fn table_with_index(&self, name: &str) -> Option<TableId> {
-        let mut tables = self.catalog.tables.values().filter(|table| !table.hidden);
-        let found = tables.find(|table| {
-            table.key_name == name
-                || table.indexes.iter().any(|index| index.name == name)
-                || table.uniques.iter().any(|unique| unique.name == name)
-        });
-        let mut implied =
-            self.catalog.declarations.iter().filter(|known| known.references.is_none());
-        found
-            .map(|table| table.id)
-            .or_else(|| Some(self.catalog.texts.indexes.get(name)?.table))
-            .or_else(|| Some(implied.find(|known| known.name == name)?.table))
+        table_with_index(&self.catalog, name)
     }
 
     pub(super) fn has_constraint(&self, id: TableId, name: &str) -> bool {

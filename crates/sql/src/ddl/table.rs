@@ -11,9 +11,9 @@ use tributary_value::{AmbientCall, Expr, Function, SqlResult, Type, Value};
 use super::constraint::{Written, check_options, key_columns};
 use super::{Editor, new_name};
 use crate::ast::{self, N, Node, each, option_text, pg, required};
-use crate::bind::{Binder, ZoneUse, check_collation, type_named};
+use crate::bind::{Binder, check_collation, type_named};
+use crate::definition::{Recorded, record_default, recorded_as};
 use crate::error::{At, bail, refuse, unsupported};
-use crate::spelling;
 
 /// PostgreSQL's limit, which also counts dropped columns.
 const MAX_COLUMNS: usize = 1600;
@@ -228,27 +228,21 @@ impl Editor {
         index: usize,
         node: Option<&Node>,
     ) -> SqlResult<()> {
-        let column = &self.table(id).columns[index];
-        let mut binder = Binder::new(&self.catalog);
-        let default = node.map(|node| binder.column_default(node, column)).transpose()?;
-        if let Some(node) = node {
-            let ZoneUse { literal, computed: reads_zone } = binder.zone_use();
-            let literals = binder.into_wording().literals;
-            let construct = "a default with a timestamptz that has no offset";
-            self.require_utc(literal, construct)?;
-            // Each writer binds such a default again, and would read the literal in its own zone.
-            refuse(&[(literal && reads_zone, &format!("computing with {construct}"))])?;
-            let mut sql = spelling::write_expression(node)?;
-            if literal {
-                let bind = |node| Binder::new(&self.catalog).column_default(&node, column);
-                let meaning = |sql: &str| spelling::read_expression(sql).and_then(bind).ok();
-                sql = spelling::with_offsets(&sql, |sql| meaning(sql) == default)?;
-            }
-            let text = DefaultText { sql: spelling::enclose_default(sql)?, reads_zone };
-            self.catalog.texts.defaults.insert((id, index), text);
-            self.named_by_defaults.extend(literals);
-        }
-        self.revise(id).columns[index].default = default.map(Expr::fold);
+        let Some(node) = node else {
+            self.revise(id).columns[index].default = None;
+            return Ok(());
+        };
+        let (column, catalog) = (&self.table(id).columns[index], &self.catalog);
+        let bind = || Binder::new(catalog).column_default(node, column);
+        let Recorded { bound, sql, reads_zone, has_local_literal, literals } =
+            recorded_as(node, bind, |text| record_default(text, column, catalog))?;
+        let construct = "a default with a timestamptz that has no offset";
+        self.require_utc(has_local_literal, construct)?;
+        // Each writer binds such a default again, and would read the literal in its own zone.
+        refuse(&[(has_local_literal && reads_zone, &format!("computing with {construct}"))])?;
+        self.catalog.texts.defaults.insert((id, index), DefaultText { sql, reads_zone });
+        self.named_by_defaults.extend(literals);
+        self.revise(id).columns[index].default = Some(bound);
         Ok(())
     }
 }

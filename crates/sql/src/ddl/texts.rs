@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tributary_schema::{IndexKey, TableId};
-use tributary_value::SqlResult;
+use tributary_schema::TableId;
 
 use super::Editor;
 use super::names::has_own_constraint;
@@ -32,27 +31,5 @@ impl Editor {
                 && (!index.unique || has_constraint(&index.table, name))
         });
         self.catalog.texts = texts;
-    }
-
-    /// Has `rename` edit every text that can name the table or its columns.
-    pub(super) fn rename_in_texts(
-        &mut self,
-        id: TableId,
-        rename: impl Fn(&mut String) -> SqlResult<()>,
-    ) -> SqlResult<()> {
-        let checks = self.table(id).checks.iter().map(|check| check.name.clone());
-        for name in checks.collect::<Vec<_>>() {
-            self.catalog.texts.checks.get_mut(&(id, name)).map_or(Ok(()), &rename)?;
-        }
-        let indexes = &mut self.catalog.texts.indexes;
-        for (name, _) in indexes.clone().iter().filter(|(_, index)| index.table == id) {
-            let index = &mut indexes[name];
-            let expressions = index.parts.iter_mut().filter_map(|part| match &mut part.key {
-                IndexKey::Column(_) => None,
-                IndexKey::Expression(sql) => Some(sql),
-            });
-            expressions.chain(&mut index.predicate).try_for_each(&rename)?;
-        }
-        Ok(())
     }
 }

@@ -7,13 +7,11 @@ use pg_query::protobuf::ViewCheckOption;
 use tributary_schema::{Query, View};
 use tributary_value::SqlResult;
 
-use super::view_text::{meaning, with_names};
 use super::{Editor, new_name};
 use crate::Parsed;
 use crate::ast::{self, pg, required};
-use crate::bind::Binder;
+use crate::definition::{record_parsed_view, with_names};
 use crate::error::{bail, refuse};
-use crate::spelling::with_offsets;
 
 impl Editor {
     pub(super) fn create_view(&mut self, view: &pg::ViewStmt, parsed: &Parsed) -> SqlResult<()> {
@@ -24,22 +22,16 @@ impl Editor {
         let name = new_name(&view.view)?;
         self.check_not_enum(name)?;
         let (sql, select) = (parsed.after_as()?, ast::select(required(&view.query)?)?);
-        let mut binder = Binder::new(&self.catalog);
-        let mut new = binder.view(name, sql.text(), select)?;
-        self.require_utc(
-            binder.zone_use().literal,
-            "a view with a timestamptz that has no offset",
-        )?;
-        if binder.zone_use().literal {
-            let means_the_same =
-                |sql: &str| meaning(sql, &self.catalog).is_some_and(|(it, _)| it == new.query);
-            new.sql = with_offsets(&new.sql, means_the_same)?;
-        }
-        self.check_literals(&binder.into_wording().literals)?;
+        let start = parsed.text().len() - sql.text().len();
+        let recorded = record_parsed_view(name, (select, sql.text(), start), &self.catalog)?;
+        let construct = "a view with a timestamptz that has no offset";
+        self.require_utc(recorded.has_local_literal, construct)?;
+        self.check_literals(&recorded.literals)?;
+        let mut new = recorded.bound;
         name_columns(&mut new.query, &ast::names(&view.aliases))?;
         if !view.aliases.is_empty() {
             // The text is all that tools see of it.
-            new.sql = with_names(&new.sql, &ast::names(&view.aliases));
+            new.sql = with_names(new.sql, &ast::names(&view.aliases));
         }
         let View { query, views, .. } = &new;
         match self.catalog.views.get(name).filter(|_| view.replace) {

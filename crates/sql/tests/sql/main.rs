@@ -1,6 +1,7 @@
 //! Tests of the front end: against PostgreSQL, against recorded output, and against hostile input.
 
 mod database;
+mod definitions;
 mod generated;
 mod hostile;
 mod interpreter;

@@ -135,19 +135,19 @@ async fn a_dump_loads_and_means_what_its_source_does() {
     assert!(differences.is_empty(), "{differences:#?}");
 }
 
-/// An earlier release let any definition have such a literal, as this setting still does.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_dump_loads_though_its_literals_name_nothing() {
+async fn a_dump_loads_though_its_literals_name_what_comes_later_or_not_at_all() {
     let (postgres, cluster) = (Postgres::start(), Cluster::start(1));
     let (source, copy) = (cluster.connect(0).await, connect(&url_of(&postgres)).await.unwrap());
-    let definitions = "SET check_function_bodies = off;
-        CREATE TABLE t (id int PRIMARY KEY, name text DEFAULT 'late'::regclass::text, kind text DEFAULT 'mood'::regtype::text);
+    let definitions = "CREATE TABLE t (id int PRIMARY KEY, name text DEFAULT 'late'::text::regclass::text,
+            kind text DEFAULT 'mood'::text::regtype::text);
         INSERT INTO t VALUES (1, 'a', 'b');
-        CREATE INDEX ON t (name) WHERE 'late'::regclass::oid > 0;
-        CREATE VIEW v AS SELECT 'late' AS word, (regclass 'late')::text AS a, CAST('mood[]' AS regtype)::text AS b,
-            't'::regclass IN ('t', 'late') AS c, 'v'::regclass::text AS d;
-        CREATE VIEW w AS SELECT 'no'::regnamespace::text;
-        CREATE VIEW x AS SELECT 'tributary.nodes'::regclass::text AS a, 'a b'::regclass::text AS b;
+        CREATE TYPE own AS ENUM ('a'); CREATE VIEW v AS SELECT 'late' AS word;
+        CREATE INDEX ON t (name) WHERE 'v'::regclass::oid > 0;
+        CREATE OR REPLACE VIEW v AS SELECT 'late' AS word, (regclass 't')::text AS a, CAST('own[]' AS regtype)::text AS b,
+            't'::regclass IN ('t', 'v') AS c, 'v'::regclass::text AS d, 'a'::own AS e;
+        CREATE VIEW w AS SELECT 'no'::text::regnamespace::text;
+        CREATE VIEW x AS SELECT 'tributary.nodes'::regclass::text AS a, 'tributary'::regnamespace::text AS b;
         ALTER TABLE t ADD more text; ALTER TABLE t ALTER more SET DEFAULT 't_pkey'::regclass::text || 'tributary.public.t'::regclass::text;
         CREATE SEQUENCE q; SELECT setval('q', 9223372036854775807)";
     source.batch_execute(definitions).await.unwrap();

@@ -45,7 +45,8 @@ pub(super) fn add_constraints(old: &v8::Catalog, new: &mut Catalog) -> Result<()
     for (id, constraint) in &old.unvalidated {
         match constraint {
             v8::Constraint::Unfinished(it) => {
-                new.unfinished.insert(by_name(&it.owner)?, Arc::new(addition(&it.addition)?));
+                new.unfinished
+                    .insert(by_name(&it.owner)?, Arc::new(addition(&it.addition, &bare)?));
             }
             other => _ = new.unvalidated.insert((TableId(*id), by_name(other)?)),
         }
@@ -67,13 +68,17 @@ fn declaration(old: &v8::Declaration) -> Result<Option<Declaration>> {
     Ok(Some(Declaration { table: TableId(old.table), name, columns, references }))
 }
 
-fn addition(old: &v8::Addition) -> Result<Addition> {
+fn addition(old: &v8::Addition, catalog: &Catalog) -> Result<Addition> {
+    let before = Arc::new(table(&old.before)?);
+    let default =
+        |(at, it): &(usize, _)| (*at, super::texts::default(it, &before.columns[*at], catalog).0);
+    let defaults = old.defaults.iter().map(default).collect();
     let declarations = old.declarations.iter().filter_map(|it| declaration(it).transpose());
     Ok(Addition {
-        before: Arc::new(table(&old.before)?),
+        before,
         after: Arc::new(table(&old.after)?),
         declarations: declarations.collect::<Result<_>>()?,
-        defaults: by_name(&old.defaults)?,
+        defaults,
     })
 }
 

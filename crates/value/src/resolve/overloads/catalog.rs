@@ -37,10 +37,8 @@ fn current_schema(_: Vec<Expr>) -> Expr {
     Expr::Call(Function::Subscript, vec![schemas, int(1)])
 }
 
-/// `pg_dump` empties its path, and has its dump load under the answer. The texts of definitions are not
-/// qualified, so it has to be told `public`. It is known by also turning `synchronize_seqscans` off.
 fn current_schemas(mut args: Vec<Expr>) -> Expr {
-    args.extend(["search_path", "synchronize_seqscans"].map(setting));
+    args.push(setting("search_path"));
     schemas(args)
 }
 
