@@ -2,11 +2,12 @@
 //!
 //! `machine` is one replica's state, `service` is what a node does for the replicas that it holds, and
 //! `client` is how everything above reaches whichever replica can answer. `snapshot` holds whole
-//! tables still, for reads that take long.
+//! tables still, for reads that take long. `locks` is the leader's table of row locks.
 //!
 //! Invariant: a lookup is exact at the epoch asked for, whichever replica answers it.
 
 mod client;
+mod locks;
 mod machine;
 mod messages;
 mod protocol;
@@ -17,6 +18,7 @@ mod snapshot;
 pub mod testing;
 
 pub use client::*;
+pub use locks::{LockName, Mode, Registration, Space, TenancyId, Want};
 pub use machine::{
     Division, Extent, Frozen, Locks, Mending, Pending, Progress, Reader, ShardMachine, Stage,
     Status, check_constraints, duplicate, duplicated,

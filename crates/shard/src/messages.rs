@@ -2,6 +2,7 @@
 //!
 //! Every message may be repeated: reads change nothing, and a write or prepare carries an id.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use tributary_epoch::{ClusterTime, Epoch, Moment, Position, ShardId, Span};
 use tributary_host::{self as host, Address};
 use tributary_schema::{Definition, KeyHash, SourceId, Window};
 
+use crate::locks::wire::{Exchange, Heard, Pass};
 use crate::{
     Extract, KeyChanges, KeyRange, Labelled, Locks, Page, Prepare, ReadClass, ReadFailure, Request,
     Selection, Sieve, Target, WriteResult,
@@ -206,6 +208,8 @@ pub(crate) struct Submit {
     /// then write again by way of another node.
     pub cutoffs: Vec<ClusterTime>,
     pub clock: Clock,
+    /// For the writes whose writers hold locks here, by position.
+    pub passes: BTreeMap<usize, Pass>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -250,6 +254,7 @@ pub(crate) struct Canvass {
     /// As for a [`Submit`]. The transaction's deadline does not say on which sequencer's clock it is.
     pub cutoff: ClusterTime,
     pub clock: Clock,
+    pub pass: Option<Pass>,
 }
 
 /// Any failure but [`Failure::Expired`](crate::Failure::Expired) is a logged refusal.
@@ -271,4 +276,18 @@ impl host::Request for Canvass {
 impl ForLeader for Canvass {
     type Success = Ballot;
     const RELAYED_NAME: &str = "shard.canvass.relayed";
+}
+
+impl host::Message for Exchange {
+    const NAME: &str = "shard.locks";
+    const LANE: host::Lane = host::Lane::Data;
+}
+
+impl host::Request for Exchange {
+    type Response = Result<Heard, Declined>;
+}
+
+impl ForLeader for Exchange {
+    type Success = Heard;
+    const RELAYED_NAME: &str = "shard.locks.relayed";
 }

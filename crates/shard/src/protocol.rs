@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tributary_epoch::{
     ClusterTime, Epoch, Position, Roster, ShardId, Span, Split, Transaction, Unresolved,
 };
@@ -16,6 +17,8 @@ use tributary_schema::{
     Blob, Catalog, Definition, Delta, KeyHash, SourceId, Table, TableId, Upsert, Window,
 };
 use tributary_value::{Expr, Row, SqlError, Value, key};
+
+use crate::locks::{Registration, TenancyId};
 
 /// One step of a write, on the rows of one table that share a shard-key value.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -116,6 +119,29 @@ pub enum Expect {
     Excluding,
     /// `Referring`, and the row has had no [`Disturbance::Exclusion`] since then. The shard's leader decides that.
     ReferringSince(Since),
+    /// What the leader logs on the first op of a write that row locks keep out, which is then refused.
+    Barred(Bar),
+}
+
+/// Why a leader's row locks keep a write out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Bar {
+    /// Another holds or awaits a lock that it needs, or may yet claim one.
+    Held,
+    /// Its writer has lost a lock.
+    Lost,
+    /// Some of its writer's locks may be another shard's by now.
+    Moved,
+}
+
+impl From<Bar> for Failure {
+    fn from(bar: Bar) -> Self {
+        match bar {
+            Bar::Held => Failure::Held,
+            Bar::Lost => Failure::LockLost,
+            Bar::Moved => Failure::Moved,
+        }
+    }
 }
 
 /// An epoch, and where that is in one shard's log.
@@ -212,6 +238,19 @@ impl Op {
         }
     }
 
+    /// The start of the key of each row that it is for. `None` if it cannot run.
+    pub(crate) fn key_prefix(&self, table: &Table) -> Option<SmallVec<[&Value; 4]>> {
+        match &self.verb {
+            Verb::Insert { row, .. } => table.key.iter().map(|&column| row.get(column)).collect(),
+            Verb::Update { key, .. }
+            | Verb::Delete { key, .. }
+            | Verb::Swap { key, .. }
+            | Verb::Put { key, .. }
+            | Verb::Vacate { key, .. }
+            | Verb::Read { key, .. } => Some(key.iter().collect()),
+        }
+    }
+
     /// The hash that places this op and that it locks, or `None` if it is for every shard.
     pub fn shard_hash(&self, table: &Table) -> Option<u32> {
         let value: Option<&Value> = match &self.verb {
@@ -225,6 +264,11 @@ impl Op {
         };
         value.map(key::shard_hash)
     }
+}
+
+/// Whether the leader has marked a write as one that the log refuses.
+pub(crate) fn is_refused(ops: &[Op]) -> bool {
+    ops.first().is_some_and(|op| matches!(op.expect, Some(Expect::Late | Expect::Barred(_))))
 }
 
 /// What one op did.
@@ -252,6 +296,10 @@ pub enum Failure {
     Expired,
     /// The shard has split, and some of the rows are another's. Route the write again.
     Moved,
+    /// It has to wait for a row lock, and then be sent as a new write.
+    Held,
+    /// Its writer has lost a lock.
+    LockLost,
 }
 
 /// One reply for each op, or none of them happened.
@@ -382,6 +430,8 @@ pub enum Command {
     },
     Write(Vec<Request>),
     Prepare(Prepare),
+    /// Enters, changes or ends tenancies.
+    Register(Vec<(TenancyId, Option<Registration>)>),
 }
 
 /// The result of a [`Command`].

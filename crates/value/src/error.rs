@@ -15,6 +15,7 @@ pub struct SqlState(pub [u8; 5]);
 impl SqlState {
     /// Refused: nothing happened, and it is safe to retry.
     pub const REFUSED: Self = Self(*b"40001");
+    pub const DEADLOCK_DETECTED: Self = Self(*b"40P01");
     /// A write was applied once or not at all.
     pub const OUTCOME_UNKNOWN: Self = Self(*b"40003");
     pub const NOT_SUPPORTED: Self = Self(*b"0A000");

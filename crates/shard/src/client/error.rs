@@ -41,6 +41,35 @@ impl From<ReadError> for SqlError {
     }
 }
 
+/// Why a lock was not taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LockError {
+    #[error("deadlock detected")]
+    Deadlock,
+    #[error("a session can hold no more locks")]
+    TooMany,
+    #[error("a node has no room for more locks")]
+    Full,
+    #[error("the shard of a lock did not answer in time")]
+    Unavailable,
+    #[error("the transaction lost a lock, because its node was out of touch")]
+    Lost,
+}
+
+impl From<LockError> for SqlError {
+    fn from(error: LockError) -> Self {
+        let state = match error {
+            LockError::Deadlock => SqlState::DEADLOCK_DETECTED,
+            LockError::TooMany => SqlState::PROGRAM_LIMIT_EXCEEDED,
+            LockError::Full => SqlState::OUT_OF_MEMORY,
+            LockError::Unavailable | LockError::Lost => {
+                return SqlError::refused(error.to_string());
+            }
+        };
+        SqlError::new(state, error.to_string())
+    }
+}
+
 /// Why a write has no replies. `op` is a position among the ops that the caller passed.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum WriteError {

@@ -11,7 +11,7 @@
 //! A [`Fetcher`] finds a replica that can answer. [`Lookups`] turns its answers, and [`Mirrors`]',
 //! into windows that are exact at one epoch, and [`changes`] turns notices into deltas. A [`Writer`]
 //! goes by way of an [`outbox`] if a write stays on one shard, and otherwise makes it a
-//! [`transaction`]. [`Leaders`] finds whom to send it to.
+//! [`transaction`]. [`Leaders`] finds whom to send it to. A [`Locker`] writes that way too, and has [`locks`].
 //!
 //! Invariant: an answer is exact at the epoch asked for, whichever replica gave it.
 
@@ -23,6 +23,7 @@ mod fence;
 mod fetch;
 mod gather;
 mod health;
+mod locks;
 mod lookup;
 mod mirror;
 mod outbox;
@@ -44,17 +45,19 @@ use tributary_schema::{Blob, Catalog, Definition, KeyHash, Source, SourceId, Tab
 use tributary_store::Store;
 
 pub(crate) use self::changes::Trail;
-pub use self::error::{ReadError, WriteError};
+pub use self::error::{LockError, ReadError, WriteError};
 pub(crate) use self::fetch::Fetcher;
 use self::gather::Gatherer;
 pub use self::health::Health;
+use self::locks::Tenancies;
+pub use self::locks::{LockMark, Locker, Released};
 use self::lookup::Lookups;
 use self::mirror::Mirrors;
 pub use self::mirror::{Lent, Loan, MirrorConfig};
 use self::route::Leaders;
 pub use self::scan::Scan;
 use self::write::{Claims, Replacement, Writer};
-pub use self::write::{Commit, Written};
+pub use self::write::{Commit, Held, Written};
 use crate::service::{self, Admission, Service};
 use crate::{KeyChanges, KeyRange, Op, Selection, Sieve};
 
@@ -76,7 +79,8 @@ pub struct Shards(Arc<Parts>);
 struct Parts {
     fetcher: Arc<Fetcher>,
     lookups: Arc<Lookups>,
-    writer: Writer,
+    writer: Arc<Writer>,
+    tenancies: Arc<Tenancies>,
     fences: fence::Fences,
 }
 
@@ -101,13 +105,15 @@ impl Shards {
             service: service.clone(),
             health,
         };
-        let writer = Writer::new(leaders);
+        let writer = Arc::new(Writer::new(leaders));
+        let tenancies = Tenancies::new(writer.leaders.clone());
+        locks::answer_inquiries(&tenancies);
         let mirrors = Mirrors::start(mirrors, store.clone(), &fetcher);
         let lookups = Arc::new(Lookups { fetcher: fetcher.clone(), mirrors, store: store.clone() });
         Gatherer::start(lookups.clone());
         crate::snapshot::serve(host, cluster.clone(), service.clone());
         fleet.host_shards(service::Hosting { service, fetcher: fetcher.clone(), store, replicas });
-        Shards(Arc::new(Parts { fetcher, lookups, writer, fences: Default::default() }))
+        Shards(Arc::new(Parts { fetcher, lookups, writer, tenancies, fences: Default::default() }))
     }
 
     /// Where this node's fills and uncached reads wait for their turn.
@@ -217,17 +223,24 @@ impl Shards {
         self.0.fences.of_changes(&self.0.fetcher, tables).await
     }
 
+    /// For one session. It costs nothing until it takes a lock.
+    pub fn locker(&self) -> Locker {
+        Locker::new(self.0.tenancies.clone(), self.0.writer.clone())
+    }
+
     /// Applies `ops`, which were planned against `catalog`, in order and all or nothing.
     ///
     /// An op with an empty key runs on every shard: its reply is their sum, and its `expect` must
     /// hold on each. The call ends by `deadline`. Dropping it leaves the outcome unknown.
+    ///
+    /// It waits its turn for row locks, so the holder of any must use [`Locker::write`] instead.
     pub fn write(
         &self,
         catalog: &Catalog,
         ops: Vec<Op>,
         deadline: Instant,
     ) -> impl Future<Output = Written> {
-        self.0.writer.write(catalog, ops, None, Claims::Trusted, deadline)
+        self.write_in_turn(catalog, ops, None, Claims::Trusted, deadline)
     }
 
     /// Like [`Shards::write`], for ops that make claims agree with their rows.
@@ -237,7 +250,7 @@ impl Shards {
         ops: Vec<Op>,
         deadline: Instant,
     ) -> impl Future<Output = Written> {
-        self.0.writer.write(catalog, ops, None, Claims::Mended, deadline)
+        self.write_in_turn(catalog, ops, None, Claims::Mended, deadline)
     }
 
     /// Like [`Shards::write`] of at least one op, but the epoch that commits it also makes the
@@ -249,7 +262,25 @@ impl Shards {
         replacement: Replacement<'_>,
         deadline: Instant,
     ) -> impl Future<Output = Written> {
-        self.0.writer.write(catalog, ops, Some(replacement), Claims::Trusted, deadline)
+        self.write_in_turn(catalog, ops, Some(replacement), Claims::Trusted, deadline)
+    }
+
+    async fn write_in_turn(
+        &self,
+        catalog: &Catalog,
+        ops: Vec<Op>,
+        replacement: Option<Replacement<'_>>,
+        claims: Claims,
+        deadline: Instant,
+    ) -> Written {
+        let no_passes = || Ok(Vec::new());
+        match self.0.writer.write(catalog, ops, replacement, (claims, &no_passes), deadline).await {
+            Ok(written) => written,
+            Err(held) => {
+                Box::pin(self.locker().write_in_turn(catalog, held, replacement, claims, deadline))
+                    .await
+            }
+        }
     }
 
     /// Waits until this node holds an epoch at which `commit` is visible, and returns it. That

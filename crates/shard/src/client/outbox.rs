@@ -7,7 +7,7 @@
 //! Invariant: a write is refused only if no call that carried it can have reached a log, or if the
 //! log says that it failed.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,8 +18,9 @@ use tokio::time::{Instant, timeout_at};
 use tributary_epoch::{ClusterTime, Revocations, ShardId};
 
 use super::route::{Leaders, Miss, Route};
-use super::write::{Moved, REVOKED, Routed};
+use super::write::{LOST, REVOKED, Returned, Routed};
 use super::{Commit, WriteError, Written};
+use crate::locks::wire::Pass;
 use crate::messages::{Clock, Results, Submit, encoded_size};
 use crate::{Failure, Op, Request, RequestId};
 
@@ -63,6 +64,7 @@ struct Outbox {
 
 struct Queued {
     ops: Vec<Op>,
+    pass: Option<Pass>,
     bytes: usize,
     catalog: u64,
     arrived: Instant,
@@ -84,7 +86,7 @@ impl Outboxes {
         self: &Arc<Self>,
         shard: ShardId,
         catalog: u64,
-        ops: Vec<Op>,
+        (ops, pass): (Vec<Op>, Option<Pass>),
         deadline: Instant,
     ) -> Routed {
         if let Err(error) = self.leaders.check_reachable(shard) {
@@ -98,7 +100,15 @@ impl Outboxes {
             if state.is_full(now) {
                 return Ok(WriteError::Refused("too many writes are waiting for a shard").into());
             }
-            state.queue.push_back(Queued { ops, bytes, catalog, arrived: now, deadline, caller });
+            state.queue.push_back(Queued {
+                ops,
+                pass,
+                bytes,
+                catalog,
+                arrived: now,
+                deadline,
+                caller,
+            });
             state.departed + state.queue.len() as u64
         };
         self.launch(shard, &outbox);
@@ -167,6 +177,7 @@ struct Delivery {
     outbox: Arc<Mutex<Outbox>>,
     catalog: u64,
     request: Request,
+    passes: BTreeMap<usize, Pass>,
     bytes: usize,
     /// For each write that has no final result yet, its deadline and its caller.
     waiting: Vec<Option<(Instant, oneshot::Sender<Routed>)>>,
@@ -189,6 +200,7 @@ impl Delivery {
     ) -> Self {
         let catalog = batch.iter().map(|write| write.catalog).max().unwrap_or(0);
         let bytes = batch.iter().map(|write| write.bytes).sum();
+        let passes = batch.iter().enumerate().filter_map(|(at, it)| Some((at, it.pass?))).collect();
         let split = |write: Queued| (write.ops, Some((write.deadline, write.caller)));
         let (writes, waiting) = batch.into_iter().map(split).unzip();
         let (gateway, issued) = (outboxes.gateway, outboxes.leaders.cluster.newest());
@@ -199,6 +211,7 @@ impl Delivery {
             outbox,
             catalog,
             request: Request { id, low_water: 0, last_try: false, writes },
+            passes,
             bytes,
             waiting,
             started: Instant::now(),
@@ -276,6 +289,7 @@ impl Delivery {
             patience: left.min(PATIENCE),
             cutoffs: self.cutoffs(time),
             clock,
+            passes: self.passes.clone(),
         }
     }
 
@@ -302,12 +316,15 @@ impl Delivery {
                 Ok(replies) => Written { result: Ok(replies), commit },
                 Err(Failure::Error { op, error }) => failed(WriteError::Failed { op, error }),
                 Err(Failure::Conflict { op }) => failed(WriteError::Conflict { op }),
-                Err(Failure::Moved) => {
+                Err(failure @ (Failure::Moved | Failure::Held)) => {
+                    let why =
+                        if failure == Failure::Held { Returned::Held } else { Returned::Moved };
                     if let Some((_, caller)) = waiting.take() {
-                        _ = caller.send(Err(Moved(ops.clone())));
+                        _ = caller.send(Err(why(ops.clone())));
                     }
                     continue;
                 }
+                Err(Failure::LockLost) => LOST.into(),
                 Err(Failure::Stale) => WriteError::Stale.into(),
                 Err(Failure::Locked { .. }) if !self.request.last_try => {
                     self.locked += 1;
@@ -350,6 +367,7 @@ mod tests {
             let ops = Vec::new();
             outbox.queue.push_back(Queued {
                 ops,
+                pass: None,
                 bytes,
                 catalog: 0,
                 arrived: now,

@@ -9,6 +9,7 @@ use tributary_host::{Bug, Host};
 use super::transaction::{Part, Spanning};
 use super::write::{Destination, Routed, Writer};
 use super::{Commit, WriteError, Written};
+use crate::locks::wire::Pass;
 use crate::{Op, Reply};
 
 const BUGS: [Bug; 3] = [Bug::AckBeforeMajority, Bug::HalfWriteVisible, Bug::MinorityAcceptsWrites];
@@ -25,7 +26,9 @@ pub(super) async fn miswrite(
     deadline: Instant,
 ) -> Routed {
     match destination {
-        Destination::One(shard, ops) => pretend(writer, shard, catalog, ops, deadline).await,
+        Destination::One(shard, ops, pass) => {
+            pretend(writer, shard, catalog, (ops, pass), deadline).await
+        }
         Destination::Several(parts) if writer.leaders.host.has_bug(Bug::HalfWriteVisible) => {
             Ok(write_in_turn(writer, parts, catalog, ops, deadline).await)
         }
@@ -42,10 +45,10 @@ async fn pretend(
     writer: &Writer,
     shard: ShardId,
     catalog: u64,
-    ops: Vec<Op>,
+    ops: (Vec<Op>, Option<Pass>),
     deadline: Instant,
 ) -> Routed {
-    let replies = vec![Reply { count: 1, ..Reply::default() }; ops.len()];
+    let replies = vec![Reply { count: 1, ..Reply::default() }; ops.0.len()];
     let pretence = Ok(Written { result: Ok(replies), commit: None });
     if writer.leaders.host.has_bug(Bug::MinorityAcceptsWrites)
         && writer.leaders.check_reachable(shard).is_err()
@@ -67,8 +70,9 @@ async fn write_in_turn(
     deadline: Instant,
 ) -> Written {
     let mut replies = vec![Reply::default(); ops];
-    for part in parts {
-        let written = writer.outboxes.submit(part.shard, catalog, part.ops, deadline).await;
+    for part in parts.into_iter().filter(|part| !part.ops.is_empty()) {
+        let written =
+            writer.outboxes.submit(part.shard, catalog, (part.ops, part.pass), deadline).await;
         let Ok(Written { result: Ok(shares), commit: Some(Commit::Logged { shard, position }) }) =
             written
         else {

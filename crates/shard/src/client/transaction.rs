@@ -18,8 +18,9 @@ use tributary_epoch::{ClusterTime, Epoch, Gone, Outcome, Pending, ShardId, Trans
 use tributary_host::Counter;
 
 use super::route::{Leaders, Miss, Route, time_for};
-use super::write::{Moved, REVOKED, Replacement, Routed};
+use super::write::{LOST, REVOKED, Replacement, Returned, Routed};
 use super::{Commit, WriteError, Written};
+use crate::locks::wire::Pass;
 use crate::messages::{Age, Ballot, Canvass};
 use crate::{Failure, Locks, Op, Prepare, Reply};
 
@@ -44,6 +45,14 @@ pub(super) struct Part {
     /// The position of each op in the whole write.
     pub indexes: Vec<usize>,
     pub locks: Locks,
+    pub pass: Option<Pass>,
+}
+
+impl Part {
+    /// The position of its first op. One that only shows a pass comes after all the others.
+    fn first(&self) -> usize {
+        self.indexes.first().copied().unwrap_or(usize::MAX)
+    }
 }
 
 pub(super) struct Spanning<'a> {
@@ -113,9 +122,11 @@ impl Spanning<'_> {
             if let Some(written) = self.attempt(pending, &mut poll).await {
                 return Ok(written);
             }
-            if poll.failures().any(|(.., failure)| *failure == Failure::Moved) {
+            let has_met = |it| poll.failures().any(|(.., failure)| *failure == it);
+            if has_met(Failure::Moved) || has_met(Failure::Held) {
+                let why = if has_met(Failure::Moved) { Returned::Moved } else { Returned::Held };
                 let ops = self.parts.into_iter().flat_map(|it| it.indexes.into_iter().zip(it.ops));
-                return Err(Moved(ops.collect::<BTreeMap<_, _>>().into_values().collect()));
+                return Err(why(ops.collect::<BTreeMap<_, _>>().into_values().collect()));
             }
             contested = poll.lost_at();
             self.retries.increment();
@@ -241,6 +252,7 @@ impl Spanning<'_> {
                 prepare: Prepare { transaction, last_try: false, ops },
                 cutoff: if left.is_zero() { ClusterTime(0) } else { time + left },
                 clock,
+                pass: part.pass,
             };
             match route.call(canvass).await {
                 Ok(ballot) => {
@@ -269,7 +281,7 @@ impl Poll<'_> {
                 Failure::Error { op, .. } | Failure::Conflict { op } => part.indexes.get(*op),
                 _ => None,
             };
-            Some((*op.unwrap_or(&part.indexes[0]), part, ballot, failure))
+            Some((op.copied().unwrap_or(part.first()), part, ballot, failure))
         })
     }
 
@@ -290,7 +302,7 @@ impl Poll<'_> {
         };
         let mut parts = self.parts.iter().zip(&self.ballots);
         !matches!(failure, Failure::Error { .. } | Failure::Conflict { .. })
-            || parts.all(|(part, ballot)| ballot.is_some() || part.indexes[0] >= first)
+            || parts.all(|(part, ballot)| ballot.is_some() || part.first() >= first)
     }
 
     /// The end of the write, if its first failure is one that another attempt would meet again.
@@ -300,7 +312,12 @@ impl Poll<'_> {
             Failure::Error { error, .. } => WriteError::Failed { op, error: error.clone() },
             Failure::Conflict { .. } => WriteError::Conflict { op },
             Failure::Stale => return Some(WriteError::Stale.into()),
-            Failure::Locked { .. } | Failure::Refused | Failure::Expired | Failure::Moved => {
+            Failure::LockLost => return Some(LOST.into()),
+            Failure::Held
+            | Failure::Locked { .. }
+            | Failure::Refused
+            | Failure::Expired
+            | Failure::Moved => {
                 return None;
             }
         };

@@ -11,13 +11,17 @@ use tributary_schema::{BEING_MENDED, Catalog};
 use super::outbox::Outboxes;
 use super::route::Leaders;
 use super::transaction::{Part, Spanning};
-use super::{WriteError, planted};
+use super::{LockError, WriteError, planted};
+use crate::locks::wire::Pass;
 use crate::messages::encoded_size;
 use crate::{Locks, Op, Reply, Verb};
 
 /// See [`tributary_epoch::Revocations`].
 pub(super) const REVOKED: WriteError =
     WriteError::Refused("a role lost rights, or a loss was accepted, while it was on its way");
+
+pub(super) const LOST: WriteError =
+    WriteError::Refused("its transaction may have lost a lock, because its node was out of touch");
 
 /// A place in time at which a write, or the state that made it fail, can be seen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,11 +61,23 @@ impl From<WriteError> for Written {
     }
 }
 
-/// A write that had no effect and never will, because a shard had split. These are its ops.
-pub(super) struct Moved(pub Vec<Op>);
+/// A write that had no effect and never will, because another holds or awaits a lock that it needs.
+/// These are its ops.
+#[derive(Debug)]
+pub struct Held(pub Vec<Op>);
+
+/// A write that had no effect and never will, but can be sent again. These are its ops.
+pub(super) enum Returned {
+    /// A shard had split.
+    Moved(Vec<Op>),
+    Held(Vec<Op>),
+}
+
+/// What a write shows to the shards where its writer holds locks, by the newest membership.
+pub(super) type Passes<'a> = &'a (dyn Fn() -> Result<Vec<(ShardId, Pass)>, LockError> + Sync);
 
 /// The end of a write at the shards that it was sent to.
-pub(super) type Routed = Result<Written, Moved>;
+pub(super) type Routed = Result<Written, Returned>;
 
 /// The cluster's catalog, and the one that is to follow it.
 pub type Replacement<'a> = (&'a Catalog, &'a Catalog);
@@ -75,7 +91,7 @@ pub(super) enum Claims {
 }
 
 pub(super) enum Destination {
-    One(ShardId, Vec<Op>),
+    One(ShardId, Vec<Op>, Option<Pass>),
     Several(Vec<Part>),
 }
 
@@ -108,18 +124,19 @@ impl Writer {
         catalog: &Catalog,
         ops: Vec<Op>,
         replacement: Option<Replacement<'_>>,
-        claims: Claims,
+        terms: (Claims, Passes<'_>),
         deadline: Instant,
-    ) -> Written {
+    ) -> Result<Written, Held> {
         if ops.is_empty() {
-            return Written { result: Ok(Vec::new()), commit: None };
+            return Ok(Written { result: Ok(Vec::new()), commit: None });
         }
         let (cluster, mut ops) = (&self.leaders.cluster, ops);
         let written = loop {
             let shards = cluster.membership().shards().len();
-            match self.send(catalog, ops, replacement, claims, deadline).await {
+            match self.send(catalog, ops, replacement, terms, deadline).await {
                 Ok(written) => break written,
-                Err(Moved(back)) => ops = back,
+                Err(Returned::Held(ops)) => return Err(Held(ops)),
+                Err(Returned::Moved(back)) => ops = back,
             }
             let mut membership = cluster.watch_membership();
             let split = membership.wait_for(|it| it.shards().len() > shards);
@@ -128,7 +145,7 @@ impl Writer {
             }
         };
         self.writes.add(u64::from(written.result.is_ok()));
-        written
+        Ok(written)
     }
 
     async fn send(
@@ -136,7 +153,7 @@ impl Writer {
         catalog: &Catalog,
         ops: Vec<Op>,
         replacement: Option<Replacement<'_>>,
-        claims: Claims,
+        (claims, passes): (Claims, Passes<'_>),
         deadline: Instant,
     ) -> Routed {
         // Shards judge revocations by this. A long load keeps its catalog, but checks its login anew.
@@ -144,15 +161,16 @@ impl Writer {
         if claims == Claims::Trusted && self.needs_doubtful_claims(&ops) {
             return Ok(WriteError::Refused(BEING_MENDED).into());
         }
+        let Ok(passes) = passes() else { return Ok(LOST.into()) };
         let count = ops.len();
-        match self.place(catalog, ops, replacement.is_some()) {
+        match self.place(catalog, ops, &passes, replacement.is_some()) {
             Ok(destination)
                 if replacement.is_none() && planted::is_to_miswrite(&self.leaders.host) =>
             {
                 Box::pin(planted::miswrite(self, destination, version, count, deadline)).await
             }
-            Ok(Destination::One(shard, ops)) => {
-                self.outboxes.submit(shard, version, ops, deadline).await
+            Ok(Destination::One(shard, ops, pass)) => {
+                self.outboxes.submit(shard, version, (ops, pass), deadline).await
             }
             Ok(Destination::Several(parts)) => {
                 let spanning = Spanning {
@@ -177,11 +195,13 @@ impl Writer {
         needy.any(|op| catalog.is_being_mended(op.table))
     }
 
-    /// A write that has to be `sequenced` goes as a transaction even if it is for one shard.
+    /// A write that has to be `sequenced` goes as a transaction even if it is for one shard. So
+    /// does one that has `passes` for other shards, which take part with no ops.
     fn place(
         &self,
         catalog: &Catalog,
         ops: Vec<Op>,
+        passes: &[(ShardId, Pass)],
         sequenced: bool,
     ) -> Result<Destination, WriteError> {
         let membership = self.leaders.cluster.membership();
@@ -191,8 +211,9 @@ impl Writer {
 
         let first = membership.shard_of(hashes[0].unwrap_or(0));
         let on_first = |hash: &Option<u32>| hash.is_some_and(|h| membership.shard_of(h) == first);
+        let sequenced = sequenced || passes.iter().any(|(shard, _)| *shard != first);
         if !sequenced && (membership.shards().len() == 1 || hashes.iter().all(on_first)) {
-            return Ok(Destination::One(first, ops));
+            return Ok(Destination::One(first, ops, passes.first().map(|(_, pass)| *pass)));
         }
 
         let mut shares = BTreeMap::<ShardId, (Vec<usize>, Vec<Op>)>::new();
@@ -203,9 +224,11 @@ impl Writer {
                 None => membership.shards().for_each(|shard| add(shard.id, index, op.clone())),
             }
         }
+        passes.iter().for_each(|(shard, _)| _ = shares.entry(*shard).or_default());
         let parts = shares.into_iter().map(|(shard, (indexes, ops))| {
             let locks = Locks::of(indexes.iter().map(|&index| hashes[index]));
-            Part { shard, bytes: encoded_size(&ops), ops, indexes, locks }
+            let pass = passes.iter().find(|(of, _)| *of == shard).map(|(_, pass)| *pass);
+            Part { shard, bytes: encoded_size(&ops), ops, indexes, locks, pass }
         });
         Ok(Destination::Several(parts.collect()))
     }

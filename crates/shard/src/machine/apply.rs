@@ -22,7 +22,7 @@ use super::status::Progress;
 use super::transaction::Rehearsal;
 use super::undo::Undo;
 use super::{State, ops};
-use crate::{Applied, Command, Ingest, Op, Request, WriteResult};
+use crate::{Applied, Command, Ingest, Op, Registration, Request, TenancyId, WriteResult};
 
 /// An index that would owe more spans than this stops ingesting until it has repaid some.
 const MAX_DEBTS: usize = 4096;
@@ -120,6 +120,10 @@ impl<'a> Applier<'a> {
             Command::Backfill { rows } => self.backfill(rows),
             Command::Ingest(ingests) => ingests.into_iter().try_for_each(|it| self.ingest(it)),
             Command::Mend(mend) => self.mend(mend),
+            Command::Register(changes) => {
+                self.register(changes);
+                Ok(())
+            }
             Command::Trim { log, votes } => {
                 self.trim_votes(votes);
                 self.trim_log(log)
@@ -254,6 +258,20 @@ impl<'a> Applier<'a> {
         progress.debts.retain(|debt| !ingest.repaid.contains(&debt.span));
         progress.debts.extend(ingest.owed);
         Ok(())
+    }
+
+    fn register(&mut self, changes: Vec<(TenancyId, Option<Registration>)>) {
+        if changes.is_empty() {
+            return;
+        }
+        let register = Arc::make_mut(&mut self.state.status.register);
+        for (tenancy, registration) in changes {
+            match registration {
+                Some(registration) => register.insert(tenancy, registration),
+                None => register.remove(&tenancy),
+            };
+        }
+        self.batch.put(self.shared.layout.private(Private::Register), encode(register));
     }
 
     fn trim_votes(&mut self, floor: ClusterTime) {

@@ -63,6 +63,8 @@ pub(super) enum Private {
     Mending,
     /// Whether changes may go untold.
     Untold,
+    /// The tenancies that may hold row locks.
+    Register,
     Gateway(u64),
     /// By deadline first, so that old votes form one range.
     Vote(ClusterTime, TransactionId),
@@ -110,6 +112,7 @@ impl Layout {
             Private::Loss => b"l".to_vec(),
             Private::Mending => b"m".to_vec(),
             Private::Untold => b"u".to_vec(),
+            Private::Register => b"k".to_vec(),
             Private::Gateway(id) => [&b"g"[..], &id.to_be_bytes()].concat(),
             Private::Vote(deadline, id) => {
                 [&b"v"[..], &deadline.0.to_be_bytes(), &id.0.to_be_bytes()].concat()

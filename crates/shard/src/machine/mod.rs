@@ -257,6 +257,7 @@ impl State {
             extent: Arc::new(extent),
             division: layout.load(store, Private::Division)?,
             lost_through: layout.load(store, Private::Loss)?.unwrap_or_default(),
+            register: layout.load(store, Private::Register)?.unwrap_or_default(),
             mending: layout.load(store, Private::Mending)?.unwrap_or_default(),
             may_leave_untold: layout.load(store, Private::Untold)?.unwrap_or_default(),
         };

@@ -112,8 +112,10 @@ pub(super) fn locks(ops: &[Op], status: &Status) -> Locks {
 }
 
 fn admit(ops: &[Op], participants: &[ShardId], status: &Status) -> Result<(), Failure> {
-    if ops.first().is_some_and(|op| op.expect == Some(Expect::Late)) {
-        return Err(Failure::Refused);
+    match ops.first().and_then(|op| op.expect.as_ref()) {
+        Some(Expect::Late) => return Err(Failure::Refused),
+        Some(Expect::Barred(bar)) => return Err((*bar).into()),
+        _ => {}
     }
     for op in ops {
         let table = status.catalog.tables.get(&op.table);
@@ -163,7 +165,7 @@ impl Run<'_, '_> {
             None | Some(Expect::Unwritten { .. } | Expect::Locking | Expect::Excluding) => true,
             Some(Expect::Undisturbed { must_count, .. }) => !must_count || self.reply.count == 1,
             Some(Expect::Referring | Expect::ReferringSince(_)) => self.reply.count == 1,
-            Some(Expect::Never | Expect::Late) => false,
+            Some(Expect::Never | Expect::Late | Expect::Barred(_)) => false,
             Some(Expect::Count(count)) => *count == self.reply.count,
             Some(Expect::Rows(rows)) => *rows == self.reply.rows,
         };

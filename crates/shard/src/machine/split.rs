@@ -5,7 +5,7 @@
 //! filled like a new source while writes go on. One entry then writes the child's own state.
 //!
 //! Invariant: at that entry no prepare is pending and no source is filling. The child inherits the
-//! catalog, and the labels and debts of indexes. The parent keeps the change log, the votes and the
+//! catalog, the tenancies, and the labels and debts of indexes. The parent keeps the change log, the votes and the
 //! memory of requests, since whoever needs those knows only the parent.
 
 use std::collections::BTreeMap;
@@ -150,6 +150,7 @@ impl Applier<'_> {
         if status.may_leave_untold {
             self.batch.put(upper.private(Private::Untold), encode(&true));
         }
+        self.batch.put(upper.private(Private::Register), encode(&status.register));
         self.batch.put(upper.private(Private::Extent), encode(&extent(upper, since, Vec::new())));
         self.state.offspring = Some(split.child.group());
         self.record.birth = Some(Birth { split, voters: self.state.voters.clone() });

@@ -11,7 +11,7 @@ use tributary_epoch::{ClusterTime, Epoch, Position, ShardId, Split, Transaction}
 use tributary_schema::{Catalog, Map, SourceId};
 
 use super::mend::Mending;
-use crate::Debt;
+use crate::{Debt, Registration, TenancyId};
 
 /// What readers and the leader need to know of a replica, apart from its rows.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -39,6 +39,8 @@ pub struct Status {
     pub division: Option<Arc<Division>>,
     /// Entries up to here may have been lost, with an operator's consent. Usually 0.
     pub lost_through: Position,
+    /// Who may hold row locks or advisory locks here.
+    pub register: Arc<BTreeMap<TenancyId, Registration>>,
     /// The indexes that are being mended, which is seldom any.
     pub mending: Arc<BTreeMap<SourceId, Mending>>,
     /// Not while the entries are an earlier release's. Their sources lapsed on the replicas that

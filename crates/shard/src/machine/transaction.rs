@@ -36,8 +36,11 @@ pub(super) struct Rehearsal {
 impl Rehearsal {
     /// Whether a command leaves alone all that a prepare reads. Outcomes see to this themselves.
     pub fn outlasts(command: &Command) -> bool {
-        use Command::{Ingest, Prepare, Refuse, Resolve, Trim};
-        matches!(command, Prepare(_) | Refuse(_) | Resolve(_) | Ingest(_) | Trim { .. })
+        use Command::{Ingest, Prepare, Refuse, Register, Resolve, Trim};
+        matches!(
+            command,
+            Prepare(_) | Refuse(_) | Resolve(_) | Ingest(_) | Register(_) | Trim { .. }
+        )
     }
 }
 

@@ -16,18 +16,20 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
-use tributary_epoch::{ClusterTime, Ingestion, Load, Position, Reporter, ShardId, Split};
+use tributary_epoch::{ClusterTime, Ingestion, Load, Outcome, Position, Reporter, ShardId, Split};
 use tributary_host::watch;
 use tributary_replica::{Proposal, ProposeError};
 use tributary_schema::{Catalog, Delta};
 
 use super::ingest::Ingester;
+use super::locking::{LockCall, Locking};
 use super::loss::{is_untold, lost_split, make_known};
 use super::queue::{Candidate, Job, Queue, Write};
 use super::renew::renew_lapsed;
 use super::rewrites::Rewrites;
 use super::spares::drop_spares;
 use super::{Context, Task};
+use crate::locks::Input;
 use crate::messages::{Ballot, Clock, Declined, Results};
 use crate::{Applied, Command, ReadFailure};
 
@@ -61,6 +63,7 @@ enum Purpose {
     Trim,
     Split,
     WriteOff,
+    Register,
 }
 
 pub(super) struct Leader<'a> {
@@ -70,6 +73,7 @@ pub(super) struct Leader<'a> {
     proposals: VecDeque<(Proposal<Applied>, Purpose)>,
     queue: Queue,
     rewrites: Rewrites,
+    locking: Locking<'a>,
     /// The prepares whose outcomes are proposed, and not yet known to be applied.
     resolving: BTreeSet<Position>,
     /// The newest catalog that is logged or proposed.
@@ -110,6 +114,7 @@ impl<'a> Leader<'a> {
             proposals: VecDeque::new(),
             queue: Queue::default(),
             rewrites: Rewrites::new(context.shard.id, context.reader.status().visible),
+            locking: Locking::new(context, term),
             resolving: BTreeSet::new(),
             catalog: context.reader.status().catalog.clone(),
             doubts_catalog: false,
@@ -140,7 +145,11 @@ impl<'a> Leader<'a> {
     }
 
     /// Dropping this tells the callers of unfinished jobs that their outcomes are unknown.
-    pub async fn run(mut self, jobs: &mut mpsc::Receiver<Job>) {
+    pub async fn run(
+        mut self,
+        jobs: &mut mpsc::Receiver<Job>,
+        lock_calls: &mut mpsc::Receiver<LockCall>,
+    ) {
         let (labels, mut ingested) = watch::channel(Vec::new());
         let ingester = Ingester { context: self.context.clone(), term: self.term, labels };
         let _ingesting = Task(self.context.host.spawn(ingester.run()));
@@ -170,7 +179,11 @@ impl<'a> Leader<'a> {
                     0 => return,
                     _ => arrived.drain(..).for_each(|job| self.admit(job)),
                 },
+                Some(call) = lock_calls.recv() => self.locking.on_call(call),
             }
+            // They come last above, so that they cannot keep writes waiting. Nor may writes keep them.
+            let waiting = std::iter::from_fn(|| lock_calls.try_recv().ok());
+            waiting.take(JOBS_PER_TURN).for_each(|call| self.locking.on_call(call));
             let due = self.follow_up();
             if due < alarm.deadline() {
                 alarm.as_mut().reset(due);
@@ -266,6 +279,8 @@ impl<'a> Leader<'a> {
                 Job::Write(write)
             }
         };
+        job.bar(|ops, pass| self.locking.screen(ops, pass, &self.catalog, self.splitting));
+        self.locking.tell(Input::Proposed);
         let (Job::Write(Write { command, .. }) | Job::Vote(Candidate { command, .. })) = &mut job;
         self.rewrites.propose(command, &self.catalog);
         let proposal = match is_contested {
@@ -305,12 +320,17 @@ impl<'a> Leader<'a> {
             }
             Purpose::Split => {
                 self.splitting = false;
+                self.locking.tell(Input::Shrunk(self.context.reader.status().extent.last));
                 self.take_order();
             }
             // Outcomes may have come meanwhile.
             Purpose::WriteOff => {
                 (self.remiss, self.writing_off) = (true, false);
                 self.tell_of_loss();
+            }
+            Purpose::Register => {
+                let visible = self.context.reader.status().visible;
+                self.locking.tell(Input::Logged(reply.is_ok().then_some(visible)));
             }
             Purpose::Trim => {}
         }
@@ -320,6 +340,12 @@ impl<'a> Leader<'a> {
     fn on_job_reply(&mut self, reply: Result<Applied, ProposeError>, job: Job) {
         let (reader, resolving) = (&self.context.reader, &self.resolving);
         let held = |it| !resolving.contains(&it) && reader.status().pending.contains_key(&it);
+        self.locking.tell(Input::Replied(match reply {
+            Ok(Applied::Written { position, .. } | Applied::Voted { position, .. }) => {
+                Some(position)
+            }
+            _ => None,
+        }));
         let again = match (reply, job) {
             (Ok(Applied::Written { position, mut results }), Job::Write(write)) => {
                 let results = results.pop().expect("the command held one request");
@@ -360,7 +386,12 @@ impl<'a> Leader<'a> {
         if outcomes.is_empty() {
             return;
         }
-        outcomes.iter().for_each(|outcome| self.rewrites.resolve(outcome));
+        for unresolved in &outcomes {
+            self.rewrites.resolve(unresolved);
+            if let Outcome::Committed(epoch) = unresolved.outcome {
+                self.locking.tell(Input::Committed(epoch));
+            }
+        }
         let prepares: Vec<_> = outcomes.iter().map(|outcome| outcome.prepare).collect();
         let released = self.queue.release(|holder| prepares.contains(&holder));
         self.propose(&Command::Resolve(outcomes), Purpose::Resolve(prepares));
@@ -491,9 +522,13 @@ impl<'a> Leader<'a> {
     /// Does what any event may have made possible, and says when to look again at the latest.
     fn follow_up(&mut self) -> Instant {
         self.split();
+        if let Some(command) = self.locking.follow_up(&self.resolving) {
+            self.propose(&command, Purpose::Register);
+        }
         let is_held = Instant::now() < self.next_report;
         let reported = !is_held && self.report();
         let mut due = if is_held { self.next_trim.min(self.next_report) } else { self.next_trim };
+        due = self.locking.next_tick().map_or(due, |tick| tick.min(due));
         if self.remiss || self.queue.len() > 0 {
             due = due.min(Instant::now() + TICK);
         }

@@ -8,6 +8,7 @@ mod audit;
 mod courtesy;
 mod ingest;
 mod leader;
+mod locking;
 mod loss;
 mod queue;
 mod reads;
@@ -17,6 +18,7 @@ mod spares;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -32,9 +34,11 @@ use tributary_store::Store;
 pub(crate) use self::admission::WIDE_CALLS;
 pub use self::admission::{Admission, Calls, Work, Worth};
 use self::leader::Leader;
+use self::locking::LockCall;
 use self::queue::Job;
 use self::reads::{DiskReaders, ReadCounters};
 use crate::client::Fetcher;
+use crate::locks::wire::Exchange;
 use crate::messages::{Canvass, Declined, ForLeader, Relayed, Submit};
 use crate::{Reader, ShardMachine};
 
@@ -52,6 +56,8 @@ pub(crate) struct Service {
     pub admission: Admission,
     disk_readers: DiskReaders,
     counters: ReadCounters,
+    /// How many are held or waited for at the shards that this node leads.
+    locks: AtomicUsize,
 }
 
 struct LocalReplica {
@@ -59,6 +65,7 @@ struct LocalReplica {
     group: Group<ShardMachine>,
     status: watch::Receiver<Status>,
     inbox: mpsc::Sender<Job>,
+    lock_inbox: mpsc::Sender<LockCall>,
     _supervisor: Task,
 }
 
@@ -78,6 +85,7 @@ impl Service {
             admission: Admission::new(host.clone()),
             disk_readers: DiskReaders::new(),
             counters: ReadCounters::new(host.metrics()),
+            locks: AtomicUsize::new(0),
             host: host.clone(),
             cluster,
         });
@@ -89,6 +97,9 @@ impl Service {
         host.on_request(move |_, canvass, responder| this.enqueue(Job::vote(canvass, responder)));
         let this = service.clone();
         host.on_request(move |_, audit, responder| this.on_audit(audit, responder));
+        let this = service.clone();
+        host.on_request(move |_, exchange, responder| this.on_exchange(exchange, responder));
+        relay::<Exchange>(&host);
         relay::<Submit>(&host);
         relay::<Canvass>(&host);
         host.spawn(service.clone().release_undo());
@@ -123,6 +134,16 @@ impl Service {
         };
         if let Err(full) = replica.inbox.try_send(job) {
             full.into_inner().decline(Declined::Busy);
+        }
+    }
+
+    fn on_exchange(&self, exchange: Exchange, responder: Responder<Exchange>) {
+        let replicas = self.replicas.load();
+        let Some(replica) = replicas.get(&exchange.shard) else {
+            return responder.reply(Err(Declined::NotLeader(None)));
+        };
+        if let Err(full) = replica.lock_inbox.try_send((exchange, responder)) {
+            full.into_inner().1.reply(Err(Declined::Busy));
         }
     }
 
@@ -212,12 +233,14 @@ impl ShardHost for Hosting {
             accepts_loss: self.replicas.accepts_loss(),
         };
         let (inbox, jobs) = mpsc::channel(INBOX);
-        let _supervisor = Task(host.spawn(supervise(context, jobs)));
+        let (lock_inbox, lock_calls) = mpsc::channel(INBOX);
+        let _supervisor = Task(host.spawn(supervise(context, jobs, lock_calls)));
         let replica = Arc::new(LocalReplica {
             reader,
             group: group.clone(),
             status: group.watch(),
             inbox,
+            lock_inbox,
             _supervisor,
         });
         self.amend(|replicas| replicas.insert(shard.id, replica));
@@ -242,7 +265,11 @@ impl Hosting {
 }
 
 /// Leads whenever the replica does, and otherwise points callers to the leader.
-async fn supervise(context: Context, mut jobs: mpsc::Receiver<Job>) {
+async fn supervise(
+    context: Context,
+    mut jobs: mpsc::Receiver<Job>,
+    mut lock_calls: mpsc::Receiver<LockCall>,
+) {
     let mut status = context.group.watch();
     let _following = Task(context.host.spawn(loss::follow_notes(context.clone())));
     loop {
@@ -253,12 +280,16 @@ async fn supervise(context: Context, mut jobs: mpsc::Receiver<Job>) {
             tokio::select! {
                 biased;
                 alive = deposed => alive,
-                () = Leader::new(&context, term).run(&mut jobs) => false,
+                () = Leader::new(&context, term).run(&mut jobs, &mut lock_calls) => false,
             }
         } else {
             tokio::select! {
                 biased;
                 changed = status.changed() => changed.is_ok(),
+                Some((_, responder)) = lock_calls.recv() => {
+                    responder.reply(Err(Declined::NotLeader(leader)));
+                    true
+                }
                 Some(job) = jobs.recv() => {
                     job.decline(Declined::NotLeader(leader));
                     true

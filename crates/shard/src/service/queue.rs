@@ -18,8 +18,9 @@ use tokio::time::Instant;
 use tributary_epoch::{ClusterTime, Position, Revocations, ShardId, Transaction, TransactionId};
 use tributary_host::Responder;
 
+use crate::locks::wire::Pass;
 use crate::messages::{Age, Ballot, Canvass, Clock, Declined, Results, Submit};
-use crate::{Command, Expect, Failure, Locks, Status};
+use crate::{Bar, Command, Expect, Failure, Locks, Op, Status, is_refused};
 
 /// A write that has met locks this often is starving.
 const MAX_SETBACKS: u32 = 4;
@@ -37,6 +38,7 @@ pub(super) struct Write {
     locked: usize,
     until: Instant,
     cutoffs: Vec<ClusterTime>,
+    passes: BTreeMap<usize, Pass>,
     watch: Watch,
     setbacks: u32,
     responder: Responder<Submit>,
@@ -51,6 +53,9 @@ pub(super) struct Candidate {
     locks: Locks,
     patient: bool,
     cutoff: ClusterTime,
+    pass: Option<Pass>,
+    /// Why it was given up, if row locks were the reason.
+    bar: Option<Bar>,
     watch: Watch,
     responder: Responder<Canvass>,
 }
@@ -70,7 +75,7 @@ impl Watch {
 
 impl Job {
     pub fn write(submit: Submit, responder: Responder<Submit>) -> (ShardId, Job) {
-        let Submit { shard, catalog, request, locked, patience, cutoffs, clock } = submit;
+        let Submit { shard, catalog, request, locked, patience, cutoffs, clock, passes } = submit;
         let watch = Watch { clock, reading: None };
         let now = Instant::now();
         let (last_try, until) = (request.last_try, now.checked_add(patience).unwrap_or(now));
@@ -82,6 +87,7 @@ impl Job {
             locked,
             until,
             cutoffs,
+            passes,
             watch,
             setbacks: 0,
             responder,
@@ -90,7 +96,7 @@ impl Job {
     }
 
     pub fn vote(canvass: Canvass, responder: Responder<Canvass>) -> (ShardId, Job) {
-        let Canvass { shard, catalog, age, locks, patient, prepare, cutoff, clock } = canvass;
+        let Canvass { shard, catalog, age, locks, patient, prepare, cutoff, clock, pass } = canvass;
         let watch = Watch { clock, reading: None };
         let (transaction, command) = (prepare.transaction.clone(), Command::Prepare(prepare));
         (
@@ -103,6 +109,8 @@ impl Job {
                 locks,
                 patient,
                 cutoff,
+                pass,
+                bar: None,
                 watch,
                 responder,
             }),
@@ -114,6 +122,31 @@ impl Job {
         match self {
             Job::Write(write) => write.catalog,
             Job::Vote(candidate) => candidate.catalog,
+        }
+    }
+
+    /// Has the log refuse each write, or the prepare, that the `screen` bars.
+    pub fn bar(&mut self, mut screen: impl FnMut(&[Op], Option<Pass>) -> Result<(), Bar>) {
+        match self {
+            Job::Write(Write { command: Command::Write(requests), passes, .. }) => {
+                let writes = requests.iter_mut().flat_map(|it| &mut it.writes).enumerate();
+                for (at, ops) in writes.filter(|(_, ops)| !is_refused(ops)) {
+                    if let Err(bar) = screen(ops, passes.get(&at).copied())
+                        && let Some(first) = ops.first_mut()
+                    {
+                        first.expect = Some(Expect::Barred(bar));
+                    }
+                }
+            }
+            Job::Write(_) => {}
+            Job::Vote(candidate) => {
+                if let Command::Prepare(prepare) = &candidate.command
+                    && let Err(bar) = screen(&prepare.ops, candidate.pass)
+                {
+                    candidate.bar = Some(bar);
+                    candidate.give_up();
+                }
+            }
         }
     }
 
@@ -235,7 +268,7 @@ impl Queue {
     pub fn voted(
         &mut self,
         mut candidate: Candidate,
-        ballot: Ballot,
+        mut ballot: Ballot,
         status: &Status,
         held: impl Fn(Position) -> bool,
     ) -> Option<Job> {
@@ -245,6 +278,11 @@ impl Queue {
                 self.ages.insert(id, candidate.age);
             }
             self.claims.remove(&id);
+            if let (Err(failure @ Failure::Refused), Some(bar)) =
+                (&mut ballot.result, candidate.bar)
+            {
+                *failure = bar.into();
+            }
             candidate.responder.reply(Ok(ballot));
             return None;
         };
@@ -317,7 +355,7 @@ mod tests {
 
     use super::*;
     use crate::testing::{Setup, TestCluster};
-    use crate::{Op, Prepare, Verb};
+    use crate::{Prepare, Verb};
 
     #[tokio::test(start_paused = true)]
     async fn a_repeated_prepare_does_not_wait_for_one_that_waits_for_it() {
@@ -338,6 +376,7 @@ mod tests {
                 prepare: Prepare { transaction: transaction.clone(), last_try: false, ops },
                 cutoff: ClusterTime(u64::MAX),
                 clock: Clock::Sequencer(node.cluster.steady_now().0),
+                pass: None,
             };
             let host = node.host.clone();
             async move {

@@ -22,7 +22,7 @@ use tributary_schema::{Catalog, TableId};
 use tributary_value::{Value, key};
 
 use super::courtesy::{Courtesy, Owed};
-use crate::{Command, Disturbance, Expect, Op, Since, Status, Verb, WriteResult};
+use crate::{Command, Disturbance, Expect, Op, Since, Status, WriteResult, is_refused};
 
 /// One to two times this many rows are remembered, in about 5 MB. That is seconds of a busy shard's
 /// updates, which is as long as a snapshot can be read there anyway.
@@ -76,19 +76,8 @@ fn hash<'a>(prefix: impl IntoIterator<Item = &'a Value>) -> u64 {
     FxBuildHasher.hash_one(key::encode(prefix))
 }
 
-/// The start of the key of each row that `op` is for. `None` if the op cannot run.
 fn prefix_of<'a>(op: &'a Op, catalog: &Catalog) -> Option<SmallVec<[&'a Value; 4]>> {
-    match &op.verb {
-        Verb::Insert { row, .. } => {
-            catalog.tables.get(&op.table)?.key.iter().map(|&column| row.get(column)).collect()
-        }
-        Verb::Update { key, .. }
-        | Verb::Delete { key, .. }
-        | Verb::Swap { key, .. }
-        | Verb::Put { key, .. }
-        | Verb::Vacate { key, .. }
-        | Verb::Read { key, .. } => Some(key.iter().collect()),
-    }
+    op.key_prefix(catalog.tables.get(&op.table)?)
 }
 
 /// The rows that `op` may disturb, and the most that it may do to them.
@@ -119,7 +108,7 @@ impl Rewrites {
             Command::Write(requests) => {
                 let mut proposed = Vec::new();
                 for (write, ops) in requests.iter_mut().flat_map(|it| &mut it.writes).enumerate() {
-                    if !self.judge(ops, catalog) {
+                    if is_refused(ops) || !self.judge(ops, catalog) {
                         continue;
                     }
                     for (at, op) in ops.iter().enumerate() {
@@ -288,6 +277,7 @@ mod tests {
     use tokio::time::advance;
 
     use super::*;
+    use crate::Verb;
 
     fn guard(table: u32, key: i64, position: u64) -> Op {
         let (shard, position, epoch) = (ShardId(1), Position(position), Epoch(1));

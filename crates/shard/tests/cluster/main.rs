@@ -3,6 +3,7 @@
 mod audit;
 mod bank;
 mod faults;
+mod locks;
 mod overload;
 mod reads;
 mod splits;

@@ -1,0 +1,498 @@
+//! [`Locker`]: one session's locks, and its writes.
+//!
+//! Invariant: whatever has been asked for is either entered in the ledger or released, even if the
+//! call that asked is dropped.
+
+use std::collections::BTreeMap;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::future::{BoxFuture, join_all};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tributary_epoch::{ClusterTime, Epoch, Position, ShardId};
+use tributary_schema::Catalog;
+
+use super::deadlock;
+use super::ledger::{Ledger, LockMark};
+use super::tenancies::{Party, Tenancies};
+use super::tenancy::Tenancy;
+use crate::Op;
+use crate::client::write::{Claims, Held, LOST, Replacement, Writer};
+use crate::client::{LockError, WriteError, Written};
+use crate::locks::wire::{Answer, MAX_LOCKS_PER_STEP, Question};
+use crate::locks::{Lock, LockName, Space, Want};
+
+/// The most names that one locker may hold: twice the rows of the largest write.
+const MAX_LOCKS: usize = 500_000;
+/// How many locks are asked about at once after one was found busy. It doubles while none is.
+const CAUTIOUS_BATCH: usize = 16;
+/// A release that no leader has heard by then is still sent, but not waited for.
+const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a grant's epoch may take to arrive.
+const EPOCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The locks of one session, which never conflict with each other. It makes one request at a time.
+///
+/// A call that takes locks returns an epoch that this node has. It shows the last write to those rows,
+/// and all that their earlier holders wrote. No call has a timeout. Dropping it leaves the queue, and
+/// keeps what it had taken so far. Dropping the last clone releases everything.
+#[derive(Clone)]
+pub struct Locker(Arc<Inner>);
+
+struct Inner {
+    tenancies: Arc<Tenancies>,
+    writer: Arc<Writer>,
+    party: Party,
+    book: Mutex<Book>,
+}
+
+#[derive(Default)]
+struct Book {
+    ledger: Ledger,
+    /// The grants so far are shown by an epoch that is at least this, and that covers `uncovered`.
+    epoch: Epoch,
+    uncovered: BTreeMap<ShardId, Position>,
+    /// Whether a write under its present locks may yet be committed.
+    is_in_doubt: bool,
+}
+
+/// Ends once the leaders have heard of a release. That goes on if this is dropped.
+pub struct Released(Option<BoxFuture<'static, ()>>);
+
+impl Released {
+    fn new(receipts: Vec<oneshot::Receiver<()>>) -> Self {
+        let any = !receipts.is_empty();
+        let heard = async { drop(timeout(RECEIPT_TIMEOUT, join_all(receipts)).await) };
+        Self(any.then(|| Box::pin(heard) as _))
+    }
+}
+
+impl Future for Released {
+    type Output = ();
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<()> {
+        self.0.as_mut().map_or(Poll::Ready(()), |heard| heard.as_mut().poll(context))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum How {
+    Wait,
+    Try,
+    Peek,
+}
+
+/// Locks that were asked for. Dropping it releases those that the ledger does not have by then.
+struct Attempt<'a> {
+    locker: &'a Inner,
+    asked: Vec<Lock>,
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        let book = self.locker.book.lock();
+        self.asked.retain(|lock| !book.ledger.has(lock));
+        if !self.asked.is_empty() {
+            self.locker.tenancies.release(self.locker.party.number, Some(&self.asked), false);
+        }
+    }
+}
+
+impl Drop for Inner {
+    fn drop(&mut self) {
+        let Book { ledger, is_in_doubt, .. } = self.book.get_mut();
+        if ledger.len() > 0 {
+            self.tenancies.release(self.party.number, None, *is_in_doubt);
+        }
+    }
+}
+
+/// Locks that last until the transaction ends.
+impl Locker {
+    pub(in crate::client) fn new(tenancies: Arc<Tenancies>, writer: Arc<Writer>) -> Self {
+        let party = tenancies.new_party();
+        Self(Arc::new(Inner { tenancies, writer, party, book: Mutex::default() }))
+    }
+
+    /// Takes them in this order: it never waits for one while it holds a later one.
+    pub async fn lock(&self, wants: &[Want]) -> Result<Epoch, LockError> {
+        self.take_in_order(wants.iter().map(Want::held).collect()).await?;
+        self.epoch().await
+    }
+
+    /// Waits for the turn of a write that has read nothing. Such writes do not wait for each other.
+    pub async fn queue(&self, wants: &[Want]) -> Result<(), LockError> {
+        self.take_in_order(wants.iter().map(Want::passing).collect()).await
+    }
+
+    /// Takes all of them if they are free, and otherwise none.
+    pub async fn try_lock(&self, wants: &[Want]) -> Result<Option<Epoch>, LockError> {
+        let (mark, locks) = (self.mark(), Vec::from_iter(wants.iter().map(Want::held)));
+        for batch in locks.chunks(MAX_LOCKS_PER_STEP) {
+            if self.take_until_busy(batch, How::Try).await? < batch.len() {
+                self.release_to(mark).await;
+                return Ok(None);
+            }
+        }
+        self.epoch().await.map(Some)
+    }
+
+    /// Takes the first `most` that are free, and returns their positions. It never takes one more,
+    /// even for a moment, since another would skip that.
+    pub async fn lock_some(
+        &self,
+        wants: &[Want],
+        most: usize,
+    ) -> Result<(Vec<usize>, Epoch), LockError> {
+        let locks_at =
+            |positions: &[usize]| Vec::from_iter(positions.iter().map(|&at| wants[at].held()));
+        let (mut taken, mut unseen, mut hopeful) = (Vec::new(), 0..wants.len(), Vec::new());
+        let mut reach = CAUTIOUS_BATCH;
+        while taken.len() < most && !(hopeful.is_empty() && unseen.is_empty()) {
+            let needed = MAX_LOCKS_PER_STEP.min(most - taken.len());
+            let mut batch: Vec<_> = hopeful.drain(..needed.min(hopeful.len())).collect();
+            batch.extend(unseen.by_ref().take(needed - batch.len()));
+            let (busy, _attempt) =
+                self.attempt(&locks_at(&batch), How::Try, Ledger::covers).await?;
+            for (&at, _) in batch.iter().zip(&busy).filter(|(_, is_busy)| !**is_busy) {
+                self.0.book.lock().ledger.add(&wants[at].held());
+                taken.push(at);
+            }
+            if busy.contains(&true) && hopeful.is_empty() {
+                let ahead: Vec<_> = unseen.by_ref().take(reach).collect();
+                let (busy, _) = self.attempt(&locks_at(&ahead), How::Peek, Ledger::covers).await?;
+                hopeful.extend(ahead.into_iter().zip(busy).filter(|it| !it.1).map(|it| it.0));
+                reach = MAX_LOCKS_PER_STEP.min(2 * reach);
+            }
+        }
+        Ok((taken, self.epoch().await?))
+    }
+
+    pub fn mark(&self) -> LockMark {
+        self.0.book.lock().ledger.mark()
+    }
+
+    /// Whether the transaction or the session has any lock.
+    pub fn holds_any(&self) -> bool {
+        self.0.book.lock().ledger.len() > 0
+    }
+
+    /// Releases all that the transaction has taken since `mark`.
+    pub fn release_to(&self, mark: LockMark) -> Released {
+        self.give_back(|ledger| ledger.take_back(mark, None))
+    }
+
+    /// The same for some names only.
+    pub fn release_some(&self, mark: LockMark, names: &[LockName]) -> Released {
+        self.give_back(|ledger| ledger.take_back(mark, Some(names)))
+    }
+
+    /// For the end of the transaction. Its write need not be visible yet.
+    pub fn release(&self) -> Released {
+        self.release_to(LockMark::default())
+    }
+
+    /// Fails if the transaction is known to have lost a lock.
+    pub fn check(&self) -> Result<(), LockError> {
+        let standing = &self.0.party.standing;
+        let has_lost =
+            standing.has_lost_rows.load(SeqCst) || standing.has_lost_advisory.load(SeqCst);
+        if has_lost { Err(LockError::Lost) } else { Ok(()) }
+    }
+
+    /// Like [`Shards::write`](crate::Shards::write), but it passes this locker's own locks, and does not
+    /// wait for others'. Every shard where the locker holds one takes part, and refuses the write if
+    /// that has been lost. With no ops, that is all that it checks.
+    pub async fn write(
+        &self,
+        catalog: &Catalog,
+        ops: Vec<Op>,
+        replacement: Option<Replacement<'_>>,
+        deadline: Instant,
+    ) -> Result<Written, Held> {
+        self.write_with(catalog, ops, replacement, Claims::Trusted, deadline).await
+    }
+
+    /// For a write that has no session: queues it for its locks, and sends it again.
+    pub(in crate::client) async fn write_in_turn(
+        self,
+        catalog: &Catalog,
+        mut held: Held,
+        replacement: Option<Replacement<'_>>,
+        claims: Claims,
+        deadline: Instant,
+    ) -> Written {
+        // Early enough for the write to end in certainty.
+        let last_call = deadline - deadline.saturating_duration_since(Instant::now()) / 5;
+        loop {
+            let turn = timeout_at(last_call, self.queue(&Want::of_ops(catalog, &held.0))).await;
+            if !matches!(turn, Ok(Ok(()))) || Instant::now() >= last_call {
+                return WriteError::Refused("a transaction kept its rows locked").into();
+            }
+            match self.write_with(catalog, held.0, replacement, claims, deadline).await {
+                Ok(written) => return written,
+                Err(again) => held = again,
+            }
+        }
+    }
+
+    async fn write_with(
+        &self,
+        catalog: &Catalog,
+        ops: Vec<Op>,
+        replacement: Option<Replacement<'_>>,
+        claims: Claims,
+        deadline: Instant,
+    ) -> Result<Written, Held> {
+        let Inner { tenancies, writer, party, book } = &*self.0;
+        let holds_any = self.holds_any();
+        let confirm =
+            || Box::pin(timeout_at(deadline, self.confirm(|it| it.holds_for(party.number))));
+        if holds_any && ops.is_empty() && !matches!(confirm().await, Ok(Ok(()))) {
+            return Ok(LOST.into());
+        }
+        let passes = || if holds_any { tenancies.passes(party) } else { Ok(Vec::new()) };
+        let was_in_doubt = holds_any && std::mem::replace(&mut book.lock().is_in_doubt, true);
+        let written = writer.write(catalog, ops, replacement, (claims, &passes), deadline).await;
+        if holds_any {
+            let is_unknown = written.as_ref().is_ok_and(|it| it.result == Err(WriteError::Unknown));
+            book.lock().is_in_doubt = was_in_doubt || is_unknown;
+        }
+        // A new leader may only be waiting for this node's claims. A loss shows at the next write.
+        if holds_any && written.is_err() {
+            _ = confirm().await;
+        }
+        written
+    }
+}
+
+/// Advisory locks that outlast transactions. Each has to be released as often as it was taken.
+impl Locker {
+    pub async fn lock_for_session(&self, want: &Want) -> Result<Epoch, LockError> {
+        let epoch = self.take_for_session(want, How::Wait).await?;
+        Ok(epoch.expect("a wait ends with the lock"))
+    }
+
+    pub async fn try_lock_for_session(&self, want: &Want) -> Result<Option<Epoch>, LockError> {
+        self.take_for_session(want, How::Try).await
+    }
+
+    /// `None` if the session does not have it.
+    pub fn unlock_for_session(&self, want: &Want) -> Option<Released> {
+        let lock = want.held();
+        let had_it = self.0.book.lock().ledger.take_back_from_session(&lock);
+        had_it.then(|| self.give_back(|_| vec![lock]))
+    }
+
+    pub fn unlock_all_for_session(&self) -> Released {
+        self.give_back(Ledger::clear_session)
+    }
+
+    /// Whether one of its advisory locks, of either kind, may be granted to another at any moment.
+    /// The session has to end then.
+    pub fn has_lost_advisory(&self) -> bool {
+        let is_late = self.advisory_until().is_some_and(|until| Instant::now() >= until);
+        let has_lost = &self.0.party.standing.has_lost_advisory;
+        if is_late {
+            has_lost.store(true, SeqCst);
+        }
+        has_lost.load(SeqCst)
+    }
+
+    /// Ends once [that](Self::has_lost_advisory) is so.
+    pub async fn advisory_lost(&self) {
+        loop {
+            let mut changed = pin!(self.0.party.standing.changed.notified());
+            changed.as_mut().enable();
+            match self.advisory_until() {
+                _ if self.has_lost_advisory() => return,
+                Some(until) => tokio::select! {
+                    biased;
+                    () = changed => {}
+                    () = sleep_until(until) => {}
+                },
+                None => changed.await,
+            }
+        }
+    }
+
+    fn advisory_until(&self) -> Option<Instant> {
+        let Inner { tenancies, party, book, .. } = &*self.0;
+        let has_advisory = book.lock().ledger.has_advisory();
+        has_advisory.then(|| tenancies.least(|it| it.advisory_until(party.number)))?
+    }
+
+    async fn take_for_session(&self, want: &Want, how: How) -> Result<Option<Epoch>, LockError> {
+        let lock = want.held();
+        let (busy, _attempt) = self.attempt(std::slice::from_ref(&lock), how, Ledger::has).await?;
+        if busy[0] {
+            return Ok(None);
+        }
+        let epoch = self.epoch().await?;
+        self.0.book.lock().ledger.add_for_session(lock);
+        self.0.party.standing.changed.notify_waiters();
+        Ok(Some(epoch))
+    }
+}
+
+impl Locker {
+    /// Tries many at once. At the first that is busy it gives the later ones back, and waits.
+    async fn take_in_order(&self, locks: Vec<Lock>) -> Result<(), LockError> {
+        let (mut rest, mut size) = (&locks[..], MAX_LOCKS_PER_STEP);
+        while !rest.is_empty() {
+            let batch = &rest[..size.min(rest.len())];
+            let free = match batch {
+                [_] => 0,
+                _ => self.take_until_busy(batch, How::Try).await?,
+            };
+            if free == batch.len() {
+                (rest, size) = (&rest[free..], MAX_LOCKS_PER_STEP.min(2 * size));
+                continue;
+            }
+            self.take_until_busy(&rest[free..=free], How::Wait).await?;
+            (rest, size) = (&rest[free + 1..], CAUTIOUS_BATCH);
+        }
+        Ok(())
+    }
+
+    /// Keeps those before the first that is busy, and says how many they are.
+    async fn take_until_busy(&self, locks: &[Lock], how: How) -> Result<usize, LockError> {
+        let (busy, _attempt) = self.attempt(locks, how, Ledger::covers).await?;
+        let free = busy.iter().take_while(|is_busy| !**is_busy).count();
+        let mut book = self.0.book.lock();
+        locks[..free].iter().for_each(|lock| book.ledger.add(lock));
+        if book.ledger.has_advisory() {
+            self.0.party.standing.changed.notify_waiters();
+        }
+        drop(book);
+        Ok(free)
+    }
+
+    /// Asks for those that the ledger `has` not, and says of each whether it is busy.
+    async fn attempt(
+        &self,
+        locks: &[Lock],
+        how: How,
+        has: fn(&Ledger, &Lock) -> bool,
+    ) -> Result<(Vec<bool>, Attempt<'_>), LockError> {
+        self.check()?;
+        let (held, needed) = {
+            let ledger = &self.0.book.lock().ledger;
+            (ledger.len(), Vec::from_iter((0..locks.len()).filter(|&at| !has(ledger, &locks[at]))))
+        };
+        if how != How::Peek && held + needed.len() > MAX_LOCKS {
+            return Err(LockError::TooMany);
+        }
+        let asked: Vec<_> = needed.iter().map(|&at| locks[at].clone()).collect();
+        let since = self.0.tenancies.leaders.cluster.now();
+        loop {
+            let at_stake = if how == How::Peek { Vec::new() } else { asked.clone() };
+            let attempt = Attempt { locker: &self.0, asked: at_stake };
+            let Some(refused) = self.ask(&asked, how, since).await? else { continue };
+            if how != How::Peek && asked.iter().any(|lock| lock.name.space() == Space::Advisory) {
+                let (number, now) = (self.0.party.number, Instant::now());
+                self.confirm(|it| it.holds_for(number) && !it.is_freshly_confirmed(now)).await?;
+            }
+            let mut busy = vec![false; locks.len()];
+            refused.into_iter().for_each(|at| busy[needed[at]] = true);
+            return Ok((busy, attempt));
+        }
+    }
+
+    /// The positions of those that are busy, or `None` if a split has come between.
+    async fn ask(
+        &self,
+        locks: &[Lock],
+        how: How,
+        since: ClusterTime,
+    ) -> Result<Option<Vec<usize>>, LockError> {
+        let Inner { tenancies, party, book, .. } = &*self.0;
+        if locks.is_empty() {
+            return Ok(Some(Vec::new()));
+        }
+        let question: fn(Vec<Lock>) -> Question = match how {
+            How::Wait => |mut locks| Question::Wait(locks.remove(0)),
+            How::Try => Question::Try,
+            How::Peek => Question::Peek,
+        };
+        let answers = async {
+            let mut refused = Vec::new();
+            for (positions, mut awaited) in tenancies.ask_about(party, (locks, since), question) {
+                let Some(answer) = awaited.answer().await? else { return Ok(None) };
+                let Answer::Locks { busy, position, epoch } = answer else {
+                    return Err(LockError::Full);
+                };
+                refused.extend(busy.into_iter().map(|at| positions[at]));
+                let mut book = book.lock();
+                book.epoch = book.epoch.max(epoch);
+                if position > book.uncovered.get(&awaited.shard).copied().unwrap_or_default() {
+                    book.uncovered.insert(awaited.shard, position);
+                }
+            }
+            Ok(Some(refused))
+        };
+        tokio::select! {
+            biased;
+            answers = answers => answers,
+            () = deadlock::watch(tenancies, tenancies.id_of(party.number), since), if how == How::Wait => {
+                tenancies.deadlocks.increment();
+                Err(LockError::Deadlock)
+            }
+        }
+    }
+
+    /// Has the log of each `chosen` shard show that the tenancy still stands.
+    async fn confirm(&self, chosen: impl Fn(&Tenancy) -> bool) -> Result<(), LockError> {
+        let mut has_split = true;
+        while std::mem::take(&mut has_split) {
+            let Inner { tenancies, party, .. } = &*self.0;
+            for mut awaited in tenancies.ask_where(party, Question::Confirm, &chosen) {
+                has_split |= awaited.answer().await?.is_none();
+            }
+        }
+        self.check()
+    }
+
+    /// Waits for an epoch that shows what the grants so far call for.
+    async fn epoch(&self) -> Result<Epoch, LockError> {
+        let cluster = &self.0.tenancies.leaders.cluster;
+        let (mut epoch, uncovered) = {
+            let book = self.0.book.lock();
+            (book.epoch, book.uncovered.clone())
+        };
+        let arrival = async {
+            for (shard, position) in uncovered {
+                epoch = epoch.max(cluster.wait_covered(shard, position).await);
+            }
+            cluster.wait_epoch(epoch).await
+        };
+        timeout(EPOCH_TIMEOUT, arrival).await.map_err(|_| LockError::Unavailable)?;
+        let mut book = self.0.book.lock();
+        book.uncovered.clear();
+        book.epoch = epoch;
+        self.check().map(|()| epoch)
+    }
+
+    /// Releases what `drop` takes out of the ledger, unless that is still held for another reason.
+    fn give_back(&self, drop: impl FnOnce(&mut Ledger) -> Vec<Lock>) -> Released {
+        let Inner { tenancies, party, book, .. } = &*self.0;
+        let Book { ledger, is_in_doubt, .. } = &mut *book.lock();
+        let mut locks = drop(ledger);
+        locks.retain(|lock| !ledger.has(lock));
+        let is_all = ledger.len() == 0;
+        let receipts = match locks.is_empty() {
+            true => Vec::new(),
+            false => tenancies.release(party.number, (!is_all).then_some(&locks), *is_in_doubt),
+        };
+        *is_in_doubt &= !is_all;
+        if !ledger.has_transaction() {
+            party.standing.has_lost_rows.store(false, SeqCst);
+        }
+        Released::new(receipts)
+    }
+}

@@ -1,0 +1,311 @@
+//! This node's [`Tenancy`] at each shard where it has locks, and the tasks that make their calls.
+//!
+//! Invariant: the tenancies' ranges of hashes are those of one membership, and a lock is in the
+//! tenancy whose range has it.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep};
+use tributary_epoch::{ClusterTime, Membership, ShardId};
+use tributary_host::Counter;
+
+use super::tenancy::{Standing, Tenancy};
+use crate::client::LockError;
+use crate::client::route::{Leaders, Route};
+use crate::locks::Lock;
+use crate::locks::wire::{
+    Answer, Ask, LockerId, MAX_LOCKS_PER_STEP, Pass, Question, Release, Stamp, Step,
+};
+
+/// Between looks at whether a tenancy needs renewing or has no more use.
+const TICK: Duration = Duration::from_millis(100);
+
+pub(in crate::client) struct Tenancies {
+    pub(super) leaders: Arc<Leaders>,
+    pub(super) deadlocks: Counter,
+    /// It starts at random, so that an earlier boot's lockers are not taken for this one's.
+    next_locker: AtomicU64,
+    state: Mutex<State>,
+}
+
+struct State {
+    membership: Arc<Membership>,
+    by_shard: BTreeMap<ShardId, Tenancy>,
+    last_stamp: Stamp,
+}
+
+/// Who asks.
+#[derive(Clone)]
+pub(super) struct Party {
+    pub number: u64,
+    pub standing: Arc<Standing>,
+}
+
+/// A question on its way to one shard. Dropping it gives up on the answer.
+pub(super) struct Awaited<'a> {
+    tenancies: &'a Tenancies,
+    pub shard: ShardId,
+    stamp: Stamp,
+    answer: oneshot::Receiver<Result<Answer, LockError>>,
+}
+
+impl Awaited<'_> {
+    /// `None` if the shard has split, and the question has to be asked again.
+    pub async fn answer(&mut self) -> Result<Option<Answer>, LockError> {
+        (&mut self.answer).await.ok().transpose()
+    }
+}
+
+impl Drop for Awaited<'_> {
+    fn drop(&mut self) {
+        if !self.answer.is_terminated()
+            && let Some(tenancy) = self.tenancies.state.lock().by_shard.get_mut(&self.shard)
+        {
+            tenancy.forget(self.stamp);
+        }
+    }
+}
+
+impl State {
+    fn stamp(&mut self) -> Stamp {
+        self.last_stamp.0 += 1;
+        self.last_stamp
+    }
+
+    /// For each shard, the positions of its locks.
+    fn place(&self, locks: &[Lock]) -> BTreeMap<ShardId, Vec<usize>> {
+        let mut shares = BTreeMap::<_, Vec<_>>::new();
+        for (at, lock) in locks.iter().enumerate() {
+            let mut add = |shard| shares.entry(shard).or_default().push(at);
+            match lock.name.shard_hash() {
+                Some(hash) => add(self.membership.shard_of(hash)),
+                None => self.membership.shards().for_each(|shard| add(shard.id)),
+            }
+        }
+        shares
+    }
+
+    fn shards_where(&self, holds: impl Fn(&Tenancy) -> bool) -> Vec<ShardId> {
+        self.by_shard.iter().filter(|(_, it)| holds(it)).map(|(shard, _)| *shard).collect()
+    }
+}
+
+impl Tenancies {
+    pub fn new(leaders: Arc<Leaders>) -> Arc<Self> {
+        let (metrics, membership) = (leaders.host.metrics(), leaders.cluster.membership().clone());
+        let state = State { membership, by_shard: BTreeMap::new(), last_stamp: Stamp(0) };
+        Arc::new(Self {
+            deadlocks: metrics
+                .counter("tributary_deadlocks_total", "Waits that this node ended with 40P01."),
+            next_locker: AtomicU64::new(leaders.host.random() >> 1),
+            state: Mutex::new(state),
+            leaders,
+        })
+    }
+
+    pub(super) fn new_party(&self) -> Party {
+        Party { number: self.next_locker.fetch_add(1, Relaxed), standing: Arc::default() }
+    }
+
+    pub(super) fn id_of(&self, number: u64) -> LockerId {
+        LockerId { node: self.leaders.cluster.node_id(), number }
+    }
+
+    /// Asks each shard a question about its share of `locks`, whose positions come with it.
+    pub(super) fn ask_about(
+        self: &Arc<Self>,
+        party: &Party,
+        (locks, since): (&[Lock], ClusterTime),
+        question: fn(Vec<Lock>) -> Question,
+    ) -> Vec<(Vec<usize>, Awaited<'_>)> {
+        let mut state = self.state();
+        let shares = state.place(locks).into_iter().map(|(shard, positions)| {
+            let share = question(positions.iter().map(|&at| locks[at].clone()).collect());
+            (positions, self.send(&mut state, shard, party, (share, since)))
+        });
+        shares.collect()
+    }
+
+    /// Asks the same of each shard whose tenancy is `chosen`.
+    pub(super) fn ask_where(
+        self: &Arc<Self>,
+        party: &Party,
+        question: Question,
+        chosen: impl Fn(&Tenancy) -> bool,
+    ) -> Vec<Awaited<'_>> {
+        let (mut state, since) = (self.state(), self.leaders.cluster.now());
+        let shards = state.shards_where(chosen).into_iter();
+        shards.map(|shard| self.send(&mut state, shard, party, (question.clone(), since))).collect()
+    }
+
+    fn send(
+        self: &Arc<Self>,
+        state: &mut State,
+        shard: ShardId,
+        party: &Party,
+        question: (Question, ClusterTime),
+    ) -> Awaited<'_> {
+        if !state.by_shard.contains_key(&shard) {
+            let info = state.membership.shard(shard).expect("the lock was placed by it");
+            self.adopt(state, shard, Tenancy::new(Instant::now(), shard, *info.hashes.end()));
+        }
+        let (stamp, answer) = Self::post(state, shard, party, question);
+        Awaited { tenancies: self, shard, stamp, answer }
+    }
+
+    fn post(
+        state: &mut State,
+        shard: ShardId,
+        party: &Party,
+        (question, since): (Question, ClusterTime),
+    ) -> (Stamp, oneshot::Receiver<Result<Answer, LockError>>) {
+        let (stamp, (asker, answer)) = (state.stamp(), oneshot::channel());
+        let tenancy = state.by_shard.get_mut(&shard).expect("the caller has seen to it");
+        let ask = Ask { locker: party.number, stamp, since, last: tenancy.last, question };
+        tenancy.ask(Instant::now(), ask, party.standing.clone(), asker);
+        (stamp, answer)
+    }
+
+    /// Releases `locks`, or else all that the locker has. Each receipt ends when a leader has heard.
+    pub(super) fn release(
+        self: &Arc<Self>,
+        locker: u64,
+        locks: Option<&[Lock]>,
+        is_in_doubt: bool,
+    ) -> Vec<oneshot::Receiver<()>> {
+        let mut state = self.state();
+        let mut shares = Vec::new();
+        match locks {
+            None => {
+                let shards = state.shards_where(|it| it.holds_for(locker));
+                shares.extend(shards.into_iter().map(|shard| (shard, None)));
+            }
+            Some(locks) => {
+                for (shard, positions) in state.place(locks) {
+                    let pick = |some: &[usize]| some.iter().map(|&at| locks[at].clone()).collect();
+                    shares.extend(
+                        positions.chunks(MAX_LOCKS_PER_STEP).map(|it| (shard, Some(pick(it)))),
+                    );
+                }
+            }
+        }
+        let (now, stamp, epoch) = (Instant::now(), state.stamp(), self.leaders.cluster.newest());
+        let send = |(shard, locks)| {
+            let release = Release { locker, stamp, locks, epoch, is_in_doubt };
+            Some(state.by_shard.get_mut(&shard)?.release(now, release))
+        };
+        shares.into_iter().filter_map(send).collect()
+    }
+
+    /// One for each shard where the party holds anything.
+    pub(super) fn passes(
+        self: &Arc<Self>,
+        party: &Party,
+    ) -> Result<Vec<(ShardId, Pass)>, LockError> {
+        let mut state = self.state();
+        // Under the lock, so that each tenancy either still has its locks or has said so.
+        let Standing { has_lost_rows, has_lost_advisory, .. } = &*party.standing;
+        if has_lost_rows.load(SeqCst) || has_lost_advisory.load(SeqCst) {
+            return Err(LockError::Lost);
+        }
+        let stamp = state.stamp();
+        let pass =
+            |(shard, it): (&ShardId, &Tenancy)| Some((*shard, it.pass(party.number, stamp)?));
+        Ok(state.by_shard.iter().filter_map(pass).collect())
+    }
+
+    /// The least of what `look` finds in any tenancy.
+    pub(super) fn least<T: Ord>(&self, look: impl Fn(&Tenancy) -> Option<T>) -> Option<T> {
+        self.state.lock().by_shard.values().filter_map(look).min()
+    }
+
+    /// With every split taken in that this node knows of.
+    fn state(self: &Arc<Self>) -> MutexGuard<'_, State> {
+        let mut state = self.state.lock();
+        let membership = self.leaders.cluster.membership();
+        if membership.shards().len() > state.membership.shards().len() {
+            state.membership = membership.clone();
+            for shard in state.shards_where(|_| true) {
+                self.follow_splits(&mut state, shard);
+            }
+        }
+        state
+    }
+
+    fn follow_splits(self: &Arc<Self>, state: &mut State, shard: ShardId) {
+        let membership = state.membership.clone();
+        let last = *membership.shard(shard).expect("no shard ever goes").hashes.end();
+        let parent = state.by_shard.get_mut(&shard).expect("it was listed");
+        let (before, now) = (parent.last, Instant::now());
+        if last == before {
+            return;
+        }
+        let heirs =
+            membership.shards().filter(|it| (last + 1..=before).contains(it.hashes.start()));
+        let heirs: Vec<_> =
+            heirs.map(|it| (it.id, parent.bequeath(now, it.id, &it.hashes))).collect();
+        parent.shrink(last);
+        heirs.into_iter().for_each(|(child, tenancy)| self.adopt(state, child, tenancy));
+    }
+
+    fn adopt(self: &Arc<Self>, state: &mut State, shard: ShardId, tenancy: Tenancy) {
+        let (this, stirred) = (self.clone(), tenancy.stirred.clone());
+        assert!(state.by_shard.insert(shard, tenancy).is_none(), "a shard has one tenancy");
+        self.leaders.host.spawn(async move {
+            tokio::select! {
+                biased;
+                () = this.keep_calling(shard, &stirred, false) => {}
+                () = this.keep_calling(shard, &stirred, true) => {}
+                () = this.keep_up(shard) => {}
+            }
+        });
+    }
+
+    /// Renews the tenancy when that is due, and removes it once it has no more use.
+    async fn keep_up(self: &Arc<Self>, shard: ShardId) {
+        let (renewer, mut membership) = (self.new_party(), self.leaders.cluster.watch_membership());
+        loop {
+            tokio::select! {
+                biased;
+                Ok(()) = membership.changed() => {}
+                () = sleep(TICK) => {}
+            }
+            let (mut state, now) = (self.state(), Instant::now());
+            let tenancy = state.by_shard.get_mut(&shard).expect("only this task removes it");
+            if !tenancy.tick(now) {
+                return drop(state.by_shard.remove(&shard));
+            } else if tenancy.needs_renewal(now) {
+                drop(Self::post(&mut state, shard, &renewer, (Question::Confirm, ClusterTime(0))));
+            }
+        }
+    }
+
+    /// Brings the tenancy's steps to the leader, or `listens` for the answers that come later.
+    async fn keep_calling(&self, shard: ShardId, stirred: &Notify, listens: bool) {
+        let (node, mut route) = (self.leaders.cluster.node_id(), None);
+        loop {
+            let mut news = pin!(stirred.notified());
+            news.as_mut().enable();
+            let call = self.state.lock().by_shard[&shard].next_call(node, listens);
+            let Some(exchange) = call else {
+                news.await;
+                continue;
+            };
+            let stream = (exchange.tenancy, exchange.reign);
+            let weight = exchange.steps.iter().map(Step::weight).sum();
+            let way = route.get_or_insert_with(|| Route::new(&self.leaders, shard, weight, 0));
+            let Ok(heard) = way.call(exchange).await else { continue };
+            // A route's timeout only grows, and a lease must not wait out a long one.
+            route = None;
+            let mut state = self.state.lock();
+            let tenancy = state.by_shard.get_mut(&shard).expect("it outlasts its calls");
+            tenancy.hear(Instant::now(), stream, heard);
+        }
+    }
+}

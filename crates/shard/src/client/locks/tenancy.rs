@@ -1,0 +1,341 @@
+//! All that this node holds and has asked at one shard, and its end of [the stream](crate::locks::wire).
+//! It does no I/O.
+//!
+//! Invariant: the claims and questions that it would send to a new leader say all that the steps so far
+//! have said. So the steps can be thrown away at any time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
+use tributary_epoch::{NodeId, ShardId};
+
+use crate::client::LockError;
+use crate::locks::wire::{
+    Answer, Ask, Exchange, Heard, LEASE, LINGER, MAX_LOCKS_PER_STEP, Pass, Question, Reign,
+    Release, Stamp, Step,
+};
+use crate::locks::{Lock, LockName, Modes, Space, TenancyId};
+
+/// How long this node counts on a lease. The rest allows for clocks' rates, and for ending a session.
+const TRUSTED: Duration = LEASE.saturating_sub(Duration::from_millis(400));
+/// A lease with advisory locks is renewed when it is this old.
+const RENEWAL: Duration = Duration::from_millis(400);
+/// Questions fail once no leader has been heard for this long.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// What a locker learns without asking.
+#[derive(Default)]
+pub(super) struct Standing {
+    pub has_lost_rows: AtomicBool,
+    pub has_lost_advisory: AtomicBool,
+    /// When either is set, and when the locker takes an advisory lock.
+    pub changed: Notify,
+}
+
+/// It is dropped unanswered if the question has to be asked again, because of a split.
+pub(super) type Asker = oneshot::Sender<Result<Answer, LockError>>;
+
+pub(super) struct Tenancy {
+    shard: ShardId,
+    /// The shard's last hash, as far as this node knows.
+    pub last: u32,
+    id: Option<TenancyId>,
+    /// Of the leader that the stream is for. Its term is 0 while there is none.
+    reign: Reign,
+    holdings: BTreeMap<u64, Holding>,
+    asked: BTreeMap<Stamp, Asked>,
+    /// How many steps the leader has taken. The others are in `steps`.
+    taken: u64,
+    steps: VecDeque<Step>,
+    heard: u64,
+    /// Each is dropped once so many steps are taken.
+    receipts: VecDeque<(u64, oneshot::Sender<()>)>,
+    /// The tenancy stood at some time after this.
+    confirmed: Option<Instant>,
+    last_contact: Instant,
+    last_use: Instant,
+    /// For the tasks that make its calls.
+    pub stirred: Arc<Notify>,
+}
+
+#[derive(Clone)]
+struct Holding {
+    standing: Arc<Standing>,
+    since: Stamp,
+    locks: BTreeMap<LockName, Modes>,
+}
+
+struct Asked {
+    ask: Ask,
+    at: Instant,
+    standing: Arc<Standing>,
+    asker: Asker,
+}
+
+/// The stream that a call belongs to. A reply to one of an earlier stream is ignored.
+pub(super) type StreamId = (Option<TenancyId>, Reign);
+
+impl Holding {
+    /// Advisory locks sort first.
+    fn has_advisory(&self) -> bool {
+        self.locks.keys().next().is_some_and(|name| name.space() == Space::Advisory)
+    }
+
+    fn mark_lost(&self) {
+        let has_rows =
+            self.locks.keys().next_back().is_some_and(|it| it.space() != Space::Advisory);
+        self.standing.has_lost_rows.fetch_or(has_rows, SeqCst);
+        self.standing.has_lost_advisory.fetch_or(self.has_advisory(), SeqCst);
+        self.standing.changed.notify_waiters();
+    }
+}
+
+impl Tenancy {
+    pub fn new(now: Instant, shard: ShardId, last: u32) -> Self {
+        Self {
+            shard,
+            last,
+            id: None,
+            reign: Reign::default(),
+            holdings: BTreeMap::new(),
+            asked: BTreeMap::new(),
+            taken: 0,
+            steps: VecDeque::new(),
+            heard: 0,
+            receipts: VecDeque::new(),
+            confirmed: None,
+            last_contact: now,
+            last_use: now,
+            stirred: Arc::default(),
+        }
+    }
+
+    pub fn holds_for(&self, locker: u64) -> bool {
+        self.holdings.contains_key(&locker)
+    }
+
+    pub fn pass(&self, locker: u64, stamp: Stamp) -> Option<Pass> {
+        let tenancy = self.id.filter(|_| self.holds_for(locker))?;
+        Some(Pass { tenancy, locker, stamp, last: self.last })
+    }
+
+    /// Until when nobody else can be granted the locker's advisory locks here, if it has any.
+    pub fn advisory_until(&self, locker: u64) -> Option<Instant> {
+        self.holdings.get(&locker).filter(|holding| holding.has_advisory())?;
+        self.confirmed.map(|confirmed| confirmed + TRUSTED)
+    }
+
+    /// Whether a new advisory lock would have time for its renewal, even through an election.
+    pub fn is_freshly_confirmed(&self, now: Instant) -> bool {
+        self.confirmed.is_some_and(|confirmed| now < confirmed + 2 * RENEWAL)
+    }
+
+    /// The locker's wait here.
+    pub fn wait_of(&self, locker: u64) -> Option<&Ask> {
+        let mut asks = self.asked.values().map(|asked| &asked.ask);
+        asks.find(|ask| ask.locker == locker && matches!(ask.question, Question::Wait(_)))
+    }
+
+    pub fn ask(&mut self, now: Instant, ask: Ask, standing: Arc<Standing>, asker: Asker) {
+        self.last_use = now;
+        self.push(Step::Ask(ask.clone()));
+        self.asked.insert(ask.stamp, Asked { ask, at: now, standing, asker });
+    }
+
+    /// Gives up on an answer. Whatever it may grant must then be released.
+    pub fn forget(&mut self, ask: Stamp) {
+        self.asked.remove(&ask);
+    }
+
+    /// The receipt ends when the leader has heard.
+    pub fn release(&mut self, now: Instant, release: Release) -> oneshot::Receiver<()> {
+        self.last_use = now;
+        if let Some(holding) = self.holdings.get_mut(&release.locker) {
+            holding.since = release.stamp;
+            for Lock { name, modes } in release.locks.iter().flatten() {
+                match holding.locks.get(name).map_or(Modes::default(), |it| it.without(*modes)) {
+                    left if left.is_empty() => holding.locks.remove(name),
+                    left => holding.locks.insert(name.clone(), left),
+                };
+            }
+            if release.locks.is_none() || holding.locks.is_empty() {
+                self.holdings.remove(&release.locker);
+            }
+        }
+        self.push(Step::Release(release));
+        let (sender, receipt) = oneshot::channel();
+        self.receipts.push_back((self.taken + self.steps.len() as u64, sender));
+        receipt
+    }
+
+    /// The tenancy that a child of this shard has inherited, with the locks that are now the child's.
+    pub fn bequeath(&mut self, now: Instant, child: ShardId, hashes: &RangeInclusive<u32>) -> Self {
+        let mut holdings = BTreeMap::new();
+        self.holdings.retain(|locker, holding| {
+            let has_moved =
+                |name: &LockName| name.shard_hash().is_some_and(|it| hashes.contains(&it));
+            let mut locks: BTreeMap<_, _> =
+                holding.locks.extract_if(.., |name, _| has_moved(name)).collect();
+            let everywhere = holding.locks.iter().filter(|(name, _)| name.shard_hash().is_none());
+            locks.extend(everywhere.map(|(name, modes)| (name.clone(), *modes)));
+            if !locks.is_empty() {
+                let (standing, since) = (holding.standing.clone(), holding.since);
+                holdings.insert(*locker, Holding { standing, since, locks });
+            }
+            !holding.locks.is_empty()
+        });
+        let (id, confirmed) = (self.id, self.confirmed);
+        Self { id, confirmed, holdings, ..Self::new(now, child, *hashes.end()) }
+    }
+
+    /// After all has been bequeathed that is past `last`.
+    pub fn shrink(&mut self, last: u32) {
+        self.last = last;
+        self.asked.retain(|_, asked| asked.ask.question.reach() <= last);
+    }
+
+    /// Whether its lease should be confirmed again now.
+    pub fn needs_renewal(&self, now: Instant) -> bool {
+        self.confirmed.is_none_or(|confirmed| now >= confirmed + RENEWAL)
+            && self.has_advisory()
+            && !self.asked.values().any(|it| matches!(it.ask.question, Question::Confirm))
+    }
+
+    /// Gives up on what has waited too long for a leader, and leaves if it has long had no use.
+    /// Returns whether there is still a reason to make calls.
+    pub fn tick(&mut self, now: Instant) -> bool {
+        let is_out_of_touch = now >= self.last_contact + PATIENCE;
+        if is_out_of_touch {
+            for (_, asked) in self.asked.extract_if(.., |_, it| now >= it.at + PATIENCE) {
+                _ = asked.asker.send(Err(LockError::Unavailable));
+            }
+        }
+        if !self.holdings.is_empty() || !self.asked.is_empty() {
+            self.last_use = now;
+            return true;
+        }
+        let is_idle = now >= self.last_use + LINGER;
+        if is_idle && self.steps.is_empty() {
+            self.push(Step::Leave);
+        }
+        self.id.is_some() && !(is_idle && is_out_of_touch)
+    }
+
+    /// The next call that brings steps to the leader, or else that `listens` for answers.
+    pub fn next_call(&self, node: NodeId, listens: bool) -> Option<Exchange> {
+        let is_open = self.reign.term > 0;
+        let is_due = match (listens, self.id) {
+            (true, _) => is_open,
+            (false, Some(_)) => !is_open || !self.steps.is_empty(),
+            (false, None) => !self.asked.is_empty(),
+        };
+        let mut weight = 0;
+        let fits = |step: &&Step| {
+            let before = weight;
+            weight += step.weight();
+            is_open && !listens && before < MAX_LOCKS_PER_STEP
+        };
+        let steps = self.steps.iter().take_while(fits).cloned().collect();
+        let Self { shard, last, id: tenancy, reign, taken: first, heard, .. } = *self;
+        is_due.then_some(Exchange {
+            shard,
+            last,
+            node,
+            tenancy,
+            reign,
+            first,
+            steps,
+            heard,
+            listens,
+        })
+    }
+
+    pub fn hear(&mut self, now: Instant, stream: StreamId, heard: Heard) {
+        if stream != (self.id, self.reign) {
+            return;
+        }
+        self.last_contact = now;
+        match heard {
+            Heard::Opened { reign, tenancy } => self.restart(Some(tenancy), reign),
+            Heard::NewReign(reign) => self.restart(self.id, reign),
+            Heard::Ended => self.lose_all(),
+            Heard::Answers { taken, first, answers } => {
+                self.steps.drain(..taken.saturating_sub(self.taken) as usize);
+                self.taken = self.taken.max(taken);
+                while self.receipts.pop_front_if(|(needed, _)| *needed <= taken).is_some() {}
+                let known =
+                    self.heard.checked_sub(first).expect("a leader keeps what is not heard");
+                for (ask, answer) in answers.into_iter().skip(known as usize) {
+                    self.heard += 1;
+                    self.take_answer(now, ask, answer);
+                }
+            }
+        }
+    }
+
+    fn has_advisory(&self) -> bool {
+        self.holdings.values().any(Holding::has_advisory)
+    }
+
+    fn take_answer(&mut self, now: Instant, ask: Stamp, answer: Answer) {
+        let Some(Asked { ask, at, standing, asker }) = self.asked.remove(&ask) else { return };
+        match (&ask.question, &answer) {
+            (Question::Confirm, _) => self.confirmed = self.confirmed.max(Some(at)),
+            (Question::Wait(_) | Question::Try(_), Answer::Locks { busy, .. }) => {
+                // A lease that nobody needed has not been renewed, which is no sign of a loss.
+                if self.confirmed.is_some()
+                    && !self.is_freshly_confirmed(now)
+                    && !self.has_advisory()
+                {
+                    self.confirmed = None;
+                }
+                let locks = ask.question.locks().iter().enumerate();
+                for (_, lock) in locks.filter(|(at, _)| busy.binary_search(at).is_err()) {
+                    let (standing, locks) = (standing.clone(), BTreeMap::new());
+                    let first = Holding { standing, since: ask.stamp, locks };
+                    let holding = self.holdings.entry(ask.locker).or_insert(first);
+                    let modes = holding.locks.entry(lock.name.clone()).or_default();
+                    *modes = modes.with(lock.modes);
+                }
+            }
+            _ => {}
+        }
+        _ = asker.send(Ok(answer));
+    }
+
+    /// Those who held nothing here go on waiting, under a new tenancy.
+    fn lose_all(&mut self) {
+        let lost = std::mem::take(&mut self.holdings);
+        lost.values().for_each(Holding::mark_lost);
+        for (_, asked) in self.asked.extract_if(.., |_, it| lost.contains_key(&it.ask.locker)) {
+            _ = asked.asker.send(Err(LockError::Lost));
+        }
+        self.confirmed = None;
+        self.receipts.clear();
+        self.restart(None, Reign::default());
+    }
+
+    fn restart(&mut self, id: Option<TenancyId>, reign: Reign) {
+        (self.id, self.reign, self.taken, self.heard) = (id, reign, 0, 0);
+        self.steps.clear();
+        for (&locker, Holding { since, locks, .. }) in &self.holdings {
+            let locks = locks.iter().map(|(name, &modes)| Lock { name: name.clone(), modes });
+            let locks: Vec<_> = locks.collect();
+            let claim = |locks: &[Lock]| Step::Claim { locker, since: *since, locks: locks.into() };
+            self.steps.extend(locks.chunks(MAX_LOCKS_PER_STEP).map(claim));
+        }
+        self.push(Step::Claimed);
+        self.receipts.iter_mut().for_each(|(needed, _)| *needed = self.steps.len() as u64);
+        self.steps.extend(self.asked.values().map(|asked| Step::Ask(asked.ask.clone())));
+    }
+
+    fn push(&mut self, step: Step) {
+        self.steps.push_back(step);
+        self.stirred.notify_waiters();
+    }
+}

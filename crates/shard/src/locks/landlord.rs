@@ -1,0 +1,498 @@
+//! All that one leader of a shard does about locks, as a function of what it is told.
+//!
+//! Its driver gives it [`Input`]s, shows it each write before proposing that, and carries out its
+//! [`Output`]s. A shard with no tenancies needs no ticks, and its writes are not looked at.
+//!
+//! Invariant: nothing is granted in a table, and no write that needs a lock there is let through,
+//! while a tenancy that may hold locks in it has yet to claim them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+use tributary_epoch::{Epoch, NodeId, Position};
+use tributary_schema::Catalog;
+
+use super::horizon::{Backlog, Horizon, Outlook};
+use super::name::{Lock, LockName, Modes, Space};
+use super::needs::needs;
+use super::register::{Registration, Round, Rounds, TenancyId};
+use super::table::{Granted, Owner, Table};
+use super::tenant::Tenant;
+use super::wire::{
+    Answer, Ask, Blockage, Exchange, Heard, LINGER, LockerId, Pass, Question, Reign, Release,
+    Stamp, Step,
+};
+use crate::protocol::{Bar, Op};
+
+const TICK: Duration = Duration::from_millis(50);
+
+/// `C` is whatever the driver needs to reply to a call.
+pub(crate) enum Input<'a, C> {
+    /// The table may grow by `room` locks.
+    Call {
+        exchange: Exchange,
+        room: usize,
+        caller: C,
+    },
+    /// A write or a vote has been proposed, after it was [screened](Landlord::screen).
+    Proposed,
+    /// The oldest of those shows from this position on, or has failed.
+    Replied(Option<Position>),
+    /// The same for an [`Output::Log`], in its turn among them.
+    Logged(Option<Position>),
+    /// This epoch has committed a transaction that prepared here.
+    Committed(Epoch),
+    /// A split has left the shard with the hashes through this one.
+    Shrunk(u32),
+    Tick {
+        is_down: &'a dyn Fn(NodeId) -> bool,
+    },
+}
+
+pub(crate) enum Output<C> {
+    Reply(C, Heard),
+    /// The call should be made again soon.
+    Busy(C),
+    /// The caller has heard from a later leader.
+    Outdated(C),
+    /// Changes of the register, to be proposed at once. There may be none.
+    Log(Vec<(TenancyId, Option<Registration>)>),
+}
+
+pub(crate) struct Landlord<C> {
+    reign: Reign,
+    /// The shard's last hash.
+    last: u32,
+    next_tenancy: u64,
+    tenants: BTreeMap<TenancyId, Tenant<C>>,
+    /// Those of all tenants, and whether one that is awaited has each.
+    spaces: FxHashMap<Space, bool>,
+    table: Table,
+    horizon: Horizon,
+    rounds: Rounds,
+    /// What was asked of spaces that await claims.
+    deferred: Vec<(Owner, Ask)>,
+    owed: Vec<Owed>,
+    room: usize,
+    /// The tenants that may have a call to reply to.
+    stirred: BTreeSet<TenancyId>,
+    outputs: Vec<Output<C>>,
+    last_tick: Instant,
+}
+
+/// An answer that is decided, and waits for the log.
+struct Owed {
+    tenancy: TenancyId,
+    ask: Stamp,
+    reach: u32,
+    round: Round,
+    backlog: Option<Backlog>,
+    answer: Answer,
+}
+
+/// What a leader finds when it begins.
+pub(crate) struct Inheritance<'a> {
+    pub register: &'a BTreeMap<TenancyId, Registration>,
+    pub visible: Position,
+    pub last: u32,
+}
+
+impl<C> Landlord<C> {
+    pub fn new(now: Instant, reign: Reign, found: Inheritance) -> Self {
+        let tenants = found.register.iter().map(|(id, it)| (*id, Tenant::inherited(it, now)));
+        let mut landlord = Self {
+            reign,
+            last: found.last,
+            next_tenancy: reign.random,
+            tenants: tenants.collect(),
+            spaces: FxHashMap::default(),
+            table: Table::default(),
+            horizon: Horizon::new(found.visible),
+            rounds: Rounds::default(),
+            deferred: Vec::new(),
+            owed: Vec::new(),
+            room: 0,
+            stirred: BTreeSet::new(),
+            outputs: Vec::new(),
+            last_tick: now,
+        };
+        landlord.survey(now);
+        landlord
+    }
+
+    /// Locks that are held or waited for.
+    pub fn len(&self) -> usize {
+        self.table.len()
+    }
+
+    /// `None` while it has nothing to do until the next call.
+    pub fn next_tick(&self) -> Option<Instant> {
+        (!self.tenants.is_empty() || !self.outputs.is_empty()).then(|| self.last_tick + TICK)
+    }
+
+    pub fn step(&mut self, now: Instant, input: Input<C>) {
+        match input {
+            Input::Call { exchange, room, caller } => {
+                self.room = room;
+                self.on_call(now, exchange, caller)
+            }
+            Input::Proposed => self.horizon.proposed(),
+            Input::Replied(position) => self.horizon.replied(position),
+            Input::Logged(position) => {
+                self.horizon.replied(position);
+                self.rounds.finish(position.is_some());
+                self.evict(now);
+            }
+            Input::Committed(epoch) => self.horizon.raise(epoch),
+            Input::Shrunk(last) => self.shrink(last),
+            Input::Tick { is_down } => self.tick(now, is_down),
+        }
+    }
+
+    /// What has to be done now.
+    pub fn take_outputs(&mut self, outlook: &Outlook) -> Vec<Output<C>> {
+        for owed in std::mem::take(&mut self.owed) {
+            self.settle(owed, outlook);
+        }
+        if !self.owed.is_empty() && self.horizon.is_stuck() {
+            self.rounds.next();
+        }
+        if let Some(changed) = self.rounds.start() {
+            let state = |id| self.tenants.get(id).and_then(Tenant::registration);
+            self.outputs.push(Output::Log(changed.iter().map(|id| (*id, state(id))).collect()));
+            self.horizon.proposed();
+        }
+        for id in std::mem::take(&mut self.stirred) {
+            let replies = self.tenants.get_mut(&id).into_iter().flat_map(|it| it.stream.replies());
+            self.outputs.extend(replies.map(|(caller, heard)| Output::Reply(caller, heard)));
+        }
+        std::mem::take(&mut self.outputs)
+    }
+
+    /// Why a write may not be in the next proposal. If it may, later grants wait for it.
+    pub fn screen(&mut self, ops: &[Op], pass: Option<Pass>, catalog: &Catalog) -> Result<(), Bar> {
+        let owner = pass.map(|pass| self.check(pass)).transpose()?;
+        if self.tenants.is_empty() {
+            self.horizon.touch_everything();
+            return Ok(());
+        }
+        let serial = self.horizon.upcoming();
+        let mut written = Vec::new();
+        for op in ops {
+            let space = Space::Table(op.table);
+            let Some(&is_awaited) = self.spaces.get(&space) else {
+                self.horizon.touch(&LockName::whole(space), serial);
+                continue;
+            };
+            let Some((name, modes)) = needs(op, catalog) else { continue };
+            let lock = Lock { name, modes: Modes::passing(modes) };
+            if !modes.is_empty() && (is_awaited || !self.table.is_free(owner, &lock)) {
+                return Err(Bar::Held);
+            }
+            written.push(lock.name);
+        }
+        written.iter().for_each(|name| self.horizon.touch(name, serial));
+        if let Some(Owner { tenancy, locker }) = owner {
+            self.tenant(tenancy).holders.entry(locker).and_modify(|it| it.wrote = serial);
+        }
+        Ok(())
+    }
+
+    /// The owner that a pass speaks for, if it still holds all that it did when it wrote.
+    fn check(&self, Pass { tenancy, locker, stamp, last }: Pass) -> Result<Owner, Bar> {
+        if last > self.last {
+            return Err(Bar::Moved);
+        }
+        let tenant = self.tenants.get(&tenancy).filter(|it| it.ending.is_none());
+        match tenant.ok_or(Bar::Lost)? {
+            Tenant { is_awaited: true, .. } => Err(Bar::Held),
+            tenant if tenant.holders.get(&locker).is_some_and(|it| it.since <= stamp) => {
+                Ok(Owner { tenancy, locker })
+            }
+            _ => Err(Bar::Lost),
+        }
+    }
+
+    fn tenant(&mut self, id: TenancyId) -> &mut Tenant<C> {
+        self.tenants.get_mut(&id).expect("a tenant outlasts its locks and its questions")
+    }
+
+    fn on_call(&mut self, now: Instant, exchange: Exchange, caller: C) {
+        if exchange.reign.term > self.reign.term {
+            return self.outputs.push(Output::Outdated(caller));
+        } else if exchange.last < self.last {
+            // The reply to this leader's own split is on its way.
+            return self.outputs.push(Output::Busy(caller));
+        }
+        let Some(id) = exchange.tenancy else { return self.open(now, exchange.node, caller) };
+        let Some(tenant) = self.tenants.get_mut(&id) else {
+            return self.outputs.push(Output::Reply(caller, Heard::Ended));
+        };
+        tenant.silence = Duration::ZERO;
+        if tenant.ending.is_some() {
+            // If this leader is deposed before it has logged that, the tenancy goes on.
+            return self.outputs.push(Output::Busy(caller));
+        } else if exchange.reign != self.reign {
+            return self.outputs.push(Output::Reply(caller, Heard::NewReign(self.reign)));
+        }
+        self.stirred.insert(id);
+        for step in tenant.stream.receive(now, exchange, caller) {
+            if self.tenant(id).ending.is_none() {
+                self.take_step(now, id, step);
+            }
+        }
+    }
+
+    fn open(&mut self, now: Instant, node: NodeId, caller: C) {
+        if self.tenants.is_empty() {
+            self.last_tick = now;
+        }
+        self.next_tenancy = self.next_tenancy.wrapping_add(1);
+        let tenancy = TenancyId(self.next_tenancy);
+        self.tenants.insert(tenancy, Tenant::new(node));
+        self.outputs.push(Output::Reply(caller, Heard::Opened { reign: self.reign, tenancy }));
+    }
+
+    fn take_step(&mut self, now: Instant, tenancy: TenancyId, step: Step) {
+        match step {
+            // Two claims clash only if a release is on its way for one of them.
+            Step::Claim { locker, since, locks } => {
+                for lock in locks.iter().filter(|it| it.name.shard_hash() <= Some(self.last)) {
+                    self.table.take(Owner { tenancy, locker }, lock);
+                }
+                self.tenant(tenancy).note_holder(locker, since);
+            }
+            Step::Claimed => {
+                self.tenant(tenancy).is_awaited = false;
+                self.survey(now);
+            }
+            Step::Ask(ask) if ask.last > self.last && ask.question.reach() > self.last => {}
+            Step::Ask(ask) => self.ask(now, Owner { tenancy, locker: ask.locker }, ask),
+            Step::Release(release) => self.release(tenancy, release),
+            Step::Leave => self.end(tenancy),
+        }
+    }
+
+    fn ask(&mut self, now: Instant, owner: Owner, ask: Ask) {
+        let spaces: BTreeSet<_> = ask.question.locks().iter().map(|it| it.name.space()).collect();
+        if spaces.iter().any(|space| self.spaces.get(space) == Some(&true)) {
+            return self.deferred.push((owner, ask));
+        }
+        if matches!(ask.question, Question::Wait(_) | Question::Try(_)) {
+            let Some(room) = self.room.checked_sub(ask.question.locks().len()) else {
+                return self.answer(owner.tenancy, ask.stamp, Answer::Full);
+            };
+            self.room = room;
+            spaces.into_iter().for_each(|space| self.enter(now, owner.tenancy, space));
+        }
+        let (stamp, reach) = (ask.stamp, ask.question.reach());
+        match ask.question {
+            Question::Wait(lock) => {
+                let mut granted = self.table.release(owner, Some(&[]));
+                granted.extend(self.table.wait(owner, lock, stamp));
+                self.grant(granted);
+            }
+            Question::Try(locks) => {
+                let busy = self.busy_among(owner, &locks);
+                let free = locks.iter().enumerate().filter(|it| busy.binary_search(&it.0).is_err());
+                let taken: Vec<_> = free.map(|(_, lock)| lock).collect();
+                taken.iter().for_each(|lock| self.table.take(owner, lock));
+                self.owe_locks(owner, (stamp, reach), &taken, busy);
+            }
+            Question::Peek(locks) => {
+                self.owe_locks(owner, (stamp, reach), &[], self.busy_among(owner, &locks))
+            }
+            Question::Confirm => {
+                let (tenancy, round, answer) = (owner.tenancy, self.rounds.next(), Answer::Done);
+                self.owed.push(Owed { tenancy, ask: stamp, reach, round, backlog: None, answer });
+            }
+            Question::Explain => self.answer(owner.tenancy, stamp, self.explain(owner)),
+            Question::Promote(wait) => {
+                let granted = self.table.promote(owner, wait);
+                self.grant(granted);
+                self.answer(owner.tenancy, stamp, Answer::Done);
+            }
+        }
+    }
+
+    fn busy_among(&self, owner: Owner, locks: &[Lock]) -> Vec<usize> {
+        (0..locks.len()).filter(|&at| !self.table.is_free(Some(owner), &locks[at])).collect()
+    }
+
+    /// A wait that holders keep is explained by those alone: until they go, its place does not matter.
+    fn explain(&self, owner: Owner) -> Answer {
+        let Some((wait, holders, ahead)) = self.table.explain(owner) else { return Answer::Done };
+        let is_by_queue = holders.is_empty();
+        let id = |it: Owner| LockerId { node: self.tenants[&it.tenancy].node, number: it.locker };
+        let by = holders.into_iter().chain(ahead.filter(|_| is_by_queue)).map(id).collect();
+        Answer::Blocked(Blockage { wait, by, is_by_queue })
+    }
+
+    fn enter(&mut self, now: Instant, tenancy: TenancyId, space: Space) {
+        if self.tenant(tenancy).spaces.insert(space, now).is_none() {
+            self.spaces.entry(space).or_default();
+            self.tenant(tenancy).registered = self.rounds.note(tenancy);
+        }
+    }
+
+    fn release(&mut self, tenancy: TenancyId, release: Release) {
+        let Release { locker, stamp, locks, epoch, is_in_doubt } = release;
+        let owner = Owner { tenancy, locker };
+        self.deferred.retain(|(asker, _)| *asker != owner);
+        self.horizon.raise(epoch);
+        if is_in_doubt {
+            self.horizon.doubt_all();
+        }
+        if let Some(holder) = self.tenant(tenancy).holders.get_mut(&locker) {
+            holder.since = stamp;
+            let wrote = holder.wrote;
+            let touch = |name| self.horizon.touch(name, wrote);
+            match &locks {
+                Some(locks) => locks.iter().map(|lock| &lock.name).for_each(touch),
+                None => self.table.held_by(owner).for_each(touch),
+            }
+        }
+        let granted = self.table.release(owner, locks.as_deref());
+        self.grant(granted);
+        if self.table.held_by(owner).next().is_none() {
+            self.tenant(tenancy).holders.remove(&locker);
+        }
+    }
+
+    fn grant(&mut self, granted: Granted) {
+        for (owner, wait) in granted {
+            let reach = wait.lock.name.shard_hash().unwrap_or(u32::MAX);
+            self.owe_locks(owner, (wait.stamp, reach), &[&wait.lock], Vec::new());
+        }
+    }
+
+    /// A write that only waits for its turn reads nothing, so it need not wait for earlier ones to show.
+    fn owe_locks(&mut self, owner: Owner, ask: (Stamp, u32), taken: &[&Lock], busy: Vec<usize>) {
+        let (Owner { tenancy, locker }, (ask, reach)) = (owner, ask);
+        let answer = Answer::Locks { busy, position: Position(0), epoch: Epoch(0) };
+        if taken.is_empty() {
+            return self.answer(tenancy, ask, answer);
+        }
+        let read = taken.iter().filter(|lock| !lock.modes.is_passing());
+        let read: Vec<_> = read.map(|lock| &lock.name).collect();
+        let backlog = (!read.is_empty()).then(|| self.horizon.backlog(&read));
+        let tenant = self.tenant(tenancy);
+        tenant.note_holder(locker, ask);
+        let round = tenant.registered;
+        self.owed.push(Owed { tenancy, ask, reach, round, backlog, answer });
+    }
+
+    /// Gives an answer if it can, and otherwise goes on owing it.
+    fn settle(&mut self, mut owed: Owed, outlook: &Outlook) {
+        if self.tenant(owed.tenancy).ending.is_some() {
+            return;
+        } else if !self.rounds.is_done(owed.round) {
+            return self.owed.push(owed);
+        }
+        if let (Some(backlog), Answer::Locks { position, epoch, .. }) =
+            (&owed.backlog, &mut owed.answer)
+        {
+            let Some(shown) = self.horizon.shows(backlog, outlook) else {
+                return self.owed.push(owed);
+            };
+            (*position, *epoch) = shown;
+        }
+        self.answer(owed.tenancy, owed.ask, owed.answer);
+    }
+
+    fn answer(&mut self, tenancy: TenancyId, ask: Stamp, answer: Answer) {
+        self.tenant(tenancy).stream.answer(ask, answer);
+        self.stirred.insert(tenancy);
+    }
+
+    /// The child's register is the parent's as of the split. So a grant that was not told by then
+    /// may be unknown to the child's leader, and is never told.
+    fn shrink(&mut self, last: u32) {
+        if std::mem::replace(&mut self.last, last) == last {
+            return;
+        }
+        self.owed.retain(|owed| owed.reach <= last);
+        self.deferred.retain(|(_, ask)| ask.question.reach() <= last);
+        let granted = self.table.shrink(last);
+        self.grant(granted);
+        for (&tenancy, tenant) in &mut self.tenants {
+            let holds = |locker| self.table.held_by(Owner { tenancy, locker }).next().is_some();
+            tenant.holders.retain(|locker, _| holds(*locker));
+        }
+    }
+
+    fn tick(&mut self, now: Instant, is_down: &dyn Fn(NodeId) -> bool) {
+        // While this leader was paused, it could not have heard anyone.
+        let passed = (now - std::mem::replace(&mut self.last_tick, now)).min(4 * TICK);
+        self.rounds.retry();
+        let mut lapsed = Vec::new();
+        for (&id, tenant) in self.tenants.iter_mut().filter(|(_, it)| it.ending.is_none()) {
+            tenant.silence += passed;
+            self.stirred.extend(tenant.stream.tick(now).then_some(id));
+            lapsed.extend(tenant.has_lapsed(is_down(tenant.node)).then_some(id));
+        }
+        lapsed.into_iter().for_each(|id| self.end(id));
+        self.leave_unused_spaces(now);
+    }
+
+    fn leave_unused_spaces(&mut self, now: Instant) {
+        let mut has_left = false;
+        for (&id, tenant) in self.tenants.iter_mut().filter(|(_, it)| !it.is_awaited) {
+            tenant.spaces.retain(|&space, used| {
+                if now >= *used + LINGER && self.table.is_used(space, id) {
+                    *used = now;
+                } else if now >= *used + LINGER {
+                    self.rounds.note(id);
+                    has_left = true;
+                    return false;
+                }
+                true
+            });
+        }
+        if has_left {
+            self.survey(now);
+        }
+    }
+
+    fn end(&mut self, id: TenancyId) {
+        self.tenant(id).ending = Some(self.rounds.note(id));
+    }
+
+    /// Frees the locks of tenancies whose ends are logged.
+    fn evict(&mut self, now: Instant) {
+        let has_ended = |it: &Tenant<C>| it.ending.is_some_and(|round| self.rounds.is_done(round));
+        let ended = self.tenants.iter().filter(|(_, tenant)| has_ended(tenant));
+        for id in ended.map(|(id, _)| *id).collect::<Vec<_>>() {
+            let tenant = self.tenant(id);
+            if tenant.is_awaited || !tenant.holders.is_empty() {
+                self.horizon.doubt_all();
+            }
+            // One of its lockers may be granted what another had, until that has gone too.
+            while let Some(owner) = { self.table.owners(id).next() } {
+                let granted = self.table.release(owner, None);
+                self.grant(granted);
+            }
+            self.owed.retain(|owed| owed.tenancy != id);
+            self.deferred.retain(|(owner, _)| owner.tenancy != id);
+            let callers =
+                self.tenants.remove(&id).into_iter().flat_map(|it| it.stream.into_callers());
+            self.outputs.extend(callers.map(|caller| Output::Reply(caller, Heard::Ended)));
+            self.survey(now);
+        }
+    }
+
+    /// Works out `spaces` again, and takes up what was deferred, in the order in which it was first asked.
+    fn survey(&mut self, now: Instant) {
+        self.spaces.clear();
+        for tenant in self.tenants.values() {
+            for space in tenant.spaces.keys() {
+                *self.spaces.entry(*space).or_default() |= tenant.is_awaited;
+            }
+        }
+        let mut deferred = std::mem::take(&mut self.deferred);
+        deferred.sort_by_key(|(_, ask)| ask.since);
+        deferred.into_iter().for_each(|(owner, ask)| self.ask(now, owner, ask));
+    }
+}

@@ -1,0 +1,184 @@
+//! What can be locked, and in which ways.
+//!
+//! Invariant: equal keys have equal names, and the name of a key's start is the start of its name.
+//! Different keys share a name once in 2^64 times, and one then waits for the other needlessly.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tributary_schema::TableId;
+use tributary_value::{Value, key};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// PostgreSQL's four row locks, weakest first, and one for inserts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Mode {
+    KeyShare,
+    Share,
+    NoKeyUpdate,
+    Update,
+    /// The right to decide whether the row exists. It conflicts only with itself.
+    Presence,
+}
+
+/// The keys among which names are compared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Space {
+    Advisory,
+    Table(TableId),
+}
+
+/// A row, whether it exists or not; all rows whose keys start alike; or an advisory lock.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LockName {
+    space: Space,
+    /// A hash of each value of the key. The first begins with the shard hash.
+    path: SmallVec<[u64; 2]>,
+}
+
+/// A lock that somebody asks for.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Want {
+    pub name: LockName,
+    pub mode: Mode,
+}
+
+/// A set of modes. Each can also be held *in passing*, by a write that has read nothing and only
+/// waits for its turn. The shard orders such writes anyway, so they do not conflict with each other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Modes {
+    held: u8,
+    passing: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Lock {
+    pub name: LockName,
+    pub modes: Modes,
+}
+
+impl Mode {
+    pub(super) const ALL: [Mode; 5] =
+        [Mode::KeyShare, Mode::Share, Mode::NoKeyUpdate, Mode::Update, Mode::Presence];
+
+    fn bit(self) -> u8 {
+        1 << self as u8
+    }
+
+    fn opponents(self) -> &'static [Mode] {
+        use Mode::*;
+        match self {
+            KeyShare => &[Update],
+            Share => &[NoKeyUpdate, Update],
+            NoKeyUpdate => &[Share, NoKeyUpdate, Update],
+            Update => &[KeyShare, Share, NoKeyUpdate, Update],
+            Presence => &[Presence],
+        }
+    }
+}
+
+fn bits<'a>(modes: impl IntoIterator<Item = &'a Mode>) -> u8 {
+    modes.into_iter().fold(0, |bits, mode| bits | mode.bit())
+}
+
+fn opponents(of: u8) -> u8 {
+    bits(Mode::ALL.iter().filter(|mode| of & mode.bit() != 0).flat_map(|mode| mode.opponents()))
+}
+
+impl Modes {
+    pub fn held(mode: Mode) -> Self {
+        Self { held: mode.bit(), passing: 0 }
+    }
+
+    pub fn passing(modes: &[Mode]) -> Self {
+        Self { held: 0, passing: bits(modes) }
+    }
+
+    pub fn is_empty(self) -> bool {
+        self == Self::default()
+    }
+
+    pub fn is_passing(self) -> bool {
+        self.held == 0
+    }
+
+    pub fn with(self, other: Self) -> Self {
+        Self { held: self.held | other.held, passing: self.passing | other.passing }
+    }
+
+    pub fn without(self, other: Self) -> Self {
+        Self { held: self.held & !other.held, passing: self.passing & !other.passing }
+    }
+
+    /// Whether two lockers cannot have these at once.
+    pub fn clash(self, other: Self) -> bool {
+        opponents(self.held) & (other.held | other.passing) != 0
+            || opponents(self.passing) & other.held != 0
+    }
+
+    /// Whether these keep out all that `other` would.
+    pub fn cover(self, other: Self) -> bool {
+        opponents(other.held) & !opponents(self.held) == 0
+            && opponents(other.passing) & !opponents(self.held | self.passing) == 0
+    }
+}
+
+impl LockName {
+    /// `key` has the values of the table's key in its order, or only the first of them.
+    pub fn row<'a>(table: TableId, key: impl IntoIterator<Item = &'a Value>) -> Self {
+        Self::encoded(table, &key::encode(key))
+    }
+
+    /// The same for a key that [`key::encode`] has made.
+    pub fn encoded(table: TableId, mut key: &[u8]) -> Self {
+        let mut path = SmallVec::new();
+        while let Some((value, rest)) = key::split_first(key) {
+            let hash = xxh3_64(value);
+            path.push(match path.is_empty() {
+                true => u64::from(key::shard_hash_encoded(value)) << 32 | u64::from(hash as u32),
+                false => hash,
+            });
+            key = rest;
+        }
+        Self { space: Space::Table(table), path }
+    }
+
+    /// No advisory lock includes another, even if its key starts the other's.
+    pub fn advisory(key: &[Value]) -> Self {
+        Self { space: Space::Advisory, path: [xxh3_64(&key::encode(key))].into_iter().collect() }
+    }
+
+    /// It includes every name of `space`, and sorts before them.
+    pub(crate) fn whole(space: Space) -> Self {
+        Self { space, path: SmallVec::new() }
+    }
+
+    pub(crate) fn space(&self) -> Space {
+        self.space
+    }
+
+    /// The hash that places it, or `None` if it is locked on every shard.
+    pub fn shard_hash(&self) -> Option<u32> {
+        self.path.first().map(|first| (first >> 32) as u32)
+    }
+
+    /// Those that it includes sort right after it.
+    pub(crate) fn includes(&self, other: &Self) -> bool {
+        self.space == other.space && other.path.starts_with(&self.path)
+    }
+
+    /// The other names that include it.
+    pub(crate) fn wider(&self) -> impl Iterator<Item = Self> {
+        let cut = |length| Self { space: self.space, path: self.path[..length].into() };
+        (0..self.path.len()).map(cut)
+    }
+}
+
+impl Want {
+    pub(crate) fn held(&self) -> Lock {
+        Lock { name: self.name.clone(), modes: Modes::held(self.mode) }
+    }
+
+    pub(crate) fn passing(&self) -> Lock {
+        Lock { name: self.name.clone(), modes: Modes::passing(&[self.mode]) }
+    }
+}

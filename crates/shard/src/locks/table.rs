@@ -1,0 +1,250 @@
+//! Who holds which locks on one shard, and who is next.
+//!
+//! A request waits for the holders that it conflicts with, and for earlier requests that it conflicts
+//! with, so nobody starves. It passes those that wait for something which its owner holds a part of:
+//! they may be waiting for that owner.
+//!
+//! Invariants: no two owners are *granted* locks that clash, and whoever waits has someone to wait for.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use smallvec::SmallVec;
+
+use super::name::{Lock, LockName, Modes, Space};
+use super::register::TenancyId;
+use super::wire::Stamp;
+
+/// A locker, under one tenancy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Owner {
+    pub tenancy: TenancyId,
+    pub locker: u64,
+}
+
+/// A place in the queues, which are all in one order.
+type Ticket = u64;
+const FRONT: Ticket = 0;
+const BACK: Ticket = Ticket::MAX;
+
+#[derive(Default)]
+pub(super) struct Table {
+    entries: BTreeMap<LockName, Entry>,
+    held: BTreeMap<Owner, BTreeSet<LockName>>,
+    waits: BTreeMap<Owner, Wait>,
+    last_ticket: Ticket,
+    /// Locks that are held.
+    count: usize,
+}
+
+#[derive(Default)]
+struct Entry {
+    holders: SmallVec<[(Owner, Modes); 1]>,
+    /// In order of arrival.
+    waiters: Vec<Owner>,
+}
+
+pub(super) struct Wait {
+    pub lock: Lock,
+    pub stamp: Stamp,
+    ticket: Ticket,
+}
+
+/// The waits that a change has ended, whose owners now hold those locks.
+pub(super) type Granted = Vec<(Owner, Wait)>;
+
+impl Table {
+    /// Locks that are held or waited for.
+    pub fn len(&self) -> usize {
+        self.count + self.waits.len()
+    }
+
+    pub fn held_by(&self, owner: Owner) -> impl Iterator<Item = &LockName> {
+        self.held.get(&owner).into_iter().flatten()
+    }
+
+    /// Those of a tenancy that hold or wait for anything. One may come twice.
+    pub fn owners(&self, tenancy: TenancyId) -> impl Iterator<Item = Owner> {
+        let all = Owner { tenancy, locker: 0 }..=Owner { tenancy, locker: u64::MAX };
+        let holding = self.held.range(all.clone()).map(|(owner, _)| *owner);
+        holding.chain(self.waits.range(all).map(|(owner, _)| *owner))
+    }
+
+    pub fn is_used(&self, space: Space, tenancy: TenancyId) -> bool {
+        let whole = LockName::whole(space);
+        self.owners(tenancy).any(|owner| {
+            self.holds_part_of(owner, &whole)
+                || self.waits.get(&owner).is_some_and(|wait| wait.lock.name.space() == space)
+        })
+    }
+
+    /// Whether a request would be granted at once. A write may have no owner.
+    pub fn is_free(&self, owner: Option<Owner>, lock: &Lock) -> bool {
+        !self.is_blocked(owner, lock, BACK)
+    }
+
+    /// Gives `owner` a lock that is free, or that it claims.
+    pub fn take(&mut self, owner: Owner, Lock { name, modes }: &Lock) {
+        let holders = &mut self.entries.entry(name.clone()).or_default().holders;
+        if let Some((_, held)) = holders.iter_mut().find(|(holder, _)| *holder == owner) {
+            *held = held.with(*modes);
+            return;
+        }
+        holders.push((owner, *modes));
+        self.held.entry(owner).or_default().insert(name.clone());
+        self.count += 1;
+    }
+
+    /// Queues `owner`, which waits for nothing else, and grants the lock if it is free.
+    pub fn wait(&mut self, owner: Owner, lock: Lock, stamp: Stamp) -> Granted {
+        self.last_ticket += 1;
+        self.entries.entry(lock.name.clone()).or_default().waiters.push(owner);
+        let earlier = self.waits.insert(owner, Wait { lock, stamp, ticket: self.last_ticket });
+        assert!(earlier.is_none(), "an owner has one wait");
+        self.grant_if_due(owner).into_iter().collect()
+    }
+
+    /// Ends the owner's wait, and takes `locks` from it, or else all that it has.
+    pub fn release(&mut self, owner: Owner, locks: Option<&[Lock]>) -> Granted {
+        let mut freed: Vec<_> = self.unqueue(owner).map(|it| it.lock.name).into_iter().collect();
+        match locks {
+            Some(locks) => {
+                locks
+                    .iter()
+                    .for_each(|lock| self.weaken(owner, &lock.name, |it| it.without(lock.modes)));
+                freed.extend(locks.iter().map(|lock| lock.name.clone()));
+            }
+            None => {
+                let names = self.held.remove(&owner).unwrap_or_default();
+                names.iter().for_each(|name| self.weaken(owner, name, |_| Modes::default()));
+                freed.extend(names);
+            }
+        }
+        self.grant_around(&freed)
+    }
+
+    /// Moves a wait to the front, so that only holders keep it.
+    pub fn promote(&mut self, owner: Owner, stamp: Stamp) -> Granted {
+        let Some(wait) = self.waits.get_mut(&owner).filter(|it| it.stamp == stamp) else {
+            return Granted::new();
+        };
+        wait.ticket = FRONT;
+        // Those that were ahead of it only have one more to wait for.
+        self.grant_if_due(owner).into_iter().collect()
+    }
+
+    /// The owner's wait, the holders that keep it, and the first who does so from the queue.
+    pub fn explain(&self, owner: Owner) -> Option<(Stamp, BTreeSet<Owner>, Option<Owner>)> {
+        let Wait { lock, stamp, ticket } = self.waits.get(&owner)?;
+        let holders = self.holders_against(Some(owner), lock).collect();
+        Some((*stamp, holders, self.waiters_against(Some(owner), lock, *ticket).next()))
+    }
+
+    /// Forgets the locks of hashes past `last`, and the waits that concern any.
+    pub fn shrink(&mut self, last: u32) -> Granted {
+        let concerns = |wait: &Wait| wait.lock.name.shard_hash().is_none_or(|hash| hash > last);
+        let waiting = self.waits.iter().filter(|(_, wait)| concerns(wait));
+        for owner in waiting.map(|(owner, _)| *owner).collect::<Vec<_>>() {
+            self.unqueue(owner);
+        }
+        let moved = self.entries.iter().filter(|(name, _)| name.shard_hash() > Some(last));
+        let holds = moved.flat_map(|(name, it)| it.holders.iter().map(|it| (it.0, name.clone())));
+        for (owner, name) in holds.collect::<Vec<_>>() {
+            self.weaken(owner, &name, |_| Modes::default());
+        }
+        self.grant_among(self.waits.keys().copied().collect())
+    }
+
+    /// The entries of names that include `name`, or that it includes.
+    fn around(&self, name: &LockName) -> impl Iterator<Item = (&LockName, &Entry)> {
+        let wider = name.wider().filter_map(|wider| self.entries.get_key_value(&wider));
+        wider.chain(self.entries.range(name..).take_while(|(other, _)| name.includes(other)))
+    }
+
+    fn holds_part_of(&self, owner: Owner, name: &LockName) -> bool {
+        self.held.get(&owner).is_some_and(|held| {
+            held.range(name..).next().is_some_and(|first| name.includes(first))
+                || name.wider().any(|wider| held.contains(&wider))
+        })
+    }
+
+    fn holders_against(&self, owner: Option<Owner>, lock: &Lock) -> impl Iterator<Item = Owner> {
+        let holders = self.around(&lock.name).flat_map(|(_, entry)| &entry.holders);
+        let clashing =
+            holders.filter(move |(it, modes)| Some(*it) != owner && modes.clash(lock.modes));
+        clashing.map(|(holder, _)| *holder)
+    }
+
+    fn waiters_against(
+        &self,
+        owner: Option<Owner>,
+        lock: &Lock,
+        ticket: Ticket,
+    ) -> impl Iterator<Item = Owner> {
+        let queues = self.around(&lock.name).filter(move |(name, entry)| {
+            !entry.waiters.is_empty() && !owner.is_some_and(|it| self.holds_part_of(it, name))
+        });
+        queues.flat_map(|(_, entry)| &entry.waiters).copied().filter(move |waiter| {
+            let wait = &self.waits[waiter];
+            Some(*waiter) != owner && wait.ticket < ticket && wait.lock.modes.clash(lock.modes)
+        })
+    }
+
+    fn is_blocked(&self, owner: Option<Owner>, lock: &Lock, ticket: Ticket) -> bool {
+        self.holders_against(owner, lock).next().is_some()
+            || self.waiters_against(owner, lock, ticket).next().is_some()
+    }
+
+    fn grant_around(&mut self, freed: &[LockName]) -> Granted {
+        if self.waits.is_empty() {
+            return Granted::new();
+        }
+        let queued: BTreeMap<_, _> = freed.iter().flat_map(|name| self.around(name)).collect();
+        self.grant_among(queued.values().flat_map(|entry| &entry.waiters).copied().collect())
+    }
+
+    /// One pass will do: a grant turns a waiter into a holder, and so frees nobody.
+    fn grant_among(&mut self, mut waiters: Vec<Owner>) -> Granted {
+        waiters.sort_by_cached_key(|owner| self.waits[owner].ticket);
+        waiters.into_iter().filter_map(|owner| self.grant_if_due(owner)).collect()
+    }
+
+    fn grant_if_due(&mut self, owner: Owner) -> Option<(Owner, Wait)> {
+        let Wait { lock, ticket, .. } = &self.waits[&owner];
+        if self.is_blocked(Some(owner), lock, *ticket) {
+            return None;
+        }
+        let wait = self.unqueue(owner)?;
+        self.take(owner, &wait.lock);
+        Some((owner, wait))
+    }
+
+    fn unqueue(&mut self, owner: Owner) -> Option<Wait> {
+        let wait = self.waits.remove(&owner)?;
+        let entry = self.entries.get_mut(&wait.lock.name).expect("a wait has an entry");
+        entry.waiters.retain(|waiter| *waiter != owner);
+        self.tidy(&wait.lock.name);
+        Some(wait)
+    }
+
+    /// Leaves the owner with what is `left` of its modes.
+    fn weaken(&mut self, owner: Owner, name: &LockName, left: impl FnOnce(Modes) -> Modes) {
+        let Some(Entry { holders, .. }) = self.entries.get_mut(name) else { return };
+        let Some(at) = holders.iter().position(|(holder, _)| *holder == owner) else { return };
+        holders[at].1 = left(holders[at].1);
+        if !holders[at].1.is_empty() {
+            return;
+        }
+        holders.swap_remove(at);
+        self.count -= 1;
+        self.tidy(name);
+        if self.held.get_mut(&owner).is_some_and(|held| held.remove(name) && held.is_empty()) {
+            self.held.remove(&owner);
+        }
+    }
+
+    fn tidy(&mut self, name: &LockName) {
+        if self.entries.get(name).is_some_and(|it| it.holders.is_empty() && it.waiters.is_empty()) {
+            self.entries.remove(name);
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! What a shard's leader knows of one tenancy, apart from its locks.
+//!
+//! Invariant: `spaces` has every space in which the tenancy holds a lock or waits for one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use tributary_epoch::NodeId;
+
+use super::horizon::Serial;
+use super::name::Space;
+use super::register::{Registration, Round};
+use super::stream::Stream;
+use super::wire::{LEASE, Stamp};
+
+/// The silence that ends a tenancy whose node counts as down, unless it may have advisory locks.
+/// The holder of one of those acts on its own clock, while a row lock's is stopped at its commit.
+const SILENCE_OF_THE_DOWN: Duration = Duration::from_secs(1);
+
+pub(super) struct Tenant<C> {
+    pub node: NodeId,
+    /// With when each was last known to be in use.
+    pub spaces: BTreeMap<Space, Instant>,
+    /// The round that logs the last of those.
+    pub registered: Round,
+    /// It is from before this leader, and has yet to claim all its locks.
+    pub is_awaited: bool,
+    /// The round that logs its end.
+    pub ending: Option<Round>,
+    pub silence: Duration,
+    /// Those of its lockers that hold something.
+    pub holders: BTreeMap<u64, Holder>,
+    pub stream: Stream<C>,
+}
+
+pub(super) struct Holder {
+    /// It has released nothing since.
+    pub since: Stamp,
+    /// Its last write, which its locks' next holders must see, whichever rows it was for.
+    pub wrote: Serial,
+}
+
+impl<C> Tenant<C> {
+    pub fn new(node: NodeId) -> Self {
+        let (spaces, registered, is_awaited, ending, silence, holders) = Default::default();
+        Self {
+            node,
+            spaces,
+            registered,
+            is_awaited,
+            ending,
+            silence,
+            holders,
+            stream: Stream::new(),
+        }
+    }
+
+    pub fn inherited(Registration { node, spaces }: &Registration, now: Instant) -> Self {
+        let spaces = spaces.iter().map(|space| (*space, now)).collect();
+        Self { spaces, is_awaited: true, ..Self::new(*node) }
+    }
+
+    /// What the log should say of it.
+    pub fn registration(&self) -> Option<Registration> {
+        let spaces = self.spaces.keys().copied().collect();
+        (self.ending.is_none() && !self.spaces.is_empty())
+            .then_some(Registration { node: self.node, spaces })
+    }
+
+    pub fn has_lapsed(&self, is_down: bool) -> bool {
+        let is_hasty = is_down && !self.spaces.contains_key(&Space::Advisory);
+        self.silence >= if is_hasty { SILENCE_OF_THE_DOWN } else { LEASE }
+    }
+
+    pub fn note_holder(&mut self, locker: u64, since: Stamp) {
+        self.holders.entry(locker).or_insert(Holder { since, wrote: Serial::default() });
+    }
+}

@@ -1,0 +1,197 @@
+//! What a node and a shard's leader say to each other about locks.
+//!
+//! A node sends numbered *steps*, and the leader numbered answers. Each call repeats the steps that
+//! are not acknowledged, and each reply the answers, so both arrive once and in order. The numbers
+//! start again with each leader, to which the node first claims all that it holds.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tributary_epoch::{ClusterTime, Epoch, NodeId, Position, ShardId};
+
+use super::name::Lock;
+use super::register::TenancyId;
+
+/// A tenancy ends no sooner than this after its leader last heard from it, or began to lead. It leaves a
+/// node time for an election. One without advisory locks ends sooner if its node counts as down.
+pub(crate) const LEASE: Duration = Duration::from_secs(4);
+/// For this long after a node's last lock in a table, the next needs no entry in the log.
+pub(crate) const LINGER: Duration = Duration::from_secs(2);
+/// The most locks in one step, so that a leader's other work does not wait for long.
+pub(crate) const MAX_LOCKS_PER_STEP: usize = 4096;
+
+/// A session, or a write that waits for its turn. The number is never used twice on one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LockerId {
+    pub node: NodeId,
+    pub number: u64,
+}
+
+/// Orders all that one node does about locks. It also names an [`Ask`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Stamp(pub u64);
+
+/// One leader's time in office. A replica may lead more than once in a term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reign {
+    pub term: u64,
+    pub random: u64,
+}
+
+/// A call to a shard's leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Exchange {
+    pub shard: ShardId,
+    /// The last hash that the node takes to be the shard's.
+    pub last: u32,
+    pub node: NodeId,
+    /// `None` asks for one.
+    pub tenancy: Option<TenancyId>,
+    /// Of the leader for which the steps are numbered.
+    pub reign: Reign,
+    /// How many steps came before these.
+    pub first: u64,
+    pub steps: Vec<Step>,
+    /// How many answers the node has had.
+    pub heard: u64,
+    /// Whether the reply should wait a while for an answer.
+    pub listens: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Heard {
+    Opened {
+        reign: Reign,
+        tenancy: TenancyId,
+    },
+    /// The tenancy stands, but this leader needs its claims.
+    NewReign(Reign),
+    /// The tenancy is over, and its locks are lost.
+    Ended,
+    /// The leader has `taken` so many steps, and gave `first` answers before these.
+    Answers {
+        taken: u64,
+        first: u64,
+        answers: Vec<(Stamp, Answer)>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Step {
+    /// An earlier leader, or the shard's parent, granted these. See [`Pass::stamp`] for `since`.
+    Claim {
+        locker: u64,
+        since: Stamp,
+        locks: Vec<Lock>,
+    },
+    /// There are no more claims.
+    Claimed,
+    Ask(Ask),
+    Release(Release),
+    /// The node holds nothing, and ends its tenancy.
+    Leave,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Ask {
+    pub locker: u64,
+    pub stamp: Stamp,
+    /// A new leader restores the order of its queues by this.
+    pub since: ClusterTime,
+    /// The last hash that the node took to be the shard's. If a split has made that wrong for this
+    /// question, there is no answer, and the node asks again when it hears of the split.
+    pub last: u32,
+    pub question: Question,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Question {
+    Wait(Lock),
+    /// Takes those that are free.
+    Try(Vec<Lock>),
+    /// Only says which are.
+    Peek(Vec<Lock>),
+    /// Whether the tenancy still stands, as only a round through the log can tell.
+    Confirm,
+    /// For whom the locker waits.
+    Explain,
+    /// Lets the locker's wait with this stamp pass others that only wait too.
+    Promote(Stamp),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    /// All but the `busy` ones are taken, or were free. Their rows may be read at any epoch from
+    /// `epoch` on that covers `position`.
+    Locks {
+        busy: Vec<usize>,
+        position: Position,
+        epoch: Epoch,
+    },
+    /// The leader's node has no room for more.
+    Full,
+    Blocked(Blockage),
+    Done,
+}
+
+/// Why a wait goes on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Blockage {
+    pub wait: Stamp,
+    /// The holders that it conflicts with, or else one who is ahead in the queue.
+    pub by: Vec<LockerId>,
+    pub is_by_queue: bool,
+}
+
+/// It also ends the locker's wait.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Release {
+    pub locker: u64,
+    pub stamp: Stamp,
+    /// `None` for all.
+    pub locks: Option<Vec<Lock>>,
+    /// The next holder must see all that this one may have.
+    pub epoch: Epoch,
+    /// Whether the locker's last write may yet be committed.
+    pub is_in_doubt: bool,
+}
+
+/// What a write shows to each shard where its writer holds locks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Pass {
+    pub tenancy: TenancyId,
+    pub locker: u64,
+    /// It is void if the locker has released anything here since.
+    pub stamp: Stamp,
+    /// The last hash that the node took to be the shard's.
+    pub last: u32,
+}
+
+impl Question {
+    /// Those that it would take, or asks about.
+    pub fn locks(&self) -> &[Lock] {
+        match self {
+            Question::Wait(lock) => std::slice::from_ref(lock),
+            Question::Try(locks) | Question::Peek(locks) => locks,
+            Question::Confirm | Question::Explain | Question::Promote(_) => &[],
+        }
+    }
+
+    /// The highest hash that it concerns.
+    pub fn reach(&self) -> u32 {
+        let hashes = self.locks().iter().map(|lock| lock.name.shard_hash().unwrap_or(u32::MAX));
+        if matches!(self, Question::Confirm) { u32::MAX } else { hashes.max().unwrap_or(0) }
+    }
+}
+
+impl Step {
+    /// About how much work it is, in locks.
+    pub fn weight(&self) -> usize {
+        1 + match self {
+            Step::Claim { locks, .. } => locks.len(),
+            Step::Ask(ask) => ask.question.locks().len(),
+            Step::Release(release) => release.locks.as_ref().map_or(0, Vec::len),
+            Step::Claimed | Step::Leave => 0,
+        }
+    }
+}

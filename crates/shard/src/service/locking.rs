@@ -1,0 +1,114 @@
+//! Drives a leader's [`Landlord`]: gives it calls and the time, and sends its replies.
+//!
+//! Invariant: the locks of all the shards that a node leads are counted together, and bounded.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use tokio::time::Instant;
+use tributary_epoch::Position;
+use tributary_host::Responder;
+use tributary_schema::Catalog;
+
+use super::Context;
+use crate::locks::wire::{Exchange, Pass, Reign};
+use crate::locks::{Inheritance, Input, Landlord, Outlook, Output};
+use crate::messages::Declined;
+use crate::{Bar, Command, Op};
+
+/// On one node, in about 400 MB. More are refused, except for those that are claimed.
+const MAX_LOCKS: usize = 2_000_000;
+
+pub(super) type LockCall = (Exchange, Responder<Exchange>);
+
+pub(super) struct Locking<'a> {
+    context: &'a Context,
+    landlord: Landlord<Responder<Exchange>>,
+    /// Its part of the node's count.
+    counted: usize,
+    /// When the driver last looked at the clock.
+    now: Instant,
+}
+
+impl<'a> Locking<'a> {
+    pub fn new(context: &'a Context, term: u64) -> Self {
+        let (status, now) = (context.reader.status(), Instant::now());
+        let (register, visible, last) = (&*status.register, status.visible, status.extent.last);
+        let found = Inheritance { register, visible, last };
+        let landlord = Landlord::new(now, Reign { term, random: context.host.random() }, found);
+        Self { context, landlord, counted: 0, now }
+    }
+
+    pub fn on_call(&mut self, (exchange, caller): LockCall) {
+        let room = MAX_LOCKS.saturating_sub(self.node_count().load(Relaxed));
+        self.now = Instant::now();
+        self.tell(Input::Call { exchange, room, caller });
+        self.count(self.landlord.len());
+    }
+
+    /// For all but calls and ticks, whose exact time is of no consequence.
+    pub fn tell(&mut self, input: Input<Responder<Exchange>>) {
+        self.landlord.step(self.now, input);
+    }
+
+    /// See [`Landlord::screen`]. While a split is in the log, a holder's write might land after it, where
+    /// the child would not know to wait for it.
+    pub fn screen(
+        &mut self,
+        ops: &[Op],
+        pass: Option<Pass>,
+        catalog: &Catalog,
+        is_splitting: bool,
+    ) -> Result<(), Bar> {
+        if is_splitting && pass.is_some() {
+            return Err(Bar::Held);
+        }
+        self.landlord.screen(ops, pass, catalog)
+    }
+
+    pub fn next_tick(&self) -> Option<Instant> {
+        self.landlord.next_tick()
+    }
+
+    /// Does what has become possible. `resolving` are the prepares whose outcomes are known. A command
+    /// that it returns must be the next proposal, and be followed by [`Input::Logged`].
+    pub fn follow_up(&mut self, resolving: &BTreeSet<Position>) -> Option<Command> {
+        let due = self.landlord.next_tick()?;
+        self.now = Instant::now();
+        if self.now >= due {
+            let membership = self.context.cluster.membership().clone();
+            self.tell(Input::Tick { is_down: &|node| !membership.is_live(node) });
+        }
+        self.count(self.landlord.len());
+        let status = self.context.reader.status();
+        let pending = status.pending.iter().filter(|(prepare, _)| !resolving.contains(prepare));
+        let outlook = Outlook { undecided: pending.map(|(at, it)| (*at, &it.locks)).collect() };
+        let mut command = None;
+        for output in self.landlord.take_outputs(&outlook) {
+            match output {
+                Output::Reply(caller, heard) => caller.reply(Ok(heard)),
+                Output::Busy(caller) => caller.reply(Err(Declined::Busy)),
+                Output::Outdated(caller) => caller.reply(Err(Declined::NotLeader(None))),
+                Output::Log(changes) => command = Some(Command::Register(changes)),
+            }
+        }
+        command
+    }
+
+    fn node_count(&self) -> &AtomicUsize {
+        &self.context.fetcher.service.locks
+    }
+
+    fn count(&mut self, locks: usize) {
+        let before = std::mem::replace(&mut self.counted, locks);
+        if before != locks {
+            self.node_count().fetch_add(locks.wrapping_sub(before), Relaxed);
+        }
+    }
+}
+
+impl Drop for Locking<'_> {
+    fn drop(&mut self) {
+        self.count(0);
+    }
+}
