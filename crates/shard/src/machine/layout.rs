@@ -61,8 +61,6 @@ pub(super) enum Private {
     Division,
     Loss,
     Mending,
-    /// Whether changes may go untold.
-    Untold,
     /// The tenancies that may hold row locks.
     Register,
     Gateway(u64),
@@ -111,7 +109,6 @@ impl Layout {
             Private::Division => b"d".to_vec(),
             Private::Loss => b"l".to_vec(),
             Private::Mending => b"m".to_vec(),
-            Private::Untold => b"u".to_vec(),
             Private::Register => b"k".to_vec(),
             Private::Gateway(id) => [&b"g"[..], &id.to_be_bytes()].concat(),
             Private::Vote(deadline, id) => {
