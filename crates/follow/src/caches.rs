@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::timeout;
 use tributary_schema::{Catalog, Query, Rel, Wanted};
 use tributary_upstream::{Connection, identifier, literal};
-use tributary_value::planning::{self, Limits};
+use tributary_value::planning;
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use crate::messages::{Progress, Report, Status, TableStatus};
@@ -17,8 +17,6 @@ use crate::{Follow, catalog, exact, follower_of, slot_name, upstream_mut, upstre
 
 /// For the follower, and then for a table's lock. PostgreSQL takes a second to stop an autovacuum.
 const UNPUBLISH_PATIENCE: Duration = Duration::from_secs(3);
-/// Any role can have a query examined, and there is no timeout for that. No cache is so large.
-const BINDING: Limits = Limits { nodes: 1 << 24, bytes: 64 << 20 };
 
 /// A query that could be a cache's, as PostgreSQL's tables are now.
 pub struct Candidate {
@@ -32,10 +30,10 @@ pub struct Candidate {
 impl Candidate {
     /// `scratch` is from [`Follow::scratch`]. It fails as `CREATE CACHE` would on own tables.
     pub fn of(sql: &str, scratch: &Catalog) -> SqlResult<Candidate> {
-        let query = planning::within(BINDING, || catalog::bind_cache(sql, scratch))?;
+        let query = planning::within(exact::BINDING, || catalog::bind_cache(sql, scratch))?;
         let tables = tables_of(&query.rel, scratch);
         let admitted = exact::check_names(sql, &tables, upstream_of(scratch)?)
-            .and_then(|()| exact::admit(&query, scratch));
+            .and_then(|()| exact::admit(sql, &[], None, scratch));
         let admitted = match admitted {
             Ok(admitted) => admitted,
             Err(why) => {

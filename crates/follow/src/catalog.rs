@@ -46,6 +46,7 @@ pub fn begin(catalog: &Catalog, server: Server) -> Catalog {
         term: 0,
         lineage: String::new(),
         fingerprint: String::new(),
+        release: None,
         collation: Default::default(),
         overloaded: BTreeSet::new(),
         tables: BTreeMap::new(),
@@ -130,6 +131,7 @@ fn record(
     obstacles: BTreeMap<String, String>,
 ) {
     (upstream.tables, upstream.obstacles) = (tables, obstacles);
+    upstream.release = Some(survey.release);
     (upstream.collation, upstream.overloaded) = (survey.collation, survey.overloaded.clone());
 }
 
@@ -296,7 +298,7 @@ fn query_for(wanted: &Wanted, catalog: &Catalog) -> Result<Option<Query>, String
     let upstream = upstream_of(catalog).map_err(|error| error.message)?;
     exact::check_names(&wanted.sql, &wanted.tables, upstream)?;
     let query = bind_cache(&wanted.sql, catalog).map_err(|error| error.message)?;
-    exact::admit(&query, catalog)?;
+    exact::admit(&wanted.sql, &[], None, catalog)?;
     let is_copied = |name| upstream.tables.get(name).is_some_and(|table| table.is_copied);
     Ok(wanted.tables.iter().all(is_copied).then_some(query))
 }

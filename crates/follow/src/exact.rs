@@ -1,16 +1,17 @@
 //! Whether a query over the copies gives exactly what PostgreSQL would.
 //!
-//! The binder already refuses what Tributary lacks. What it cannot know is how the upstream columns
-//! differ from ours: in their collations, and in being of types that are only [held](Holding) here.
+//! The binder already refuses what Tributary lacks, and says what a query [needs](Needs) of the
+//! server's release. What it cannot know is how the upstream columns differ from ours: in their
+//! collations, and in being of types that are only [held](Holding) here.
 //!
 //! Invariant: in doubt, a query is refused. Any function that is not listed may return text.
 
 use std::collections::BTreeSet;
 
-use tributary_schema::{
-    Aggregate, AggregateFunction, Attribute, Catalog, Collation, Query, Rel, Upstream,
-};
-use tributary_value::{ArrayOp, Comparison, Expr, Function, PatternOp, TextOp, Type};
+use tributary_schema::{Aggregate, AggregateFunction, Attribute, Catalog, Collation, Rel, Upstream};
+use tributary_sql::Needs;
+use tributary_value::planning::{self, Limits};
+use tributary_value::{ArrayOp, Comparison, Expr, Function, PatternOp, TextOp, Type, Zone};
 
 use crate::holding::{Holding, limitation, stored_type};
 
@@ -32,6 +33,9 @@ pub struct Origin {
     /// Whether we lack its binary format.
     pub is_text_only: bool,
 }
+
+/// Any role can have a query examined, and there is no timeout for that. No cache is so large.
+pub const BINDING: Limits = Limits { nodes: 1 << 24, bytes: 64 << 20 };
 
 /// Why a query has to be sent upstream.
 type Checked<T> = Result<T, String>;
@@ -70,11 +74,8 @@ pub fn check_names(sql: &str, tables: &BTreeSet<String>, upstream: &Upstream) ->
     if sql.contains("u&\"") {
         return Err("it spells a name with escapes".into());
     }
-    // The binder drops both, since they change nothing in tables of our own.
+    // The binder drops a cast to the type that stands in for these.
     let has = |word| words.clone().any(|it| it == word);
-    if has("collate") && has("default") {
-        return Err("it asks for the default collation".into());
-    }
     let followed = tables.iter().filter_map(|name| upstream.tables.get(name));
     let mut attributes = followed.flat_map(|table| &table.relation.attributes);
     if let Some(printed) = attributes.find(|it| Holding::of(it) == Holding::Printed && has("json"))
@@ -96,8 +97,20 @@ pub fn check_names(sql: &str, tables: &BTreeSet<String>, upstream: &Upstream) ->
 }
 
 /// Whether a query means here what it means in PostgreSQL, so that a cache may answer it.
-pub fn admit(query: &Query, catalog: &Catalog) -> Checked<Admitted> {
+/// Its client has `declared` those types of parameters, and is in `zone` or else in UTC.
+pub fn admit(
+    sql: &str,
+    declared: &[Option<Type>],
+    zone: Option<&Zone>,
+    catalog: &Catalog,
+) -> Checked<Admitted> {
     let upstream = crate::upstream_of(catalog).map_err(|error| error.message)?;
+    let needs = || tributary_sql::needs_of_query(sql, catalog, declared, zone);
+    let needs = planning::within(BINDING, needs).map_err(|error| error.message)?;
+    if let Some(feature) = needs.lacking(upstream.release) {
+        return Err(feature.objection(upstream.release));
+    }
+    let Needs { query, .. } = needs;
     let mut tracer = Tracer { upstream, params: &query.params, rows: Vec::new() };
     let row = tracer.rel(&query.rel)?;
     if query.columns.iter().any(|field| is_array_of_enum(field.ty)) {

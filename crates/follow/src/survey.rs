@@ -33,6 +33,7 @@ pub struct Probe {
 
 #[derive(Deserialize)]
 pub struct Survey {
+    pub release: u32,
     pub collation: Collation,
     /// Names of functions, and symbols of operators, that may not mean the built-in ones.
     pub overloaded: BTreeSet<String>,

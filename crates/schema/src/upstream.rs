@@ -26,6 +26,8 @@ pub struct Upstream {
     /// Changes with any definition or privilege that matters to a cache. It begins with the
     /// [incarnation](Upstream::incarnation).
     pub fingerprint: String,
+    /// The server's major release, such as 17, as of that fingerprint.
+    pub release: Option<u32>,
     /// The database's own.
     pub collation: Collation,
     /// Built-in functions of which the database has versions of its own, for types that we hold.

@@ -16,6 +16,7 @@ mod bind;
 mod build;
 mod ddl;
 mod error;
+mod needs;
 mod parse;
 mod reference;
 mod role;
@@ -25,12 +26,13 @@ mod statement;
 mod template;
 mod trace;
 
-pub use bind::{Arguments, Bound, Constants, bind, bind_in};
+pub use bind::{Arguments, Bound, Constants, bind, bind_in, needs_of_query};
 pub use ddl::{
     Applied, Ddl, FollowUp, Notice, Task, abandon, apply_ddl, build_indexes, check_finished,
     is_being_altered, needs_of, reads_column, restart_sequence, shown_check, shown_default,
     shown_index, shown_view, type_in, without_unfinished,
 };
+pub use needs::{Feature, Needs, SURVEYED_FUNCTIONS, SURVEYED_OPERATORS};
 pub use parse::{Parsed, parse, parse_in_passing};
 pub use role::RoleChange;
 pub use shape::{Mismatch, match_query, match_shape, mismatch};

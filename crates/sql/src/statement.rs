@@ -61,11 +61,12 @@ pub enum Statement {
     /// Of a `Select` or a `Mutation`. It takes no parameters, even if that statement has some.
     Explain(Box<Statement>),
     Transaction(Control),
-    /// `SET`, or `RESET` if there is no value. The name is in lower case.
+    /// Without a value it resets, as `SET … DEFAULT` does too. The name is in lower case.
     Set {
         name: String,
         value: Option<String>,
         local: bool,
+        tag: &'static str,
     },
     ResetAll,
     /// The name is in lower case. `SHOW ALL` has the name `all`.

@@ -80,6 +80,7 @@ collations AS NOT MATERIALIZED (
         'case', is_libc AND ctype IN ('C', 'POSIX')) AS traits
     FROM locales)
 SELECT json_build_object(
+    'release', current_setting('server_version_num')::int / 10000,
     'collation', (SELECT traits FROM collations WHERE oid = 100),
     'overloaded', (
         SELECT coalesce(json_agg(name), '[]') FROM (

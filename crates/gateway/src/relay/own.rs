@@ -42,7 +42,7 @@ enum Command {
     ShowUncached,
     ShowTables,
     ShowToken,
-    SetToken(Option<String>),
+    SetToken(Option<String>, &'static str),
     Explain {
         has_params: bool,
     },
@@ -116,8 +116,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 return Ok(own(Command::ShowTables, texts(&["name", "state", "detail"])));
             }
             Statement::Show { name } if name == "tributary.token" => Command::ShowToken,
-            Statement::Set { name, value, .. } if name == "tributary.token" => {
-                Command::SetToken(value)
+            Statement::Set { name, value, tag, .. } if name == "tributary.token" => {
+                Command::SetToken(value, tag)
             }
             Statement::Select { query, locks: false, .. } if !reads_tables(&query.rel) => {
                 Command::Select
@@ -155,9 +155,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 )
             }
             Command::ShowToken => (vec![vec![Value::text(self.token().await)]], "SHOW"),
-            Command::SetToken(token) => (
+            Command::SetToken(token, tag) => (
                 token.as_deref().map_or(Ok(()), |token| self.merge_token(token)).map(nothing)?,
-                "SET",
+                *tag,
             ),
             Command::Explain { has_params } => {
                 let lines = self.explain(&own.text, *has_params).await?;

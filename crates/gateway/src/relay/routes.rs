@@ -89,7 +89,7 @@ impl Route {
             let mut wanted = catalog.upstream.iter().flat_map(|upstream| upstream.caches.values());
             route.is_near = wanted.any(|wanted| wanted.tables == tables);
             route.reads_zone = prepared.reads_zone;
-            route.cached = Cached::new(text, prepared, &tables);
+            route.cached = Cached::new(text, &declared, prepared, &tables);
         }
         route
     }
@@ -116,12 +116,12 @@ impl Route {
 }
 
 impl Cached {
-    fn new(text: &str, prepared: Prepared, tables: &BTreeSet<String>) -> Option<Cached> {
+    fn new(text: &str, declared: &[Option<Type>], prepared: Prepared, tables: &BTreeSet<String>) -> Option<Cached> {
         let Statement::Select { query, .. } = &prepared.statement else { return None };
         let upstream = prepared.catalog.upstream.as_ref().filter(|_| prepared.matches_a_cache())?;
         // The cache was admitted, but the query may compute its arguments in ways that are not.
         tributary_follow::check_names(text, tables, upstream).ok()?;
-        let admitted = tributary_follow::admit(query, &prepared.catalog).ok()?;
+        let admitted = tributary_follow::admit(text, declared, prepared.zone.as_ref(), &prepared.catalog).ok()?;
         let followed: Vec<_> =
             tables.iter().map(|name| upstream.tables.get(name)).collect::<Option<_>>()?;
         let is_interval = |ty: Type| ty.element().unwrap_or(ty) == Type::Interval;

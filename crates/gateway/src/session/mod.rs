@@ -416,13 +416,12 @@ impl Session {
                     .await?
             }
             Statement::Transaction(control) => self.controller().run(control).await?,
-            Statement::Set { name, value, local } => {
-                let tag =
-                    set::set(&mut self.caller, &mut self.blocks, name, value.as_deref(), *local)?;
+            Statement::Set { name, value, local, tag } => {
+                set::set(&mut self.caller, &mut self.blocks, name, value.as_deref(), *local)?;
                 if name == settings::TOKEN {
                     self.caller.check_token().await?;
                 }
-                tag
+                Tag::plain(tag)
             }
             Statement::ResetAll => set::reset_all(&mut self.caller, &mut self.blocks)?,
             Statement::DiscardAll => self.discard_all()?,

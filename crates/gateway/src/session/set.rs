@@ -40,7 +40,7 @@ pub fn set(
     name: &str,
     value: Option<&str>,
     local: bool,
-) -> SqlResult<Tag> {
+) -> SqlResult<()> {
     let settings = &mut caller.locals.settings;
     match (name, value) {
         (TOKEN, Some(token)) => {
@@ -71,7 +71,7 @@ pub fn set(
             settings.set(name, value, local)?;
         }
     }
-    Ok(Tag::plain(if value.is_some() { "SET" } else { "RESET" }))
+    Ok(())
 }
 
 /// `RESET ALL`, which leaves an open transaction its modes.

@@ -41,7 +41,10 @@ impl Binder<'_> {
             N::AIndirection(indirection) => self.subscript(indirection),
             N::CollateClause(collate) => {
                 check_collation(&collate.collname)?;
-                self.expr(required(&collate.arg)?)
+                let (name, value) =
+                    (ast::builtin_name(&collate.collname)?, self.expr(required(&collate.arg)?)?);
+                self.note(|notes| notes.collation(name, value.ty));
+                Ok(self.computed(value))
             }
             N::SqlvalueFunction(function) => self.keyword_function(function),
             N::FuncCall(call) => self.call(call),
@@ -86,6 +89,7 @@ impl Binder<'_> {
         }
         let (ty, modifier) = type_named(name, self.catalog)?;
         self.wording.enums.extend(ty.enum_oid());
+        self.note_type(name, ty);
         let expr = match (ast::kind(input)?, ty.element()) {
             // The cast is what gives the elements their type, even if there are none.
             (N::AArrayExpr(array), Some(element)) => {
@@ -101,6 +105,8 @@ impl Binder<'_> {
             _ => {
                 let value = self.expr(input)?;
                 let location = if value.ty == Type::Unknown { ast::location(input) } else { -1 };
+                let is_same = (value.ty, value.modifier) == (ty, modifier);
+                let value = if is_same { value } else { self.computed(value) };
                 self.cast(value, (ty, modifier), Coercion::Explicit).at(location)?
             }
         };

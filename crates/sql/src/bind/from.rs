@@ -9,7 +9,7 @@ use super::subquery::joined_once;
 use super::types::Typed;
 use super::{Binder, Mention, check_depth, rel_size};
 use crate::ast::{self, N, Node, pg, required};
-use crate::build;
+use crate::{Feature, build};
 use crate::error::{At, bail, refuse, unsupported};
 use crate::reference::shift;
 
@@ -146,6 +146,7 @@ impl Binder<'_> {
     }
 
     fn derived(&mut self, derived: &pg::RangeSubselect) -> SqlResult<Named> {
+        self.note(|notes| notes.add_if(derived.alias.is_none(), Feature::UnnamedSubquery));
         let Named { rel, scope } =
             self.subquery_rows(ast::select(required(&derived.subquery)?)?)?;
         let rel = if derived.lateral { joined_once(rel) } else { rel };

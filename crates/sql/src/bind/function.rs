@@ -19,7 +19,7 @@ use crate::ast::{self, Node, each, pg, required};
 use crate::error::{bail, refuse, unsupported};
 use crate::reference::{lift, referenced};
 
-const AGGREGATES_HERE: &[&str] = &[
+pub(super) const AGGREGATES_HERE: &[&str] = &[
     "count",
     "sum",
     "avg",
@@ -126,6 +126,7 @@ impl Binder<'_> {
             && signature.args.iter().any(|ty| matches!(ty, Type::Reg(_)));
         refuse(&[(is_printed, "an oid alias as text without a cast")])?;
         check_elements(name, &signature)?;
+        self.note_call(name, &signature.args, &args);
         let args = self.arguments(&signature, args)?;
         let expr = self.apply(name, &signature, args)?;
         Ok((Typed::new(expr, signature.result), signature.returns_set))
@@ -245,6 +246,7 @@ impl Binder<'_> {
             args.push(Typed::new(Expr::Const(Value::Int(1)), Type::Int4));
         }
         let (function, argument_type, result) = overload(name, &args)?;
+        self.note_call(name, &[argument_type], &args);
         let argument = Typed::new(self.coerce(args.swap_remove(0), argument_type)?, argument_type);
         Ok(Plan { function, argument, result: Typed::new(Expr::Column(0), result) })
     }

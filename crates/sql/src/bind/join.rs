@@ -139,7 +139,10 @@ impl Binder<'_> {
                 (take(&mut left, &name, "left")?, take(&mut right, &name, "right")?);
             let (ty, modifier) = common("JOIN/USING", [&first, &second].into_iter())?;
             equalities.push(self.predicate("=", first.clone(), second.clone())?);
+            let is_as_is = |side: &Typed| (side.ty, side.modifier) == (ty, modifier);
             let expr = match join.jointype() {
+                // The values are equal, but PostgreSQL describes the side that needs no cast.
+                JoinType::JoinInner if self.notes.is_some() && !is_as_is(&first) && is_as_is(&second) => second.expr,
                 JoinType::JoinRight => self.coerce(second, ty)?,
                 JoinType::JoinFull => {
                     Expr::Coalesce(vec![self.coerce(first, ty)?, self.coerce(second, ty)?])

@@ -125,6 +125,7 @@ impl Binder<'_> {
     /// `name` is one of [`AGGREGATES`].
     pub(super) fn json_aggregate(&mut self, name: &str, call: &pg::FuncCall) -> SqlResult<Plan> {
         let mut args = self.aggregated_rows(call)?;
+        self.note_call(name, &[], args.iter().map(|arg| &arg.value));
         let (argument, join) = match (name.ends_with("object_agg"), args.len()) {
             (false, 1) => self.element(args.remove(0), call.agg_distinct)?,
             (true, 2) if call.agg_distinct => return unsupported(format_args!("{name}(DISTINCT)")),

@@ -15,6 +15,7 @@ mod group;
 mod join;
 mod json;
 mod mutation;
+mod noting;
 mod operator;
 mod reached;
 mod scope;
@@ -37,6 +38,7 @@ pub(crate) use self::expr::check_collation;
 pub(crate) use self::expr::column_name;
 pub(crate) use self::function::assume_default_path;
 pub(crate) use self::mutation::column_of;
+pub use self::noting::needs_of_query;
 use self::scope::{Clause, Level, Output, Scope};
 use self::select::Cte;
 pub(crate) use self::select::direction;
@@ -46,6 +48,7 @@ pub use self::utility::Arguments;
 pub(crate) use self::zone::{ZoneUse, outside_utc};
 use crate::ast::{N, Node, pg};
 use crate::error::{bail, too_complex, unsupported};
+use crate::needs::Notes;
 use crate::parse::Syntax;
 use crate::{Ddl, LockedTables, Parsed, Statement};
 
@@ -162,6 +165,8 @@ pub(crate) struct Binder<'a> {
     /// Whether each subquery in `FROM` gains a column that tells its rows from an outer join's
     /// padding. It starts false, so that only a statement that needs these marks pays for them.
     marks_padding: bool,
+    /// Only for [`needs_of_query`].
+    notes: Option<Notes>,
 }
 
 impl<'a> Binder<'a> {
@@ -187,6 +192,7 @@ impl<'a> Binder<'a> {
             subquery_name: String::new(),
             selects: false,
             marks_padding: false,
+            notes: None,
         }
     }
 

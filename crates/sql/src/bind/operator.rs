@@ -27,6 +27,8 @@ impl Binder<'_> {
         let Some(left) = operation.lexpr.as_deref() else {
             let operand = self.expr(right)?;
             let signature = resolve::operator(name, None, operand.ty)?;
+            self.note_call(name, &signature.args, [&operand]);
+            let operand = self.computed(operand);
             let args = self.arguments(&signature, vec![operand])?;
             return Ok(Typed::new(signature.build(args), signature.result));
         };
@@ -61,6 +63,7 @@ impl Binder<'_> {
             "an oid alias as text without a cast",
         )])?;
         check_elements(name, &signature)?;
+        self.note_call(name, &signature.args, &operands);
         let mut args = Vec::with_capacity(2);
         for ((operand, ty), node) in operands.into_iter().zip(&signature.args).zip([left, right]) {
             args.push(self.coerce(operand, *ty).at(ast::location(node))?);
@@ -79,6 +82,7 @@ impl Binder<'_> {
                 signature.result
             );
         }
+        self.note_call(name, &signature.args, [&left, &right]);
         Ok(signature.build(self.arguments(&signature, vec![left, right])?))
     }
 

@@ -287,6 +287,7 @@ impl Binder<'_> {
         for target in each!(ResTarget, list) {
             let node = required(&target.val)?;
             let name = if target.name.is_empty() { column_name(node) } else { &target.name };
+            self.note_target(target, node);
             match ast::kind(node)? {
                 N::FuncCall(call) => {
                     let (value, returns_set) = self.call_or_set(call).at(call.location)?;

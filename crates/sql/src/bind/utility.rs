@@ -248,5 +248,6 @@ fn setting(set: &pg::VariableSetStmt) -> SqlResult<Statement> {
         (VariableSetKind::VarSetCurrent, _) => return unsupported("SET ... FROM CURRENT"),
         (_, name) => return unsupported(format_args!("SET {name}")),
     };
-    Ok(Statement::Set { name: set.name.to_lowercase(), value, local: set.is_local })
+    let tag = if set.kind() == VariableSetKind::VarReset { "RESET" } else { "SET" };
+    Ok(Statement::Set { name: set.name.to_lowercase(), value, local: set.is_local, tag })
 }

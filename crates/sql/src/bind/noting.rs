@@ -1,0 +1,81 @@
+//! Binding a query once more, to learn what it [needs](crate::Needs).
+//!
+//! Invariant: any other binding takes no notes, and is not changed or slowed by them.
+
+use pg_query::protobuf::a_const::Val;
+use tributary_schema::Catalog;
+use tributary_value::{Expr, SqlResult, Type, Zone, panics, planning};
+
+use super::Binder;
+use super::types::Typed;
+use crate::ast::{self, N, Node, pg};
+use crate::error::unsupported;
+use crate::needs::Notes;
+use crate::{Feature, Needs, Parsed, Statement};
+
+/// What a `SELECT` needs, with these types `declared` for its parameters, in `zone` or else in UTC.
+pub fn needs_of_query(
+    parsed: &Parsed,
+    catalog: &Catalog,
+    declared: &[Option<Type>],
+    zone: Option<&Zone>,
+) -> SqlResult<Needs> {
+    let mut binder = Binder { notes: Some(Notes::default()), ..Binder::in_zone(catalog, zone) };
+    let statement = panics::contain(|| planning::run(|| binder.parsed(parsed, declared)))?;
+    let (Statement::Select { query, .. }, Some(mut notes)) = (statement, binder.notes) else {
+        return unsupported("caching what is not a query");
+    };
+    query.params.iter().chain(declared.iter().flatten()).for_each(|ty| notes.param(*ty));
+    notes.text(parsed.text())?;
+    Ok(Needs { query, features: notes.features })
+}
+
+impl Binder<'_> {
+    pub(super) fn note(&mut self, note: impl FnOnce(&mut Notes)) {
+        self.notes.as_mut().map(note);
+    }
+
+    /// Before its arguments are converted to the types that are `taken`.
+    pub(super) fn note_call<'t>(
+        &mut self,
+        name: &str,
+        taken: &[Type],
+        args: impl IntoIterator<Item = &'t Typed>,
+    ) {
+        self.note(|notes| {
+            let args = args.into_iter().map(|arg| (arg.ty, arg.expr.clone()));
+            let (given, args): (Vec<_>, Vec<_>) = args.unzip();
+            notes.call(name, &given, taken, &args);
+        });
+    }
+
+    pub(super) fn note_type(&mut self, name: &pg::TypeName, ty: Type) {
+        use Type::{Interval, Time, Timestamp, Timestamptz};
+        self.note(|notes| {
+            let has_seconds =
+                matches!(ty.element().unwrap_or(ty), Time | Timestamp | Timestamptz | Interval);
+            let digits = name.typmods.last().and_then(ast::word).and_then(|it| it.parse().ok());
+            notes.add_if(has_seconds && digits > Some(6), Feature::ReducedPrecision);
+        });
+    }
+
+    /// An entry of a select list, and its `value`.
+    pub(super) fn note_target(&mut self, target: &pg::ResTarget, value: &Node) {
+        self.note(|notes| match target.name.is_empty() {
+            true => notes.add_if(is_boolean(value), Feature::UnnamedBoolean),
+            false => notes.labelled.push(target.location),
+        });
+    }
+
+    /// For a value that PostgreSQL computes from a column, though that changes nothing.
+    pub(super) fn computed(&self, mut value: Typed) -> Typed {
+        if self.notes.is_some() && matches!(value.expr, Expr::Column(_) | Expr::Outer { .. }) {
+            value.expr = Expr::Coalesce(vec![value.expr]);
+        }
+        value
+    }
+}
+
+fn is_boolean(node: &Node) -> bool {
+    matches!(node.node, Some(N::AConst(pg::AConst { val: Some(Val::Boolval(_)), .. })))
+}
