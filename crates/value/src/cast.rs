@@ -1,5 +1,6 @@
 //! Which casts exist, and what they do to a value.
 
+use crate::accidents::check_room;
 use crate::inet::Inet;
 use crate::resolve::Coercion;
 use crate::types::MODIFIER_BIAS;
@@ -153,9 +154,8 @@ fn convert(value: &Value, from: Type, to: Type) -> SqlResult<Value> {
         }
         (Value::Timestamp(at), Type::Date) => Value::Date(datetime::timestamp_to_date(*at)),
         (Value::Timestamp(at), Type::Time) if datetime::is_infinite(*at) => Value::Null,
-        (Value::Timestamp(micros) | Value::Interval(Interval { micros, .. }), Type::Time) => {
-            Value::Time(micros.rem_euclid(DAY))
-        }
+        (Value::Timestamp(at), Type::Time) => Value::Time(at.rem_euclid(DAY)),
+        (Value::Interval(it), Type::Time) => Value::Time(check_room(it.micros)?.rem_euclid(DAY)),
         (&Value::Time(micros), Type::Interval) => {
             Value::Interval(Interval { micros, ..Interval::default() })
         }
@@ -235,7 +235,7 @@ fn constrain(value: Value, modifier: i32, explicit: bool) -> SqlResult<Value> {
             Value::Timestamp(datetime::timestamp(0, datetime::round_micros(*at, modifier))?)
         }
         Value::Interval(interval) => Value::Interval(Interval {
-            micros: datetime::round_micros(interval.micros, modifier & 0xffff),
+            micros: datetime::round_micros(check_room(interval.micros)?, modifier & 0xffff),
             ..*interval
         }),
         Value::Array(elements) => {

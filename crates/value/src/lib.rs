@@ -7,6 +7,7 @@
 //! Text sorts as in the `C` collation and the time zone is UTC,
 //! unless an expression names another.
 
+mod accidents;
 mod ambient;
 mod cast;
 mod datetime;

@@ -52,6 +52,8 @@ use crate::needs::Notes;
 use crate::parse::Syntax;
 use crate::{Ddl, LockedTables, Parsed, Statement};
 
+#[cfg(test)]
+pub(crate) const AGGREGATE_NAMES: [&[&str]; 2] = [function::AGGREGATES_HERE, json::AGGREGATES];
 /// Operators from the root of a relation to any leaf.
 const MAX_DEPTH: usize = 128;
 /// Nodes that a statement may gain by being copied.

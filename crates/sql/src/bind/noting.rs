@@ -11,15 +11,16 @@ use super::types::Typed;
 use crate::ast::{self, N, Node, pg};
 use crate::error::unsupported;
 use crate::needs::Notes;
-use crate::{Feature, Needs, Parsed, Statement};
+use crate::{Feature, Needs, Statement, parse};
 
-/// What a `SELECT` needs, with these types `declared` for its parameters, in `zone` or else in UTC.
+/// What the `SELECT` in `sql` needs, with these types `declared` for its parameters, in `zone` or else in UTC.
 pub fn needs_of_query(
-    parsed: &Parsed,
+    sql: &str,
     catalog: &Catalog,
     declared: &[Option<Type>],
     zone: Option<&Zone>,
 ) -> SqlResult<Needs> {
+    let [parsed] = &parse(sql)?[..] else { return unsupported("caching several statements") };
     let mut binder = Binder { notes: Some(Notes::default()), ..Binder::in_zone(catalog, zone) };
     let statement = panics::contain(|| planning::run(|| binder.parsed(parsed, declared)))?;
     let (Statement::Select { query, .. }, Some(mut notes)) = (statement, binder.notes) else {
@@ -32,7 +33,9 @@ pub fn needs_of_query(
 
 impl Binder<'_> {
     pub(super) fn note(&mut self, note: impl FnOnce(&mut Notes)) {
-        self.notes.as_mut().map(note);
+        if let Some(notes) = &mut self.notes {
+            note(notes);
+        }
     }
 
     /// Before its arguments are converted to the types that are `taken`.
@@ -50,13 +53,8 @@ impl Binder<'_> {
     }
 
     pub(super) fn note_type(&mut self, name: &pg::TypeName, ty: Type) {
-        use Type::{Interval, Time, Timestamp, Timestamptz};
-        self.note(|notes| {
-            let has_seconds =
-                matches!(ty.element().unwrap_or(ty), Time | Timestamp | Timestamptz | Interval);
-            let digits = name.typmods.last().and_then(ast::word).and_then(|it| it.parse().ok());
-            notes.add_if(has_seconds && digits > Some(6), Feature::ReducedPrecision);
-        });
+        let numbers = name.typmods.iter().filter_map(|node| ast::word(node)?.parse().ok());
+        self.note(|notes| notes.modifier(ty, &Vec::from_iter(numbers)));
     }
 
     /// An entry of a select list, and its `value`.

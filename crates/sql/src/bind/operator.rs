@@ -131,6 +131,7 @@ impl Binder<'_> {
     fn null_if(&mut self, left: &Node, right: &Node) -> SqlResult<Typed> {
         let (mut left, right) = (self.expr(left)?, self.expr(right)?);
         let signature = resolve::operator("=", Some(left.ty), right.ty)?;
+        self.note_call("nullif", &signature.args, [&left, &right]);
         // PostgreSQL compares integers of different widths without casting either.
         let is_moment = |ty| matches!(ty, Type::Date | Type::Timestamp | Type::Timestamptz);
         if signature.args[0] == Type::Jsonb {
@@ -154,6 +155,7 @@ impl Binder<'_> {
         let (left, right, mut terms) = (self.row(left)?, self.row(right)?, Vec::new());
         for (left, right) in self.fields(left, right)? {
             let signature = resolve::operator("=", Some(left.ty), right.ty)?;
+            self.note_call("=", &signature.args, [&left, &right]);
             let args = self.arguments(&signature, vec![left, right])?;
             let args = args.into_iter().map(|arg| resolve::comparable(arg, signature.args[0]));
             terms.push(Expr::Call(Function::IsDistinct, args.collect()));

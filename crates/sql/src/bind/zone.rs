@@ -75,7 +75,7 @@ impl Binder<'_> {
         coercion: Coercion,
     ) -> SqlResult<Expr> {
         use Type::{Date, Time, Timestamp, Timestamptz, Unknown};
-        self.note(|notes| notes.cast(&input, from, to, modifier));
+        self.note(|notes| notes.cast(&input, from, to));
         let cast = |input, from| resolve::cast(input, from, to, modifier, coercion);
         let crosses = is_instant(from) != is_instant(to)
             && input != Expr::NULL

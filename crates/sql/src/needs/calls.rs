@@ -2,8 +2,9 @@
 //!
 //! Invariant: a name is listed only if the survey calls it, which it does for all that are listed.
 
-use tributary_value::{Expr, Type};
+use tributary_value::{Expr, Type, Value};
 
+use super::literals::may_be;
 use super::{Feature, Notes};
 
 pub const SURVEYED_OPERATORS: &str =
@@ -26,15 +27,88 @@ fn is_surveyed(name: &str) -> bool {
     SURVEYED_OPERATORS.split(' ').chain(SURVEYED_FUNCTIONS.split(' ')).any(|it| it == name)
 }
 
+/// Whether PostgreSQL finds no such call, or finds several, or gives it another type. It has overloads for
+/// types that we lack, and converts no array to suit another that it is compared with.
+fn is_loose(name: &str, given: &[Type]) -> bool {
+    use Type::{Char, Name, Unknown};
+    match (name, given) {
+        ("||" | "concat_ws", [_]) | ("-", [Unknown, Unknown]) => true,
+        ("trunc" | "unnest", [Unknown]) | ("to_char", [Unknown, _]) | ("date_trunc", [_, Unknown]) => true,
+        ("||", _) => given.contains(&Char),
+        ("nullif", [a, b]) if a != b && given.contains(&Name) => !given.contains(&Unknown),
+        (_, [a, b]) => is_comparison(name) && a.element().and(b.element()).is_some() && a != b,
+        _ => false,
+    }
+}
+
+fn is_comparison(name: &str) -> bool {
+    matches!(name, "=" | "<>" | "<" | "<=" | ">" | ">=" | "@>" | "<@" | "&&" | "nullif")
+}
+
+/// Whether `expr` may be other than a number for which `is_safe` holds.
+fn may_not_be(expr: &Expr, is_safe: impl Fn(f64) -> bool) -> bool {
+    let number = match expr.as_const() {
+        Some(Value::Int(number)) => Some(*number as f64),
+        Some(Value::Float(number)) => Some(number.0),
+        Some(Value::Numeric(number)) => number.to_string().parse().ok(),
+        _ => None,
+    };
+    !number.is_some_and(is_safe)
+}
+
 impl Notes {
-    /// The arguments were written with the types `given`, and are converted to `taken`.
+    /// The arguments were written with the types `given`, and are to be converted to those `taken`.
     pub fn call(&mut self, name: &str, given: &[Type], taken: &[Type], args: &[Expr]) {
-        use Type::Numeric;
-        let _ = (given, args);
-        self.add_if(!is_surveyed(name), Feature::Unsurveyed);
+        use Type::{Bytea, Float4, Float8, Interval, Numeric, Text, Unknown};
+        self.add_if(name != "nullif" && !is_surveyed(name), Feature::Unsurveyed);
+        self.add_if(is_loose(name, given), Feature::LooseTypes);
+        self.add_if(name == "extract", Feature::Extract);
         match (name, taken) {
-            ("^" | "pow" | "power", [Numeric, _]) => self.add_if(true, Feature::NumericPower),
+            ("^" | "pow" | "power", [Numeric, _]) => self.add(Feature::NumericPower),
+            ("^" | "pow" | "power" | "exp", [Float8, ..]) => self.add(Feature::FloatLimits),
+            ("/", [Float4 | Float8, _]) => {
+                self.add_if(may_not_be(&args[1], f64::is_normal), Feature::FloatLimits);
+            }
+            ("split_part", _) => {
+                self.add_if(may_not_be(&args[2], |at| at > 0.0), Feature::NegativePart);
+            }
+            ("min" | "max", [Bytea]) => self.add(Feature::ExtremeBytes),
+            ("extract" | "date_part", [_, Interval]) => {
+                let is_quarter = |unit: &str| unit.starts_with(['q', 'Q']);
+                self.add_if(may_be(&args[0], is_quarter), Feature::IntervalQuarter);
+            }
+            ("~" | "!~" | "~*" | "!~*" | "substring" | "regexp_replace", [_, Text, ..]) => {
+                let has_class = |pattern: &str| {
+                    pattern.split_once('[').is_some_and(|(_, rest)| rest.contains(['\\', ':']))
+                };
+                // A `SIMILAR` pattern has an escape of its own.
+                let is_similar = name == "substring" && taken.len() == 3;
+                self.add_if(is_similar || may_be(&args[1], has_class), Feature::ClassEscape);
+            }
+            ("||" | "array_append" | "array_prepend" | "array_cat", _)
+            | ("array_position" | "array_remove", _) => {
+                let is_array = taken.iter().any(|ty| ty.element().is_some());
+                let is_cast = given.iter().zip(taken).any(|(a, b)| a != b && *a != Unknown);
+                self.add_if(is_array && is_cast, Feature::MixedArray);
+            }
             _ => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tributary_value::resolve;
+
+    use super::*;
+    use crate::bind::AGGREGATE_NAMES;
+
+    /// To pass, add the name to a list above, and run `tests/releases/` against every release.
+    #[test]
+    fn all_that_a_cache_could_call_is_surveyed() {
+        let names = resolve::computed_names();
+        assert!(names.contains("array_remove") && names.contains("?|") && !names.contains("now"));
+        let names = names.iter().map(String::as_str).chain(AGGREGATE_NAMES.concat());
+        assert_eq!(Vec::from_iter(names.filter(|name| !is_surveyed(name))), [""; 0]);
     }
 }

@@ -16,6 +16,7 @@ use std::collections::BTreeSet;
 use tributary_schema::Query;
 use tributary_value::Type;
 
+
 pub use self::calls::{SURVEYED_FUNCTIONS, SURVEYED_OPERATORS};
 pub use self::feature::Feature;
 
@@ -28,7 +29,7 @@ pub struct Needs {
 
 impl Needs {
     /// The first feature that a major `release`, such as 17, is not known to have.
-    pub fn lacking(&self, release: u32) -> Option<Feature> {
+    pub fn lacking(&self, release: Option<u32>) -> Option<Feature> {
         self.features.iter().copied().find(|feature| !feature.is_in(release))
     }
 }
@@ -44,6 +45,10 @@ pub(crate) struct Notes {
 }
 
 impl Notes {
+    pub fn add(&mut self, feature: Feature) {
+        self.features.insert(feature);
+    }
+
     pub fn add_if(&mut self, is_needed: bool, feature: Feature) {
         self.features.extend(is_needed.then_some(feature));
     }

@@ -15,13 +15,17 @@ impl Notes {
         for (at, token) in tokens.iter().enumerate() {
             let written = &text[token.start as usize..token.end as usize];
             let next = |ahead: usize| tokens.get(at + ahead).map(ScanToken::token);
+            let previous = tokens[..at].last().map(ScanToken::token);
             match token.token() {
                 Token::Ident | Token::Uident => self.add_if(is_long(written), Feature::LongName),
                 Token::Iconst | Token::Fconst => {
                     let is_decimal = written.bytes().all(|it| b"0123456789.eE+-".contains(&it));
                     self.add_if(!is_decimal, Feature::NumberSpelling);
                 }
-                Token::Similar => self.add_if(true, Feature::SubstringSimilar),
+                Token::Similar => self.add(Feature::SubstringSimilar),
+                Token::Search | Token::Cycle => {
+                    self.add_if(previous == Some(Token::Ascii41), Feature::SearchClause);
+                }
                 Token::GroupP => self.add_if(
                     matches!(next(2), Some(Token::All | Token::Distinct)),
                     Feature::GroupQuantifier,
@@ -43,11 +47,10 @@ fn is_long(name: &str) -> bool {
 }
 
 /// Whether the label that ends the entry of a select list at the start of `tokens` is a keyword with no `AS`.
-/// It errs towards yes, as for `a IS DISTINCT FROM b AS c`.
 fn is_bare_keyword(text: &str, tokens: &[ScanToken]) -> bool {
     use Token::{As, Ascii40, Ascii41, Ascii44, Ascii46, Ascii91, Ascii93, Except, Fetch, For, From};
     use Token::{GroupP, Having, Intersect, Into, Limit, Offset, Order, Union, Where, Window};
-    let (mut depth, mut last) = (0, None::<&ScanToken>);
+    let (mut depth, mut last, mut earlier) = (0, None::<&ScanToken>, None);
     for token in tokens {
         depth += i32::from(matches!(token.token(), Ascii40 | Ascii91));
         depth -= i32::from(matches!(token.token(), Ascii41 | Ascii93));
@@ -56,12 +59,13 @@ fn is_bare_keyword(text: &str, tokens: &[ScanToken]) -> bool {
             _ if depth > 0 => {}
             // A column may have a keyword's name.
             (_, Some(Ascii46)) => {}
+            (From, Some(Token::Distinct)) if matches!(earlier, Some(Token::Is | Token::Not)) => {}
             (As, _) => return false,
             (Ascii44 | From | Where | GroupP | Having | Window | Order | Limit | Offset, _) => break,
             (Fetch | For | Into | Union | Intersect | Except, _) => break,
             _ => {}
         }
-        last = Some(token);
+        earlier = last.replace(token).map(ScanToken::token);
     }
     // That one is a keyword only in earlier releases.
     last.is_some_and(|label| {

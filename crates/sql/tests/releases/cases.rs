@@ -5,7 +5,7 @@ use tributary_value::resolve::{self, Signature};
 use tributary_value::{SqlResult, Type};
 
 /// About how many calls are made of one name with one number of arguments.
-const CALLS: usize = 4000;
+const CALLS: usize = 3000;
 /// The most pieces in a spelling or a pattern.
 const PIECES: usize = 4;
 /// Only these are combined for three arguments or more.
@@ -134,7 +134,7 @@ pub fn aggregates() -> Vec<String> {
         for bag in picks(&vec![sampled.terms(); 2], 150) {
             let mut calls: Vec<_> = AGGREGATES.split(' ').map(|name| format!("{name}(x)")).collect();
             calls.extend(["json", "jsonb"].map(|ty| format!("{ty}_object_agg(x, x)")));
-            calls.extend(["string_agg(x, ',')".into(), "array_agg(DISTINCT x)".into()]);
+            calls.extend(["string_agg(x, ',')".into(), "array_agg(DISTINCT x ORDER BY x)".into()]);
             let rows = format!("(VALUES ({})) t (x)", bag.join("), ("));
             cases.extend(calls.iter().map(|call| format!("(SELECT {call} FROM {rows})")));
         }

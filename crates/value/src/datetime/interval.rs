@@ -21,7 +21,7 @@ impl Interval {
     }
 
     pub(crate) fn from_parts([months, days, micros]: [i128; 3]) -> SqlResult<Interval> {
-        Ok(Interval { months: narrow(months)?, days: narrow(days)?, micros: narrow(micros)? })
+        crate::accidents::check_finite(Interval { months: narrow(months)?, days: narrow(days)?, micros: narrow(micros)? })
     }
 
     pub(crate) fn negate(self) -> SqlResult<Interval> {

@@ -7,7 +7,7 @@ pub mod text;
 pub mod zone;
 
 use crate::value::DAY;
-use crate::{Interval, SqlError, SqlResult, Type};
+use crate::{Interval, Rules, SqlError, SqlResult, Type};
 
 pub const SECOND: i64 = 1_000_000;
 pub const MINUTE: i64 = 60 * SECOND;
@@ -101,6 +101,10 @@ pub fn add_interval(at: i64, interval: Interval) -> SqlResult<i64> {
     let start = Civil::from_days(at.div_euclid(DAY));
     let moved = Civil { month: start.month + i64::from(interval.months), ..start };
     let days = moved.days().min(Civil { month: moved.month + 1, day: 0, ..moved }.days());
+    if Rules::V9.hold() {
+        // PostgreSQL fails if any step leaves the range, though the next would come back.
+        timestamp(days, 0).and(timestamp(days + i64::from(interval.days), 0))?;
+    }
     let days = days + i64::from(interval.days) + interval.micros / DAY;
     timestamp(days, at.rem_euclid(DAY) + interval.micros % DAY)
 }

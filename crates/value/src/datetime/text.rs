@@ -6,7 +6,7 @@ use bytes::BufMut;
 
 use super::{Civil, HOUR, MINUTE, SECOND, Unit};
 use crate::value::{DAY, UNIX_TO_POSTGRES};
-use crate::{Interval, SqlError, SqlResult, SqlState, Type, earlier};
+use crate::{accidents, Interval, SqlError, SqlResult, SqlState, Type, earlier};
 
 fn write_padded(out: &mut impl BufMut, number: u64, width: usize) {
     let mut buffer = itoa::Buffer::new();
@@ -259,6 +259,7 @@ fn parse_parts(text: &str, ty: Type) -> SqlResult<Parts> {
     if year_zero || bad_clock || date.is_some_and(|date| !date.is_valid()) {
         return Err(field_overflow(text));
     }
+    accidents::check_spelling(text, ty)?;
     Ok(Parts {
         days: date.map(Civil::days),
         time: clock.map(|(micros, _)| micros as i64),
@@ -318,7 +319,9 @@ pub fn parse_interval(text: &str) -> SqlResult<Interval> {
         let message = format!("interval field value out of range: \"{text}\"");
         return Err(SqlError::new(SqlState(*b"22015"), message));
     }
-    Interval::from_parts(parts.ok_or_else(|| SqlError::invalid_text(Type::Interval, text))?)
+    let parts = parts.ok_or_else(|| SqlError::invalid_text(Type::Interval, text))?;
+    accidents::check_spelling(text, Type::Interval)?;
+    Interval::from_parts(parts)
 }
 
 impl Cursor<'_> {

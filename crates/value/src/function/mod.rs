@@ -153,6 +153,11 @@ impl Function {
             (Function::Text(op @ (TextOp::Concat | TextOp::ConcatWith)), _) => op.call(args),
             (Function::Template(op), _) => op.call(args),
             (Function::Array(op), _) => op.call(args),
+            (Function::Json(op @ (JsonOp::Get | JsonOp::GetText)), [Value::Text(document), step])
+                if !step.is_null() =>
+            {
+                crate::accidents::check_strings(document).and_then(|()| op.call(args))
+            }
             (Function::Json(op), _) => op.call(args),
             (Function::Ambient(call @ crate::AmbientCall::SetConfig), _) => {
                 ambient.call(call, args)

@@ -135,7 +135,7 @@ pub(super) fn first_token(pattern: &str) -> Option<&str> {
 }
 
 /// Each element of a regular expression, with all that follows it.
-fn tokens(mut pattern: &str) -> impl Iterator<Item = (&str, &str)> {
+pub(super) fn tokens(mut pattern: &str) -> impl Iterator<Item = (&str, &str)> {
     std::iter::from_fn(move || {
         let token = first_token(pattern)?;
         pattern = &pattern[token.len()..];

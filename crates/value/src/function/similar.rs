@@ -5,7 +5,7 @@
 //! the first match that it finds, so it chooses only where that is the right one.
 
 use super::middle::middle;
-use super::regex::{Regex, lazily};
+use super::regex::{Regex, lazily, tokens};
 use crate::{SqlError, SqlResult, SqlState, meter};
 
 pub(super) fn extract<'t>(
@@ -18,6 +18,7 @@ pub(super) fn extract<'t>(
         parts.insert(0, String::new());
     }
     parts.resize(3, String::new());
+    crate::accidents::check_balanced(parts.iter().flat_map(|part| tokens(part).map(|it| it.0)))?;
     let whole = Regex::get(&format!("^(?:{})$", parts.join(")(?:")), false)?;
     if !whole.over(text)?.is_match(text) {
         return Ok(None);

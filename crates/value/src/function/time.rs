@@ -34,6 +34,7 @@ impl TimeOp {
     }
 
     pub(crate) fn call(self, args: &[Value]) -> SqlResult<Value> {
+        crate::accidents::check_time_call(self, args)?;
         Ok(match (self, args) {
             (Add, [a, b]) => add(a, b)?,
             (Subtract, [a, Value::Int(days)]) => add(a, &Value::Int(-days))?,

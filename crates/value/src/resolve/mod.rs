@@ -6,6 +6,7 @@ mod overloads;
 pub mod postgres;
 
 use self::overloads::Recipe;
+pub use self::overloads::computed_names;
 use self::postgres::Kind;
 use crate::{
     AmbientCall, CatalogCall, Expr, Function, SqlError, SqlResult, SqlState, Type, Value,

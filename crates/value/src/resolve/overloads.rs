@@ -4,6 +4,8 @@
 
 mod catalog;
 
+use std::collections::BTreeSet;
+
 use super::{Coercion, Signature};
 use crate::Type::*;
 use crate::function::{ArrayOp, JsonOp, MathOp, PatternOp, TemplateOp, TextOp, TimeOp};
@@ -136,40 +138,67 @@ struct Table<'a> {
     name: &'a str,
     args: &'a [Type],
     found: Vec<Signature>,
+    /// If asked for, every name that is offered for such arguments and asks nothing of the session.
+    listed: Option<BTreeSet<String>>,
 }
 
 pub fn operators(name: &str, args: &[Type]) -> Vec<Signature> {
-    let mut table = Table { name, args, found: Vec::new() };
+    let mut table = Table { name, args, found: Vec::new(), listed: None };
     if let Some(comparison) = Comparison::from_symbol(name) {
         table.comparisons(comparison);
     } else {
-        table.number_operators();
-        table.text_operators();
-        table.time_operators();
-        table.array_operators();
-        table.json_operators();
-        table.inet_operators();
+        table.other_operators();
     }
     table.found
 }
 
 pub fn functions(name: &str, args: &[Type]) -> Vec<Signature> {
-    let mut table = Table { name, args, found: Vec::new() };
-    table.number_functions();
-    table.text_functions();
-    table.time_functions();
-    table.array_functions();
-    table.json_functions();
-    table.inet_functions();
+    let mut table = Table { name, args, found: Vec::new(), listed: None };
+    table.value_functions();
     table.session_functions();
     table.catalog_functions();
     table.found
 }
 
+/// The functions and operators whose results follow from their arguments, other than comparisons.
+pub fn computed_names() -> BTreeSet<String> {
+    // Some are offered only for certain arguments.
+    let offered = |args| {
+        let mut table = Table { name: "", args, found: Vec::new(), listed: Some(BTreeSet::new()) };
+        table.other_operators();
+        table.value_functions();
+        table.listed
+    };
+    [&[Text][..], &[TEXTS], &[Inet]].into_iter().filter_map(offered).flatten().collect()
+}
+
 impl Table<'_> {
+    fn other_operators(&mut self) {
+        self.number_operators();
+        self.text_operators();
+        self.time_operators();
+        self.array_operators();
+        self.json_operators();
+        self.inet_operators();
+    }
+
+    fn value_functions(&mut self) {
+        self.number_functions();
+        self.text_functions();
+        self.time_functions();
+        self.array_functions();
+        self.json_functions();
+        self.inet_functions();
+    }
+
     /// `names` are separated by spaces.
     fn add(&mut self, names: &str, args: &[Type], result: Type, recipe: impl Into<Recipe>) {
-        if args.len() == self.args.len() && names.split(' ').any(|name| name == self.name) {
+        if let Some(listed) = &mut self.listed {
+            use Recipe::{Call, Converted};
+            if !matches!(recipe.into(), Call(Function::Ambient(_)) | Converted(Function::Ambient(_), _)) {
+                listed.extend(names.split(' ').map(String::from));
+            }
+        } else if args.len() == self.args.len() && names.split(' ').any(|name| name == self.name) {
             let returns_set = matches!(
                 self.name,
                 "generate_series" | "generate_subscripts" | "pg_partition_ancestors" | "unnest"

@@ -121,11 +121,11 @@ pub fn read(bytes: &[u8], ty: Type) -> SqlResult<Value> {
         },
         Type::Interval => {
             let mut bytes = &exact::<16>(bytes, ty)?[..];
-            Value::Interval(Interval {
+            Value::Interval(crate::accidents::check_finite(Interval {
                 micros: bytes.get_i64(),
                 days: bytes.get_i32(),
                 months: bytes.get_i32(),
-            })
+            })?)
         }
         Type::Char if bytes == [0] => "".into(),
         Type::Jsonb => super::parse(

@@ -4,15 +4,17 @@ use std::num::IntErrorKind;
 
 use crate::datetime::text as datetime;
 use crate::inet::Inet;
-use crate::{SqlError, SqlResult, SqlState, Type, Value, cast, earlier, json, meter};
+use crate::{accidents, SqlError, SqlResult, SqlState, Type, Value, cast, earlier, json, meter};
 
 const NAME_BYTES: usize = 63;
 
 /// Reads the text format.
 pub fn parse(text: &str, ty: Type) -> SqlResult<Value> {
     let invalid = || SqlError::invalid_text(ty, text);
+    let plainly = |value| accidents::check_spelling(text, ty).map(|()| value);
     Ok(match ty {
-        Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => integer(text, ty)?,
+        Type::Int2 | Type::Int4 | Type::Int8 => integer(text, ty)?,
+        Type::Oid => integer(text, ty).and_then(plainly)?,
         Type::Reg(_) | Type::Int2Vector => {
             return Err(SqlError::unsupported(format_args!("a value of type {ty}")));
         }
@@ -24,7 +26,7 @@ pub fn parse(text: &str, ty: Type) -> SqlResult<Value> {
         Type::Bool => boolean(text).ok_or_else(invalid)?.into(),
         Type::Float4 | Type::Float8 => Value::float(float(text, ty)?),
         Type::Numeric => Value::Numeric(meter::spend(0).and_then(|()| text.parse())?),
-        Type::Bytea => Value::Bytes(bytea(text)?.into()),
+        Type::Bytea => plainly(Value::Bytes(bytea(text)?.into()))?,
         Type::Date => Value::Date(datetime::parse_date(text)?),
         Type::Time => Value::Time(datetime::parse_time(text)?),
         Type::Timestamp | Type::Timestamptz => {
