@@ -6,7 +6,7 @@ use bytes::BufMut;
 
 use super::{Civil, HOUR, MINUTE, SECOND, Unit};
 use crate::value::{DAY, UNIX_TO_POSTGRES};
-use crate::{accidents, Interval, SqlError, SqlResult, SqlState, Type, earlier};
+use crate::{accidents, Interval, Rules, SqlError, SqlResult, SqlState, Type, earlier};
 
 fn write_padded(out: &mut impl BufMut, number: u64, width: usize) {
     let mut buffer = itoa::Buffer::new();
@@ -315,7 +315,7 @@ pub fn parse_interval(text: &str) -> SqlResult<Interval> {
     };
     let has_room =
         |[_, days, micros]: [i128; 3]| i32::try_from(days).is_ok() && i64::try_from(micros).is_ok();
-    if parts.is_some_and(|parts| !is_in_range || !has_room(parts)) {
+    if parts.is_some_and(|parts| !is_in_range || !has_room(parts)) || has_huge_field(text) {
         let message = format!("interval field value out of range: \"{text}\"");
         return Err(SqlError::new(SqlState(*b"22015"), message));
     }
@@ -324,11 +324,43 @@ pub fn parse_interval(text: &str) -> SqlResult<Interval> {
     Interval::from_parts(parts)
 }
 
+/// Whether a whole number in an interval is more than its field can hold, whatever the others add.
+fn has_huge_field(text: &str) -> bool {
+    let (lower, is_iso) = (text.to_ascii_lowercase(), text.starts_with('P'));
+    let mut cursor = Cursor(&lower);
+    let mut is_in_time = false;
+    while Rules::V9.hold() && !cursor.0.is_empty() {
+        let before = cursor.take(|c| !c.is_ascii_digit());
+        is_in_time |= is_iso && before.contains('t');
+        let whole = cursor.digits().bytes().fold(0_i128, |whole, digit| {
+            whole.saturating_mul(10).saturating_add((digit - b'0').into())
+        });
+        let mut rest = Cursor(cursor.0);
+        let word = rest.fraction().map(|_| rest.skip_spaces().take(|c| c.is_ascii_alphabetic()));
+        let unit = word.filter(|_| !is_iso).and_then(Unit::from_name);
+        let most = match unit {
+            Some(Unit::Time(micros)) => i64::MAX / micros,
+            _ if cursor.0.starts_with(':') => i64::MAX / HOUR,
+            None if is_in_time || !is_iso && !cursor.0.starts_with('-') => i64::MAX / SECOND,
+            _ => i64::from(i32::MAX) + i64::from(before.contains('-')),
+        };
+        if !before.ends_with('.') && whole > most.into() {
+            return true;
+        }
+    }
+    false
+}
+
 impl Cursor<'_> {
-    /// So many of the unit that `unit` reads after the number.
-    fn amount(&mut self, unit: impl FnOnce(&mut Self) -> Option<Unit>) -> Option<[i128; 3]> {
-        let whole: i64 = if self.0.starts_with('.') { 0 } else { self.digits().parse().ok()? };
-        let fraction = self.fraction()?;
+    /// So many of the unit that `unit` reads after the number. In ISO 8601's form that `is_float`.
+    fn amount(&mut self, is_float: bool, unit: impl FnOnce(&mut Self) -> Option<Unit>) -> Option<[i128; 3]> {
+        let start = self.0;
+        let mut whole: i64 = if self.0.starts_with('.') { 0 } else { self.digits().parse().ok()? };
+        let mut fraction = self.fraction()?;
+        if is_float && Rules::V9.hold() {
+            let number: f64 = start[..start.len() - self.0.len()].parse().ok()?;
+            (whole, fraction) = (number as i64, number.fract());
+        }
         Some(quantity(whole.into(), fraction, unit(self)?))
     }
 }
@@ -360,7 +392,7 @@ fn worded_parts(text: &str, is_in_range: &mut bool) -> Option<[i128; 3]> {
             *is_in_range &= months < 12;
             [(is_whole || months >= 12).then_some(years * 12 + months)?.into(), 0, 0]
         } else {
-            cursor.amount(|cursor| {
+            cursor.amount(false, |cursor| {
                 let unit = match cursor.skip_spaces().take(|c| c.is_ascii_alphabetic()) {
                     "" if cursor.0.is_empty() => Unit::Time(SECOND),
                     "" if Cursor(cursor.0.trim_start_matches(['+', '-'])).at_clock() => Unit::Day,
@@ -413,7 +445,7 @@ fn iso_half(
     let mut in_turn = units[..3].iter().map(|(_, unit)| *unit);
     while !cursor.0.is_empty() {
         let sign = if cursor.eat("-") { -1 } else { 1 };
-        let parts = cursor.amount(|cursor| match has_letters {
+        let parts = cursor.amount(true, |cursor| match has_letters {
             true => units.iter().find(|(letter, _)| cursor.eat(letter)).map(|(_, unit)| *unit),
             false => in_turn.next().filter(|_| cursor.0.is_empty() || cursor.eat(separator)),
         });

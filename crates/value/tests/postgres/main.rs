@@ -191,6 +191,23 @@ async fn literals_and_casts() {
 }
 
 #[tokio::test]
+async fn intervals_with_very_many_digits() {
+    let wholes = [9, 10, 11, 13, 16, 19, 20, 40].map(|digits| "9".repeat(digits));
+    let fractions = [7, 15, 17, 40, 300].map(|digits| format!("7.{}", "3".repeat(digits)));
+    let others = ["2147483648", "9999999999.999999", "0000000000000000000000001"].map(String::from);
+    let forms = "#|# us|# ms|# s|-# min|# hours|# days|-# days|# weeks|# mons|# years|# decades|#:00|#-1|\
+        # hours -# mins|P#Y|P#M|P-#D|P#W|PT#H|PT#M|PT#S";
+    let mut cases = Cases::default();
+    for number in wholes.iter().chain(&fractions).chain(&others) {
+        for text in forms.split('|').map(|form| form.replace('#', number)) {
+            let ours = wire::parse(&text, Type::Interval).map(Expr::Const);
+            cases.add(literal(&text, Type::Interval), Type::Interval, ours);
+        }
+    }
+    cases.check().await;
+}
+
+#[tokio::test]
 async fn operators() {
     let mut cases = Cases::default();
     for name in PREFIX_OPERATORS.split(' ') {
