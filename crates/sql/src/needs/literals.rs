@@ -44,7 +44,7 @@ impl Notes {
     pub fn modifier(&mut self, ty: Type, numbers: &[i32]) {
         use Type::{Interval, Numeric, Time, Timestamp, Timestamptz};
         match (ty.element().unwrap_or(ty), numbers) {
-            (Time | Timestamp | Timestamptz | Interval, [.., 7..]) => self.add(Feature::ReducedPrecision),
+            (Time | Timestamp | Timestamptz | Interval, [.., 7..=i32::MAX]) => self.add(Feature::ReducedPrecision),
             (Numeric, &[precision, scale]) if !(0..=precision).contains(&scale) => {
                 self.add(Feature::OuterScale);
             }
