@@ -8,7 +8,9 @@
 
 use std::collections::BTreeSet;
 
-use tributary_schema::{Aggregate, AggregateFunction, Attribute, Catalog, Collation, Rel, Upstream};
+use tributary_schema::{
+    Aggregate, AggregateFunction, Attribute, Catalog, Collation, Rel, Upstream,
+};
 use tributary_sql::Needs;
 use tributary_value::planning::{self, Limits};
 use tributary_value::{ArrayOp, Comparison, Expr, Function, PatternOp, TextOp, Type, Zone};
@@ -365,4 +367,47 @@ impl<'a> Tracer<'a> {
 
 fn combine<'a>(traces: impl IntoIterator<Item = Trace<'a>>) -> Checked<Trace<'a>> {
     traces.into_iter().try_fold(Trace::default(), |all, trace| Ok(all.with(trace.operand()?)))
+}
+
+#[cfg(test)]
+mod tests {
+    use tributary_schema::{Relation, Wanted};
+
+    use super::*;
+    use crate::catalog::{Findings, begin, reconcile};
+    use crate::survey::Survey;
+
+    fn survey(release: u32) -> Survey {
+        let (name, base) = ("n".into(), Type::Numeric.oid());
+        let attributes =
+            vec![Attribute { number: 1, name, base, modifier: -1, ..Default::default() }];
+        let (name, key, membership) = ("t".into(), vec![1], Some(1));
+        let table =
+            Relation { name, key, membership, attributes, last_number: 1, ..Default::default() };
+        Survey { release, relations: [("t".into(), table)].into(), ..Default::default() }
+    }
+
+    #[test]
+    fn caches_come_and_go_as_postgresql_is_upgraded() {
+        let server = tributary_upstream::parse_url("postgres://app@127.0.0.1/app").unwrap();
+        let mut catalog = begin(&Catalog::default(), server);
+        for (name, sql) in [
+            ("plain", "SELECT n + 1 FROM t"),
+            ("power", "SELECT n FROM t WHERE n ^ 2 > 1"),
+            ("unnamed", "SELECT n FROM (TABLE t)"),
+        ] {
+            let wanted = Wanted { sql: sql.into(), tables: ["t".into()].into(), problem: None };
+            crate::upstream_mut(&mut catalog).unwrap().caches.insert(name.into(), wanted);
+        }
+        catalog = reconcile(&catalog, &survey(15), &Findings::default()).unwrap();
+        let copied = [(catalog.table_named("t").unwrap().id, 1)].into();
+        let findings = Findings { copied, ..Default::default() };
+        for (release, in_use) in [(15, "plain power"), (18, "plain unnamed"), (19, "plain")] {
+            catalog = reconcile(&catalog, &survey(release), &findings).unwrap();
+            let names = Vec::from_iter(catalog.caches.values().map(|cache| &*cache.name));
+            assert_eq!(names.join(" "), in_use);
+        }
+        let problem = crate::upstream_of(&catalog).unwrap().caches["power"].problem.as_deref();
+        assert!(problem.unwrap().ends_with("this release is not known"));
+    }
 }

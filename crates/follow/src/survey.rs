@@ -31,7 +31,7 @@ pub struct Probe {
     pub fingerprint: String,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 pub struct Survey {
     pub release: u32,
     pub collation: Collation,

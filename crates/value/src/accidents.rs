@@ -29,6 +29,8 @@ pub(crate) fn check_spelling(text: &str, ty: Type) -> SqlResult<()> {
         }),
         Type::Interval if text.starts_with('P') => false,
         Type::Interval => is_odd_interval(&text.to_ascii_lowercase()),
+        // PostgreSQL takes the date before a time of day only if a space follows it.
+        Type::Time if text.split(':').next().is_some_and(|it| it.contains(['t', 'T'])) => true,
         _ => is_odd_moment(text.trim_ascii().as_bytes()),
     };
     refuse_if(is_accident, || format!("writing a value of type {ty} as \"{text:.100}\""))
@@ -57,12 +59,14 @@ fn is_odd_interval(text: &str) -> bool {
     let numbers = text.split(|c: char| !c.is_ascii_digit() && c != '.').filter(|it| !it.is_empty());
     let last_before_ago = text.trim_ascii_end().strip_suffix("ago").map(str::trim_ascii_end);
     text.len() > LONGEST_INTERVAL
+        || text.contains("ss")
         || fields().any(is_odd_field)
         || fields().zip(fields().skip(1)).any(|(a, b)| matches!(a, "+" | "-") && b.starts_with('.'))
         || after_clock.into_iter().any(|field| field.contains('.'))
         || text.contains('.') && numbers.clone().count() > 1 && words.any(is_under_a_second)
         || numbers.into_iter().any(|it| it.ends_with('.') || it.contains(".9999999999999999"))
-        || last_before_ago.is_some_and(|it| it.ends_with(|c: char| c.is_ascii_digit()) && !it.contains(':'))
+        || last_before_ago
+            .is_some_and(|it| it.ends_with(|c: char| c.is_ascii_digit()) && !it.contains(':'))
 }
 
 fn is_odd_field(field: &str) -> bool {
@@ -77,7 +81,8 @@ fn is_odd_field(field: &str) -> bool {
     let mut pairs = unsigned.bytes().zip(unsigned.bytes().skip(1));
     field != unsigned && unsigned.starts_with('.')
         || unsigned.contains(':') && (has_letter || unsigned.matches('.').count() > 1)
-        || unsigned.contains(':') && unsigned.find('.').is_some_and(|at| Some(at) < unsigned.rfind(':'))
+        || unsigned.contains(':')
+            && unsigned.find('.').is_some_and(|at| Some(at) < unsigned.rfind(':'))
         || pairs.any(|(a, b)| a.is_ascii_alphabetic() && b == b'.')
         || has_letter && inner.any(|word| !matches!(word, "" | "y" | "mon" | "d" | "h" | "m" | "s"))
 }

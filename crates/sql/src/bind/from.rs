@@ -9,9 +9,9 @@ use super::subquery::joined_once;
 use super::types::Typed;
 use super::{Binder, Mention, check_depth, rel_size};
 use crate::ast::{self, N, Node, pg, required};
-use crate::{Feature, build};
 use crate::error::{At, bail, refuse, unsupported};
 use crate::reference::shift;
+use crate::{Feature, build};
 
 /// A relation, and the names of its columns.
 pub(super) struct Named {

@@ -7,12 +7,10 @@ use tributary_value::{Expr, Type, Value};
 use super::literals::may_be;
 use super::{Feature, Notes};
 
-pub const SURVEYED_OPERATORS: &str =
-    "= <> < <= > >= + - * / % ^ @ & | # ~ << >> <<= >>= || ~~ !~~ ~~* !~~* !~ ~* !~* ^@ @> <@ && \
+pub const SURVEYED_OPERATORS: &str = "= <> < <= > >= + - * / % ^ @ & | # ~ << >> <<= >>= || ~~ !~~ ~~* !~~* !~ ~* !~* ^@ @> <@ && \
      -> ->> #> #>> ? ?| ?&";
 
-pub const SURVEYED_FUNCTIONS: &str =
-    "abs age array_agg array_append array_cat array_length array_lower array_position array_prepend \
+pub const SURVEYED_FUNCTIONS: &str = "abs age array_agg array_append array_cat array_length array_lower array_position array_prepend \
      array_remove array_to_json array_to_string array_upper ascii avg bool_and bool_or btrim \
      cardinality ceil ceiling char_length character_length chr concat concat_ws count date_part \
      date_trunc decode encode every exp extract family floor format generate_series host initcap \
@@ -33,7 +31,9 @@ fn is_loose(name: &str, given: &[Type]) -> bool {
     use Type::{Char, Name, Unknown};
     match (name, given) {
         ("||" | "concat_ws", [_]) | ("-", [Unknown, Unknown]) => true,
-        ("trunc" | "unnest", [Unknown]) | ("to_char", [Unknown, _]) | ("date_trunc", [_, Unknown]) => true,
+        ("trunc" | "unnest", [Unknown])
+        | ("to_char", [Unknown, _])
+        | ("date_trunc", [_, Unknown]) => true,
         ("||", _) => given.contains(&Char),
         ("nullif", [a, b]) if a != b && given.contains(&Name) => !given.contains(&Unknown),
         (_, [a, b]) => is_comparison(name) && a.element().and(b.element()).is_some() && a != b,

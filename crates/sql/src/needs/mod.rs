@@ -16,7 +16,6 @@ use std::collections::BTreeSet;
 use tributary_schema::Query;
 use tributary_value::Type;
 
-
 pub use self::calls::{SURVEYED_FUNCTIONS, SURVEYED_OPERATORS};
 pub use self::feature::Feature;
 

@@ -48,7 +48,9 @@ fn is_long(name: &str) -> bool {
 
 /// Whether the label that ends the entry of a select list at the start of `tokens` is a keyword with no `AS`.
 fn is_bare_keyword(text: &str, tokens: &[ScanToken]) -> bool {
-    use Token::{As, Ascii40, Ascii41, Ascii44, Ascii46, Ascii91, Ascii93, Except, Fetch, For, From};
+    use Token::{
+        As, Ascii40, Ascii41, Ascii44, Ascii46, Ascii91, Ascii93, Except, Fetch, For, From,
+    };
     use Token::{GroupP, Having, Intersect, Into, Limit, Offset, Order, Union, Where, Window};
     let (mut depth, mut last, mut earlier) = (0, None::<&ScanToken>, None);
     for token in tokens {
@@ -61,7 +63,9 @@ fn is_bare_keyword(text: &str, tokens: &[ScanToken]) -> bool {
             (_, Some(Ascii46)) => {}
             (From, Some(Token::Distinct)) if matches!(earlier, Some(Token::Is | Token::Not)) => {}
             (As, _) => return false,
-            (Ascii44 | From | Where | GroupP | Having | Window | Order | Limit | Offset, _) => break,
+            (Ascii44 | From | Where | GroupP | Having | Window | Order | Limit | Offset, _) => {
+                break;
+            }
             (Fetch | For | Into | Union | Intersect | Except, _) => break,
             _ => {}
         }

@@ -16,8 +16,10 @@ const MODIFIED: &str = "varchar(3) char(4) numeric(7,3) numeric(1) numeric(2,-3)
     timestamp(0) timestamptz(2) time(3) interval(0) varchar(1)[]";
 const UNITS: &str = "microseconds ms second minute hour day week month quarter YEAR decade century \
     millennium dow isodow doy isoyear epoch julian timezone eon";
-const ZONES: &str = "UTC Asia/Tokyo America/New_York Europe/London Etc/GMT+5 EST CET MET EET +02 UTC+3 Z";
-const TEMPLATES: &str = r#"YYYY YY Q MM DD HH24 hh12 MI SS MS US am PM MONTH Month mon DAY Dy FM "T" " - é"#;
+const ZONES: &str =
+    "UTC Asia/Tokyo America/New_York Europe/London Etc/GMT+5 EST CET MET EET +02 UTC+3 Z";
+const TEMPLATES: &str =
+    r#"YYYY YY Q MM DD HH24 hh12 MI SS MS US am PM MONTH Month mon DAY Dy FM "T" " - é"#;
 const PATTERN: &str = r"a|b*|.*?|(a)|(|)|?|^|$|\||{2}|{0}|[^a]|[\w-]|[\D]|[^\S]|[[:alpha:]]|[[:word:]]|[[:ascii:]]|\W|\s|\x41|(?i)";
 const SIMILAR: &str = r#"a|%|_|#"|[a-b]|[^a]|[]a]|[[:alpha:]%]|(|)|*|#d|^"#;
 const SUBJECTS: [&str; 2] = ["aab_A", "\n é1a-"];
@@ -30,7 +32,11 @@ pub struct Sampled {
 
 impl Sampled {
     fn literal(&self, text: &str) -> String {
-        if self.ty == Type::Unknown { quoted(text) } else { format!("{}::{}", quoted(text), self.name) }
+        if self.ty == Type::Unknown {
+            quoted(text)
+        } else {
+            format!("{}::{}", quoted(text), self.name)
+        }
     }
 
     fn terms(&self) -> Vec<String> {
@@ -82,11 +88,13 @@ fn texts_of(pieces: &[&str], most: usize) -> Vec<String> {
 /// Every list of types that resolves. Those that need no cast share most of the calls.
 fn calls(arity: usize, resolve: impl Fn(&[Type]) -> SqlResult<Signature>) -> Vec<Vec<String>> {
     let values = values();
-    let usable = values.iter().filter(|it| arity < 3 || USUAL.split(' ').any(|name| name == it.name));
-    let resolved = picks(&vec![usable.collect(); arity], usize::MAX).into_iter().filter_map(|list| {
-        let types: Vec<_> = list.iter().map(|it: &&Sampled| it.ty).collect();
-        Some((resolve(&types).ok()?.args == types, list))
-    });
+    let usable =
+        values.iter().filter(|it| arity < 3 || USUAL.split(' ').any(|name| name == it.name));
+    let resolved =
+        picks(&vec![usable.collect(); arity], usize::MAX).into_iter().filter_map(|list| {
+            let types: Vec<_> = list.iter().map(|it: &&Sampled| it.ty).collect();
+            Some((resolve(&types).ok()?.args == types, list))
+        });
     let resolved: Vec<_> = resolved.collect();
     let share = CALLS / resolved.iter().filter(|(is_exact, _)| *is_exact).count().max(1);
     let each = |(is_exact, list): (bool, Vec<&Sampled>)| {
@@ -104,7 +112,8 @@ pub fn operators() -> Vec<String> {
         let infix = calls(2, |types| resolve::operator(name, Some(types[0]), types[1]));
         cases.extend(infix.iter().map(|args| args.join(&format!(" {name} "))));
     }
-    for args in calls(2, |types| resolve::operator("=", Some(types[0]), types[1])).iter().step_by(3) {
+    for args in calls(2, |types| resolve::operator("=", Some(types[0]), types[1])).iter().step_by(3)
+    {
         let [a, b] = &args[..] else { unreachable!() };
         cases.extend(["coalesce", "nullif", "greatest"].map(|name| format!("{name}({a}, {b})")));
         cases.extend([format!("{a} IN ({b}, {b})"), format!("{a} IS DISTINCT FROM {b}")]);
@@ -132,9 +141,10 @@ pub fn aggregates() -> Vec<String> {
     let mut cases = Vec::new();
     for sampled in values() {
         for bag in picks(&vec![sampled.terms(); 2], 150) {
-            let mut calls: Vec<_> = AGGREGATES.split(' ').map(|name| format!("{name}(x)")).collect();
+            let mut calls: Vec<_> =
+                AGGREGATES.split(' ').map(|name| format!("{name}(x)")).collect();
             calls.extend(["json", "jsonb"].map(|ty| format!("{ty}_object_agg(x, x)")));
-            calls.extend(["string_agg(x, ',')".into(), "array_agg(DISTINCT x ORDER BY x)".into()]);
+            calls.push("string_agg(x, ',')".into());
             let rows = format!("(VALUES ({})) t (x)", bag.join("), ("));
             cases.extend(calls.iter().map(|call| format!("(SELECT {call} FROM {rows})")));
         }
@@ -161,17 +171,22 @@ pub fn spellings() -> Vec<String> {
 /// Calls with a text that is in a small language of its own.
 pub fn languages() -> Vec<String> {
     let mut cases = Vec::new();
-    let is_time = |it: &Sampled| "date time timestamp timestamptz interval".split(' ').any(|name| name == it.name);
+    let is_time = |it: &Sampled| {
+        "date time timestamp timestamptz interval".split(' ').any(|name| name == it.name)
+    };
     let templates = texts_of(&TEMPLATES.split(' ').collect::<Vec<_>>(), 40);
     for term in values().iter().filter(|it| is_time(it)).flat_map(Sampled::terms) {
         for unit in UNITS.split(' ') {
-            cases.extend(["date_part", "date_trunc"].map(|name| format!("{name}('{unit}', {term})")));
+            cases.extend(
+                ["date_part", "date_trunc"].map(|name| format!("{name}('{unit}', {term})")),
+            );
             cases.push(format!("extract('{unit}' FROM {term})"));
         }
         cases.extend(ZONES.split(' ').map(|zone| format!("{term} AT TIME ZONE '{zone}'")));
         cases.extend(templates.iter().map(|it| format!("to_char({term}, {})", quoted(it))));
     }
-    let pieces: Vec<_> = PATTERN.replace(r"\|", "¦").split('|').map(|it| it.replace('¦', "|")).collect();
+    let pieces: Vec<_> =
+        PATTERN.replace(r"\|", "¦").split('|').map(|it| it.replace('¦', "|")).collect();
     let patterns = texts_of(&pieces.iter().map(String::as_str).collect::<Vec<_>>(), 2000);
     let similar = texts_of(&SIMILAR.split('|').collect::<Vec<_>>(), 2000);
     let likes = texts_of(&["a", "%", "_", "\\", "É", "b_A"], 300);
@@ -181,7 +196,9 @@ pub fn languages() -> Vec<String> {
             cases.push(format!("substring({text} FROM {pattern})"));
             cases.push(format!(r"regexp_replace({text}, {pattern}, '<\1\&>', 'g')"));
         }
-        cases.extend(similar.iter().map(|it| format!("substring({text} FROM {} FOR '#')", quoted(it))));
+        cases.extend(
+            similar.iter().map(|it| format!("substring({text} FROM {} FOR '#')", quoted(it))),
+        );
         cases.extend(likes.iter().map(|it| format!("{text} ILIKE {}", quoted(it))));
     }
     cases

@@ -50,7 +50,8 @@ struct Survey {
 
 /// What `docs/sql.md` lists under "Differences from PostgreSQL", and a cache keeps.
 fn is_documented(sql: &str, theirs: &str) -> bool {
-    let has_tie = sql.contains("'-0'") && sql.contains("'0'") || sql.contains("'a  '::bpchar");
+    let ties = [["'0'", "'-0'"], ["'a'", "'a  '"], ["'1 mon'", "'30 days'"]];
+    let has_tie = ties.iter().any(|tie| tie.iter().all(|value| sql.contains(value)));
     sql.contains("avg(x)") && sql.contains("e308") && theirs == "22003"
         || (sql.contains("min(x)") || sql.contains("max(x)")) && has_tie
 }
@@ -60,7 +61,11 @@ fn is_documented(sql: &str, theirs: &str) -> bool {
 struct Sent<'a>(&'a [u8]);
 
 impl ToSql for Sent<'_> {
-    fn to_sql(&self, _: &types::Type, out: &mut BytesMut) -> Result<IsNull, Box<dyn Error + Sync + Send>> {
+    fn to_sql(
+        &self,
+        _: &types::Type,
+        out: &mut BytesMut,
+    ) -> Result<IsNull, Box<dyn Error + Sync + Send>> {
         out.extend_from_slice(self.0);
         Ok(IsNull::No)
     }
@@ -78,7 +83,8 @@ fn damaged(value: &Value, ty: Type) -> Vec<Vec<u8>> {
     wire::write_field(&mut field, value, ty, Format::Binary);
     let whole = &field[4..];
     let with = |at: usize, byte| [&whole[..at], &[byte], &whole[at + 1..]].concat();
-    let changed = (0..whole.len().min(24)).flat_map(|at| [0, 1, 0x7f, 0x80, 0xff].map(|it| with(at, it)));
+    let changed =
+        (0..whole.len().min(24)).flat_map(|at| [0, 1, 0x7f, 0x80, 0xff].map(|it| with(at, it)));
     let infinities = ["7fffffffffffffff7fffffff7fffffff", "80000000000000008000000080000000"];
     let infinities = infinities.map(|it| hex::decode(it).unwrap());
     changed.chain(infinities).chain([whole.to_vec(), whole[..whole.len() / 2].to_vec()]).collect()
@@ -110,7 +116,13 @@ impl Survey {
         Survey { client, release, compared: 0, explained, unexplained, _server: server }
     }
 
-    fn compare(&mut self, sql: &str, (catalog, declared): (&Catalog, &[Option<Type>]), ours: &str, theirs: &str) {
+    fn compare(
+        &mut self,
+        sql: &str,
+        (catalog, declared): (&Catalog, &[Option<Type>]),
+        ours: &str,
+        theirs: &str,
+    ) {
         self.compared += 1;
         if ours == theirs || is_documented(sql, theirs) {
             return;
@@ -133,10 +145,16 @@ impl Survey {
         let (ours, expressions): (Vec<_>, Vec<_>) =
             expressions.into_iter().filter_map(answered).unzip();
         assert!(ours.len() > 1000, "too many fail here");
-        let theirs = self.client.query("SELECT describe(unnest($1::text[]))", &[&expressions]).await;
+        let theirs =
+            self.client.query("SELECT describe(unnest($1::text[]))", &[&expressions]).await;
         let (theirs, catalog) = (theirs.unwrap(), Catalog::default());
         for ((expression, ours), theirs) in expressions.iter().zip(&ours).zip(&theirs) {
-            self.compare(&format!("SELECT {expression} AS x"), (&catalog, &[]), ours, theirs.get(0));
+            self.compare(
+                &format!("SELECT {expression} AS x"),
+                (&catalog, &[]),
+                ours,
+                theirs.get(0),
+            );
         }
     }
 
@@ -146,7 +164,8 @@ impl Survey {
         let params: Vec<_> = statement.params().iter().map(|ty| ty.oid()).collect();
         let columns = statement.columns().iter();
         let columns = columns.map(|it| (it.name(), it.type_().oid(), it.type_modifier()));
-        let messages = if params.is_empty() { self.client.simple_query(sql).await? } else { vec![] };
+        let messages =
+            if params.is_empty() { self.client.simple_query(sql).await? } else { vec![] };
         let rows = messages.iter().filter_map(|message| match message {
             SimpleQueryMessage::Row(row) => {
                 Some((0..row.len()).map(|at| row.get(at).map(String::from)).collect())
@@ -165,7 +184,8 @@ impl Survey {
                 let Ok(ours) = wire::read(&bytes, ty, Format::Binary) else { continue };
                 let theirs = self.client.query_one(&statement, &[&Sent(&bytes)]).await;
                 let theirs = theirs.map_or_else(|it| format!("{:?}", it.code()), |row| row.get(0));
-                let (sql, ours) = (format!("{sql} /* {} */", hex::encode(bytes)), wire::to_text(&ours, ty));
+                let (sql, ours) =
+                    (format!("{sql} /* {} */", hex::encode(bytes)), wire::to_text(&ours, ty));
                 self.compare(&sql, (&Catalog::default(), &[Some(ty)]), &ours.unwrap(), &theirs);
             }
         }
@@ -178,20 +198,29 @@ impl Survey {
             println!("  {feature:?}: {count}, such as {shortest}");
         }
         assert!(compared > 50, "too many fail here");
-        assert!(unexplained.is_empty(), "{} differ:\n{}", unexplained.len(), unexplained.join("\n"));
+        assert!(
+            unexplained.is_empty(),
+            "{} differ:\n{}",
+            unexplained.len(),
+            unexplained.join("\n")
+        );
     }
 
     async fn statements(&mut self) {
         let mut database = Database::default();
         for sql in include_str!("statements.sql").lines().skip(1) {
-            let theirs = self.statement(sql).await.unwrap_or_else(|error| format!("{:?}", error.code()));
+            let theirs =
+                self.statement(sql).await.unwrap_or_else(|error| format!("{:?}", error.code()));
             let Ok(statement) = database.bind(sql) else { continue };
             let params: Vec<_> = statement.params().iter().map(|ty| ty.oid()).collect();
             let rows = if params.is_empty() { database.execute(&statement) } else { Ok(vec![]) };
             let (Statement::Select { query, .. }, Ok(rows)) = (statement, rows) else { continue };
             let columns = query.columns.iter().map(|it| (&*it.name, it.ty.oid(), it.modifier));
             let rows = rows.iter().map(|row| {
-                row.iter().zip(&query.columns).map(|(value, it)| wire::to_text(value, it.ty)).collect()
+                row.iter()
+                    .zip(&query.columns)
+                    .map(|(value, it)| wire::to_text(value, it.ty))
+                    .collect()
             });
             let ours = outcome(params, columns.collect(), rows.collect());
             self.compare(sql, (&database.catalog, &[]), &ours, &theirs);

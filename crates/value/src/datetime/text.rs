@@ -6,7 +6,7 @@ use bytes::BufMut;
 
 use super::{Civil, HOUR, MINUTE, SECOND, Unit};
 use crate::value::{DAY, UNIX_TO_POSTGRES};
-use crate::{accidents, Interval, Rules, SqlError, SqlResult, SqlState, Type, earlier};
+use crate::{Interval, Rules, SqlError, SqlResult, SqlState, Type, accidents};
 
 fn write_padded(out: &mut impl BufMut, number: u64, width: usize) {
     let mut buffer = itoa::Buffer::new();
@@ -140,10 +140,10 @@ impl<'a> Cursor<'a> {
             return (first.len() == 8).then_some(compact);
         };
         // Three digits there would be a day of the year, and a fourth part is not an offset.
-        let month = Some(self.digits()).filter(|digits| digits.len() != 3 || earlier::apply());
+        let month = Some(self.digits()).filter(|digits| digits.len() != 3 || !Rules::V7.hold());
         let month = month?.parse::<u32>().ok()?;
         let day = (first.len() > 2 && self.eat(separator)).then(|| self.number())??;
-        (separator == "/" || !self.0.starts_with('-') || earlier::apply()).then_some(Civil {
+        (separator == "/" || !self.0.starts_with('-') || !Rules::V7.hold()).then_some(Civil {
             year,
             month: month.into(),
             day,
@@ -181,7 +181,7 @@ impl<'a> Cursor<'a> {
             (number, part()?, part()?)
         };
         let offset = hours * HOUR + minutes * MINUTE + seconds * SECOND;
-        let has_usual_parts = minutes < 60 && seconds < 60 || earlier::apply();
+        let has_usual_parts = minutes < 60 && seconds < 60 || !Rules::V7.hold();
         Some((sign * offset, offset < 16 * HOUR && has_usual_parts))
     }
 }
@@ -353,9 +353,14 @@ fn has_huge_field(text: &str) -> bool {
 
 impl Cursor<'_> {
     /// So many of the unit that `unit` reads after the number. In ISO 8601's form that `is_float`.
-    fn amount(&mut self, is_float: bool, unit: impl FnOnce(&mut Self) -> Option<Unit>) -> Option<[i128; 3]> {
+    fn amount(
+        &mut self,
+        is_float: bool,
+        unit: impl FnOnce(&mut Self) -> Option<Unit>,
+    ) -> Option<[i128; 3]> {
         let start = self.0;
-        let mut whole: i64 = if self.0.starts_with('.') { 0 } else { self.digits().parse().ok()? };
+        let mut whole: i64 =
+            if self.0.starts_with('.') { 0 } else { self.digits().parse().ok()? };
         let mut fraction = self.fraction()?;
         if is_float && Rules::V9.hold() {
             let number: f64 = start[..start.len() - self.0.len()].parse().ok()?;
@@ -388,7 +393,7 @@ fn worded_parts(text: &str, is_in_range: &mut bool) -> Option<[i128; 3]> {
             used.push(Unit::Months(1));
             let (years, months) = (cursor.number()?, cursor.eat("-").then(|| cursor.number())??);
             // Or else a date would pass for years and months, less some seconds.
-            let is_whole = !cursor.0.starts_with('-') || earlier::apply();
+            let is_whole = !cursor.0.starts_with('-') || !Rules::V7.hold();
             *is_in_range &= months < 12;
             [(is_whole || months >= 12).then_some(years * 12 + months)?.into(), 0, 0]
         } else {

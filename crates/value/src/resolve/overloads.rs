@@ -195,7 +195,10 @@ impl Table<'_> {
     fn add(&mut self, names: &str, args: &[Type], result: Type, recipe: impl Into<Recipe>) {
         if let Some(listed) = &mut self.listed {
             use Recipe::{Call, Converted};
-            if !matches!(recipe.into(), Call(Function::Ambient(_)) | Converted(Function::Ambient(_), _)) {
+            if !matches!(
+                recipe.into(),
+                Call(Function::Ambient(_)) | Converted(Function::Ambient(_), _)
+            ) {
                 listed.extend(names.split(' ').map(String::from));
             }
         } else if args.len() == self.args.len() && names.split(' ').any(|name| name == self.name) {

@@ -12,6 +12,7 @@ mod history;
 mod migrations;
 mod operations;
 mod relay;
+mod releases;
 mod roll;
 #[cfg(target_os = "linux")]
 mod silence;
