@@ -20,10 +20,6 @@ fn refuse_if(is_accident: bool, what: impl FnOnce() -> String) -> SqlResult<()> 
 /// For a `text` that has been read as a `ty`.
 pub(crate) fn check_spelling(text: &str, ty: Type) -> SqlResult<()> {
     let is_accident = match ty {
-        // From release 16, that makes it octal.
-        Type::Oid => {
-            matches!(text.trim().trim_start_matches(['+', '-']).as_bytes(), [b'0', _, ..])
-        }
         Type::Bytea => text.strip_prefix("\\x").is_some_and(|digits| {
             digits.split_ascii_whitespace().any(|pairs| !pairs.len().is_multiple_of(2))
         }),

@@ -48,6 +48,7 @@ features! {
     VerticalTab, 17..=LAST, "a vertical tab";
     ExtremeBytes, 18..=LAST, "min or max of a bytea";
     NumericPower, FIRST..=15, "a power of a numeric";
+    DecimalOid, FIRST..=15, "an oid from a text that may begin with 0";
     IntervalQuarter, FIRST..=17, "a field of an interval that may be its quarter";
 }
 

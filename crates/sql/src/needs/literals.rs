@@ -37,6 +37,8 @@ impl Notes {
         };
         let is_escaped = |text: &str| text.contains('\\');
         self.add_if(ty == Type::Interval && may_be(input, is_intricate), Feature::IntervalInput);
+        let is_octal = |text: &str| text.trim().trim_start_matches(['+', '-']).starts_with('0');
+        self.add_if(ty == Type::Oid && may_be(input, is_octal), Feature::DecimalOid);
         self.add_if(ty == Type::Char && may_be(input, is_escaped), Feature::CharInput);
     }
 

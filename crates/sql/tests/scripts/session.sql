@@ -18,9 +18,9 @@ SET tributary.token = 'a;b'; SET LOCAL statement_timeout TO 100; SET search_path
 --> Set { name: "statement_timeout", value: Some("100"), local: true, tag: "SET" }
 --> Set { name: "search_path", value: Some("a, \"B\""), local: false, tag: "SET" }
 --> Set { name: "timezone", value: Some("UTC"), local: false, tag: "SET" }
---> Set { name: "datestyle", value: None, local: false }
+--> Set { name: "datestyle", value: None, local: false, tag: "SET" }
 RESET tributary.token; RESET ALL; SHOW tributary.token; SHOW TRANSACTION ISOLATION LEVEL; SHOW ALL
---> Set { name: "tributary.token", value: None, local: false }
+--> Set { name: "tributary.token", value: None, local: false, tag: "RESET" }
 --> ResetAll
 --> Show { name: "tributary.token" }
 --> Show { name: "transaction_isolation" }

@@ -340,8 +340,10 @@ fn has_huge_field(text: &str) -> bool {
         let unit = word.filter(|_| !is_iso).and_then(Unit::from_name);
         let most = match unit {
             Some(Unit::Time(micros)) => i64::MAX / micros,
+            Some(Unit::Months(months @ 120..)) => i64::from(i32::MAX) / (months / 12),
             _ if cursor.0.starts_with(':') => i64::MAX / HOUR,
-            None if is_in_time || !is_iso && !cursor.0.starts_with('-') => i64::MAX / SECOND,
+            _ if cursor.0.starts_with('-') && !is_iso => i64::from(i32::MAX) / 12,
+            None if is_in_time || !is_iso => i64::MAX / SECOND,
             _ => i64::from(i32::MAX) + i64::from(before.contains('-')),
         };
         if !before.ends_with('.') && whole > most.into() {

@@ -11,10 +11,8 @@ const NAME_BYTES: usize = 63;
 /// Reads the text format.
 pub fn parse(text: &str, ty: Type) -> SqlResult<Value> {
     let invalid = || SqlError::invalid_text(ty, text);
-    let plainly = |value| accidents::check_spelling(text, ty).map(|()| value);
     Ok(match ty {
-        Type::Int2 | Type::Int4 | Type::Int8 => integer(text, ty)?,
-        Type::Oid => integer(text, ty).and_then(plainly)?,
+        Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => integer(text, ty)?,
         Type::Reg(_) | Type::Int2Vector => {
             return Err(SqlError::unsupported(format_args!("a value of type {ty}")));
         }
@@ -26,7 +24,11 @@ pub fn parse(text: &str, ty: Type) -> SqlResult<Value> {
         Type::Bool => boolean(text).ok_or_else(invalid)?.into(),
         Type::Float4 | Type::Float8 => Value::float(float(text, ty)?),
         Type::Numeric => Value::Numeric(meter::spend(0).and_then(|()| text.parse())?),
-        Type::Bytea => plainly(Value::Bytes(bytea(text)?.into()))?,
+        Type::Bytea => {
+            let bytes = bytea(text)?;
+            accidents::check_spelling(text, ty)?;
+            Value::Bytes(bytes.into())
+        }
         Type::Date => Value::Date(datetime::parse_date(text)?),
         Type::Time => Value::Time(datetime::parse_time(text)?),
         Type::Timestamp | Type::Timestamptz => {
