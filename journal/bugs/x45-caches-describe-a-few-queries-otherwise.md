@@ -1,10 +1,18 @@
-# In front of a PostgreSQL, caches describe a few queries otherwise (open)
+# In front of a PostgreSQL, caches described a few queries otherwise
 
-**How it shows.** A column under `COLLATE` is described as its table's own, where PostgreSQL names no table. No notice says that a name of over 63 bytes was cut. The rows are right.
+**How it showed.** A column under `COLLATE` was described as its table's own, where PostgreSQL names no table. No notice said that a name of over 63 bytes was cut. The rows were right.
 
-**Cause.** The binder drops a `COLLATE`, and the parser cuts a name, before the relay sees either. Relaying every such query would take their caches away, and ORMs write long aliases.
+**Cause.** The binder drops what changes no value, and the parser cuts a name, before the relay sees either. So the siblings were all else that is dropped: `+id`, a cast
+there and back such as `v::text::varchar`, and the warning for `timestamp(7)`. `id COLLATE "C"` and two collations that conflict were answered, where PostgreSQL fails. And of
+`JOIN … USING` over two types, PostgreSQL describes the side that needs no cast.
 
-**What was fixed.** With `backslash_quote = off`, a cache answered a query with `\'` in it, which PostgreSQL refuses. That is now relayed.
+**Fix.** Admission binds the query once more, [to learn what it needs](../releases.md). In that binding a column that PostgreSQL computes is never a bare column, so it is described as there, and is still cached.
+A query that would get a notice or that error is relayed, and `EXPLAIN` and `CREATE CACHE` say why.
 
-**Test.** `tests/known/x45_caches_describe_a_few_queries_otherwise.py`, which is expected to fail. For what was fixed, `no_cache_answers_a_query_that_backslash_quote_forbids`,
-in `crates/tributary/tests/process/follow/exactness.rs`.
+**What else was tried.** Sending the notice ourselves would have kept such a query's cache, and ORMs do write long aliases. But it names a line of PostgreSQL's source, which differs in each release,
+and depends on `client_min_messages`. A shorter alias gets the cache back.
+
+An earlier fix: with `backslash_quote = off`, a cache answered a query with `\'` in it, which PostgreSQL refuses. That is relayed.
+
+**Test.** `crates/tributary/tests/process/follow/releases.rs`: `a_column_is_its_tables_own_only_where_postgresql_says_so` and `a_query_of_which_postgresql_has_more_to_say_is_relayed`.
+In `exactness.rs` beside it, `no_cache_answers_a_query_that_backslash_quote_forbids`.
