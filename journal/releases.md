@@ -29,7 +29,30 @@ PATH=/usr/lib/postgresql/18/bin:$PATH cargo test -p tributary-sql --test release
 
 To add a release, raise `LAST` in `needs/feature.rs`, run that, read its release notes, and add a feature for each difference.
 
-COUNTS
+About 218,000 cases have an answer here. These many of them differ, under the first feature that accounts for each:
+
+| feature | 13.23 | 14.23 | 15.18 | 16.14 | 17.10 | 18.6 | for instance |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `Extract` | 729 | | | | | | It gives a float, in a column named `date_part`. |
+| `FloatLimits` | 185 | | | | | | `1 / 'inf'::float8` is an underflow. |
+| `MixedArray` | 1,644 | | | | | | `text[] \|\| varchar` does not resolve. |
+| `ClassEscape` | 7,685 | | | | | | `[\D]` and `[\w-]` are errors. |
+| `NegativePart` | 774 | | | | | | `split_part(s, ',', -1)` is an error. |
+| `KeywordLabel`, `GroupQuantifier` | 7 | | | | | | `SELECT id name` is a syntax error. |
+| `IntervalInput` | 4,947 | 4,973 | | | | | `'1.55 years'` is a month shorter, and each field has 32 bits. |
+| `CharInput` | 295 | 295 | | | | | `'\101'::"char"` is a backslash. |
+| `OuterScale` | 105 | 105 | | | | | `numeric(2, -3)` is an error. |
+| `UnnamedBoolean` | 4 | 4 | | | | | The column of `SELECT true` is named `bool`. |
+| `UnnamedSubquery`, `NumberSpelling` | 7 | 7 | 7 | | | | `0x10` is `0 AS x10` until 14, and an error in 15. |
+| `VerticalTab` | 1 | 1 | 1 | 1 | | | It is no space. |
+| `ExtremeBytes` | 50 | 50 | 50 | 50 | 50 | | There is no `min(bytea)`. |
+| `NumericPower` | | | | 294 | 294 | 294 | The scale is chosen otherwise, so `0.00123 ^ 12` is not zero. |
+| `DecimalOid` | | | | 86 | 86 | 86 | `'011'::oid` is 9. |
+| `IntervalQuarter` | | | | | | 6 | That of `'-7 months'` is -3, and not -1. |
+| those that no release has | 1,607 | 1,607 | 1,635 | 1,635 | 1,635 | 1,635 | See below. |
+
+Two more differences are of values, and are refused: 17's infinite intervals as binary parameters, and 18's check of the unit of `date_trunc` on an infinite timestamp.
+Text and binary output differed nowhere. A stored value that we would print otherwise already takes its column out of use (`follow/src/holding.rs`).
 
 ## What it found in all releases
 

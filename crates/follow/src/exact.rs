@@ -384,7 +384,9 @@ mod tests {
         let (name, key, membership) = ("t".into(), vec![1], Some(1));
         let table =
             Relation { name, key, membership, attributes, last_number: 1, ..Default::default() };
-        Survey { release, relations: [("t".into(), table)].into(), ..Default::default() }
+        let mut survey = Survey::default();
+        (survey.release, survey.relations) = (release, [("t".into(), table)].into());
+        survey
     }
 
     #[test]

@@ -128,7 +128,7 @@ pub fn read(bytes: &[u8], ty: Type) -> SqlResult<Value> {
                 months: bytes.get_i32(),
             })?)
         }
-        Type::Char if bytes == [0] => "".into(),
+        Type::Char if exact(bytes, ty)? == [0] => "".into(),
         Type::Jsonb => super::parse(
             super::utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(|| malformed(ty))?)?,
             ty,
