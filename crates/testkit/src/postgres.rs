@@ -33,6 +33,8 @@ impl Postgres {
     pub fn start_with(settings: &str) -> Postgres {
         let mut postgres = Postgres::without_data(0);
         postgres.site.initialize();
+        // A cluster follows no server without it. The other file's settings come later, and so prevail.
+        postgres.shell("echo max_slot_wal_keep_size = 10GB >> data/postgresql.conf");
         postgres.write("postgresql.auto.conf", settings);
         let serve = |_| {
             let port = TcpListener::bind("127.0.0.1:0").ok()?.local_addr().ok()?.port();

@@ -27,6 +27,8 @@ impl Binder<'_> {
         let Some(left) = operation.lexpr.as_deref() else {
             let operand = self.expr(right)?;
             let signature = resolve::operator(name, None, operand.ty)?;
+            self.note_call(name, &signature.args, [&operand]);
+            let operand = self.computed(operand);
             let args = self.arguments(&signature, vec![operand])?;
             return Ok(Typed::new(signature.build(args), signature.result));
         };
@@ -61,6 +63,7 @@ impl Binder<'_> {
             "an oid alias as text without a cast",
         )])?;
         check_elements(name, &signature)?;
+        self.note_call(name, &signature.args, &operands);
         let mut args = Vec::with_capacity(2);
         for ((operand, ty), node) in operands.into_iter().zip(&signature.args).zip([left, right]) {
             args.push(self.coerce(operand, *ty).at(ast::location(node))?);
@@ -79,6 +82,7 @@ impl Binder<'_> {
                 signature.result
             );
         }
+        self.note_call(name, &signature.args, [&left, &right]);
         Ok(signature.build(self.arguments(&signature, vec![left, right])?))
     }
 
@@ -127,6 +131,7 @@ impl Binder<'_> {
     fn null_if(&mut self, left: &Node, right: &Node) -> SqlResult<Typed> {
         let (mut left, right) = (self.expr(left)?, self.expr(right)?);
         let signature = resolve::operator("=", Some(left.ty), right.ty)?;
+        self.note_call("nullif", &signature.args, [&left, &right]);
         // PostgreSQL compares integers of different widths without casting either.
         let is_moment = |ty| matches!(ty, Type::Date | Type::Timestamp | Type::Timestamptz);
         if signature.args[0] == Type::Jsonb {
@@ -150,6 +155,7 @@ impl Binder<'_> {
         let (left, right, mut terms) = (self.row(left)?, self.row(right)?, Vec::new());
         for (left, right) in self.fields(left, right)? {
             let signature = resolve::operator("=", Some(left.ty), right.ty)?;
+            self.note_call("=", &signature.args, [&left, &right]);
             let args = self.arguments(&signature, vec![left, right])?;
             let args = args.into_iter().map(|arg| resolve::comparable(arg, signature.args[0]));
             terms.push(Expr::Call(Function::IsDistinct, args.collect()));
