@@ -106,8 +106,7 @@ impl Prepared {
         let is_long =
             bound.parsed.as_ref().is_some_and(|it| it.text().len() > MAX_SHARED_TEXT_BYTES);
         let is_crowded = heap::is_crowded();
-        let needs_room = is_crowded && (bound.matches_a_cache() || bound.check_room().is_err());
-        if (is_long || needs_room)
+        if (is_long || is_crowded)
             && matches!(bound.statement, Statement::Select { .. } | Statement::Mutation(_))
         {
             bound.parsed = bound.parsed.map(Parsed::without_tree);

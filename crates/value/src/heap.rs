@@ -2,7 +2,8 @@
 //!
 //! Each thread knows how much it has allocated and not freed. What that grows by while a statement
 //! runs is the statement's, whatever code allocated it, and goes on its [`Account`]. What outlasts a
-//! statement, such as a prepared one, holds a [`Claim`]. All of these add up to the node's total.
+//! statement, such as a prepared one, holds a [`Claim`]. All of these add up to the node's total,
+//! which refuses only a role that is past its [share](crate::share).
 //!
 //! An allocation cannot fail, so the allocator only asks for an early look: at the next
 //! [`spend`](crate::meter::spend), or the next [checkpoint](crate::planning::checkpoint).
@@ -19,6 +20,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::meter::Finally;
+use crate::share::Share;
 use crate::{SqlError, SqlResult, SqlState, meter, planning};
 
 /// The most that binding, planning or evaluating one statement may hold. The largest results, sorts
@@ -43,7 +45,7 @@ struct Heap {
     /// Past this, the running work is looked at.
     alarm: Cell<isize>,
     /// Of the running account: the `net` at which it would hold nothing, and what it has claimed.
-    account: Cell<Option<(isize, usize)>>,
+    account: Cell<Option<(isize, usize, Share)>>,
     /// Whether the running work is [`in_passing`].
     is_passing: Cell<bool>,
 }
@@ -138,10 +140,10 @@ pub(crate) fn too_large(most: usize) -> SqlError {
         .with_detail(format!("The statement would take more than {} MiB.", most >> 20))
 }
 
-/// Whether the node has room for nothing more that outlasts its statement.
+/// Whether the node has room for nothing more of this role's that outlasts its statement.
 #[inline]
 pub fn is_crowded() -> bool {
-    CLAIMED.load(Relaxed) > KEPT_BYTES
+    CLAIMED.load(Relaxed) > KEPT_BYTES && !Share::current().has_room(0)
 }
 
 /// Fails if the node has no room for one who keeps about so much to keep more.
@@ -153,7 +155,7 @@ pub fn check_room(own: usize) -> SqlResult<()> {
 /// [`check_room`] for what ends with its statement, or is needed to read a cache.
 #[inline]
 pub fn check_reserve(own: usize) -> SqlResult<()> {
-    if own < SMALL_BYTES || CLAIMED.load(Relaxed) <= most_for(own) {
+    if own < SMALL_BYTES || CLAIMED.load(Relaxed) <= most_for(own) || Share::current().has_room(0) {
         Ok(())
     } else {
         Err(no_room())
@@ -162,40 +164,58 @@ pub fn check_reserve(own: usize) -> SqlResult<()> {
 
 /// Some of the node's total, until it is dropped.
 #[derive(Debug, Default)]
-pub struct Claim(usize);
+pub struct Claim {
+    bytes: usize,
+    share: Share,
+}
 
 impl Claim {
     /// For memory that is taken already. Whoever keeps many has to [`check_room`].
     pub fn of(bytes: usize) -> Claim {
+        let share = Share::current();
         if bytes > 0 {
             CLAIMED.fetch_add(bytes, Relaxed);
+            share.recharge(0, bytes);
         }
-        Claim(bytes)
+        Claim { bytes, share }
     }
 
     pub fn bytes(&self) -> usize {
-        self.0
+        self.bytes
     }
 
     /// Makes it about so large, or else leaves it as it was. Shrinking never fails.
     #[inline]
     pub fn resize(&mut self, bytes: usize) -> SqlResult<()> {
         let bytes = bytes - bytes % SMALL_BYTES;
-        if bytes != self.0 {
-            let most = if bytes < self.0 { usize::MAX } else { most_for(bytes) };
-            let resized = |total: usize| Some(total - self.0 + bytes).filter(|it| *it <= most);
-            CLAIMED.try_update(Relaxed, Relaxed, resized).map_err(|_| no_room())?;
-            self.0 = bytes;
+        if bytes == self.bytes { Ok(()) } else { self.change_to(bytes) }
+    }
+
+    fn change_to(&mut self, bytes: usize) -> SqlResult<()> {
+        if self.bytes == 0 {
+            self.share = Share::current();
         }
+        let is_assured = bytes < self.bytes || self.share.has_room(bytes - self.bytes);
+        let most = if is_assured { usize::MAX } else { most_for(bytes) };
+        let resized = |total: usize| Some(total - self.bytes + bytes).filter(|it| *it <= most);
+        CLAIMED.try_update(Relaxed, Relaxed, resized).map_err(|_| no_room())?;
+        self.share.recharge(self.bytes, bytes);
+        self.bytes = bytes;
         Ok(())
+    }
+
+    /// Leaves it empty, without giving anything back.
+    fn take_apart(&mut self) -> (usize, Share) {
+        (std::mem::take(&mut self.bytes), self.share)
     }
 }
 
 impl Drop for Claim {
     #[inline]
     fn drop(&mut self) {
-        if self.0 > 0 {
-            CLAIMED.fetch_sub(self.0, Relaxed);
+        if self.bytes > 0 {
+            CLAIMED.fetch_sub(self.bytes, Relaxed);
+            self.share.recharge(self.bytes, 0);
         }
     }
 }
@@ -216,16 +236,17 @@ impl Account {
         if HEAP.with(|heap| heap.account.get().is_some()) {
             return work();
         }
-        let (empty, claimed) = (net() - self.held as isize, std::mem::take(&mut self.claim.0));
+        let (empty, (claimed, share)) = (net() - self.held as isize, self.claim.take_apart());
         let outer_alarm = HEAP.with(|heap| {
-            heap.account.set(Some((empty, claimed)));
+            heap.account.set(Some((empty, claimed, share)));
             heap.alarm.replace(empty + (claimed + SMALL_BYTES) as isize)
         });
         let _close = Finally(|| {
             HEAP.with(|heap| {
-                let (empty, claimed) = heap.account.take().unwrap_or_default();
+                let (empty, bytes, share) = heap.account.take().unwrap_or_default();
                 heap.alarm.set(outer_alarm);
-                (self.held, self.claim.0) = ((heap.net.get() - empty).max(0) as usize, claimed);
+                self.held = (heap.net.get() - empty).max(0) as usize;
+                self.claim = Claim { bytes, share };
                 _ = self.claim.resize(self.held);
             });
         });
@@ -256,14 +277,15 @@ pub fn apart<T>(work: impl FnOnce() -> T) -> T {
 
 /// Fails if the running account holds too much, or the node does. Also sets the next alarm.
 pub(crate) fn check() -> SqlResult<()> {
-    let Some((empty, claimed)) = HEAP.with(|heap| heap.account.get()) else { return Ok(()) };
+    let Some((empty, bytes, share)) = HEAP.with(|heap| heap.account.get()) else { return Ok(()) };
     let held = (net() - empty).max(0) as usize;
     if held > STATEMENT_BYTES {
         return Err(too_large(STATEMENT_BYTES));
     }
-    let mut claim = Claim(claimed);
+    let mut claim = Claim { bytes, share };
     let resized = claim.resize(held);
-    HEAP.with(|heap| heap.account.set(Some((empty, std::mem::take(&mut claim.0)))));
+    let (bytes, share) = claim.take_apart();
+    HEAP.with(|heap| heap.account.set(Some((empty, bytes, share))));
     watch_growth();
     resized
 }

@@ -27,6 +27,7 @@ pub mod panics;
 pub mod planning;
 pub mod resolve;
 pub mod row;
+pub mod share;
 mod sum;
 mod types;
 mod value;

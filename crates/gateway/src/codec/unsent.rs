@@ -1,4 +1,4 @@
-//! Bounds the memory of the large results that a node's clients have not yet taken.
+//! Bounds the memory of the large results that a node's clients have not yet taken, and of their large messages.
 //!
 //! A read finds room for its result, or is refused. What cannot be taken back, such as the
 //! `RETURNING` of a write that has committed, may *overdraw*, and its client must then take it at
@@ -10,45 +10,74 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use tributary_value::share::Share;
 use tributary_value::{SqlError, SqlResult};
 
 /// Room for four of the largest results that a statement may have.
 const MOST_MEBIBYTES: usize = 1024;
 
-/// The mebibytes that are taken.
-#[derive(Default)]
-pub struct Pool(AtomicUsize);
+/// The mebibytes that are taken, and how many may be.
+pub struct Pool {
+    taken: AtomicUsize,
+    most: usize,
+}
 
-/// Some of the pool, until it is dropped.
+impl Pool {
+    pub fn of_mebibytes(most: usize) -> Pool {
+        Pool { taken: AtomicUsize::new(0), most }
+    }
+}
+
+impl Default for Pool {
+    fn default() -> Pool {
+        Pool::of_mebibytes(MOST_MEBIBYTES)
+    }
+}
+
+/// Some of the pool, until it is dropped. A role that is within its [`Share`] always finds some.
 pub struct Room {
     pool: Arc<Pool>,
     mebibytes: usize,
+    share: Share,
 }
 
 impl Room {
     pub fn new(pool: Arc<Pool>) -> Room {
-        Room { pool, mebibytes: 0 }
+        Room { pool, mebibytes: 0, share: Share::default() }
     }
 
     pub fn grow(&mut self, mebibytes: usize) -> SqlResult<()> {
-        let grown = |taken| Some(taken + mebibytes).filter(|taken| *taken <= MOST_MEBIBYTES);
-        if mebibytes > 0 && self.pool.0.try_update(Relaxed, Relaxed, grown).is_err() {
+        if mebibytes == 0 {
+            return Ok(());
+        }
+        let is_assured = Share::current().has_room(mebibytes << 20);
+        let grown =
+            |taken| Some(taken + mebibytes).filter(|it| is_assured || *it <= self.pool.most);
+        if self.pool.taken.try_update(Relaxed, Relaxed, grown).is_err() {
             return Err(SqlError::refused("too many large results are waiting to be sent"));
         }
-        self.mebibytes += mebibytes;
+        self.record(self.mebibytes + mebibytes);
         Ok(())
     }
 
     fn overdraw(&mut self, mebibytes: usize) {
-        self.pool.0.fetch_add(mebibytes, Relaxed);
-        self.mebibytes += mebibytes;
+        self.pool.taken.fetch_add(mebibytes, Relaxed);
+        self.record(self.mebibytes + mebibytes);
     }
 
     fn shrink_to(&mut self, mebibytes: usize) {
         if self.mebibytes > mebibytes {
-            self.pool.0.fetch_sub(self.mebibytes - mebibytes, Relaxed);
-            self.mebibytes = mebibytes;
+            self.pool.taken.fetch_sub(self.mebibytes - mebibytes, Relaxed);
+            self.record(mebibytes);
         }
+    }
+
+    fn record(&mut self, mebibytes: usize) {
+        if self.mebibytes == 0 {
+            self.share = Share::current();
+        }
+        self.share.recharge(self.mebibytes << 20, mebibytes << 20);
+        self.mebibytes = mebibytes;
     }
 }
 
@@ -112,5 +141,26 @@ impl Unsent {
         if self.room.mebibytes > 0 {
             self.room.shrink_to(bytes_in_portals() >> 20);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tributary_value::share::Login;
+
+    use super::*;
+
+    #[test]
+    fn a_role_finds_room_for_its_share_in_a_pool_that_another_has_filled() {
+        let pool = Arc::new(Pool::of_mebibytes(512));
+        let take_all = |role| {
+            let (_login, mut room) = (Login::of(role), Room::new(pool.clone()));
+            while room.grow(1).is_ok() {}
+            room
+        };
+        let (first, second) = (take_all("first to come"), take_all("second to come"));
+        assert_eq!((first.mebibytes, second.mebibytes), (512, 256));
+        drop(second);
+        assert_eq!(take_all("second to come").mebibytes, 256);
     }
 }

@@ -161,7 +161,7 @@ async fn admit(
         let login = login::log_in(&mut client, way, (code, &startup), shared.secrets.is_some());
         let slow = |_| SqlError::new(SqlState::CONNECTION_FAILURE, "logging in took too long");
         let login = timeout(LOGIN_PATIENCE, login).await.map_err(slow)??;
-        let seat = shared.connections.admit(login.key << 1, canceller.clone()).await?;
+        let seat = shared.connections.admit(login.key << 1, &login.user, canceller.clone()).await?;
         Ok((login, seat))
     };
     let (login, _seat) = match entry.await {

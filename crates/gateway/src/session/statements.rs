@@ -11,6 +11,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 use tributary_sql::{Parsed, Statement, Template};
 use tributary_value::heap::{self, Claim};
+use tributary_value::share::Share;
 use tributary_value::{SqlError, SqlResult, SqlState, Type, Value, Zone, planning};
 
 use super::block::Blocks;
@@ -76,6 +77,9 @@ impl Named {
         if !name.is_empty() {
             self.check_room_for(&prepared)?;
             self.claim.resize(self.own_bytes + name.len())?;
+        } else if !prepared.matches_a_cache() {
+            // It too may stay for days, so it is kept out of the room that cached reads need.
+            heap::check_room(prepared.bytes())?;
         }
         self.insert(name, prepared);
         Ok(())
@@ -243,7 +247,8 @@ impl<'a> Binder<'a> {
         let waiting = Arc::new(());
         let waiter = Arc::downgrade(&waiting);
         let watch = move |_| waiter.upgrade().ok_or_else(cancelled).and(check_deadline(deadline));
-        let work = move || (planning::watched(&watch, work), drop(turn)).0;
+        let share = Share::current();
+        let work = move || (share.run(|| planning::watched(&watch, work)), drop(turn)).0;
         // The work may be long in noticing: the parser cannot, and its thread may be short of a core.
         let done = timeout_at(deadline, shared.host.blocking(work));
         self.caller.interrupts.cancellable(done).await?.map_err(|_| timed_out())?

@@ -6,10 +6,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Poll, Waker};
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 use tributary_host::{Gauge, Host};
+use tributary_value::share::Login;
 use tributary_value::{SqlError, SqlResult, SqlState};
 
+use crate::codec::Pool;
 use crate::session::Canceller;
 
 /// Room for eight of the largest messages to arrive at once.
@@ -22,7 +24,7 @@ pub struct Connections {
     count: Gauge,
     closing: AtomicBool,
     one_left: Notify,
-    pub large_message_mebibytes: Semaphore,
+    pub large_messages: Arc<Pool>,
 }
 
 struct Connection {
@@ -34,6 +36,7 @@ struct Connection {
 pub struct Listing<'a> {
     connections: &'a Connections,
     pub key: u64,
+    _login: Login,
 }
 
 impl Connections {
@@ -44,11 +47,16 @@ impl Connections {
             count: host.metrics().gauge("tributary_connections", "Open client connections."),
             closing: AtomicBool::new(false),
             one_left: Notify::new(),
-            large_message_mebibytes: Semaphore::new(LARGE_MESSAGE_MEBIBYTES),
+            large_messages: Arc::new(Pool::of_mebibytes(LARGE_MESSAGE_MEBIBYTES)),
         }
     }
 
-    pub async fn admit(&self, random: u64, canceller: Arc<Canceller>) -> SqlResult<Listing<'_>> {
+    pub async fn admit(
+        &self,
+        random: u64,
+        role: &str,
+        canceller: Arc<Canceller>,
+    ) -> SqlResult<Listing<'_>> {
         let task = std::future::poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         let mut open = self.open.lock();
         if open.len() >= self.limit {
@@ -60,7 +68,7 @@ impl Connections {
         let key = random >> 1;
         open.insert(key, Connection { canceller, task });
         self.count.set(open.len() as f64);
-        Ok(Listing { connections: self, key })
+        Ok(Listing { connections: self, key, _login: Login::of(role) })
     }
 
     /// Returns whether the connection is one of these.

@@ -23,9 +23,10 @@ use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tributary_host::workers::{HangUp, Socket};
 use tributary_value::heap::Claim;
+use tributary_value::share;
 use tributary_value::{SqlError, SqlState};
 
-use crate::codec::{HEADER_BYTES, LARGE_MESSAGE_BYTES, message_size};
+use crate::codec::{HEADER_BYTES, LARGE_MESSAGE_BYTES, Room, message_size};
 use crate::{Gateway, Shared};
 pub use connections::Connections;
 pub use departure::attend;
@@ -87,7 +88,9 @@ impl Gateway {
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + Sync + 'a,
         hang_up: Option<HangUp>,
     ) -> std::pin::Pin<Box<dyn Future<Output = ()> + Send + 'a>> {
-        Box::pin(self.secure_and_serve(stream, hang_up))
+        Box::pin(
+            async move { share::of_connection(pin!(self.secure_and_serve(stream, hang_up))).await },
+        )
     }
 
     async fn secure_and_serve(
@@ -234,18 +237,19 @@ async fn receive_large(
     size: usize,
 ) -> Result<(), Closed> {
     let mut message = start.to_vec();
-    let (mut room, mut first_piece) = (Vec::new(), Claim::default());
+    let mut room = Room::new(shared.connections.large_messages.clone());
+    let mut first_piece = Claim::default();
     let too_many =
         || SqlError::new(SqlState::OUT_OF_MEMORY, "too many large messages are arriving at once");
     while message.len() < size {
         // Room is claimed as bytes arrive, so announcing a huge message takes none from others.
-        if message.len() >= LARGE_MESSAGE_BYTES {
-            let mebibyte = shared.connections.large_message_mebibytes.try_acquire();
-            room.push(mebibyte.map_err(|_| too_many())?);
+        let is_large = message.len() >= LARGE_MESSAGE_BYTES;
+        if is_large {
+            room.grow(1).map_err(|_| too_many())?;
         } else {
             first_piece.resize(message.len()).map_err(|_| too_many())?;
         }
-        let piece = if room.is_empty() { BUFFER_BYTES } else { LARGE_MESSAGE_BYTES };
+        let piece = if is_large { LARGE_MESSAGE_BYTES } else { BUFFER_BYTES };
         let wanted = piece.min(size - message.len());
         if (&mut *stream).take(wanted as u64).read_to_end(&mut message).await? < wanted {
             return Err(Closed::ByClient);

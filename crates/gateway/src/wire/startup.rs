@@ -99,7 +99,7 @@ pub(super) async fn accept<'a>(
         }
     }
     let listing =
-        shared.connections.admit(shared.host.random(), session.canceller().clone()).await?;
+        shared.connections.admit(shared.host.random(), user, session.canceller().clone()).await?;
     session.out.message(b'R', |authenticated| authenticated.put_u32(0));
     session.out.message(b'K', |body| body.put_u64(listing.key));
     session.caller.locals.settings.process_id = (listing.key >> 32) as u32;

@@ -3,6 +3,7 @@
 use crate::budgets::{await_connections, run, start};
 use crate::cluster::Cluster;
 use crate::raw::{Raw, encode};
+use crate::security::{admin_url, url};
 
 fn node() -> (Cluster, Raw) {
     let cluster = Cluster::start(1);
@@ -176,8 +177,12 @@ fn a_cache_is_read_when_others_have_taken_the_reserve_too() {
         let separator = format!("SELECT string_agg('a', '{}') x", "s".repeat(bytes));
         format!("{} SELECT 1 FROM c{levels}", doubled(&separator, levels))
     };
+    let wide = wide_read(1000);
+    run(&mut client, &format!("CREATE CACHE wide AS {wide}"));
     let mut keepers = Vec::new();
-    for sql in [copied(1 << 20, 7), copied(1 << 20, 3), copied(1 << 20, 0), copied(30_000, 3)] {
+    let uncached = [copied(1 << 20, 7), copied(1 << 20, 3), copied(1 << 20, 0), copied(30_000, 3)];
+    // Only what a cache serves is kept in the reserve.
+    for sql in uncached.into_iter().chain([wide]) {
         // Each has a text of its own, or they would share one statement.
         let mut texts = (0..500).map(|i| format!("{sql} -- {i}"));
         assert!(texts.any(|text| !is_kept(keepers.push_mut(start(&cluster)), "", &text)));
@@ -204,6 +209,59 @@ fn a_cache_is_read_when_others_have_taken_the_reserve_too() {
     };
     let opened = (0..200).take_while(opens).count();
     assert!((1..50).contains(&opened), "{opened}");
+}
+
+fn wide_read(columns: usize) -> String {
+    let columns = Vec::from_iter((0..columns).map(|i| format!("t.v AS c{i}"))).join(",");
+    format!("SELECT {columns} FROM t WHERE id = $1")
+}
+
+#[test]
+fn unnamed_statements_that_are_left_behind_keep_no_large_cached_read_out() {
+    let (cluster, mut client) = node();
+    let wide = wide_read(1000);
+    run(&mut client, &format!("CREATE CACHE wide AS {wide}"));
+    let mut keepers = Vec::new();
+    for (bytes, levels) in [(1 << 20, 7), (1 << 20, 3), (1 << 20, 0), (30_000, 3)] {
+        let separator = format!("SELECT string_agg('a', '{}') x", "s".repeat(bytes));
+        let sql = format!("{} SELECT 1 FROM c{levels}", doubled(&separator, levels));
+        assert!((0..500).any(|i| {
+            let keeper = keepers.push_mut(start(&cluster));
+            keeper.send(&[encode(&format!("Parse  | {sql} -- {i}")), encode("Sync")].concat());
+            !keeper.read_through("Z")[0].starts_with('1')
+        }));
+    }
+    run(&mut client, &format!("{} /* a new trace */", wide.replace("$1", "1")));
+}
+
+#[tokio::test]
+async fn a_role_that_fills_a_node_leaves_others_their_shares() {
+    let cluster = Cluster::start_secure(1);
+    let (wide, list) = (wide_read(1000), "SELECT v FROM t WHERE id = ANY($1)");
+    let admin = tributary_security::connect(&admin_url(&cluster, 0)).await.unwrap();
+    let set_up = format!(
+        "SET statement_timeout = 0; CREATE TABLE t (id int PRIMARY KEY, v text); INSERT INTO t VALUES (1, 'a');
+         CREATE ROLE hog PASSWORD 'x'; CREATE CACHE wide AS {wide}; CREATE CACHE list AS {list}"
+    );
+    admin.batch_execute(&set_up).await.unwrap();
+    let copied = |levels| {
+        let separator = format!("SELECT string_agg('a', '{}') x", "s".repeat(1 << 20));
+        format!("{} SELECT 1 FROM c{levels}", doubled(&separator, levels))
+    };
+    let (mut hogs, mut kept) = (Vec::new(), Vec::new());
+    for sql in [copied(7), copied(3), copied(0), wide.clone()] {
+        let hog = tributary_security::connect(&url(&cluster, 0, "hog", "x")).await.unwrap();
+        hog.batch_execute("SET statement_timeout = 0").await.unwrap();
+        while let Ok(statement) = hog.prepare(&format!("{sql} -- {}", kept.len())).await {
+            kept.push(statement);
+        }
+        hogs.push(hog);
+    }
+    let refusal = hogs[0].prepare(&copied(3)).await.unwrap_err();
+    assert_eq!(refusal.code().unwrap().code(), "40001");
+    assert_eq!(admin.query(&format!("{wide} -- new"), &[&1]).await.unwrap().len(), 1);
+    assert_eq!(admin.query(list, &[&Vec::from_iter(0..30_000)]).await.unwrap().len(), 1);
+    admin.prepare(&copied(3)).await.unwrap();
 }
 
 /// Each array is stored in 2 MB, and takes 48.
