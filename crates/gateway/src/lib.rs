@@ -20,7 +20,6 @@ mod sampler;
 mod session;
 mod staleness;
 mod uncached;
-pub mod upgrade;
 mod wire;
 
 use std::sync::Arc;

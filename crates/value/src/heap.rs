@@ -33,6 +33,8 @@ const RESERVE_BYTES: usize = 256 << 20;
 /// What is kept stops here. It may stay for days, and queries need the rest to be parsed and bound.
 const KEPT_BYTES: usize = NODE_BYTES + RESERVE_BYTES / 2;
 const LARGE_BYTES: usize = 4 << 20;
+/// For each thread's work [`in_passing`]. It is enough to parse any short text.
+const PASSING_BYTES: usize = 64 << 20;
 /// So little is never refused, and touches nothing that threads share.
 const SMALL_BYTES: usize = 128 << 10;
 
@@ -117,13 +119,13 @@ pub fn measure<T>(work: impl FnOnce() -> T) -> (T, usize) {
 fn most_for(own: usize) -> usize {
     match own {
         ..SMALL_BYTES => usize::MAX,
-        SMALL_BYTES..LARGE_BYTES if HEAP.with(|heap| heap.is_passing.get()) => usize::MAX,
+        SMALL_BYTES..PASSING_BYTES if HEAP.with(|heap| heap.is_passing.get()) => usize::MAX,
         SMALL_BYTES..LARGE_BYTES => NODE_BYTES + RESERVE_BYTES,
         _ => NODE_BYTES,
     }
 }
 
-/// Runs `work`, whose claims are refused only if they are large. It cannot suspend, so there is one
+/// Runs `work`, whose claims are refused only if they are very large. It cannot suspend, so there is one
 /// such for each thread at most. The caller has to [`check_reserve`] for what it keeps of them.
 pub fn in_passing<T>(work: impl FnOnce() -> T) -> T {
     let outer = HEAP.with(|heap| heap.is_passing.replace(true));
