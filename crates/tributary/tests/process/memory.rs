@@ -179,10 +179,12 @@ fn a_cache_is_read_when_others_have_taken_the_reserve_too() {
     };
     let wide = wide_read(1000);
     run(&mut client, &format!("CREATE CACHE wide AS {wide}"));
+    run(&mut client, "CREATE CACHE by_v AS SELECT id FROM t WHERE v = $1");
+    let long = format!("SELECT id FROM t WHERE v = '{}'", "s".repeat(200_000));
     let mut keepers = Vec::new();
     let uncached = [copied(1 << 20, 7), copied(1 << 20, 3), copied(1 << 20, 0), copied(30_000, 3)];
     // Only what a cache serves is kept in the reserve.
-    for sql in uncached.into_iter().chain([wide]) {
+    for sql in uncached.into_iter().chain([long, wide]) {
         // Each has a text of its own, or they would share one statement.
         let mut texts = (0..500).map(|i| format!("{sql} -- {i}"));
         assert!(texts.any(|text| !is_kept(keepers.push_mut(start(&cluster)), "", &text)));
