@@ -87,6 +87,7 @@ collations AS NOT MATERIALIZED (
         'case', is_libc AND ctype IN ('C', 'POSIX')) AS traits
     FROM locales)
 SELECT json_build_object(
+    'release', current_setting('server_version_num')::int / 10000,
     'collation', (SELECT traits FROM collations WHERE oid = 100),
     'extensions', (SELECT coalesce(json_agg(json_build_array(kind, list)), '[]') FROM extensions),
     'overloaded', (

@@ -15,6 +15,7 @@ mod migrations;
 mod operations;
 mod outage;
 mod relay;
+mod releases;
 #[cfg(target_os = "linux")]
 mod silence;
 mod tampered;
