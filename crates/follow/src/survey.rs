@@ -31,8 +31,9 @@ pub struct Probe {
     pub fingerprint: String,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 pub struct Survey {
+    pub release: u32,
     pub collation: Collation,
     /// Names of functions, and symbols of operators, that may not mean the built-in ones.
     pub overloaded: BTreeSet<String>,

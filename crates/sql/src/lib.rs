@@ -17,6 +17,7 @@ mod build;
 mod ddl;
 mod definition;
 mod error;
+mod needs;
 mod parse;
 mod reference;
 mod role;
@@ -26,7 +27,7 @@ mod statement;
 mod template;
 mod trace;
 
-pub use bind::{Arguments, Bound, Constants, bind, bind_in};
+pub use bind::{Arguments, Bound, Constants, bind, bind_in, needs_of_query};
 pub use ddl::{
     Applied, Ddl, FollowUp, Notice, Task, abandon, apply_ddl, build_indexes, check_finished,
     is_being_altered, reads_column, restart_sequence, without_unfinished,
@@ -35,6 +36,7 @@ pub use definition::{
     Recorded, Viewpoint, Word, record_check, record_default, record_index_expression, record_view,
     relation_literal, type_in, with_names, words,
 };
+pub use needs::{Feature, Needs, SURVEYED_FUNCTIONS, SURVEYED_OPERATORS};
 pub use parse::{Parsed, parse, parse_in_passing};
 pub use role::RoleChange;
 pub use shape::{Mismatch, match_query, match_shape, mismatch};

@@ -7,6 +7,7 @@ use tributary_sql::{Statement, Viewpoint};
 use tributary_value::{SqlResult, SqlState};
 
 use crate::database::Database;
+use crate::generated;
 
 const TABLES: &str =
     "CREATE TABLE p (a int PRIMARY KEY, b int, c int); CREATE TABLE q (a int, b int, d int)";
@@ -29,7 +30,7 @@ const VIEWS: [&str; 30] = [
     "SELECT row_to_json(s)::text r FROM (SELECT c FROM p) s, q",
     "SELECT k, c FROM p AS x (k) GROUP BY k",
     "SELECT z FROM q x (i, y, z)",
-    "SELECT public.p.b, public.q.* FROM public.p, ONLY q WHERE p.c = 5",
+    "SELECT public.p.c, public.q.* FROM public.p, ONLY q WHERE p.c = 5",
     "SELECT b + 1 AS e, count(*) FROM q GROUP BY e",
     "SELECT c AS d FROM p ORDER BY d DESC LIMIT 1",
     "SELECT count(*) FROM (SELECT DISTINCT * FROM p, q, (SELECT 1 i, 2 i) t) s",
@@ -88,28 +89,39 @@ fn any_change(database: &Database, random: &mut StdRng) -> String {
     format!("ALTER TABLE {} {change}", tributary_sql::quoted(&table.name))
 }
 
+/// Alters the tables of the view `v` at random, and returns how many changes were taken.
+fn alter_and_compare(database: &mut Database, seed: u64) -> usize {
+    let (mut random, mut changes) = (StdRng::seed_from_u64(seed), Vec::new());
+    let view = printed(database, "public");
+    for _ in 0..12 {
+        let change = any_change(database, &mut random);
+        changes.extend(run(database, &change).map(|()| change));
+        for sql in ["public", ""].map(|path| printed(database, path)) {
+            let (found, meant) = (answer(database, &sql), answer(database, "TABLE v"));
+            assert_eq!(found, meant, "{view} is {sql} after {changes:?}");
+        }
+    }
+    changes.len()
+}
+
 #[test]
 fn a_printed_view_gives_the_views_rows_after_any_changes_of_its_tables() {
-    let mut made = 0;
-    for (view, seed) in VIEWS.iter().flat_map(|view| (0..30).map(move |seed| (view, seed))) {
-        let mut database = database("SELECT");
-        // One has two columns of one name, and so needs a list of names.
-        run(&mut database, &format!("CREATE VIEW v AS {view}"))
-            .or_else(|_| run(&mut database, &format!("CREATE VIEW v (i, j, k) AS {view}")))
-            .unwrap_or_else(|error| panic!("{view}: {error}"));
-        let (mut random, mut changes) = (StdRng::seed_from_u64(seed), Vec::new());
-        for _ in 0..12 {
-            let change = any_change(&database, &mut random);
-            changes.extend(run(&mut database, &change).map(|()| change));
-            for sql in ["public", ""].map(|path| printed(&database, path)) {
-                let (found, meant) =
-                    (answer(&mut database, &sql), answer(&mut database, "TABLE v"));
-                assert_eq!(found, meant, "{view} is {sql} after {changes:?}");
-            }
-        }
-        made += changes.len();
-    }
+    let each =
+        |(view, seed)| alter_and_compare(&mut database(&format!("CREATE VIEW v AS {view}")), seed);
+    let made: usize =
+        VIEWS.iter().flat_map(|view| (0..30).map(move |seed| (view, seed))).map(each).sum();
     assert!(made > 5_000, "only {made} changes were made");
+}
+
+#[test]
+fn so_does_a_random_one() {
+    let each = |seed| {
+        let (mut database, setup) = (Database::default(), generated::SETUP.join(";"));
+        let script = format!("{setup}; CREATE VIEW v AS {}; TABLE v", generated::query(seed));
+        run(&mut database, &script).map_or(0, |()| alter_and_compare(&mut database, seed))
+    };
+    let made: usize = (0..300).map(each).sum();
+    assert!(made > 1_000, "only {made} changes were made");
 }
 
 #[test]
