@@ -22,8 +22,7 @@ use tributary_host::workers::aside_if_costly;
 use tributary_schema::{Catalog, LeaseId, Restart, SEQUENCE_PREFIX, Sequence, SequenceId};
 use tributary_value::heap::Account;
 use tributary_value::{
-    AmbientCall, CatalogCall, Meter, Row, SqlError, SqlResult, SqlState, Type, Value, key, meter,
-    panics,
+    AmbientCall, Meter, Row, SqlError, SqlResult, SqlState, Type, Value, key, meter, panics,
 };
 
 use crate::budget::{Budget, STATEMENT_BYTES};

@@ -24,9 +24,9 @@ impl Binder<'_> {
         match ast::kind(node)? {
             N::AConst(constant) => literal(constant),
             N::ColumnRef(column) if is_star(column) => unsupported("a whole row as a value"),
-            N::ColumnRef(column) => {
-                self.column(&ast::names(&column.fields)).inspect(|it| self.note_column(column, it))
-            }
+            N::ColumnRef(column) => self
+                .column(&ast::names(&column.fields))
+                .inspect(|it| self.record_column(column, it)),
             N::ParamRef(param) => self.param(param.number),
             N::TypeCast(cast) => self.type_cast(cast),
             N::AExpr(operation) => self.operation(operation),
@@ -91,7 +91,7 @@ impl Binder<'_> {
             return Ok(Typed::new(Expr::Const(function.into()), Type::Name));
         }
         let (ty, modifier) = type_named(name, self.catalog)?;
-        ty.enum_oid().into_iter().for_each(|oid| self.note(name.location, || Found::Enum(oid)));
+        ty.enum_oid().into_iter().for_each(|oid| self.record(name.location, || Found::Enum(oid)));
         self.note_type(name, ty);
         let expr = match (ast::kind(input)?, ty.element()) {
             // The cast is what gives the elements their type, even if there are none.

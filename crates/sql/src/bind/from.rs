@@ -99,14 +99,14 @@ impl Binder<'_> {
         }
         if let Some(table) = self.catalog.table_named(name) {
             let mut scope = Scope::of_table(table, name, self.catalog);
-            self.note_table(table, relation, &mut scope);
+            self.record_table(table, relation, &mut scope);
             let mut added_key = table.uniques.iter().filter(|it| it.name == table.key_name);
             if added_key.any(|key| !self.catalog.is_validated(table.id, key)) {
                 scope = scope.keyed_by(&table.key);
             }
             return Ok(Named { rel: build::scan(table), scope });
         }
-        self.note(relation.location, || Found::Relation(name.to_owned()));
+        self.record(relation.location, || Found::Relation(name.to_owned()));
         if self.catalog.sequence_named(name).is_some() {
             let columns =
                 [("last_value", Type::Int8), ("log_cnt", Type::Int8), ("is_called", Type::Bool)];

@@ -148,7 +148,7 @@ impl Binder<'_> {
     }
 
     fn sequence_id(&mut self, name: &Node) -> SqlResult<Expr> {
-        let Some(text) = ast::word(name).filter(|text| self.note_sequence(name, text)) else {
+        let Some(text) = ast::word(name).filter(|text| self.record_sequence(name, text)) else {
             let name = self.expr(name)?;
             let oid = self.coerce(name, Type::Reg(Named::Relation))?;
             return Ok(Expr::Call(

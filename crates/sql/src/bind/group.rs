@@ -34,7 +34,7 @@ impl Binder<'_> {
         let (width, mut all) = (grouping.groups.len(), grouping.groups);
         if let Rel::Aggregate { input, groups, .. } = &mut rel {
             **input = stage.rel;
-            self.note_determined(&all[groups.len()..]);
+            self.record_determined(&all[groups.len()..]);
             groups.extend(all.drain(groups.len()..));
         }
         Ok(Stage {

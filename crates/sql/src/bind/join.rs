@@ -109,7 +109,7 @@ impl Binder<'_> {
         let clause = Clause::row("JOIN conditions");
         let (rel, scope) = self.without(siblings, |binder| binder.within(scope, clause, bind))?;
         if join.alias.as_ref().is_some_and(|it| !it.colnames.is_empty()) {
-            self.note_positions(&scope.columns);
+            self.record_positions(&scope.columns);
         }
         checked(Named { rel, scope: scope.aliased(join.alias.as_ref())? })
     }
@@ -140,7 +140,7 @@ impl Binder<'_> {
             }
             let (first, second) =
                 (take(&mut left, &name, "left")?, take(&mut right, &name, "right")?);
-            [&first, &second].into_iter().for_each(|side| self.note_use(side));
+            [&first, &second].into_iter().for_each(|side| self.record_use(side));
             let (ty, modifier) = common("JOIN/USING", [&first, &second].into_iter())?;
             equalities.push(self.predicate("=", first.clone(), second.clone())?);
             let is_as_is = |side: &Typed| (side.ty, side.modifier) == (ty, modifier);

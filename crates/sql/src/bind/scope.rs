@@ -359,8 +359,8 @@ impl Binder<'_> {
         }
         let witness = witness.filter(|_| is_padded).map(|column| reference(reach, column));
         let columns = self.star(path)?;
-        columns.iter().for_each(|it| self.note_use(&it.value));
-        self.note_positions(&columns);
+        columns.iter().for_each(|it| self.record_use(&it.value));
+        self.record_positions(&columns);
         Ok(Some(WholeRow { columns, witness }))
     }
 
@@ -368,7 +368,7 @@ impl Binder<'_> {
     pub(super) fn listed_star(&mut self, star: &pg::ColumnRef) -> SqlResult<Vec<Output>> {
         let qualifier = ast::names(&star.fields);
         let outputs = self.star(&qualifier)?;
-        self.note_star(star, &outputs);
+        self.record_star(star, &outputs);
         Ok(outputs)
     }
 

@@ -132,7 +132,7 @@ impl Binder<'_> {
         (to, modifier): (Type, i32),
         coercion: Coercion,
     ) -> SqlResult<Expr> {
-        self.note_literal(&value, to);
+        self.record_literal(&value, to);
         // A client gives a `regclass` by its name.
         if let (Type::Unknown, Type::Reg(_)) = (value.ty, to) {
             let name = self.coerce(value, Type::Text)?;

@@ -109,14 +109,19 @@ impl<'a> Binder<'a> {
         self.wording.map(|it| *it).unwrap_or_default()
     }
 
-    pub(super) fn note(&mut self, location: i32, found: impl FnOnce() -> Found) {
+    pub(super) fn record(&mut self, location: i32, found: impl FnOnce() -> Found) {
         if let Some(wording) = self.wording.as_mut().filter(|_| location >= 0) {
             wording.found.entry(location).or_insert_with(found);
         }
     }
 
     /// Also marks the columns of its `scope`, so that their uses can be told.
-    pub(super) fn note_table(&mut self, table: &Table, written: &pg::RangeVar, scope: &mut Scope) {
+    pub(super) fn record_table(
+        &mut self,
+        table: &Table,
+        written: &pg::RangeVar,
+        scope: &mut Scope,
+    ) {
         if self.wording.is_none() {
             return;
         }
@@ -143,39 +148,39 @@ impl<'a> Binder<'a> {
             is_keyed: false,
             is_positional: false,
         };
-        self.note(written.location, || Found::Table(mention, alias.is_some()));
+        self.record(written.location, || Found::Table(mention, alias.is_some()));
     }
 
-    pub(super) fn note_use(&mut self, value: &Typed) {
+    pub(super) fn record_use(&mut self, value: &Typed) {
         if let Some((mention, at)) = self.wording.as_mut().and_then(|it| it.mention_of(value)) {
             mention.columns[at].is_used = true;
         }
     }
 
-    pub(super) fn note_column(&mut self, written: &pg::ColumnRef, value: &Typed) {
+    pub(super) fn record_column(&mut self, written: &pg::ColumnRef, value: &Typed) {
         let Some(has_own_row) = self.wording.as_ref().map(|it| it.has_own_row) else { return };
-        self.note_use(value);
+        self.record_use(value);
         match value.expr {
-            Expr::Column(at) if has_own_row => self.note(written.location, || Found::Column(at)),
+            Expr::Column(at) if has_own_row => self.record(written.location, || Found::Column(at)),
             _ if matches!(value.origin, Origin::Column(..)) && written.fields.len() == 3 => {
-                self.note(written.location, || Found::Schema)
+                self.record(written.location, || Found::Schema)
             }
             _ => {}
         }
     }
 
     /// A star in a select list, which must never grow.
-    pub(super) fn note_star(&mut self, star: &pg::ColumnRef, outputs: &[Output]) {
-        outputs.iter().for_each(|it| self.note_use(&it.value));
+    pub(super) fn record_star(&mut self, star: &pg::ColumnRef, outputs: &[Output]) {
+        outputs.iter().for_each(|it| self.record_use(&it.value));
         let (Some(_), Some(level)) = (&self.wording, self.levels.last()) else { return };
         match spelled(outputs, ast::names(&star.fields).last().copied(), &level.scope) {
-            Some(columns) => self.note(star.location, || Found::Star(columns)),
-            None => self.note_positions(outputs),
+            Some(columns) => self.record(star.location, || Found::Star(columns)),
+            None => self.record_positions(outputs),
         }
     }
 
     /// For `columns` that are taken as they come.
-    pub(super) fn note_positions(&mut self, columns: &[Output]) {
+    pub(super) fn record_positions(&mut self, columns: &[Output]) {
         let Some(wording) = &mut self.wording else { return };
         // A table whose columns have all been merged by `USING` is not among them, but counts too.
         wording.is_positional = true;
@@ -185,7 +190,7 @@ impl<'a> Binder<'a> {
     }
 
     /// For the columns that need no grouping, because their table's key is grouped.
-    pub(super) fn note_determined(&mut self, determined: &[Expr]) {
+    pub(super) fn record_determined(&mut self, determined: &[Expr]) {
         let (Some(wording), Some(level)) = (&mut self.wording, self.levels.last()) else { return };
         let columns = level.scope.items.iter().flat_map(|item| &item.columns);
         for column in columns.filter(|it| determined.contains(&it.value.expr)) {
@@ -194,7 +199,7 @@ impl<'a> Binder<'a> {
     }
 
     /// For a `value` that is about to be cast.
-    pub(super) fn note_literal(&mut self, value: &Typed, to: Type) {
+    pub(super) fn record_literal(&mut self, value: &Typed, to: Type) {
         let (Some(_), Type::Unknown, Origin::Literal(location)) =
             (&self.wording, value.ty, value.origin)
         else {
@@ -202,15 +207,15 @@ impl<'a> Binder<'a> {
         };
         let Some(text) = value.expr.as_const().and_then(|it| it.as_str()) else { return };
         if let Type::Reg(named) = to {
-            self.note(location, || Found::Literal(Literal { named, text: text.into() }));
+            self.record(location, || Found::Literal(Literal { named, text: text.into() }));
         } else if to.element().unwrap_or(to) == Type::Timestamptz && Zone::matters_to(text, to) {
-            self.note(location, || Found::Instant(to, text.into()));
+            self.record(location, || Found::Instant(to, text.into()));
         }
     }
 
     /// Whether `name` can be taken for the sequence that has it now. In a definition that goes only for a
     /// literal. A `text` is looked up each time, as in PostgreSQL.
-    pub(super) fn note_sequence(&mut self, name: &ast::Node, text: &str) -> bool {
+    pub(super) fn record_sequence(&mut self, name: &ast::Node, text: &str) -> bool {
         use ast::N::{AConst, TypeCast};
         let mut node = name;
         while let Some(TypeCast(cast)) = &node.node
@@ -224,7 +229,7 @@ impl<'a> Binder<'a> {
         }
         let Some(AConst(constant)) = &node.node else { return self.wording.is_none() };
         let literal = || Found::Literal(Literal { named: Named::Relation, text: text.into() });
-        self.note(constant.location, literal);
+        self.record(constant.location, literal);
         true
     }
 }

@@ -46,7 +46,8 @@ pub(super) fn add_definitions(old: &v8::Catalog, new: &mut Catalog) -> Result<()
         add_texts_of(table, old, new);
     }
     for (name, it) in &old.texts.indexes {
-        new.texts.indexes.insert(name.clone(), index(name, it, new)?);
+        let index = index(name, it, new)?;
+        new.texts.indexes.insert(name.clone(), index);
     }
     Ok(())
 }
