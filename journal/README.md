@@ -56,7 +56,8 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 - [Values](values.md), [the front end](sql-front-end.md), [uncached reads](uncached-reads.md)
 - [JSON of rows, totals, enums and addresses, without new operators](app-reads.md)
 - [DDL that commits with its transaction](migrations.md), and [thousands of tables and caches](many-tables.md)
-- [The wire protocol](wire-protocol.md), and [looking like PostgreSQL to tools](system-catalogs.md)
+- [How the catalog is stored](catalog-encoding.md)
+- [The wire protocol](wire-protocol.md), [looking like PostgreSQL to tools](system-catalogs.md), and [printing a definition](printed-definitions.md)
 
 **Running it**
 

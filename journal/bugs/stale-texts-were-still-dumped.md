@@ -5,7 +5,7 @@ Of 720 views whose tables `cad0be8` had altered at random, 329 did not load from
 
 **Cause.** Only what a definition was bound to is right, and nothing turns that back into SQL.
 
-**Fix.** A text is mended as it is shown, and before `ALTER TABLE` rewords it (`sql/src/ddl/stale.rs`). A bound view knows how wide its tables were. Their old names are searched for, and
+**First fix.** A text is mended as it is shown, and before `ALTER TABLE` rewords it (`sql/src/ddl/stale.rs`). A bound view knows how wide its tables were. Their old names are searched for, and
 accepted only if the text then binds to exactly what is stored. The text is reworded from that past to the present. In views, defaults and `CHECK`s a `timestamptz`
 literal gets its offset, and a default gets its parentheses.
 
@@ -21,6 +21,12 @@ literal gets its offset, and a default gets its parentheses.
   Both now go by the text, which is bound if it has the word `with` (the two tests with `unused_with_query` in their names). A text that went stale so is not mended.
   Such a table [could also be dropped](an-unused-with-query-held-nothing.md).
 
-**Still open.** These are shown as they are stored: a view whose past is not found, as after a rename of a column in `USING`, or of columns that it reads to each other's names; one that was reworded when it was already wrong, and still binds;
+**What that left.** These were shown as they are stored: a view whose past is not found, as after a rename of a column in `USING`, or of columns that it reads to each other's names; one that was reworded when it was already wrong, and still binds;
 a `CHECK` or an index that names its table by an old name; a default whose column was retyped; and a cast to an enum that has been dropped.
-`a_stale_text_is_mended_though_three_columns_have_taken_each_others_names` is the expected failure.
+
+**Second fix.** The migration records each text once, [as a new one is](../printed-definitions.md), in the past in which it was true (`migrate/src/convert/catalog/`). Nothing is mended later.
+A past is accepted only if the text then reads the same columns, in the same places, as what is stored. So a text that binds is no longer trusted for that alone, and the
+places where two lineages differ say which names were exchanged. Where no past is found, the text is marked as lost, and `pg_dump` fails with its name and the way out.
+A constant default is printed from its value if its text gives another. A definition with `current_schema`, which `cad0be8` bound as a constant, is bound again.
+
+**Tests.** `crates/migrate/src/convert/catalog/tests.rs`, which took over those of `system`, and the two expected failures.

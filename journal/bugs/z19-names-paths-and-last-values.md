@@ -27,7 +27,7 @@
   that replay from different points would differ. They are still refused, now with `0A000` (`a_write_whose_pattern_says_how_it_is_to_be_read_still_fails`).
 - A number in `SET search_path` was shown in quotes (`a_search_path_is_a_list_of_identifiers`).
 
-**Still open.**
+**What that left.**
 
 - The exception for `pg_dump`. Without it, every name in a text has to be qualified under an empty path. A prototype of 40 lines did that for relations, enums, sequences, foreign keys and literals,
   and the dumps that were tried loaded into both PostgreSQL and Tributary. **So a fix is possible, but it was not finished.** The prototype passed the path in a thread-local, and counted the name in `nextval` as a literal,
@@ -36,3 +36,8 @@
 - With `check_function_bodies` off a literal may name nothing, since the dumps of earlier releases name what they make later. It no longer breaks a dump.
 - A few [texts that an earlier release stored wrongly](stale-texts-were-still-dumped.md) are still dumped so.
 - A view that an earlier release bound keeps `current_schema` as the constant `public`. Nothing tells that from any other constant.
+
+**Since closed.** Definitions are [printed from what their names were bound to](../printed-definitions.md), for the reader's search path. So `pg_dump` is no exception,
+and its dumps are qualified. A literal has to name something whatever `check_function_bodies` is: dumps have been in order since `bbb366f`, and `import` offers a default again once
+what it names is there. The migration binds `current_schema` again. The tests are `the_catalogs_qualify_a_name_that_the_path_would_not_find` and
+`a_literal_has_to_name_something_under_the_settings_of_a_dump_too`, in `crates/sim/tests/sim/names.rs`.

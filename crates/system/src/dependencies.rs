@@ -93,7 +93,8 @@ fn read_by(
     let relations = view.sql.relations().filter_map(|it| named.get(it.as_str()));
     let mut read = BTreeSet::from_iter(relations.map(|it| (PG_CLASS, it.oid)));
     for mention in view.sql.mentions() {
-        let table = named[catalog.tables[&mention.table].name.as_str()];
+        let table = catalog.tables.get(&mention.table).and_then(|it| named.get(it.name.as_str()));
+        let Some(table) = table else { continue };
         read.insert((PG_CLASS, table.oid));
         if let (Kind::Table(_, constraints), true) = (&table.kind, mention.is_keyed) {
             let key = constraints.iter().find(|it| it.kind == "p");

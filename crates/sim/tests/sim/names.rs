@@ -108,6 +108,22 @@ async fn the_catalogs_qualify_a_name_that_the_path_would_not_find() {
     .await;
 }
 
+/// The catalog's encoding has a limit of its own on depth.
+#[tokio::test(start_paused = true)]
+async fn the_deepest_definition_that_binds_is_stored_and_read_back() {
+    let stage = Stage::new().await;
+    let view = |depth| {
+        format!("CREATE VIEW v{depth} AS SELECT id{} AS n FROM users", " + id".repeat(depth))
+    };
+    let mut deepest = 0;
+    for step in (0..12).rev().map(|bit| 1 << bit) {
+        deepest += step * usize::from(stage.try_on(0, &view(deepest + step)).await.is_ok());
+    }
+    assert!(deepest > 100, "{deepest}");
+    crate::losses::restart_all(&stage).await;
+    assert_eq!(stage.run(&format!("SELECT count(n) FROM v{deepest}")).await, "0");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_name_has_at_most_three_parts_and_is_of_this_database() {
     expect_all(&[

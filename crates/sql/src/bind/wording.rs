@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use tributary_schema::{Catalog, Mention, MentionedColumn, Table};
-use tributary_value::{Expr, Named, Type, Zone};
+use tributary_value::{Expr, Named, Type, Zone, planning};
 
 use super::Binder;
 use super::scope::{Output, Scope};
@@ -84,6 +84,8 @@ impl Wording {
 /// Each column by a name that finds only it, if all have one.
 fn spelled(outputs: &[Output], qualifier: Option<&str>, scope: &Scope) -> Option<String> {
     let owner = |column: &Output| {
+        // Comparing a name is far quicker than visiting a node.
+        planning::checkpoints(outputs.len().max(scope.columns.len()) as u64 / 8);
         let is_same = |it: &Output| it.name == column.name && it.value == column.value;
         let item = || scope.items.iter().find(|it| it.columns.iter().any(is_same));
         qualifier.or_else(|| Some(&item()?.name)).filter(|it| !it.is_empty())

@@ -23,7 +23,7 @@ fn lost_by<'g>(
 ) -> Option<String> {
     for mention in sql.mentions() {
         let Some(table) = now.tables.get(&mention.table) else {
-            return Some(format!("table {}", before.tables[&mention.table].name));
+            return Some(format!("table {}", before.tables.get(&mention.table)?.name));
         };
         let mut used =
             mention.columns.iter().filter(|it| it.is_used).map(|it| &table.columns[it.at]);

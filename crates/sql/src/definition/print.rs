@@ -8,7 +8,7 @@
 use std::cell::LazyCell;
 use std::ops::Deref;
 
-use tributary_schema::{Catalog, Mention, Piece, Sql, Table, View};
+use tributary_schema::{Catalog, Mention, Piece, Sql, Table, View, no_relation};
 use tributary_value::{Named, SqlError, SqlResult, SqlState, meter};
 
 use super::literals::{looked_up_late, string};
@@ -85,9 +85,12 @@ impl<'a> Viewpoint<'a> {
     fn print<'s>(&'s self, sql: &'s Sql, owner: Owner) -> SqlResult<String> {
         meter::count(PIECE_STEPS * sql.0.len() as u64);
         let vocabulary = LazyCell::new(|| vocabulary(sql));
-        let see =
-            |it: (usize, &'s Mention)| Seen::new(it, &self.tables[&it.1.table], || &*vocabulary);
-        let mentions = Vec::from_iter(sql.mentions().enumerate().map(see));
+        // After an accepted loss, the tables may be newer than the views.
+        let see = |(number, it): (usize, &'s Mention)| {
+            let table = self.tables.get(&it.table).ok_or_else(|| no_relation(&it.table_name))?;
+            Ok(Seen::new((number, it), table, || &*vocabulary))
+        };
+        let mentions = sql.mentions().enumerate().map(see).collect::<SqlResult<Vec<_>>>()?;
         let has_changed = mentions.iter().any(Seen::has_changed);
         let (mut mentions, mut text) = (mentions.iter(), String::new());
         for piece in &sql.0 {
@@ -178,7 +181,10 @@ fn vocabulary(sql: &Sql) -> Vocabulary {
             }
             _ => continue,
         };
-        for word in words(text).expect("a piece is made of whole tokens") {
+        // Only want of memory can fail this. With a `NATURAL JOIN`, every new name is avoided.
+        for word in
+            words(text).inspect_err(|_| vocabulary.has_natural_join = true).unwrap_or_default()
+        {
             vocabulary.has_natural_join |= word.is("natural");
             vocabulary.words.insert(word.text);
         }

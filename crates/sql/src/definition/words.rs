@@ -31,16 +31,7 @@ pub fn words(sql: &str) -> SqlResult<Vec<Word>> {
     let (mut tokens, mut words) = (scan(sql)?.into_iter().peekable(), Vec::new());
     while let Some(token) = tokens.next() {
         let escape = tokens.next_if(|it| it.token() == Token::Uescape).and_then(|_| tokens.next());
-        let next_start = tokens.peek().map_or(sql.len(), |it| it.start as usize);
-        let start = token.start as usize;
-        let end = match token.token() {
-            // The scanner does not say where these end.
-            Token::Uident | Token::Usconst if escape.is_none() => {
-                let quote = if token.token() == Token::Uident { '"' } else { '\'' };
-                sql[start..next_start].rfind(quote).map_or(next_start, |at| start + at + 1)
-            }
-            _ => escape.unwrap_or(token).end as usize,
-        };
+        let (start, end) = (token.start as usize, escape.unwrap_or(token).end as usize);
         let written = &sql[start..end];
         let is_quoted = token.token() == Token::Uident || written.starts_with('"');
         let text = match token.token() {

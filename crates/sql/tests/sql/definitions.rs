@@ -21,7 +21,7 @@ const VIEWS: [&str; 30] = [
     "SELECT * FROM p GROUP BY a",
     "SELECT p.*, count(q.d) n FROM p LEFT JOIN q ON q.a = p.a GROUP BY p.a",
     "SELECT count(*) FROM (SELECT DISTINCT * FROM q) s",
-    "SELECT (SELECT max(c) FROM q WHERE d > b) m FROM p",
+    "SELECT (SELECT max(d - c) FROM q WHERE d > b) m FROM p",
     "SELECT * FROM p NATURAL JOIN q",
     "SELECT x.c FROM p x NATURAL JOIN p y GROUP BY x.a",
     "SELECT * FROM p FULL JOIN q USING (a, b)",
@@ -43,7 +43,7 @@ const VIEWS: [&str; 30] = [
     "TABLE p UNION ALL TABLE q",
     "SELECT*FROM\"p\"WHERE\"c\">5",
     "SELECT U&\"\\0063\", U&\"!0064\" UESCAPE '!' FROM U&\"\\0070\" /* é */, q * -- no more\n",
-    "SELECT 1 AS one FROM p, q",
+    "SELECT U&'\\0032024-01-01' /* ' */ < timestamptz '2025-01-01+00' AS x FROM p, q",
     "SELECT x FROM p, unnest(ARRAY[c, b]) x",
     "SELECT c FROM p WHERE (a, b) IN (SELECT a, b FROM q)",
 ];

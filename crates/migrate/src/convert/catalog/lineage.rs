@@ -5,8 +5,8 @@
 //!
 //! Invariant: if one text is bound twice, and some name that matters finds another column, the lineages differ.
 
-use tributary_schema::{Rel, TableId};
-use tributary_value::Expr;
+use tributary_schema::{Rel, SubqueryKind, TableId};
+use tributary_value::{Expr, Function, JsonOp};
 
 /// The number of a scan, and one of its columns.
 type Read = (usize, usize);
@@ -20,12 +20,21 @@ pub(super) struct Lineage {
     /// For each expression that decides which rows there are, or their order.
     tested: Vec<Vec<Read>>,
     outputs: Row,
+    /// Of each whole row that is made JSON, which is the one place where names are values.
+    keys: Vec<Expr>,
 }
 
 impl Lineage {
     pub fn of(rel: &Rel) -> Lineage {
         let mut lineage = Lineage::default();
         lineage.outputs = lineage.walk(rel, &mut Vec::new());
+        rel.each_expression(0, &mut |expr, _| {
+            expr.visit(&mut |node| {
+                if let Expr::Call(Function::Json(JsonOp::BuildRow), args) = node {
+                    lineage.keys.extend(args.first().cloned());
+                }
+            })
+        });
         lineage
     }
 
@@ -77,7 +86,7 @@ impl Lineage {
                     row.iter_mut().zip(columns).for_each(|(all, more)| add(all, &more))
                 }
                 Rel::Subquery { kind, .. } if number > 0 => {
-                    let is_read = *kind == tributary_schema::SubqueryKind::Scalar;
+                    let is_read = *kind == SubqueryKind::Scalar;
                     row.push(columns.pop().filter(|_| is_read).unwrap_or_default())
                 }
                 _ => row.extend(columns),

@@ -22,15 +22,27 @@ type Slot = (TableId, Option<usize>);
 /// `text` as it is recorded in a past in which it meant `stored`. Its columns may have other names.
 pub(super) fn recorded(text: &str, stored: &Query, catalog: &Catalog) -> Option<View> {
     let mut search = Search { text, stored, meant: Lineage::of(&stored.rel), tries: MOST_TRIES };
-    if let Some(view) = search.bind(catalog)?.ok().filter(|it| search.is_meant(it)) {
-        return Some(view);
-    }
-    let narrow = narrowed(&stored.rel, catalog)?;
+    let has_names = |view: &View| {
+        view.query.columns.iter().map(|it| &it.name).eq(stored.columns.iter().map(|it| &it.name))
+    };
+    let today = search.bind(catalog)?.ok().filter(|it| search.is_meant(it));
+    let Some(narrow) =
+        narrowed(&stored.rel, catalog).filter(|_| !today.as_ref().is_some_and(has_names))
+    else {
+        return today;
+    };
     // A column of the view is usually called what the column that it shows was.
     let shown = search.meant.sources().zip(&stored.columns);
     let shown = shown.filter_map(|(it, field)| Some(((it?.0, Some(it?.1)), field.name.as_str())));
     let as_shown = with_names(shown.collect(), &narrow);
-    [&narrow, &as_shown, catalog].into_iter().find_map(|past| search.from(past, &[]))
+    let mut found = Vec::from_iter(today);
+    for past in [&narrow, &as_shown, catalog] {
+        match search.from(past, &[]) {
+            Some(view) if has_names(&view) => return Some(view),
+            other => found.extend(other),
+        }
+    }
+    found.into_iter().next()
 }
 
 /// With only the tables that `rel` reads, and the columns that they had then.

@@ -70,7 +70,7 @@ fn a_stale_text_is_shown_as_it_was_bound() {
     // Each has a part of what is to be shown.
     for (text, changes, part) in [
         ("SELECT * FROM t GROUP BY id", "ALTER TABLE t ADD j int", "SELECT t.id, t.n, t.m FROM"),
-        ("SELECT * FROM t GROUP BY id", "ALTER TABLE t RENAME n TO j", "t (id, n)"),
+        ("SELECT * FROM t GROUP BY id", "ALTER TABLE t RENAME n TO j", "t (id, n) GROUP BY id"),
         ("TABLE t", "ALTER TABLE t RENAME TO old; CREATE TABLE t (j int)", "FROM public.old"),
         (
             "SELECT count(*) FROM (SELECT DISTINCT * FROM u) d",
@@ -141,6 +141,14 @@ fn a_text_whose_past_is_not_found_is_refused_with_its_name_and_the_way_out() {
     assert!(error.message.contains("view v ") && error.hint.unwrap().contains("create it again"));
     assert!(apply(&catalog, "ALTER TABLE t DROP m").is_err(), "the view still holds what it reads");
     assert_is_true(&apply(&catalog, "CREATE OR REPLACE VIEW v AS SELECT n FROM t").unwrap());
+}
+
+/// It reads the same columns, but the names that its `*` stands for are in its rows.
+#[test]
+fn a_stale_text_that_would_give_other_keys_in_json_is_not_shown() {
+    let text = "SELECT row_to_json(s)::text AS r FROM (TABLE u) s";
+    assert!(shown(&with_view(text, "ALTER TABLE u RENAME k TO j", text)).is_err());
+    assert_is_true(&with_view(text, "ALTER TABLE u ADD j int", text));
 }
 
 #[test]
