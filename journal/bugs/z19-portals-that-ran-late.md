@@ -26,12 +26,21 @@ A second attack found these in the fixes themselves. The same tests show them.
 | A portal with a later one waiting got `40001` after unrelated DDL. | Only its own tables have to be unchanged. One that locks first tries the tables as they are. |
 | `FOR UPDATE` beside `random()` or `clock_timestamp()` gave a row that another had deleted, and its `COMMIT` failed. | It reads the tables as they are, unless a later portal is waiting. |
 
-**Still open.** `tests/known/z19_small_differences.py` shows each.
+## One moment, or a refusal
 
-- If another changes a row that a locking portal would give, PostgreSQL shows that much of the write and no more. That is half a write, which no read may show. Here it sees all of it, or [none](../../docs/sql.md#sessions).
-- It also sees a change to a table that it only joins. Its commit checks those rows too, as they were at `Execute`, so it must not give older ones.
-- One that calls the likes of `random()` sees all that others commit before its `Execute`. Reading as of `Bind` was tried, and was worse (above).
-- A subquery with `FOR UPDATE` in an expression, or beneath a sort or a join, counts as run by the first fetch. In PostgreSQL that depends on the plan.
-- The shards remember an epoch for about five seconds of writes. After that, or after DDL on its tables, a portal that runs late reads them as they are, unless a later one is waiting.
-  The snapshots of `COPY TO` last longer, but serve only scans and involve every node.
-- A portal that runs late still gets `0A000` after its own transaction has written to its tables. So does a locking one whose `LIMIT` would let in another row, that has an `OFFSET`, that locks in a subquery, or that shows what was written to a table that it does not lock.
+Those fixes left six ways to differ, all of one kind: where a portal could not read as of its `Bind`, it read the tables as they were by then. A locking one did so if a row had changed or if it called `random()`.
+Any late one did once the shards had forgotten its moment. Commit `bbb366f` is the last with those fallbacks, and with the second run that compared rows.
+
+Now a portal either runs when it is overtaken, or reads at that moment and at no other. A locking one runs once, at `Execute`, and its row locks follow a changed row as PostgreSQL's do.
+One that only reads settings runs early, and again only if a setting has changed. All else gets `0A000`: a moment that has passed, its own transaction's write before its first `Execute`,
+such a write beside a lock whose time depends on PostgreSQL's plan, and rows whose locks a `ROLLBACK TO` has freed.
+
+| option | why not |
+| --- | --- |
+| Lock when the portal is overtaken | It would never fail, but others would wait for a query that PostgreSQL has not begun, and could deadlock with it. |
+| Keep the shards' state for as long as a portal is open | Snapshots for long reads serve only scans, and involve every node. |
+| Keep the second run, for its own transaction's writes | It was most of the code, and could not tell a changed row from one that `SKIP LOCKED` passes over. |
+
+**Cost.** A locking query whose own transaction writes to its tables between `Bind` and the first `Execute` used to be answered in simple cases, and is now refused. So is one that waits for over about five seconds of writes.
+
+**Test.** `a_locking_portal_sees_no_more_of_anothers_write_than_the_rows_that_it_locks`, and the four that follow it.

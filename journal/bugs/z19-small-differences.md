@@ -17,6 +17,8 @@
 | `nextval` of `'no.s'`, of `''` and of a table, and `'2020-13-02'::interval`, had the wrong codes. | One error stood for several. | As in PostgreSQL. |
 | After the change to portals, one that was bound to 150 MB had each later `Bind` refused, and eight took the node's room for all results. | Rows that were read ahead had no bound but the node's. | What would pass the connection's 128 MiB is thrown away, and read again at `Execute`. |
 | After the change to `current_schema`, it was `tributary` under the path `tributary, public`, so tools looked for their tables there. | The system's schema has the user's name. | It is skipped. |
+| `SET x TO DEFAULT` had the tag `RESET`. | The tag followed the lack of a value. | It follows the statement (`setting_a_default_is_tagged_as_a_set`). |
+| An interval with very many digits had the wrong code, or other microseconds in ISO 8601's form, or was read though it is too long for PostgreSQL. | Its fields were summed before any was checked, and read exactly. | Each is checked, ISO's are read as floats, and one of over 200 bytes is refused (`intervals_with_very_many_digits`). [The survey](../releases.md) found more such texts. |
 
 **Cost.** A query that is bound and then left waiting runs even if it is never executed, and its rows are held until its portal closes. No cache serves
 a query with `current_schema`. The note is one more entry among the catalog's texts, so no format changed.
@@ -33,4 +35,4 @@ cancellation at once. The ways in which tools ask for `current_schema` gave Post
 
 - `current_schemas` gives `public` to a session with the settings of `pg_dump`, and with `check_function_bodies` off a literal may name nothing. Dumps
   need both: see [the names](z19-names-paths-and-last-values.md).
-- Portals still differ in [a few cases](z19-portals-that-ran-late.md).
+

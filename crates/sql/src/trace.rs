@@ -9,6 +9,8 @@
 //! Invariant: a traced query has the same rows, with more columns at the end. A key is traced only if
 //! PostgreSQL would lock its row at the fetch, so no row is skipped for a table that was only read.
 
+use std::collections::BTreeSet;
+
 use pg_query::protobuf::JoinType;
 use tributary_schema::{Catalog, Query, Rel, TableId};
 use tributary_value::{Expr, Scope, Value};
@@ -21,8 +23,8 @@ use crate::reference::{reference, rewrite};
 pub struct LockedTables {
     /// Whether each scan that [`Tracer::widen`] comes to is traced.
     traced: Vec<bool>,
-    /// Whether the keys tell all that a write of its own transaction does to it before its first fetch.
-    pub is_exact: bool,
+    /// Whether those are all that it locks. When PostgreSQL locks any other depends on its plan.
+    is_whole: bool,
 }
 
 /// A query that also gives the keys of the rows that it locks.
@@ -30,6 +32,8 @@ pub struct Traced {
     pub query: Query,
     /// For each locked table, the columns that have its key.
     pub keys: Vec<(TableId, Vec<usize>)>,
+    /// All its tables, if it also locks rows whose keys it does not give.
+    pub untraced: Vec<TableId>,
     /// Its own `LIMIT`s on locked rows, and `None` for each that is further in.
     limits: Vec<Option<Expr>>,
 }
@@ -51,29 +55,28 @@ impl LockedTables {
         locking: usize,
         catalog: &Catalog,
     ) -> Self {
-        let mut written = Written { catalog, scans: Vec::new() };
+        let mut written = Written { catalog, scans: Vec::new(), locking: BTreeSet::new() };
         written.select(select, Place { ctes: &[], lock: Lock::Never, is_buffered: false });
         let bound = scans(rel, true);
         if !bound.iter().map(|it| it.0).eq(written.scans.iter().map(|it| it.0)) {
             return Self::default();
         }
-        // PostgreSQL's `OFFSET` does not count the rows that it skips for having been changed.
-        let mut is_exact = locking == usize::from(!select.locking_clause.is_empty())
-            && !rel.any(&|it| matches!(it, Rel::Limit { offset: Some(_), .. }));
+        let mut is_whole = written.locking.len() == locking;
         let mut traced = Vec::new();
         for ((_, is_reached), (_, lock)) in bound.into_iter().zip(written.scans) {
-            is_exact &= lock == Lock::Never || lock == Lock::AtFetch && is_reached;
+            is_whole &= lock == Lock::Never || lock == Lock::AtFetch && is_reached;
             traced.extend(is_reached.then_some(lock == Lock::AtFetch));
         }
-        LockedTables { traced, is_exact }
+        LockedTables { traced, is_whole }
     }
 
     /// For the `query` that they are of.
     pub fn trace(&self, query: &Query, catalog: &Catalog) -> Traced {
+        let untraced = if self.is_whole { Vec::new() } else { query.rel.tables() };
         let mut query = query.clone();
         let mut tracer = Tracer { traced: self.traced.iter(), catalog, limits: Vec::new() };
         let keys = tracer.widen(&mut query.rel, true).keys;
-        Traced { query, keys, limits: tracer.limits }
+        Traced { query, keys, untraced, limits: tracer.limits }
     }
 }
 
@@ -101,6 +104,8 @@ fn scans(rel: &Rel, is_reached: bool) -> Vec<(TableId, bool)> {
 struct Written<'a> {
     catalog: &'a Catalog,
     scans: Vec<(TableId, Lock)>,
+    /// The queries with a `FOR UPDATE` that it has come to, each of which `WITH` may bring several times.
+    locking: BTreeSet<*const pg::SelectStmt>,
 }
 
 /// What surrounds a query, or an item of `FROM`.
@@ -128,6 +133,9 @@ impl Written<'_> {
     fn select(&mut self, select: &pg::SelectStmt, outer: Place) {
         let own = select.with_clause.iter().flat_map(|it| each!(CommonTableExpr, it.ctes));
         let ctes = Vec::from_iter(outer.ctes.iter().copied().chain(own.map(|cte| &**cte)));
+        if !select.locking_clause.is_empty() {
+            self.locking.insert(select);
+        }
         let sorts = !select.sort_clause.is_empty();
         let stands_alone = sorts
             || !select.locking_clause.is_empty()

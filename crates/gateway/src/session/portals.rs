@@ -29,6 +29,16 @@ pub struct Origins {
     pub rows: Vec<Origin>,
     /// Whether a `LIMIT` may have left out others.
     pub is_cut: bool,
+    /// Tables that the query may lock in ways that `rows` do not show.
+    pub untraced: Vec<TableId>,
+}
+
+impl Moment {
+    /// For a query that can no longer read at its own.
+    pub fn passed() -> SqlError {
+        let construct = "executing this query so long after its Bind, or after DDL on its tables,";
+        SqlError::unsupported(construct).with_hint("Send its Execute right after its Bind.")
+    }
 }
 
 fn query_of(prepared: &Prepared) -> &Query {
@@ -84,16 +94,15 @@ impl Session {
         match fits(&current) {
             true => Ok(current),
             false if fits(bound) && means_the_same() => Ok(bound.clone()),
-            false => Err(SqlError::refused("the catalog has changed since the query's Bind")),
+            false => Err(Moment::passed()),
         }
     }
 
-    /// Appends the rows of a query, which takes its locks only if it `locks`. It reads the tables as they
-    /// are, or as they were at a `moment` since which its transaction has not written them.
+    /// Appends the rows of a query. It reads the tables as they are, or as they were at a `moment` since
+    /// which its transaction has not written them.
     pub(crate) async fn read_for_portal(
         &mut self,
         call: Call<'_>,
-        locks: bool,
         moment: Option<Moment>,
     ) -> SqlResult<(Tag, Option<Origins>)> {
         let (rows, traced) = loop {
@@ -102,7 +111,7 @@ impl Session {
             let traced = prepared.locks().then(|| tables.trace(query, &prepared.catalog));
             let query = traced.as_ref().map_or(query, |traced| &traced.query);
             let (call, epoch) = (Call { prepared, ..call }, moment.map(|it| it.epoch));
-            match self.reader().select_uncached(call, query, locks, epoch).await {
+            match self.reader().select_uncached(call, query, prepared.locks(), epoch).await {
                 Err(error) if is_outdated(&error) && !self.caller.is_overdue() => {}
                 rows => break (rows?, traced),
             }
@@ -114,7 +123,11 @@ impl Session {
                 traced.keys.iter().map(|(table, columns)| (*table, key(columns))).collect()
             };
             let is_cut = traced.may_be_cut(rows.len(), call.params);
-            Origins { rows: rows.into_iter().map(origin).collect(), is_cut }
+            Origins {
+                rows: rows.into_iter().map(origin).collect(),
+                is_cut,
+                untraced: traced.untraced,
+            }
         });
         Ok((tag, origins))
     }

@@ -289,6 +289,8 @@ pub struct Settings {
     /// What the client was last told of the reported settings, and whether any may have changed.
     told: Vec<String>,
     changed: bool,
+    /// How often any setting may have changed.
+    pub changes: u64,
     /// What `set_config` has asked for in the running statement.
     requested: Mutex<Requests>,
     pub process_id: u32,
@@ -311,6 +313,7 @@ impl Default for Settings {
             claim: Claim::default(),
             told: Vec::new(),
             changed: true,
+            changes: 0,
             requested: Mutex::default(),
             process_id: 0,
             login: None,
@@ -516,6 +519,7 @@ impl Settings {
             self.zone = zone.and_then(|name| Zone::named(name).ok());
         }
         self.changed = true;
+        self.changes += 1;
     }
 
     pub fn report_changes(&mut self, out: &mut Output) {

@@ -113,6 +113,9 @@ impl Portals {
             let portal = &mut self.slots[at];
             let (bound_at, name) = (portal.depth, portal.name.clone());
             portal.depth = bound_at.min(depth);
+            if let Stage::Ran(rows) = &mut portal.stage {
+                rows.follow(ended, depth);
+            }
             if bound_at >= ended && running != Some(&name[..]) {
                 self.close(&name);
             }
@@ -126,13 +129,6 @@ impl Portals {
 
     pub fn first_unread(&mut self) -> Option<&mut Portal> {
         self.slots[..self.open].iter_mut().find(|it| it.is_unread())
-    }
-
-    /// Whether a portal that was bound after that of `name` is waiting with the tables as they were.
-    pub fn has_overtaken_after(&self, name: &[u8]) -> bool {
-        let mut later =
-            self.slots[..self.open].iter().skip_while(|it| it.name[..] != *name).skip(1);
-        later.any(|it| matches!(it.stage, Stage::Overtaken(_)))
     }
 
     pub fn get(&mut self, name: &[u8]) -> SqlResult<&mut Portal> {

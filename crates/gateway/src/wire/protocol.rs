@@ -480,14 +480,13 @@ impl Protocol {
 
     /// Sends up to `limit` of a portal's rows, and keeps the rest. It runs first, if it has not.
     async fn fetch(&mut self, name: &[u8], limit: usize) -> SqlResult<()> {
-        let is_last = !self.portals.has_overtaken_after(name);
         let (portal, session) = (self.portals.get(name)?, &mut self.session);
         session.writer().undefer().await?;
         let stage = std::mem::replace(&mut portal.stage, Stage::Failed);
         let is_new = !matches!(stage, Stage::Ran(_));
         let mut rows = match stage {
             Stage::Ran(rows) => rows,
-            Stage::Overtaken(ahead) => catch_up(portal, *ahead, is_last, session).await?,
+            Stage::Overtaken(ahead) => catch_up(portal, *ahead, session).await?,
             Stage::Bound | Stage::Missed => run_aside(portal, session).await?,
             Stage::Failed => return Err(cannot_run(name)),
         };

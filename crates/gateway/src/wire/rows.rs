@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes, BytesMut};
-use rustc_hash::FxHashMap;
 use tributary_query::{Savepoint, Transaction};
+use tributary_schema::TableId;
 use tributary_value::{SqlError, SqlResult};
 
 use crate::Session;
@@ -24,22 +24,40 @@ pub struct Rows {
 }
 
 struct Locks {
-    /// For each row, with whether it has been locked.
-    origins: VecDeque<(Origin, bool)>,
+    /// For each row.
+    origins: VecDeque<Origin>,
     bytes: usize,
     is_cut: bool,
+    untraced: Vec<TableId>,
+    /// How many savepoints they were locked under, of those that remain. `None` once a rollback has freed them.
+    depth: Option<usize>,
     /// How far the transaction had got when they were read.
     mark: Option<Savepoint>,
 }
 
 fn size_of_origin(origin: &Origin) -> usize {
-    size_of::<(Origin, bool)>()
-        + origin.iter().map(|it| size_of_val(it) + it.1.len()).sum::<usize>()
+    size_of::<Origin>() + origin.iter().map(|it| size_of_val(it) + it.1.len()).sum::<usize>()
 }
 
 pub fn refuse_after_write() -> SqlError {
     let construct = "executing this query after a write to its tables that followed its Bind";
     SqlError::unsupported(construct).with_hint("Bind it after the write.")
+}
+
+impl Locks {
+    /// Fails if PostgreSQL might lock, or skip, a row that is left otherwise than the origins say.
+    fn check(&self, transaction: Option<&Transaction>) -> SqlResult<()> {
+        let is_written = |it: &Transaction| it.has_written_since(self.mark, &self.untraced);
+        if self.origins.is_empty() {
+            Ok(())
+        } else if self.depth.is_none() {
+            Err(SqlError::unsupported("fetching rows whose locks a ROLLBACK TO has freed"))
+        } else if !self.untraced.is_empty() && transaction.is_some_and(is_written) {
+            Err(refuse_after_write())
+        } else {
+            Ok(())
+        }
+    }
 }
 
 impl Rows {
@@ -60,12 +78,22 @@ impl Rows {
         Rows { allocated: rows.len(), messages: rows.freeze(), tag, locks: None }
     }
 
-    /// For a query with `FOR UPDATE` that has just run, and whether that `locks` them.
-    pub fn traced(self, origins: Origins, locks: bool, mark: Option<Savepoint>) -> Rows {
-        let Origins { rows, is_cut } = origins;
-        let bytes = rows.iter().map(size_of_origin).sum();
-        let origins = rows.into_iter().map(|origin| (origin, locks)).collect();
-        Rows { locks: Some(Box::new(Locks { origins, bytes, is_cut, mark })), ..self }
+    /// For a query with `FOR UPDATE` that has just run.
+    pub fn traced(self, origins: Origins, session: &Session) -> Rows {
+        let (mark, depth) = (session.blocks.mark(), Some(session.blocks.depth()));
+        let Origins { rows, is_cut, untraced } = origins;
+        let (bytes, origins) = (rows.iter().map(size_of_origin).sum(), rows.into());
+        Rows {
+            locks: Some(Box::new(Locks { origins, bytes, is_cut, untraced, depth, mark })),
+            ..self
+        }
+    }
+
+    /// After the savepoints from the `ended`th on were rolled back, and `depth` are left.
+    pub fn follow(&mut self, ended: usize, depth: usize) {
+        if let Some(locks) = &mut self.locks {
+            locks.depth = locks.depth.filter(|it| *it < ended).map(|it| it.min(depth));
+        }
     }
 
     /// Counts its transaction's changes from an earlier `mark` on.
@@ -78,22 +106,6 @@ impl Rows {
         self.messages.len() + self.locks.as_ref().map_or(0, |locks| locks.bytes)
     }
 
-    /// Notes which of them are among the rows that the same query has now `locked`. Says whether
-    /// those are all that are still to be given.
-    pub fn lock_as(&mut self, locked: &Rows, transaction: &Transaction) -> bool {
-        let (Some(own), Some(other)) = (&mut self.locks, &locked.locks) else { return false };
-        let mut counts = FxHashMap::<_, usize>::default();
-        for (row, (origin, _)) in messages(&locked.messages).zip(&other.origins) {
-            *counts.entry((row, origin.clone())).or_default() += 1;
-        }
-        let has_changed = transaction.changes_since(own.mark);
-        messages(&self.messages).zip(&mut own.origins).all(|(row, (origin, is_locked))| {
-            let count = counts.get_mut(&(row, origin.clone())).filter(|count| **count > 0);
-            *is_locked = count.map(|count| *count -= 1).is_some();
-            *is_locked || origin.iter().any(&has_changed)
-        })
-    }
-
     /// Sends up to `limit` of them. No write may be deferred.
     pub fn fetch(
         &mut self,
@@ -103,15 +115,16 @@ impl Rows {
     ) -> SqlResult<()> {
         let mark = self.locks.as_ref().and_then(|locks| locks.mark);
         let has_changed = transaction.map(|transaction| transaction.changes_since(mark));
+        self.locks.iter().try_for_each(|locks| locks.check(transaction))?;
         let mut count = 0;
         while count < limit {
             let Some(row) = messages(&self.messages).next() else { break };
             let mut is_skipped = false;
             if let Some(locks) = &mut self.locks {
-                let (origin, is_locked) = locks.origins.front().expect("each row has one");
+                let origin = locks.origins.front().expect("each row has one");
                 is_skipped = has_changed.as_ref().is_some_and(|it| origin.iter().any(it));
-                // PostgreSQL would give another in its place, or lock one whose change was rolled back.
-                if is_skipped && locks.is_cut || !is_skipped && !is_locked {
+                // PostgreSQL would give another in its place.
+                if is_skipped && locks.is_cut {
                     return Err(refuse_after_write());
                 }
                 locks.bytes -= size_of_origin(origin);

@@ -177,6 +177,8 @@ async fn a_constant_that_postgresql_always_works_out_fails_without_a_row() {
          a UPDATE t SET n = 40000 => 22003
          a DELETE FROM accounts; SELECT id, 1 / 0 FROM t => 22012
          a SELECT count(*) FROM accounts => 2
+         a SELECT abs(1 / 0) FROM t => 22012
+         a SELECT (id + 1 / 0)::text FROM t => 22012
          a PREPARE p AS SELECT 1 / 0 FROM t
          a EXECUTE p => 22012
          a SELECT id FROM (SELECT id, 1 / 0 FROM t) unused WHERE EXISTS (SELECT 1 / 0 FROM t)

@@ -57,12 +57,13 @@ async fn a_portal_sees_no_write_that_follows_its_bind() {
         ("TABLE e", insert, "SELECT 1"),
         ("SELECT 1 / id FROM e", "DELETE FROM e", "22012"),
         ("TABLE e FOR UPDATE", "INSERT INTO f VALUES (1)", "SELECT 1"),
-        ("TABLE e FOR UPDATE", insert, "SELECT 1"),
+        ("TABLE e FOR UPDATE", insert, "0A000"),
         ("TABLE e OFFSET 1 FOR UPDATE", "UPDATE e SET id = 2", "0A000"),
-        ("TABLE e FOR UPDATE", "UPDATE e SET id = 2", "SELECT 0"),
-        ("SELECT FROM e, e f FOR UPDATE OF f", "UPDATE e SET id = 2", "SELECT 0"),
+        ("TABLE e FOR UPDATE", "UPDATE e SET id = 2", "0A000"),
+        ("SELECT FROM e, e f FOR UPDATE OF f", "UPDATE e SET id = 2", "0A000"),
         ("SELECT WHERE EXISTS (TABLE e FOR UPDATE)", "UPDATE e SET id = 2", "0A000"),
-        ("SELECT current_setting('timezone') FROM e", insert, "0A000"),
+        ("SELECT current_setting('timezone') FROM e", insert, "SELECT 1"),
+        ("SELECT current_setting('timezone') FROM e", "DELETE FROM e; SET a.c = 1", "0A000"),
         ("SELECT FROM e WHERE current_setting('a.b') = '1'", "SET a.b = 1", "SELECT 1"),
         ("UPDATE e SET id = 2", insert, "UPDATE 2"),
     ] {
@@ -155,26 +156,58 @@ async fn a_portal_that_runs_late_shows_no_later_state_than_the_next() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_locking_portal_follows_a_changed_row_and_guards_what_it_gave() {
+async fn a_locking_portal_sees_no_more_of_anothers_write_than_the_rows_that_it_locks() {
     let (_network, nodes) = start(11).await;
     let (mut client, mut other) = (connect(&nodes[0]).await, connect(&nodes[1]).await);
     assert_eq!(state_of(&mut client, JOBS).await, "");
-    let (change, insert) =
-        ("UPDATE jobs SET n = n + 10 WHERE id = 3", "INSERT INTO jobs VALUES (0, 0)");
-    for (queries, between, rows, after, commit) in [
-        (&[LOCKING][..], change, "1 2 13", "", ""),
-        (&[LOCKING], insert, "1 2 3", "", ""),
-        (&[LOCKING], insert, "1 2 3", change, "40001"),
-        (&[LOCKING, PLAIN], change, "1 2 3", "", "40001"),
-        (&[VOLATILE], change, "1 2 13", "", ""),
-        (&[VOLATILE, PLAIN], change, "1 2 3", "", "40001"),
+    let joined = "SELECT n + spent FROM jobs, teams ORDER BY 1 FOR UPDATE OF jobs";
+    for (query, between) in [
+        (LOCKING, "INSERT INTO jobs VALUES (0, 0)"),
+        (VOLATILE, "INSERT INTO jobs VALUES (0, 0)"),
+        (joined, "UPDATE teams SET spent = 10"),
     ] {
         assert_eq!(state_of(&mut client, FRESH_JOBS).await, "");
-        begin_with(&mut client, queries).await;
+        begin_with(&mut client, &[query]).await;
         assert_eq!(state_of(&mut other, between).await, "");
-        assert_eq!(fetch(&mut client, "0", 0).await, rows);
-        assert_eq!(state_of(&mut other, after).await, "");
-        assert_eq!(state_of(&mut client, "UPDATE teams SET spent = 1; COMMIT").await, commit);
+        assert_eq!(fetch(&mut client, "0", 0).await, "1 2 3", "{query}");
+        assert_eq!(state_of(&mut client, "ROLLBACK").await, "");
+    }
+}
+
+/// PostgreSQL gives "1 2 13", and commits.
+#[tokio::test(start_paused = true)]
+async fn a_locking_portal_guards_what_it_gave() {
+    let (_network, nodes) = start(11).await;
+    let (mut client, mut other) = (connect(&nodes[0]).await, connect(&nodes[1]).await);
+    assert_eq!(state_of(&mut client, JOBS).await, "");
+    let change = "UPDATE jobs SET n = n + 10 WHERE id = 3; INSERT INTO jobs VALUES (0, 0)";
+    for queries in [&[LOCKING][..], &[LOCKING, PLAIN], &[VOLATILE], &[VOLATILE, PLAIN]] {
+        assert_eq!(state_of(&mut client, FRESH_JOBS).await, "");
+        begin_with(&mut client, queries).await;
+        assert_eq!(state_of(&mut other, change).await, "");
+        assert_eq!(fetch(&mut client, "0", 0).await, "1 2 3");
+        assert_eq!(state_of(&mut client, "UPDATE teams SET spent = 1; COMMIT").await, "40001");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_portal_whose_moment_has_passed_keeps_its_rows_or_is_refused() {
+    let (_network, nodes) = start(11).await;
+    let (mut client, mut other) = (connect(&nodes[0]).await, connect(&nodes[1]).await);
+    assert_eq!(state_of(&mut client, JOBS).await, "");
+    for (query, outcome) in [
+        ("SELECT n, current_setting('timezone') FROM jobs ORDER BY n", "1 2 3"),
+        ("SELECT n, nextval('s') FROM jobs ORDER BY n", "0A000"),
+        (LOCKING, "0A000"),
+    ] {
+        assert_eq!(state_of(&mut client, FRESH_JOBS).await, "");
+        begin_with(&mut client, &[query]).await;
+        for _ in 0..60 {
+            assert_eq!(state_of(&mut other, "UPDATE jobs SET n = n + 1").await, "");
+            tokio::time::sleep(std::time::Duration::from_millis(250)).await;
+        }
+        assert_eq!(fetch(&mut client, "0", 0).await, outcome, "{query}");
+        assert_eq!(state_of(&mut client, "ROLLBACK").await, "");
     }
 }
 
@@ -209,8 +242,13 @@ async fn a_locking_portal_skips_the_rows_that_its_transaction_has_changed() {
         ),
         ("SELECT coalesce(n, (TABLE ns)) FROM ns ORDER BY 1 FOR UPDATE", delete, "3"),
         ("SELECT n, (SELECT nextval('s') + n) FROM ns ORDER BY n FOR UPDATE", delete, "3"),
-        // The outer sort has had all its rows locked.
-        ("SELECT n FROM (TABLE jobs ORDER BY id DESC) j ORDER BY n FOR UPDATE", delete, "2 3"),
+        // When these are locked depends on PostgreSQL's plan.
+        ("SELECT n FROM (TABLE jobs ORDER BY id DESC) j ORDER BY n FOR UPDATE", delete, "0A000"),
+        (
+            "SELECT (SELECT n FROM jobs WHERE id = i FOR UPDATE) FROM generate_series(1, 2) i",
+            delete,
+            "0A000",
+        ),
         ("SELECT n FROM jobs ORDER BY n LIMIT 9 FOR UPDATE", delete, "3"),
         ("SELECT n FROM jobs ORDER BY n LIMIT 2 FOR UPDATE", delete, "0A000"),
     ] {
@@ -223,22 +261,37 @@ async fn a_locking_portal_skips_the_rows_that_its_transaction_has_changed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_locking_portal_outlives_the_savepoint_of_its_first_fetch() {
+async fn a_locking_portal_outlives_the_savepoint_of_its_first_fetch_only_with_its_locks() {
     let (_network, nodes) = start(11).await;
     let mut client = connect(&nodes[0]).await;
     assert_eq!(state_of(&mut client, &format!("{JOBS}; {FRESH_JOBS}")).await, "");
-    let (delete, spend) = ("DELETE FROM jobs WHERE id = 2", "UPDATE teams SET spent = 1");
-    for (query, undone, write, rest) in [
-        (VOLATILE, spend, delete, "3"),
-        // The row was not there to be locked.
-        (LOCKING, delete, spend, "0A000"),
+    for (then, rest) in [
+        ("RELEASE a; DELETE FROM jobs WHERE id = 2", "3"),
+        ("SAVEPOINT b; ROLLBACK TO b", "2 3"),
+        ("RELEASE a; SAVEPOINT b; ROLLBACK TO b", "2 3"),
+        ("ROLLBACK TO a", "0A000"),
     ] {
-        begin_with(&mut client, &[query]).await;
-        assert_eq!(state_of(&mut client, &format!("SAVEPOINT a; {undone}")).await, "");
+        begin_with(&mut client, &[LOCKING]).await;
+        assert_eq!(state_of(&mut client, "SAVEPOINT a; UPDATE teams SET spent = 1").await, "");
         assert_eq!(fetch(&mut client, "0", 1).await, "1");
-        assert_eq!(state_of(&mut client, &format!("ROLLBACK TO a; {write}")).await, "");
-        assert_eq!(fetch(&mut client, "0", 0).await, rest);
+        assert_eq!(state_of(&mut client, then).await, "");
+        assert_eq!(fetch(&mut client, "0", 0).await, rest, "{then}");
         assert_eq!(state_of(&mut client, "ROLLBACK").await, "");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn setting_a_default_is_tagged_as_a_set() {
+    let (_network, nodes) = start(11).await;
+    let mut client = connect(&nodes[0]).await;
+    for (sql, tag) in [
+        ("SET timezone TO DEFAULT", "SET"),
+        ("SET TIME ZONE LOCAL", "SET"),
+        ("SET LOCAL statement_timeout = DEFAULT", "SET"),
+        ("RESET timezone", "RESET"),
+    ] {
+        bind(&mut client, "", sql).await;
+        assert_eq!(outcome_of(&mut client, "").await, tag, "{sql}");
     }
 }
 

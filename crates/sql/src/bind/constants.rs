@@ -45,17 +45,31 @@ fn is_arithmetic(node: &Node) -> bool {
     }
 }
 
-/// The value of an entry of a select list or of `SET`, if it is only literals and arithmetic.
-fn constant_of(target: &Node) -> Option<&Node> {
+/// The value of an entry of a select list or of `SET`.
+fn value_of(target: &Node) -> Option<&Node> {
     let Some(N::ResTarget(target)) = &target.node else { return None };
-    target.val.as_deref().filter(|value| is_arithmetic(value))
+    target.val.as_deref()
+}
+
+/// The arithmetic on literals that `node` is, or that it has among the operands of its operators, calls
+/// and casts. PostgreSQL works out all of those, unlike the arms of a `CASE`.
+fn arithmetic_in(node: &Node) -> Vec<&Node> {
+    let operands: Vec<&Node> = match &node.node {
+        Some(N::AExpr(_)) if is_arithmetic(node) => return vec![node],
+        Some(N::AExpr(it)) if it.kind() == pg::AExprKind::AexprOp => {
+            it.lexpr.iter().chain(&it.rexpr).map(|operand| &**operand).collect()
+        }
+        Some(N::FuncCall(call)) => call.args.iter().collect(),
+        Some(N::TypeCast(cast)) => cast.arg.as_deref().into_iter().collect(),
+        _ => Vec::new(),
+    };
+    operands.into_iter().flat_map(arithmetic_in).collect()
 }
 
 impl Binder<'_> {
     /// For a statement's own select `list`, once it is bound.
     pub(super) fn note_selected_constants(&mut self, list: &[Node]) {
-        let values = list.iter().filter_map(constant_of);
-        for node in values.filter(|node| matches!(node.node, Some(N::AExpr(_)))) {
+        for node in list.iter().filter_map(value_of).flat_map(arithmetic_in) {
             let bound = self.within(Scope::default(), Clause::SELECT, |binder| binder.expr(node));
             bound.iter().for_each(|(value, _)| self.constants.add(&value.expr));
         }
@@ -63,7 +77,8 @@ impl Binder<'_> {
 
     /// For an update's `list`, and the `set` that it was bound to.
     pub(super) fn note_assigned_constants(&mut self, list: &[Node], set: &[(usize, Expr)]) {
-        let constants = list.iter().zip(set).filter(|(target, _)| constant_of(target).is_some());
+        let constants =
+            list.iter().zip(set).filter(|(target, _)| value_of(target).is_some_and(is_arithmetic));
         constants.for_each(|(_, (_, value))| self.constants.add(value));
     }
 }
