@@ -28,6 +28,7 @@ pub mod planning;
 pub mod resolve;
 pub mod row;
 mod rules;
+pub mod share;
 mod sum;
 mod types;
 mod value;
