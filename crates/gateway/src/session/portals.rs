@@ -81,20 +81,18 @@ impl Session {
                 catalog.version == it.catalog_version && catalog.since <= it.epoch.0
             })
         };
-        // The old catalog serves as a snapshot's would, but knows nothing of the transaction's own DDL.
-        let means_the_same = || {
+        let has_same_tables = || {
             let (old, new) = (&bound.catalog, &current.catalog);
             let is_same = |table: &TableId| old.tables.get(table) == new.tables.get(table);
-            let has_own_ddl = self.blocks.migration().is_some();
-            (!bound.reads_zone || bound.zone == current.zone)
-                && query_of(bound).rel.tables().iter().all(is_same)
-                && !(has_own_ddl
-                    && (bound.locks() || !old.sequences.edits(&new.sequences).is_empty()))
+            fits(bound) && query_of(bound).rel.tables().iter().all(is_same)
         };
-        match fits(&current) {
-            true => Ok(current),
-            false if fits(bound) && means_the_same() => Ok(bound.clone()),
-            false => Err(Moment::passed()),
+        let is_in_zone = !bound.reads_zone || bound.zone == current.zone;
+        // The old catalog serves as a snapshot's would, but knows nothing of the transaction's own DDL.
+        match self.blocks.migration() {
+            _ if fits(&current) => Ok(current),
+            None if is_in_zone && has_same_tables() => Ok(bound.clone()),
+            Some(_) if query_of(bound) == query_of(&current) && has_same_tables() => Ok(current),
+            _ => Err(Moment::passed()),
         }
     }
 
