@@ -92,8 +92,10 @@ pub enum Tls {
     Verify(String),
     /// The same, whatever host the certificate names.
     VerifyCa(String),
-    /// Any of the above, with libpq's `channel_binding=require`: a login shows that nobody is in between.
+    /// Any other, with libpq's `channel_binding=require`: a login shows that nobody is in between.
     Bound(Box<Tls>),
+    /// As `Verify`, by the authorities of each node's machine.
+    VerifySystem,
 }
 
 impl Tls {

@@ -29,8 +29,10 @@ use crate::scram::Verifier;
 
 /// All that a secure node is given.
 pub struct NodeSecrets {
-    /// For SQL and HTTP. It asks for no certificate.
+    /// For HTTP. It asks for no certificate.
     pub for_clients: TlsServer,
+    /// The same, but for the protocol that it names in the handshake.
+    pub for_sql: TlsServer,
     pub for_peers: TlsServer,
     pub to_peers: PeerClient,
     /// Of the built-in administrator's password.
@@ -60,7 +62,10 @@ impl NodeSecrets {
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_single_cert(chain.clone(), key)?;
+        let mut for_sql = for_clients.clone();
+        for_sql.alpn_protocols = vec![b"postgresql".to_vec()];
         Ok(NodeSecrets {
+            for_sql: TlsServer(Arc::new(for_sql).into()),
             for_clients: TlsServer(Arc::new(for_clients).into()),
             for_peers: TlsServer(Arc::new(for_peers).into()),
             to_peers: PeerClient::load(dir, "node")?,
@@ -98,6 +103,20 @@ impl TlsServer {
         stream: S,
     ) -> io::Result<tokio_rustls::server::TlsStream<S>> {
         self.0.accept(stream).await
+    }
+
+    /// For a handshake whose `start` has been read already. The client must name the protocol, so that
+    /// one which was meant for another service cannot be led here.
+    pub async fn accept_begun<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        mut start: &[u8],
+        stream: S,
+    ) -> io::Result<tokio_rustls::server::TlsStream<S>> {
+        let stream = self.0.accept_with(stream, |session| _ = session.read_tls(&mut start)).await?;
+        match stream.get_ref().1.alpn_protocol() {
+            Some(_) => Ok(stream),
+            None => Err(io::Error::other("the client named no protocol")),
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! TLS towards a PostgreSQL, whose certificate is judged as libpq would judge it.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use anyhow::Result;
 use ring::digest::{SHA256, SHA384, SHA512, digest};
@@ -45,7 +45,16 @@ pub enum Trust<'a> {
     Authority(&'a str),
     /// `verify-full`: one that these vouch for under the host's name.
     Host(&'a str),
+    /// The same, by the authorities of this machine.
+    System,
 }
+
+/// Read once, since each relayed client needs them. `SSL_CERT_FILE` and `SSL_CERT_DIR` replace them.
+static SYSTEM: LazyLock<Vec<CertificateDer<'static>>> = LazyLock::new(|| {
+    let mut found = rustls_native_certs::load_native_certs().certs;
+    found.retain(|authority| RootCertStore::empty().add(authority.clone()).is_ok());
+    found
+});
 
 /// Starts TLS on a connection to `host`.
 pub async fn encrypt_to<S: AsyncRead + AsyncWrite + Unpin>(
@@ -100,6 +109,7 @@ impl Judge {
     fn new(trust: Trust) -> Result<Judge> {
         let authorities = match trust {
             Trust::Anyone | Trust::KeyHolder => None,
+            Trust::System => Some(SYSTEM.clone()),
             Trust::Authority(pem) | Trust::Host(pem) => {
                 Some(CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?)
             }
@@ -110,7 +120,7 @@ impl Judge {
             algorithms,
             authorities,
             checks_key,
-            checks_name: matches!(trust, Trust::Host(_)),
+            checks_name: matches!(trust, Trust::Host(_) | Trust::System),
         })
     }
 

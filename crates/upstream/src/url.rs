@@ -21,6 +21,9 @@ pub fn parse_url(url: &str) -> Result<Server, String> {
         match parameter.split_once('=') {
             Some(("sslmode", value)) => mode = Some(value.into()),
             Some(("sslrootcert", path)) => authority = Some(path.into()),
+            // They ask for what is done anyway, or only tune the client's own connection.
+            Some(("gssencmode", "disable" | "prefer") | ("sslcompression" | "sslsni", _)) => {}
+            Some(("client_encoding" | "fallback_application_name" | "keepalives_count", _)) => {}
             _ => kept.push(parameter),
         }
     }
@@ -31,7 +34,8 @@ pub fn parse_url(url: &str) -> Result<Server, String> {
     let is_bound = config.get_channel_binding() == ChannelBinding::Require;
     let needs_tls = is_bound || config.get_ssl_mode() == SslMode::Require;
     if needs_tls && matches!(mode.as_deref(), None | Some("disable" | "allow" | "prefer")) {
-        mode = Some("require".into());
+        let is_system = authority.as_deref() == Some("system");
+        mode = Some(if is_system { "verify-full" } else { "require" }.into());
     }
     let host = match config.get_hosts() {
         [] => "localhost".into(),
@@ -53,6 +57,14 @@ pub fn parse_url(url: &str) -> Result<Server, String> {
 }
 
 fn tls(mode: Option<&str>, authority: Option<String>) -> Result<Tls, String> {
+    // Anyone can get a certificate from those, so only the name proves anything.
+    match (mode, authority.as_deref()) {
+        (None | Some("verify-full"), Some("system")) => return Ok(Tls::VerifySystem),
+        (Some(_), Some("system")) => {
+            return Err("sslrootcert=system needs sslmode=verify-full".into());
+        }
+        _ => {}
+    }
     match (mode.unwrap_or("prefer"), authority) {
         ("disable", _) => Ok(Tls::Disable),
         ("allow" | "prefer", None) => Ok(Tls::Prefer),
@@ -62,7 +74,9 @@ fn tls(mode: Option<&str>, authority: Option<String>) -> Result<Tls, String> {
             let verify = if mode == Some("verify-ca") { Tls::VerifyCa } else { Tls::Verify };
             pem.map(verify).map_err(|error| format!("cannot read {path}: {error}"))
         }
-        ("verify-ca" | "verify-full", None) => Err("this sslmode needs sslrootcert=FILE".into()),
+        ("verify-ca" | "verify-full", None) => {
+            Err("this sslmode needs sslrootcert=FILE, or sslrootcert=system".into())
+        }
         (other, _) => Err(format!("there is no sslmode {other}")),
     }
 }
@@ -70,6 +84,17 @@ fn tls(mode: Option<&str>, authority: Option<String>) -> Result<Tls, String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_machines_authorities_vouch_only_for_a_name() {
+        let tls = |more: &str| parse_url(&format!("postgres://u@h?sslrootcert=system{more}"));
+        for more in ["", "&sslmode=verify-full&gssencmode=disable", "&channel_binding=require"] {
+            assert_eq!(*tls(more).unwrap().tls.mode(), Tls::VerifySystem);
+        }
+        for more in ["&sslmode=require", "&sslmode=verify-ca", "&gssencmode=require"] {
+            assert!(tls(more).is_err(), "{more}");
+        }
+    }
 
     #[test]
     fn no_way_of_insisting_on_tls_allows_plain_text() {

@@ -101,6 +101,7 @@ impl Wire {
             (b'S', _) => {
                 let trust = match tls {
                     Tls::Verify(pem) => Trust::Host(pem),
+                    Tls::VerifySystem => Trust::System,
                     Tls::VerifyCa(pem) => Trust::Authority(pem),
                     _ if is_bound => Trust::KeyHolder,
                     _ => Trust::Anyone,

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use super::History;
 use super::answers::{Answers, Share};
 use super::writes::{Line, Version, Writes, counted};
-use crate::history::{Call, Micros, Reply, Request, Route, Span, seconds};
+use crate::history::{Call, Micros, Reply, Request, Route, SECOND, Span, seconds};
 use crate::model::archive::{FIRST_SCROLLS, MIGRATION_COUNTER, PEGS, SWEEP_COUNTER, heap_rows};
 use crate::model::traps::{RENAME_COUNTER, TEAMS, WARES_PER_CART, owed};
 use crate::model::{
@@ -107,6 +107,13 @@ pub fn check(history: &History, writes: &Writes, report: &mut Report) -> Misses 
                         for seen in sightings.iter().filter(|_| route != Route::Uncached) {
                             misses.entry(seen.line).or_default().push((asked, seen.newest));
                         }
+                        if sightings.iter().any(|seen| judge.outlasts_lease(seen, asked.start)) {
+                            report.blame(
+                                Promise::Fresh,
+                                call,
+                                "it was over a second behind PostgreSQL",
+                            );
+                        }
                         wide.extend((sightings.len() == WORLDS).then_some((call, sightings)));
                     }
                 }
@@ -131,6 +138,14 @@ struct Judge<'a> {
 }
 
 impl Judge<'_> {
+    /// In front of a PostgreSQL, no read lacks a write that is a second older, whatever has failed.
+    /// A lease sees to that, so a slow machine is no excuse.
+    fn outlasts_lease(&self, seen: &Sighting, asked: Micros) -> bool {
+        self.history.bulk_rows.is_some()
+            && self.writes.line(seen.line).settled_before(asked.saturating_sub(SECOND))
+                > seen.newest
+    }
+
     fn wrote(&self, call: &Call, session: &mut Knowledge) {
         let (line, version) = match call.request {
             Request::Write { world, stamp, .. } => {

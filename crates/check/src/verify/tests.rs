@@ -286,6 +286,10 @@ fn a_stale_cache() {
         story.healthy();
         tell(story);
     });
+    breaks(&[Promise::Fresh], |story| {
+        story.events.push(Event::Follows { bulk_rows: 1 });
+        tell(story);
+    });
     breaks(&[Promise::Converges], |story| {
         tell(story);
         story.quiet();

@@ -74,17 +74,20 @@ extensions (kind, list) AS (
         WHERE (refclassid, refobjid, deptype) = (e.tableoid, e.oid, 'e') AND prolang = 13)
         THEN 'compiled' ELSE 'installed' END, extname::text
     FROM pg_extension e),
+-- The provider is c for libc, and b for the one that is built in, whose every locale sorts by code point.
 locales AS (
-    SELECT oid, collisdeterministic AS equality, collprovider = 'c' AS is_libc, collcollate::text AS sort, collctype::text AS ctype
-    FROM pg_collation WHERE collprovider <> 'd'
+    SELECT oid, collisdeterministic AS equality, collprovider::text AS provider, collcollate::text AS sort,
+        coalesce(to_jsonb(k) ->> 'colllocale', collctype::text) AS ctype
+    FROM pg_collation k WHERE collprovider <> 'd'
     UNION ALL
-    SELECT 100, true, coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') = 'c', datcollate::text, datctype::text
+    SELECT 100, true, coalesce(to_jsonb(d) ->> 'datlocprovider', 'c'), datcollate::text,
+        coalesce(to_jsonb(d) ->> 'datlocale', datctype::text)
     FROM pg_database d WHERE datname = current_database()),
 collations AS NOT MATERIALIZED (
     SELECT oid, json_build_object(
         'equality', equality,
-        'order', is_libc AND sort ~* '^(C|POSIX|C[.]UTF-?8)$',
-        'case', is_libc AND ctype IN ('C', 'POSIX')) AS traits
+        'order', provider = 'b' OR provider = 'c' AND sort ~* '^(C|POSIX|C[.]UTF-?8)$',
+        'case', provider IN ('b', 'c') AND ctype IN ('C', 'POSIX')) AS traits
     FROM locales)
 SELECT json_build_object(
     'collation', (SELECT traits FROM collations WHERE oid = 100),

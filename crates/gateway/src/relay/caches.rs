@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use tokio::io::AsyncWriteExt;
-use tokio::time::timeout;
-use tributary_follow::Candidate;
+use tokio::time::{Instant, timeout_at};
+use tributary_follow::{Candidate, Status};
 use tributary_schema::Upstream;
 use tributary_upstream::{Message, literal};
 use tributary_value::{SqlError, SqlResult, SqlState};
@@ -23,6 +23,8 @@ use super::{Client, Ended, RelayedSession};
 
 /// How often a client that waits for its tables to be copied is told how that is going.
 const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
+/// A client stops waiting once the follower has been in trouble for this many of those in a row.
+const TROUBLED_PERIODS: u32 = 10;
 /// Bounds what one transaction holds until it commits. No migration has this many caches.
 const MAX_PUT_OFF: usize = 1000;
 /// A setting that holds the number of the last edit. PostgreSQL rolls it back as it would the edit.
@@ -246,6 +248,8 @@ impl<C: Client> RelayedSession<'_, C> {
         let cluster = &self.shared().cluster;
         let (mut schema, canceller) = (cluster.watch_schema(), self.canceller.clone());
         let (mut cancelled, mut departure) = (pin!(canceller.next()), pin!(canceller.departure()));
+        // A follower that cannot start changes the catalog at each attempt, which must not put this off.
+        let (mut next_notice, mut troubled) = (Instant::now() + PROGRESS_PERIOD, 0);
         loop {
             let catalog = cluster.catalog();
             // The statement has taken effect either way, so it must not say that it can be retried.
@@ -264,7 +268,7 @@ impl<C: Client> RelayedSession<'_, C> {
             let step = async {
                 match catalog.cache_named(name) {
                     Some(cache) => Ok(cluster.wait_published(&cache.sources).await.ok()),
-                    None => timeout(PROGRESS_PERIOD, schema.changed()).await.map(|_| None),
+                    None => timeout_at(next_notice, schema.changed()).await.map(|_| None),
                 }
             };
             let step = tokio::select! {
@@ -278,11 +282,20 @@ impl<C: Client> RelayedSession<'_, C> {
             if let Ok(Some(epoch)) = step {
                 self.epoch = self.epoch.max(epoch);
                 return Ok(());
-            } else if step.is_err() {
-                let tables =
-                    self.follow().status().await.into_iter().flat_map(|status| status.tables);
-                for table in
-                    tables.filter(|it| it.state == "copying" && wanted.tables.contains(&it.name))
+            } else if Instant::now() >= next_notice {
+                next_notice = Instant::now() + PROGRESS_PERIOD;
+                let Some(Status { tables, trouble, .. }) = self.follow().status().await else {
+                    continue;
+                };
+                troubled = if trouble.is_some() { troubled + 1 } else { 0 };
+                if let Some(trouble) = trouble.filter(|_| troubled >= TROUBLED_PERIODS) {
+                    let warning =
+                        format!("it is not ready, since nothing is being streamed: {trouble}");
+                    return self.warn(SqlState::WARNING, &warning).await.map_err(Stop::from);
+                }
+                for table in tables
+                    .iter()
+                    .filter(|it| it.state == "copying" && wanted.tables.contains(&it.name))
                 {
                     self.notice(&format!("copying table {}: {}", table.name, table.detail)).await?;
                 }

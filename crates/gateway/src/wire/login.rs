@@ -11,7 +11,7 @@ use tributary_security::scram::{BOUND_MECHANISM, Exchange, MECHANISM};
 use tributary_value::{SqlError, SqlState};
 
 use super::Closed;
-use super::startup::{self, CANCEL_REQUEST, MAX_PACKET_BYTES, PATIENCE, SSL_REQUEST};
+use super::startup::{self, CANCEL_REQUEST, HANDSHAKE, MAX_PACKET_BYTES, PATIENCE, SSL_REQUEST};
 use crate::codec::{Body, Output, put_string, violation};
 use crate::session::verifier_of;
 use crate::{Session, Shared};
@@ -35,8 +35,9 @@ pub async fn encrypt<S: AsyncRead + AsyncWrite + Unpin, F: Future<Output = ()>>(
             (SSL_REQUEST, _) => {
                 stream.write_all(b"S").await.ok()?;
                 stream.flush().await.ok()?;
-                return secrets.for_clients.accept(stream).await.ok();
+                return secrets.for_sql.accept(stream).await.ok();
             }
+            (HANDSHAKE, start) => return secrets.for_sql.accept_begun(&start, stream).await.ok(),
             (CANCEL_REQUEST, key) => cancel(key).await,
             _ => {
                 let error = SqlError::new(SqlState::INVALID_AUTHORIZATION, "TLS is required")

@@ -27,6 +27,8 @@ const VERSION_3_0: i32 = 3 << 16;
 pub const CANCEL_REQUEST: i32 = 80_877_102;
 /// Its code for asking for TLS.
 pub const SSL_REQUEST: i32 = 80_877_103;
+/// The first byte of a TLS handshake. It also stands for the code of one that comes in place of a packet.
+pub const HANDSHAKE: i32 = 0x16;
 /// Its code for asking for GSSAPI encryption, which is declined.
 const GSS_REQUEST: i32 = 80_877_104;
 
@@ -120,7 +122,11 @@ pub(super) async fn first_packet(
     offers_tls: bool,
 ) -> Result<(i32, Vec<u8>), Closed> {
     loop {
-        let length = stream.read_u32().await? as usize;
+        let length = stream.read_u32().await?;
+        if offers_tls && length >> 24 == HANDSHAKE as u32 {
+            return Ok((HANDSHAKE, length.to_be_bytes().into()));
+        }
+        let length = length as usize;
         if !(8..=MAX_PACKET_BYTES).contains(&length) {
             return Err(violation("invalid length of startup packet").into());
         }

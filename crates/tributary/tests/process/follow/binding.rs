@@ -11,12 +11,12 @@ use tributary_security::certs;
 use tributary_testkit::Postgres;
 
 use super::{Pair, run};
-use crate::cluster::{connect, succeed, tributary};
+use crate::cluster::{Cluster, connect, succeed, tributary};
 
 const REQUIRE: &str = "?channel_binding=require";
 
-/// With a new certificate. Every role but the superuser logs in by `method`.
-fn restart_with_tls(postgres: &Postgres, method: &str) {
+/// With a new certificate. Every role but the superuser logs in by `method`. Returns where its authority is.
+fn restart_with_tls(postgres: &Postgres, method: &str) -> tempfile::TempDir {
     let dir = tempfile::tempdir().unwrap();
     certs::make(dir.path(), &[]).unwrap();
     for (theirs, ours) in [("server.crt", "node.crt"), ("server.key", "node.key")] {
@@ -27,6 +27,7 @@ fn restart_with_tls(postgres: &Postgres, method: &str) {
     postgres.stop();
     postgres.write("postgresql.auto.conf", "wal_level = logical\nssl = on");
     postgres.resume();
+    dir
 }
 
 fn psql(url: &str) -> String {
@@ -96,4 +97,26 @@ async fn no_client_is_relayed_to_an_impostor() {
         to.store(pair.postgres.port(), SeqCst);
         assert_eq!(psql(&through), "7\n");
     }
+}
+
+#[tokio::test]
+async fn the_machines_own_authorities_can_vouch_for_the_server() {
+    let pair = Pair::prepare(1, "").await;
+    let trusted = restart_with_tls(&pair.postgres, "trust");
+    succeed(pair.cluster.up_command().env("SSL_CERT_FILE", trusted.path().join("ca.crt")));
+    let (url, peer) = (pair.upstream_url("follower"), pair.cluster.describe(0, "peer"));
+    let follow = format!("follow {url}?sslrootcert=system --peer {peer}");
+    succeed(&mut tributary(&follow));
+    restart_with_tls(&pair.postgres, "trust");
+    let said = String::from_utf8(tributary(&follow).output().unwrap().stderr).unwrap();
+    assert!(said.contains("certificate"), "{said}");
+}
+
+#[test]
+fn a_client_may_begin_with_the_handshake() {
+    let cluster = Cluster::start_secure(1);
+    let mut client = Command::new("openssl");
+    client.args(["s_client", "-alpn", "postgresql", "-connect", &cluster.describe(0, "sql")]);
+    let said = String::from_utf8(client.output().unwrap().stdout).unwrap();
+    assert!(said.contains("ALPN protocol: postgresql"), "{said}");
 }

@@ -106,6 +106,23 @@ async fn a_new_following_needs_a_limit_on_the_slot_or_the_flag() {
 }
 
 #[tokio::test]
+async fn create_cache_says_why_nothing_is_streamed_and_does_not_wait_for_ever() {
+    let pair = Pair::start(1).await;
+    let admin = pair.direct("postgres").await;
+    let name = answer(&admin, "SELECT pubname FROM pg_publication").await;
+    let bar = "CREATE FUNCTION bar() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''barred''; END';
+        CREATE EVENT TRIGGER bar ON ddl_command_start WHEN TAG IN ('CREATE PUBLICATION') EXECUTE FUNCTION bar()";
+    run(&admin, &format!("{bar}; DROP PUBLICATION {name}")).await;
+    let url = format!("postgres://app@127.0.0.1:{}/app", pair.cluster.port(0));
+    let mut psql = Command::new("timeout");
+    psql.arg("100").arg(Postgres::binary("psql")).args([&url, "-Xc", TABLE]);
+    let said = String::from_utf8(psql.output().unwrap().stderr).unwrap();
+    assert!(said.contains("nothing is being streamed: barred"), "{said}");
+    run(&admin, "DROP EVENT TRIGGER bar").await;
+    pair.expect_cached(&pair.through(0, "app").await, READ, "0").await;
+}
+
+#[tokio::test]
 async fn a_postgresql_that_is_only_slow_is_not_taken_for_gone() {
     let pair = Pair::start(1).await;
     let (client, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
