@@ -52,7 +52,8 @@ pub fn parse_url(url: &str) -> Result<Server, String> {
         database: config.get_dbname().unwrap_or(user).into(),
         user: user.into(),
         password: password.or(std::env::var("PGPASSWORD").ok()).map(Secret),
-        tls: if is_bound { Tls::Bound(tls.into()) } else { tls },
+        tls,
+        is_bound,
     })
 }
 
@@ -89,7 +90,7 @@ mod tests {
     fn the_machines_authorities_vouch_only_for_a_name() {
         let tls = |more: &str| parse_url(&format!("postgres://u@h?sslrootcert=system{more}"));
         for more in ["", "&sslmode=verify-full&gssencmode=disable", "&channel_binding=require"] {
-            assert_eq!(*tls(more).unwrap().tls.mode(), Tls::VerifySystem);
+            assert_eq!(tls(more).unwrap().tls, Tls::VerifySystem);
         }
         for more in ["&sslmode=require", "&sslmode=verify-ca", "&gssencmode=require"] {
             assert!(tls(more).is_err(), "{more}");
@@ -104,10 +105,7 @@ mod tests {
             "postgres://u@h?ssl%6dode=require",
             "postgres://u@h?channel_binding=require",
         ] {
-            assert!(
-                !matches!(parse_url(url).unwrap().tls.mode(), Tls::Disable | Tls::Prefer),
-                "{url}"
-            );
+            assert!(!matches!(parse_url(url).unwrap().tls, Tls::Disable | Tls::Prefer), "{url}");
         }
     }
 }

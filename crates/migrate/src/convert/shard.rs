@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use tributary_epoch::{Epoch, Position};
 use tributary_replica::stored::encode_under;
-use tributary_schema::{Catalog, Change, Delta, Map, SourceId, TableId};
+use tributary_schema::{Catalog, Change, Delta, Map, SourceId, TableId, Tagged};
 use tributary_shard::stored::{Header, KnownGateway, PreparedRows, Record};
 use tributary_shard::{
     Command, Division, Expect, Extent, Ingest, KeyChanges, Mending, OnDuplicate, Op, Prepare,
@@ -34,8 +34,8 @@ impl Converter for Shard {
         Ok(Some(match suffix {
             [tag::HEADER] => recode::<old::Header, Header>(stored)?,
             [tag::CATALOG] => recode::<(u64, u32), (u64, u32)>(stored)?,
-            [tag::TABLE, ..] => encode(&table(&decode(stored)?)?)?,
-            [tag::SOURCE, ..] => encode(&source(&decode(stored)?)?)?,
+            [tag::TABLE, ..] => encode(&Tagged(table(&decode(stored)?)?))?,
+            [tag::SOURCE, ..] => encode(&Tagged(source(&decode(stored)?)?))?,
             [tag::SOURCES] => {
                 recode::<BTreeMap<u32, old::Progress>, Map<SourceId, Progress>>(stored)?
             }

@@ -37,6 +37,7 @@ mod shape;
 mod split;
 mod status;
 mod transaction;
+mod transcript;
 mod undo;
 mod untold;
 
@@ -206,6 +207,13 @@ impl Machine for ShardMachine {
         read_ahead::for_commands(commands, &self.state, &*self.shared.store);
     }
 
+    fn scribe(&self) -> Option<tributary_replica::Scribe<Vec<Command>>> {
+        let shared = self.shared.clone();
+        Some(Box::new(move |entries, kept| {
+            transcript::transcribe(shared.status.load().catalog.clone(), entries, kept)
+        }))
+    }
+
     fn seated(&mut self, voters: Vec<Address>) {
         self.state.voters = voters;
     }
@@ -264,6 +272,7 @@ impl State {
             extent: Arc::new(extent),
             division: layout.load(store, Private::Division)?,
             lost_through: layout.load(store, Private::Loss)?.unwrap_or_default(),
+            register: layout.load(store, Private::Register)?.unwrap_or_default(),
             mending: layout.load(store, Private::Mending)?.unwrap_or_default(),
         };
         Ok(Self {
