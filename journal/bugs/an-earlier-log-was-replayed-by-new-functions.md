@@ -11,3 +11,5 @@ are left out, which [depended on the machine](m1-floats-differ-between-machines.
 **Test.** `crates/shard/tests/machine/bounds.rs`: `the_expressions_of_an_earlier_release_give_what_they_gave_then`, `an_earlier_releases_write_is_replayed_though_its_pattern_is_now_refused` and `a_backfill_of_an_earlier_release_gets_as_far_as_it_did_then`. The three real nodes now agree.
 
 **Cost.** A flag is read in those places. The builds between `cad0be8` and the mark had some of the new rules, and their logs are replayed by the old ones too, so stop those cleanly.
+
+**Since format 9,** [each entry names its rules](../formats.md), in place of old tags and the entry that marked a release.

@@ -14,3 +14,5 @@ the child of a split inherits the mark, and a leader that finds none repeats its
 **Test.** `the_entries_of_an_earlier_release_do_what_they_did_then`, in `crates/shard/tests/machine/bounds.rs`.
 
 **Cost.** One entry for each shard at an upgrade, and one key in its store. Both are part of the format that came with untold changes.
+
+**Since format 9,** [each entry names its rules](../formats.md), in place of old tags and the entry that marked a release.

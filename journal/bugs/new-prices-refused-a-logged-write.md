@@ -10,3 +10,5 @@
 **Test.** `crates/shard/tests/machine/bounds.rs`: `the_writes_of_an_earlier_release_are_counted_as_they_were`.
 
 **Cost.** Data directories have format 8 and the peers' protocol is 9, so all nodes are stopped for the upgrade. An earlier release's entry takes as much time and memory as it did.
+
+**Since format 9,** [each entry names its rules](../formats.md), in place of old tags and the entry that marked a release.

@@ -24,6 +24,7 @@
 pub mod convert;
 mod migration;
 pub mod rederive;
+mod relog;
 mod replicas;
 pub mod v8;
 

@@ -1,9 +1,9 @@
 //! Takes one node's store and log to the current format, so that a kill at any point loses nothing.
 //!
 //! All is converted in memory before anything is written, so a directory that cannot be converted is left as it
-//! was. The writes are then one for each group's log, one for the memento, and a last one for the whole store. Each is atomic,
-//! and shows that it has been made: an entry or a memento by its first byte, and the store by its *stamp*. A
-//! migration that is planned again leaves those out.
+//! was. Then each group's [log is replaced](relog), then the memento, and last the store, in one batch. Each shows that it has
+//! been: an entry or a memento by its first byte, and the store by its *stamp*. A migration that is planned again
+//! leaves those out.
 //!
 //! Only the groups' own keys are read, so it takes as long whatever the number of rows.
 //!
@@ -13,11 +13,12 @@ use anyhow::{Context, Result, bail, ensure};
 use tributary_fleet::Charter;
 use tributary_host::Address;
 use tributary_replica::stored::{encode_under, first_writes};
-use tributary_replica::{GroupId, Log, LogWrite};
+use tributary_replica::{GroupId, Log};
 use tributary_store::{Batch, KeyRange, Reader, Store};
 use tributary_value::Rules;
 
-use crate::convert::{by_name, decode, encode, sequencer};
+use crate::convert::{Births, by_name, decode, encode, sequencer};
+use crate::relog::{self, Writes};
 use crate::replicas::{Replica, first_key, groups};
 use crate::v8::{self, replica as old};
 
@@ -36,7 +37,7 @@ const STACK_BYTES: usize = 512 << 20;
 
 /// The writes that a store and its log still need.
 pub struct Migration {
-    logs: Vec<LogWrite>,
+    logs: Writes,
     store: Batch,
 }
 
@@ -66,20 +67,18 @@ impl Migration {
     }
 
     fn convert(&mut self, store: &dyn Reader, log: &dyn Log) -> Result<()> {
+        let (mut births, mut logs) = (Births::new(), Vec::new());
         for group in groups(store, log)? {
-            let write = Replica { group, store, log }.convert(&mut self.store);
-            self.logs.extend(write.with_context(|| format!("in group {}", group.0))?);
+            let writes = Replica { group, store, log }.convert(&mut births, &mut self.store);
+            logs.push(writes.with_context(|| format!("in group {}", group.0))?);
         }
+        // A shard's conversion may need its parent's log as it was, and the parent has a lower id.
+        self.logs =
+            relog::unfinished(log)?.into_iter().chain(logs.into_iter().rev().flatten()).collect();
         if let Some([old::VERSION, memento @ ..]) = log.state(MEMENTO).as_deref() {
             let memento = sequencer::state(v8::grown(memento).context("in its memento")?)?;
-            let (entries, state) = (Vec::new(), Some(encode_under(Rules::V8, &memento)));
-            self.logs.push(LogWrite {
-                group: MEMENTO,
-                clear: false,
-                discard_through: None,
-                entries,
-                state,
-            });
+            let state = Some(encode_under(Rules::V8, &memento));
+            self.logs.push(vec![relog::write(MEMENTO, false, Vec::new(), state)]);
         }
         if let Some(old::StoredCharter { format, owner, charter }) = charter(store)? {
             let converted = encode(&(format, owner, by_name::<Charter>(&charter)?))?;
@@ -92,7 +91,7 @@ impl Migration {
     pub async fn carry_out(self, store: &dyn Store, log: &dyn Log) -> tributary_store::Result<()> {
         let mut writes = first_writes(log);
         for write in self.logs {
-            writes.push(write);
+            writes.extend(write);
             log.write(std::mem::take(&mut writes)).await?;
         }
         if !self.store.is_empty() {
@@ -109,7 +108,8 @@ fn is_earlier(store: &dyn Reader, log: &dyn Log) -> Result<bool> {
             return Ok(true);
         }
     }
-    Ok(log.state(MEMENTO).is_some_and(|it| it.first() == Some(&old::VERSION)))
+    let has_memento = log.state(MEMENTO).is_some_and(|it| it.first() == Some(&old::VERSION));
+    Ok(has_memento || !relog::unfinished(log)?.is_empty())
 }
 
 fn charter(store: &dyn Reader) -> Result<Option<old::StoredCharter>> {

@@ -8,20 +8,18 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use bytes::{BufMut, Bytes};
 use serde::de::DeserializeOwned;
 use tributary_replica::stored::{LogState, encode, unpack};
-use tributary_replica::{GroupId, Log, LogWrite};
+use tributary_replica::{GroupId, Log};
 use tributary_store::{Batch, KeyRange, Order, Reader, successor};
 
 use crate::convert::sequencer::{self, Sequencer};
 use crate::convert::shard::Shard;
-use crate::convert::{Converter, by_name, decode};
+use crate::convert::{Births, Converter, Entries, by_name, decode};
+use crate::relog::{self, Writes};
 use crate::v8::replica::{self as old, EntryId, own};
-
-/// How much of a log is read at a time.
-const PAGE_BYTES: usize = 4 << 20;
 
 /// Those that have anything in the store or the log.
 pub fn groups(store: &dyn Reader, log: &dyn Log) -> Result<BTreeSet<GroupId>> {
@@ -63,8 +61,8 @@ pub struct Replica<'a> {
 }
 
 impl Replica<'_> {
-    /// Adds the changes of its state to `batch`, and returns that of its log, unless it needs none.
-    pub fn convert(&self, batch: &mut Batch) -> Result<Option<LogWrite>> {
+    /// Adds the changes of its state to `batch`, and returns those of its log.
+    pub fn convert(&self, births: &mut Births, batch: &mut Batch) -> Result<Writes> {
         let state = self.log_state()?;
         let stored = match self.own(own::RECORD)? {
             None => Some(EntryId::default()),
@@ -86,8 +84,8 @@ impl Replica<'_> {
             }
         }
         match self.has_earlier_entries()? {
-            true => self.convert_log(state, applied, &mut *converter).map(Some),
-            false => Ok(None),
+            true => self.convert_log(state, applied, &mut *converter, births),
+            false => Ok(Writes::new()),
         }
     }
 
@@ -96,7 +94,7 @@ impl Replica<'_> {
         let last = self.log.last_index(self.group).unwrap_or(0);
         let mut next = self.log_state()?.base.index + 1;
         while next <= last {
-            let page = self.log.read(self.group, next..next + 1, PAGE_BYTES)?;
+            let page = self.log.read(self.group, next..next + 1, 0)?;
             if let Some(first) = page.first().and_then(|entry| entry.data.first()) {
                 return Ok(*first == old::VERSION);
             }
@@ -172,34 +170,27 @@ impl Replica<'_> {
         mut state: old::LogState,
         applied: EntryId,
         converter: &mut dyn Converter,
-    ) -> Result<LogWrite> {
-        let (last, mut entries) = (self.log.last_index(self.group).unwrap_or(0), Vec::new());
-        while let next = state.base.index + 1 + entries.len() as u64
-            && next <= last
-        {
-            let page = self.log.read(self.group, next..last + 1, PAGE_BYTES)?;
-            ensure!(page.first().is_some_and(|it| it.index == next), "its log lacks entry {next}");
-            entries.extend(page);
-        }
+        births: &mut Births,
+    ) -> Result<Writes> {
+        let mut entries = relog::read(self.log, self.group, state.base.index + 1)?;
         let ids = entries.iter().map(|it| EntryId { term: it.term, index: it.index });
         let ids = Vec::from_iter([state.base].into_iter().chain(ids));
         let mut full = Vec::from_iter(entries.iter_mut().filter(|it| !it.data.is_empty()));
-        let mut discarded = 0;
-        if ids.contains(&applied) {
-            let data = Vec::from_iter(full.iter().map(|it| &it.data[1..]));
-            let in_state = full.partition_point(|it| it.index <= applied.index);
-            let converted = converter.entries(&data, in_state).context("in its log")?;
-            let kept = full.split_off(full.len() - converted.len());
-            kept.into_iter().zip(converted).for_each(|(entry, data)| entry.data = data.into());
-            discarded = full.last().map_or(0, |it| (it.index - state.base.index) as usize);
-        } else {
-            // A log that does not meet its state is from another time, and opening drops it unread.
-            full.into_iter().for_each(|entry| entry.data = Bytes::new());
-        }
+        let log = Entries {
+            group: self.group.0,
+            base: state.base.index,
+            all: full.iter().map(|it| (it.index, &it.data[1..])).collect(),
+            applied: ids
+                .contains(&applied)
+                .then(|| full.partition_point(|it| it.index <= applied.index)),
+        };
+        let converted = converter.entries(&log, births).context("in its log")?;
+        let kept = full.split_off(full.len() - converted.len());
+        kept.into_iter().zip(converted).for_each(|(entry, data)| entry.data = data.into());
+        let discarded = full.last().map_or(0, |it| (it.index - state.base.index) as usize);
         entries.drain(..discarded);
         state.base = ids[discarded];
         state.commit = state.commit.max(state.base.index);
-        let state = Some(encode(&by_name::<LogState>(&state)?));
-        Ok(LogWrite { group: self.group, clear: true, discard_through: None, entries, state })
+        relog::replace(self.group, encode(&by_name::<LogState>(&state)?), entries)
     }
 }

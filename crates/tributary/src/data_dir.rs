@@ -124,7 +124,9 @@ impl DataDir {
         }
         let log =
             DiskLog::open_with(&dir, may_fall_short)?.marked_also_in(&self.path.join(STORE))?;
-        if must_be_whole && (log.fell_short() || find_gap(store, &log)?.is_some()) {
+        // A migration begins only if there is no gap, and makes one while it replaces a group's log.
+        let gap = || if self.label.is_migrating() { Ok(None) } else { find_gap(store, &log) };
+        if must_be_whole && (log.fell_short() || gap()?.is_some()) {
             return Err(unpaired("the log and the store are from different times"));
         }
         Ok(if is_missing { log.replacing_a_lost_one() } else { log })

@@ -73,6 +73,10 @@ impl Label {
         self.migrating_from.unwrap_or(self.format)
     }
 
+    pub fn is_migrating(&self) -> bool {
+        self.migrating_from.is_some()
+    }
+
     /// For while it is being migrated.
     pub fn migrating(&self) -> Label {
         Label { migrating_from: Some(self.data_format()), ..Label::new(&self.peer) }

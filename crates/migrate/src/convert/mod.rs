@@ -9,9 +9,12 @@ mod catalog;
 pub(crate) mod sequencer;
 pub(crate) mod shard;
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tributary_value::Rules;
 
 pub use catalog::{catalog, source, table};
 
@@ -54,7 +57,20 @@ pub(crate) trait Converter {
     /// What is stored under the group's key with this suffix from now on, if anything.
     fn record(&mut self, suffix: &[u8], stored: &[u8]) -> Result<Option<Vec<u8>>>;
 
-    /// Takes the data of each entry that has commands, without its first byte. The state has the first `applied`
-    /// of them. Returns their new data, from the first that can be kept. That is never one after `applied`.
-    fn entries(&mut self, entries: &[&[u8]], applied: usize) -> Result<Vec<Vec<u8>>>;
+    /// Returns the entries' new data, from the first that can be kept. Only applied ones are ever left out.
+    fn entries(&mut self, log: &Entries, births: &mut Births) -> Result<Vec<Vec<u8>>>;
 }
+
+/// Those of a group's entries that have commands.
+pub(crate) struct Entries<'a> {
+    pub group: u32,
+    /// The index that the log begins after.
+    pub base: u64,
+    /// Each one's index, and its data without the first byte.
+    pub all: Vec<(u64, &'a [u8])>,
+    /// How many of them the state has. `None` if the log does not meet the state.
+    pub applied: Option<usize>,
+}
+
+/// The rules of each entry that may give birth to a shard, by that shard and the entry's index.
+pub(crate) type Births = BTreeMap<(u32, u64), Rules>;

@@ -20,7 +20,7 @@ use tributary_schema::{Catalog, Delta, SequenceId, SourceId};
 use tributary_store::{Batch, MemoryStore, Store};
 use tributary_value::Rules;
 
-use super::{Converter, by_name, catalog, decode, each, encode, recode};
+use super::{Births, Converter, Entries, by_name, catalog, decode, each, encode, recode};
 use crate::v8::sequencer::kind;
 use crate::v8::{self, sequencer as old};
 
@@ -102,11 +102,13 @@ impl Converter for Sequencer {
         Ok(Some(converted))
     }
 
-    fn entries(&mut self, entries: &[&[u8]], applied: usize) -> Result<Vec<Vec<u8>>> {
+    fn entries(&mut self, log: &Entries, _: &mut Births) -> Result<Vec<Vec<u8>>> {
+        // Such a log is from another time, and opening drops it. No rules have the number 0, so it is never applied.
+        let Some(applied) = log.applied else { return Ok(vec![vec![0]; log.all.len()]) };
         let store = MemoryStore::new();
         store.write(&std::mem::take(&mut self.records))?;
         let mut ledger = Ledger::load(&store)?;
-        entries[applied..].iter().map(|data| self.entry(decode(data)?, &mut ledger)).collect()
+        log.all[applied..].iter().map(|(_, data)| self.entry(decode(data)?, &mut ledger)).collect()
     }
 }
 

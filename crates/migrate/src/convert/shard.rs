@@ -17,7 +17,7 @@ use tributary_shard::{
 };
 use tributary_value::{Expr, Row, Rules, Value};
 
-use super::{Converter, by_name, decode, each, encode, recode, source, table};
+use super::{Births, Converter, Entries, by_name, decode, each, encode, recode, source, table};
 use crate::v8::shard::tag;
 use crate::v8::{self, shard as old};
 
@@ -60,16 +60,18 @@ impl Converter for Shard {
         }))
     }
 
-    fn entries(&mut self, entries: &[&[u8]], applied: usize) -> Result<Vec<Vec<u8>>> {
-        let (mut converted, mut has_flag) = (Vec::new(), self.has_flag);
+    fn entries(&mut self, log: &Entries, births: &mut Births) -> Result<Vec<Vec<u8>>> {
+        // A shard whose birth the store has lost is born again, with its parent's flag, and then takes this log.
+        let inherits_flag = births.get(&(log.group, log.base)).is_some_and(|it| *it > Rules::V3);
+        let (mut converted, mut has_flag) = (Vec::new(), self.has_flag || inherits_flag);
         // The flag may have been set by an applied entry, and then those before it are format 3's.
-        let mut is_in_doubt = has_flag;
-        for (at, data) in entries.iter().enumerate() {
+        let mut is_in_doubt = self.has_flag;
+        for (at, (index, data)) in log.all.iter().enumerate() {
             use old::Command as C;
             let commands: Vec<C> = decode(data)?;
             let has = |test: fn(&C) -> bool| commands.iter().any(test);
             let sets_flag = has(|it| matches!(it, C::Catalog(_) | C::Amend { .. }));
-            if is_in_doubt && sets_flag && at < applied {
+            if is_in_doubt && sets_flag && Some(at) < log.applied {
                 converted.clear();
             }
             is_in_doubt &= !sets_flag && !has(|it| matches!(it, C::Write(_) | C::Prepare(_)));
@@ -79,6 +81,9 @@ impl Converter for Shard {
                 true => Rules::V7,
                 false => Rules::V8,
             };
+            if let [C::Split(split)] = &commands[..] {
+                births.insert((split.child, *index), rules);
+            }
             converted.push(encode_under(rules, &each(commands, command)?));
         }
         Ok(converted)

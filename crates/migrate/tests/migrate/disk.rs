@@ -17,8 +17,6 @@ use tributary_shard::ShardMachine;
 use tributary_store::{Batch, MemoryStore, Order, Reader, Result, RocksStore, Store};
 
 pub const SEQUENCER: GroupId = GroupId(0);
-/// The node's notes have ids from here on.
-const NOTES: u32 = u32::MAX - 20;
 
 pub type Pairs = BTreeMap<Bytes, Bytes>;
 
@@ -46,12 +44,9 @@ pub fn own_key(group: GroupId, suffix: &[u8]) -> Vec<u8> {
 }
 
 fn entries(log: &dyn Log, group: GroupId) -> Vec<Entry> {
-    if group.0 >= NOTES {
-        return Vec::new();
-    }
+    let Some(last) = log.last_index(group) else { return Vec::new() };
     let first = decode::<LogState>(&log.state(group).unwrap()).unwrap().base.index + 1;
-    let indexes = first..=log.last_index(group).unwrap_or(0);
-    indexes.flat_map(|index| log.read(group, index..index + 1, 0).unwrap()).collect()
+    (first..=last).flat_map(|index| log.read(group, index..index + 1, 0).unwrap()).collect()
 }
 
 impl Disk {

@@ -1,12 +1,14 @@
 //! What is stored may change only together with its conversion.
 
+use std::path::Path;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tributary_epoch::stored as epoch;
 use tributary_migrate::v8::replica::{self, VERSION};
 use tributary_migrate::v8::sequencer::{self, Event, Request};
 use tributary_migrate::v8::shard::{self, tag};
-use tributary_migrate::{by_name, convert, v8};
+use tributary_migrate::{FORMAT, by_name, convert, v8};
 use tributary_replica::stored as raft_records;
 use tributary_replica::{GroupId, LogWrite, MemoryLog};
 use tributary_store::MemoryStore;
@@ -91,4 +93,59 @@ fn the_records_of_raft_have_not_changed() {
     is_same::<replica::Leap, raft_records::Leap>();
     is_same::<replica::Losses, raft_records::Losses>();
     is_same::<replica::Postmark, tributary_replica::Postmark>();
+}
+
+/// With `RECORD` set, it writes the file instead.
+#[track_caller]
+fn pin(name: &str, sampler: &Sampler, advice: &str) {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/pins").join(name);
+    let shapes = sampler.shapes();
+    if std::env::var_os("RECORD").is_some() {
+        std::fs::write(&path, &shapes).unwrap();
+    }
+    let pinned = std::fs::read_to_string(path).unwrap();
+    let only_in = |one: &str, other: &str| {
+        Vec::from_iter(one.lines().filter(|line| !other.lines().any(|it| it == *line))).join("\n")
+    };
+    let (was, is) = (only_in(&pinned, &shapes), only_in(&shapes, &pinned));
+    assert!(pinned == shapes, "a stored type was\n{was}\nand is now\n{is}\n{advice}");
+}
+
+macro_rules! sample {
+    ($sampler:ident: $($ty:ty),* $(,)?) => {$(_ = $sampler.all::<$ty>();)*};
+}
+
+#[test]
+fn the_frozen_types_are_as_they_were() {
+    let mut sampler = Sampler::default();
+    sample!(sampler:
+        v8::Catalog, v8::Delta, v8::Cache, v8::Upstream, v8::Rel, v8::Operator, v8::Expr, v8::Function,
+        shard::Command, shard::Op, shard::Header, shard::Progress, shard::Extent, shard::Division,
+        shard::Mending, shard::KnownGateway, shard::WriteResult, shard::Record, sequencer::Command,
+        sequencer::Request, sequencer::Frame, sequencer::State, sequencer::Counters, sequencer::Mark,
+        sequencer::Open, sequencer::Doubt, replica::LogState, replica::Record, replica::Manifest,
+        replica::Leap, replica::Postmark, replica::Losses, replica::StoredCharter,
+    );
+    pin("8.txt", &sampler, "Released builds wrote these, so put it back.");
+}
+
+#[test]
+fn the_working_types_are_those_of_the_current_format() {
+    use tributary_schema::{Cache, Catalog, Delta, Operator, Rel, Upstream};
+    use tributary_shard::{self as shard, stored};
+    let mut sampler = Sampler::default();
+    // As other types hold them, these two are only bytes.
+    sampler.with(|it| Catalog::deserialize(it));
+    sampler.with(|it| Delta::deserialize(it));
+    sample!(sampler:
+        Cache, Upstream, Rel, Operator, tributary_value::Expr, tributary_value::Function, shard::Command,
+        shard::Op, stored::Header, shard::Progress, shard::Extent, shard::Division, shard::Mending,
+        stored::KnownGateway, shard::WriteResult, stored::Record, epoch::Command, epoch::Request,
+        tributary_epoch::Frame, epoch::State, epoch::Counters, epoch::Mark, epoch::Open, epoch::Doubt,
+        raft_records::LogState, raft_records::Record, raft_records::Manifest, raft_records::Leap,
+        tributary_replica::Postmark, raft_records::Losses, tributary_fleet::Charter,
+    );
+    let advice = "If this format has been released, a change needs the next: see src/lib.rs. \
+        If not, run this with RECORD=1.";
+    pin(&format!("{FORMAT}.txt"), &sampler, advice);
 }

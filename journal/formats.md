@@ -1,0 +1,42 @@
+# Changing what is stored
+
+**Problem.** The working types were the disk format, so none could change. Fixes kept old variants in enums, padded short records, and hid state in strings, and no test opened a directory
+that another build wrote. `bbb366f` is the last commit that worked so.
+
+A conversion is harder than it looks. Each node converts alone. Its replicas stand at different points of one log, whose last entries may be acknowledged, or may yet be overwritten, and no node can tell which.
+A node may also return weeks later with its old directory.
+
+| option | why not |
+| --- | --- |
+| Demand a clean stop | A killed cluster could not be upgraded, nor could a replica that was behind. |
+| Apply the tail with a frozen copy of the old machine | That is most of `value` and `shard`, some 14,000 lines. And entries past the known commit must not be applied. |
+| Elect first, and have the others take snapshots | It copies the whole store, and the leader still has to apply its tail. |
+| Refuse a tail whose meaning has changed | Whether a write was too costly cannot be told without its old prices. Any table with a regular expression in a `CHECK` would be refused. |
+| **Convert the state and the entries, and have each entry name its rules** | Chosen. |
+
+**The rule.** Applying a converted entry to a converted state must give the conversion of what the old build made of the two. `crates/migrate/tests/stages/` has one real log of each release,
+beside that release's store at three times. The test converts each, applies the log to the first two, and compares their bytes with the third.
+
+**What stays outside the migration.** Old rules do: about twenty conditions on `Rules`, in `value`, the shard's machine and the ledger. They are a line each, and moving them would take the 14,000 lines above. The old
+variants, the flag in each shard, the entry that marked an upgrade and the padding of short records are gone. Rules can be deleted together with the last format that has them.
+
+**The catalog** is stored as deltas, and a delta of strings cannot become a delta of fields without its base. So the migration follows the frozen catalog from version to version, converts each whole, and takes
+differences. Which of two rival deltas wins depends on votes and clocks, so it rehearses the log on the working ledger. The sequencer's applied entries have no base left, and are discarded.
+A shard's are converted, since a replica that was a few entries behind would otherwise need a snapshot of all its rows.
+
+**By name, or by hand.** Conversions by hand break at compile time, but there are 150 types. Recoding through MessagePack, by the names of fields and variants, takes no code, and survives new variants.
+A test makes a value of every old variant and converts it, and two files pin the shapes of the old and the current types.
+
+**Surviving a kill.** All is converted in memory first, so a failure leaves the data as it was. The label then says format 9 and `migrating_from`, which keeps old builds out. Each later write shows by itself that it has been made.
+
+## What we got wrong
+
+- **A log that does not meet its state is not always dropped.** We emptied such entries, since opening the replica discards them. But after a kill the store may lack a recent split. The parent then makes it again, and
+  the child takes its old log, whose writes would have been gone. Every fixture and every upgrade under load passed. Comparing bytes with the release's own found it.
+- **A group's log in one atomic write.** It passed every test. But `raft-engine` reads and checks a whole write to get at one entry, and caches only the last. A leader that fed a late replica from two such writes of 30 MB would
+  read one of them for every 32 entries (*reasoned*, from the library's source). The log now goes to a shelf in one write, and comes back in writes of 1 MiB.
+- **Counters of bytes.** A record or a frame has another size in the new encoding, so running totals differed for good between a replica that applied an entry before the upgrade and one that did after. A shard counts an old
+  entry's record at its old size. The sequencer now counts from mark to mark, and so forgets.
+- **Remembered errors** gained fields. An old entry's error is stored without them.
+- **Two things still differ for up to a minute:** the sequencer's frames from before the upgrade, and the notes of aborts that `cad0be8` did not write. Both are trimmed. Leaving those notes out on every replica would
+  make the bytes equal, but only by knowing less.
