@@ -23,8 +23,8 @@ Instead the binder writes the zone out, as if the query said `AT TIME ZONE`, and
 statement depends on it; only those are bound again for another zone. A cache holds encoded rows,
 so a `timestamptz` is [rewritten](values.md#differences-that-were-silent) for a session outside UTC.
 
-**`setval` gives the sequence a new id.** Nodes hold blocks of numbers in advance, and recalling
-them would be a protocol. A new id voids them with the catalog change that we already have.
+**`setval` gives the sequence a new id.** Its [holder](sequences.md) has a block of numbers, and recalling
+that would be a protocol. A new id voids it with the catalog change that we already have.
 
 **A column that is being checked takes no values.** `ADD COLUMN ... CHECK` removes the column if the
 check fails, which used to take acknowledged values with it. Hiding it until then would leave

@@ -105,7 +105,7 @@ impl Service {
         let census = self.cluster.census().await.map_err(explain)?;
         for (sequence, count) in drawn {
             if census.drawn.get(&sequence).is_none_or(|given| *given < count) {
-                self.cluster.allocate(sequence, count).await.map_err(explain)?;
+                self.cluster.skip_numbers(sequence, count).await.map_err(explain)?;
             }
         }
         self.cluster.swap_catalog(expected, catalog).await.map(drop).map_err(explain)

@@ -1,7 +1,5 @@
 //! A node's handle on the cluster: everything that the layers above may ask of it.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -9,7 +7,6 @@ use std::time::Duration;
 
 use arc_swap::Guard;
 use bytes::Bytes;
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tributary_host::{Buckets, watch};
 use tributary_schema::{Catalog, Delta, KeyHash, SequenceId, SourceId};
@@ -19,6 +16,7 @@ use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::sequencer::command::{Answer, Census, Request, Stake};
 use crate::sequencer::service::Reply;
+use crate::sequences::Lines;
 use crate::steering::Steering;
 use crate::{
     CatalogError, ClusterTime, Epoch, FetchError, Frame, Gone, Horizon, Membership, Moment, NodeId,
@@ -33,17 +31,6 @@ const DOUBT_PATIENCE: Duration = Duration::from_secs(2);
 /// Settling takes less even when a node has just died, and it leaves most of the second within which
 /// a write must show.
 const LONGEST_SETTLING: Duration = Duration::from_millis(250);
-/// A node's blocks of a sequence start small, so that a restart leaves a small gap, and double.
-const FIRST_BLOCK: u64 = 32;
-/// A node that loads rows in bulk then asks the sequencer once for this many.
-const LARGEST_BLOCK: u64 = 1 << 13;
-
-/// The numbers of one sequence that this node may give out.
-#[derive(Default)]
-struct Numbers {
-    left: Range<u64>,
-    size: u64,
-}
 
 struct Inner {
     id: u64,
@@ -53,7 +40,7 @@ struct Inner {
     /// The sequencer had yet to hear some shard when the node joined, and may not have yet.
     is_doubtful: AtomicBool,
     is_admitted: AtomicBool,
-    sequences: Mutex<BTreeMap<SequenceId, Arc<tokio::sync::Mutex<Numbers>>>>,
+    lines: Lines,
 }
 
 /// A node's handle on the cluster. Cloning it is cheap. No method that waits has a deadline unless
@@ -74,8 +61,8 @@ impl Cluster {
         let help = "How far behind the cluster this node's answers may be.";
         node.host.metrics().gauge_fn("tributary_lag_seconds", help, lag);
         let is_doubtful = (was_doubtful || unanswered.is_some()).into();
-        let (is_admitted, sequences) = Default::default();
-        Cluster(Arc::new(Inner { id, node, unanswered, is_doubtful, is_admitted, sequences }))
+        let (is_admitted, lines) = (false.into(), Lines::new(&node.host));
+        Cluster(Arc::new(Inner { id, node, unanswered, is_doubtful, is_admitted, lines }))
     }
 
     /// Waits until the node may serve clients. That is at once, unless it was started for the sake of
@@ -292,38 +279,13 @@ impl Cluster {
         timeout(ASK_PATIENCE, self.wait_heard(epoch)).await.map_err(|_| Unreachable)
     }
 
-    /// `count` consecutive numbers that the sequence never gave out before. They count from 0, and
-    /// nodes take them from the sequencer in blocks.
-    pub async fn allocate(
-        &self,
-        sequence: SequenceId,
-        count: u64,
-    ) -> Result<Range<u64>, Unreachable> {
-        self.allocate_in_blocks(sequence, count, LARGEST_BLOCK).await
+    /// Has a sequence that nobody uses yet go on `count` numbers later, as one that is restored does.
+    pub async fn skip_numbers(&self, sequence: SequenceId, count: u64) -> Result<(), Unreachable> {
+        self.ask(Request::Allocate { sequence, count }).await.map(drop)
     }
 
-    /// The same for a sequence with few numbers to spare, of which a block has at most `most`.
-    pub async fn allocate_in_blocks(
-        &self,
-        sequence: SequenceId,
-        count: u64,
-        most: u64,
-    ) -> Result<Range<u64>, Unreachable> {
-        let block = self.0.sequences.lock().entry(sequence).or_default().clone();
-        let mut block = block.lock().await;
-        if block.left.end - block.left.start < count {
-            block.size = (2 * block.size).clamp(FIRST_BLOCK, LARGEST_BLOCK).min(most);
-            let count = count.max(block.size);
-            let Answer::Allocated(first) = self.ask(Request::Allocate { sequence, count }).await?
-            else {
-                return Err(Unreachable);
-            };
-            // What is left of the last block is kept if the new one adjoins it.
-            let start = if first == block.left.end { block.left.start } else { first };
-            block.left = start..first.checked_add(count).ok_or(Unreachable)?;
-        }
-        block.left.start += count;
-        Ok(block.left.start - count..block.left.start)
+    pub(crate) fn lines(&self) -> &Lines {
+        &self.0.lines
     }
 
     /// Goes through the sequencer's log, so the answer is never stale.

@@ -153,6 +153,7 @@ impl Entrance {
         self.host.spawn(witness::report_forks(cluster.node().clone()));
         self.host.spawn(ceiling::run(cluster.node().clone()));
         keepers::serve(cluster.node());
+        crate::sequences::serve(cluster);
         assert!(self.cluster.set(cluster.clone()).is_ok(), "a node joins once in each boot");
     }
 

@@ -134,6 +134,16 @@ pub enum Event {
     Mark(u64),
     /// The sequence has handed out the numbers below this.
     Drawn(SequenceId, u64),
+    /// The sequence has a new holder.
+    Appointed(SequenceId, Tenure),
+}
+
+/// One node's time as the holder of a sequence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenure {
+    pub node: NodeId,
+    /// The first number of its first block, which no other tenure has.
+    pub first: u64,
 }
 
 /// How far a shard may trim its change log.

@@ -14,6 +14,7 @@
 //! | `sequencer::leader` | when to make an epoch, and who is down | `sequencer::service` |
 //! | `sequencer::rebuild`, `history` | going on after the sequencer has lost its disks | `sequencer::inquest`, `witness` |
 //! | `relay` | the tree, *done* and *settled*, and who is late or left behind | `node`, `trailing` |
+//! | `sequences::run` | the numbers that a sequence's holder has left | `sequences::line` |
 //! | `state`, `timeline`, `touched` | what a node knows of recent epochs | `node`, `fetch` |
 //!
 //! Where replicas should be, and how a node finds its cluster, is for the `fleet` crate. All that it
@@ -40,6 +41,7 @@ mod report;
 mod reporter;
 mod revocations;
 mod sequencer;
+mod sequences;
 mod state;
 mod status;
 pub mod steering;
@@ -62,6 +64,7 @@ pub use reporter::Reporter;
 pub use revocations::Revocations;
 pub use sequencer::command::Census;
 pub use sequencer::stored;
+pub use sequences::Numbers;
 pub use state::{Schema, SourceState};
 pub use status::Status;
 pub use timeline::Touch;

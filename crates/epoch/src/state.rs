@@ -11,7 +11,9 @@ use tributary_replica::Postmark;
 use tributary_schema::{Catalog, Delta, SequenceId, SourceId, SourceKind};
 
 use crate::history::Lineage;
-use crate::{Amendment, Epoch, Event, Frame, Membership, Outcome, Position, ShardId, Unresolved};
+use crate::{
+    Amendment, Epoch, Event, Frame, Membership, Outcome, Position, ShardId, Tenure, Unresolved,
+};
 
 /// The catalog, and how far each of its sources has been built.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -74,6 +76,8 @@ pub struct State {
     pub lineage: Arc<Lineage>,
     /// How many numbers each sequence has handed out, if it has done so in a marked epoch.
     pub drawn: Arc<BTreeMap<SequenceId, u64>>,
+    /// The only node that may give out a sequence's numbers, for those that have one.
+    pub holders: Arc<BTreeMap<SequenceId, Tenure>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -161,11 +165,15 @@ impl State {
                 self.change_schema().amend(delta);
                 for (dropped, _) in delta.definitions.sequences.iter().filter(|it| it.1.is_none()) {
                     Arc::make_mut(&mut self.drawn).remove(dropped);
+                    Arc::make_mut(&mut self.holders).remove(dropped);
                 }
             }
             Event::Extends(_) => {}
             Event::Mark(mark) => Arc::make_mut(&mut self.lineage).begin(epoch, *mark),
             Event::Drawn(sequence, next) => self.draw(*sequence, *next),
+            Event::Appointed(sequence, tenure) => {
+                Arc::make_mut(&mut self.holders).insert(*sequence, *tenure);
+            }
             Event::Backfilled(source) => {
                 if let Some(state) = self.change_schema().sources.get_mut(source) {
                     state.backfilled.get_or_insert(epoch);

@@ -33,11 +33,13 @@ pub enum Bug {
     RecoverySkipped,
     /// A mirror passes over the changes of some epochs.
     MirrorGoesStale,
+    /// The holder of a sequence gives out numbers without a lease.
+    HolderIgnoresLease,
 }
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 11] = [
+    pub const ALL: [Bug; 12] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -49,6 +51,7 @@ impl Bug {
         Bug::MinorityAcceptsWrites,
         Bug::RecoverySkipped,
         Bug::MirrorGoesStale,
+        Bug::HolderIgnoresLease,
     ];
 }
 
@@ -66,6 +69,7 @@ impl fmt::Display for Bug {
             Bug::MinorityAcceptsWrites => "minority-accepts-writes",
             Bug::RecoverySkipped => "recovery-skipped",
             Bug::MirrorGoesStale => "mirror-goes-stale",
+            Bug::HolderIgnoresLease => "holder-ignores-lease",
         })
     }
 }

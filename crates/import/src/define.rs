@@ -72,13 +72,10 @@ impl Definer<'_> {
     /// sequence takes one of those names.
     pub async fn create_sequences(&mut self, sequences: &[Sequence]) -> Result<BTreeSet<String>> {
         let mut made = BTreeSet::new();
-        for Sequence { name, options, is_bounded, is_used_up, is_identity, .. } in sequences {
+        for Sequence { name, options, cycles, is_identity, .. } in sequences {
             let what = format!("sequence {name}");
-            if *is_bounded {
-                self.report.omit(&what, "its MINVALUE, MAXVALUE and CYCLE are left out");
-            }
-            if *is_used_up {
-                self.report.omit(&what, "it was used up, and gives its last value once more");
+            if *cycles {
+                self.report.omit(&what, "its CYCLE is left out");
             }
             if !is_identity
                 && self.offer(what, &format!("CREATE SEQUENCE {name} {options}")).await?
@@ -176,6 +173,29 @@ impl Definer<'_> {
         chosen.is_some_and(|chosen| chosen.strip_prefix("public.") == Some(name))
     }
 
+    /// Takes the last value of each that has given it already in the source.
+    async fn use_up(
+        &self,
+        sequences: &[Sequence],
+        tables: &[Table],
+        made: &BTreeSet<String>,
+    ) -> Result<()> {
+        for Sequence { name, owner, is_identity, .. } in sequences.iter().filter(|it| it.is_used_up)
+        {
+            match owner.as_ref().filter(|_| *is_identity) {
+                Some((table, column)) if tables.iter().any(|it| it.name == *table) => {
+                    let sql = "SELECT nextval(pg_get_serial_sequence($1, $2))";
+                    self.target.execute(sql, &[table, &unquote(column)]).await?;
+                }
+                None if made.contains(name) => {
+                    _ = self.target.execute("SELECT nextval($1::text)", &[name]).await?
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
     /// Adds the owners of sequences, and defaults. `made` is from [`Definer::create_sequences`].
     pub async fn complete_columns(
         &mut self,
@@ -194,6 +214,7 @@ impl Definer<'_> {
                 self.offer(format!("owner of sequence {name}"), &own).await?;
             }
         }
+        self.use_up(sequences, tables, &made).await?;
         for Table { name: table, columns, .. } in tables {
             for column @ Column { name, ty, default, .. } in columns {
                 let Some(default) = default.as_ref().filter(|_| !column.is_generated) else {

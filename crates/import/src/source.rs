@@ -99,9 +99,9 @@ pub struct Sequence {
     pub name: String,
     /// Where it carries on, as options of `CREATE SEQUENCE`.
     pub options: String,
-    /// Whether it stops elsewhere than at the end of its type, or starts again there.
-    pub is_bounded: bool,
-    /// Whether its next value is no `bigint`, so that `options` give its last one instead.
+    /// Whether it starts again at its end.
+    pub cycles: bool,
+    /// Whether it has no next value, so that `options` give its last one instead.
     pub is_used_up: bool,
     /// A table and a column.
     pub owner: Option<(String, String)>,
@@ -350,14 +350,10 @@ pub async fn select_from(
 /// Sequences are outside every snapshot, so each is at or past all its values in ours.
 pub async fn sequences(client: &Client, schema: &str) -> Result<Vec<Sequence>> {
     let select = "
-        SELECT quote_ident(c.relname), seqincrement,
-            seqcycle OR CASE WHEN seqincrement > 0 THEN (seqmin, seqmax) <> (least(seqstart, 1), largest)
-                             ELSE (seqmin, seqmax) <> (-largest - 1, greatest(seqstart, -1)) END,
+        SELECT quote_ident(c.relname), seqincrement, seqcycle,
             t.name, quote_ident(attname), coalesce(deptype = 'i', false), format('%I.%I', $1, c.relname),
-            seqstart, c.oid, format_type(seqtypid, NULL)
+            seqstart, c.oid, format_type(seqtypid, NULL), seqmin, seqmax, seqcache
         FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid
-        JOIN (VALUES ('int2'::regtype, 32767), ('int4', 2147483647), ('int8', 9223372036854775807))
-            types (seqtypid, largest) USING (seqtypid)
         LEFT JOIN pg_depend ON (classid, objid) = ('pg_class'::regclass, c.oid)
             AND deptype IN ('a', 'i')
         LEFT JOIN tables t ON t.oid = refobjid
@@ -372,15 +368,20 @@ pub async fn sequences(client: &Client, schema: &str) -> Result<Vec<Sequence>> {
         client.batch_execute("RELEASE planned").await?;
         let state = state.first().context(changed)?;
         let (last, step): (i64, i64) = (state.get(1), if state.get(2) { increment } else { 0 });
-        let (next, is_identity) = (last.saturating_add(step), row.get::<_, bool>(5));
+        let (min, max, cache): (i64, i64, i64) = (row.get(10), row.get(11), row.get(12));
+        let next = last.checked_add(step).filter(|next| (min..=max).contains(next));
+        let (restart, is_identity) = (next.unwrap_or(last), row.get::<_, bool>(5));
         // An identity's type is its column's, and `bigint` goes without saying.
         let ty = Some(row.get::<_, &str>(9)).filter(|ty| !is_identity && *ty != "bigint");
         let ty = ty.map_or(String::new(), |ty| format!("AS {ty} "));
         sequences.push(Sequence {
             name,
-            options: format!("{ty}START WITH {first} RESTART WITH {next} INCREMENT BY {increment}"),
-            is_used_up: last.checked_add(step).is_none(),
-            is_bounded: row.get(2),
+            options: format!(
+                "{ty}START WITH {first} RESTART WITH {restart} INCREMENT BY {increment} \
+                 MINVALUE {min} MAXVALUE {max} CACHE {cache}"
+            ),
+            is_used_up: next.is_none(),
+            cycles: row.get(2),
             owner: row.get::<_, Option<_>>(3).zip(row.get(4)),
             is_identity,
         });

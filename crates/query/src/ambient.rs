@@ -3,29 +3,35 @@
 //! A statement may be evaluated more than once: after a conflict, or because a sequence ran dry,
 //! which evaluation cannot wait for. So its answers go on a [`Tape`], and are given again.
 //!
-//! Invariant: `currval` and `lastval` follow from the session as the statement found it, and from the
-//! numbers that this evaluation has been given. So they are never taped.
+//! Invariant: a call is drawn only if the tape has no answer left for it.
 
-use std::collections::{BTreeMap, VecDeque};
+mod piles;
+mod sequences;
+
+use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::ops::Range;
 use std::pin::{Pin, pin};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::{Duration, UNIX_EPOCH};
 
+use futures::FutureExt;
+use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout_at};
 use tributary_host::Host;
 use tributary_host::workers::aside_if_costly;
-use tributary_schema::{Catalog, LeaseId, Restart, SEQUENCE_PREFIX, Sequence, SequenceId};
+use tributary_schema::{Catalog, LeaseId, Restart, SEQUENCE_PREFIX, SequenceId};
 use tributary_value::heap::Account;
 use tributary_value::{
-    AmbientCall, CatalogCall, Meter, Row, SqlError, SqlResult, SqlState, Type, Value, key, meter,
-    panics,
+    AmbientCall, CatalogCall, Meter, Row, SqlError, SqlResult, Value, key, meter, panics,
 };
 
+pub(crate) use self::piles::Draws;
+use self::piles::Pile;
+use self::sequences::{Drawn, Source};
+pub(crate) use self::sequences::{nth_value, sequence_of};
 use crate::budget::{Budget, STATEMENT_BYTES};
 use crate::engine::serialization_failure;
 use crate::exec::{Statement, timed_out};
@@ -35,10 +41,6 @@ use crate::{Context, Engine, system};
 const MAX_TAPED: usize = 1 << 18;
 /// An answer counts as one more for each so many bytes.
 const TAPED_BYTES: usize = 256;
-/// The fewest numbers to take from a sequence at once.
-const MIN_DRAW: u64 = 64;
-/// A `smallint` sequence has too few numbers for more of them to be left unused.
-const MOST_SMALL_DRAW: u64 = 512;
 
 /// What only the session can answer.
 pub trait Environment: Send + Sync {
@@ -54,6 +56,11 @@ pub trait Environment: Send + Sync {
         Ok(())
     }
 
+    /// How long a statement may wait for a lock.
+    fn lock_timeout(&self) -> Option<Duration> {
+        None
+    }
+
     /// Fails if the client has cancelled the statement, gone, or lost its rights.
     fn check_is_wanted(&self) -> SqlResult<()> {
         Ok(())
@@ -65,101 +72,20 @@ pub trait Environment: Send + Sync {
 pub struct SessionState {
     pub(crate) drawn: Arc<Drawn>,
     restarts: BTreeMap<String, Restart>,
+    /// The numbers that it keeps of each sequence that says `CACHE n`, under that `n`.
+    cached: BTreeMap<(SequenceId, u64), Pile>,
     /// The last that it has taken, whose locks are its own.
     pub lease: Option<LeaseId>,
-}
-
-/// What `currval` and `lastval` answer.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Drawn {
-    /// Each with its [`Catalog::first_id`], since a new sequence has nothing to do with a dropped one of its name.
-    by_sequence: BTreeMap<String, (SequenceId, Value)>,
-    /// The name of the sequence that `nextval` was last called on.
-    last: Option<String>,
-}
-
-impl Drawn {
-    fn current(&self, catalog: &Catalog, sequence: &Sequence) -> Option<Value> {
-        let (id, value) = self.by_sequence.get(&sequence.name)?;
-        (*id == catalog.first_id(sequence)).then(|| value.clone())
-    }
-
-    fn last(&self, catalog: &Catalog) -> Option<Value> {
-        self.current(catalog, catalog.sequence_named(self.last.as_ref()?)?)
-    }
-}
-
-impl SessionState {
-    /// The sequences that `setval` has been called on, and where they go on. That changes the
-    /// catalog, which is left to the caller.
-    pub fn take_restarts(&mut self) -> BTreeMap<String, Restart> {
-        std::mem::take(&mut self.restarts)
-    }
-
-    /// For a `nextval`, or a `setval` whose value counts as drawn.
-    fn note_drawn(&mut self, call: AmbientCall, name: &String, drawn: (SequenceId, Value)) {
-        let Drawn { by_sequence, last } = Arc::make_mut(&mut self.drawn);
-        match by_sequence.get_mut(name) {
-            Some(known) => {
-                last.take_if(|last| known.0 != drawn.0 && last == name);
-                *known = drawn;
-            }
-            None => _ = by_sequence.insert(name.clone(), drawn),
-        }
-        if call == AmbientCall::NextVal && last.as_ref() != Some(name) {
-            *last = Some(name.clone());
-        }
-    }
-
-    fn set_value(&mut self, catalog: &Catalog, args: &[Value]) -> SqlResult<Value> {
-        let sequence = sequence_of(catalog, args)?;
-        let [_, Value::Int(value), Value::Bool(is_called)] = *args else {
-            return Err(SqlError::internal("setval has the wrong arguments"));
-        };
-        if !catalog.sequence_range(sequence).contains(&value) {
-            let name = &sequence.name;
-            let message = format!("setval: value {value} is out of bounds for sequence \"{name}\"");
-            return Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message));
-        }
-        self.restarts.insert(sequence.name.clone(), Restart { value, is_called });
-        Ok(Value::Int(value))
-    }
 }
 
 /// All that an evaluation may ask, other than tables.
 pub(crate) trait World: Sync {
     fn call(&self, call: AmbientCall, args: &[Value]) -> SqlResult<Value>;
     fn relation(&self, name: &str) -> SqlResult<Vec<Row>>;
-}
 
-/// The numbers that a node has taken from sequences and not yet used.
-pub(crate) type Reserves = Mutex<BTreeMap<SequenceId, Reserve>>;
-
-/// Those of one sequence. They only rise, which clients rely on to match ids to rows.
-#[derive(Default)]
-pub(crate) struct Reserve {
-    blocks: VecDeque<Range<u64>>,
-    /// Of the highest block that it has had.
-    end: u64,
-}
-
-impl Reserve {
-    /// Sessions that ran dry together may bring their blocks in any order. One that comes behind a
-    /// later one is left as a gap.
-    fn add(&mut self, block: Range<u64>) {
-        if block.start >= self.end {
-            self.end = block.end;
-            self.blocks.push_back(block);
-        }
-    }
-
-    fn take(&mut self) -> Option<u64> {
-        loop {
-            if let Some(number) = self.blocks.front_mut()?.next() {
-                return Some(number);
-            }
-            self.blocks.pop_front();
-        }
+    /// Gets ready for these calls of `nextval`, so many `times` over.
+    fn expect<'a>(&'a self, _draws: &'a Draws, _times: usize) -> BoxFuture<'a, SqlResult<()>> {
+        future::ok(()).boxed()
     }
 }
 
@@ -200,16 +126,19 @@ struct State<'a> {
     session: &'a mut SessionState,
     tape: Tape,
     wanted: Option<Want>,
+    piles: BTreeMap<SequenceId, Pile>,
+    /// Whether it has looked over the session's cached numbers.
+    has_vetted: bool,
     /// How many numbers each sequence has given out, once that has been asked.
-    census: Option<BTreeMap<SequenceId, u64>>,
+    standings: BTreeMap<SequenceId, u64>,
 }
 
-/// What an evaluation had to stop for, since it comes from the sequencer.
+/// What an evaluation had to stop for, since it comes from another node.
 enum Want {
-    Numbers(SequenceId),
-    Census,
-    /// The end of a lease that has locked a sequence.
-    Release(LeaseId),
+    Numbers(Source),
+    Standing(SequenceId),
+    /// The end of a lease that has locked the sequence of this name.
+    Release(LeaseId, String),
 }
 
 pub(crate) fn clock(host: &Host) -> Value {
@@ -217,24 +146,7 @@ pub(crate) fn clock(host: &Host) -> Value {
     Value::from_unix_micros(micros as i64)
 }
 
-pub(crate) fn sequence_of<'a>(catalog: &'a Catalog, args: &[Value]) -> SqlResult<&'a Sequence> {
-    let id = args.first().and_then(Value::as_int).and_then(|id| u32::try_from(id).ok());
-    let sequence = id.and_then(|id| catalog.sequences.get(&SequenceId(id)));
-    let dropped = || SqlError::new(SqlState::UNDEFINED_TABLE, "the sequence has been dropped");
-    sequence.map(|sequence| &**sequence).ok_or_else(dropped)
-}
-
-pub(crate) fn nth_value(sequence: &Sequence, n: u64) -> SqlResult<i64> {
-    let value = i128::from(sequence.start) + i128::from(n) * i128::from(sequence.increment);
-    i64::try_from(value).map_err(|_| exhausted(sequence))
-}
-
-fn exhausted(sequence: &Sequence) -> SqlError {
-    let message = format!("nextval: reached the last value of sequence \"{}\"", sequence.name);
-    SqlError::new(SqlState(*b"2200H"), message)
-}
-
-/// An evaluation changes only its own state and its session's, but for the sequences' reserves and
+/// An evaluation changes only its own state and its session's, but for the sequences' lines and
 /// what the shards' client does, which are [exposed](panics::expose). So a panic in it is an error.
 fn contained<T>(
     mut work: Pin<&mut impl Future<Output = SqlResult<T>>>,
@@ -249,8 +161,9 @@ impl<'a> Ambience<'a> {
     /// `now` is the start of the transaction.
     pub fn new(engine: &'a Engine, context: &'a mut Context<'_>, now: Value, tape: Tape) -> Self {
         let Context { catalog, environment, deadline, .. } = *context;
+        let (session, (wanted, piles, standings)) = (&mut *context.session, Default::default());
         let state =
-            Mutex::new(State { session: context.session, tape, wanted: None, census: None });
+            Mutex::new(State { session, tape, wanted, piles, has_vetted: false, standings });
         Self { engine, catalog, shown: OnceLock::new(), environment, deadline, now, state }
     }
 
@@ -263,6 +176,11 @@ impl<'a> Ambience<'a> {
         let mut tape = self.state.into_inner().tape;
         tape.before.take_if(|_| !tape.reads_session);
         tape
+    }
+
+    /// Goes on to the next statement of a batch, which has the numbers that this one has left.
+    pub fn next_statement(&mut self) {
+        self.state.get_mut().tape = Tape::default();
     }
 
     /// Starts an evaluation, from the beginning of the tape.
@@ -321,79 +239,10 @@ impl<'a> Ambience<'a> {
 
     async fn supply(&self, want: Want) -> SqlResult<()> {
         match want {
-            Want::Numbers(sequence) => self.refill(sequence).await,
-            Want::Census => self.take_census().await,
-            Want::Release(lease) => Box::pin(self.await_release(lease)).await,
+            Want::Numbers(source) => self.refill(source).await,
+            Want::Standing(sequence) => self.find_standing(sequence).await,
+            Want::Release(lease, name) => Box::pin(self.await_release(lease, &name)).await,
         }
-    }
-
-    async fn await_release(&self, lease: LeaseId) -> SqlResult<()> {
-        /// How often it looks whether the statement is still wanted.
-        const GLANCE: Duration = Duration::from_millis(100);
-        /// How long it waits if it holds locks itself, since the other may be waiting for those.
-        const PATIENCE: Duration = Duration::from_secs(15);
-        let own = self.state.lock().session.lease;
-        let own = own.and_then(|id| self.engine.cluster().catalog().leases.get(&id).cloned());
-        let deadline = match own.is_some_and(|it| !it.locked.is_empty()) {
-            true => self.deadline.min(Instant::now() + PATIENCE),
-            false => self.deadline,
-        };
-        let mut schema = self.engine.cluster().watch_schema();
-        while Instant::now() < deadline {
-            self.environment.check_is_wanted()?;
-            let ended = schema.wait_for(|it| !it.catalog.leases.contains_key(&lease));
-            match timeout_at(deadline.min(Instant::now() + GLANCE), ended).await {
-                Ok(Ok(_)) => return Ok(()),
-                Ok(Err(_)) => break,
-                Err(_) => {}
-            }
-        }
-        Err(timed_out().with_detail("A transaction that has not committed restarts the sequence."))
-    }
-
-    async fn take_census(&self) -> SqlResult<()> {
-        let census = timeout_at(self.deadline, self.engine.cluster().census());
-        let census = census.await.map_err(|_| timed_out())?;
-        let census = census.map_err(|_| SqlError::refused("the sequencer cannot be reached"))?;
-        self.state.lock().census = Some(census.drawn);
-        Ok(())
-    }
-
-    /// `SELECT * FROM` a sequence. Its last value is the last that any node has taken, used or not.
-    fn sequence_row(&self, name: &str) -> SqlResult<Row> {
-        let dropped = || SqlError::new(SqlState::UNDEFINED_TABLE, "the sequence has been dropped");
-        let (sequence, mut state) =
-            (self.catalog.sequence_named(name).ok_or_else(dropped)?, self.state.lock());
-        let Some(census) = &state.census else {
-            state.wanted = Some(Want::Census);
-            return Err(SqlError::refused("the sequencer has not been asked"));
-        };
-        let drawn = census.get(&sequence.id).copied().unwrap_or(0);
-        // Nodes may have reserved numbers past its end, which a dump could not restore.
-        let range = self.catalog.sequence_range(sequence);
-        let end = *if sequence.increment > 0 { range.end() } else { range.start() };
-        let set = self.catalog.value_set(sequence).filter(|it| drawn == 0 && range.contains(it));
-        let last = set.or(nth_value(sequence, drawn.saturating_sub(1)).ok());
-        let last = last.filter(|it| range.contains(it));
-        let is_called = drawn > 0 || set.is_some() || last.is_none();
-        Ok(vec![Value::Int(last.unwrap_or(end)), Value::Int(0), Value::Bool(is_called)])
-    }
-
-    /// Takes as many numbers as the statement has used, so that it starts again only a few times.
-    async fn refill(&self, sequence: SequenceId) -> SqlResult<()> {
-        let used = self.state.lock().tape.tracks.values().map(|track| track.played).max();
-        let ty = self.catalog.sequences.get(&sequence).map(|it| self.catalog.usable_type(it));
-        let most = if ty == Some(Type::Int2) { MOST_SMALL_DRAW } else { u64::MAX };
-        let count = MIN_DRAW.max(used.unwrap_or(0) as u64).min(most);
-        let numbers = self.engine.cluster().allocate_in_blocks(sequence, count, most);
-        let numbers = timeout_at(self.deadline, numbers);
-        let numbers = numbers.await.map_err(|_| timed_out())?;
-        let numbers = numbers.map_err(|_| SqlError::refused("the sequencer cannot be reached"))?;
-        let mut reserves = self.engine.reserves().lock();
-        reserves
-            .retain(|id, _| id.0 > self.catalog.last_id || self.catalog.sequences.contains_key(id));
-        reserves.entry(sequence).or_default().add(numbers);
-        Ok(())
     }
 
     fn draw(&self, state: &mut State, call: AmbientCall, args: &[Value]) -> SqlResult<Value> {
@@ -407,19 +256,8 @@ impl<'a> Ambience<'a> {
             AmbientCall::NextVal => {
                 panics::expose(|| self.next_value(state, sequence_of(self.catalog, args)?))
             }
-            AmbientCall::CurrVal => {
-                let sequence @ Sequence { name, .. } = sequence_of(self.catalog, args)?;
-                state.session.drawn.current(self.catalog, sequence).ok_or_else(|| {
-                    let message = format!(
-                        "currval of sequence \"{name}\" is not yet defined in this session"
-                    );
-                    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
-                })
-            }
-            AmbientCall::LastVal => state.session.drawn.last(self.catalog).ok_or_else(|| {
-                let message = "lastval is not yet defined in this session";
-                SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
-            }),
+            AmbientCall::CurrVal => state.session.drawn.current(sequence_of(self.catalog, args)?),
+            AmbientCall::LastVal => state.session.drawn.last(self.catalog),
             AmbientCall::SetVal => {
                 self.environment.check_may_move_sequences()?;
                 state.session.set_value(self.catalog, args)
@@ -427,51 +265,6 @@ impl<'a> Ambience<'a> {
             _ => self.environment.call(call, args),
         }
     }
-
-    fn next_value(&self, state: &mut State, sequence: &Sequence) -> SqlResult<Value> {
-        self.environment.check_may_move_sequences()?;
-        let newest = &*self.engine.cluster().schema().catalog;
-        let (catalog, sequence) = match successor(sequence, newest) {
-            Some(successor) => (newest, successor),
-            None => (self.catalog, sequence),
-        };
-        // A migration that has restarted it draws the same numbers in private.
-        let lessee = newest.lessee(sequence.id.lock());
-        if let Some(lease) = lessee.filter(|it| Some(*it) != state.session.lease) {
-            state.wanted = Some(Want::Release(lease));
-            return Err(SqlError::refused("a sequence is locked"));
-        }
-        let in_range = |value: Option<i64>| {
-            let value = value.filter(|it| self.catalog.sequence_range(sequence).contains(it));
-            value.ok_or_else(|| exhausted(sequence))
-        };
-        Ok(Value::Int(match state.session.restarts.get_mut(&sequence.name) {
-            // The statement's own `setval` takes effect when it ends, from after these numbers.
-            Some(restart) => {
-                *restart = Restart { value: in_range(restart.next(sequence))?, is_called: true };
-                restart.value
-            }
-            None if catalog.is_spent(sequence) => return Err(exhausted(sequence)),
-            None => in_range(nth_value(sequence, self.take_number(state, sequence)?).ok())?,
-        }))
-    }
-
-    fn take_number(&self, state: &mut State, sequence: &Sequence) -> SqlResult<u64> {
-        let number = self.engine.reserves().lock().entry(sequence.id).or_default().take();
-        number.ok_or_else(|| {
-            state.wanted = Some(Want::Numbers(sequence.id));
-            SqlError::refused("a sequence has no numbers at hand")
-        })
-    }
-}
-
-/// What others have restarted `sequence` as since a statement's catalog, which may be a snapshot's.
-/// Drawing from both would give the same numbers twice.
-fn successor<'a>(sequence: &Sequence, newest: &'a Catalog) -> Option<&'a Sequence> {
-    if newest.sequences.contains_key(&sequence.id) {
-        return None;
-    }
-    newest.sequence_named(&sequence.name).map(|it| &**it).filter(|it| it.id > sequence.id)
 }
 
 impl World for Ambience<'_> {
@@ -506,10 +299,14 @@ impl World for Ambience<'_> {
             (call, args)
         {
             let sequence = sequence_of(self.catalog, args)?;
-            let drawn = (self.catalog.first_id(sequence), answer.clone());
+            let drawn = (sequence.first_id, answer.clone());
             state.session.note_drawn(call, &sequence.name, drawn);
         }
         Ok(answer)
+    }
+
+    fn expect<'a>(&'a self, draws: &'a Draws, times: usize) -> BoxFuture<'a, SqlResult<()>> {
+        self.provide(draws, times as u64).boxed()
     }
 
     fn relation(&self, name: &str) -> SqlResult<Vec<Row>> {
@@ -527,7 +324,7 @@ impl World for Ambience<'_> {
 
 impl Tape {
     pub fn bytes(&self) -> usize {
-        let sequences = self.before.as_ref().map_or(0, |drawn| drawn.by_sequence.len());
+        let sequences = self.before.as_ref().map_or(0, |drawn| drawn.len());
         (self.length + 2 * sequences) * size_of::<Value>()
     }
 
@@ -553,6 +350,13 @@ impl Tape {
         let answers = self.tracks.values().flat_map(|track| &track.answers);
         self.length = answers.map(|answer| 1 + answer.weight() / TAPED_BYTES).sum();
         self.before = None;
+    }
+
+    /// How many of the next so many `calls` of a sequence's `nextval` will draw a number.
+    fn numbers_to_draw(&self, sequence: SequenceId, calls: u64) -> u64 {
+        let track = self.tracks.get(&(AmbientCall::NextVal, vec![Value::Int(sequence.0.into())]));
+        let taped = track.map_or(0, |track| track.answers.len().saturating_sub(track.played));
+        if self.is_sealed { 0 } else { calls.saturating_sub(taped as u64) }
     }
 
     /// The next answer to this call, which is drawn if there is none.
@@ -589,22 +393,5 @@ impl Tape {
         track.played += 1;
         self.has_gaps |= track.played > track.answers.len();
         Ok(answer)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_sequence_never_goes_back_when_its_blocks_arrive_out_of_order() {
-        let mut reserve = Reserve::default();
-        reserve.add(10..12);
-        assert_eq!(reserve.take(), Some(10));
-        reserve.add(0..10);
-        reserve.add(20..21);
-        assert_eq!(Vec::from_iter(std::iter::from_fn(|| reserve.take())), [11, 20]);
-        reserve.add(12..20);
-        assert_eq!(reserve.take(), None);
     }
 }

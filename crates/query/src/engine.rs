@@ -12,7 +12,7 @@ use tributary_schema::{Catalog, Query, Rel, SourceId};
 use tributary_shard::{Commit, Op, Shards, WriteError, Written};
 use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value};
 
-use crate::ambient::{Ambience, Reserves, Tape, clock};
+use crate::ambient::{Ambience, Draws, Tape, clock};
 use crate::budget::{Budget, Holdings, NODE_BYTES};
 use crate::convoy::Convoys;
 use crate::digest::Digester;
@@ -36,7 +36,6 @@ struct EngineParts {
     shards: Shards,
     budget: Budget<'static>,
     holdings: Holdings,
-    reserves: Reserves,
     convoys: Convoys,
     digester: OnceLock<Digester>,
     retries: Counter,
@@ -99,14 +98,13 @@ impl Engine {
     pub fn new(host: Host, cluster: Cluster, shards: Shards) -> Self {
         let help = "Writes that were evaluated again because what they read had changed.";
         let retries = host.metrics().counter("tributary_write_retries_total", help);
-        let (budget, reserves) = (Budget::new(NODE_BYTES, None), Reserves::default());
+        let budget = Budget::new(NODE_BYTES, None);
         Self(Arc::new(EngineParts {
             host,
             cluster,
             shards,
             budget,
             holdings: Holdings::default(),
-            reserves,
             convoys: Convoys::default(),
             digester: OnceLock::new(),
             retries,
@@ -181,6 +179,11 @@ impl Engine {
         }
         let Context { catalog, epoch, deadline, .. } = *context;
         let ambience = self.ambience(context);
+        if let Some(draws) = write.draws()
+            && let Err(error) = Box::pin(ambience.provide(draws, 1)).await
+        {
+            return Outcome::at(epoch, Err(error));
+        }
         let mut direct = match ambience.compute(|statement| write.direct(params, statement)).await {
             Ok(Some(direct)) => direct,
             Ok(None) => {
@@ -256,10 +259,14 @@ impl Engine {
         if !batch.iter().all(|(write, _)| write.is_blind()) {
             return Box::pin(Transaction::run_batch(self, batch, context)).await;
         }
-        let (now, mut ops, mut parts) = (self.start_of(context), Vec::new(), Vec::new());
-        let mut size = Size::default();
+        let (mut ambience, mut ops, mut parts) = (self.ambience(context), Vec::new(), Vec::new());
+        let (mut size, mut draws) = (Size::default(), Draws::default());
+        batch.iter().filter_map(|(write, _)| write.draws()).for_each(|it| draws.add(it));
+        if let Err(error) = Box::pin(ambience.provide(&draws, 1)).await {
+            return (Outcome::at(epoch, Err(error)), 0);
+        }
         for (at, (write, params)) in batch.iter().enumerate() {
-            let ambience = Ambience::new(self, context, now.clone(), Tape::default());
+            ambience.next_statement();
             let mut direct =
                 match ambience.compute(|statement| write.direct(params, statement)).await {
                     Ok(direct) => direct.expect("every statement of the batch is direct"),
@@ -273,6 +280,7 @@ impl Engine {
             ops.append(&mut direct.ops);
             parts.push((start..ops.len(), direct));
         }
+        drop(ambience);
         let Written { result, commit } = Box::pin(self.commit(catalog, ops, deadline)).await;
         let failed = result.as_ref().err().and_then(failed_op);
         let at = failed.and_then(|op| parts.iter().position(|(ops, _)| ops.contains(&op)));
@@ -372,10 +380,6 @@ impl Engine {
 
     pub(crate) fn digester(&self) -> &Digester {
         self.0.digester.get_or_init(|| Digester::new(self.host()))
-    }
-
-    pub(crate) fn reserves(&self) -> &Reserves {
-        &self.0.reserves
     }
 }
 

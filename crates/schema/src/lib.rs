@@ -49,7 +49,7 @@ pub use plan::*;
 pub use rel::*;
 pub use restoring::Restoring;
 pub use role::*;
-pub use sequence::{Restart, Resumption};
+pub use sequence::{Restart, Resumption, range_of};
 pub use source::*;
 pub use system::*;
 pub use tagged::Tagged;

@@ -37,12 +37,14 @@ pub enum Resumption {
     Spent,
 }
 
-fn largest(ty: Type) -> i64 {
-    i64::MAX >> (64 - 8 * ty.size())
+/// The values of a type of integers.
+pub fn range_of(ty: Type) -> RangeInclusive<i64> {
+    let largest = i64::MAX >> (64 - 8 * ty.size());
+    -largest - 1..=largest
 }
 
 fn holds(ty: Type, value: i64) -> bool {
-    (-largest(ty) - 1..=largest(ty)).contains(&value)
+    range_of(ty).contains(&value)
 }
 
 impl Sequence {
@@ -84,6 +86,23 @@ impl Sequence {
         }
     }
 
+    /// Its `MINVALUE` and `MAXVALUE`, if it is of this type.
+    pub fn range_as(&self, ty: Type) -> RangeInclusive<i64> {
+        let (least, most) = range_of(ty).into_inner();
+        let (min, max) = if self.increment > 0 { (1, most) } else { (least, -1) };
+        self.min.unwrap_or(min).max(least)..=self.max.unwrap_or(max).min(most)
+    }
+
+    /// How many values it can give from its `start` on, if it is of this type.
+    fn length_as(&self, ty: Type) -> u64 {
+        let range = self.range_as(ty);
+        if self.resumption == Resumption::Spent || !range.contains(&self.start) {
+            return 0;
+        }
+        let end = if self.increment > 0 { range.end() } else { range.start() };
+        (end.abs_diff(self.start) / self.increment.unsigned_abs().max(1)).saturating_add(1)
+    }
+
     /// Whether `node` is its `nextval`, `currval` or `setval`.
     pub fn is_called_by(&self, node: &Expr) -> bool {
         use AmbientCall::{CurrVal, NextVal, SetVal};
@@ -120,26 +139,15 @@ impl Catalog {
         Ok(())
     }
 
-    /// See [`Sequence::first_id`].
-    pub fn first_id(&self, sequence: &Sequence) -> SequenceId {
-        sequence.first_id
+    /// How many values it can give from its `start` on.
+    pub fn sequence_length(&self, sequence: &Sequence) -> u64 {
+        sequence.length_as(self.sequence_type(sequence))
     }
 
-    /// See [`Sequence::value_set`].
-    pub fn value_set(&self, sequence: &Sequence) -> Option<i64> {
-        sequence.value_set()
-    }
-
-    /// Whether `setval` has left it no value to give, not even its `start`.
-    pub fn is_spent(&self, sequence: &Sequence) -> bool {
-        sequence.resumption == Resumption::Spent
-    }
-
-    /// Its type or that of the column that it fills, whichever runs out first.
-    pub fn usable_type(&self, sequence: &Sequence) -> Type {
-        let own = self.sequence_type(sequence);
-        let filled = self.type_filled_by(sequence).filter(|ty| ty.size() < own.size());
-        filled.filter(|ty| holds(*ty, sequence.first)).unwrap_or(own)
+    /// How many of those fit the column that it fills.
+    pub fn usable_length(&self, sequence: &Sequence) -> u64 {
+        let filled = self.type_filled_by(sequence).filter(|ty| holds(*ty, sequence.first));
+        self.sequence_length(sequence).min(filled.map_or(u64::MAX, |ty| sequence.length_as(ty)))
     }
 
     /// Its `AS`, or else the type of the `serial` or identity column that it fills, or `bigint`.
@@ -161,10 +169,6 @@ impl Catalog {
 
     /// Its `MINVALUE` and `MAXVALUE`.
     pub fn sequence_range(&self, sequence: &Sequence) -> RangeInclusive<i64> {
-        let largest = largest(self.sequence_type(sequence));
-        match sequence.increment > 0 {
-            true => sequence.first.min(sequence.start).min(1)..=largest,
-            false => -largest - 1..=sequence.first.max(sequence.start).max(-1),
-        }
+        sequence.range_as(self.sequence_type(sequence))
     }
 }

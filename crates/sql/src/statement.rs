@@ -74,6 +74,7 @@ pub enum Statement {
         name: String,
     },
     DiscardAll,
+    DiscardSequences,
     /// The statement is already known to bind.
     Prepare {
         name: String,

@@ -323,6 +323,6 @@ fn sequence(sequence: &Sequence, catalog: &Catalog) -> Record {
         (catalog.sequence_type(sequence), catalog.sequence_range(sequence).into_inner());
     record! {
         seqrelid: oid_of(sequence.id.0), seqtypid: i64::from(ty.oid()), seqstart: sequence.first,
-        seqincrement: sequence.increment, seqmin: least, seqmax: most, seqcache: 1_i64,
+        seqincrement: sequence.increment, seqmin: least, seqmax: most, seqcache: sequence.cache,
     }
 }

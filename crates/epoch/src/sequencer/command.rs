@@ -10,7 +10,7 @@ use tributary_host::Address;
 use tributary_schema::{Delta, SequenceId, SourceId};
 
 use super::rebuild::Rebuilt;
-use crate::{Amendment, ClusterTime, Epoch, Frame, NodeId, Report, ShardId, Transaction};
+use crate::{Amendment, ClusterTime, Epoch, Frame, NodeId, Report, ShardId, Tenure, Transaction};
 
 /// Makes at most one epoch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -66,6 +66,7 @@ pub enum Request {
     /// Has a transaction, for which no prepare has been sent yet, change the catalog as it commits.
     Stake(Transaction, Stake),
     Announce(Bytes),
+    /// Skips numbers of a sequence.
     Allocate {
         sequence: SequenceId,
         count: u64,
@@ -86,6 +87,19 @@ pub enum Request {
         address: Address,
         zone: String,
         former: NodeId,
+    },
+    /// Makes `node` the holder of a sequence, with a block of `count`, if the last holder is `former`.
+    Appoint {
+        sequence: SequenceId,
+        count: u64,
+        node: NodeId,
+        former: Option<Tenure>,
+    },
+    /// Gives the holder another block, if it still is the holder.
+    Extend {
+        sequence: SequenceId,
+        count: u64,
+        tenure: Tenure,
     },
 }
 

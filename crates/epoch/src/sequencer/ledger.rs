@@ -23,7 +23,7 @@ use crate::state::State;
 use crate::timeline::Frames;
 use crate::{
     Advance, Amendment, Birth, ClusterTime, Epoch, Event, Frame, Member, Membership, NodeId,
-    NodeState, Notices, Position, ShardId, Span, Transaction,
+    NodeState, Notices, Position, ShardId, Span, Tenure, Transaction,
 };
 
 /// Old frames are trimmed from one mark to another, so retention is kept to within this.
@@ -100,6 +100,14 @@ impl Draft<'_> {
         self.catalog_version += 1;
         Arc::make_mut(&mut delta).version = self.catalog_version;
         self.frame.events.push(Event::Catalog(delta));
+    }
+
+    fn holder(&self, sequence: SequenceId, state: &State) -> Option<Tenure> {
+        let appointed = self.frame.events.iter().rev().find_map(|event| match event {
+            Event::Appointed(id, tenure) if *id == sequence => Some(tenure),
+            _ => None,
+        });
+        appointed.or(state.holders.get(&sequence)).copied()
     }
 
     fn is_empty(&self) -> bool {
@@ -352,15 +360,21 @@ impl Ledger {
                 true
             }
             Request::Allocate { sequence, count } => {
-                let next = self.sequences.entry(sequence).or_default();
-                let first = std::mem::replace(next, next.saturating_add(count));
-                Kind::Sequence.put(draft.batch, sequence.0, &(sequence, *next));
-                draft
-                    .frame
-                    .events
-                    .extend(Rules::V7.hold().then_some(Event::Drawn(sequence, *next)));
+                return Answer::Allocated(self.allocate(sequence, count, draft));
+            }
+            Request::Appoint { sequence, count, node, former }
+                if draft.holder(sequence, &self.state) == former =>
+            {
+                let first = self.allocate(sequence, count, draft);
+                draft.frame.events.push(Event::Appointed(sequence, Tenure { node, first }));
                 return Answer::Allocated(first);
             }
+            Request::Extend { sequence, count, tenure }
+                if draft.holder(sequence, &self.state) == Some(tenure) =>
+            {
+                return Answer::Allocated(self.allocate(sequence, count, draft));
+            }
+            Request::Appoint { .. } | Request::Extend { .. } => false,
             Request::Newest | Request::Heard(_) => true,
             Request::Doubt => {
                 let doubt = &mut self.transactions.doubt;
@@ -382,6 +396,15 @@ impl Ledger {
         };
         let epoch = if draft.is_empty() { self.state.epoch } else { draft.frame.epoch };
         if done { Answer::Done(epoch) } else { Answer::Rejected(epoch) }
+    }
+
+    /// Hands out a block, and returns its first number.
+    fn allocate(&mut self, sequence: SequenceId, count: u64, draft: &mut Draft) -> u64 {
+        let next = self.sequences.entry(sequence).or_default();
+        let first = std::mem::replace(next, next.saturating_add(count));
+        Kind::Sequence.put(draft.batch, sequence.0, &(sequence, *next));
+        draft.frame.events.extend(Rules::V7.hold().then_some(Event::Drawn(sequence, *next)));
+        first
     }
 
     fn swap_catalog(

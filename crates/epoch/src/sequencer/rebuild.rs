@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tributary_schema::{Catalog, Delta, LEASED, Sequence, SourceId};
-use tributary_value::Type;
 
 use super::leader::CLOCK_LEASE;
 use crate::history::Lineage;
@@ -79,6 +78,8 @@ pub(super) fn plan(basis: State, evidence: &Evidence, mark: u64) -> Result<Rebui
     let mut lineage = Lineage::default();
     lineage.begin(epoch, mark);
     let mut state = State { epoch, horizon: epoch, lineage: Arc::new(lineage), ..basis.clone() };
+    // A lost epoch may have replaced any of them.
+    state.holders = Arc::default();
     let mut guesses = BTreeMap::new();
     for (&id, found) in &evidence.shards {
         let unresolved = found.pending.iter().map(|(prepare, transaction)| {
@@ -113,13 +114,7 @@ pub(super) fn plan(basis: State, evidence: &Evidence, mark: u64) -> Result<Rebui
 }
 
 fn spare_numbers(catalog: &Catalog, sequence: &Sequence, drawn: u64) -> u64 {
-    let last = match catalog.usable_type(sequence) {
-        Type::Int2 => i16::MAX.into(),
-        Type::Int4 => i32::MAX.into(),
-        _ => i64::MAX,
-    };
-    let end = if sequence.increment < 0 { -last } else { last };
-    let all = end.abs_diff(sequence.start) / sequence.increment.unsigned_abs().max(1);
+    let all = catalog.usable_length(sequence);
     drawn.clamp(SPARE_NUMBERS.0, SPARE_NUMBERS.1).min(all.saturating_sub(drawn) / SPARE_SHARE)
 }
 

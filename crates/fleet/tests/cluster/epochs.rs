@@ -143,12 +143,14 @@ async fn an_announcement_waits_for_a_paused_node_only_until_it_is_down() {
 async fn a_sequence_never_repeats_a_number() {
     let (harness, mut seen) = (Harness::up(1, 3, Config::default()).await, BTreeSet::new());
     for expected in 0..100 {
-        let range = harness.cluster(1).allocate(SequenceId(2), 1).await.unwrap();
+        let range =
+            harness.cluster(1).take_numbers(SequenceId(2), 1).await.unwrap().for_good().left();
         assert_eq!(range, expected..expected + 1, "one node leaves no gaps");
     }
     for _ in 0..2 {
         for (node, count) in (1..=3).cycle().zip([1, 1, 1, 40, 1, 100_000, 5]) {
-            let range = harness.cluster(node).allocate(SequenceId(1), count).await.unwrap();
+            let numbers = harness.cluster(node).take_numbers(SequenceId(1), count).await.unwrap();
+            let range = numbers.for_good().left();
             assert_eq!(range.end - range.start, count);
             assert!(range.into_iter().all(|number| seen.insert(number)));
         }

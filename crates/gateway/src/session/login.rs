@@ -41,7 +41,9 @@ fn needed(statement: &Statement) -> Access {
         LockTables(_) => Access::ReadWrite,
         Select { locks: false, .. } | CopyTo { .. } | HoldTables | Explain(_) => Access::ReadOnly,
         ShowCaches | ShowUncachedQueries | Show { .. } | Set { .. } | ResetAll => Access::ReadOnly,
-        Transaction(_) | DiscardAll | Deallocate(_) | Nothing { .. } => Access::ReadOnly,
+        Transaction(_) | DiscardAll | DiscardSequences | Deallocate(_) | Nothing { .. } => {
+            Access::ReadOnly
+        }
         SetConstraints { .. } => Access::ReadOnly,
         Declare { .. } | Fetch { .. } | Close(_) => Access::ReadOnly,
         // What they name is judged when it runs.

@@ -88,7 +88,7 @@ fn inputs(view: &View, catalog: &Catalog) -> Vec<Subject> {
     let mut inputs: Vec<_> =
         views.map(|it| Subject::Query(it.name.clone(), it.sql.clone())).collect();
     let sequences = catalog.sequences.values().filter(|it| it.is_used_by(rel));
-    inputs.extend(sequences.map(|it| Subject::Sequence(catalog.first_id(it))));
+    inputs.extend(sequences.map(|it| Subject::Sequence(it.first_id)));
     for table in rel.tables().iter().filter_map(|id| catalog.tables.get(id)) {
         inputs.push(Subject::Table(table.id, table.name.clone()));
         let read = table.visible_columns().filter(|(at, _)| reads_column(rel, table.id, *at));
@@ -110,7 +110,7 @@ fn subjects(old: &Catalog, new: &Catalog, tables: &BTreeSet<TableId>) -> BTreeSe
     let columns = tables.iter().filter_map(|id| new.tables.get(id)).flat_map(|it| &it.columns);
     for default in columns.filter_map(|column| column.default.as_ref()) {
         default.visit(&mut |node| {
-            subjects.extend(new.sequence_called(node).map(|it| Subject::Sequence(new.first_id(it))))
+            subjects.extend(new.sequence_called(node).map(|it| Subject::Sequence(it.first_id)))
         });
     }
     // What goes with a table goes whenever it was made.
@@ -120,7 +120,7 @@ fn subjects(old: &Catalog, new: &Catalog, tables: &BTreeSet<TableId>) -> BTreeSe
         let queries = views.chain(caches);
         subjects.extend(queries.map(|(name, sql)| Subject::Query(name.clone(), sql.clone())));
         let sequences = dropped(&old.sequences, &new.sequences);
-        subjects.extend(sequences.map(|it| Subject::Sequence(old.first_id(it))));
+        subjects.extend(sequences.map(|it| Subject::Sequence(it.first_id)));
         subjects.extend(dropped(&old.enums, &new.enums).map(|it| Subject::Enum(it.oid)));
         for view in old.views.edits(&new.views).iter().filter_map(|(_, it)| it.as_ref()) {
             // A restart changes the views that draw from its sequence, but binds none of their names.
@@ -259,10 +259,12 @@ impl Migration {
         Ok(())
     }
 
-    /// Whether it has made or restarted the sequence of this name, or changed its type.
+    /// Whether it has made, restarted or altered the sequence of this name, other than in its owner.
     pub fn has_defined(&self, sequence: &str) -> bool {
-        let of =
-            |it: &Catalog| it.sequence_named(sequence).map(|one| (one.id, it.sequence_type(one)));
+        let of = |it: &Catalog| {
+            it.sequence_named(sequence)
+                .map(|one| (one.id, it.sequence_range(one), one.first, one.cache))
+        };
         of(&self.private) != of(&self.base)
     }
 

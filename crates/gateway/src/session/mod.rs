@@ -419,6 +419,10 @@ impl Session {
             }
             Statement::ResetAll => set::reset_all(&mut self.caller, &mut self.blocks)?,
             Statement::DiscardAll => self.discard_all()?,
+            Statement::DiscardSequences => {
+                self.caller.locals.state.discard_sequences();
+                Tag::plain("DISCARD SEQUENCES")
+            }
             Statement::Prepare { name, statement, declared } => {
                 let prepared = self.binder().bind(Some(statement.clone()), declared).await?;
                 self.binder().name(name.as_bytes(), prepared)?;

@@ -552,6 +552,10 @@ impl Environment for Settings {
         self.canceller.check()
     }
 
+    fn lock_timeout(&self) -> Option<Duration> {
+        Settings::lock_timeout(self)
+    }
+
     fn check_may_move_sequences(&self) -> SqlResult<()> {
         self.login.as_ref().map_or(Ok(()), |login| login.require(Access::ReadWrite))?;
         if self.overrides.read_only {

@@ -234,5 +234,6 @@ pub fn state(old: old::State) -> Result<State> {
         horizon: Epoch(horizon),
         lineage: by_name(&lineage)?,
         drawn: by_name(&drawn)?,
+        holders: Default::default(),
     })
 }

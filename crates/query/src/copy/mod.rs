@@ -20,7 +20,7 @@ use tributary_value::heap::{Account, Claim};
 use tributary_value::wire::Format;
 use tributary_value::{Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Value, panics};
 
-use crate::ambient::{Ambience, Tape, clock};
+use crate::ambient::{Ambience, Draws, Tape, clock};
 use crate::scalar::row_size;
 use crate::write::Target;
 use crate::{Context, Engine, Outcome, PreparedWrite, Transaction};
@@ -303,6 +303,7 @@ async fn complete(
     lines: &[(u64, Row)],
     ambience: &Ambience<'_>,
 ) -> Result<Vec<(u64, Row)>, Fault> {
+    ambience.provide(&Draws::of(columns), lines.len() as u64).await?;
     let rows = ambience.compute(|statement| {
         let row = |(line, fields): &(u64, Row)| match statement.eval_all(
             columns,

@@ -16,7 +16,7 @@ mod sort;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 pub use aggregate::aggregate;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 pub(crate) use read::{fetch, fetch_selected};
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
@@ -26,7 +26,7 @@ use tributary_value::{
     meter, row,
 };
 
-use crate::ambient::World;
+use crate::ambient::{Draws, World};
 use crate::budget::Budget;
 use crate::copy::Outlet;
 use crate::plan::{Plan, PlanNode, Planned};
@@ -179,6 +179,8 @@ fn with_params(expr: &Expr, params: &[Value]) -> SqlResult<Expr> {
 /// PostgreSQL would, which takes each row through all of its operators before it makes the next.
 #[derive(Clone, Copy)]
 struct Effects {
+    /// Whether it has any at all, seen or not.
+    has_any: bool,
     on_settings: bool,
     on_sequences: bool,
 }
@@ -189,6 +191,7 @@ impl Effects {
         let has_any = rel.calls(AmbientCall::has_effect);
         let calls = |wanted| has_any && rel.calls(|call| call == wanted);
         Self {
+            has_any,
             on_settings: calls(SetConfig) && calls(CurrentSetting),
             on_sequences: calls(CurrVal) || calls(LastVal) || calls(SetVal),
         }
@@ -261,18 +264,21 @@ impl<'a, 'e> Operator<'a, 'e> {
             }
             PlanNode::Values { rows } if self.execution.effects.goes_row_by_row() => {
                 let alone = move |row| self.gather([self.eval_all(row, &[])].into_iter());
-                stream::iter(rows.iter().map(Vec::as_slice).map(alone)).boxed()
+                let made = stream::iter(rows.iter().map(Vec::as_slice).map(alone));
+                self.draw_ahead(rows).map_ok(|()| made).try_flatten_stream().boxed()
             }
-            PlanNode::Values { rows } => {
-                deferred(async move { self.gather(rows.iter().map(|row| self.eval_all(row, &[]))) })
-            }
+            PlanNode::Values { rows } => deferred(async move {
+                self.draw_ahead(rows).await?;
+                self.gather(rows.iter().map(|row| self.eval_all(row, &[])))
+            }),
             PlanNode::Unnest { array } => self.unnest(array).unwrap_or_else(failure),
             PlanNode::Filter { input, condition } => {
                 let passing = move |row: Row| Ok(self.holds(condition, &row)?.then_some(row));
                 self.each(self.run(input, probe), passing)
             }
             PlanNode::Project { input, columns } => {
-                self.each(self.run(input, probe), move |row| self.eval_all(columns, &row).map(Some))
+                let input = self.drawing_ahead(self.run(input, probe), columns);
+                self.each(input, move |row| self.eval_all(columns, &row).map(Some))
             }
             PlanNode::InOrder { input, subqueries, columns } => {
                 self.in_order(input, *subqueries, columns, probe)
@@ -301,6 +307,25 @@ impl<'a, 'e> Operator<'a, 'e> {
 
     fn statement(self) -> &'e Statement<'e> {
         self.execution.statement
+    }
+
+    /// Takes the numbers that these rows will draw from sequences, which evaluation could not wait for.
+    async fn draw_ahead(self, rows: &[Vec<Expr>]) -> SqlResult<()> {
+        match self.execution.effects.has_any {
+            true => self.statement().world.expect(&Draws::of(rows.iter().flatten()), 1).await,
+            false => Ok(()),
+        }
+    }
+
+    /// The same before each batch that `columns` are computed for.
+    fn drawing_ahead(self, input: Batches<'a>, columns: &'a [Expr]) -> Batches<'a> {
+        if !self.execution.effects.has_any {
+            return input;
+        }
+        let expect = move |rows: Vec<Row>| async move {
+            self.statement().world.expect(&Draws::of(columns), rows.len()).await.map(|()| rows)
+        };
+        input.and_then(expect).boxed()
     }
 
     fn eval(self, expr: &Expr, row: &[Value]) -> SqlResult<Value> {

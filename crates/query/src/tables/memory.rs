@@ -79,7 +79,7 @@ impl World for Sequences<'_> {
         let mut drawn = self.drawn.lock();
         let drawn = drawn.entry(sequence.id).or_default();
         *drawn += 1;
-        nth_value(sequence, *drawn - 1).map(Value::Int)
+        nth_value(self.catalog, sequence, *drawn - 1).map(Value::Int)
     }
 
     fn relation(&self, name: &str) -> SqlResult<Vec<Row>> {

@@ -6,6 +6,7 @@ use tributary_shard::{OnDuplicate, Op, Verb};
 use tributary_value::{Expr, Function, Scope, SqlResult, Value};
 
 use super::{Kind, PreparedWrite, RowWrite, Size, delete_all, with_claims};
+use crate::ambient::Draws;
 use crate::exec::Statement;
 use crate::plan::fixed_value;
 use crate::scalar::{conjoin, conjuncts, row_size};
@@ -15,6 +16,7 @@ use crate::scalar::{conjoin, conjuncts, row_size};
 pub(super) struct Direct {
     /// What the key leaves of the filter.
     filter: Option<Expr>,
+    draws: Draws,
 }
 
 /// The ops of a direct write.
@@ -41,6 +43,12 @@ impl PreparedWrite {
     /// Whether it reads nothing when it is a transaction of its own.
     pub fn is_blind(&self) -> bool {
         !matches!(&self.0, Kind::Rows(write) if write.direct.is_none())
+    }
+
+    /// The numbers that its [`direct`](Self::direct) ops are sure to need, if they need any.
+    pub(crate) fn draws(&self) -> Option<&Draws> {
+        let Kind::Rows(write) = &self.0 else { return None };
+        write.direct.as_ref().map(|direct| &direct.draws).filter(|draws| !draws.is_empty())
     }
 
     /// `None` if it has to be drafted.
@@ -80,8 +88,14 @@ impl RowWrite {
             |term: &Expr| key.clone().any(|(c, v)| fixed_value(*c, term).as_ref() == Some(v));
         let filter = conjoin(self.filter.iter().flat_map(conjuncts).filter(|term| !is_key(term)));
         let is_cheap = !filter.as_ref().is_some_and(Expr::may_be_costly);
+        let draws = match &self.action {
+            Action::Insert { rows: Rel::Values { rows, .. }, .. } => {
+                Draws::of(rows.iter().flatten())
+            }
+            _ => Draws::default(),
+        };
         (possible && is_cheap && self.linked.is_empty() && self.answers_late())
-            .then_some(Direct { filter })
+            .then_some(Direct { filter, draws })
     }
 
     fn ops(&self, direct: &Direct, params: &[Value], statement: &Statement) -> SqlResult<Ops> {

@@ -35,6 +35,7 @@ mod resumes;
 mod rolls;
 mod sameness;
 mod seeds;
+mod sequences;
 mod slices;
 mod snapshots;
 mod spares;

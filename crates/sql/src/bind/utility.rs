@@ -129,7 +129,7 @@ impl Binder<'_> {
                 DiscardMode::DiscardAll => Statement::DiscardAll,
                 DiscardMode::DiscardPlans => Statement::Nothing { tag: "DISCARD PLANS" },
                 DiscardMode::DiscardTemp => Statement::Nothing { tag: "DISCARD TEMP" },
-                _ => return unsupported("DISCARD SEQUENCES"),
+                _ => Statement::DiscardSequences,
             },
             N::ExecuteStmt(execute) => Statement::Execute {
                 name: execute.name.clone(),

@@ -15,6 +15,7 @@ mod lineage;
 mod literals;
 mod names;
 mod sequence;
+mod sequence_options;
 mod shown;
 mod stale;
 mod table;

@@ -1,5 +1,6 @@
 //! Sequences: on their own, or behind a `serial` or identity column.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tributary_schema::{Catalog, Identity, Restart, Sequence, SequenceId, TableId};
@@ -7,19 +8,14 @@ use tributary_value::resolve::{self, Coercion};
 use tributary_value::{AmbientCall, Expr, Function, SqlResult, Type, Value};
 
 use super::follow_up::table_is_being_altered;
+use super::sequence_options::{SequenceOptions, check_within};
 use super::{Editor, new_name};
-use crate::ast::{self, N, Node, each, option_flag, option_text, pg, required};
-use crate::bind::{column_of, type_named};
-use crate::error::{bail, error, refuse, unsupported};
+use crate::ast::{self, Node, pg, required};
+use crate::bind::column_of;
+use crate::error::{bail, refuse};
 
 fn next_value(id: SequenceId) -> Expr {
     Expr::Call(Function::Ambient(AmbientCall::NextVal), vec![Expr::Const(Value::Int(id.0.into()))])
-}
-
-fn number(option: &pg::DefElem) -> SqlResult<i64> {
-    let out_of_range =
-        |_| error!(NUMERIC_VALUE_OUT_OF_RANGE, "{} must be a bigint", option.defname);
-    option_text(option)?.parse().map_err(out_of_range)
 }
 
 /// The catalog in which a sequence goes on from elsewhere.
@@ -33,7 +29,7 @@ pub fn restart_sequence(catalog: &Catalog, name: &str, restart: Restart) -> SqlR
 }
 
 impl Editor {
-    /// The sequence gets a new id, which voids the numbers that nodes have taken in advance.
+    /// The sequence gets a new id, which voids its holder's numbers, and those that sessions have cached.
     fn restart(&mut self, old: &Sequence, restart: Restart) {
         let id = SequenceId(self.catalog.next_id());
         self.catalog.sequences.remove(&old.id);
@@ -63,50 +59,45 @@ impl Editor {
 
     pub(super) fn alter_sequence(&mut self, alter: &pg::AlterSeqStmt) -> SqlResult<()> {
         let name = ast::relation_name(required(&alter.sequence)?)?;
-        for option in each!(DefElem, alter.options) {
-            let Some(sequence) = self.catalog.sequence_named(name).cloned() else {
-                if !alter.missing_ok {
-                    bail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist");
-                }
-                self.notice(format!("relation \"{name}\" does not exist, skipping"));
-                break;
-            };
-            match option.defname.as_str() {
-                "restart" if option.arg.is_none() => {
-                    self.restart(&sequence, Restart::at(sequence.first))
-                }
-                "restart" if self.catalog.sequence_range(&sequence).contains(&number(option)?) => {
-                    self.restart(&sequence, Restart::at(number(option)?))
-                }
-                "restart" => {
-                    bail!(
-                        INVALID_PARAMETER_VALUE,
-                        "RESTART value is out of bounds for sequence \"{name}\""
-                    )
-                }
-                "owned_by" => {
-                    let owner = self.owner(&ast::names(ast::items(required(&option.arg)?)))?;
-                    refuse(&[(
-                        sequence.identity.is_some(),
-                        "changing the owner of an identity's sequence",
-                    )])?;
-                    // Or else it would pass for that of a `serial`, and take its column's type.
-                    let is_wide = owner != sequence.owner
-                        && self.catalog.sequence_type(&sequence) == Type::Int8;
-                    let altered = self.sequence_mut(sequence.id);
-                    altered.owner = owner;
-                    altered.declared = is_wide.then_some(Type::Int8).or(sequence.declared);
-                }
-                "as" => self.sequence_mut(sequence.id).declared = Some(self.declared_type(option)?),
-                "cache" => {}
-                other => {
-                    return unsupported(format_args!(
-                        "ALTER SEQUENCE ... {}",
-                        other.to_uppercase()
-                    ));
-                }
+        let Some(old) = self.catalog.sequence_named(name).cloned() else {
+            if !alter.missing_ok {
+                bail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist");
             }
+            self.notice(format!("relation \"{name}\" does not exist, skipping"));
+            return Ok(());
+        };
+        let (options, mut new) = (SequenceOptions::read(&alter.options)?, Sequence::clone(&old));
+        refuse(&[(options.get("increment").is_some(), "ALTER SEQUENCE ... INCREMENT")])?;
+        let declared = options.declared_type(&self.catalog)?;
+        let ty = declared.unwrap_or(self.catalog.sequence_type(&old));
+        let range = options.set_limits(&mut new, ty)?;
+        new.declared = declared.or(old.declared);
+        new.first = options.number("start")?.flatten().unwrap_or(old.first);
+        check_within("START", new.first, &range)?;
+        let restart = options.number("restart")?.map(|value| value.unwrap_or(new.first));
+        match restart {
+            Some(value) => check_within("RESTART", value, &range)?,
+            None if range != self.catalog.sequence_range(&old) => check_goes_on(&old, &range)?,
+            None => {}
         }
+        *self.sequence_mut(old.id) = new;
+        self.set_owner(old.id, &options)?;
+        if let Some(value) = restart {
+            self.restart(&self.catalog.sequences[&old.id].clone(), Restart::at(value));
+        }
+        Ok(())
+    }
+
+    fn set_owner(&mut self, id: SequenceId, options: &SequenceOptions) -> SqlResult<()> {
+        let Some(option) = options.get("owned_by") else { return Ok(()) };
+        let owner = self.owner(&ast::names(ast::items(required(&option.arg)?)))?;
+        let sequence = &self.catalog.sequences[&id];
+        refuse(&[(sequence.identity.is_some(), "changing the owner of an identity's sequence")])?;
+        // Or else it would pass for that of a `serial`, and take its column's type.
+        let is_wide = owner != sequence.owner && self.catalog.sequence_type(sequence) == Type::Int8;
+        let sequence = self.sequence_mut(id);
+        sequence.owner = owner;
+        sequence.declared = is_wide.then_some(Type::Int8).or(sequence.declared);
         Ok(())
     }
 
@@ -137,8 +128,13 @@ impl Editor {
     pub(super) fn create_sequence(&mut self, create: &pg::CreateSeqStmt) -> SqlResult<()> {
         let name = new_name(&create.sequence)?;
         if self.is_new(name, create.if_not_exists)? {
-            let sequence = self.sequence(name.to_owned(), &create.options)?;
-            self.catalog.sequences.insert(sequence.id, Arc::new(sequence));
+            let options = SequenceOptions::read(&create.options)?;
+            let declared = options.declared_type(&self.catalog)?;
+            let sequence =
+                self.sequence(name.to_owned(), declared.unwrap_or(Type::Int8), &options)?;
+            let id = sequence.id;
+            self.catalog.sequences.insert(id, Arc::new(Sequence { declared, ..sequence }));
+            self.set_owner(id, &options)?;
         }
         Ok(())
     }
@@ -151,14 +147,20 @@ impl Editor {
         identity: Option<Identity>,
         options: &[Node],
     ) -> SqlResult<()> {
-        let sequence = self.sequence(self.choose_name(table, &[index], "seq"), options)?;
-        let column = &mut self.revise(table).columns[index];
-        if !column.ty.is_integer() {
+        let (options, ty) =
+            (SequenceOptions::read(options)?, self.catalog.tables[&table].columns[index].ty);
+        if !ty.is_integer() {
             bail!(
                 INVALID_PARAMETER_VALUE,
                 "identity column type must be smallint, integer, or bigint"
             );
         }
+        if options.get("as").is_some() {
+            bail!(SYNTAX_ERROR, "conflicting or redundant options");
+        }
+        refuse(&[(options.get("owned_by").is_some(), "an identity with OWNED BY")])?;
+        let sequence = self.sequence(self.choose_name(table, &[index], "seq"), ty, &options)?;
+        let column = &mut self.revise(table).columns[index];
         column.not_null = true;
         column.default = Some(resolve::cast(
             next_value(sequence.id),
@@ -172,38 +174,33 @@ impl Editor {
         Ok(())
     }
 
-    fn sequence(&mut self, name: String, options: &[Node]) -> SqlResult<Sequence> {
-        let (mut first, mut restart, mut declared, mut increment) = (None, None, None, 1);
-        for option in each!(DefElem, options) {
-            match option.defname.as_str() {
-                "start" => first = Some(number(option)?),
-                "increment" => increment = number(option)?,
-                // Every node takes values in blocks anyway.
-                "cache" => {}
-                "restart" if option.arg.is_some() => restart = Some(number(option)?),
-                "as" => declared = Some(self.declared_type(option)?),
-                "cycle" if !option_flag(option)? => {}
-                "minvalue" | "maxvalue" if option.arg.is_none() => {}
-                other => {
-                    return unsupported(format_args!("a sequence with {}", other.to_uppercase()));
-                }
-            }
-        }
+    fn sequence(
+        &mut self,
+        name: String,
+        ty: Type,
+        options: &SequenceOptions,
+    ) -> SqlResult<Sequence> {
+        let increment = options.number("increment")?.flatten().unwrap_or(1);
         if increment == 0 {
             bail!(INVALID_PARAMETER_VALUE, "INCREMENT must not be zero");
         }
-        let (id, first) = (SequenceId(self.catalog.next_id()), first.unwrap_or(increment.signum()));
-        let start = restart.unwrap_or(first);
-        Ok(Sequence { start, first, increment, declared, ..Sequence::new(id, name) })
+        let mut new =
+            Sequence { increment, ..Sequence::new(SequenceId(self.catalog.next_id()), name) };
+        let range = options.set_limits(&mut new, ty)?;
+        let near_end = *if increment > 0 { range.start() } else { range.end() };
+        new.first = options.number("start")?.flatten().unwrap_or(near_end);
+        check_within("START", new.first, &range)?;
+        new.start = options.number("restart")?.flatten().unwrap_or(new.first);
+        check_within("RESTART", new.start, &range)?;
+        Ok(new)
     }
+}
 
-    fn declared_type(&self, option: &pg::DefElem) -> SqlResult<Type> {
-        let ty = match ast::kind(required(&option.arg)?)? {
-            N::TypeName(name) => Some(type_named(name, &self.catalog)?.0),
-            _ => None,
-        };
-        ty.filter(|ty| ty.is_integer()).ok_or_else(|| {
-            error!(INVALID_PARAMETER_VALUE, "sequence type must be smallint, integer, or bigint")
-        })
-    }
+/// PostgreSQL holds new bounds against the sequence's last value, which only its holder knows. It is at or
+/// past where it was last restarted. If it has passed its new end since, the next `nextval` says so.
+fn check_goes_on(sequence: &Sequence, range: &RangeInclusive<i64>) -> SqlResult<()> {
+    let from = sequence.value_set().unwrap_or(sequence.start);
+    let is_short = if sequence.increment > 0 { from < *range.start() } else { from > *range.end() };
+    refuse(&[(is_short, "moving a sequence's bounds past its start without RESTART")])?;
+    check_within("RESTART", from, range)
 }

@@ -1,0 +1,243 @@
+//! Those who wait for a sequence's numbers on this node, and the task that gets them.
+//!
+//! Invariants: a line has one such task at most, and it takes the waiting before it does anything on their
+//! behalf. A line has a [`Run`] only of an appointment that has settled.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+use tributary_host::{Bug, Counter, Host};
+use tributary_schema::SequenceId;
+
+use super::run::{Grant, Receipt, Run, block_size};
+use super::{Numbers, Take};
+use crate::sequencer::command::{Answer, Request};
+use crate::{Cluster, Epoch, Tenure, Unreachable};
+
+/// A holder that does not answer in this time is replaced. That costs a gap, and a wait until it has
+/// heard so or its lease has ended.
+const HOLDER_PATIENCE: Duration = Duration::from_millis(500);
+/// After this, those who wait are refused. Several elections fit in it.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct Line {
+    /// How many numbers each wants. At most one for each statement, and for each other node.
+    waiting: Vec<(u64, oneshot::Sender<Numbers>)>,
+    is_served: bool,
+    /// If this node is the holder, or was.
+    run: Option<Run>,
+}
+
+pub(crate) struct Lines {
+    lines: Mutex<BTreeMap<SequenceId, Line>>,
+    appointments: Counter,
+    requests: Counter,
+}
+
+impl Lines {
+    pub fn new(host: &Host) -> Lines {
+        let help = "Times that this node became the holder of a sequence.";
+        let appointments = host.metrics().counter("tributary_sequence_appointments_total", help);
+        let help = "Requests that this node sent to the holders of sequences.";
+        let requests = host.metrics().counter("tributary_sequence_requests_total", help);
+        Lines { lines: Mutex::default(), appointments, requests }
+    }
+
+    fn with_run<T>(
+        &self,
+        (sequence, tenure): (SequenceId, Tenure),
+        act: impl FnOnce(&mut Run) -> T,
+    ) -> Option<T> {
+        let mut lines = self.lines.lock();
+        lines.get_mut(&sequence)?.run.as_mut().filter(|run| run.tenure == tenure).map(act)
+    }
+
+    pub(super) fn take_back(&self, sequence: SequenceId, receipt: Receipt, unused: Range<u64>) {
+        self.with_run((sequence, receipt.tenure), |run| run.take_back(receipt, unused));
+    }
+
+    fn with_served<T>(&self, sequence: SequenceId, act: impl FnOnce(&mut Line) -> T) -> T {
+        act(self.lines.lock().get_mut(&sequence).expect("a line stays while it is served"))
+    }
+}
+
+/// Who holds the sequence at this node's newest epoch, and that epoch.
+pub(super) fn holder(cluster: &Cluster, sequence: SequenceId) -> (Option<Tenure>, Epoch) {
+    let timeline = cluster.node().timeline.read();
+    (timeline.state().holders.get(&sequence).copied(), timeline.state().epoch)
+}
+
+/// If this node is the holder, has the numbers, and nobody is ahead in the line.
+pub(super) fn give_at_once(cluster: &Cluster, sequence: SequenceId, count: u64) -> Option<Grant> {
+    let is_leased = cluster.holds_lease() || cluster.node().host.has_bug(Bug::HolderIgnoresLease);
+    let tenure = holder(cluster, sequence).0.filter(|_| is_leased)?;
+    let mut lines = cluster.lines().lines.lock();
+    let line = lines.get_mut(&sequence).filter(|line| !line.is_served)?;
+    give(cluster, sequence, line.run.as_mut().filter(|run| run.tenure == tenure)?, count)
+}
+
+/// Also asks for the next block in time, so that nobody waits for the sequencer.
+fn give(cluster: &Cluster, sequence: SequenceId, run: &mut Run, count: u64) -> Option<Grant> {
+    let grant = run.give(count, cluster.node().timeline.read().state().schema.epoch)?;
+    if run.is_low() && !std::mem::replace(&mut run.is_restocking, true) {
+        let (this, held) = (cluster.clone(), (sequence, run.tenure));
+        cluster.node().host.spawn(async move {
+            _ = extend(&this, held, 0).await;
+            this.lines().with_run(held, |run| run.is_restocking = false);
+        });
+    }
+    Some(grant)
+}
+
+/// The sender is dropped if there are no numbers to be had.
+pub(super) fn join(
+    cluster: &Cluster,
+    sequence: SequenceId,
+    count: u64,
+) -> oneshot::Receiver<Numbers> {
+    let (sender, turn) = oneshot::channel();
+    let mut lines = cluster.lines().lines.lock();
+    if !lines.contains_key(&sequence) {
+        // Each restart of a sequence gives it a new id, and leaves the old one with no holder.
+        lines.retain(|id, line| line.is_served || holder(cluster, *id).0.is_some());
+    }
+    let line = lines.entry(sequence).or_default();
+    line.waiting.push((count, sender));
+    if !std::mem::replace(&mut line.is_served, true) {
+        cluster.node().host.spawn(serve(cluster.clone(), sequence));
+    }
+    turn
+}
+
+async fn serve(cluster: Cluster, sequence: SequenceId) {
+    loop {
+        let mut batch = cluster.lines().with_served(sequence, |line| {
+            line.waiting.retain(|(_, sender)| !sender.is_closed());
+            line.is_served = !line.waiting.is_empty();
+            std::mem::take(&mut line.waiting)
+        });
+        if batch.is_empty() {
+            return;
+        }
+        // Only the last can give numbers back. So that is the likeliest to, and never one who only
+        // looks where the sequence stands.
+        batch.sort_by_key(|(count, _)| *count);
+        let count = batch.iter().map(|(count, _)| *count).sum();
+        let obtained = timeout(PATIENCE, obtain(&cluster, sequence, count)).await;
+        let Ok(Ok(mut all)) = obtained else { continue };
+        for (count, sender) in batch {
+            let grant = all.split_off_first(count);
+            _ = sender.send(Numbers { cluster: cluster.clone(), sequence, grant });
+        }
+    }
+}
+
+/// From the holder, which this node may be or become.
+async fn obtain(cluster: &Cluster, sequence: SequenceId, count: u64) -> Result<Grant, Unreachable> {
+    loop {
+        let (held, epoch) = holder(cluster, sequence);
+        if let Some(tenure) = held.filter(|it| it.node != cluster.node_id())
+            && let Some(grant) = ask_holder(cluster, Take { sequence, count, tenure, epoch }).await
+        {
+            cluster.wait_epoch(grant.schema).await;
+            return Ok(grant);
+        }
+        cluster.assure().await?;
+        if holder(cluster, sequence).0 != held {
+            continue;
+        }
+        let give = |run: &mut Run| give(cluster, sequence, run, count);
+        let own = held.and_then(|it| Some((it, cluster.lines().with_run((sequence, it), give)?)));
+        match own {
+            Some((_, Some(grant))) => return Ok(grant),
+            Some((tenure, None)) => extend(cluster, (sequence, tenure), count).await?,
+            None if held.is_none() && count == 0 => return Ok(standing(cluster, sequence)),
+            None => {
+                if let Some(grant) = succeed(cluster, sequence, held, count).await? {
+                    return Ok(grant);
+                }
+            }
+        }
+    }
+}
+
+async fn ask_holder(cluster: &Cluster, take: Take) -> Option<Grant> {
+    let address = {
+        let (membership, node) = (cluster.membership(), take.tenure.node);
+        membership.address(node).filter(|_| membership.is_live(node))?.clone()
+    };
+    cluster.lines().requests.increment();
+    cluster.node().host.call(&address, take, HOLDER_PATIENCE + cluster.leeway()).await.ok()
+}
+
+/// Where a sequence that has no holder goes on. A holder that has just been appointed began there.
+fn standing(cluster: &Cluster, sequence: SequenceId) -> Grant {
+    let timeline = cluster.node().timeline.read();
+    let state = timeline.state();
+    let begun = state.holders.get(&sequence).map(|tenure| &tenure.first);
+    let next = begun.or(state.drawn.get(&sequence)).copied().unwrap_or(0);
+    Grant { numbers: next..next, receipt: None, schema: state.schema.epoch }
+}
+
+/// The block for a holder that has `used` so many numbers.
+fn next_block(cluster: &Cluster, sequence: SequenceId, used: u64) -> u64 {
+    let timeline = cluster.node().timeline.read();
+    let (drawn, catalog) = (&timeline.state().drawn, &timeline.state().schema.catalog);
+    // One that a migration has made is not in the catalog yet.
+    let length = catalog.sequences.get(&sequence).map_or(u64::MAX, |it| catalog.usable_length(it));
+    block_size(used, length.saturating_sub(drawn.get(&sequence).copied().unwrap_or(0)))
+}
+
+/// Adds a block to this node's run, with `wanted` numbers more. Or else it learns of another holder.
+async fn extend(
+    cluster: &Cluster,
+    held @ (sequence, tenure): (SequenceId, Tenure),
+    wanted: u64,
+) -> Result<(), Unreachable> {
+    let used = cluster.lines().with_run(held, |run| run.used()).unwrap_or(0);
+    let block = next_block(cluster, sequence, used + wanted);
+    let count = wanted + block;
+    if let Some(first) = take_block(cluster, Request::Extend { sequence, count, tenure }).await? {
+        cluster.lines().with_run(held, |run| run.extend(first + count, block));
+    }
+    Ok(())
+}
+
+/// Makes this node the holder, in place of the one that it knows of. `None` if another has got there first.
+async fn succeed(
+    cluster: &Cluster,
+    sequence: SequenceId,
+    former: Option<Tenure>,
+    wanted: u64,
+) -> Result<Option<Grant>, Unreachable> {
+    let (node, block) = (cluster.node_id(), next_block(cluster, sequence, wanted));
+    let count = wanted + block;
+    let appoint = Request::Appoint { sequence, count, node, former };
+    let Some(first) = take_block(cluster, appoint).await? else { return Ok(None) };
+    cluster.wait_settled(cluster.newest()).await;
+    cluster.lines().appointments.increment();
+    let mut run = Run::new(Tenure { node, first });
+    run.extend(first + count, block);
+    // Even if it has been replaced already: these were waiting before any later holder's first number.
+    // So nodes that take a sequence from each other still get on.
+    let give = |line: &mut Line| give(cluster, sequence, line.run.insert(run), wanted);
+    Ok(cluster.lines().with_served(sequence, give))
+}
+
+/// Its first number, or `None` if the holder is not the one that the request names. This node has the
+/// epoch that shows either.
+async fn take_block(cluster: &Cluster, request: Request) -> Result<Option<u64>, Unreachable> {
+    match cluster.ask(request).await? {
+        Answer::Allocated(first) => Ok(Some(first)),
+        Answer::Rejected(epoch) => {
+            cluster.wait_epoch(epoch).await;
+            Ok(None)
+        }
+        _ => Err(Unreachable),
+    }
+}
