@@ -97,6 +97,8 @@ pub enum Tls {
     Verify(String),
     /// The same, whatever host the certificate names.
     VerifyCa(String),
+    /// As `Verify`, by the authorities of each node's machine.
+    VerifySystem,
 }
 
 /// What `CREATE CACHE` asked for.

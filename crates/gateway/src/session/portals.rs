@@ -29,6 +29,16 @@ pub struct Origins {
     pub rows: Vec<Origin>,
     /// Whether a `LIMIT` may have left out others.
     pub is_cut: bool,
+    /// Tables that the query may lock in ways that `rows` do not show.
+    pub untraced: Vec<TableId>,
+}
+
+impl Moment {
+    /// For a query that can no longer read at its own.
+    pub fn passed() -> SqlError {
+        let construct = "executing this query so long after its Bind, or after DDL on its tables,";
+        SqlError::unsupported(construct).with_hint("Send its Execute right after its Bind.")
+    }
 }
 
 fn query_of(prepared: &Prepared) -> &Query {
@@ -71,29 +81,26 @@ impl Session {
                 catalog.version == it.catalog_version && catalog.since <= it.epoch.0
             })
         };
-        // The old catalog serves as a snapshot's would, but knows nothing of the transaction's own DDL.
-        let means_the_same = || {
+        let has_same_tables = || {
             let (old, new) = (&bound.catalog, &current.catalog);
             let is_same = |table: &TableId| old.tables.get(table) == new.tables.get(table);
-            let has_own_ddl = self.blocks.migration().is_some();
-            (!bound.reads_zone || bound.zone == current.zone)
-                && query_of(bound).rel.tables().iter().all(is_same)
-                && !(has_own_ddl
-                    && (bound.locks() || !old.sequences.edits(&new.sequences).is_empty()))
+            fits(bound) && query_of(bound).rel.tables().iter().all(is_same)
         };
-        match fits(&current) {
-            true => Ok(current),
-            false if fits(bound) && means_the_same() => Ok(bound.clone()),
-            false => Err(SqlError::refused("the catalog has changed since the query's Bind")),
+        let is_in_zone = !bound.reads_zone || bound.zone == current.zone;
+        // The old catalog serves as a snapshot's would, but knows nothing of the transaction's own DDL.
+        match self.blocks.migration() {
+            _ if fits(&current) => Ok(current),
+            None if is_in_zone && has_same_tables() => Ok(bound.clone()),
+            Some(_) if query_of(bound) == query_of(&current) && has_same_tables() => Ok(current),
+            _ => Err(Moment::passed()),
         }
     }
 
-    /// Appends the rows of a query, which takes its locks only if it `locks`. It reads the tables as they
-    /// are, or as they were at a `moment` since which its transaction has not written them.
+    /// Appends the rows of a query. It reads the tables as they are, or as they were at a `moment` since
+    /// which its transaction has not written them.
     pub(crate) async fn read_for_portal(
         &mut self,
         call: Call<'_>,
-        locks: bool,
         moment: Option<Moment>,
     ) -> SqlResult<(Tag, Option<Origins>)> {
         let (rows, traced) = loop {
@@ -102,7 +109,7 @@ impl Session {
             let traced = prepared.locks().then(|| tables.trace(query, &prepared.catalog));
             let query = traced.as_ref().map_or(query, |traced| &traced.query);
             let (call, epoch) = (Call { prepared, ..call }, moment.map(|it| it.epoch));
-            match self.reader().select_uncached(call, query, locks, epoch).await {
+            match self.reader().select_uncached(call, query, prepared.locks(), epoch).await {
                 Err(error) if is_outdated(&error) && !self.caller.is_overdue() => {}
                 rows => break (rows?, traced),
             }
@@ -114,7 +121,11 @@ impl Session {
                 traced.keys.iter().map(|(table, columns)| (*table, key(columns))).collect()
             };
             let is_cut = traced.may_be_cut(rows.len(), call.params);
-            Origins { rows: rows.into_iter().map(origin).collect(), is_cut }
+            Origins {
+                rows: rows.into_iter().map(origin).collect(),
+                is_cut,
+                untraced: traced.untraced,
+            }
         });
         Ok((tag, origins))
     }

@@ -111,7 +111,7 @@ async fn the_catalogs_qualify_a_name_that_the_path_would_not_find() {
 /// The catalog's encoding has a limit of its own on depth.
 #[tokio::test(start_paused = true)]
 async fn the_deepest_definition_that_binds_is_stored_and_read_back() {
-    let stage = Stage::new().await;
+    let mut stage = Stage::new().await;
     let view = |depth| {
         format!("CREATE VIEW v{depth} AS SELECT id{} AS n FROM users", " + id".repeat(depth))
     };
@@ -120,7 +120,7 @@ async fn the_deepest_definition_that_binds_is_stored_and_read_back() {
         deepest += step * usize::from(stage.try_on(0, &view(deepest + step)).await.is_ok());
     }
     assert!(deepest > 100, "{deepest}");
-    crate::losses::restart_all(&stage).await;
+    crate::losses::restart_all(&mut stage, false).await;
     assert_eq!(stage.run(&format!("SELECT count(n) FROM v{deepest}")).await, "0");
 }
 

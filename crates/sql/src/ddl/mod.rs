@@ -15,6 +15,7 @@ mod index;
 mod lineage;
 mod names;
 mod sequence;
+mod sequence_options;
 mod table;
 mod texts;
 mod view;
