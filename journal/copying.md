@@ -28,3 +28,13 @@ A table that has such functions is read whole, and from its start each time that
 Applying them at once would hold nothing, but each piece would have to be merged at its own place in the stream, and a table that is read whole is one piece.
 A file serves both. Its replay expects nothing of the rows, since later pieces show some changes already. The copy's own task replays all but the last 256 KiB,
 so other tables' caches do not fall behind meanwhile. Changes are stored as ops on our own columns, which keep their places, so a copy outlives `ADD COLUMN`.
+
+## Measured
+
+These are single runs of an optimised development build, with one node and PostgreSQL 15 on four busy cores.
+
+A table of 4 million rows was copied to three shards under 1,800 writes a second, which moved keys and left large values unchanged. Once a second it was locked, or given a
+column. The copy took 71 s and ended up exact. The 72 locks waited 13 ms at the median, and 29 ms at most. With autovacuum on, one of 60 waited a second, which is how long
+PostgreSQL takes to stop an autovacuum. The node's memory peaked at 454 MiB.
+
+Copying such a table to one shard, 127,000 writes added 9 MiB to a peak of 241 MiB. That is 75 bytes each, against 13 KB before. No larger table was tried.

@@ -7,4 +7,5 @@ The queue of transactions that wait for a cut had the same fault.
 
 **Fix.** Each message of the stream is copied out of that buffer. A copy's changes go to a file, and the limit is gone: see [copying](../copying.md).
 
-**Test.** `any_number_of_changes_come_back_in_order_from_bounded_memory`, in `crates/follow/src/follower/spool.rs`.
+**Test.** `any_number_of_changes_come_back_in_order_from_bounded_memory`, in `crates/follow/src/follower/spool.rs`, and
+`a_change_that_is_kept_does_not_keep_the_sockets_buffer`, in `crates/upstream/src/replication.rs`.

@@ -81,3 +81,4 @@ A node with no lease now answers only a session that has set `tributary.max_stal
 
 `/readyz` fails when the node has no lease and cannot reach PostgreSQL. Failing it for lag alone would take every node out of service at once after one
 large transaction, although all can relay. The tests are in `crates/tributary/tests/process/follow/outage.rs`.
+The history check now fails any read that is over a second behind PostgreSQL. With `--fault cut-postgres`, `bbb366f` fails that.

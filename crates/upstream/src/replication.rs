@@ -229,3 +229,28 @@ fn cell(body: &mut Reader) -> SqlResult<Cell> {
         _ => Err(garbled("kind of value")),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::UnixStream;
+
+    use super::*;
+    use crate::Wire;
+
+    #[tokio::test]
+    async fn a_change_that_is_kept_does_not_keep_the_sockets_buffer() {
+        let (ours, mut theirs) = UnixStream::pair().unwrap();
+        let input = BytesMut::with_capacity(1 << 16);
+        let connection = Connection(Wire { stream: Box::new(ours), input, certificate: None });
+        let layout = Layout { table: 1, columns: vec![("id".into(), 23)], identity: vec![0] };
+        let layouts = [(1, Arc::new(layout))].into();
+        let mut replication = Replication { connection, layouts, skipping: 0 };
+        let mut insert = BytesMut::new();
+        put_message(&mut insert, b'd', &[b"w", &[0; 24], b"I\0\0\0\x01N\0\x01t\0\0\0\x017"]);
+        theirs.write_all(&insert).await.unwrap();
+        let Ok(Event::Change(change)) = replication.next().await else { panic!("no change") };
+        assert!(replication.connection.0.input.try_reclaim(1 << 16));
+        assert_eq!(change.new, Some(vec![Cell::Text("7".into())]));
+    }
+}
