@@ -20,7 +20,7 @@ The release is stored with the fingerprint, which begins with the server's start
 ## The survey
 
 `sql/tests/releases/` gives the same SQL to the binder and to a server, and compares types, text and binary output. It calls every operator, function and aggregate with every list of
-types that resolves, casts every value to every type, reads texts that are put together from pieces, sends damaged binary parameters, and describes some 90 statements.
+types that resolves, casts every value to every type, reads texts that are put together from pieces, sends damaged binary parameters, repeats the calls of `timestamptz` in two time zones, and describes some 90 statements.
 It fails if we answer otherwise than the server, unless the query needs a feature that this release lacks. A function with no entry is relayed, and fails a test in `needs/calls.rs`.
 
 ```sh
@@ -29,7 +29,7 @@ PATH=/usr/lib/postgresql/18/bin:$PATH cargo test -p tributary-sql --test release
 
 To add a release, raise `LAST` in `needs/feature.rs`, run that, read its release notes, and add a feature for each difference.
 
-About 218,000 cases have an answer here. These many of them differ, under the first feature that accounts for each:
+At the last run against all six, before the time zones were added, about 218,000 cases had an answer here. These many of them differ, under the first feature that accounts for each:
 
 | feature | 13.23 | 14.23 | 15.18 | 16.14 | 17.10 | 18.6 | for instance |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -69,4 +69,5 @@ The refusals begin with the rules of format 9, so older log entries apply as the
 - Only the latest minor version of each release was run, on Linux and x86-64.
 - A float's `exp`, `ln` and `power` depend on the server's C library in the last digit. None differed here.
 - `avg` of floats near `1e308` is answered where PostgreSQL overflows, and of equal values that print differently, `min` and `max` may show another.
+- A cache describes a column as `Describe` of a statement does. For a simple query or a portal, PostgreSQL describes its plan, where `coalesce(v, NULL)` has become `v` and so has a length.
 - 13 and 14 cannot print an interval of over 2³¹ hours. A cache that computes one prints it.

@@ -2,9 +2,9 @@
 
 **How it showed.** A column under `COLLATE` was described as its table's own, where PostgreSQL names no table. No notice said that a name of over 63 bytes was cut. The rows were right.
 
-**Cause.** The binder drops what changes no value, and the parser cuts a name, before the relay sees either. So the siblings were all else that is dropped: `+id`, a cast
+**Cause.** The binder drops what changes no value, and the parser cuts a name, before the relay sees either. So the siblings were all else that is dropped: `+id`, `b AND true`, a cast
 there and back such as `v::text::varchar`, and the warning for `timestamp(7)`. `id COLLATE "C"` and two collations that conflict were answered, where PostgreSQL fails. And of
-`JOIN … USING` over two types, PostgreSQL describes the side that needs no cast.
+`JOIN … USING` over two types, PostgreSQL describes the side that needs no cast. The columns of a `FULL JOIN` were described as computed, since it is bound as a union.
 
 **Fix.** Admission binds the query once more, [to learn what it needs](../releases.md). In that binding a column that PostgreSQL computes is never a bare column, so it is described as there, and is still cached.
 A query that would get a notice or that error is relayed, and `EXPLAIN` and `CREATE CACHE` say why.

@@ -27,7 +27,7 @@ impl Binder<'_> {
             N::ParamRef(param) => self.param(param.number),
             N::TypeCast(cast) => self.type_cast(cast),
             N::AExpr(operation) => self.operation(operation),
-            N::BoolExpr(logic) => self.logic(logic).map(Typed::boolean),
+            N::BoolExpr(logic) => self.logic(logic).map(|it| self.computed(Typed::boolean(it))),
             N::NullTest(test) => self.null_test(test).map(Typed::boolean),
             N::BooleanTest(test) => self.boolean_test(test).map(Typed::boolean),
             N::CaseExpr(case) => self.without_sets("CASE", |binder| binder.case(case)),

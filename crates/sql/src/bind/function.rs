@@ -117,7 +117,11 @@ impl Binder<'_> {
             (Err(error), Some(ty))
                 if args.len() == 1 && error.state != SqlState::AMBIGUOUS_FUNCTION =>
             {
-                let cast = self.cast(args.remove(0), (ty, -1), Coercion::Explicit)?;
+                let value = args.remove(0);
+                if value.ty == ty {
+                    return Ok((value, false));
+                }
+                let cast = self.cast(self.computed(value), (ty, -1), Coercion::Explicit)?;
                 return Ok((Typed::new(cast, ty), false));
             }
             (signature, _) => signature?,

@@ -167,6 +167,8 @@ impl Binder<'_> {
             "a subquery in the condition of a FULL JOIN",
         )])?;
         match kind {
+            // It needs no more than this, in which its columns are still their tables' own.
+            JoinType::JoinFull if self.notes.is_some() => Ok(sides.join(JoinKind::Left, on)),
             JoinType::JoinFull => self.full_join(sides, on),
             JoinType::JoinInner if has_subquery => {
                 let width = sides.left.width() + sides.right.width();

@@ -17,10 +17,10 @@ use bytes::BytesMut;
 use tokio_postgres::types::{self, IsNull, ToSql};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 use tributary_schema::Catalog;
-use tributary_sql::{Feature, Statement, needs_of_query};
+use tributary_sql::{Feature, Statement, bind_in, needs_of_query, parse};
 use tributary_testkit::Postgres;
 use tributary_value::wire::{self, Format};
-use tributary_value::{Meter, Type, Value};
+use tributary_value::{Meter, Type, Value, Zone};
 
 use self::database::Database;
 
@@ -41,6 +41,7 @@ const MOST_STEPS: u64 = 1 << 22;
 struct Survey {
     client: Client,
     release: u32,
+    zone: Option<Zone>,
     compared: usize,
     /// How many differences each feature accounts for, and the shortest.
     explained: BTreeMap<Feature, (usize, String)>,
@@ -91,9 +92,10 @@ fn damaged(value: &Value, ty: Type) -> Vec<Vec<u8>> {
 }
 
 /// As `describe` does, unless it fails.
-fn describe(expression: &str) -> Option<String> {
+fn describe(expression: &str, zone: Option<&Zone>) -> Option<String> {
     let mut database = Database::default();
-    let statement = database.bind(&format!("SELECT {expression} AS x")).ok()?;
+    let parsed = parse(&format!("SELECT {expression} AS x")).ok()?;
+    let statement = bind_in(&parsed[0], &database.catalog, &[], zone, None).ok()?.statement;
     let Statement::Select { query, .. } = &statement else { unreachable!() };
     let rows = Meter::new(MOST_STEPS).run(|| database.execute(&statement)).ok()?;
     let (value, ty) = (&rows[0][0], query.columns[0].ty);
@@ -113,7 +115,7 @@ impl Survey {
         let version = "SELECT current_setting('server_version_num')::oid";
         let release = client.query_one(version, &[]).await.unwrap().get::<_, u32>(0) / 10_000;
         let (explained, unexplained) = Default::default();
-        Survey { client, release, compared: 0, explained, unexplained, _server: server }
+        Survey { client, release, zone: None, compared: 0, explained, unexplained, _server: server }
     }
 
     fn compare(
@@ -141,7 +143,7 @@ impl Survey {
     }
 
     async fn expressions(&mut self, expressions: Vec<String>) {
-        let answered = |it: String| Some((describe(&it)?, it));
+        let answered = |it: String| Some((describe(&it, self.zone.as_ref())?, it));
         let (ours, expressions): (Vec<_>, Vec<_>) =
             expressions.into_iter().filter_map(answered).unzip();
         assert!(ours.len() > 1000, "too many fail here");
@@ -149,12 +151,19 @@ impl Survey {
             self.client.query("SELECT describe(unnest($1::text[]))", &[&expressions]).await;
         let (theirs, catalog) = (theirs.unwrap(), Catalog::default());
         for ((expression, ours), theirs) in expressions.iter().zip(&ours).zip(&theirs) {
-            self.compare(
-                &format!("SELECT {expression} AS x"),
-                (&catalog, &[]),
-                ours,
-                theirs.get(0),
-            );
+            // The gateway prints a `timestamptz` in the session's zone, so only the binary formats count.
+            let [ours, theirs] = [ours.as_str(), theirs.get(0)]
+                .map(|it| self.zone.as_ref().and(it.split(' ').next()).unwrap_or(it));
+            self.compare(&format!("SELECT {expression} AS x"), (&catalog, &[]), ours, theirs);
+        }
+    }
+
+    async fn in_zones(&mut self, mut expressions: Vec<String>) {
+        expressions.retain(|it| it.contains("::timestamptz"));
+        for name in ["America/New_York", "Australia/Lord_Howe"] {
+            self.client.batch_execute(&format!("SET TimeZone = '{name}'")).await.unwrap();
+            self.zone = Some(Zone::named(name).unwrap());
+            self.expressions(expressions.clone()).await;
         }
     }
 
@@ -254,6 +263,7 @@ surveys! {
     operators: expressions(cases::operators());
     functions: expressions(cases::functions());
     aggregates: expressions(cases::aggregates());
+    time_zones: in_zones([cases::operators(), cases::functions(), cases::casts(), cases::languages()].concat());
     casts: expressions(cases::casts());
     spellings: expressions(cases::spellings());
     units_and_patterns: expressions(cases::languages());

@@ -7,7 +7,7 @@ use super::{Pair, answer, run};
 
 const TABLES: &str =
     "CREATE TABLE t (id int PRIMARY KEY, s text, v varchar, n numeric, b bytea, at date);
-    CREATE TABLE u (id bigint PRIMARY KEY); INSERT INTO u VALUES (1);
+    CREATE TABLE u (id bigint PRIMARY KEY, yes bool); INSERT INTO u VALUES (1);
     INSERT INTO t VALUES (1, 'a', 'b', 0.00123, 'c', '2024-01-31')";
 
 async fn columns(client: &Client, sql: &str) -> String {
@@ -24,6 +24,9 @@ async fn a_column_is_its_tables_own_only_where_postgresql_says_so() {
         r#"SELECT x, y::varchar FROM (SELECT s COLLATE "C" x, v::text y FROM t) nested"#,
         r#"SELECT DISTINCT s COLLATE "C" FROM t ORDER BY s COLLATE "C""#,
         "SELECT id FROM t JOIN u USING (id)",
+        "SELECT id, s, u.id FROM t FULL JOIN u USING (id)",
+        r#"SELECT "varchar"(text(v)), int4(id) FROM t"#,
+        "SELECT yes AND true, NOT NOT yes, yes FROM u",
     ]
     .into_iter()
     .enumerate()
