@@ -35,6 +35,7 @@ A test makes a value of every old variant and converts it, and two files pin the
   the child takes its old log, whose writes would have been gone. Every fixture and every upgrade under load passed. Comparing bytes with the release's own found it.
 - **A group's log in one atomic write.** It passed every test. But `raft-engine` reads and checks a whole write to get at one entry, and caches only the last. A leader that fed a late replica from two such writes of 30 MB would
   read one of them for every 32 entries (*reasoned*, from the library's source). The log now goes to a shelf in one write, and comes back in writes of 1 MiB.
+- **A whole catalog for each stored delta.** After 2,000 DDL statements a conversion took 7.6 s in a debug build, and it grew with their square. Stored frames now keep an outline of their deltas, and the last has the rest.
 - **Counters of bytes.** A record or a frame has another size in the new encoding, so running totals differed for good between a replica that applied an entry before the upgrade and one that did after. A shard counts an old
   entry's record at its old size. The sequencer now counts from mark to mark, and so forgets.
 - **Remembered errors** gained fields. An old entry's error is stored without them.

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use anyhow::{Context, Result, bail};
-use bytes::{BufMut, Bytes};
+use bytes::BufMut;
 use serde::de::DeserializeOwned;
 use tributary_replica::stored::{LogState, encode, unpack};
 use tributary_replica::{GroupId, Log};
@@ -54,6 +54,14 @@ pub fn versioned<T: DeserializeOwned>(stored: &[u8]) -> Result<T> {
     decode(rest)
 }
 
+fn pack(key: &[u8], value: &[u8], chunk: &mut Vec<u8>) -> Result<()> {
+    for field in [key, value] {
+        chunk.put_u32_le(field.len().try_into()?);
+        chunk.put_slice(field);
+    }
+    Ok(())
+}
+
 pub struct Replica<'a> {
     pub group: GroupId,
     pub store: &'a dyn Reader,
@@ -77,7 +85,7 @@ impl Replica<'_> {
         }
         if let Some(old::Manifest { applied: staged, chunks }) = self.own(own::MANIFEST)? {
             let mut other = self.converter();
-            (0..chunks).try_for_each(|chunk| self.convert_chunk(chunk, &mut *other, batch))?;
+            self.convert_staged(chunks, &mut *other, batch)?;
             let base = state.base.index;
             if stored.is_none_or(|it| it.index < base && base <= staged.entry.index) {
                 (converter, applied) = (other, staged.entry);
@@ -132,7 +140,12 @@ impl Replica<'_> {
             });
             if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
-        result
+        result?;
+        converter
+            .correction()?
+            .into_iter()
+            .for_each(|(suffix, it)| batch.put(self.group.key(&suffix), it));
+        Ok(())
     }
 
     fn record(
@@ -145,22 +158,33 @@ impl Replica<'_> {
         with.record(suffix, stored).with_context(|| format!("in its key {}", suffix.escape_ascii()))
     }
 
-    fn convert_chunk(&self, chunk: u32, with: &mut dyn Converter, batch: &mut Batch) -> Result<()> {
-        let place = self.own_key(&[own::CHUNKS, &chunk.to_be_bytes()].concat());
-        let stored = self.store.get(&place)?.context("its staged snapshot lacks a chunk")?;
-        let (own, mut packed) = (self.group.key(&[]), Vec::with_capacity(stored.len()));
-        for (key, value) in unpack(stored.clone()).context("its staged snapshot is damaged")? {
-            let value = match key.starts_with(&own) {
-                true => self.record(with, &key, &value)?.map(Bytes::from),
-                false => Some(value),
-            };
-            for field in value.iter().flat_map(|value| [&key, value]) {
-                packed.put_u32_le(field.len().try_into()?);
-                packed.put_slice(field);
+    fn convert_staged(
+        &self,
+        chunks: u32,
+        with: &mut dyn Converter,
+        batch: &mut Batch,
+    ) -> Result<()> {
+        let own = self.group.key(&[]);
+        for chunk in 0..chunks {
+            let place = self.own_key(&[own::CHUNKS, &chunk.to_be_bytes()].concat());
+            let stored = self.store.get(&place)?.context("its staged snapshot lacks a chunk")?;
+            let mut packed = Vec::with_capacity(stored.len());
+            for (key, value) in unpack(stored.clone()).context("its staged snapshot is damaged")? {
+                if !key.starts_with(&own) {
+                    pack(&key, &value, &mut packed)?;
+                } else if let Some(value) = self.record(with, &key, &value)? {
+                    pack(&key, &value, &mut packed)?;
+                }
             }
-        }
-        if packed != stored {
-            batch.put(place, packed);
+            // Pairs are copied in order, so the last of a key's counts.
+            if chunk + 1 == chunks
+                && let Some((suffix, value)) = with.correction()?
+            {
+                pack(&self.group.key(&suffix), &value, &mut packed)?;
+            }
+            if packed != stored {
+                batch.put(place, packed);
+            }
         }
         Ok(())
     }

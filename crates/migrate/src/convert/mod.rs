@@ -10,11 +10,15 @@ pub(crate) mod sequencer;
 pub(crate) mod shard;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tributary_schema::{Source, SourceId};
 use tributary_value::Rules;
+
+use crate::v8;
 
 pub use catalog::{catalog, source, table};
 
@@ -52,10 +56,22 @@ fn each<Old, New>(all: Vec<Old>, convert: impl FnMut(Old) -> Result<New>) -> Res
     all.into_iter().map(convert).collect()
 }
 
+fn source_edits(delta: &v8::Delta) -> Result<Vec<(SourceId, Option<Arc<Source>>)>> {
+    let edits = delta.definitions.sources.iter();
+    edits
+        .map(|(id, it)| Ok((SourceId(*id), it.as_deref().map(source).transpose()?.map(Arc::new))))
+        .collect()
+}
+
 /// Converts one replica: first the keys of its group's own state, in order, and then its log.
 pub(crate) trait Converter {
     /// What is stored under the group's key with this suffix from now on, if anything.
     fn record(&mut self, suffix: &[u8], stored: &[u8]) -> Result<Option<Vec<u8>>>;
+
+    /// Comes after the last record. Returns a suffix whose record is to be this after all.
+    fn correction(&mut self) -> Result<Option<(Vec<u8>, Vec<u8>)>> {
+        Ok(None)
+    }
 
     /// Returns the entries' new data, from the first that can be kept. Only applied ones are ever left out.
     fn entries(&mut self, log: &Entries, births: &mut Births) -> Result<Vec<Vec<u8>>>;

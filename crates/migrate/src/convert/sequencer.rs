@@ -1,8 +1,11 @@
 //! The sequencer's state, its frames and its log entries.
 //!
 //! They hold the catalog as deltas, and only a whole catalog can be converted. So the frozen catalog is followed from
-//! version to version, and a delta becomes the difference between two converted ones. Which of two rival deltas takes effect is
+//! version to version, and an entry's delta becomes the difference between two converted ones. Which of two rival deltas takes effect is
 //! found by rehearsing the log on a ledger in memory.
+//!
+//! Stored frames may have thousands of deltas. No node applies those again, since each takes a later state when it joins. Only loading
+//! the ledger does, from its checkpoint on. So each keeps just its [`outline`], and the last is followed by all the rest.
 //!
 //! Entries that the state already has are discarded, since their catalogs are gone. A replica that lacks them
 //! takes a snapshot, which is small.
@@ -20,7 +23,9 @@ use tributary_schema::{Catalog, Delta, SequenceId, SourceId};
 use tributary_store::{Batch, MemoryStore, Store};
 use tributary_value::Rules;
 
-use super::{Births, Converter, Entries, by_name, catalog, decode, each, encode, recode};
+use super::{
+    Births, Converter, Entries, by_name, catalog, decode, each, encode, recode, source_edits,
+};
 use crate::v8::sequencer::kind;
 use crate::v8::{self, sequencer as old};
 
@@ -64,9 +69,13 @@ pub struct Sequencer {
     /// The converted state.
     records: Batch,
     checkpoint: v8::Epoch,
+    /// While there is a `last_change`, `new` has only the outlines of the frames' deltas.
     current: Version,
+    /// The last frame so far that changes the catalog after the checkpoint, with its suffix.
+    last_change: Option<(Vec<u8>, Frame)>,
+    correction: Option<(Vec<u8>, Vec<u8>)>,
     /// The versions that have been asked for in place of the current one.
-    rivals: Vec<(v8::Catalog, Arc<Delta>)>,
+    rivals: Vec<(Version, Arc<Delta>)>,
     /// Whether a leader has named its epochs, as none of format 3 did.
     is_marked: bool,
 }
@@ -86,8 +95,9 @@ impl Converter for Sequencer {
                 self.current = Version::of(checkpoint.schema.catalog.clone())?;
                 encode(&state(checkpoint)?)?
             }
-            kind::FRAME => encode(&self.frame(decode(stored)?)?)?,
+            kind::FRAME => self.frame(suffix, decode(stored)?)?,
             kind::TRANSACTION => {
+                self.complete_frames()?;
                 let mut open: old::Open = decode(stored)?;
                 let stake = open.stake.take().map(|it| self.stake(it)).transpose()?;
                 encode(&Open { stake, ..by_name(&open)? })?
@@ -102,6 +112,11 @@ impl Converter for Sequencer {
         Ok(Some(converted))
     }
 
+    fn correction(&mut self) -> Result<Option<(Vec<u8>, Vec<u8>)>> {
+        self.complete_frames()?;
+        Ok(self.correction.take())
+    }
+
     fn entries(&mut self, log: &Entries, _: &mut Births) -> Result<Vec<Vec<u8>>> {
         // Such a log is from another time, and opening drops it. No rules have the number 0, so it is never applied.
         let Some(applied) = log.applied else { return Ok(vec![vec![0]; log.all.len()]) };
@@ -113,26 +128,33 @@ impl Converter for Sequencer {
 }
 
 impl Sequencer {
-    fn frame(&mut self, mut frame: old::Frame) -> Result<Frame> {
-        let is_replayed = frame.epoch > self.checkpoint;
-        let events = each(std::mem::take(&mut frame.events), |event| match event {
-            old::Event::Catalog(delta) if is_replayed => {
-                let converted;
-                (self.current, converted) = self.current.after(&delta)?;
-                Ok(Event::Catalog(converted))
+    fn frame(&mut self, suffix: &[u8], mut frame: old::Frame) -> Result<Vec<u8>> {
+        let (is_replayed, version) = (frame.epoch > self.checkpoint, self.current.old.version);
+        let events = each(std::mem::take(&mut frame.events), |event| {
+            self.is_marked |= matches!(event, old::Event::Mark(_));
+            let old::Event::Catalog(delta) = event else { return by_name(&event) };
+            let outline = outline(&delta)?;
+            if is_replayed {
+                delta.apply(&mut self.current.old);
+                outline.apply(Arc::make_mut(&mut self.current.new));
             }
-            // Indexes still read this frame's notices. But every node takes a later state than any that
-            // was converted, so only loading applies converted frames.
-            old::Event::Catalog(delta) => {
-                let v8::Delta { version, last_id, since, .. } = *delta;
-                Ok(Event::Catalog(Arc::new(Delta { version, last_id, since, ..Delta::default() })))
-            }
-            other => {
-                self.is_marked |= matches!(other, old::Event::Mark(_));
-                by_name(&other)
-            }
+            Ok(Event::Catalog(Arc::new(outline)))
         })?;
-        Ok(Frame { events, ..by_name(&frame)? })
+        let frame = Frame { events, ..by_name(&frame)? };
+        let converted = encode(&frame)?;
+        if self.current.old.version != version {
+            self.last_change = Some((suffix.into(), frame));
+        }
+        Ok(converted)
+    }
+
+    fn complete_frames(&mut self) -> Result<()> {
+        let Some((suffix, mut frame)) = self.last_change.take() else { return Ok(()) };
+        let whole = Version::of(std::mem::take(&mut self.current.old))?;
+        frame.events.push(Event::Catalog(Arc::new(Delta::between(&self.current.new, &whole.new))));
+        self.records.put(GROUP.key(&suffix), encode(&frame)?);
+        (self.current, self.correction) = (whole, Some((suffix, encode(&frame)?)));
+        Ok(())
     }
 
     fn entry(&mut self, commands: Vec<old::Command>, ledger: &mut Ledger) -> Result<Vec<u8>> {
@@ -173,9 +195,10 @@ impl Sequencer {
                 == (taken.last_id, &taken.leases, &taken.definitions)
         };
         let winner = self.rivals.drain(..).find(|(_, delta)| is_taken(delta));
-        let (old, _) =
+        (self.current, _) =
             winner.context("a change of the catalog was not made from the version before it")?;
-        self.current = Version::of(v8::Catalog { since: taken.since, ..old })?;
+        self.current.old.since = taken.since;
+        Arc::make_mut(&mut self.current.new).since = taken.since;
         Ok(())
     }
 
@@ -218,9 +241,19 @@ impl Sequencer {
             return Ok(Stake { expected, delta: Arc::default() });
         }
         let (next, delta) = self.current.after(&delta)?;
-        self.rivals.push((next.old, delta.clone()));
+        self.rivals.push((next, delta.clone()));
         Ok(Stake { expected, delta })
     }
+}
+
+/// What of a delta matters to the rest of the state: when sources come and go, and that sequences go.
+fn outline(old: &v8::Delta) -> Result<Delta> {
+    let v8::Delta { version, last_id, since, .. } = *old;
+    let mut delta = Delta { version, last_id, since, ..Delta::default() };
+    delta.definitions.sources = source_edits(old)?;
+    let dropped = old.definitions.sequences.iter().filter(|(_, it)| it.is_none());
+    delta.definitions.sequences = dropped.map(|(id, _)| (SequenceId(*id), None)).collect();
+    Ok(delta)
 }
 
 pub fn state(old: old::State) -> Result<State> {

@@ -17,7 +17,9 @@ use tributary_shard::{
 };
 use tributary_value::{Expr, Row, Rules, Value};
 
-use super::{Births, Converter, Entries, by_name, decode, each, encode, recode, source, table};
+use super::{
+    Births, Converter, Entries, by_name, decode, each, encode, recode, source, source_edits, table,
+};
 use crate::v8::shard::tag;
 use crate::v8::{self, shard as old};
 
@@ -133,10 +135,7 @@ fn amendment(after: u64, old: &v8::Delta) -> Result<Delta> {
         let it = it.as_deref().map(table).transpose()?;
         delta.definitions.tables.push((TableId(*id), it.map(Arc::new)));
     }
-    for (id, it) in &old.definitions.sources {
-        let it = it.as_deref().map(source).transpose()?;
-        delta.definitions.sources.push((SourceId(*id), it.map(Arc::new)));
-    }
+    delta.definitions.sources = source_edits(old)?;
     Ok(delta)
 }
 

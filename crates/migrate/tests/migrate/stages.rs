@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::BufMut;
+use tributary_epoch::stored::{Command, Request};
 use tributary_migrate::v8::replica::{Applied, Manifest, Record, own};
-use tributary_migrate::v8::sequencer::kind;
 use tributary_migrate::v8::shard::tag;
 use tributary_migrate::{FORMAT, Migration};
 use tributary_replica::stored::{decode, decode_commands, encode, unpack};
@@ -19,15 +19,23 @@ const SHARD: GroupId = GroupId(2);
 /// It was split off after the second store was copied.
 const CHILD: GroupId = GroupId(4);
 
-/// What all replicas have alike. That leaves out Raft's and the node's own keys, and what the sequencer keeps
-/// for a few seconds of each epoch.
+/// What all replicas have alike, which leaves out Raft's and the node's own keys.
 fn replicated(disk: &Disk) -> Pairs {
     let mut pairs = pairs(&*disk.store);
-    let passing = [kind::COUNTERS, kind::FRAME, kind::MARK].map(|kind| SEQUENCER.key(&[kind]));
-    pairs.retain(|key, _| {
-        !key.starts_with(&[0, 0, 0, 0, 0xff]) && !passing.iter().any(|it| key.starts_with(it))
-    });
+    pairs.retain(|key, _| !key.starts_with(&[0, 0, 0, 0, 0xff]));
     pairs
+}
+
+/// Has the sequencer make epochs until it has let go of the frames from before the upgrade.
+fn outlive_frames(disk: &Disk) {
+    let mut ledger = disk.ledger();
+    for _ in 0..3 {
+        let now = ledger.clock() + Duration::from_secs(2);
+        let mut command = Command { now, requests: vec![Request::Mark(7)], ..Command::default() };
+        (command.orders.base, command.orders.horizon) =
+            (ledger.state().epoch, ledger.state().epoch);
+        disk.write(|batch| _ = ledger.apply(command, batch));
+    }
 }
 
 #[track_caller]
@@ -44,13 +52,15 @@ fn replicas_that_are_converted_at_different_points_end_up_with_the_same_bytes() 
         let [first, second, last] = Disk::stages(release).map(Disk::migrated);
         for behind in [first, second] {
             assert!(behind.catch_up_with(&last) > 100);
+            assert_eq!(behind.ledger().state(), last.ledger().state());
+            let last = last.copy();
+            [&behind, &last].into_iter().for_each(outlive_frames);
             let (mut ours, theirs) = (replicated(&behind), replicated(&last));
             // That release did not note an abort beside its vote. Both are forgotten within a minute.
             let is_abort =
                 |key: &[u8]| key.len() == 34 && key[..4] == [0; 4] && key[8] == tag::VOTE;
             ours.retain(|key, _| release != "cad0be8" || !is_abort(key));
             assert_same(&ours, &theirs);
-            assert_eq!(behind.ledger().state(), last.ledger().state());
         }
     }
 }

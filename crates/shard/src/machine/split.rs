@@ -147,7 +147,9 @@ impl Applier<'_> {
         self.batch.put(upper.private(Private::Header), encode(&header));
         install::save_whole(&status.catalog, upper, self.batch);
         self.batch.put(upper.private(Private::Sources), encode(&status.sources));
-        self.batch.put(upper.private(Private::Register), encode(&status.register));
+        if !status.register.is_empty() {
+            self.batch.put(upper.private(Private::Register), encode(&status.register));
+        }
         self.batch.put(upper.private(Private::Extent), encode(&extent(upper, since, Vec::new())));
         self.state.offspring = Some(split.child.group());
         self.record.birth = Some(Birth { split, voters: self.state.voters.clone() });
