@@ -267,5 +267,6 @@ pub fn state(old: old::State) -> Result<State> {
         horizon: Epoch(horizon),
         lineage: by_name(&lineage)?,
         drawn: by_name(&drawn)?,
+        holders: Default::default(),
     })
 }
