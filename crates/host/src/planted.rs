@@ -31,13 +31,19 @@ pub enum Bug {
     MinorityAcceptsWrites,
     /// A restarted replica trusts its disk, however old or empty.
     RecoverySkipped,
+    /// A lock is granted before the last write to its row shows.
+    GrantBeforePublished,
+    /// A shard's new leader grants locks without waiting for their holders to claim them.
+    ClaimsNotAwaited,
+    /// A leader lets through the write of a holder that has lost its lock.
+    LostLockCommits,
     /// A mirror passes over the changes of some epochs.
     MirrorGoesStale,
 }
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 11] = [
+    pub const ALL: [Bug; 14] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -48,6 +54,9 @@ impl Bug {
         Bug::HitWaitsForEviction,
         Bug::MinorityAcceptsWrites,
         Bug::RecoverySkipped,
+        Bug::GrantBeforePublished,
+        Bug::ClaimsNotAwaited,
+        Bug::LostLockCommits,
         Bug::MirrorGoesStale,
     ];
 }
@@ -65,6 +74,9 @@ impl fmt::Display for Bug {
             Bug::HitWaitsForEviction => "hit-waits-for-eviction",
             Bug::MinorityAcceptsWrites => "minority-accepts-writes",
             Bug::RecoverySkipped => "recovery-skipped",
+            Bug::GrantBeforePublished => "grant-before-published",
+            Bug::ClaimsNotAwaited => "claims-not-awaited",
+            Bug::LostLockCommits => "lost-lock-commits",
             Bug::MirrorGoesStale => "mirror-goes-stale",
         })
     }

@@ -13,8 +13,12 @@ impl Dice {
         Dice(SmallRng::seed_from_u64(seed))
     }
 
+    pub fn seed(&mut self) -> u64 {
+        self.0.random()
+    }
+
     pub fn fork(&mut self) -> Dice {
-        Dice::new(self.0.random())
+        Dice::new(self.seed())
     }
 
     pub fn below(&mut self, limit: usize) -> usize {

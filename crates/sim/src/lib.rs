@@ -16,6 +16,7 @@
 mod calm;
 mod client;
 mod connection;
+mod contest;
 mod dice;
 mod faults;
 mod fleet;
@@ -30,6 +31,7 @@ mod tables;
 mod writes;
 
 pub use connection::Connection;
+pub use contest::{Contest, Tally};
 pub use fleet::{Disk, Fleet, Layout};
 pub use history::Counts;
 pub use run::{Report, run, run_all};

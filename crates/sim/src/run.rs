@@ -23,7 +23,7 @@ use crate::observer::{self, Observer};
 use crate::queries::{self, Query};
 use crate::scenario::Scenario;
 use crate::tables::{ACCOUNTS, MEMBERS, TABLES};
-use crate::{Connection, Fleet, Verdict, calm, oracle};
+use crate::{Connection, Contest, Fleet, Verdict, calm, oracle};
 
 /// In real time. A run that takes longer is taken to be in a loop that never waits.
 const WATCHDOG: Duration = Duration::from_secs(300);
@@ -139,9 +139,17 @@ async fn judge(world: &World, dice: &mut Dice) -> Verdict {
     let observer = Observer::new(world, &catalog, connection.epoch());
     let phases = async {
         populate(world, &mut connection, dice).await?;
-        storm(world, dice).await?;
+        let contest = match world.scenario.contenders {
+            0 => None,
+            _ => Some(Contest::open(&world.fleet).await?),
+        };
+        storm(world, contest.as_ref(), dice).await?;
         tracing::info!("the faults are over");
-        calm::check(world, dice).await
+        calm::check(world, dice).await?;
+        match contest {
+            Some(contest) => contest.judge(&world.fleet).await.map(|it| tracing::info!("{it:?}")),
+            None => Ok(()),
+        }
     };
     tokio::select! {
         biased;
@@ -176,7 +184,7 @@ async fn populate(world: &World, connection: &mut Connection, dice: &mut Dice) -
 }
 
 /// Clients and faults, side by side. It ends with every fault undone.
-async fn storm(world: &World, dice: &mut Dice) -> Verdict {
+async fn storm(world: &World, contest: Option<&Contest>, dice: &mut Dice) -> Verdict {
     let World { scenario, fleet, .. } = world;
     fleet.network.set_conditions(scenario.conditions);
     fleet.network.set_stalls(scenario.stalls);
@@ -187,6 +195,10 @@ async fn storm(world: &World, dice: &mut Dice) -> Verdict {
         actors.push(Client::new(world, dice.fork(), 0)?.work(until).boxed_local());
     }
     actors.push(Client::new(world, dice.fork(), 0)?.administer(until).boxed_local());
+    for contest in contest.into_iter().cycle().take(scenario.contenders) {
+        let goes_on = move || Instant::now() < until;
+        actors.push(contest.contend(fleet, (dice.seed(), None), goes_on).boxed_local());
+    }
     for _ in 0..scenario.lanes {
         actors.push(Track { world, fleet, damage, dice: dice.fork() }.run(until).boxed_local());
     }

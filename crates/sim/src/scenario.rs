@@ -8,6 +8,7 @@
 //! From [`UNTOLD`] on, ordinary writes are too much to derive, so that only their keys are named.
 //! From [`WIPED`] on, a table of a few rows is truncated as a large one is.
 //! From [`SWAMPED`] on, nodes have more misses than time, and refuse some.
+//! From [`CONTESTED`] on, some clients also fight over row locks and advisory locks.
 
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ const BELATED: u64 = 4_000_000_000;
 const UNTOLD: u64 = 5_000_000_000;
 const WIPED: u64 = 6_000_000_000;
 const SWAMPED: u64 = 7_000_000_000;
+const CONTESTED: u64 = 8_000_000_000;
 const LARGE_ONE_IN: u64 = 30;
 
 #[derive(Debug)]
@@ -42,6 +44,8 @@ pub struct Scenario {
     /// How many faults may overlap.
     pub lanes: usize,
     pub clients: usize,
+    /// The further clients that [take locks](crate::contest).
+    pub contenders: usize,
     /// The longest that a client rests between statements.
     pub rest_millis: u64,
     pub write_share: f64,
@@ -67,6 +71,7 @@ impl Scenario {
     pub fn draw(seed: u64, dice: &mut Dice) -> Scenario {
         let scenario = Scenario::draw_any(dice);
         match seed {
+            CONTESTED.. => scenario.into_contested(seed, dice),
             SWAMPED.. => scenario.into_swamped(dice),
             WIPED.. => scenario.into_untold(seed, dice).into_wiped(dice),
             UNTOLD.. => scenario.into_untold(seed, dice),
@@ -199,6 +204,14 @@ impl Scenario {
         self
     }
 
+    /// Long enough for leases to run out. Every other one is an upheaval.
+    fn into_contested(self, seed: u64, dice: &mut Dice) -> Scenario {
+        let mut scenario = if seed.is_multiple_of(2) { self } else { self.into_upheaval(dice) };
+        (scenario.contenders, scenario.duration) = (3 + dice.below(8), dice.millis(6000..16_000));
+        (scenario.clients, scenario.rest_millis, scenario.loads_in_bulk) = (2, 200, false);
+        scenario
+    }
+
     fn into_strained(mut self, dice: &mut Dice) -> Scenario {
         self.layout.config.thresholds.most_steps = dice.pick(&[1, 100, 1000, 10_000]);
         self
@@ -231,6 +244,7 @@ impl Scenario {
             faults,
             lanes: dice.pick(&[1, 1, 2, 3]),
             clients,
+            contenders: 0,
             rest_millis,
             write_share: dice.pick(&[0.15, 0.3, 0.5]),
             scale: Scale { users: dice.pick(&[6, 12, 24]), threads: dice.pick(&[8, 24, 80]) },

@@ -93,8 +93,8 @@ struct Owed {
 }
 
 /// What a leader finds when it begins.
-pub(crate) struct Inheritance<'a> {
-    pub register: &'a BTreeMap<TenancyId, Registration>,
+pub(crate) struct Inheritance {
+    pub register: BTreeMap<TenancyId, Registration>,
     pub visible: Position,
     pub last: u32,
 }
@@ -230,7 +230,7 @@ impl<C> Landlord<C> {
         let Some(tenant) = self.tenants.get_mut(&id) else {
             return self.outputs.push(Output::Reply(caller, Heard::Ended));
         };
-        tenant.silence = Duration::ZERO;
+        (tenant.silence, tenant.is_superseded) = (Duration::ZERO, false);
         if tenant.ending.is_some() {
             // If this leader is deposed before it has logged that, the tenancy goes on.
             return self.outputs.push(Output::Busy(caller));
@@ -249,6 +249,7 @@ impl<C> Landlord<C> {
         if self.tenants.is_empty() {
             self.last_tick = now;
         }
+        self.tenants.values_mut().for_each(|it| it.is_superseded |= it.node == node);
         self.next_tenancy = self.next_tenancy.wrapping_add(1);
         let tenancy = TenancyId(self.next_tenancy);
         self.tenants.insert(tenancy, Tenant::new(node));
@@ -321,13 +322,10 @@ impl<C> Landlord<C> {
         (0..locks.len()).filter(|&at| !self.table.is_free(Some(owner), &locks[at])).collect()
     }
 
-    /// A wait that holders keep is explained by those alone: until they go, its place does not matter.
     fn explain(&self, owner: Owner) -> Answer {
-        let Some((wait, holders, ahead)) = self.table.explain(owner) else { return Answer::Done };
-        let is_by_queue = holders.is_empty();
+        let Some((wait, by, is_by_queue)) = self.table.explain(owner) else { return Answer::Done };
         let id = |it: Owner| LockerId { node: self.tenants[&it.tenancy].node, number: it.locker };
-        let by = holders.into_iter().chain(ahead.filter(|_| is_by_queue)).map(id).collect();
-        Answer::Blocked(Blockage { wait, by, is_by_queue })
+        Answer::Blocked(Blockage { wait, by: by.into_iter().map(id).collect(), is_by_queue })
     }
 
     fn enter(&mut self, now: Instant, tenancy: TenancyId, space: Space) {

@@ -64,24 +64,24 @@ impl Mode {
         1 << self as u8
     }
 
-    fn opponents(self) -> &'static [Mode] {
+    fn opponents(self) -> u8 {
         use Mode::*;
         match self {
-            KeyShare => &[Update],
-            Share => &[NoKeyUpdate, Update],
-            NoKeyUpdate => &[Share, NoKeyUpdate, Update],
-            Update => &[KeyShare, Share, NoKeyUpdate, Update],
-            Presence => &[Presence],
+            KeyShare => bits(&[Update]),
+            Share => bits(&[NoKeyUpdate, Update]),
+            NoKeyUpdate => bits(&[Share, NoKeyUpdate, Update]),
+            Update => bits(&[KeyShare, Share, NoKeyUpdate, Update]),
+            Presence => bits(&[Presence]),
         }
     }
 }
 
-fn bits<'a>(modes: impl IntoIterator<Item = &'a Mode>) -> u8 {
-    modes.into_iter().fold(0, |bits, mode| bits | mode.bit())
+fn bits(modes: &[Mode]) -> u8 {
+    modes.iter().fold(0, |bits, mode| bits | mode.bit())
 }
 
 fn opponents(of: u8) -> u8 {
-    bits(Mode::ALL.iter().filter(|mode| of & mode.bit() != 0).flat_map(|mode| mode.opponents()))
+    Mode::ALL.iter().filter(|it| of & it.bit() != 0).fold(0, |all, it| all | it.opponents())
 }
 
 impl Modes {
@@ -109,16 +109,18 @@ impl Modes {
         Self { held: self.held & !other.held, passing: self.passing & !other.passing }
     }
 
-    /// Whether two lockers cannot have these at once.
-    pub fn clash(self, other: Self) -> bool {
-        opponents(self.held) & (other.held | other.passing) != 0
-            || opponents(self.passing) & other.held != 0
+    /// Those that nobody else can have at the same time.
+    pub fn opponents(self) -> Self {
+        Self { held: opponents(self.held | self.passing), passing: opponents(self.held) }
+    }
+
+    pub fn meet(self, other: Self) -> bool {
+        self.without(other) != self
     }
 
     /// Whether these keep out all that `other` would.
     pub fn cover(self, other: Self) -> bool {
-        opponents(other.held) & !opponents(self.held) == 0
-            && opponents(other.passing) & !opponents(self.held | self.passing) == 0
+        other.opponents().without(self.opponents()).is_empty()
     }
 }
 

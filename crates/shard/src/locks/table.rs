@@ -40,7 +40,14 @@ pub(super) struct Table {
 struct Entry {
     holders: SmallVec<[(Owner, Modes); 1]>,
     /// In order of arrival.
-    waiters: Vec<Owner>,
+    waiters: Vec<Waiter>,
+}
+
+/// A copy of what a scan of a queue needs of a [`Wait`].
+struct Waiter {
+    owner: Owner,
+    modes: Modes,
+    ticket: Ticket,
 }
 
 pub(super) struct Wait {
@@ -97,7 +104,8 @@ impl Table {
     /// Queues `owner`, which waits for nothing else, and grants the lock if it is free.
     pub fn wait(&mut self, owner: Owner, lock: Lock, stamp: Stamp) -> Granted {
         self.last_ticket += 1;
-        self.entries.entry(lock.name.clone()).or_default().waiters.push(owner);
+        let waiter = Waiter { owner, modes: lock.modes, ticket: self.last_ticket };
+        self.entries.entry(lock.name.clone()).or_default().waiters.push(waiter);
         let earlier = self.waits.insert(owner, Wait { lock, stamp, ticket: self.last_ticket });
         assert!(earlier.is_none(), "an owner has one wait");
         self.grant_if_due(owner).into_iter().collect()
@@ -108,15 +116,13 @@ impl Table {
         let mut freed: Vec<_> = self.unqueue(owner).map(|it| it.lock.name).into_iter().collect();
         match locks {
             Some(locks) => {
-                locks
-                    .iter()
-                    .for_each(|lock| self.weaken(owner, &lock.name, |it| it.without(lock.modes)));
-                freed.extend(locks.iter().map(|lock| lock.name.clone()));
+                let frees =
+                    |it: &&Lock| self.weaken(owner, &it.name, |held| held.without(it.modes));
+                freed.extend(locks.iter().filter(frees).map(|lock| lock.name.clone()));
             }
             None => {
-                let names = self.held.remove(&owner).unwrap_or_default();
-                names.iter().for_each(|name| self.weaken(owner, name, |_| Modes::default()));
-                freed.extend(names);
+                let names = self.held.remove(&owner).into_iter().flatten();
+                freed.extend(names.filter(|name| self.weaken(owner, name, |_| Modes::default())));
             }
         }
         self.grant_around(&freed)
@@ -128,15 +134,23 @@ impl Table {
             return Granted::new();
         };
         wait.ticket = FRONT;
+        let queue =
+            self.entries.get_mut(&wait.lock.name).into_iter().flat_map(|it| &mut it.waiters);
+        queue.filter(|it| it.owner == owner).for_each(|it| it.ticket = FRONT);
         // Those that were ahead of it only have one more to wait for.
         self.grant_if_due(owner).into_iter().collect()
     }
 
-    /// The owner's wait, the holders that keep it, and the first who does so from the queue.
-    pub fn explain(&self, owner: Owner) -> Option<(Stamp, BTreeSet<Owner>, Option<Owner>)> {
+    /// The owner's wait, whom it waits for, and whether that one is only ahead in the queue. If holders
+    /// keep it, they alone are named: until they go, its place does not matter.
+    pub fn explain(&self, owner: Owner) -> Option<(Stamp, BTreeSet<Owner>, bool)> {
         let Wait { lock, stamp, ticket } = self.waits.get(&owner)?;
-        let holders = self.holders_against(Some(owner), lock).collect();
-        Some((*stamp, holders, self.waiters_against(Some(owner), lock, *ticket).next()))
+        let mut others: BTreeSet<_> = self.holders_against(Some(owner), lock).collect();
+        let is_by_queue = others.is_empty();
+        if is_by_queue {
+            others.extend(self.waiters_against(Some(owner), lock, *ticket).next());
+        }
+        Some((*stamp, others, is_by_queue))
     }
 
     /// Forgets the locks of hashes past `last`, and the waits that concern any.
@@ -151,7 +165,7 @@ impl Table {
         for (owner, name) in holds.collect::<Vec<_>>() {
             self.weaken(owner, &name, |_| Modes::default());
         }
-        self.grant_among(self.waits.keys().copied().collect())
+        self.grant_among(self.waits.iter().map(|(owner, wait)| (wait.ticket, *owner)).collect())
     }
 
     /// The entries of names that include `name`, or that it includes.
@@ -169,8 +183,8 @@ impl Table {
 
     fn holders_against(&self, owner: Option<Owner>, lock: &Lock) -> impl Iterator<Item = Owner> {
         let holders = self.around(&lock.name).flat_map(|(_, entry)| &entry.holders);
-        let clashing =
-            holders.filter(move |(it, modes)| Some(*it) != owner && modes.clash(lock.modes));
+        let opponents = lock.modes.opponents();
+        let clashing = holders.filter(move |(it, held)| held.meet(opponents) && Some(*it) != owner);
         clashing.map(|(holder, _)| *holder)
     }
 
@@ -183,10 +197,10 @@ impl Table {
         let queues = self.around(&lock.name).filter(move |(name, entry)| {
             !entry.waiters.is_empty() && !owner.is_some_and(|it| self.holds_part_of(it, name))
         });
-        queues.flat_map(|(_, entry)| &entry.waiters).copied().filter(move |waiter| {
-            let wait = &self.waits[waiter];
-            Some(*waiter) != owner && wait.ticket < ticket && wait.lock.modes.clash(lock.modes)
-        })
+        let opponents = lock.modes.opponents();
+        let waiters = queues.flat_map(|(_, entry)| &entry.waiters);
+        let clashing = waiters.filter(move |it| it.ticket < ticket && it.modes.meet(opponents));
+        clashing.map(|waiter| waiter.owner).filter(move |waiter| Some(*waiter) != owner)
     }
 
     fn is_blocked(&self, owner: Option<Owner>, lock: &Lock, ticket: Ticket) -> bool {
@@ -199,13 +213,14 @@ impl Table {
             return Granted::new();
         }
         let queued: BTreeMap<_, _> = freed.iter().flat_map(|name| self.around(name)).collect();
-        self.grant_among(queued.values().flat_map(|entry| &entry.waiters).copied().collect())
+        let waiters = queued.values().flat_map(|entry| &entry.waiters);
+        self.grant_among(waiters.map(|waiter| (waiter.ticket, waiter.owner)).collect())
     }
 
     /// One pass will do: a grant turns a waiter into a holder, and so frees nobody.
-    fn grant_among(&mut self, mut waiters: Vec<Owner>) -> Granted {
-        waiters.sort_by_cached_key(|owner| self.waits[owner].ticket);
-        waiters.into_iter().filter_map(|owner| self.grant_if_due(owner)).collect()
+    fn grant_among(&mut self, mut waiters: Vec<(Ticket, Owner)>) -> Granted {
+        waiters.sort_unstable();
+        waiters.into_iter().filter_map(|(_, owner)| self.grant_if_due(owner)).collect()
     }
 
     fn grant_if_due(&mut self, owner: Owner) -> Option<(Owner, Wait)> {
@@ -221,25 +236,31 @@ impl Table {
     fn unqueue(&mut self, owner: Owner) -> Option<Wait> {
         let wait = self.waits.remove(&owner)?;
         let entry = self.entries.get_mut(&wait.lock.name).expect("a wait has an entry");
-        entry.waiters.retain(|waiter| *waiter != owner);
+        entry.waiters.retain(|waiter| waiter.owner != owner);
         self.tidy(&wait.lock.name);
         Some(wait)
     }
 
-    /// Leaves the owner with what is `left` of its modes.
-    fn weaken(&mut self, owner: Owner, name: &LockName, left: impl FnOnce(Modes) -> Modes) {
-        let Some(Entry { holders, .. }) = self.entries.get_mut(name) else { return };
-        let Some(at) = holders.iter().position(|(holder, _)| *holder == owner) else { return };
-        holders[at].1 = left(holders[at].1);
-        if !holders[at].1.is_empty() {
-            return;
+    /// Leaves the owner with what is `left` of its modes, and says whether that may end a wait. It cannot
+    /// if two others hold as much, since a waiter is at most one of them.
+    fn weaken(&mut self, owner: Owner, name: &LockName, left: impl FnOnce(Modes) -> Modes) -> bool {
+        let Some(Entry { holders, .. }) = self.entries.get_mut(name) else { return false };
+        let Some(at) = holders.iter().position(|(holder, _)| *holder == owner) else {
+            return false;
+        };
+        let had = holders[at].1;
+        let mut peers = holders.iter().filter(|(it, held)| *it != owner && held.cover(had));
+        let may_free = peers.nth(1).is_none();
+        holders[at].1 = left(had);
+        if holders[at].1.is_empty() {
+            holders.swap_remove(at);
+            self.count -= 1;
+            self.tidy(name);
+            if self.held.get_mut(&owner).is_some_and(|held| held.remove(name) && held.is_empty()) {
+                self.held.remove(&owner);
+            }
         }
-        holders.swap_remove(at);
-        self.count -= 1;
-        self.tidy(name);
-        if self.held.get_mut(&owner).is_some_and(|held| held.remove(name) && held.is_empty()) {
-            self.held.remove(&owner);
-        }
+        may_free
     }
 
     fn tidy(&mut self, name: &LockName) {

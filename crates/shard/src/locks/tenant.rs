@@ -29,6 +29,8 @@ pub(super) struct Tenant<C> {
     /// The round that logs its end.
     pub ending: Option<Round>,
     pub silence: Duration,
+    /// Its node has since opened another, and so has probably restarted.
+    pub is_superseded: bool,
     /// Those of its lockers that hold something.
     pub holders: BTreeMap<u64, Holder>,
     pub stream: Stream<C>,
@@ -51,6 +53,7 @@ impl<C> Tenant<C> {
             is_awaited,
             ending,
             silence,
+            is_superseded: false,
             holders,
             stream: Stream::new(),
         }
@@ -69,7 +72,8 @@ impl<C> Tenant<C> {
     }
 
     pub fn has_lapsed(&self, is_down: bool) -> bool {
-        let is_hasty = is_down && !self.spaces.contains_key(&Space::Advisory);
+        let is_hasty =
+            (is_down || self.is_superseded) && !self.spaces.contains_key(&Space::Advisory);
         self.silence >= if is_hasty { SILENCE_OF_THE_DOWN } else { LEASE }
     }
 

@@ -3,11 +3,12 @@
 //! Invariant: the locks of all the shards that a node leads are counted together, and bounded.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tokio::time::Instant;
 use tributary_epoch::Position;
-use tributary_host::Responder;
+use tributary_host::{Bug, Metrics, Responder};
 use tributary_schema::Catalog;
 
 use super::Context;
@@ -21,6 +22,15 @@ const MAX_LOCKS: usize = 2_000_000;
 
 pub(super) type LockCall = (Exchange, Responder<Exchange>);
 
+/// The count for a whole node, which starts at zero.
+pub(super) fn count_locks(metrics: &Metrics) -> Arc<AtomicUsize> {
+    let count = Arc::<AtomicUsize>::default();
+    let (shown, help) =
+        (count.clone(), "Locks held or awaited at the shards that this node leads.");
+    metrics.gauge_fn("tributary_locks", help, move || shown.load(Relaxed) as f64);
+    count
+}
+
 pub(super) struct Locking<'a> {
     context: &'a Context,
     landlord: Landlord<Responder<Exchange>>,
@@ -33,8 +43,11 @@ pub(super) struct Locking<'a> {
 impl<'a> Locking<'a> {
     pub fn new(context: &'a Context, term: u64) -> Self {
         let (status, now) = (context.reader.status(), Instant::now());
-        let (register, visible, last) = (&*status.register, status.visible, status.extent.last);
-        let found = Inheritance { register, visible, last };
+        let mut register = (*status.register).clone();
+        if context.host.has_bug(Bug::ClaimsNotAwaited) {
+            register.values_mut().for_each(|registration| registration.spaces.clear());
+        }
+        let found = Inheritance { register, visible: status.visible, last: status.extent.last };
         let landlord = Landlord::new(now, Reign { term, random: context.host.random() }, found);
         Self { context, landlord, counted: 0, now }
     }
@@ -63,7 +76,10 @@ impl<'a> Locking<'a> {
         if is_splitting && pass.is_some() {
             return Err(Bar::Held);
         }
-        self.landlord.screen(ops, pass, catalog)
+        match self.landlord.screen(ops, pass, catalog) {
+            Err(Bar::Lost) if self.context.host.has_bug(Bug::LostLockCommits) => Ok(()),
+            verdict => verdict,
+        }
     }
 
     pub fn next_tick(&self) -> Option<Instant> {
@@ -73,13 +89,13 @@ impl<'a> Locking<'a> {
     /// Does what has become possible. `resolving` are the prepares whose outcomes are known. A command
     /// that it returns must be the next proposal, and be followed by [`Input::Logged`].
     pub fn follow_up(&mut self, resolving: &BTreeSet<Position>) -> Option<Command> {
+        self.count(self.landlord.len());
         let due = self.landlord.next_tick()?;
         self.now = Instant::now();
         if self.now >= due {
             let membership = self.context.cluster.membership().clone();
             self.tell(Input::Tick { is_down: &|node| !membership.is_live(node) });
         }
-        self.count(self.landlord.len());
         let status = self.context.reader.status();
         let pending = status.pending.iter().filter(|(prepare, _)| !resolving.contains(prepare));
         let outlook = Outlook { undecided: pending.map(|(at, it)| (*at, &it.locks)).collect() };

@@ -57,7 +57,7 @@ pub(crate) struct Service {
     disk_readers: DiskReaders,
     counters: ReadCounters,
     /// How many are held or waited for at the shards that this node leads.
-    locks: AtomicUsize,
+    locks: Arc<AtomicUsize>,
 }
 
 struct LocalReplica {
@@ -85,7 +85,7 @@ impl Service {
             admission: Admission::new(host.clone()),
             disk_readers: DiskReaders::new(),
             counters: ReadCounters::new(host.metrics()),
-            locks: AtomicUsize::new(0),
+            locks: locking::count_locks(host.metrics()),
             host: host.clone(),
             cluster,
         });

@@ -3,6 +3,7 @@
 mod audit;
 mod bank;
 mod faults;
+mod lock_faults;
 mod locks;
 mod overload;
 mod reads;

@@ -5,6 +5,7 @@ mod budgets;
 mod burdens;
 mod cells;
 mod collisions;
+mod contests;
 mod costs;
 mod crowds;
 mod cutoffs;

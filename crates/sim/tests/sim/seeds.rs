@@ -62,6 +62,23 @@ fn overload_changes_no_answer() {
 }
 
 #[test]
+fn locks_lose_no_update_and_replay_identically() {
+    let (mut failures, threads) = (Vec::new(), available_parallelism().map_or(1, NonZero::get));
+    run_all(8_000_000_000..8_000_000_060, None, threads, |it| failures.extend(it.failure()));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert_eq!(run(8_000_000_001, None), run(8_000_000_001, None));
+}
+
+#[test]
+fn faulty_locks_are_caught() {
+    for bug in [Bug::GrantBeforePublished, Bug::ClaimsNotAwaited, Bug::LostLockCommits] {
+        let is_caught =
+            |seed| run(seed, Some(bug)).verdict.is_err_and(|it| it.contains("update was lost"));
+        assert!((8_000_000_000..8_000_000_300).any(is_caught), "{bug} goes unnoticed");
+    }
+}
+
+#[test]
 fn a_seed_replays_identically() {
     for seed in 1000..1012 {
         assert_eq!(run(seed, None), run(seed, None));

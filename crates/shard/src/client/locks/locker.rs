@@ -12,9 +12,10 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tributary_epoch::{ClusterTime, Epoch, Position, ShardId};
+use tributary_host::Bug;
 use tributary_schema::Catalog;
 
 use super::deadlock;
@@ -22,6 +23,7 @@ use super::ledger::{Ledger, LockMark};
 use super::tenancies::{Party, Tenancies};
 use super::tenancy::Tenancy;
 use crate::Op;
+use crate::client::route::Leaders;
 use crate::client::write::{Claims, Held, LOST, Replacement, Writer};
 use crate::client::{LockError, WriteError, Written};
 use crate::locks::wire::{Answer, MAX_LOCKS_PER_STEP, Question};
@@ -59,6 +61,8 @@ struct Book {
     uncovered: BTreeMap<ShardId, Position>,
     /// Whether a write under its present locks may yet be committed.
     is_in_doubt: bool,
+    /// Of the releases that no caller has been given to wait for.
+    receipts: Vec<oneshot::Receiver<()>>,
 }
 
 /// Ends once the leaders have heard of a release. That goes on if this is dropped.
@@ -95,10 +99,12 @@ struct Attempt<'a> {
 
 impl Drop for Attempt<'_> {
     fn drop(&mut self) {
-        let book = self.locker.book.lock();
-        self.asked.retain(|lock| !book.ledger.has(lock));
+        let Inner { tenancies, party, book, .. } = self.locker;
+        let Book { ledger, receipts, .. } = &mut *book.lock();
+        self.asked.retain(|lock| !ledger.has(lock));
         if !self.asked.is_empty() {
-            self.locker.tenancies.release(self.locker.party.number, Some(&self.asked), false);
+            receipts.retain_mut(|receipt| receipt.try_recv() == Err(TryRecvError::Empty));
+            receipts.extend(tenancies.release(party.number, Some(&self.asked), false));
         }
     }
 }
@@ -392,7 +398,7 @@ impl Locker {
         let since = self.0.tenancies.leaders.cluster.now();
         loop {
             let at_stake = if how == How::Peek { Vec::new() } else { asked.clone() };
-            let attempt = Attempt { locker: &self.0, asked: at_stake };
+            let mut attempt = Attempt { locker: &self.0, asked: at_stake };
             let Some(refused) = self.ask(&asked, how, since).await? else { continue };
             if how != How::Peek && asked.iter().any(|lock| lock.name.space() == Space::Advisory) {
                 let (number, now) = (self.0.party.number, Instant::now());
@@ -400,6 +406,11 @@ impl Locker {
             }
             let mut busy = vec![false; locks.len()];
             refused.into_iter().for_each(|at| busy[needed[at]] = true);
+            // One that is for every shard may have been granted on some.
+            let mut was_busy = needed.iter().map(|&at| busy[at]);
+            attempt
+                .asked
+                .retain(|it| was_busy.next() == Some(false) || it.name.shard_hash().is_none());
             return Ok((busy, attempt));
         }
     }
@@ -460,7 +471,10 @@ impl Locker {
 
     /// Waits for an epoch that shows what the grants so far call for.
     async fn epoch(&self) -> Result<Epoch, LockError> {
-        let cluster = &self.0.tenancies.leaders.cluster;
+        let Leaders { cluster, host, .. } = &*self.0.tenancies.leaders;
+        if host.has_bug(Bug::GrantBeforePublished) {
+            return Ok(cluster.newest());
+        }
         let (mut epoch, uncovered) = {
             let book = self.0.book.lock();
             (book.epoch, book.uncovered.clone())
@@ -481,18 +495,18 @@ impl Locker {
     /// Releases what `drop` takes out of the ledger, unless that is still held for another reason.
     fn give_back(&self, drop: impl FnOnce(&mut Ledger) -> Vec<Lock>) -> Released {
         let Inner { tenancies, party, book, .. } = &*self.0;
-        let Book { ledger, is_in_doubt, .. } = &mut *book.lock();
+        let Book { ledger, is_in_doubt, receipts, .. } = &mut *book.lock();
         let mut locks = drop(ledger);
         locks.retain(|lock| !ledger.has(lock));
         let is_all = ledger.len() == 0;
-        let receipts = match locks.is_empty() {
-            true => Vec::new(),
-            false => tenancies.release(party.number, (!is_all).then_some(&locks), *is_in_doubt),
-        };
+        if !locks.is_empty() {
+            let locks = (!is_all).then_some(&locks[..]);
+            receipts.extend(tenancies.release(party.number, locks, *is_in_doubt));
+        }
         *is_in_doubt &= !is_all;
         if !ledger.has_transaction() {
             party.standing.has_lost_rows.store(false, SeqCst);
         }
-        Released::new(receipts)
+        Released::new(std::mem::take(receipts))
     }
 }
