@@ -37,13 +37,15 @@ pub enum Bug {
     ClaimsNotAwaited,
     /// A leader lets through the write of a holder that has lost its lock.
     LostLockCommits,
+    /// A session keeps an advisory lock until its node hears that it is lost.
+    LockOutlivesLease,
     /// A mirror passes over the changes of some epochs.
     MirrorGoesStale,
 }
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 14] = [
+    pub const ALL: [Bug; 15] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -57,6 +59,7 @@ impl Bug {
         Bug::GrantBeforePublished,
         Bug::ClaimsNotAwaited,
         Bug::LostLockCommits,
+        Bug::LockOutlivesLease,
         Bug::MirrorGoesStale,
     ];
 }
@@ -77,6 +80,7 @@ impl fmt::Display for Bug {
             Bug::GrantBeforePublished => "grant-before-published",
             Bug::ClaimsNotAwaited => "claims-not-awaited",
             Bug::LostLockCommits => "lost-lock-commits",
+            Bug::LockOutlivesLease => "lock-outlives-lease",
             Bug::MirrorGoesStale => "mirror-goes-stale",
         })
     }

@@ -16,7 +16,8 @@ use tributary_epoch::Epoch;
 use tributary_node::Node;
 use tributary_schema::{Catalog, Definition, Input, SourceKind, Table};
 use tributary_shard::{
-    Held, KeyRange, LockError, LockName, Locker, Mode, Op, Verb, Want, WriteError, Written,
+    Held, KeyRange, LockError, LockName, Locker, Mode, Op, ReadError, Verb, Want, WriteError,
+    Written,
 };
 use tributary_value::{Expr, Type, Value, key, resolve, row};
 
@@ -219,8 +220,9 @@ impl Turn {
     }
 
     async fn hold_office(&mut self) -> Result<(), Setback> {
-        self.locker.lock_for_session(&advisory(OFFICE)).await?;
-        if self.locker.has_lost_advisory() {
+        if self.locker.try_lock_for_session(&advisory(OFFICE)).await?.is_none() {
+            return Ok(());
+        } else if self.locker.has_lost_advisory() {
             return Err(Setback::Other);
         }
         let appointment = {
@@ -232,7 +234,8 @@ impl Turn {
             }
             record.appointments
         };
-        self.think().await;
+        let longest = self.dice.pick(&[10, 1000, 10_000]);
+        sleep(self.dice.millis(0..longest)).await;
         self.contest.record().incumbent.take_if(|(it, _)| *it == appointment);
         if self.locker.has_lost_advisory() { Err(Setback::Other) } else { Ok(()) }
     }
@@ -265,7 +268,15 @@ impl Turn {
             kind: SourceKind::Table,
         });
         let range = [KeyRange::all(key::encode(&[Value::Int(counter)]).into())];
-        let found = self.node.shards.lookup_table(&by_id, epoch, &range).await;
+        let Node { shards, cluster, .. } = &self.node;
+        let found = match shards.lookup_table(&by_id, epoch, &range).await {
+            // The shard has split since.
+            Err(ReadError::TooOld) => {
+                let later = cluster.confirmed_unsettled().await.map_err(|_| Setback::Other)?;
+                shards.lookup_table(&by_id, later, &range).await
+            }
+            found => found,
+        };
         let windows = found.map_err(|_| Setback::Other)?;
         let entry = windows[0].entries.first().ok_or(Setback::Other)?;
         Ok(row::decode(&entry.row).expect("a shard stored it")[0].as_int().expect("it is not null"))

@@ -325,7 +325,8 @@ impl<C> Landlord<C> {
     fn explain(&self, owner: Owner) -> Answer {
         let Some((wait, by, is_by_queue)) = self.table.explain(owner) else { return Answer::Done };
         let id = |it: Owner| LockerId { node: self.tenants[&it.tenancy].node, number: it.locker };
-        Answer::Blocked(Blockage { wait, by: by.into_iter().map(id).collect(), is_by_queue })
+        let (lock, by) = (wait.lock.clone(), by.into_iter().map(id).collect());
+        Answer::Blocked(Blockage { wait: wait.stamp, lock, by, is_by_queue })
     }
 
     fn enter(&mut self, now: Instant, tenancy: TenancyId, space: Space) {

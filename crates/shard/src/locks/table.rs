@@ -143,14 +143,14 @@ impl Table {
 
     /// The owner's wait, whom it waits for, and whether that one is only ahead in the queue. If holders
     /// keep it, they alone are named: until they go, its place does not matter.
-    pub fn explain(&self, owner: Owner) -> Option<(Stamp, BTreeSet<Owner>, bool)> {
-        let Wait { lock, stamp, ticket } = self.waits.get(&owner)?;
+    pub fn explain(&self, owner: Owner) -> Option<(&Wait, BTreeSet<Owner>, bool)> {
+        let wait @ Wait { lock, ticket, .. } = self.waits.get(&owner)?;
         let mut others: BTreeSet<_> = self.holders_against(Some(owner), lock).collect();
         let is_by_queue = others.is_empty();
         if is_by_queue {
             others.extend(self.waiters_against(Some(owner), lock, *ticket).next());
         }
-        Some((*stamp, others, is_by_queue))
+        Some((wait, others, is_by_queue))
     }
 
     /// Forgets the locks of hashes past `last`, and the waits that concern any.

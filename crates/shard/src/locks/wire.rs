@@ -138,6 +138,7 @@ pub(crate) enum Answer {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Blockage {
     pub wait: Stamp,
+    pub lock: Lock,
     /// The holders that it conflicts with, or else one who is ahead in the queue.
     pub by: Vec<LockerId>,
     pub is_by_queue: bool,

@@ -154,6 +154,29 @@ async fn locks_follow_their_rows_through_splits() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn queues_keep_their_order_through_a_split() {
+    let (_cluster, _, nodes) = open_one().await;
+    let holder = nodes[0].shards.locker();
+    holder.lock(&Vec::from_iter((0..8).flat_map(row))).await.unwrap();
+    let granted = std::cell::RefCell::new(vec![Vec::new(); 8]);
+    let wait = async |at: usize| {
+        let (account, place) = (at % 8, at / 8);
+        sleep(Duration::from_millis(50 * place as u64)).await;
+        let locker = nodes[place % 3].shards.locker();
+        locker.lock(&row(account as i64)).await.unwrap();
+        granted.borrow_mut()[account].push(place);
+    };
+    let hold = async {
+        sleep(Duration::from_secs(1)).await;
+        let host = &nodes[0].host;
+        tributary_fleet::split(host, host.address(), ShardId(1)).await.unwrap();
+        drop(holder.release());
+    };
+    tokio::join!(futures::future::join_all((0..48).map(wait)), hold);
+    assert_eq!(granted.take(), vec![[0, 1, 2, 3, 4, 5]; 8]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_wait_at_a_shard_without_a_majority_is_refused() {
     let (cluster, _, [leader, a, b]) = open_one().await;
     cluster.network.kill(leader.host.address());

@@ -215,6 +215,27 @@ async fn a_cycle_that_only_a_queue_makes_has_no_victim() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_wait_for_a_whole_table_is_in_a_deadlock_only_by_what_it_held_before() {
+    for held_before in [false, true] {
+        let (_cluster, bank, [a, b, _]) = open(Setup::default()).await;
+        let accounts = [1, 2, 3, 4].map(|shard| bank.accounts_on(&a, ShardId(shard))[0]);
+        let (holder, sweeper) = (a.shards.locker(), b.shards.locker());
+        holder.lock(&row(accounts[0])).await.unwrap();
+        sweeper.lock(&row(if held_before { accounts[3] } else { 99 })).await.unwrap();
+        let go_on = async {
+            sleep(Duration::from_secs(1)).await;
+            let outcome = holder.lock(&Vec::from_iter(accounts.into_iter().flat_map(row))).await;
+            holder.release().await;
+            outcome.err()
+        };
+        let table = [Want { name: LockName::row(ACCOUNTS, &[]), mode: Mode::Update }];
+        let both = async { tokio::join!(go_on, sweeper.lock(&table)) };
+        let (error, swept) = timeout(LONG, both).await.unwrap();
+        assert_eq!((error, swept.is_ok()), (held_before.then_some(LockError::Deadlock), true));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn those_who_lock_many_rows_in_one_order_never_deadlock() {
     let (_cluster, _, nodes) = open(Setup::default()).await;
     let run = async |worker: usize| {

@@ -132,5 +132,6 @@ async fn a_holder_that_is_cut_off_knows_before_its_lock_is_anothers() {
             sleep(Duration::from_secs(1)).await;
         }
     };
-    assert!(tell(&[0, 1, 2], &[], cut_each).await > 0);
+    let bugs = [(Bug::LockOutlivesLease, "two sessions hold one advisory lock")];
+    assert!(tell(&[0, 1, 2], &bugs, cut_each).await > 0);
 }

@@ -3,7 +3,8 @@
 //! A waiter asks its shard for whom it waits, then asks their nodes the same of them, and so on. It
 //! follows only waits that began before its own, so of each cycle just one member finds it: the one
 //! that closed it. If somebody in the cycle only waits for its turn, that one is let past the queue.
-//! Otherwise the finder gives up.
+//! If somebody is in the way only with a table that it has on some shards and awaits on others, it
+//! starts again. Otherwise the finder gives up.
 //!
 //! Invariant: a wait fails only if a second look found every wait of the cycle still going on. A locker
 //! releases nothing while it waits, so they all held at one moment between the two looks.
@@ -19,6 +20,7 @@ use tributary_epoch::ClusterTime;
 use tributary_host as host;
 
 use super::tenancies::{Party, Tenancies};
+use crate::locks::Lock;
 use crate::locks::wire::{Answer, Blockage, LockerId, Question, Stamp};
 
 /// Most waits are over by the first look. The pause doubles after each.
@@ -52,16 +54,37 @@ impl host::Request for Inquiry {
     type Response = Vec<Blockage>;
 }
 
+/// Asks a node to have one of its lockers [give way](Tenancies::give_way).
+#[derive(Serialize, Deserialize)]
+struct Plea {
+    locker: u64,
+    lock: Lock,
+}
+
+impl host::Message for Plea {
+    const NAME: &str = "shard.locks.plea";
+    const LANE: host::Lane = host::Lane::Data;
+}
+
+impl host::Request for Plea {
+    type Response = bool;
+}
+
 /// One locker's wait for another.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, PartialEq)]
 struct Edge {
     from: LockerId,
     wait: Stamp,
+    lock: Lock,
     to: LockerId,
     is_by_queue: bool,
 }
 
 pub(in crate::client) fn answer_inquiries(tenancies: &Arc<Tenancies>) {
+    let this = tenancies.clone();
+    tenancies.leaders.host.on_request(move |_, Plea { locker, lock }, responder| {
+        responder.reply(this.give_way(locker, &lock))
+    });
     let this = tenancies.clone();
     tenancies.leaders.host.on_request(move |_, inquiry: Inquiry, responder| {
         let tenancies = this.clone();
@@ -78,7 +101,7 @@ async fn explain(tenancies: &Arc<Tenancies>, inquiry: Inquiry) -> Vec<Blockage> 
     });
     let mut blockages = Vec::new();
     for mut awaited in asked {
-        if let Ok(Some(Answer::Blocked(blockage))) = awaited.answer().await {
+        if let Ok(Some((_, Answer::Blocked(blockage)))) = awaited.answer().await {
             blockages.push(blockage);
         }
     }
@@ -92,11 +115,11 @@ pub(super) async fn watch(tenancies: &Arc<Tenancies>, locker: LockerId, since: C
         sleep(pause).await;
         pause = LONGEST_PAUSE.min(2 * pause);
         let Some(cycle) = search.find_cycle().await else { continue };
-        if !search.still_holds(&cycle).await {
-            continue;
+        if let Some(queued) = cycle.iter().find(|edge| edge.is_by_queue) {
+            search.inquire(queued.from, Some(queued.wait)).await;
+        } else if !search.find_way(&cycle).await && search.still_holds(&cycle).await {
+            return;
         }
-        let Some(queued) = cycle.iter().find(|edge| edge.is_by_queue) else { return };
-        search.inquire(queued.from, Some(queued.wait)).await;
     }
 }
 
@@ -119,8 +142,26 @@ impl Search<'_> {
                 });
             }
         }
-        let before = |edge: &Edge| (edge.from != start).then(|| reached[&edge.from]);
-        Some(std::iter::successors(Some(*reached.get(&start)?), before).collect())
+        let before = |edge: &Edge| (edge.from != start).then(|| reached[&edge.from].clone());
+        Some(std::iter::successors(Some(reached.get(&start)?.clone()), before).collect())
+    }
+
+    /// Says whether a member that waits for a whole table has given way, or may have.
+    async fn find_way(&self, cycle: &[Edge]) -> bool {
+        let is_wide =
+            |it| cycle.iter().any(|edge| edge.from == it && edge.lock.name.shard_hash().is_none());
+        for Edge { to, lock, .. } in cycle.iter().filter(|edge| is_wide(edge.to)) {
+            if self.call(*to, Plea { locker: to.number, lock: lock.clone() }).await != Some(false) {
+                return true;
+            }
+        }
+        false
+    }
+
+    async fn call<R: host::Request>(&self, about: LockerId, request: R) -> Option<R::Response> {
+        let leaders = &self.tenancies.leaders;
+        let node = leaders.cluster.membership().address(about.node).cloned()?;
+        leaders.host.call(&node, request, TIMEOUT).await.ok()
     }
 
     async fn still_holds(&self, cycle: &[Edge]) -> bool {
@@ -129,14 +170,10 @@ impl Search<'_> {
     }
 
     async fn inquire(&self, from: LockerId, promote: Option<Stamp>) -> Vec<Edge> {
-        let leaders = &self.tenancies.leaders;
-        let Some(node) = leaders.cluster.membership().address(from.node).cloned() else {
-            return Vec::new();
-        };
         let inquiry = Inquiry { locker: from, through: self.own, promote };
-        let blockages = leaders.host.call(&node, inquiry, TIMEOUT).await.unwrap_or_default();
-        let edges = blockages.into_iter().flat_map(|Blockage { wait, by, is_by_queue }| {
-            by.into_iter().map(move |to| Edge { from, wait, to, is_by_queue })
+        let blockages = self.call(from, inquiry).await.unwrap_or_default();
+        let edges = blockages.into_iter().flat_map(|Blockage { wait, lock, by, is_by_queue }| {
+            by.into_iter().map(move |to| Edge { from, wait, lock: lock.clone(), to, is_by_queue })
         });
         // It waits for itself only under a tenancy that is about to end.
         edges.filter(|edge| edge.to != from).collect()

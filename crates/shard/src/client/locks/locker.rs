@@ -304,7 +304,7 @@ impl Locker {
     pub fn has_lost_advisory(&self) -> bool {
         let is_late = self.advisory_until().is_some_and(|until| Instant::now() >= until);
         let has_lost = &self.0.party.standing.has_lost_advisory;
-        if is_late {
+        if is_late && !self.0.tenancies.leaders.host.has_bug(Bug::LockOutlivesLease) {
             has_lost.store(true, SeqCst);
         }
         has_lost.load(SeqCst)
@@ -415,7 +415,7 @@ impl Locker {
         }
     }
 
-    /// The positions of those that are busy, or `None` if a split has come between.
+    /// The positions of those that are busy, or `None` if all have to be given back and asked for again.
     async fn ask(
         &self,
         locks: &[Lock],
@@ -434,15 +434,15 @@ impl Locker {
         let answers = async {
             let mut refused = Vec::new();
             for (positions, mut awaited) in tenancies.ask_about(party, (locks, since), question) {
-                let Some(answer) = awaited.answer().await? else { return Ok(None) };
+                let Some((shard, answer)) = awaited.answer().await? else { return Ok(None) };
                 let Answer::Locks { busy, position, epoch } = answer else {
                     return Err(LockError::Full);
                 };
                 refused.extend(busy.into_iter().map(|at| positions[at]));
                 let mut book = book.lock();
                 book.epoch = book.epoch.max(epoch);
-                if position > book.uncovered.get(&awaited.shard).copied().unwrap_or_default() {
-                    book.uncovered.insert(awaited.shard, position);
+                if position > book.uncovered.get(&shard).copied().unwrap_or_default() {
+                    book.uncovered.insert(shard, position);
                 }
             }
             Ok(Some(refused))
@@ -477,7 +477,7 @@ impl Locker {
         }
         let (mut epoch, uncovered) = {
             let book = self.0.book.lock();
-            (book.epoch, book.uncovered.clone())
+            (book.epoch.max(cluster.settled()), book.uncovered.clone())
         };
         let arrival = async {
             for (shard, position) in uncovered {

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use tributary_epoch::{ClusterTime, Membership, ShardId};
 use tributary_host::Counter;
 
-use super::tenancy::{Standing, Tenancy};
+use super::tenancy::{Outcome, Standing, Tenancy};
 use crate::client::LockError;
 use crate::client::route::{Leaders, Route};
 use crate::locks::Lock;
@@ -50,24 +50,22 @@ pub(super) struct Party {
 /// A question on its way to one shard. Dropping it gives up on the answer.
 pub(super) struct Awaited<'a> {
     tenancies: &'a Tenancies,
-    pub shard: ShardId,
     stamp: Stamp,
-    answer: oneshot::Receiver<Result<Answer, LockError>>,
+    answer: oneshot::Receiver<Outcome>,
 }
 
 impl Awaited<'_> {
-    /// `None` if the shard has split, and the question has to be asked again.
-    pub async fn answer(&mut self) -> Result<Option<Answer>, LockError> {
+    /// With the shard that gave it. `None` if the question has to be asked again, as after a split.
+    pub async fn answer(&mut self) -> Result<Option<(ShardId, Answer)>, LockError> {
         (&mut self.answer).await.ok().transpose()
     }
 }
 
 impl Drop for Awaited<'_> {
     fn drop(&mut self) {
-        if !self.answer.is_terminated()
-            && let Some(tenancy) = self.tenancies.state.lock().by_shard.get_mut(&self.shard)
-        {
-            tenancy.forget(self.stamp);
+        if !self.answer.is_terminated() {
+            // A split may have taken it to another shard.
+            self.tenancies.state.lock().by_shard.values_mut().for_each(|it| it.forget(self.stamp));
         }
     }
 }
@@ -156,7 +154,7 @@ impl Tenancies {
             self.adopt(state, shard, Tenancy::new(Instant::now(), shard, *info.hashes.end()));
         }
         let (stamp, answer) = Self::post(state, shard, party, question);
-        Awaited { tenancies: self, shard, stamp, answer }
+        Awaited { tenancies: self, stamp, answer }
     }
 
     fn post(
@@ -164,7 +162,7 @@ impl Tenancies {
         shard: ShardId,
         party: &Party,
         (question, since): (Question, ClusterTime),
-    ) -> (Stamp, oneshot::Receiver<Result<Answer, LockError>>) {
+    ) -> (Stamp, oneshot::Receiver<Outcome>) {
         let (stamp, (asker, answer)) = (state.stamp(), oneshot::channel());
         let tenancy = state.by_shard.get_mut(&shard).expect("the caller has seen to it");
         let ask = Ask { locker: party.number, stamp, since, last: tenancy.last, question };
@@ -218,6 +216,25 @@ impl Tenancies {
         let pass =
             |(shard, it): (&ShardId, &Tenancy)| Some((*shard, it.pass(party.number, stamp)?));
         Ok(state.by_shard.iter().filter_map(pass).collect())
+    }
+
+    /// Has a locker that waits for a whole table give back the shards that it has so far, and ask again,
+    /// if that is all that keeps out `other`. Says whether it does.
+    pub(super) fn give_way(&self, locker: u64, other: &Lock) -> bool {
+        let tenancies = &mut self.state.lock().by_shard;
+        let waits = tenancies.values().filter_map(|tenancy| tenancy.wait_of(locker));
+        let waits: Vec<_> = waits.map(|it| (it.stamp, it.question.locks()[0].clone())).collect();
+        let Some((_, whole)) = waits.first().filter(|(_, it)| it.name.shard_hash().is_none())
+        else {
+            return false;
+        };
+        if tenancies.values().any(|tenancy| tenancy.keeps_out(locker, other, whole)) {
+            return false;
+        }
+        for tenancy in tenancies.values_mut() {
+            waits.iter().for_each(|(wait, _)| tenancy.forget(*wait));
+        }
+        true
     }
 
     /// The least of what `look` finds in any tenancy.

@@ -37,8 +37,9 @@ pub(super) struct Standing {
     pub changed: Notify,
 }
 
-/// It is dropped unanswered if the question has to be asked again, because of a split.
-pub(super) type Asker = oneshot::Sender<Result<Answer, LockError>>;
+/// It is dropped unanswered if the question has to be asked again.
+pub(super) type Asker = oneshot::Sender<Outcome>;
+pub(super) type Outcome = Result<(ShardId, Answer), LockError>;
 
 pub(super) struct Tenancy {
     shard: ShardId,
@@ -141,6 +142,17 @@ impl Tenancy {
         asks.find(|ask| ask.locker == locker && matches!(ask.question, Question::Wait(_)))
     }
 
+    /// Whether the locker holds anything here that keeps out `other`, apart from the lock `but`.
+    pub fn keeps_out(&self, locker: u64, other: &Lock, but: &Lock) -> bool {
+        let held = self.holdings.get(&locker).into_iter().flat_map(|holding| &holding.locks);
+        held.filter(|(name, _)| name.includes(&other.name) || other.name.includes(name)).any(
+            |(name, modes)| {
+                let modes = if *name == but.name { modes.without(but.modes) } else { *modes };
+                modes.meet(other.modes.opponents())
+            },
+        )
+    }
+
     pub fn ask(&mut self, now: Instant, ask: Ask, standing: Arc<Standing>, asker: Asker) {
         self.last_use = now;
         self.push(Step::Ask(ask.clone()));
@@ -173,12 +185,14 @@ impl Tenancy {
         receipt
     }
 
-    /// The tenancy that a child of this shard has inherited, with the locks that are now the child's.
+    /// The tenancy that a child of this shard has inherited, with the locks and waits that are now its own.
     pub fn bequeath(&mut self, now: Instant, child: ShardId, hashes: &RangeInclusive<u32>) -> Self {
+        let has_moved = |name: &LockName| name.shard_hash().is_some_and(|it| hashes.contains(&it));
+        let moves = |ask: &Ask| matches!(&ask.question, Question::Wait(it) if has_moved(&it.name));
+        let mut asked: BTreeMap<_, _> = self.asked.extract_if(.., |_, it| moves(&it.ask)).collect();
+        asked.values_mut().for_each(|it| it.ask.last = *hashes.end());
         let mut holdings = BTreeMap::new();
         self.holdings.retain(|locker, holding| {
-            let has_moved =
-                |name: &LockName| name.shard_hash().is_some_and(|it| hashes.contains(&it));
             let mut locks: BTreeMap<_, _> =
                 holding.locks.extract_if(.., |name, _| has_moved(name)).collect();
             let everywhere = holding.locks.iter().filter(|(name, _)| name.shard_hash().is_none());
@@ -190,7 +204,7 @@ impl Tenancy {
             !holding.locks.is_empty()
         });
         let (id, confirmed) = (self.id, self.confirmed);
-        Self { id, confirmed, holdings, ..Self::new(now, child, *hashes.end()) }
+        Self { id, confirmed, holdings, asked, ..Self::new(now, child, *hashes.end()) }
     }
 
     /// After all has been bequeathed that is past `last`.
@@ -305,7 +319,7 @@ impl Tenancy {
             }
             _ => {}
         }
-        _ = asker.send(Ok(answer));
+        _ = asker.send(Ok((self.shard, answer)));
     }
 
     /// Those who held nothing here go on waiting, under a new tenancy.
@@ -329,9 +343,10 @@ impl Tenancy {
             let claim = |locks: &[Lock]| Step::Claim { locker, since: *since, locks: locks.into() };
             self.steps.extend(locks.chunks(MAX_LOCKS_PER_STEP).map(claim));
         }
+        // The leader puts them off until the last node has claimed, and then goes by their ages.
+        self.steps.extend(self.asked.values().map(|asked| Step::Ask(asked.ask.clone())));
         self.push(Step::Claimed);
         self.receipts.iter_mut().for_each(|(needed, _)| *needed = self.steps.len() as u64);
-        self.steps.extend(self.asked.values().map(|asked| Step::Ask(asked.ask.clone())));
     }
 
     fn push(&mut self, step: Step) {
