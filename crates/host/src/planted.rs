@@ -41,11 +41,13 @@ pub enum Bug {
     LockOutlivesLease,
     /// A mirror passes over the changes of some epochs.
     MirrorGoesStale,
+    /// The holder of a sequence gives out numbers without a lease.
+    HolderIgnoresLease,
 }
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 15] = [
+    pub const ALL: [Bug; 16] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -61,6 +63,7 @@ impl Bug {
         Bug::LostLockCommits,
         Bug::LockOutlivesLease,
         Bug::MirrorGoesStale,
+        Bug::HolderIgnoresLease,
     ];
 }
 
@@ -82,6 +85,7 @@ impl fmt::Display for Bug {
             Bug::LostLockCommits => "lost-lock-commits",
             Bug::LockOutlivesLease => "lock-outlives-lease",
             Bug::MirrorGoesStale => "mirror-goes-stale",
+            Bug::HolderIgnoresLease => "holder-ignores-lease",
         })
     }
 }
