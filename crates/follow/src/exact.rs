@@ -226,6 +226,7 @@ impl<'a> Tracer<'a> {
                 (0..*width).map(|at| self.operands(rows.iter().map(|row| &row[at]))).collect()
             }
             Rel::Unnest { array } => Ok(vec![self.operands([array])?]),
+            Rel::Lock { .. } => Ok(inputs.concat()),
             Rel::Filter { .. } | Rel::Join { .. } | Rel::DistinctOn { .. } | Rel::Limit { .. } => {
                 self.operands(rel.expressions())?;
                 Ok(inputs.concat())

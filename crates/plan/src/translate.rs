@@ -87,6 +87,7 @@ impl Translator<'_> {
             Rel::Subquery { kind, input, query } => return self.subquery(*kind, input, query),
             Rel::DistinctOn { input, on } => return self.distinct_on(input, on),
             Rel::Sort { input, by } => return self.sort(input, by),
+            Rel::Lock { .. } => unreachable!("no cache locks rows"),
             Rel::Limit { input, limit, offset } => {
                 let mut input = self.unlimited(input)?;
                 input.ranking.limit = limit.as_ref().map(|e| self.bind(e, &[])).transpose()?;

@@ -13,6 +13,7 @@ mod foreign;
 mod lease;
 mod loss;
 mod map;
+mod lock;
 mod mutation;
 mod names;
 mod pack;
@@ -38,6 +39,7 @@ pub use foreign::{ForeignKey, Reaction, Rules, Timing};
 pub use lease::{LEASED, Lease, LeaseId};
 pub use loss::{BEING_MENDED, NotedLoss};
 pub use map::Map;
+pub use lock::*;
 pub use mutation::*;
 pub use names::{
     identifiers, invalid_name, is_schema, no_relation, no_schema, no_type, public_name, qualified,

@@ -14,16 +14,7 @@ pub struct Mutation {
     /// Over the row as written, or as it was for a delete. Empty without `RETURNING`.
     pub returning: Vec<(Field, Expr)>,
     /// If it has a subquery with `FOR UPDATE` or `FOR SHARE`.
-    pub locks: Option<Strength>,
-}
-
-/// What a statement's row locks keep out. Two holders of a row conflict at either strength.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Strength {
-    /// `FOR SHARE`, `FOR KEY SHARE` and `FOR NO KEY UPDATE`, which let the row have new children.
-    Weak,
-    /// `FOR UPDATE`, which does not.
-    Exclusive,
+    pub locks: bool,
 }
 
 impl Mutation {

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use tributary_value::{AmbientCall, Direction, Expr, Type};
 
-use crate::TableId;
+use crate::{RowLock, TableId};
 
 /// A `SELECT`, bound to a catalog.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub struct Field {
     pub modifier: i32,
 }
 
-/// A bag of rows. `Sort` gives it an order, which `Project`, `Filter`, `Limit`, `Subquery` and
+/// A bag of rows. `Sort` gives it an order, which `Project`, `Filter`, `Limit`, `Lock`, `Subquery` and
 /// `DistinctOn` keep.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Rel {
@@ -95,6 +95,12 @@ pub enum Rel {
         input: Box<Rel>,
         limit: Option<Expr>,
         offset: Option<Expr>,
+    },
+    /// Locks the stored rows that each of its rows was made of. One that another has changed meanwhile is
+    /// made again from the new row, or left out. No view or cache has one, so it is never stored.
+    Lock {
+        input: Box<Rel>,
+        locks: Vec<RowLock>,
     },
 }
 
@@ -196,6 +202,7 @@ impl Rel {
             Rel::Filter { input, .. }
             | Rel::DistinctOn { input, .. }
             | Rel::Sort { input, .. }
+            | Rel::Lock { input, .. }
             | Rel::Limit { input, .. } => input.width(),
         }
     }

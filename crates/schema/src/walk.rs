@@ -27,6 +27,7 @@ macro_rules! traversals {
                 | Rel::Aggregate { input, .. }
                 | Rel::DistinctOn { input, .. }
                 | Rel::Sort { input, .. }
+                | Rel::Lock { input, .. }
                 | Rel::Limit { input, .. } => vec![(input, 0)],
             }
         }
@@ -37,6 +38,7 @@ macro_rules! traversals {
                 Rel::Table { .. } | Rel::System { .. } | Rel::Subquery { .. } | Rel::Union { .. } => {
                     Vec::new()
                 }
+                Rel::Lock { .. } => Vec::new(),
                 Rel::Values { rows, .. } => rows.$iter().flatten().collect(),
                 Rel::Unnest { array: expr }
                 | Rel::Filter { condition: expr, .. }

@@ -24,6 +24,7 @@ mod spelling;
 mod statement;
 mod template;
 mod trace;
+mod widen;
 
 pub use bind::{Arguments, Bound, Constants, bind, bind_in};
 pub use ddl::{

@@ -63,6 +63,7 @@ fn clause_of(rel: &Rel) -> &'static str {
         Rel::Union { .. } => "UNION",
         Rel::Sort { .. } => "ORDER BY",
         Rel::Limit { .. } => "LIMIT or OFFSET",
+        Rel::Lock { .. } => "FOR UPDATE",
     }
 }
 

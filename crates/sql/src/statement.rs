@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tributary_schema::{
-    CacheId, CopyFrom, CopyOptions, Mutation, Query, Restart, Strength, TableId,
+    CacheId, CopyFrom, CopyOptions, Mutation, Query, Restart, TableId,
 };
 use tributary_value::{Expr, Type};
 
@@ -14,10 +14,8 @@ use crate::{Arguments, Ddl, Parsed, RoleChange};
 pub enum Statement {
     Select {
         query: Query,
-        /// `FOR UPDATE` or `FOR SHARE`: what it returns must still hold at commit.
+        /// Whether it has a `FOR UPDATE` or one of its kin.
         locks: bool,
-        /// Of its strongest lock, if it has any.
-        strength: Strength,
     },
     Mutation(Mutation),
     /// An unconditional delete for each table, to be run as one write, and the sequences that

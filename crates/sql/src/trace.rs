@@ -14,12 +14,12 @@ use tributary_schema::{Catalog, Query, Rel, TableId};
 use tributary_value::{Expr, Scope, Value};
 
 use crate::ast::{self, N, Node, each, pg};
-use crate::reference::{reference, rewrite};
+use crate::widen::widen;
 
 /// What a query's `FOR UPDATE`s cover.
 #[derive(Default)]
 pub struct LockedTables {
-    /// Whether each scan that [`Tracer::widen`] comes to is traced.
+    /// Whether each scan that [`widen`] comes to is traced.
     traced: Vec<bool>,
     /// Whether the keys tell all that a write of its own transaction does to it before its first fetch.
     pub is_exact: bool,
@@ -71,9 +71,18 @@ impl LockedTables {
     /// For the `query` that they are of.
     pub fn trace(&self, query: &Query, catalog: &Catalog) -> Traced {
         let mut query = query.clone();
-        let mut tracer = Tracer { traced: self.traced.iter(), catalog, limits: Vec::new() };
-        let keys = tracer.widen(&mut query.rel, true).keys;
-        Traced { query, keys, limits: tracer.limits }
+        let (mut traced, mut tables, mut limits) = (self.traced.iter(), Vec::new(), Vec::new());
+        let widened = widen(&mut query.rel, &mut |rel, _| {
+            let Rel::Table { table, .. } = rel else { return None };
+            let is_traced = traced.next() == Some(&true);
+            let table = catalog.tables.get(table).filter(|_| is_traced);
+            tables.extend(table.map(|it| it.id));
+            Some(Vec::from_iter(table.map(|it| it.key.clone())))
+        });
+        if !tables.is_empty() {
+            find_limits(&query.rel, true, &mut limits);
+        }
+        Traced { query, keys: tables.into_iter().zip(widened.keys).collect(), limits }
     }
 }
 
@@ -86,7 +95,7 @@ impl Traced {
     }
 }
 
-/// Those outside its expressions, in order, each with whether [`Tracer::widen`] comes to it.
+/// Those outside its expressions, in order, each with whether [`widen`] comes to it.
 fn scans(rel: &Rel, is_reached: bool) -> Vec<(TableId, bool)> {
     let is_reached = is_reached
         && !matches!(rel, Rel::Aggregate { .. } | Rel::DistinctOn { .. } | Rel::Union { .. });
@@ -201,90 +210,18 @@ impl Written<'_> {
     }
 }
 
-struct Tracer<'a> {
-    traced: std::slice::Iter<'a, bool>,
-    catalog: &'a Catalog,
-    limits: Vec<Option<Expr>>,
-}
-
-/// Where things are in the rows of a relation that has gained columns.
-struct Widened {
-    /// For each column that it had.
-    places: Vec<usize>,
-    keys: Vec<(TableId, Vec<usize>)>,
-}
-
-impl Widened {
-    /// For the expressions that read its rows.
-    fn follow<'a>(&self, expressions: impl IntoIterator<Item = &'a mut Expr>) {
-        expressions.into_iter().for_each(|expr| self.follow_at(expr, 0));
-    }
-
-    /// For a query that sees its rows as outer ones.
-    fn follow_within(&self, query: &mut Rel) {
-        query.each_expression_mut(1, &mut |expr, level| self.follow_at(expr, level));
-    }
-
-    fn follow_at(&self, expr: &mut Expr, level: usize) {
-        rewrite(expr, |reach, at| {
-            reference(reach, if reach == level { self.places[at] } else { at })
-        });
-    }
-
-    fn key_columns(&mut self) -> impl Iterator<Item = &mut usize> {
-        self.keys.iter_mut().flat_map(|(_, columns)| columns)
-    }
-}
-
-impl Tracer<'_> {
-    /// Has each `Project` keep the keys. It adds no operator, which would read the column of a subquery
-    /// that has failed where nothing needs it. `rel` `is_outermost` if each of its rows is one of the result.
-    fn widen(&mut self, rel: &mut Rel, is_outermost: bool) -> Widened {
-        let same = Widened { places: Vec::from_iter(0..rel.width()), keys: Vec::new() };
-        match rel {
-            Rel::Table { table, .. } if self.traced.next() == Some(&true) => {
-                let key = self.catalog.tables.get(table).map(|it| (it.id, it.key.clone()));
-                Widened { keys: Vec::from_iter(key), ..same }
-            }
-            Rel::Filter { input, .. } | Rel::Sort { input, .. } => {
-                let rows = self.widen(input, false);
-                rows.follow(rel.expressions_mut());
-                rows
-            }
-            Rel::Limit { input, limit, .. } => {
-                let rows = self.widen(input, false);
-                let limit = limit.clone().filter(|_| !rows.keys.is_empty());
-                self.limits.extend(limit.map(|limit| is_outermost.then_some(limit)));
-                rows
-            }
-            Rel::Project { input, columns } => {
-                let mut rows = self.widen(input, is_outermost);
-                rows.follow(&mut *columns);
-                for at in rows.key_columns() {
-                    columns.push(Expr::Column(*at));
-                    *at = columns.len() - 1;
-                }
-                Widened { keys: rows.keys, ..same }
-            }
-            Rel::Subquery { input, query, .. } => {
-                let mut rows = self.widen(input, is_outermost);
-                rows.follow_within(query);
-                rows.places.push(input.width());
-                rows
-            }
-            Rel::Join { left, right, on, lateral, .. } => {
-                let mut rows = self.widen(left, false);
-                if *lateral {
-                    rows.follow_within(right);
-                }
-                let (mut more, middle) = (self.widen(right, false), left.width());
-                more.key_columns().for_each(|at| *at += middle);
-                rows.keys.extend(more.keys);
-                rows.places.extend(more.places.iter().map(|at| middle + at));
-                rows.follow([on]);
-                rows
-            }
-            _ => same,
+/// Adds the `LIMIT`s on locked rows. `rel` `is_outermost` if each of its rows is one of the result.
+fn find_limits(rel: &Rel, is_outermost: bool, limits: &mut Vec<Option<Expr>>) {
+    match rel {
+        Rel::Project { input, .. } | Rel::Subquery { input, .. } => {
+            return find_limits(input, is_outermost, limits);
         }
+        Rel::Limit { input, limit: Some(limit), .. }
+            if input.any(&|it| matches!(it, Rel::Lock { .. })) =>
+        {
+            limits.push(is_outermost.then(|| limit.clone()))
+        }
+        _ => {}
     }
+    rel.inputs().into_iter().for_each(|(input, _)| find_limits(input, false, limits));
 }

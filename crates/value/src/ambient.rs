@@ -42,6 +42,18 @@ pub enum AmbientCall {
     Catalog(CatalogCall),
     /// One moment for the whole statement.
     StatementTimestamp,
+    /// `(bigint)` or `(integer, integer)`, except for `UnlockAll`.
+    Advisory(Advisory),
+}
+
+/// One of the `pg_advisory_` functions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Advisory {
+    /// Gives `void` if it `waits`, and otherwise whether it has the lock.
+    Lock { is_shared: bool, for_session: bool, waits: bool },
+    /// Gives whether the session had the lock.
+    Unlock { is_shared: bool },
+    UnlockAll,
 }
 
 /// A question about the catalog. Most are PostgreSQL's function of the same name.
@@ -77,12 +89,17 @@ impl AmbientCall {
         matches!(
             self,
             ClockTimestamp | Random | RandomUuid | NextVal | CurrVal | LastVal | SetVal | SetConfig
-        )
+        ) || self.is_advisory()
+    }
+
+    pub fn is_advisory(self) -> bool {
+        matches!(self, AmbientCall::Advisory(_))
     }
 
     /// Whether it changes what later calls give, so that it matters whether it is made.
     pub fn has_effect(self) -> bool {
         matches!(self, AmbientCall::NextVal | AmbientCall::SetVal | AmbientCall::SetConfig)
+            || self.is_advisory()
     }
 }
 

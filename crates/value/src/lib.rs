@@ -32,7 +32,7 @@ mod types;
 mod value;
 pub mod wire;
 
-pub use ambient::{Ambient, AmbientCall, CatalogCall};
+pub use ambient::{Advisory, Ambient, AmbientCall, CatalogCall};
 pub use datetime::zone::{Zone, ZoneOp};
 pub use enumeration::Enum;
 pub use error::{SqlError, SqlResult, SqlState};

@@ -162,6 +162,7 @@ fn is_plain(rel: &Rel, at: usize, catalog: &Catalog) -> bool {
         Rel::Filter { input, .. }
         | Rel::Sort { input, .. }
         | Rel::Limit { input, .. }
+        | Rel::Lock { input, .. }
         | Rel::DistinctOn { input, .. }
         | Rel::Subquery { input, .. } => at < input.width() && is_plain(input, at, catalog),
         _ => false,

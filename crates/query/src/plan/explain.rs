@@ -89,6 +89,7 @@ fn describe(node: &PlanNode) -> (Option<String>, Vec<&Plan>) {
         PlanNode::Sort { input, keep: None, .. } => ("Sort", vec![input]),
         PlanNode::Sort { input, keep: Some(_), .. } => ("Top-k", vec![input]),
         PlanNode::Limit { input, .. } => ("Limit", vec![input]),
+        PlanNode::Lock(lock) => ("Lock rows", vec![&lock.input]),
         PlanNode::Once(once) => ("Evaluate once", vec![&once.input]),
         PlanNode::Shared(shared) if shared.keys.is_empty() => ("Keep", vec![&shared.input]),
         PlanNode::Shared(shared) => ("Keep, hashed", vec![&shared.input]),

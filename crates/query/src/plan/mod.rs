@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 pub(crate) use access::{Access, Part, Path, fixed_value};
 pub use explain::scans_a_table;
 pub(crate) use explain::{explain, may_stop_among_ties};
-use tributary_schema::{Aggregate, Catalog, JoinKind, Rel, SortKey, SourceId, SubqueryKind};
+use tributary_schema::{Aggregate, Catalog, JoinKind, Rel, RowLock, SortKey, SourceId, SubqueryKind};
 use tributary_value::{AmbientCall, Comparison, Direction, Expr, SqlResult, Value, planning};
 
 use self::copies::Copies;
@@ -99,6 +99,17 @@ pub(crate) enum PlanNode {
     },
     Shared(Box<Shared>),
     Once(Box<Once>),
+    Lock(Box<Lock>),
+}
+
+/// Locks rows as they are asked for. See [`Rel::Lock`].
+pub(crate) struct Lock {
+    pub input: Plan,
+    pub locks: Vec<RowLock>,
+    /// What `input` was planned from, to make a row again from one that has changed.
+    pub source: Rel,
+    /// How many rows will be taken, if that is known.
+    pub rows: Option<usize>,
 }
 
 /// Hashes a block of the driver's rows, and streams the other side past it.
@@ -327,6 +338,7 @@ impl Planner<'_> {
             }
             Rel::Union { inputs } => return self.union(inputs, demand),
             Rel::Sort { input, by } => return self.sort(rel, input, by, demand),
+            Rel::Lock { input, locks } => return self.lock(input, locks, demand),
             Rel::Limit { input, .. } if rel.is_once() => return self.once(rel, input, demand),
             Rel::Limit { input, limit, offset } => {
                 // Where the rows are only counted, any of them will do.
@@ -546,6 +558,24 @@ impl Planner<'_> {
         let input = self.plan(input, demand.reading(on))?;
         let plan = input.under(rel, |input| PlanNode::DistinctOn { input, on: on.to_vec() });
         Ok(self.filtered(plan.unordered(), held))
+    }
+
+    /// As in PostgreSQL, a condition of the query around it spares rows their locks.
+    fn lock(&mut self, input: &Rel, locks: &[RowLock], mut demand: Demand) -> SqlResult<Plan> {
+        let mut held = demand.hold_back(|_| true);
+        held.extend(demand.filters.extract_if(.., |filter| is_correlated(filter)));
+        let source = match conjoin(demand.filters) {
+            Some(condition) => Rel::Filter { input: Box::new(input.clone()), condition },
+            None => input.clone(),
+        };
+        demand.columns.extend(locks.iter().flat_map(|lock| &lock.key));
+        let below = Demand { columns: demand.columns, probe: demand.probe, ..Demand::default() };
+        let input = self.plan(&source, below.reading(&held))?;
+        // A sort above it takes every row.
+        let rows = demand.rows.filter(|_| held.is_empty() && demand.order.is_empty());
+        let traits = Traits { ordered: false, ..input.traits };
+        let node = PlanNode::Lock(Box::new(Lock { input, locks: locks.to_vec(), source, rows }));
+        Ok(self.filtered(Plan { node, traits }, held))
     }
 
     fn union(&mut self, inputs: &[Rel], mut demand: Demand) -> SqlResult<Plan> {

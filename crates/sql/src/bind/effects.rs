@@ -168,6 +168,7 @@ pub(super) fn refuse_unread_effects(rows: &Rel) -> SqlResult<()> {
         | Rel::Project { input, .. }
         | Rel::Sort { input, .. }
         | Rel::Limit { input, .. }
+        | Rel::Lock { input, .. }
         | Rel::DistinctOn { input, .. } => refuse_unread_effects(input),
         _ => Ok(()),
     }

@@ -41,6 +41,7 @@ impl Binder<'_> {
     /// The levels from `siblings` on hold earlier items of the same `FROM`.
     pub(super) fn relation(&mut self, node: &Node, siblings: usize) -> SqlResult<Named> {
         let Named { mut rel, mut scope } = self.unmarked(node, siblings)?;
+        self.lock_item(ast::kind(node)?, &mut rel)?;
         if let (true, [only]) = (self.marks_padding, &mut scope.items[..])
             && only.whole.witness.is_none()
         {

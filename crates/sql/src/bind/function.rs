@@ -86,10 +86,6 @@ impl Binder<'_> {
             ("nextval", [sequence]) => {
                 Ok((self.sequence_call(AmbientCall::NextVal, sequence)?, false))
             }
-            // Pools send this to reset a connection. No such lock can have been taken.
-            ("pg_advisory_unlock_all", []) => {
-                Ok((Typed::new(Expr::Const(Value::text("")), Type::Void), false))
-            }
             ("currval", [sequence]) => {
                 Ok((self.sequence_call(AmbientCall::CurrVal, sequence)?, false))
             }

@@ -14,6 +14,7 @@ mod function;
 mod group;
 mod join;
 mod json;
+mod lock;
 mod mutation;
 mod operator;
 mod reached;
@@ -28,7 +29,7 @@ mod zone;
 
 use std::collections::BTreeSet;
 
-use tributary_schema::{Catalog, Column, Query, Rel, Strength, Table, View};
+use tributary_schema::{Catalog, Column, Query, Rel, Table, View};
 use tributary_value::resolve::Coercion;
 use tributary_value::{Expr, Named, SqlResult, Type, Zone, panics, planning};
 
@@ -141,7 +142,7 @@ pub(crate) struct Binder<'a> {
     levels: Vec<Level>,
     ctes: Vec<Cte>,
     views: BTreeSet<String>,
-    strength: Strength,
+    lock_clauses: Vec<lock::LockClause>,
     wording: Wording,
     locks: bool,
     locked_tables: LockedTables,
@@ -173,7 +174,7 @@ impl<'a> Binder<'a> {
             levels,
             ctes,
             views,
-            strength: Strength::Weak,
+            lock_clauses: Vec::new(),
             wording: Wording::default(),
             locks: false,
             locked_tables: LockedTables::default(),
@@ -227,7 +228,7 @@ impl<'a> Binder<'a> {
                     self.locked_tables =
                         LockedTables::of(select, &query.rel, self.locking, self.catalog);
                 }
-                Statement::Select { query, locks: self.locks, strength: self.strength }
+                Statement::Select { query, locks: self.locks }
             }
             N::InsertStmt(insert) => Statement::Mutation(self.insert(insert)?),
             N::UpdateStmt(update) => Statement::Mutation(self.update(update)?),

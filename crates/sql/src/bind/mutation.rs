@@ -123,7 +123,7 @@ impl<'a> Binder<'a> {
             Some(returning) => self.returning(target, returning)?,
             None => Vec::new(),
         };
-        let (params, locks) = (self.param_types()?, self.locks.then_some(self.strength));
+        let (params, locks) = (self.param_types()?, self.locks);
         Ok(Mutation { table: target.table.id, action, params, returning, locks })
     }
 
@@ -448,7 +448,7 @@ impl<'a> Binder<'a> {
                 action,
                 params: Vec::new(),
                 returning: Vec::new(),
-                locks: None,
+                locks: false,
             });
         }
         self.check_truncation(&deletes)?;

@@ -7,8 +7,8 @@
 //! Nothing is optimised here, so that queries that are written alike come out equal.
 
 use pg_query::protobuf::a_const::Val;
-use pg_query::protobuf::{LimitOption, LockWaitPolicy, SetOperation, SortByDir, SortByNulls};
-use tributary_schema::{Rel, SortKey, Strength};
+use pg_query::protobuf::{LimitOption, SetOperation, SortByDir, SortByNulls};
+use tributary_schema::{Rel, SortKey};
 use tributary_value::{
     AmbientCall, CatalogCall, Direction, Expr, Function, SqlResult, Type, Value,
 };
@@ -18,7 +18,7 @@ use super::from::Named;
 use super::scope::{Clause, Output, Scope};
 use super::subquery::{AGGREGATES, Stage};
 use super::types::{Typed, check_equality, check_not_jsonb, check_order, distinct_rows};
-use super::{Binder, check_list};
+use super::{Binder, check_list, lock};
 use crate::ast::{self, N, Node, each, pg, required};
 use crate::build;
 use crate::error::{At, bail, error, refuse, unsupported};
@@ -96,35 +96,6 @@ pub(crate) fn direction(by: &pg::SortBy) -> SqlResult<Direction> {
     Ok(Direction { descending, nulls_first })
 }
 
-/// The names after `FOR UPDATE OF` have to be those of its own `FROM`.
-fn check_locked_names(lock: &pg::LockingClause, from: &[Node]) -> SqlResult<()> {
-    for pg::RangeVar { schemaname, relname, location, .. } in each!(RangeVar, lock.locked_rels) {
-        if !schemaname.is_empty() {
-            let message = "FOR UPDATE must specify unqualified relation names";
-            return Err(error!(SYNTAX_ERROR, "{message}")).at(*location);
-        } else if !from.iter().any(|item| may_be_named(item, relname)) {
-            let place = "in FOR UPDATE clause not found in FROM clause";
-            return Err(error!(UNDEFINED_TABLE, "relation \"{relname}\" {place}")).at(*location);
-        }
-    }
-    Ok(())
-}
-
-/// Unlike a column's qualifier, such a name reaches into a join that has an alias.
-fn may_be_named(item: &Node, name: &str) -> bool {
-    let is_alias =
-        |alias: &Option<pg::Alias>| alias.as_ref().is_some_and(|it| it.aliasname == name);
-    match &item.node {
-        Some(N::RangeVar(it)) => is_alias(&it.alias) || it.alias.is_none() && it.relname == name,
-        Some(N::RangeSubselect(it)) => is_alias(&it.alias),
-        Some(N::JoinExpr(it)) => {
-            let mut sides = it.larg.iter().chain(&it.rarg);
-            is_alias(&it.alias) || sides.any(|side| may_be_named(side, name))
-        }
-        _ => true,
-    }
-}
-
 impl Binder<'_> {
     pub(super) fn select(&mut self, select: &pg::SelectStmt) -> SqlResult<Selection> {
         if self.marks_padding || !self.levels.is_empty() || !self.ctes.is_empty() {
@@ -149,18 +120,8 @@ impl Binder<'_> {
             (!select.window_clause.is_empty(), "WINDOW"),
             (select.limit_option() == LimitOption::WithTies, "FETCH ... WITH TIES"),
         ])?;
-        for lock in each!(LockingClause, select.locking_clause) {
-            check_locked_names(lock, &select.from_clause)?;
-            // Both ask whether another transaction has the row, which nothing here knows.
-            refuse(&[
-                (lock.wait_policy() == LockWaitPolicy::LockWaitSkip, "SKIP LOCKED"),
-                (lock.wait_policy() == LockWaitPolicy::LockWaitError, "NOWAIT"),
-            ])?;
-            self.locks = true;
-            if lock.strength() == pg::LockClauseStrength::LcsForupdate {
-                self.strength = Strength::Exclusive;
-            }
-        }
+        let clauses = lock::clauses(select)?;
+        self.locks |= !clauses.is_empty();
         self.locking += usize::from(!select.locking_clause.is_empty());
         self.with(select.with_clause.as_ref(), |binder| {
             if select.op() != SetOperation::SetopNone {
@@ -170,7 +131,10 @@ impl Binder<'_> {
                 let rows = binder.values(&select.values_lists)?;
                 binder.ordered(rows, select)
             } else {
-                let Named { rel, scope } = binder.relations(None, &select.from_clause)?;
+                let outer = std::mem::replace(&mut binder.lock_clauses, clauses);
+                let from = binder.relations(None, &select.from_clause);
+                binder.lock_clauses = outer;
+                let Named { rel, scope } = from?;
                 Ok(binder.within(scope, Clause::SELECT, |binder| binder.clauses(rel, select))?.0)
             }
         })
@@ -516,6 +480,9 @@ impl Binder<'_> {
         }
         if !distinct_on.is_empty() {
             stage.wrap(|input| Rel::DistinctOn { input: Box::new(input), on: distinct_on });
+        }
+        if !select.locking_clause.is_empty() {
+            lock::lift(&mut stage.rel);
         }
         let offset = self.row_count(select.limit_offset.as_deref(), "OFFSET")?;
         let limit = self.row_count(select.limit_count.as_deref(), "LIMIT")?;

@@ -473,6 +473,7 @@ fn order_of(rel: &Rel) -> Vec<SortKey> {
         Rel::Limit { input, .. } | Rel::Subquery { input, .. } | Rel::DistinctOn { input, .. } => {
             order_of(input)
         }
+        Rel::Lock { input, .. } => order_of(input),
         _ => Vec::new(),
     }
 }

@@ -82,6 +82,7 @@ impl Database {
             Rel::Aggregate { groups, aggregates, .. } => {
                 self.aggregate(input, groups, aggregates, scope)?
             }
+            Rel::Lock { .. } => input,
             Rel::DistinctOn { on, .. } => self
                 .groups(input, on, scope)?
                 .into_iter()

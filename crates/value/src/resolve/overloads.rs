@@ -514,6 +514,29 @@ impl Table<'_> {
         self.add("masklen", &[Inet], Int4, InetOp::PrefixLength);
     }
 
+    fn advisory_functions(&mut self) {
+        use crate::Advisory::{Lock, Unlock, UnlockAll};
+        const NAMES: [[&str; 2]; 5] = [
+            ["pg_advisory_lock", "pg_advisory_lock_shared"],
+            ["pg_advisory_xact_lock", "pg_advisory_xact_lock_shared"],
+            ["pg_try_advisory_lock", "pg_try_advisory_lock_shared"],
+            ["pg_try_advisory_xact_lock", "pg_try_advisory_xact_lock_shared"],
+            ["pg_advisory_unlock", "pg_advisory_unlock_shared"],
+        ];
+        self.add("pg_advisory_unlock_all", &[], Void, AmbientCall::Advisory(UnlockAll));
+        for is_shared in [false, true] {
+            let lock = |for_session, waits| Lock { is_shared, for_session, waits };
+            let (waiting, trying) = (|it| (lock(it, true), Void), |it| (lock(it, false), Bool));
+            let unlock = (Unlock { is_shared }, Bool);
+            let calls = [waiting(true), waiting(false), trying(true), trying(false), unlock];
+            for (names, (call, result)) in NAMES.iter().zip(calls) {
+                let name = names[usize::from(is_shared)];
+                self.add(name, &[Int8], result, AmbientCall::Advisory(call));
+                self.add(name, &[Int4, Int4], result, AmbientCall::Advisory(call));
+            }
+        }
+    }
+
     fn session_functions(&mut self) {
         use AmbientCall::*;
         self.add("random", &[], Float8, Random);
@@ -526,6 +549,7 @@ impl Table<'_> {
         self.add("version", &[], Text, Version);
         self.add("pg_backend_pid", &[], Int4, BackendPid);
         self.add("lastval", &[], Int8, LastVal);
+        self.advisory_functions();
         if let [ty] = self.given()[..] {
             self.add("tributary_shard_of", &[ty], Int4, ShardOf);
             let oid = Recipe::Constant(Value::Int(self.args[0].oid().into()));

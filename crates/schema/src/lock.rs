@@ -1,0 +1,44 @@
+//! What `FOR UPDATE` and its kin ask for.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Rel, TableId};
+
+/// PostgreSQL's modes of row locks. Each keeps out all that those before it do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Strength {
+    KeyShare,
+    Share,
+    NoKeyUpdate,
+    Update,
+}
+
+/// What to do about a row that another has locked. Where two clauses differ, the later here wins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum WhenLocked {
+    Wait,
+    Skip,
+    Fail,
+}
+
+/// One table whose rows a [`Rel::Lock`] locks.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RowLock {
+    pub table: TableId,
+    /// Which of the input's [scans](Rel::scans_mut) reads it.
+    pub scan: usize,
+    /// The input's columns that have its primary key. They are null where an outer join found no row.
+    pub key: Vec<usize>,
+    pub strength: Strength,
+    pub when_locked: WhenLocked,
+}
+
+impl Rel {
+    /// Each [`Rel::Table`] in it, from left to right.
+    pub fn scans_mut(&mut self) -> Vec<&mut Rel> {
+        match self {
+            Rel::Table { .. } => vec![self],
+            _ => self.inputs_mut().into_iter().flat_map(|(input, _)| input.scans_mut()).collect(),
+        }
+    }
+}
