@@ -7,14 +7,15 @@
 //!     tables                             the shards at one epoch, under a transaction's writes
 //! ```
 //!
-//! Only DDL locks a table (`transaction/hold.rs`). A write that depends on what it read carries *guards*, ops that make
-//! the shards refuse it if that has changed. `docs/transactions.md` says what this amounts to.
+//! A transaction [`locks`] the rows that it writes, and DDL whole tables (`transaction/hold.rs`). A lone write first
+//! tries without, and carries *guards*: ops that make the shards refuse it if what it read has changed.
+//! `docs/transactions.md` says what this amounts to.
 
 mod ambient;
 mod backfill;
 mod budget;
-mod convoy;
 mod copy;
+mod cut;
 mod digest;
 mod engine;
 mod exec;
@@ -30,6 +31,7 @@ pub use ambient::{Environment, SessionState};
 pub use copy::{CopyIn, CopyOut, Outlet};
 pub use engine::{Context, Engine, Outcome};
 pub use exec::aggregate;
+pub use locks::{Locks, Patience};
 pub use plan::scans_a_table;
 pub use tables::MemoryTables;
 pub use transaction::{Amended, Isolation, Savepoint, Transaction};

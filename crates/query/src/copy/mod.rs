@@ -331,7 +331,7 @@ async fn insert(
         action,
         params: Vec::new(),
         returning: Vec::new(),
-        locks: None,
+        locks: false,
     };
     let write = PreparedWrite::part_of_copy(mutation, context.catalog)?;
     transaction.write(&write, &[], context).await.map(drop)

@@ -9,6 +9,7 @@ mod aggregate;
 mod apply;
 mod in_order;
 mod join;
+mod lock;
 mod once;
 mod read;
 mod sort;
@@ -29,6 +30,7 @@ use tributary_value::{
 use crate::ambient::World;
 use crate::budget::Budget;
 use crate::copy::Outlet;
+use crate::locks::Locking;
 use crate::plan::{Plan, PlanNode, Planned};
 use crate::scalar::row_size;
 use crate::tables::{Batches, Tables};
@@ -62,6 +64,11 @@ impl<'a> Statement<'a> {
         deadline: Option<Instant>,
     ) -> Self {
         Self { catalog, world, budget, deadline, work: AtomicUsize::new(0) }
+    }
+
+    /// Without it, a statement takes no locks.
+    pub fn locking(&self) -> Option<&'a Locking<'a>> {
+        self.world.locking()
     }
 
     pub async fn query(
@@ -158,7 +165,7 @@ impl<'a> Statement<'a> {
         {
             self.work.store(0, Ordering::Relaxed);
             tokio::task::yield_now().await;
-            if Instant::now() >= deadline {
+            if Instant::now() >= self.locking().map_or(deadline, |it| it.wait.deadline()) {
                 return Err(timed_out());
             }
         }
@@ -181,6 +188,7 @@ fn with_params(expr: &Expr, params: &[Value]) -> SqlResult<Expr> {
 struct Effects {
     on_settings: bool,
     on_sequences: bool,
+    on_locks: bool,
 }
 
 impl Effects {
@@ -191,6 +199,7 @@ impl Effects {
         Self {
             on_settings: calls(SetConfig) && calls(CurrentSetting),
             on_sequences: calls(CurrVal) || calls(LastVal) || calls(SetVal),
+            on_locks: has_any && rel.calls(AmbientCall::is_advisory),
         }
     }
 
@@ -199,7 +208,7 @@ impl Effects {
     }
 
     fn goes_row_by_row(self) -> bool {
-        self.on_settings || self.on_sequences
+        self.on_settings || self.on_sequences || self.on_locks
     }
 }
 
@@ -296,6 +305,7 @@ impl<'a, 'e> Operator<'a, 'e> {
             }
             PlanNode::Shared(shared) => self.shared(shared),
             PlanNode::Once(once) => self.once(once),
+            PlanNode::Lock(lock) => self.lock(lock, probe),
         }
     }
 

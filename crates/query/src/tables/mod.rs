@@ -17,14 +17,14 @@ pub(crate) use frozen::Frozen;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 pub use memory::MemoryTables;
-pub(crate) use overlay::{Edit, Overlaid, Overlay, Reach};
+pub(crate) use overlay::{Edit, Overlaid, Overlay};
 use rustc_hash::FxHashSet;
 pub(crate) use stored::{Later, Stored};
 use tributary_schema::Blob;
 use tributary_schema::{Catalog, Index, SourceId, Table, TableId};
 use tributary_shard::{Expect, KeyRange, Op, Verb};
 use tributary_value::{Expr, Row, SqlError, SqlResult, SqlState, Value, key};
-pub(crate) use witness::{Evidence, Scrutiny, Witness};
+pub(crate) use witness::{Evidence, Witness};
 
 use crate::scalar::{conjoin, is_exactly, may_change, pick};
 use crate::write::Size;

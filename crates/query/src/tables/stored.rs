@@ -37,13 +37,13 @@ pub(crate) struct Stored<'a> {
     pub drifting: bool,
     /// At the same epoch. Scans of its tables read these instead, and so never grow too old either.
     pub frozen: Option<&'a Frozen>,
-    /// If lookups by key may go on at a later epoch, once this one is too old.
+    /// If reads may go on at a later epoch.
     pub later: Option<&'a Later>,
 }
 
-/// The epoch that lookups have moved on to, if any. It is only for an `INSERT` that finds nothing by
-/// searching, and has no snapshot. That looks up duplicates and parents, which PostgreSQL too takes as
-/// they are by then, and has ops that check each. Its session must be raised to this epoch.
+/// The epoch that reads have moved on to, if any: that of a lock, or a newer one than the shards have
+/// forgotten. It is for looking up duplicates, parents and children, which PostgreSQL too takes as they
+/// are by then. The session must be raised to it.
 #[derive(Default)]
 pub(crate) struct Later(AtomicU64);
 
@@ -51,22 +51,30 @@ impl Later {
     pub fn or(&self, first: Epoch) -> Epoch {
         first.max(Epoch(self.0.load(Ordering::Relaxed)))
     }
+
+    pub fn raise(&self, epoch: Epoch) {
+        self.0.fetch_max(epoch.0, Ordering::Relaxed);
+    }
 }
 
 impl Stored<'_> {
+    fn current(&self) -> Epoch {
+        self.later.map_or(self.epoch, |later| later.or(self.epoch))
+    }
+
     async fn lookup_table(
         &self,
         definition: &Arc<Definition>,
         ranges: &[KeyRange],
     ) -> Result<Vec<Window>, ReadError> {
-        let epoch = self.later.map_or(self.epoch, |later| later.or(self.epoch));
+        let epoch = self.current();
         let answer = self.shards.lookup_table(definition, epoch, ranges).await;
         let (Err(ReadError::TooOld), Some(later)) = (&answer, self.later) else { return answer };
         let newest = self.cluster.newest();
         if newest <= epoch || !self.cluster.describes(self.catalog.version, newest) {
             return answer;
         }
-        later.0.fetch_max(newest.0, Ordering::Relaxed);
+        later.raise(newest);
         Box::pin(self.shards.lookup_table(definition, newest, ranges)).await
     }
 }
@@ -157,7 +165,7 @@ impl Tables for Stored<'_> {
             );
         }
         let kept = if selection.is_fit_to_send() { None } else { selection.take_filter() };
-        let state = (self.shards.scan(selection.definition(ORDER), self.epoch), selection, kept);
+        let state = (self.shards.scan(selection.definition(ORDER), self.current()), selection, kept);
         let batches =
             stream::try_unfold(state, move |(mut scan, mut selection, mut kept)| async move {
                 if self.drifting {
@@ -216,7 +224,7 @@ impl Tables for Stored<'_> {
         let pages = async move {
             let source = self.catalog.sources.get(&index.source).ok_or(ReadError::Gone)?;
             let windows = pin!(async {
-                self.shards.lookup(source, self.epoch, ranges, ReadClass::Uncached).await
+                self.shards.lookup(source, self.current(), ranges, ReadClass::Uncached).await
             });
             let windows = exposed(windows).await;
             if matches!(windows, Err(ReadError::Untold)) {

@@ -23,13 +23,6 @@ const MAX_GUARDS: usize = 10_000;
 /// A scan's guard names each row that it saw, and a shard tests every selected row against that.
 const MAX_SCANNED_ROWS: usize = 1_000;
 
-#[derive(Clone, Copy)]
-pub(crate) struct Scrutiny {
-    /// Whether to pin even the columns that were not asked for.
-    pub whole_rows: bool,
-    pub phantoms: bool,
-}
-
 #[derive(Default)]
 pub(crate) struct Evidence {
     guards: Guards,
@@ -62,22 +55,16 @@ impl Evidence {
 
 pub(crate) struct Witness<'a> {
     base: &'a dyn Tables,
-    scrutiny: Scrutiny,
+    /// Whether new rows matter too.
+    phantoms: bool,
     evidence: Mutex<&'a mut Evidence>,
     /// Where pages have ended. A range that starts anywhere else starts where its filter does.
     boundaries: Mutex<BTreeSet<Blob>>,
 }
 
 impl<'a> Witness<'a> {
-    pub fn new(base: &'a dyn Tables, scrutiny: Scrutiny, evidence: &'a mut Evidence) -> Self {
-        Self { base, scrutiny, evidence: Mutex::new(evidence), boundaries: Mutex::default() }
-    }
-
-    fn widened(&self, selection: &Selection) -> Selection {
-        match self.scrutiny.whole_rows {
-            true => Selection { columns: (0..selection.width).collect(), ..selection.clone() },
-            false => selection.with_key(),
-        }
+    pub fn new(base: &'a dyn Tables, phantoms: bool, evidence: &'a mut Evidence) -> Self {
+        Self { base, phantoms, evidence: Mutex::new(evidence), boundaries: Mutex::default() }
     }
 
     fn pin(&self, selection: &Selection, rows: &[Row]) {
@@ -140,13 +127,13 @@ fn follows(table: &Table, order: KeyOrder, place: &[u8]) -> SqlResult<Expr> {
 
 impl Tables for Witness<'_> {
     fn scan(&self, selection: Selection) -> Batches<'_> {
-        let selection = self.widened(&selection);
+        let selection = selection.with_key();
         let state = (self.base.scan(selection.clone()), selection, Vec::new());
         // A scan that is abandoned needs only its pins: its rows could have come first anyway.
         let batches =
             stream::try_unfold(state, move |(mut scan, selection, mut seen)| async move {
                 let Some(rows) = scan.try_next().await? else {
-                    if self.scrutiny.phantoms {
+                    if self.phantoms {
                         self.exclude_others(&selection, &seen);
                     }
                     return Ok(None);
@@ -167,11 +154,11 @@ impl Tables for Witness<'_> {
         ranges: &'a [KeyRange],
     ) -> Pages<'a> {
         async move {
-            let selection = self.widened(selection);
+            let selection = selection.with_key();
             let pages = self.base.lookup(&selection, order, ranges).await?;
             for (range, page) in ranges.iter().zip(&pages) {
                 self.pin(&selection, &page.rows);
-                if self.scrutiny.phantoms {
+                if self.phantoms {
                     self.count((&selection, order), range, page)?;
                 }
             }
@@ -182,7 +169,7 @@ impl Tables for Witness<'_> {
 
     /// An index lags its table, so a commit could not check it. Its check is a scan in any case.
     fn has_index(&self, source: SourceId) -> bool {
-        !self.scrutiny.phantoms && self.base.has_index(source)
+        !self.phantoms && self.base.has_index(source)
     }
 
     fn search<'a>(

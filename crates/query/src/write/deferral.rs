@@ -1,6 +1,6 @@
 //! The checks of foreign keys that a transaction has put off, and what `SET CONSTRAINTS` has said.
 //!
-//! They are edits like any other, so a savepoint takes them back and a repeat makes them again. Keys go
+//! They are edits like any other, so a savepoint takes them back. Keys go
 //! by name, since a migration may alter or drop one while its checks wait.
 
 use std::collections::BTreeMap;

@@ -80,7 +80,7 @@ impl RowWrite {
             |term: &Expr| key.clone().any(|(c, v)| fixed_value(*c, term).as_ref() == Some(v));
         let filter = conjoin(self.filter.iter().flat_map(conjuncts).filter(|term| !is_key(term)));
         let is_cheap = !filter.as_ref().is_some_and(Expr::may_be_costly);
-        (possible && is_cheap && self.linked.is_empty() && self.answers_late())
+        (possible && is_cheap && !self.locks && self.linked.is_empty() && self.answers_late())
             .then_some(Direct { filter })
     }
 

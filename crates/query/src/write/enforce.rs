@@ -3,66 +3,72 @@
 //! Children and parents meet at the parent's [anchor](super::link). A write that gives a child a reference
 //! has an op there, which fails unless the parent exists, and which its shard remembers. A write that takes
 //! a reference from a parent searches for the children at its epoch, and has an op there too, which fails if
-//! anyone has referred to the parent since. So whichever comes second fails, and is drafted again.
+//! anyone has referred to the parent since. So whichever comes second fails, and is drafted again under locks.
+//! In a transaction the two wait for each other instead, since the child locks its parent `FOR KEY SHARE`.
 //! Children never conflict with each other, nor with changes of the parent's other columns.
 //!
-//! As in PostgreSQL, this follows the whole statement, and what an action causes waits for its turn.
+//! As in PostgreSQL, this follows the whole statement, and what an action causes waits for the next round.
+//! [`react`](super::react) has the parents' side.
 //!
 //! Invariant: in any state in which a transaction's ops succeed, they leave no new orphan.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tributary_schema::{Reaction, Table, TableId};
-use tributary_value::{Expr, Row, SqlResult, Value, key};
+use tributary_schema::{Strength, Table, TableId};
+use tributary_value::{Row, SqlResult, Value, key};
 
 use super::deferral::{Deferral, Deferrals, Duty, KeyName, Schedule};
-use super::draft::{Assignments, Assurance, Draft, act_on};
+use super::draft::{Assurance, Draft};
 use super::link::Link;
+use super::react::Event;
 use super::{Size, Target};
 use crate::exec::{Statement, fetch};
+use crate::locks::Locking;
 use crate::scalar::{pick, row_size};
-use crate::tables::{Edit, Overlaid, Overlay, Tables, encoded_key};
+use crate::tables::{Edit, Overlaid, Overlay, encoded_key};
+
+/// Rows, each with another version of it.
+pub(super) type Versions = Vec<(Row, Option<Row>)>;
 
 /// What one statement, or one action, did to rows of a table that has foreign keys.
 #[derive(Default)]
 pub(crate) struct Changes {
     /// The rows that it updated or deleted, each with what it became.
-    pub parents: Vec<(Row, Option<Row>)>,
+    pub parents: Versions,
     /// The rows that it wrote, each with what it was if it has kept its primary key. One that has moved
     /// counts as new, since a search for children may have missed it under both keys.
-    pub children: Vec<(Row, Option<Row>)>,
+    pub children: Versions,
 }
-
-/// The references that parents have given up, by their encodings, each with what its parent became.
-type Vacated<'c> = BTreeMap<Vec<u8>, (Row, Option<&'c Row>)>;
 
 /// The tables as a transaction has them, for reading twice over.
 #[derive(Clone, Copy)]
 pub(crate) struct Views<'a> {
     /// For the statement's own reads, of which the isolation level may keep evidence.
     pub witnessed: &'a Overlaid<'a>,
-    /// For those of foreign keys, which have ops that check them at every level.
+    /// For those of foreign keys, which have locks or ops that check them at every level. Under
+    /// `READ COMMITTED` it shows the last writes of all that has been locked.
     pub plain: &'a Overlaid<'a>,
 }
 
 pub(crate) struct Enforcer<'a> {
-    statement: &'a Statement<'a>,
-    views: Views<'a>,
-    assurance: Assurance,
+    pub(super) statement: &'a Statement<'a>,
+    pub(super) views: Views<'a>,
+    pub(super) assurance: Assurance,
     timings: Deferrals,
     /// Whether the statement is only a part of one, so that a child's parent may be yet to come.
     is_partial: bool,
-    draft: Draft,
+    pub(super) draft: Draft,
     /// The edits of `draft`.
-    own: Overlay,
+    pub(super) own: Overlay,
     size: Size,
-    queue: VecDeque<(Arc<Target>, Changes)>,
+    /// The children that have been written, and that the next round is to check.
+    queue: Vec<(Arc<Target>, Versions)>,
     /// What is checked once all actions are done: the children that one of those may yet repair, and
     /// the deferred duties of a statement that is a transaction of its own.
     last: Vec<(KeyName, Duty)>,
     /// For [`Draft::searched_parents`], each once however many keys refer to it.
-    searched: BTreeMap<(TableId, Vec<u8>), (Arc<Table>, Row)>,
+    pub(super) searched: BTreeMap<(TableId, Vec<u8>), (Arc<Table>, Row)>,
 }
 
 impl<'a> Enforcer<'a> {
@@ -92,13 +98,17 @@ impl<'a> Enforcer<'a> {
         is_partial: bool,
     ) -> SqlResult<Draft> {
         self.is_partial = is_partial;
-        self.absorb(target, draft)?;
-        while let Some((target, changes)) = self.queue.pop_front() {
-            for link in &target.children {
-                self.react(link, &changes.parents).await?;
-            }
-            for link in &target.parents {
-                self.admit(link, &changes.children).await?;
+        let changed = self.absorb(target.clone(), draft)?.into_iter();
+        let mut events = Vec::from_iter(changed.map(|(old, new)| Event { target: target.clone(), old, new }));
+        // PostgreSQL takes rows as they lie in its heap, which is most often in this order.
+        events.sort_by_cached_key(|event| encoded_key(&target.table, &event.old));
+        while !self.queue.is_empty() {
+            let written = std::mem::take(&mut self.queue);
+            events = Box::pin(self.react(events)).await?;
+            for (target, children) in written {
+                for link in &target.parents {
+                    self.admit(link, &children).await?;
+                }
             }
         }
         for (name, duty) in std::mem::take(&mut self.last) {
@@ -131,34 +141,32 @@ impl<'a> Enforcer<'a> {
         Ok(self.finish())
     }
 
-    /// The guards on the rows of earlier statements say how this one found them, so they go first.
     fn finish(mut self) -> Draft {
-        let guards = self.views.plain.take_guards();
-        self.draft.counted.iter_mut().for_each(|at| *at += guards.len());
-        self.draft.ops.splice(..0, guards);
         self.draft.searched_parents = self.searched.into_values().collect();
         self.draft
     }
 
-    fn absorb(&mut self, target: Arc<Target>, mut draft: Draft) -> SqlResult<()> {
+    /// Returns the rows that `draft` has updated or deleted, each with what it became.
+    pub(super) fn absorb(&mut self, target: Arc<Target>, mut draft: Draft) -> SqlResult<Versions> {
         self.size = self.size.plus(draft.size())?;
         self.own.apply(&draft.edits);
-        self.queue.push_back((target, std::mem::take(&mut draft.changes)));
+        let Changes { parents, children } = std::mem::take(&mut draft.changes);
+        self.queue.push((target, children));
         self.draft.append(draft);
-        Ok(())
+        Ok(parents)
     }
 
-    /// The tables as the statement has left them so far. Its guards are to be added to the draft.
-    fn tables(&self) -> Overlaid<'_> {
+    /// The tables as the statement has left them so far.
+    pub(super) fn tables(&self) -> Overlaid<'_> {
         Overlaid::new(self.views.plain, &self.own)
     }
 
-    fn is_deferred(&self, link: &Link) -> bool {
+    pub(super) fn is_deferred(&self, link: &Link) -> bool {
         self.timings.is_deferred(&link.key_name(), link.rules.timing)
     }
 
     /// Has this statement check `duty`, or leaves it for `later`.
-    async fn require(&mut self, link: &Link, duty: Duty, later: bool) -> SqlResult<()> {
+    pub(super) async fn require(&mut self, link: &Link, duty: Duty, later: bool) -> SqlResult<()> {
         let (Duty::Parents(rows) | Duty::NoChildren(rows)) = &duty;
         if rows.is_empty() {
             return Ok(());
@@ -209,14 +217,14 @@ impl<'a> Enforcer<'a> {
             columns.zip(brief).for_each(|(column, value)| row[*column] = value.clone());
             row
         };
-        // What this finds needs no guards: the op that refers to a parent checks it again.
-        let unguarded = self.views.plain.twin();
         for briefs in briefs.chunks(ROWS) {
             let children: Vec<Row> = briefs.iter().map(whole).collect();
-            let tables = Overlaid::new(&unguarded, &self.own);
+            if let Some(locking) = self.statement.locking() {
+                Box::pin(self.lock_parents(locking, link, &children)).await?;
+            }
+            let tables = self.tables();
             let refer = |it: &Row| _ = referred.insert(key::encode(it), link.refer(it));
             let orphans = link.orphans_among(&children, &tables, refer).await?;
-            drop(tables);
             self.check_gone(link, orphans.into_iter().map(|at| &children[at]).collect()).await?;
             self.statement.pace(briefs.len()).await?;
         }
@@ -224,8 +232,38 @@ impl<'a> Enforcer<'a> {
         Ok(())
     }
 
+    /// Locks the parents of `children` `FOR KEY SHARE`. Like anyone else, it locks a row before its claim.
+    async fn lock_parents(
+        &self,
+        locking: &Locking<'_>,
+        link: &Link,
+        children: &[Row],
+    ) -> SqlResult<()> {
+        let references = children.iter().filter_map(|child| link.reference_of(child).ok()?);
+        let anchors: BTreeSet<_> = references.map(|it| key::encode(&link.anchor_key(&it))).collect();
+        let (anchors, mut parents) = (Vec::from_iter(anchors), Vec::new());
+        // A claim may pass to another row while the first is waited for.
+        while link.anchors.id != link.parent.id {
+            let claims = fetch(&self.tables(), &link.anchors, &anchors).await?;
+            let claimant = |claim: Row| key::encode(&claim[link.anchors.key.len()..]);
+            let now: Vec<_> = claims.into_iter().flatten().map(claimant).collect();
+            if now == parents {
+                break;
+            }
+            parents = now;
+            locking.lock_in(&link.parent, &parents, Strength::KeyShare).await?;
+        }
+        locking.lock_in(&link.anchors, &anchors, Strength::KeyShare).await?;
+        if !locking.follows_changes() {
+            let found = fetch(&self.tables(), &link.anchors, &anchors).await?;
+            let since = (Strength::KeyShare, locking.found_at);
+            locking.changes_to(&link.anchors, &Vec::from_iter(found.into_iter().flatten()), since).await?;
+        }
+        Ok(())
+    }
+
     /// Fails unless these would-be orphans have since been deleted, or been given other references.
-    async fn check_gone(&mut self, link: &Link, orphans: Vec<&Row>) -> SqlResult<()> {
+    async fn check_gone(&self, link: &Link, orphans: Vec<&Row>) -> SqlResult<()> {
         let keys: Vec<_> = orphans.iter().map(|row| encoded_key(&link.child, row)).collect();
         let (tables, values) = (self.tables(), |row: &Row| key::encode(&pick(row, &link.columns)));
         for (orphan, now) in orphans.into_iter().zip(fetch(&tables, &link.child, &keys).await?) {
@@ -237,131 +275,7 @@ impl<'a> Enforcer<'a> {
                 return Err(link.orphaned(orphan));
             }
         }
-        let guards = tables.take_guards();
-        self.draft.ops.extend(guards);
         Ok(())
     }
 
-    /// For the rows that may have ceased to be what children refer to.
-    async fn react(&mut self, link: &Link, changed: &[(Row, Option<Row>)]) -> SqlResult<()> {
-        let (mut deleted, mut updated) = (Vacated::new(), Vacated::new());
-        for (old, new) in changed {
-            let reference = pick(old, &link.referenced);
-            let encoded = key::encode(&reference);
-            // As in PostgreSQL, `1.0` to `1.00` is a change. It leaves no orphan, so only an action cares.
-            let is_kept = |new: &Row| match link.rules.on_update {
-                Reaction::NoAction => key::encode(&pick(new, &link.referenced)) == encoded,
-                _ => pick(new, &link.referenced) == reference,
-            };
-            if !reference.iter().any(Value::is_null) && !new.as_ref().is_some_and(is_kept) {
-                let vacated = if new.is_some() { &mut updated } else { &mut deleted };
-                vacated.insert(encoded, (reference, new.as_ref()));
-            }
-        }
-        for (vacated, reaction) in
-            [(deleted, link.rules.on_delete), (updated, link.rules.on_update)]
-        {
-            let references: Vec<Row> = vacated.values().map(|it| it.0.clone()).collect();
-            match reaction {
-                _ if references.is_empty() => {}
-                Reaction::NoAction => {
-                    self.require(link, Duty::NoChildren(references), self.is_deferred(link)).await?
-                }
-                Reaction::Restrict => {
-                    self.check_childless(link, references.iter().collect()).await?
-                }
-                Reaction::Cascade | Reaction::SetNull => self.act(link, &vacated, reaction).await?,
-                Reaction::SetDefault => {
-                    self.act(link, &vacated, reaction).await?;
-                    // The default may be the very reference that has gone.
-                    self.check_replaced(link, &references).await?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Fails if one of `references` has a child, and no other parent has taken it over.
-    async fn check_replaced(&mut self, link: &Link, references: &[Row]) -> SqlResult<()> {
-        let distinct: BTreeMap<_, _> = references.iter().map(|it| (key::encode(it), it)).collect();
-        let references: Vec<&Row> = distinct.into_values().collect();
-        let unguarded = self.views.plain.twin();
-        let exist = link.have_parents(&references, &Overlaid::new(&unguarded, &self.own)).await?;
-        let mut lost = Vec::new();
-        for (reference, exists) in references.into_iter().zip(exist) {
-            if exists { self.draft.ops.push(link.refer(reference)) } else { lost.push(reference) }
-        }
-        self.check_childless(link, lost).await
-    }
-
-    async fn check_childless(&mut self, link: &Link, references: Vec<&Row>) -> SqlResult<()> {
-        let Some(child) = self.children(link, &references, Some(1)).await?.pop() else {
-            return Ok(());
-        };
-        // The error tells the client something, of which its level may want evidence.
-        fetch(self.views.witnessed, &link.child, &[encoded_key(&link.child, &child)]).await?;
-        Err(link.still_referenced(&link.reference_of(&child)?.unwrap_or_default()))
-    }
-
-    /// Searches for the children that have `references`, and has the write fail if there are new ones.
-    async fn children(
-        &mut self,
-        link: &Link,
-        references: &[&Row],
-        limit: Option<i64>,
-    ) -> SqlResult<Vec<Row>> {
-        if references.is_empty() {
-            return Ok(Vec::new());
-        }
-        let (tables, rel) = (self.tables(), link.children(references, limit));
-        let rows = self.statement.query(&rel, &[], &tables as &dyn Tables).await?;
-        Size::check(rows.len())?;
-        let guards = tables.take_guards();
-        self.draft.ops.extend(guards);
-        for key in references.iter().map(|reference| link.anchor_key(reference)) {
-            let anchor = (link.anchors.id, key::encode(&key));
-            self.searched.entry(anchor).or_insert_with(|| (link.anchors.clone(), key));
-        }
-        Ok(rows)
-    }
-
-    async fn act(&mut self, link: &Link, vacated: &Vacated<'_>, how: Reaction) -> SqlResult<()> {
-        let references: Vec<&Row> = vacated.values().map(|(reference, _)| reference).collect();
-        let is_update = vacated.values().any(|(_, successor)| successor.is_some());
-        // As in PostgreSQL, this fails whether there are children or not.
-        let given = match how {
-            Reaction::Cascade | Reaction::SetNull if is_update => &link.columns[..],
-            Reaction::SetNull => &link.rules.set_on_delete,
-            _ => &[],
-        };
-        given.iter().try_for_each(|it| self.statement.catalog.check_writable(&link.child, *it))?;
-        let mut rows = Vec::new();
-        for child in self.children(link, &references, None).await? {
-            let reference = key::encode(&link.reference_of(&child)?.unwrap_or_default());
-            let (_, parent) = vacated.get(&reference).expect("the child was found by it");
-            rows.push((child, assignments(link, how, *parent)?));
-        }
-        if rows.is_empty() {
-            return Ok(());
-        }
-        let target = Arc::new(Target::new(link.child.id, self.statement.catalog)?);
-        let tables = self.tables();
-        let draft =
-            act_on(&target, (rows, &link.columns), self.statement, &tables, self.assurance).await?;
-        drop(tables);
-        self.absorb(target, draft)
-    }
-}
-
-/// What an action does to a child of a parent whose `successor` is this.
-fn assignments(link: &Link, how: Reaction, successor: Option<&Row>) -> SqlResult<Assignments> {
-    let columns = if successor.is_some() { &link.columns } else { &link.rules.set_on_delete };
-    let value = |column: usize| {
-        let default = link.child.columns[column].default.clone();
-        default.filter(|_| how == Reaction::SetDefault).unwrap_or(Expr::NULL)
-    };
-    match how {
-        Reaction::Cascade => successor.map(|parent| link.follow(parent)).transpose(),
-        _ => Ok(Some(columns.iter().map(|column| (*column, value(*column))).collect())),
-    }
 }

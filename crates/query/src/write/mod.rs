@@ -4,12 +4,16 @@
 //! and any whose answer is needed before it commits, is [`draft`]ed against one state of the tables.
 //! So is one that a foreign key has a say in, which [`enforce`] then adds to.
 
+mod change;
 mod deferral;
 mod direct;
 mod draft;
 mod enforce;
+mod insert;
 mod link;
+mod react;
 mod revise;
+mod writer;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -22,7 +26,7 @@ pub(crate) use enforce::{Enforcer, Views};
 pub(crate) use link::Link;
 pub(crate) use revise::Revisions;
 use tributary_schema::{
-    Action, Catalog, Mutation, OnConflict, Rel, SourceId, Strength, Table, TableId, Unique, Upsert,
+    Action, Catalog, Mutation, OnConflict, Rel, SourceId, Table, TableId, Unique, Upsert,
 };
 use tributary_shard::{Expect, OnDuplicate, Op, Reply, Verb};
 use tributary_value::{
@@ -71,7 +75,8 @@ struct RowWrite {
     /// If that filter names one row: its primary key.
     key: Option<Vec<Expr>>,
     direct: Option<direct::Direct>,
-    locks: Option<Strength>,
+    /// Whether it has a `FOR UPDATE`, or calls for an advisory lock.
+    locks: bool,
     sets_config: bool,
     /// The tables that foreign keys may make it read or write. Empty if none has a say in it.
     linked: BTreeSet<TableId>,
@@ -132,13 +137,9 @@ impl Size {
         self.bytes + self.expected + self.ops * size_of::<Op>()
     }
 
-    pub fn is_small(self) -> bool {
-        self.ops <= 64 && self.bytes <= 16 << 10
-    }
-
     /// A transaction keeps a statement even if it has no ops.
-    pub fn with_statement(self, bytes: usize) -> Size {
-        Size { ops: self.ops.max(1), bytes: self.bytes + bytes, ..self }
+    pub fn with_statement(self) -> Size {
+        Size { ops: self.ops.max(1), ..self }
     }
 
     pub fn of(ops: &[Op]) -> Size {
@@ -391,18 +392,15 @@ impl PreparedWrite {
         searches.then_some(write.target.table.id)
     }
 
-    /// If it reads rows `FOR UPDATE` or `FOR SHARE`. Every row that it reads then counts so.
-    pub(crate) fn locks_what_it_reads(&self) -> Option<Strength> {
-        let Kind::Rows(write) = &self.0 else { return None };
-        write.locks.filter(|_| !self.is_self_contained())
+    /// Whether it has to lock rows even if it is alone: it says so, or its answer has to be worked out
+    /// before it commits.
+    pub(crate) fn needs_locks(&self) -> bool {
+        matches!(&self.0, Kind::Rows(it) if it.direct.is_none() && (it.locks || !it.answers_late()))
     }
 
-    /// Whether its answer can be worked out after it has committed, without the risk of an error.
-    pub(crate) fn answers_late(&self) -> bool {
-        match &self.0 {
-            Kind::Rows(write) => write.answers_late(),
-            Kind::Truncate(_) => true,
-        }
+    /// Whether it updates or deletes a row that it names by its key.
+    pub(crate) fn names_its_row(&self) -> bool {
+        matches!(&self.0, Kind::Rows(write) if write.key.is_some())
     }
 
     /// Its answer, from the replies to the ops that write the rows that it counts.
@@ -436,8 +434,9 @@ impl RowWrite {
             target.table.key.iter().map(value).collect()
         });
         let sets_config = mutation.calls(|call| call == AmbientCall::SetConfig);
+        let locks = mutation.locks || mutation.calls(AmbientCall::is_advisory);
         let returning = mutation.returning.into_iter().map(|(_, expr)| expr).collect();
-        let Mutation { action, locks, .. } = mutation;
+        let action = mutation.action;
         let linked = target.tables_linked(&action, catalog);
         let (direct, is_partial) = (None, false);
         let mut write = RowWrite {
@@ -466,7 +465,7 @@ impl RowWrite {
             filter: None,
             key: None,
             direct: None,
-            locks: None,
+            locks: false,
             sets_config: false,
             linked: [table].into(),
             is_partial: false,
@@ -488,6 +487,11 @@ impl RowWrite {
         are_safe
             && added <= MOST_ADDED_BYTES
             && shown.chunk_by(|a, b| a == b).all(|copies| copies.len() <= 2)
+    }
+
+    fn on_conflict(&self) -> Option<&OnConflict> {
+        let Action::Insert { on_conflict, .. } = &self.action else { return None };
+        on_conflict.as_ref()
     }
 
     /// The key of the only row that it can affect, if there is one and it has no null.

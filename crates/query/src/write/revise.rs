@@ -20,8 +20,8 @@ use crate::tables::Overlay;
 pub(crate) struct Revisions {
     /// Each table as it was when the transaction first drafted an op for it.
     tables: BTreeMap<TableId, Arc<Table>>,
-    /// The version of the catalog of its first statement that could be drafted again.
-    pub first_version: Option<u64>,
+    /// Those in which it has selected rows with a lock. DDL does not wait for such a lock.
+    locked: BTreeMap<TableId, u32>,
 }
 
 impl Revisions {
@@ -29,10 +29,17 @@ impl Revisions {
         self.tables.entry(table.id).or_insert_with(|| table.clone());
     }
 
+    pub fn note_locked(&mut self, table: &Table) {
+        self.locked.entry(table.id).or_insert(table.revision);
+    }
+
+    pub fn tables_locked(&self) -> impl Iterator<Item = TableId> {
+        self.locked.keys().copied()
+    }
+
     /// Fails if others have changed a table so that the rows in `overlay` cannot be carried over.
     /// A statement would miss those: they lack a new `UNIQUE`'s claims, or were left behind by a copy.
-    pub fn check_overlay(&mut self, overlay: &Overlay, catalog: &Catalog) -> SqlResult<()> {
-        self.first_version.get_or_insert(catalog.version);
+    pub fn check_overlay(&self, overlay: &Overlay, catalog: &Catalog) -> SqlResult<()> {
         // A held table was checked when it came to be held. The rest is the transaction's own doing.
         let is_left_behind = |old: &Arc<Table>| {
             overlay.held(old.id).is_none()
@@ -55,7 +62,9 @@ impl Revisions {
             let detail = "A table or a unique index that the transaction used has been dropped.";
             return Err(serialization_failure().with_detail(detail));
         }
-        if ops.iter().any(|op| catalog.is_rewritten_since(op.table, op.revision)) {
+        let written = ops.iter().map(|op| (op.table, op.revision));
+        let mut used = written.chain(self.locked.iter().map(|(table, revision)| (*table, *revision)));
+        if used.any(|(table, revision)| catalog.is_rewritten_since(table, revision)) {
             let detail = "A table that the transaction used has been altered or locked.";
             return Err(serialization_failure().with_detail(detail));
         }

@@ -1,0 +1,160 @@
+//! `FOR UPDATE` and its kin: locks rows as they are taken, so that a `LIMIT` above spares the rest.
+//!
+//! Invariant: each row that comes out was made of stored rows that are locked, as they are now.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use rustc_hash::FxHashSet;
+use tributary_schema::{Rel, RowLock, Table, WhenLocked};
+use tributary_value::{Expr, Row, SqlResult, Value, key};
+
+use super::{Cursor, Operator, batches};
+use crate::locks::{Changed, Locking};
+use crate::plan::Lock;
+use crate::scalar::{is_value, pick, values_of};
+use crate::tables::{Batches, table_of};
+
+/// How many more rows than it needs `SKIP LOCKED` offers the shards at once.
+const SPARE_ROWS: usize = 16;
+
+impl<'a> Operator<'a, '_> {
+    pub(super) fn lock(self, plan: &'a Lock, probe: &[Row]) -> Batches<'a> {
+        let input = self.run(&plan.input, probe);
+        let Some(locking) = self.statement().locking() else { return input };
+        let (waiting, remade) = Default::default();
+        batches(Locked { operator: self, plan, locking, input, waiting, given: 0, remade })
+    }
+}
+
+struct Locked<'a, 'e> {
+    operator: Operator<'a, 'e>,
+    plan: &'a Lock,
+    locking: &'e Locking<'e>,
+    input: Batches<'a>,
+    waiting: VecDeque<Row>,
+    given: usize,
+    /// The keys for which it has made all rows again. A join may have several with the same.
+    remade: FxHashSet<Vec<Option<Vec<u8>>>>,
+}
+
+/// `None` where an outer join found no row.
+fn key_of(lock: &RowLock, row: &[Value]) -> Option<Vec<u8>> {
+    let key = pick(row, &lock.key);
+    (!key.iter().any(Value::is_null)).then(|| key::encode(&key))
+}
+
+impl Cursor for Locked<'_, '_> {
+    async fn next(&mut self) -> SqlResult<Option<Vec<Row>>> {
+        if self.waiting.is_empty() {
+            let Some(rows) = self.input.try_next().await? else { return Ok(None) };
+            self.waiting = rows.into();
+        }
+        let mark = self.locking.mark();
+        let rows = self.take().await?;
+        let mut changes = Vec::new();
+        for lock in &self.plan.locks {
+            let keys: Vec<_> = rows.iter().filter_map(|row| key_of(lock, row)).collect();
+            changes.push(self.locking.changes_at(self.table(lock)?, &keys, lock.strength).await?);
+        }
+        let (mut kept, mut has_lost_any) = (Vec::new(), false);
+        for row in rows {
+            let before = kept.len();
+            self.renew(row, &changes, &mut kept).await?;
+            has_lost_any |= kept.len() == before;
+        }
+        for (lock, changed) in self.plan.locks.iter().zip(changes).filter(|_| has_lost_any) {
+            // A row that is skipped for having moved might as well still be locked.
+            if lock.when_locked != WhenLocked::Skip {
+                self.locking.check_not_moved(self.table(lock)?, changed.keys()).await?;
+            }
+            let gone = changed.into_iter().filter(|(_, row)| row.is_none());
+            self.locking.release(mark, gone.map(|(key, _)| (lock.table, key))).await;
+        }
+        self.given += kept.len();
+        Ok(Some(kept))
+    }
+}
+
+impl<'e> Locked<'_, 'e> {
+    fn table(&self, lock: &RowLock) -> SqlResult<&'e Arc<Table>> {
+        table_of(self.operator.statement().catalog, lock.table)
+    }
+
+    /// Locks as many of the waiting rows as are still wanted, and returns those.
+    async fn take(&mut self) -> SqlResult<Vec<Row>> {
+        let wanted = self.plan.rows.map_or(usize::MAX, |it| it.saturating_sub(self.given).max(1));
+        let offered = wanted.saturating_add(SPARE_ROWS).min(self.waiting.len());
+        let mut rows: Vec<Row> = self.waiting.drain(..offered).collect();
+        for lock in &self.plan.locks {
+            let taken = self.lock_first(lock, &rows, wanted).await?;
+            let tried = taken.last().filter(|_| taken.len() == wanted).map_or(rows.len(), |it| it + 1);
+            rows.drain(tried..).rev().for_each(|row| self.waiting.push_front(row));
+            rows = taken.into_iter().map(|at| std::mem::take(&mut rows[at])).collect();
+        }
+        Ok(rows)
+    }
+
+    /// The positions of the first `most` of `rows` that `lock` lets through.
+    async fn lock_first(&self, lock: &RowLock, rows: &[Row], most: usize) -> SqlResult<Vec<usize>> {
+        let (mut passed, mut places, mut keys) = (Vec::new(), Vec::new(), Vec::new());
+        for (at, row) in rows.iter().enumerate() {
+            match key_of(lock, row) {
+                Some(key) => {
+ places.push(at);
+ keys.push(key);
+}
+                None => passed.push(at),
+            }
+        }
+        let (table, how) = (self.table(lock)?, (lock.strength, lock.when_locked));
+        let taken = self.locking.select(table, &keys, how, most).await?;
+        passed.extend(taken.into_iter().map(|nth| places[nth]));
+        passed.sort_unstable();
+        passed.truncate(most);
+        Ok(passed)
+    }
+
+    /// Adds `row` to `kept`, or else what has become of it. As in PostgreSQL, only the locked tables are
+    /// read anew.
+    async fn renew(&mut self, row: Row, changes: &[Changed], kept: &mut Vec<Row>) -> SqlResult<()> {
+        let Lock { locks, source, .. } = self.plan;
+        let keys: Vec<_> = locks.iter().map(|lock| key_of(lock, &row)).collect();
+        let versions = keys.iter().zip(changes).map(|(key, changed)| changed.get(key.as_ref()?));
+        let versions: Vec<Option<&Option<Row>>> = versions.collect();
+        if versions.iter().all(Option::is_none) {
+            kept.push(row);
+            return Ok(());
+        } else if versions.contains(&Some(&None)) || !self.remade.insert(keys) {
+            return Ok(());
+        }
+        let mut input = self.without_outer_rows(source)?;
+        let mut scans = input.scans_mut();
+        for (lock, version) in locks.iter().zip(versions) {
+            if let Some(Some(version)) = version {
+                *scans[lock.scan] = values_of([version], scans[lock.scan].width());
+            }
+        }
+        let same = locks.iter().flat_map(|lock| &lock.key).map(|at| is_value(*at, &row[*at]));
+        let rel = Rel::Filter { input: Box::new(input), condition: Expr::all(same) };
+        let rows = self.operator.statement().query(&rel, &[], self.operator.execution.tables);
+        kept.extend(Box::pin(rows).await?);
+        Ok(())
+    }
+
+    fn without_outer_rows(&self, rel: &Rel) -> SqlResult<Rel> {
+        let (mut rel, mut outcome) = (rel.clone(), Ok(()));
+        rel.each_expression_mut(0, &mut |expr, level| {
+            expr.visit_mut(&mut |node| {
+                if let Expr::Outer { depth, column } = *node
+                    && let (Some(depth), Ok(())) = (depth.checked_sub(level), &outcome)
+                {
+                    let value = self.operator.eval(&Expr::Outer { depth, column }, &[]);
+                    outcome = value.map(|value| *node = Expr::Const(value));
+                }
+            });
+        });
+        outcome.map(|()| rel)
+    }
+}

@@ -1,0 +1,73 @@
+//! Row locks and advisory locks, as PostgreSQL takes them. The shards' leaders keep them.
+//!
+//! A statement finds its rows at one epoch, locks them, and then reads them again at the epoch that
+//! came with the locks, which shows all that their earlier holders wrote. [`Locking`] does that for one
+//! statement, and [`Locks`] are what its session holds.
+//!
+//! Invariant: a transaction writes only rows that it has locked, and has read since. Its commit is
+//! refused if it has lost a lock.
+
+mod advisory;
+mod statement;
+mod wait;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+pub(crate) use statement::{Changed, Locking};
+use tributary_shard::{LockMark, Locker, Released, Shards};
+pub use wait::Patience;
+pub(crate) use wait::Wait;
+
+/// The locks of one session. Clones are the same, and the last releases them all.
+#[derive(Clone)]
+pub struct Locks {
+    pub(crate) locker: Locker,
+    /// The releases that their leaders may not have heard of.
+    unheard: Arc<Mutex<Vec<Released>>>,
+}
+
+impl std::fmt::Debug for Locks {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("Locks")
+    }
+}
+
+impl Locks {
+    pub(crate) fn new(shards: &Shards) -> Self {
+        Self { locker: shards.locker(), unheard: Arc::default() }
+    }
+
+    /// Gives up those that its transaction has taken since `mark`, or else all.
+    pub(crate) fn release(&self, mark: Option<LockMark>) {
+        let held = self.locker.holds_any();
+        let released = mark.map_or_else(|| self.locker.release(), |it| self.locker.release_to(it));
+        if held {
+            self.unheard.lock().push(released);
+        }
+    }
+
+    /// `pg_advisory_unlock_all`.
+    pub async fn unlock_all(&self) {
+        self.locker.unlock_all_for_session().await;
+    }
+
+    /// Waits until others can take what it has released. A client must not be answered before that,
+    /// or another that it then tells could still be refused by `NOWAIT`.
+    pub async fn flush(&self) {
+        let unheard = std::mem::take(&mut *self.unheard.lock());
+        for released in unheard {
+            released.await;
+        }
+    }
+
+    /// Whether another may have one of its advisory locks. Only ending the session can tell its client.
+    pub fn has_lost_advisory(&self) -> bool {
+        self.locker.has_lost_advisory()
+    }
+
+    /// Ends when that comes to be so.
+    pub async fn advisory_lost(&self) {
+        self.locker.advisory_lost().await
+    }
+}

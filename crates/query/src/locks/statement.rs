@@ -1,0 +1,396 @@
+//! The locks that one statement takes, and what others did to its rows before it had them.
+//!
+//! Invariant: [`Locking::latest`] shows the last write of every row that the statement has locked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use tributary_epoch::Epoch;
+use tributary_schema::{Catalog, Strength, Table, TableId, WhenLocked};
+use tributary_shard::{LockError, LockMark, LockName, Mode, Op, ReadError, Want, duplicate};
+use tributary_value::{Row, SqlError, SqlResult, SqlState, Value, key};
+
+use super::{Locks, Wait};
+use crate::cut::Cut;
+use crate::engine::serialization_failure;
+use crate::exec::fetch;
+use crate::scalar::pick;
+use crate::tables::{Later, Overlaid, Overlay, Stored, encoded_key, table_of};
+use crate::{Context, Engine, Environment, Isolation};
+
+/// The rows that others have changed, as they are now, by their encoded keys.
+pub(crate) type Changed = BTreeMap<Vec<u8>, Option<Row>>;
+
+pub(crate) struct Locking<'a> {
+    engine: &'a Engine,
+    catalog: &'a Catalog,
+    pub(super) environment: &'a dyn Environment,
+    pub(super) locks: &'a Locks,
+    overlay: &'a Overlay,
+    isolation: Isolation,
+    /// The epoch at which the statement finds its rows.
+    pub found_at: Epoch,
+    pub later: Later,
+    pub wait: Wait<'a>,
+    /// Subqueries run side by side, and a locker makes one call at a time.
+    turn: tokio::sync::Mutex<()>,
+    notes: Mutex<Notes>,
+}
+
+#[derive(Default)]
+struct Notes {
+    /// What `SKIP LOCKED` has passed over. A subquery may be evaluated twice, and must agree with itself.
+    skipped: FxHashSet<(TableId, Vec<u8>)>,
+    /// Those in which it has selected rows with a lock.
+    tables: BTreeMap<TableId, Arc<Table>>,
+    /// Under `REPEATABLE READ`, that nobody has written those rows since the snapshot.
+    guards: Vec<Op>,
+}
+
+pub(super) fn mode(strength: Strength) -> Mode {
+    match strength {
+        Strength::KeyShare => Mode::KeyShare,
+        Strength::Share => Mode::Share,
+        Strength::NoKeyUpdate => Mode::NoKeyUpdate,
+        Strength::Update => Mode::Update,
+    }
+}
+
+fn wants<'k>(
+    table: &Table,
+    keys: impl IntoIterator<Item = &'k Vec<u8>>,
+    strength: Strength,
+) -> Vec<Want> {
+    let want = |key: &Vec<u8>| Want { name: LockName::encoded(table.id, key), mode: mode(strength) };
+    keys.into_iter().map(want).collect()
+}
+
+fn moved() -> SqlError {
+    serialization_failure().with_detail("A row has been given another primary key.")
+}
+
+impl<'a> Locking<'a> {
+    /// For a statement of a transaction that has written `overlay`, and reads at `found_at`.
+    pub fn new(
+        (engine, locks): (&'a Engine, &'a Locks),
+        (overlay, isolation): (&'a Overlay, Isolation),
+        found_at: Epoch,
+        context: &Context<'a>,
+    ) -> Self {
+        /// The shards do not know who waits for a table that DDL has locked, so this ends such a deadlock.
+        const MIGRATION_PATIENCE: std::time::Duration = std::time::Duration::from_secs(15);
+        let Context { catalog, environment, deadline, .. } = *context;
+        let limit = overlay.holds_any().then_some(MIGRATION_PATIENCE);
+        Self {
+            engine,
+            catalog,
+            environment,
+            locks,
+            overlay,
+            isolation,
+            found_at,
+            later: Later::default(),
+            wait: Wait::new(environment, deadline).within(limit),
+            turn: tokio::sync::Mutex::default(),
+            notes: Mutex::default(),
+        }
+    }
+
+    /// Whether it goes on with a row that another has changed. At the higher levels that is an error.
+    pub fn follows_changes(&self) -> bool {
+        self.isolation == Isolation::ReadCommitted
+    }
+
+    /// Whether a statement that failed with `error` should start again at [`Locking::epoch`], with the
+    /// locks that it has. It has then only begun later.
+    pub fn should_restart(&self, error: &SqlError) -> bool {
+        self.follows_changes()
+            && self.epoch() > self.found_at
+            && (*error == moved() || *error == ReadError::TooOld.into())
+    }
+
+    /// That of [`Locking::latest`].
+    pub fn epoch(&self) -> Epoch {
+        self.later.or(self.found_at)
+    }
+
+    /// The stored tables, at an epoch that rises as locks are granted.
+    pub fn latest(&self) -> Stored<'_> {
+        Stored { later: Some(&self.later), ..self.engine.stored(self.catalog, self.found_at) }
+    }
+
+    /// The tables in which it has selected rows with a lock, and the guards that its commit needs for those.
+    pub fn take_selected(&self) -> (Vec<Arc<Table>>, Vec<Op>) {
+        let Notes { tables, guards, .. } = std::mem::take(&mut *self.notes.lock());
+        (tables.into_values().collect(), guards)
+    }
+
+    /// Nobody else can write a table that DDL holds, so its rows need no locks.
+    fn is_open(&self, table: &Table) -> bool {
+        self.overlay.held(table.id).is_none()
+    }
+
+    /// Says whether it has what it has tried for, or else waited for.
+    pub(super) async fn acquire(
+        &self,
+        trying: impl Future<Output = Result<Option<Epoch>, LockError>>,
+        waiting: Option<impl Future<Output = Result<Epoch, LockError>>>,
+    ) -> SqlResult<bool> {
+        let _turn = self.turn.lock().await;
+        let tries = waiting.is_none() || self.wait.is_timed();
+        let mut granted = if tries { trying.await? } else { None };
+        if let (None, Some(waiting)) = (granted, waiting) {
+            granted = Some(self.wait.until(waiting).await?);
+        }
+        Ok(granted.inspect(|epoch| self.later.raise(*epoch)).is_some())
+    }
+
+    pub(super) async fn take(&self, wants: &[Want], waits: bool) -> SqlResult<bool> {
+        let locker = &self.locks.locker;
+        let acquired = self.acquire(locker.try_lock(wants), waits.then(|| locker.lock(wants)));
+        Ok(wants.is_empty() || Box::pin(acquired).await?)
+    }
+
+    /// Waits for the rows with these encoded keys, in order, whether they exist or not. A key that is
+    /// empty stands for all of its table's.
+    pub async fn lock<'k>(
+        &self,
+        rows: impl IntoIterator<Item = (&'k Arc<Table>, &'k Vec<u8>)>,
+        strength: Strength,
+    ) -> SqlResult<()> {
+        let open = rows.into_iter().filter(|(table, _)| self.is_open(table));
+        let wanted: Vec<Want> = open.flat_map(|(table, key)| wants(table, [key], strength)).collect();
+        self.take(&wanted, true).await.map(drop)
+    }
+
+    /// The same for rows of one table.
+    pub async fn lock_in(
+        &self,
+        table: &Table,
+        keys: &[Vec<u8>],
+        strength: Strength,
+    ) -> SqlResult<()> {
+        if !self.is_open(table) {
+            return Ok(());
+        }
+        self.take(&wants(table, keys, strength), true).await.map(drop)
+    }
+
+    /// Says whether it has locked them all, without waiting.
+    pub async fn try_lock_in(
+        &self,
+        table: &Table,
+        keys: &[Vec<u8>],
+        strength: Strength,
+    ) -> SqlResult<bool> {
+        Ok(!self.is_open(table) || self.take(&wants(table, keys, strength), false).await?)
+    }
+
+    /// Locks the first `most` of `keys` for a `SELECT`, and returns their positions.
+    pub async fn select(
+        &self,
+        table: &Arc<Table>,
+        keys: &[Vec<u8>],
+        (strength, when_locked): (Strength, WhenLocked),
+        most: usize,
+    ) -> SqlResult<Vec<usize>> {
+        let first = &keys[..most.min(keys.len())];
+        let taken = match when_locked {
+            WhenLocked::Skip if self.is_open(table) => self.skip(table, keys, strength, most).await?,
+            WhenLocked::Fail if !self.try_lock_in(table, first, strength).await? => {
+                let message = format!("could not obtain lock on row in relation \"{}\"", table.name);
+                return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message));
+            }
+            _ => self.lock_in(table, first, strength).await.map(|()| (0..first.len()).collect())?,
+        };
+        let keys: Vec<_> = taken.iter().map(|at| keys[*at].clone()).collect();
+        if strength == Strength::Update {
+            self.exclude_children(table, &keys).await?;
+        }
+        self.note_selected(table, &keys, strength);
+        Ok(taken)
+    }
+
+    async fn skip(
+        &self,
+        table: &Table,
+        keys: &[Vec<u8>],
+        strength: Strength,
+        most: usize,
+    ) -> SqlResult<Vec<usize>> {
+        let _turn = self.turn.lock().await;
+        let is_new = |at: &usize| !self.notes.lock().skipped.contains(&(table.id, keys[*at].clone()));
+        let offered: Vec<usize> = (0..keys.len()).filter(is_new).collect();
+        let wanted = wants(table, offered.iter().map(|at| &keys[*at]), strength);
+        let (taken, epoch) = self.locks.locker.lock_some(&wanted, most).await?;
+        self.later.raise(epoch);
+        let tried = taken.last().filter(|_| taken.len() == most).map_or(offered.len(), |it| *it);
+        let busy = (0..tried).filter(|nth| taken.binary_search(nth).is_err());
+        self.notes.lock().skipped.extend(busy.map(|nth| (table.id, keys[offered[nth]].clone())));
+        Ok(taken.into_iter().map(|nth| offered[nth]).collect())
+    }
+
+    /// Notes rows that it has locked and may not write, so that no op of its own would guard them.
+    pub fn note_selected(&self, table: &Arc<Table>, keys: &[Vec<u8>], strength: Strength) {
+        if keys.is_empty() || !self.is_open(table) {
+            return;
+        }
+        let notes = &mut *self.notes.lock();
+        notes.tables.insert(table.id, table.clone());
+        if self.isolation == Isolation::RepeatableRead && strength > Strength::KeyShare {
+            let mut cut = Cut::new(self.engine.cluster(), self.found_at);
+            let stored = keys.iter().filter(|key| !self.overlay.hides(table.id, key));
+            notes.guards.extend(stored.map(|key| cut.forbid_rewrite(table, decoded(key))));
+        }
+    }
+
+    /// For rows that it has locked `FOR UPDATE`. A lone write of a child that refers to a `UNIQUE` knows
+    /// only the parent's claim, so that is locked as well.
+    pub async fn exclude_children(&self, parent: &Arc<Table>, keys: &[Vec<u8>]) -> SqlResult<()> {
+        let referring = self.catalog.foreign_keys().filter(|key| key.parent == parent.id);
+        let uniques: BTreeMap<_, _> =
+            referring.filter_map(|key| self.catalog.anchor(key)).map(|it| (it.claims, it)).collect();
+        if uniques.is_empty() || !self.is_open(parent) {
+            return Ok(());
+        }
+        let rows = fetch(&Overlaid::new(&self.latest(), self.overlay), parent, keys).await?;
+        for (claims, unique) in uniques {
+            let values = rows.iter().flatten().map(|row| pick(row, &unique.columns));
+            let claimed = values.filter(|values| !values.iter().any(Value::is_null));
+            let keys: Vec<_> = claimed.map(|values| key::encode(&values)).collect();
+            self.lock_in(table_of(self.catalog, claims)?, &keys, Strength::Update).await?;
+        }
+        Ok(())
+    }
+
+    pub fn mark(&self) -> LockMark {
+        self.locks.locker.mark()
+    }
+
+    /// Gives up all that it has locked since `mark`.
+    pub fn release_to(&self, mark: LockMark) {
+        drop(self.locks.locker.release_to(mark));
+    }
+
+    /// Gives up these rows, if it has locked them since `mark`.
+    pub async fn release(&self, mark: LockMark, rows: impl Iterator<Item = (TableId, Vec<u8>)>) {
+        let names: Vec<_> = rows.map(|(table, key)| LockName::encoded(table, &key)).collect();
+        if !names.is_empty() {
+            let _turn = self.turn.lock().await;
+            self.locks.unheard.lock().push(self.locks.locker.release_some(mark, &names));
+        }
+    }
+
+    /// Which of the locked `rows`, which it read at `epoch`, have changed in a way that `strength` cares about.
+    pub async fn changes_to<'r>(
+        &self,
+        table: &Arc<Table>,
+        rows: impl IntoIterator<Item = &'r Row>,
+        (strength, epoch): (Strength, Epoch),
+    ) -> SqlResult<Changed> {
+        if !self.is_behind(table, epoch)? {
+            return Ok(Changed::new());
+        }
+        let width = table.columns.len();
+        let before = rows.into_iter().map(|row| (encoded_key(table, row), Some(&row[..width])));
+        let before = before.filter(|(key, _)| !self.overlay.hides(table.id, key));
+        let (keys, before): (Vec<_>, Vec<_>) = before.unzip();
+        let changed = self.compare(table, keys, before, strength).await?;
+        self.allow(changed)
+    }
+
+    /// The same for the locked rows with `keys`, since the statement's own epoch.
+    pub async fn changes_at(
+        &self,
+        table: &Arc<Table>,
+        keys: &[Vec<u8>],
+        strength: Strength,
+    ) -> SqlResult<Changed> {
+        self.allow(self.changes_since_found(table, keys, strength).await?)
+    }
+
+    /// Fails if a snapshot is wrong about whether these locked keys are taken. An `INSERT` that cannot
+    /// settle conflicts is told of a duplicate as it would be in PostgreSQL.
+    pub async fn check_keys(
+        &self,
+        table: &Arc<Table>,
+        keys: &[Vec<u8>],
+        settles_conflicts: bool,
+    ) -> SqlResult<()> {
+        if self.follows_changes() {
+            return self.is_behind(table, self.found_at).map(drop);
+        }
+        let changed = self.changes_since_found(table, keys, Strength::Update).await?;
+        let is_told = !settles_conflicts && self.isolation == Isolation::RepeatableRead;
+        match changed.values().flatten().next() {
+            Some(row) if is_told => Err(duplicate(table, row)),
+            _ => self.allow(changed).map(drop),
+        }
+    }
+
+    async fn changes_since_found(
+        &self,
+        table: &Arc<Table>,
+        keys: &[Vec<u8>],
+        strength: Strength,
+    ) -> SqlResult<Changed> {
+        if !self.is_behind(table, self.found_at)? {
+            return Ok(Changed::new());
+        }
+        let stored = keys.iter().filter(|key| !self.overlay.hides(table.id, key));
+        let keys = Vec::from_iter(stored.cloned().collect::<BTreeSet<_>>());
+        let before = fetch(&self.engine.stored(self.catalog, self.found_at), table, &keys).await?;
+        self.compare(table, keys, before.iter().map(Option::as_deref).collect(), strength).await
+    }
+
+    /// Whether a locked row of `table` may have changed since `epoch`. Fails if its columns may have.
+    fn is_behind(&self, table: &Table, epoch: Epoch) -> SqlResult<bool> {
+        let (is_behind, newest) = (self.is_open(table) && self.epoch() > epoch, self.engine.cluster());
+        if is_behind && newest.schema().catalog.is_rewritten_since(table.id, table.revision) {
+            let detail = "A table that the statement locks rows of has been altered or locked.";
+            return Err(serialization_failure().with_detail(detail));
+        }
+        Ok(is_behind)
+    }
+
+    async fn compare(
+        &self,
+        table: &Arc<Table>,
+        keys: Vec<Vec<u8>>,
+        before: Vec<Option<&[Value]>>,
+        strength: Strength,
+    ) -> SqlResult<Changed> {
+        let unique = table.uniques.iter().flat_map(|unique| &unique.columns);
+        let keyed: Vec<usize> = table.key.iter().chain(unique).copied().collect();
+        let is_same = |before: Option<&[Value]>, now: Option<&[Value]>| match (before, now) {
+            (Some(a), Some(b)) if strength == Strength::KeyShare => pick(a, &keyed) == pick(b, &keyed),
+            _ => before == now,
+        };
+        let now = fetch(&self.latest(), table, &keys).await?;
+        let rows = keys.into_iter().zip(now).zip(before);
+        Ok(rows.filter(|((_, now), old)| !is_same(*old, now.as_deref())).map(|it| it.0).collect())
+    }
+
+    fn allow(&self, changed: Changed) -> SqlResult<Changed> {
+        (changed.is_empty() || self.follows_changes()).then_some(changed).ok_or_else(serialization_failure)
+    }
+
+    /// Has the statement [start again](Self::should_restart) if a row that it found under one of `keys`
+    /// may live on under another. PostgreSQL follows it there, and the rows cannot show that.
+    pub async fn check_not_moved<'k>(
+        &self,
+        table: &Table,
+        keys: impl IntoIterator<Item = &'k Vec<u8>>,
+    ) -> SqlResult<()> {
+        let mut cut = Cut::new(self.engine.cluster(), self.found_at);
+        let guards = keys.into_iter().map(|key| cut.forbid_move(table, decoded(key))).collect();
+        let written = self.engine.shards().write(self.catalog, guards, self.wait.deadline());
+        Box::pin(written).await.result.map(drop).map_err(|_| moved())
+    }
+}
+
+fn decoded(key: &[u8]) -> Row {
+    key::decode(key).expect("the statement encoded it")
+}

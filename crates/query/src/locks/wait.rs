@@ -1,0 +1,106 @@
+//! Waits for locks.
+//!
+//! Invariant: a wait ends at `lock_timeout`, at a cancellation, and at a `statement_timeout` that the
+//! client has chosen. It does not count toward the default one, which is there for a cluster in trouble.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
+use tributary_shard::LockError;
+use tributary_value::{SqlError, SqlResult, SqlState};
+
+use crate::Environment;
+use crate::exec::timed_out;
+
+/// How often a wait looks whether its statement is still wanted.
+const GLANCE: Duration = Duration::from_millis(50);
+
+/// How long a session waits for locks.
+#[derive(Clone, Copy, Default)]
+pub struct Patience {
+    pub lock_timeout: Option<Duration>,
+    /// Whether the statement's deadline is the client's own, and so holds for waits too.
+    pub is_deadline_firm: bool,
+}
+
+/// The waits of one statement, which come one at a time.
+pub(crate) struct Wait<'a> {
+    environment: &'a dyn Environment,
+    /// The statement's, as it began.
+    deadline: Instant,
+    /// The longest that one wait may take, after which it is taken for a deadlock.
+    limit: Option<Duration>,
+    stopped: Mutex<Stopped>,
+}
+
+/// For how long the statement's clock has stood still.
+#[derive(Default)]
+struct Stopped {
+    earlier: Duration,
+    since: Option<Instant>,
+}
+
+/// Starts the clock again, also if the wait is dropped.
+struct Pause<'a>(&'a Mutex<Stopped>);
+
+impl Drop for Pause<'_> {
+    fn drop(&mut self) {
+        let stopped = &mut *self.0.lock();
+        stopped.earlier += stopped.since.take().map_or(Duration::ZERO, |since| since.elapsed());
+    }
+}
+
+impl<'a> Wait<'a> {
+    pub fn new(environment: &'a dyn Environment, deadline: Instant) -> Self {
+        Self { environment, deadline, limit: None, stopped: Mutex::default() }
+    }
+
+    pub fn within(self, limit: Option<Duration>) -> Self {
+        Self { limit, ..self }
+    }
+
+    /// The statement's deadline, as its waits have put it off so far.
+    pub fn deadline(&self) -> Instant {
+        let Stopped { earlier, since } = *self.stopped.lock();
+        self.deadline + earlier + since.map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    /// Whether the time to ask for a lock that is free could be mistaken for a wait that is too long.
+    pub fn is_timed(&self) -> bool {
+        self.environment.patience().lock_timeout.is_some()
+    }
+
+    pub async fn until<T>(&self, grant: impl Future<Output = Result<T, LockError>>) -> SqlResult<T> {
+        let (patience, started, mut grant) = (self.environment.patience(), Instant::now(), pin!(grant));
+        self.stopped.lock().since = (!patience.is_deadline_firm).then_some(started);
+        let _pause = Pause(&self.stopped);
+        let ends = [
+            patience.lock_timeout.map(|it| (started + it, lock_timed_out as fn() -> SqlError)),
+            patience.is_deadline_firm.then_some((self.deadline, timed_out as _)),
+            self.limit.map(|it| (started + it, presumed_deadlock as _)),
+        ];
+        let end = ends.into_iter().flatten().min_by_key(|(at, _)| *at);
+        loop {
+            let glance = Instant::now() + GLANCE;
+            let next = end.map_or(glance, |(at, _)| at.min(glance));
+            if let Ok(granted) = timeout_at(next, &mut grant).await {
+                return Ok(granted?);
+            }
+            self.environment.check_is_wanted()?;
+            if let Some((_, error)) = end.filter(|(at, _)| Instant::now() >= *at) {
+                return Err(error());
+            }
+        }
+    }
+}
+
+fn lock_timed_out() -> SqlError {
+    SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")
+}
+
+fn presumed_deadlock() -> SqlError {
+    SqlError::from(LockError::Deadlock)
+        .with_detail("The holder of a row may be waiting for a table that this transaction has locked.")
+}
