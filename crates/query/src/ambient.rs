@@ -22,13 +22,13 @@ use tributary_host::workers::aside_if_costly;
 use tributary_schema::{Catalog, LeaseId, Restart, SEQUENCE_PREFIX, Sequence, SequenceId};
 use tributary_value::heap::Account;
 use tributary_value::{
-    AmbientCall, CatalogCall, Meter, Row, SqlError, SqlResult, SqlState, Type, Value, key, meter,
+    Advisory, AmbientCall, CatalogCall, Meter, Row, SqlError, SqlResult, SqlState, Type, Value, key, meter,
     panics,
 };
 
 use crate::budget::{Budget, STATEMENT_BYTES};
-use crate::engine::serialization_failure;
 use crate::exec::{Statement, timed_out};
+use crate::locks::{Locking, Locks, Patience};
 use crate::{Context, Engine, system};
 
 /// Later answers are not kept, and are drawn afresh if the statement is evaluated again.
@@ -54,6 +54,10 @@ pub trait Environment: Send + Sync {
         Ok(())
     }
 
+    fn patience(&self) -> Patience {
+        Patience::default()
+    }
+
     /// Fails if the client has cancelled the statement, gone, or lost its rights.
     fn check_is_wanted(&self) -> SqlResult<()> {
         Ok(())
@@ -67,6 +71,12 @@ pub struct SessionState {
     restarts: BTreeMap<String, Restart>,
     /// The last that it has taken, whose locks are its own.
     pub lease: Option<LeaseId>,
+    /// From its first write or lock on.
+    pub locks: Option<Locks>,
+    /// Whether it has ever called for an advisory lock.
+    pub is_advised: bool,
+    /// What its client has yet to be told.
+    pub warnings: Vec<String>,
 }
 
 /// What `currval` and `lastval` answer.
@@ -130,6 +140,10 @@ impl SessionState {
 pub(crate) trait World: Sync {
     fn call(&self, call: AmbientCall, args: &[Value]) -> SqlResult<Value>;
     fn relation(&self, name: &str) -> SqlResult<Vec<Row>>;
+
+    fn locking(&self) -> Option<&Locking<'_>> {
+        None
+    }
 }
 
 /// The numbers that a node has taken from sequences and not yet used.
@@ -172,10 +186,6 @@ pub(crate) struct Tape {
     before: Option<Arc<Drawn>>,
     /// Whether that has been asked about.
     reads_session: bool,
-    /// Whether an answer was given that is not on it.
-    has_gaps: bool,
-    /// See [`Tape::seal`].
-    is_sealed: bool,
 }
 
 #[derive(Default)]
@@ -191,7 +201,9 @@ pub(crate) struct Ambience<'a> {
     /// See [`Ambience::shown_catalog`].
     shown: OnceLock<Box<Catalog>>,
     environment: &'a dyn Environment,
-    deadline: Instant,
+    /// See [`Ambience::deadline`].
+    first_deadline: Instant,
+    locking: Option<&'a Locking<'a>>,
     now: Value,
     state: Mutex<State<'a>>,
 }
@@ -208,6 +220,7 @@ struct State<'a> {
 enum Want {
     Numbers(SequenceId),
     Census,
+    Advisory(Advisory, Row),
     /// The end of a lease that has locked a sequence.
     Release(LeaseId),
 }
@@ -251,7 +264,16 @@ impl<'a> Ambience<'a> {
         let Context { catalog, environment, deadline, .. } = *context;
         let state =
             Mutex::new(State { session: context.session, tape, wanted: None, census: None });
-        Self { engine, catalog, shown: OnceLock::new(), environment, deadline, now, state }
+        Self { engine, catalog, shown: OnceLock::new(), environment, first_deadline: deadline, locking: None, now, state }
+    }
+
+    pub fn with_locking(self, locking: Option<&'a Locking<'a>>) -> Self {
+        Self { locking, ..self }
+    }
+
+    /// Waits for locks put it off.
+    fn deadline(&self) -> Instant {
+        self.locking.map_or(self.first_deadline, |locking| locking.wait.deadline())
     }
 
     /// What the system relations and their functions describe: nothing that may yet be taken back.
@@ -271,7 +293,7 @@ impl<'a> Ambience<'a> {
         tape.tracks.values_mut().for_each(|track| track.played = 0);
         session.drawn = tape.before.get_or_insert_with(|| session.drawn.clone()).clone();
         let budget = Budget::new(STATEMENT_BYTES, Some(self.engine.budget()));
-        Statement::new(self.catalog, self, budget, Some(self.deadline))
+        Statement::new(self.catalog, self, budget, Some(self.deadline()))
     }
 
     /// Evaluates what cannot wait, again if a sequence runs dry.
@@ -296,8 +318,14 @@ impl<'a> Ambience<'a> {
             let watched =
                 pin!(Meter::new(u64::MAX).supervise(|_| self.watch(), contained(attempt)));
             let counted = pin!(Account::default().over(watched));
-            let result = timeout_at(self.deadline, aside_if_costly(Duration::ZERO, counted)).await;
-            let result = result.map_err(|_| timed_out())?;
+            let mut evaluation = pin!(aside_if_costly(Duration::ZERO, counted));
+            let result = loop {
+                match timeout_at(self.deadline(), &mut evaluation).await {
+                    Ok(result) => break result,
+                    Err(_) if Instant::now() >= self.deadline() => return Err(timed_out()),
+                    Err(_) => {}
+                }
+            };
             let Some(want) = self.take_want() else { return result };
             self.supply(want).await?;
         }
@@ -306,7 +334,7 @@ impl<'a> Ambience<'a> {
     /// Whether an evaluation that is taking long may go on. It has had no effect yet.
     fn watch(&self) -> SqlResult<()> {
         self.environment.check_is_wanted()?;
-        if Instant::now() >= self.deadline {
+        if Instant::now() >= self.deadline() {
             return Err(timed_out());
         }
         if tributary_host::workers::is_one_too_many() {
@@ -323,6 +351,7 @@ impl<'a> Ambience<'a> {
         match want {
             Want::Numbers(sequence) => self.refill(sequence).await,
             Want::Census => self.take_census().await,
+            Want::Advisory(call, key) => Box::pin(self.advise(call, key)).await,
             Want::Release(lease) => Box::pin(self.await_release(lease)).await,
         }
     }
@@ -335,8 +364,8 @@ impl<'a> Ambience<'a> {
         let own = self.state.lock().session.lease;
         let own = own.and_then(|id| self.engine.cluster().catalog().leases.get(&id).cloned());
         let deadline = match own.is_some_and(|it| !it.locked.is_empty()) {
-            true => self.deadline.min(Instant::now() + PATIENCE),
-            false => self.deadline,
+            true => self.deadline().min(Instant::now() + PATIENCE),
+            false => self.deadline(),
         };
         let mut schema = self.engine.cluster().watch_schema();
         while Instant::now() < deadline {
@@ -351,8 +380,23 @@ impl<'a> Ambience<'a> {
         Err(timed_out().with_detail("A transaction that has not committed restarts the sequence."))
     }
 
+    /// Makes the call, and puts its answer on the tape for the next evaluation.
+    async fn advise(&self, call: Advisory, key: Row) -> SqlResult<()> {
+        let outside = || SqlError::unsupported("an advisory lock outside a query or a write");
+        let locking = self.locking.ok_or_else(outside)?;
+        self.state.lock().session.is_advised = true;
+        let answer = locking.advise(call, &key).await?;
+        let State { session, tape, .. } = &mut *self.state.lock();
+        if let (Advisory::Unlock { is_shared }, Value::Bool(false)) = (call, &answer) {
+            let kind = if is_shared { "ShareLock" } else { "ExclusiveLock" };
+            session.warnings.push(format!("you don't own a lock of type {kind}"));
+        }
+        tape.tracks.entry((AmbientCall::Advisory(call), key)).or_default().answers.push(answer);
+        Ok(())
+    }
+
     async fn take_census(&self) -> SqlResult<()> {
-        let census = timeout_at(self.deadline, self.engine.cluster().census());
+        let census = timeout_at(self.deadline(), self.engine.cluster().census());
         let census = census.await.map_err(|_| timed_out())?;
         let census = census.map_err(|_| SqlError::refused("the sequencer cannot be reached"))?;
         self.state.lock().census = Some(census.drawn);
@@ -386,7 +430,7 @@ impl<'a> Ambience<'a> {
         let most = if ty == Some(Type::Int2) { MOST_SMALL_DRAW } else { u64::MAX };
         let count = MIN_DRAW.max(used.unwrap_or(0) as u64).min(most);
         let numbers = self.engine.cluster().allocate_in_blocks(sequence, count, most);
-        let numbers = timeout_at(self.deadline, numbers);
+        let numbers = timeout_at(self.deadline(), numbers);
         let numbers = numbers.await.map_err(|_| timed_out())?;
         let numbers = numbers.map_err(|_| SqlError::refused("the sequencer cannot be reached"))?;
         let mut reserves = self.engine.reserves().lock();
@@ -423,6 +467,10 @@ impl<'a> Ambience<'a> {
             AmbientCall::SetVal => {
                 self.environment.check_may_move_sequences()?;
                 state.session.set_value(self.catalog, args)
+            }
+            AmbientCall::Advisory(call) => {
+                state.wanted.get_or_insert_with(|| Want::Advisory(call, args.to_vec()));
+                Err(SqlError::refused("the lock's leader has not been asked"))
             }
             _ => self.environment.call(call, args),
         }
@@ -475,6 +523,10 @@ fn successor<'a>(sequence: &Sequence, newest: &'a Catalog) -> Option<&'a Sequenc
 }
 
 impl World for Ambience<'_> {
+    fn locking(&self) -> Option<&Locking<'_>> {
+        self.locking
+    }
+
     fn call(&self, call: AmbientCall, args: &[Value]) -> SqlResult<Value> {
         match (call, args) {
             (AmbientCall::Now, _) => return Ok(self.now.clone()),
@@ -526,35 +578,6 @@ impl World for Ambience<'_> {
 }
 
 impl Tape {
-    pub fn bytes(&self) -> usize {
-        let sequences = self.before.as_ref().map_or(0, |drawn| drawn.by_sequence.len());
-        (self.length + 2 * sequences) * size_of::<Value>()
-    }
-
-    /// For a statement that is to run again after its client has had its answer, and may have asked
-    /// for its ids, or changed a setting. It must then use exactly the numbers that it had, and learns
-    /// nothing new from the session.
-    pub fn seal(&mut self) {
-        self.is_sealed = true;
-    }
-
-    /// Whether the last evaluation was bound to repeat an earlier one, and may not have.
-    pub fn is_broken(&self) -> bool {
-        let is_unused = |((call, _), track): (&(AmbientCall, Row), &Track)| {
-            *call == AmbientCall::NextVal && track.played != track.answers.len()
-        };
-        self.is_sealed && (self.has_gaps || self.tracks.iter().any(is_unused))
-    }
-
-    /// For a statement that is to run again after others, when its client has been told nothing. They
-    /// may use more numbers or fewer, and its own must follow theirs.
-    pub fn forget_numbers(&mut self) {
-        self.tracks.retain(|(call, _), _| *call != AmbientCall::NextVal);
-        let answers = self.tracks.values().flat_map(|track| &track.answers);
-        self.length = answers.map(|answer| 1 + answer.weight() / TAPED_BYTES).sum();
-        self.before = None;
-    }
-
     /// The next answer to this call, which is drawn if there is none.
     fn play(
         &mut self,
@@ -562,14 +585,8 @@ impl Tape {
         args: &[Value],
         draw: impl FnOnce() -> SqlResult<Value>,
     ) -> SqlResult<Value> {
-        use AmbientCall::{ClockTimestamp, CurrVal, LastVal, Random, RandomUuid};
-        let is_recalled = matches!(call, CurrVal | LastVal);
-        let may_draw = !self.is_sealed
-            || matches!(call, ClockTimestamp | Random | RandomUuid)
-            || is_recalled && self.reads_session;
-        let draw = || if may_draw { draw() } else { Err(serialization_failure()) };
-        if is_recalled {
-            self.reads_session |= may_draw;
+        if matches!(call, AmbientCall::CurrVal | AmbientCall::LastVal) {
+            self.reads_session = true;
             return draw();
         }
         // Only a setting's name or value can be long, and until the statement ends, the session
@@ -577,7 +594,6 @@ impl Tape {
         let full = self.length >= MAX_TAPED;
         let key = args.iter().all(|arg| arg.weight() <= 256).then(|| (call, args.to_vec()));
         let Some(key) = key.filter(|key| !full || self.tracks.contains_key(key)) else {
-            self.has_gaps = true;
             return draw();
         };
         let track = self.tracks.entry(key).or_default();
@@ -587,7 +603,6 @@ impl Tape {
             self.length += 1 + answer.weight() / TAPED_BYTES;
         }
         track.played += 1;
-        self.has_gaps |= track.played > track.answers.len();
         Ok(answer)
     }
 }

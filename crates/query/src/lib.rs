@@ -1,7 +1,7 @@
 //! Uncached reads, writes and transactions: all that lies between a session and the shards.
 //!
 //! ```text
-//! engine, transaction, copy, backfill    what a session calls; retries and commits
+//! alone, transaction, copy, backfill     what a session calls; retries and commits
 //!   write                                a mutation becomes ops for the shards
 //!   plan -> exec                         a relation becomes rows
 //!     tables                             the shards at one epoch, under a transaction's writes
@@ -11,6 +11,7 @@
 //! tries without, and carries *guards*: ops that make the shards refuse it if what it read has changed.
 //! `docs/transactions.md` says what this amounts to.
 
+mod alone;
 mod ambient;
 mod backfill;
 mod budget;

@@ -1,7 +1,5 @@
 //! Transaction blocks: `BEGIN` to `COMMIT`, savepoints, and the implicit block that ends at `Sync`.
 //!
-//! Unless it has run DDL, a block holds no lock anywhere, so one that is left open delays nobody.
-//!
 //! Invariant: only an explicit block outlives an error or a `ReadyForQuery`.
 
 use std::sync::Arc;
@@ -21,7 +19,7 @@ use crate::prepared::Prepared;
 const MAX_SAVEPOINTS: usize = 10_000;
 /// About what one takes beside its settings.
 const SAVEPOINT_BYTES: usize = 1 << 10;
-/// A commit may run each write and each change of the catalog again, so all are kept.
+/// A commit may run each change of the catalog again, so all are kept.
 const MAX_KEPT_BYTES: usize = 256 << 20;
 
 pub struct Block {
@@ -38,8 +36,6 @@ pub struct Block {
     explicit: bool,
     failed: bool,
     kept_bytes: usize,
-    /// Those of the writes that it keeps, each with their sum so far and how many savepoints there were.
-    claims: Vec<(Arc<Claim>, usize, usize)>,
     pub settings_before: Overrides,
     /// Each with the number of DDL statements before it.
     savepoints: Vec<(String, (Savepoint, usize), Overrides, Claim)>,
@@ -57,17 +53,6 @@ impl Block {
             heap::check_room(bytes)?;
         }
         self.kept_bytes = bytes;
-        Ok(())
-    }
-
-    /// For a write that the transaction keeps, which may outlive its statement.
-    pub fn keep_claim(&mut self, write: &Prepared) -> SqlResult<()> {
-        let last = self.claims.last();
-        if !last.is_some_and(|(last, ..)| Arc::ptr_eq(last, &write.claim)) {
-            let sum = last.map_or(0, |(_, sum, _)| *sum) + write.claim.bytes();
-            heap::check_room(sum)?;
-            self.claims.push((write.claim.clone(), sum, self.savepoints.len()));
-        }
         Ok(())
     }
 
@@ -162,6 +147,7 @@ impl Blocks {
         block.failed = true;
         // Nobody need wait for its locks meanwhile.
         block.migration.take_if(|_| block.savepoints.is_empty());
+        block.transaction.unlock_since(block.savepoints.last().map(|(_, (last, _), ..)| *last));
         let before = block.savepoints.last().map_or(&block.settings_before, |last| &last.2);
         settings.restore(before.clone());
         true
@@ -202,7 +188,6 @@ impl Blocks {
                 explicit: false,
                 failed: false,
                 kept_bytes: 0,
-                claims: Vec::new(),
                 settings_before: self
                     .settings_before
                     .take()
@@ -275,8 +260,6 @@ impl Blocks {
         block.transaction.release(*savepoint);
         settings.restore_read_only(before);
         block.savepoints.truncate(position);
-        let released = block.claims.iter_mut().rev().take_while(|(.., depth)| *depth > position);
-        released.for_each(|(.., depth)| *depth = position);
         Ok(())
     }
 
@@ -284,7 +267,6 @@ impl Blocks {
         let block = explicit(&mut self.open, "ROLLBACK TO SAVEPOINT")?;
         let position = block.find(name)?;
         block.savepoints.truncate(position + 1);
-        block.claims.truncate(block.claims.partition_point(|(.., depth)| *depth <= position));
         let (_, (savepoint, steps), before, _) = &block.savepoints[position];
         block.transaction.rollback_to(*savepoint);
         block.migration.iter_mut().try_for_each(|migration| migration.roll_back_to(*steps))?;

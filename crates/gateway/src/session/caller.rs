@@ -80,6 +80,19 @@ impl Caller {
         self.progress.epoch()
     }
 
+    /// After a statement that may have waited for locks: with the epoch and the deadline that its context has now.
+    pub fn follow_locks(&mut self, epoch: Epoch, deadline: Instant) {
+        self.progress.raise(epoch);
+        self.locals.deadline = deadline;
+    }
+
+    /// Before a reply which tells the client that it has given up locks.
+    pub async fn flush_locks(&self) {
+        if let Some(locks) = &self.locals.state.locks {
+            locks.flush().await;
+        }
+    }
+
     /// Starts the `statement_timeout` of whatever runs next.
     pub fn start_clock(&mut self) {
         self.resume_clock(Duration::ZERO);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use tributary_query::{Schedule, Transaction};
+use tributary_query::{Context, Schedule, Transaction};
 use tributary_schema::Catalog;
 use tributary_sql::{Control, Modes};
 use tributary_value::{SqlResult, SqlState};
@@ -58,6 +58,7 @@ impl Controller<'_> {
             }
             None => self.commit(block.transaction, block.pinned).await,
         };
+        self.caller.flush_locks().await;
         self.cursors.end_transaction(result.is_ok());
         match result {
             Ok(()) => self.caller.locals.settings.end_transaction(),
@@ -77,7 +78,9 @@ impl Controller<'_> {
         self.caller.settings().check_login()?;
         let catalog = pinned.unwrap_or_else(|| self.shared.cluster.catalog());
         let epoch = self.caller.read_epoch();
-        let outcome = transaction.commit(&mut self.caller.locals.context(&catalog, epoch)).await;
+        let mut context = self.caller.locals.context(&catalog, epoch);
+        let outcome = transaction.commit(&mut context).await;
+        self.caller.locals.deadline = context.deadline;
         if outcome.commit.is_none() && outcome.result.is_ok() && outcome.epoch <= epoch {
             return Ok(());
         }
@@ -100,7 +103,8 @@ impl Controller<'_> {
         let block = self.blocks.begin_implicitly(self.caller.settings());
         let mut context = self.caller.locals.context(catalog, epoch);
         let checked = block.transaction.set_constraints(Some(schedule), &mut context).await;
-        self.caller.progress.raise(context.epoch);
+        let Context { epoch, deadline, .. } = context;
+        self.caller.follow_locks(epoch, deadline);
         checked.map(|()| Tag::plain("SET CONSTRAINTS"))
     }
 
@@ -115,7 +119,7 @@ impl Controller<'_> {
             );
         }
         let settings = &mut self.caller.locals.settings;
-        Ok(Tag::plain(match control {
+        let tag = match control {
             Control::Begin(modes) => {
                 self.begin(modes)?;
                 self.confirm_snapshot().await.map(|()| "BEGIN")?
@@ -145,7 +149,9 @@ impl Controller<'_> {
                 self.cursors.roll_back_to(self.blocks.depth());
                 "ROLLBACK"
             }
-        }))
+        };
+        self.caller.flush_locks().await;
+        Ok(Tag::plain(tag))
     }
 
     /// A cached read may take the snapshot, and that cannot wait for the sequencer. So this does. If

@@ -341,6 +341,7 @@ impl Migration {
             super::bounds::check_swap(current, &next)?;
             let mut context = caller.locals.context(&self.private, epoch);
             let outcome = transaction.commit_with((current, &next), &mut context).await;
+            caller.locals.deadline = context.deadline;
             let sources = next.sources.keys().filter(|id| !current.sources.contains_key(*id));
             let sources: Vec<_> = sources.copied().collect();
             let committed = match caller.acknowledge(outcome).await? {

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tokio::time::{Instant, timeout_at};
+use tributary_query::Context;
 use tributary_schema::{Action, Catalog, Lease, Mutation, Rel, Table, TableId};
 use tributary_sql::{Task, is_being_altered};
 use tributary_value::{SqlError, SqlResult, SqlState, planning};
@@ -117,6 +118,7 @@ impl<'a> Migrator<'a> {
         tables: &BTreeSet<TableId>,
         catalog: &Catalog,
     ) -> SqlResult<()> {
+        self.await_holders(tables, true, catalog).await?;
         let new = tables - &self.migrate()?.lease.locked;
         // It is a write, and so has a timeout. A lease that comes later ends with the transaction.
         let deadline = self.caller.locals.deadline;
@@ -126,6 +128,23 @@ impl<'a> Migrator<'a> {
         let migration = self.migrate()?;
         migration.only_emptied.extend(new.intersection(&migration.lease.locked));
         Ok(())
+    }
+
+    /// Waits for the transactions that have locked rows of `tables`, and makes later ones wait.
+    async fn await_holders(
+        &mut self,
+        tables: &BTreeSet<TableId>,
+        is_emptied: bool,
+        catalog: &Catalog,
+    ) -> SqlResult<()> {
+        let tables = Vec::from_iter(tables.iter().flat_map(|id| catalog.tables.get(id)).cloned());
+        let (epoch, block) = (self.caller.read_epoch(), self.blocks.open.as_mut());
+        let transaction = &mut block.expect("a block is open").transaction;
+        let mut context = self.caller.locals.context(catalog, epoch);
+        let locked = transaction.lock_tables(&tables, is_emptied, &mut context).await;
+        let Context { epoch, deadline, .. } = context;
+        self.caller.follow_locks(epoch, deadline);
+        locked
     }
 
     /// Keeps others from writing `tables` until the open block ends. A statement found them by
@@ -259,6 +278,7 @@ impl<'a> Migrator<'a> {
             let message = "LOCK TABLE can only be used in transaction blocks";
             return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
         }
+        self.await_holders(tables, false, catalog).await?;
         self.lock_tables(tables, catalog).await?;
         let migration = self.migrate()?;
         migration.only_emptied.retain(|table| !tables.contains(table));

@@ -50,7 +50,7 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
-use tributary_query::{Schedule, SessionState};
+use tributary_query::{Locks, Schedule, SessionState};
 use tributary_schema::{Catalog, Query};
 use tributary_sql::{Arguments, Statement};
 use tributary_value::heap::Claim;
@@ -251,6 +251,12 @@ impl Session {
         }
     }
 
+    /// Those of a session that has ever called for an advisory lock.
+    pub(crate) fn advisory_locks(&self) -> Option<&Locks> {
+        let SessionState { locks, is_advised, .. } = &self.caller.locals.state;
+        locks.as_ref().filter(|_| *is_advised)
+    }
+
     /// Whether nothing has to be waited for before a statement is bound or read.
     pub(crate) fn is_at_rest(&self) -> bool {
         let (cluster, login) = (&self.shared.cluster, &self.caller.settings().login);
@@ -266,7 +272,12 @@ impl Session {
         loop {
             match self.bind_and_run(call, try_hit, began).await {
                 Err(error) if catalog::is_outdated(&error) && !self.caller.is_overdue() => {}
-                result => return result,
+                result => {
+                    for warning in self.caller.locals.state.warnings.drain(..) {
+                        self.out.warning(SqlState::WARNING, &warning);
+                    }
+                    return result;
+                }
             }
         }
     }
@@ -435,7 +446,7 @@ impl Session {
                 tag
             }
             Statement::ResetAll => set::reset_all(&mut self.caller, &mut self.blocks)?,
-            Statement::DiscardAll => self.discard_all()?,
+            Statement::DiscardAll => self.discard_all().await?,
             Statement::Prepare { name, statement, declared } => {
                 let prepared = self.binder().bind(Some(statement.clone()), declared).await?;
                 self.binder().name(name.as_bytes(), prepared)?;
@@ -459,13 +470,15 @@ impl Session {
     }
 
     /// What the session has seen stays, since going backwards is never of use to a client.
-    fn discard_all(&mut self) -> SqlResult<Tag> {
+    async fn discard_all(&mut self) -> SqlResult<Tag> {
         if self.blocks.open.is_some() {
             let message = "DISCARD ALL cannot run inside a transaction block";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
         self.caller.locals.settings.reset_all();
-        self.caller.locals.state = SessionState::default();
+        if let Some(locks) = std::mem::take(&mut self.caller.locals.state).locks {
+            locks.unlock_all().await;
+        }
         self.cursors.close(None)?;
         self.named.clear();
         Ok(Tag::plain("DISCARD ALL"))
@@ -477,6 +490,7 @@ impl Session {
         // Writes that came before are answered first, and one of them may fail instead.
         let error = self.writer().undefer().await.err().unwrap_or(error);
         self.controller().abort();
+        self.caller.flush_locks().await;
         match error.state {
             SqlState::REFUSED | SqlState::OUTCOME_UNKNOWN => {
                 self.shared.metrics.refusals.increment()

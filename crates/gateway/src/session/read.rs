@@ -13,11 +13,11 @@ use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_host::Bug;
 use tributary_query::Context;
-use tributary_schema::{Cache, Catalog, Query, Strength};
+use tributary_schema::{Cache, Catalog, Query};
 use tributary_shard::{ReadError, Work, Worth};
 use tributary_sql::Statement;
 use tributary_value::wire::Format;
-use tributary_value::{Row, Scope, SqlError, SqlResult, SqlState, Value};
+use tributary_value::{AmbientCall, Row, Scope, SqlError, SqlResult, SqlState, Value};
 use tributary_view::{At, CacheHandle, Formats, Request, Served};
 
 pub use self::unfillable::Unfillable;
@@ -27,6 +27,7 @@ use super::caller::Caller;
 use super::catalog::{describes, epoch_for, epoch_now, outdated};
 use super::ddl::Definer;
 use super::report::{Reports, reads_tables};
+use super::settings::NO_TIMEOUT;
 use crate::Shared;
 use crate::codec::{Output, Tag, Unsent};
 use crate::sampler::Countdown;
@@ -52,6 +53,10 @@ impl CachedRead<'_> {
 fn may_be_the_plans_own(state: SqlState) -> bool {
     matches!(state.0, [b'2', b'1' | b'2', ..] | [b'0', b'A', ..])
         || state == SqlState::PROGRAM_LIMIT_EXCEEDED
+}
+
+fn may_wait(query: &Query, locks: bool) -> bool {
+    locks || query.rel.calls(AmbientCall::is_advisory)
 }
 
 /// Runs a session's queries.
@@ -244,13 +249,10 @@ impl Reader<'_> {
         let started = Instant::now();
         let (shards, reads_tables) = (&self.shared.shards, reads_tables(&query.rel));
         let catalog = &call.prepared.catalog;
-        let strength = match &call.prepared.statement {
-            Statement::Select { strength, .. } => *strength,
-            _ => Strength::Weak,
-        };
-        let rows = self.evaluate_dated(query, call.params, (locks, strength), catalog, snapshot);
-        // What asks only about the cluster itself is most needed when that is overloaded.
-        let rows = if reads_tables {
+        let rows = self.evaluate_dated(query, call.params, locks, catalog, snapshot);
+        // What asks only about the cluster itself is most needed when that is overloaded. What
+        // may wait for a lock must not keep a turn meanwhile.
+        let rows = if reads_tables && !may_wait(query, locks) {
             shards.admission().run(Work::Read(Worth::OneRead), rows).await?
         } else {
             rows.await
@@ -284,7 +286,7 @@ impl Reader<'_> {
         params: &[Value],
         catalog: &Arc<Catalog>,
     ) -> SqlResult<Vec<Row>> {
-        Ok(self.evaluate_dated(query, params, (false, Strength::Weak), catalog, None).await?.1)
+        Ok(self.evaluate_dated(query, params, false, catalog, None).await?.1)
     }
 
     /// The same, with the epoch that it reads at unless its transaction has a snapshot. A statement that has
@@ -293,11 +295,15 @@ impl Reader<'_> {
         &mut self,
         query: &Query,
         params: &[Value],
-        (locks, strength): (bool, Strength),
+        locks: bool,
         catalog: &Arc<Catalog>,
         snapshot: Option<Epoch>,
     ) -> SqlResult<(Epoch, Vec<Row>)> {
         self.start_query(locks).await?;
+        let may_wait = may_wait(query, locks);
+        if may_wait {
+            self.blocks.begin_implicitly(self.caller.settings());
+        }
         let mut reports = Reports { shared: self.shared, caller: self.caller };
         let query = &*reports.with_caches_listed(query, catalog).await?;
         let epoch = match snapshot {
@@ -306,14 +312,17 @@ impl Reader<'_> {
         };
         let (deadline, started) = (self.caller.locals.deadline, Some(&self.blocks.started()));
         let mut context = Context { started, ..self.caller.locals.context(catalog, epoch) };
-        let locks = locks.then_some(strength);
         let rows = async {
             match &mut self.blocks.open {
                 Some(block) => block.transaction.select(query, params, locks, &mut context).await,
                 None => self.shared.engine.select(query, params, &mut context).await,
             }
         };
-        let rows = self.caller.interrupts.guard(deadline, rows).await.flatten();
+        // The engine keeps the time of a statement that waits for locks.
+        let limit = if may_wait { deadline + NO_TIMEOUT } else { deadline };
+        let rows = self.caller.interrupts.guard(limit, rows).await.flatten();
+        let Context { epoch: reached, deadline, .. } = context;
+        self.caller.follow_locks(reached, deadline);
         Ok((epoch, self.definer().conclude_query(query, params, rows).await?))
     }
 }

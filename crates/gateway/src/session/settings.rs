@@ -543,6 +543,11 @@ impl Settings {
 }
 
 impl Environment for Settings {
+    fn patience(&self) -> tributary_query::Patience {
+        let (lock_timeout, is_deadline_firm) = (self.lock_timeout(), self.has_chosen_timeout());
+        tributary_query::Patience { lock_timeout, is_deadline_firm }
+    }
+
     fn check_is_wanted(&self) -> SqlResult<()> {
         self.check_login()?;
         self.canceller.check()

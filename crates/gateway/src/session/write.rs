@@ -210,7 +210,6 @@ impl Writer<'_> {
 
     async fn buffer(&mut self, prepared: &Prepared, params: &[Value]) -> SqlResult<Affected> {
         let block = self.blocks.begin_implicitly(self.caller.settings());
-        block.keep_claim(prepared)?;
         if analysed(prepared).searches() {
             block.transaction.confirm(self.caller.confirm(self.caller.locals.deadline).await?);
             block.is_unconfirmed = false;
@@ -229,7 +228,8 @@ impl Writer<'_> {
         let block = self.blocks.open.as_mut().expect("a block was just opened");
         let mut context = self.caller.locals.context(&prepared.catalog, epoch);
         let affected = block.transaction.write(analysed(prepared), params, &mut context).await;
-        self.caller.progress.raise(context.epoch);
+        let Context { epoch, deadline, .. } = context;
+        self.caller.follow_locks(epoch, deadline);
         apply_set_config(self.caller, self.blocks, affected)
     }
 
@@ -283,6 +283,7 @@ impl Writer<'_> {
         let started = Instant::now();
         let mut deferred = std::mem::take(self.deferred);
         let (result, culprit) = self.send_writes(&mut deferred).await;
+        self.caller.flush_locks().await;
         self.shared.metrics.writes.observe(started.elapsed());
         match result {
             Ok(results) => {
@@ -300,7 +301,7 @@ impl Writer<'_> {
 
     /// With an error, also returns the position of the write that caused it.
     async fn send_writes(&mut self, deferred: &mut Deferred) -> (SqlResult<Vec<Affected>>, usize) {
-        let mut confirms = deferred.writes.iter().any(|(write, _)| write.searches());
+        let confirms = deferred.writes.iter().any(|(write, _)| write.searches());
         loop {
             if confirms && let Err(error) = self.caller.confirm_unsettled().await {
                 return (Err(error), 0);
@@ -321,14 +322,7 @@ impl Writer<'_> {
             let mut context = Context { started, ..self.caller.locals.context(&catalog, epoch) };
             let (outcome, culprit) =
                 self.shared.engine.write_batch(&deferred.writes, &mut context).await;
-            // A constraint that no shard has found broken may be so only in this node's past.
-            let is_hearsay =
-                |it: &SqlError| outcome.commit.is_none() && it.state.0.starts_with(b"23");
-            if outcome.result.as_ref().is_err_and(is_hearsay)
-                && !std::mem::replace(&mut confirms, true)
-            {
-                continue;
-            }
+            self.caller.locals.deadline = context.deadline;
             // A shard refuses a write that was planned before its table was altered.
             let refused =
                 outcome.result.as_ref().is_err_and(|error| error.state == SqlState::REFUSED);

@@ -22,6 +22,7 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tributary_host::workers::{HangUp, Socket};
+use tributary_query::Locks;
 use tributary_value::heap::Claim;
 use tributary_value::{SqlError, SqlState};
 
@@ -164,6 +165,7 @@ async fn converse(
                         biased;
                         () = shared.connections.closing() => return Ok(()),
                         received = receive(stream, &mut input) => received?,
+                        () = loss_of(protocol.session.advisory_locks()) => return Err(lock_lost()),
                         error = protocol.session.idled_out(), if protocol.is_idle() => {
                             return Err(error.into());
                         }
@@ -176,6 +178,9 @@ async fn converse(
             }
             continue;
         };
+        if protocol.session.advisory_locks().is_some_and(Locks::has_lost_advisory) {
+            return Err(lock_lost());
+        }
         let (tag, body) = (input[0], &input[HEADER_BYTES..size]);
         is_new &= tag != protocol::BIND;
         statements += usize::from(matches!(tag, protocol::QUERY | protocol::EXECUTE));
@@ -201,6 +206,19 @@ async fn converse(
             tokio::task::yield_now().await;
         }
     }
+}
+
+/// Ends if the session loses an advisory lock.
+async fn loss_of(locks: Option<&Locks>) {
+    let Some(locks) = locks else { return std::future::pending().await };
+    Box::pin(locks.advisory_lost()).await
+}
+
+/// A client takes such a lock to be its own for as long as it is connected, so nothing less would tell it.
+fn lock_lost() -> Closed {
+    let message = "terminating connection because an advisory lock was lost";
+    let detail = "This node could not reach the leader that keeps the lock.";
+    SqlError::new(SqlState::ADMIN_SHUTDOWN, message).with_detail(detail).into()
 }
 
 /// A dead node's clients all arrive at once, and each logs in and prepares its statements. They take

@@ -27,8 +27,6 @@ impl Locking<'_> {
             }
             Advisory::Unlock { is_shared } => {
                 let Some(released) = locker.unlock_for_session(&want(is_shared)) else {
-                    let kind = if is_shared { "ShareLock" } else { "ExclusiveLock" };
-                    self.environment.warn(format!("you don't own a lock of type {kind}"));
                     return Ok(Value::Bool(false));
                 };
                 released.await;

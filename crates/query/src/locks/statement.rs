@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
+use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_schema::{Catalog, Strength, Table, TableId, WhenLocked};
 use tributary_shard::{LockError, LockMark, LockName, Mode, Op, ReadError, Want, duplicate};
@@ -18,7 +19,10 @@ use crate::engine::serialization_failure;
 use crate::exec::fetch;
 use crate::scalar::pick;
 use crate::tables::{Later, Overlaid, Overlay, Stored, encoded_key, table_of};
-use crate::{Context, Engine, Environment, Isolation};
+use crate::{Context, Engine, Isolation};
+
+/// What it takes to give up a key. Whoever would insert it waits for the second.
+pub(crate) const REMOVAL: [Mode; 2] = [Mode::Update, Mode::Presence];
 
 /// The rows that others have changed, as they are now, by their encoded keys.
 pub(crate) type Changed = BTreeMap<Vec<u8>, Option<Row>>;
@@ -26,7 +30,6 @@ pub(crate) type Changed = BTreeMap<Vec<u8>, Option<Row>>;
 pub(crate) struct Locking<'a> {
     engine: &'a Engine,
     catalog: &'a Catalog,
-    pub(super) environment: &'a dyn Environment,
     pub(super) locks: &'a Locks,
     overlay: &'a Overlay,
     isolation: Isolation,
@@ -37,6 +40,17 @@ pub(crate) struct Locking<'a> {
     /// Subqueries run side by side, and a locker makes one call at a time.
     turn: tokio::sync::Mutex<()>,
     notes: Mutex<Notes>,
+}
+
+/// What a statement's locks leave to its transaction.
+pub(crate) struct Taken {
+    pub epoch: Epoch,
+    pub deadline: Instant,
+    /// Whether it should start again at that epoch, with the locks that it has. It has then only begun later.
+    pub restarts: bool,
+    /// Those in which it has selected rows with a lock, and the guards that the commit needs for those.
+    pub tables: Vec<Arc<Table>>,
+    pub guards: Vec<Op>,
 }
 
 #[derive(Default)]
@@ -86,7 +100,6 @@ impl<'a> Locking<'a> {
         Self {
             engine,
             catalog,
-            environment,
             locks,
             overlay,
             isolation,
@@ -103,14 +116,6 @@ impl<'a> Locking<'a> {
         self.isolation == Isolation::ReadCommitted
     }
 
-    /// Whether a statement that failed with `error` should start again at [`Locking::epoch`], with the
-    /// locks that it has. It has then only begun later.
-    pub fn should_restart(&self, error: &SqlError) -> bool {
-        self.follows_changes()
-            && self.epoch() > self.found_at
-            && (*error == moved() || *error == ReadError::TooOld.into())
-    }
-
     /// That of [`Locking::latest`].
     pub fn epoch(&self) -> Epoch {
         self.later.or(self.found_at)
@@ -121,10 +126,14 @@ impl<'a> Locking<'a> {
         Stored { later: Some(&self.later), ..self.engine.stored(self.catalog, self.found_at) }
     }
 
-    /// The tables in which it has selected rows with a lock, and the guards that its commit needs for those.
-    pub fn take_selected(&self) -> (Vec<Arc<Table>>, Vec<Op>) {
+    /// For a statement that has ended, with this `error` if any.
+    pub fn finish(&self, error: Option<&SqlError>) -> Taken {
         let Notes { tables, guards, .. } = std::mem::take(&mut *self.notes.lock());
-        (tables.into_values().collect(), guards)
+        let (epoch, deadline) = (self.epoch(), self.wait.deadline());
+        let is_overtaken = |error: &SqlError| *error == moved() || *error == ReadError::TooOld.into();
+        let restarts =
+            self.follows_changes() && epoch > self.found_at && error.is_some_and(is_overtaken);
+        Taken { epoch, deadline, restarts, tables: tables.into_values().collect(), guards }
     }
 
     /// Nobody else can write a table that DDL holds, so its rows need no locks.
@@ -155,13 +164,11 @@ impl<'a> Locking<'a> {
 
     /// Waits for the rows with these encoded keys, in order, whether they exist or not. A key that is
     /// empty stands for all of its table's.
-    pub async fn lock<'k>(
-        &self,
-        rows: impl IntoIterator<Item = (&'k Arc<Table>, &'k Vec<u8>)>,
-        strength: Strength,
-    ) -> SqlResult<()> {
-        let open = rows.into_iter().filter(|(table, _)| self.is_open(table));
-        let wanted: Vec<Want> = open.flat_map(|(table, key)| wants(table, [key], strength)).collect();
+    pub async fn lock(&self, rows: &[(&Arc<Table>, Vec<u8>)], modes: &[Mode]) -> SqlResult<()> {
+        let open = rows.iter().filter(|(table, _)| self.is_open(table));
+        let names = open.map(|(table, key)| LockName::encoded(table.id, key));
+        let each = |name: LockName| modes.iter().map(move |&mode| Want { name: name.clone(), mode });
+        let wanted: Vec<Want> = names.flat_map(each).collect();
         self.take(&wanted, true).await.map(drop)
     }
 
@@ -325,7 +332,7 @@ impl<'a> Locking<'a> {
         let changed = self.changes_since_found(table, keys, Strength::Update).await?;
         let is_told = !settles_conflicts && self.isolation == Isolation::RepeatableRead;
         match changed.values().flatten().next() {
-            Some(row) if is_told => Err(duplicate(table, row)),
+            Some(row) if is_told => Err(duplicate(self.catalog, table, row)),
             _ => self.allow(changed).map(drop),
         }
     }
@@ -377,7 +384,7 @@ impl<'a> Locking<'a> {
         (changed.is_empty() || self.follows_changes()).then_some(changed).ok_or_else(serialization_failure)
     }
 
-    /// Has the statement [start again](Self::should_restart) if a row that it found under one of `keys`
+    /// Has the statement [start again](Taken::restarts) if a row that it found under one of `keys`
     /// may live on under another. PostgreSQL follows it there, and the rows cannot show that.
     pub async fn check_not_moved<'k>(
         &self,

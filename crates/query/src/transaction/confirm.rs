@@ -86,20 +86,16 @@ impl Transaction {
         agrees.then_some(()).ok_or_else(serialization_failure)
     }
 
-    /// A constraint may be broken only in this node's past. Moves the context to a confirmed epoch, and
-    /// says true, if a statement that failed with `error` should be drafted again there.
-    pub(super) async fn doubts(
-        &self,
-        error: &SqlError,
-        context: &mut Context<'_>,
-    ) -> SqlResult<bool> {
-        if self.has_snapshot() || !breaks_constraint(error) {
+    /// A constraint may be broken, or a row missing, only in this node's past. Moves the context to a confirmed
+    /// epoch, and says true, if a statement that found so at `read_at` should be drafted again there.
+    pub(super) async fn doubts(&self, read_at: Epoch, context: &mut Context<'_>) -> SqlResult<bool> {
+        if self.has_snapshot() {
             return Ok(false);
         }
         let (cluster, epoch) = (self.engine.cluster(), self.confirmed(context).await?);
-        let is_news = epoch > context.epoch && cluster.describes(context.catalog.version, epoch);
+        let is_news = epoch > read_at && cluster.describes(context.catalog.version, epoch);
         if is_news {
-            context.epoch = epoch;
+            context.epoch = context.epoch.max(epoch);
         }
         Ok(is_news)
     }
@@ -147,7 +143,7 @@ impl Transaction {
     }
 }
 
-fn breaks_constraint(error: &SqlError) -> bool {
+pub(crate) fn breaks_constraint(error: &SqlError) -> bool {
     error.state.0.starts_with(b"23")
 }
 

@@ -2,22 +2,17 @@
 //!
 //! Each such check is a step, whose ops go with the commit like those of any statement.
 //!
-//! Invariant: no check is owed when the ops are sent, however often the steps have been drafted.
+//! Invariant: no check is owed when the ops are sent.
 
-use tributary_epoch::Epoch;
-use tributary_schema::{Catalog, TableId};
-use tributary_shard::{Expect, Op, Verb, WriteError};
-use tributary_value::{Scope, SqlResult, key};
+use tributary_schema::TableId;
+use tributary_value::SqlResult;
 
-use super::Transaction;
-use super::repeat::{Repeatable, Work};
+use super::write::Work;
+use super::{Transaction, breaks_constraint};
 use crate::Context;
-use crate::ambient::{Ambience, Tape};
+use crate::ambient::Tape;
 use crate::engine::serialization_failure;
-use crate::exec::fetch;
-use crate::locks::Cut;
-use crate::tables::{Scrutiny, Tables, Witness};
-use crate::write::{Draft, Schedule};
+use crate::write::Schedule;
 
 impl Transaction {
     /// `SET CONSTRAINTS`. Without a `schedule`, it only checks what a `COPY` has left for its end.
@@ -31,23 +26,19 @@ impl Transaction {
         }
         // This takes no snapshot: a transaction that has none has nothing to check.
         let epoch = self.snapshot.unwrap_or(context.epoch);
-        let mut draft = self.draft_checks(schedule.as_ref(), epoch, context).await;
-        if let Err(error) = &draft
-            && self.doubts(error, context).await?
-        {
-            draft = self.draft_checks(schedule.as_ref(), context.epoch, context).await;
+        let (work, tape) = (Work::Checks(schedule.as_ref()), &mut Tape::default());
+        let mut draft = self.draft(work, tape, epoch, context).await;
+        if draft.as_ref().is_err_and(breaks_constraint) && self.doubts(epoch, context).await? {
+            draft = Box::pin(self.draft(work, tape, context.epoch, context)).await;
         }
         if let Err(error) = &draft
             && let Some(epoch) = self.doubts_snapshot(error, context).await?
-            && self.draft_checks(schedule.as_ref(), epoch, context).await.is_ok()
+            && Box::pin(self.draft(work, tape, epoch, context)).await.is_ok()
         {
             return Err(serialization_failure());
         }
-        if draft.is_err() {
-            self.note_unguarded_answer();
-            self.room_for_queries = None;
-        }
-        self.push_checks(schedule, draft?)
+        let draft = draft.inspect_err(|_| self.note_unguarded_answer())?;
+        self.push(draft, false)
     }
 
     /// Whether a check of a foreign key has been put off.
@@ -66,79 +57,5 @@ impl Transaction {
             return Ok(());
         }
         Box::pin(self.set_constraints(Some(Schedule::IMMEDIATE), context)).await
-    }
-
-    /// The same, once all steps have been drafted at `now`.
-    pub(super) async fn check_deferred_at(
-        &mut self,
-        now: Epoch,
-        context: &mut Context<'_>,
-    ) -> SqlResult<()> {
-        if !self.owes_checks() {
-            return Ok(());
-        }
-        self.repeat_checks(Some(Schedule::IMMEDIATE), now, context).await
-    }
-
-    /// Adds the step at `now`, as part of drafting all steps there.
-    pub(super) async fn repeat_checks(
-        &mut self,
-        schedule: Option<Schedule>,
-        now: Epoch,
-        context: &mut Context<'_>,
-    ) -> SqlResult<()> {
-        let draft = Box::pin(self.draft_checks(schedule.as_ref(), now, context)).await?;
-        self.push_checks(schedule, draft)
-    }
-
-    fn push_checks(&mut self, schedule: Option<Schedule>, draft: Draft) -> SqlResult<()> {
-        let (work, params, tape) = (Work::Checks(schedule), Vec::new(), Tape::default());
-        self.push(Some(Repeatable { work, params, tape }), draft).map(drop)
-    }
-
-    async fn draft_checks(
-        &mut self,
-        schedule: Option<&Schedule>,
-        epoch: Epoch,
-        context: &mut Context<'_>,
-    ) -> SqlResult<Draft> {
-        self.revisions.check_overlay(&self.overlay, context.catalog)?;
-        let engine = self.engine.clone();
-        let stored = engine.stored(context.catalog, epoch);
-        let mut cut = Cut::of_all(engine.cluster(), epoch);
-        let ambience = Ambience::new(&engine, context, self.started(), Tape::default());
-        let scrutiny = Scrutiny { whole_rows: false, phantoms: true };
-        let is_witnessed = self.checks_searches();
-        let witness = Witness::new(&stored, scrutiny, &mut self.read);
-        let base: &dyn Tables = if is_witnessed { &witness } else { &stored };
-        let mut draft = ambience.draft_checks(schedule, ([base, &stored], &self.overlay)).await?;
-        self.forbid_new_children(&mut draft, &mut cut);
-        self.settle(&mut draft);
-        if !self.has_snapshot() {
-            draft.locks.date(&draft.ops, &mut cut);
-        }
-        Ok(draft)
-    }
-
-    /// The op that a commit failed at, after so many `guards`, if all it needs is a stored parent.
-    pub(super) fn failed_reference(
-        &self,
-        error: &WriteError,
-        guards: usize,
-        catalog: &Catalog,
-    ) -> Option<Op> {
-        let WriteError::Conflict { op } = error else { return None };
-        let op = self.ops(catalog).ok()?.into_iter().nth(op.checked_sub(guards)?)?;
-        (op.expect == Some(Expect::Referring) && !self.overlay.holds_any()).then_some(op)
-    }
-
-    /// Whether such a `reference` would find its parent at `epoch`, as far as that can be read.
-    pub(super) async fn has_parent(&self, reference: &Op, catalog: &Catalog, epoch: Epoch) -> bool {
-        let Verb::Read { key, filter } = &reference.verb else { return false };
-        let Some(table) = catalog.tables.get(&reference.table) else { return false };
-        let rows = fetch(&self.engine.stored(catalog, epoch), table, &[key::encode(key)]).await;
-        rows.into_iter().flatten().flatten().any(|row| {
-            filter.iter().all(|it| it.holds(&row, &Scope::default()).is_ok_and(|holds| holds))
-        })
     }
 }

@@ -5,7 +5,7 @@
 //! and only the resulting rows go to the shards. They never need to know a definition that may yet
 //! be rolled back, and no row is judged by a constraint that came after it was overwritten.
 //!
-//! Invariant: the overlay has no provisional row of a table that is held.
+//! Invariant: a table that is held gets only such rows, and takes no row locks.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,12 +17,13 @@ use tributary_schema::{Catalog, LEASED, Query, Table, TableId};
 use tributary_shard::{Commit, OnDuplicate, Op, Verb, WriteError, Written, duplicated};
 use tributary_value::{Row, SqlError, SqlResult, key};
 
-use super::{Transaction, as_told};
+use super::Transaction;
+use super::commit::as_told;
 use crate::ambient::{Ambience, Tape};
 use crate::backfill::{BATCH_ROWS, BATCH_TIME};
+use crate::cut::Cut;
 use crate::digest::Digester;
 use crate::engine::{is_outdated, serialization_failure};
-use crate::locks::{Cut, forbid_references};
 use crate::tables::{Edit, Overlaid, Selection, Stored, Tables, encoded_key};
 use crate::write::{Draft, Target, check_key, delete_all};
 use crate::{Context, Outcome};
@@ -51,13 +52,13 @@ impl Transaction {
         self.overlay.held(table).is_some()
     }
 
-    fn own_ops(&self) -> impl Iterator<Item = &Op> {
-        self.steps.iter().flat_map(|step| &step.draft.ops)
+    pub(super) fn own_ops(&self) -> impl Iterator<Item = &Op> {
+        self.steps.iter().flat_map(|step| &step.ops)
     }
 
     /// Whether its commit would write or check a table that `test` picks.
     pub fn involves(&self, test: impl Fn(TableId) -> bool) -> bool {
-        self.own_ops().map(|op| op.table).chain(self.tables_owed()).any(test)
+        self.own_ops().map(|op| op.table).chain(self.tables_owed()).chain(self.revisions.tables_locked()).any(test)
     }
 
     /// Starts to hold `tables`, which are as the shards have them. `epoch` must show the last write
@@ -81,22 +82,19 @@ impl Transaction {
                     return Err(serialization_failure());
                 }
             }
-            self.overlay.hold(table, &mut draft.ops, &mut draft.edits);
+            draft.edits.push(Edit::Hold(table.clone()));
             self.revisions.note(table);
         }
         self.queried = true;
-        self.push(None, draft).map(drop)
+        self.push(draft, false)
     }
 
     /// Makes `draft` fail if a parent whose children it searched for has had another since the `cut`.
     pub(super) fn forbid_new_children(&self, draft: &mut Draft, cut: &mut Cut) {
         for (anchors, key) in std::mem::take(&mut draft.searched_parents) {
             // Nobody can refer to a held table, but a snapshot may be from before it was held.
-            let is_held = self.holds(anchors.id);
-            if !is_held || self.has_snapshot() {
-                let revision = if is_held { LEASED } else { anchors.revision };
-                draft.ops.push(Op { revision, ..forbid_references(&anchors, key, cut) });
-            }
+            let revision = if self.holds(anchors.id) { LEASED } else { anchors.revision };
+            draft.ops.push(Op { revision, ..cut.forbid_references(&anchors, key) });
         }
     }
 
@@ -106,12 +104,10 @@ impl Transaction {
             return;
         }
         draft.ops.retain(|op| !self.holds(op.table) || op.revision == LEASED);
-        draft.locks.forget(|table| self.holds(table));
-        for edit in &mut draft.edits {
+        for edit in &draft.edits {
             let Some(table) = edit.table().and_then(|id| self.overlay.held(id)) else { continue };
             let op = match edit {
-                Edit::Row { key, row, provisional, .. } => {
-                    *provisional = false;
+                Edit::Row { key, row, .. } => {
                     let key = key::decode(key).expect("the draft encoded it");
                     Op::new(table, Verb::Put { key, row: row.clone() })
                 }
@@ -181,7 +177,7 @@ impl Transaction {
         }
         drop(scan);
         self.settle(&mut buffered);
-        self.push(None, buffered)?;
+        self.push(buffered, false)?;
         Ok(epoch)
     }
 
@@ -227,8 +223,9 @@ impl Transaction {
             Ok(ops) => ops,
             Err(error) => return Outcome::at(epoch, Err(error)),
         };
+        let (locks, replacement) = (self.locks(context), Some((&**current, next)));
         let Written { result, commit } =
-            self.engine.shards().write_with(&stored, ops, (current, next), context.deadline).await;
+            self.engine.send_as(&locks, (&stored, ops), replacement, context).await;
         let is_overtaken = self.engine.cluster().catalog().version != current.version;
         let result = match (result, commit) {
             (Ok(_), Some(Commit::Sequenced(epoch))) => Ok(Amended::Committed(epoch)),
@@ -239,15 +236,6 @@ impl Transaction {
         Outcome { result, epoch, commit }
     }
 
-    async fn final_ops(
-        &mut self,
-        stored: &Catalog,
-        context: &mut Context<'_>,
-    ) -> SqlResult<Vec<Op>> {
-        let mut ops = self.guards(stored, context).await?;
-        ops.extend(self.ops(stored)?);
-        Ok(ops)
-    }
 }
 
 /// The same for equal sets of rows.

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tributary_schema::{Rel, Strength, Table};
-use tributary_shard::{Expect, Op, Verb, check_constraints};
+use tributary_shard::{Expect, Mode, Op, Verb, check_constraints};
 use tributary_value::{Expr, Row, Scope, SqlResult, Value, key, meter, row};
 
 use super::direct::resolve_set;
@@ -15,7 +15,7 @@ use super::enforce::{Changes, Views};
 use super::writer::{Arrival, Writer, equalities};
 use super::{Affected, RowWrite, Size, Target};
 use crate::exec::{Statement, fetch};
-use crate::locks::Locking;
+use crate::locks::{Locking, REMOVAL};
 use crate::scalar::{conjoin, is_exactly, may_change, pick, row_size, values_of};
 use crate::tables::{Overlaid, encoded_key, guard};
 
@@ -80,8 +80,8 @@ impl<'a> Writer<'a> {
         let mut seen = BTreeSet::new();
         rows.retain(|row| seen.insert(encoded_key(table, row)));
         if let Some(locking) = self.statement.locking().filter(|_| !rows.is_empty()) {
-            let strength = self.strength_for(set, &rows);
-            rows = Box::pin(self.lock_found(locking, (target, rows), strength)).await?;
+            let modes = self.modes_for(set, &rows);
+            rows = Box::pin(self.lock_found(locking, (target, rows), modes)).await?;
         }
         let filter = self.write.filter.as_ref().map(|f| self.statement.resolve(f, self.params));
         let filter = filter.transpose()?;
@@ -119,8 +119,8 @@ impl<'a> Writer<'a> {
 
     /// How to lock `rows` at first. One that turns out to need more gets that later, but two transactions
     /// can deadlock on the way there.
-    fn strength_for(&self, set: Option<&[(usize, Expr)]>, rows: &[Row]) -> Strength {
-        let Some(set) = set else { return Strength::Update };
+    fn modes_for(&self, set: Option<&[(usize, Expr)]>, rows: &[Row]) -> &'static [Mode] {
+        let Some(set) = set else { return &REMOVAL };
         let table = self.table();
         let changes_a_key = |(column, expr): &(usize, Expr)| {
             let is_key = table.key.contains(column)
@@ -128,7 +128,7 @@ impl<'a> Writer<'a> {
             let value = |row| expr.eval(row, &Scope::new(self.params));
             is_key && rows.iter().any(|row| value(row).as_ref() != Ok(&row[*column]))
         };
-        if set.iter().any(changes_a_key) { Strength::Update } else { Strength::NoKeyUpdate }
+        if set.iter().any(changes_a_key) { &REMOVAL } else { &[Mode::NoKeyUpdate] }
     }
 
     /// Locks the `rows` that `target` gave. Each that another has changed meanwhile goes through `target`
@@ -137,12 +137,11 @@ impl<'a> Writer<'a> {
         &self,
         locking: &Locking<'_>,
         (target, mut rows): (&Rel, Vec<Row>),
-        strength: Strength,
+        modes: &[Mode],
     ) -> SqlResult<Vec<Row>> {
         let (table, mark) = (self.table(), locking.mark());
-        let keys: Vec<_> = rows.iter().map(|row| encoded_key(table, row)).collect();
-        locking.lock_in(table, &keys, strength).await?;
-        // The mode does not matter here: every change does.
+        let keys: Vec<_> = rows.iter().map(|row| (table, encoded_key(table, row))).collect();
+        locking.lock(&keys, modes).await?;
         let changed = locking.changes_to(table, &rows, (Strength::Update, locking.found_at)).await?;
         if changed.is_empty() {
             return Ok(rows);

@@ -7,8 +7,8 @@
 
 use std::sync::Arc;
 
-use tributary_schema::{Action, Strength, Table, TableId};
-use tributary_shard::Op;
+use tributary_schema::{Action, Table, TableId};
+use tributary_shard::{Mode, Op};
 use tributary_value::{Row, SqlResult, Value};
 
 use super::enforce::{Changes, Enforcer, Views};
@@ -93,9 +93,8 @@ impl PreparedWrite {
             Kind::Truncate(tables) => {
                 let tables = with_claims(tables, statement.catalog)?;
                 if let Some(locking) = statement.locking() {
-                    let all = Vec::new();
-                    let rows = Vec::from_iter(tables.iter().map(|table| (table, &all)));
-                    locking.lock(rows, Strength::Update).await?;
+                    let all = Vec::from_iter(tables.iter().map(|table| (table, Vec::new())));
+                    locking.lock(&all, &[Mode::Update]).await?;
                 }
                 let (ops, edits) =
                     tables.iter().map(|t| (delete_all(t), Edit::Clear(t.id))).unzip();

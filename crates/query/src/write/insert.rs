@@ -66,6 +66,7 @@ impl<'a> Writer<'a> {
             let rivals: Vec<_> = rivals.map(|(_, claimant)| claimant).collect();
             let keys: Vec<_> = rivals.iter().map(|it| it.key().1).collect();
             if locking.try_lock_in(table, &keys, Strength::NoKeyUpdate).await? {
+                rivals.iter().for_each(|rival| _ = self.known.remove(&rival.key()));
                 return self.prefetch(&rivals).await;
             }
             locking.release_to(mark);

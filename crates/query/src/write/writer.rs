@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tributary_schema::{Rel, Strength, Table, TableId};
-use tributary_shard::{OnDuplicate, Op, ReadError, Verb, check_constraints, duplicate};
+use tributary_schema::{Rel, Table, TableId};
+use tributary_shard::{Mode, OnDuplicate, Op, ReadError, Verb, check_constraints, duplicate};
 use tributary_value::{Expr, Row, Scope, SqlResult, Value, key};
 
 use super::draft::{Assurance, Draft};
@@ -15,7 +15,7 @@ use super::enforce::Views;
 use super::link::rows_having;
 use super::{RowWrite, Size, check_key};
 use crate::exec::{Statement, fetch};
-use crate::locks::Locking;
+use crate::locks::{Locking, REMOVAL};
 use crate::scalar::{conjoin, is_value, pick, row_size};
 use crate::tables::{Edit, Overlaid, encoded_key, guard};
 
@@ -123,14 +123,14 @@ impl<'a> Writer<'a> {
     /// Locks the arrivals' keys, and learns which are taken.
     pub async fn prefetch(&mut self, arrivals: &[Arrival<'a>]) -> SqlResult<()> {
         let keyed = arrivals.iter().map(|it| (it.table, it.key()));
-        let unknown: Vec<_> = keyed.filter(|(_, key)| !self.known.contains_key(key)).collect();
+        let unknown = keyed.filter(|(_, key)| !self.known.contains_key(key));
+        let unknown: Vec<_> = unknown.map(|(table, (_, key))| (table, key)).collect();
         let locking = self.statement.locking();
         if let Some(locking) = locking {
-            let rows = Vec::from_iter(unknown.iter().map(|(table, (_, key))| (*table, key)));
-            locking.lock(rows, Strength::NoKeyUpdate).await?;
+            locking.lock(&unknown, &[Mode::Presence]).await?;
         }
         let mut wanted = BTreeMap::<TableId, (&Arc<Table>, Vec<Vec<u8>>)>::new();
-        for (table, (_, key)) in unknown {
+        for (table, key) in unknown {
             wanted.entry(table.id).or_insert((table, Vec::new())).1.push(key);
         }
         for (table, keys) in wanted.into_values() {
@@ -217,7 +217,7 @@ impl<'a> Writer<'a> {
                 checked => checked?,
             }
             if taken {
-                return Err(duplicate(table, &row));
+                return Err(duplicate(self.statement.catalog, table, &row));
             }
             let op =
                 Op::new(table, Verb::Insert { row: row.clone(), on_duplicate: OnDuplicate::Fail });
@@ -238,8 +238,7 @@ impl<'a> Writer<'a> {
     async fn lock_rekeyed(&mut self) -> SqlResult<()> {
         let (rekeyed, table) = (std::mem::take(&mut self.rekeyed), self.table());
         let Some(locking) = self.statement.locking() else { return Ok(()) };
-        let rows = Vec::from_iter(rekeyed.iter().map(|(table, key)| (*table, key)));
-        locking.lock(rows, Strength::Update).await?;
+        locking.lock(&rekeyed, &REMOVAL).await?;
         let own = rekeyed.into_iter().filter(|(it, _)| it.id == table.id).map(|(_, key)| key);
         locking.exclude_children(table, &Vec::from_iter(own)).await
     }

@@ -159,12 +159,12 @@ impl Client {
         let catalog = self.catch_up().await;
         let mut context = context(&catalog, self.epoch, &mut self.session);
         match bind(sql, &catalog)? {
-            Statement::Select { query, locks, strength } => {
-                let locks = locks.then_some(strength);
+            Statement::Select { query, locks } => {
                 let rows = match &mut self.transaction {
                     Some(transaction) => transaction.select(&query, &[], locks, &mut context).await,
                     None => self.engine.select(&query, &[], &mut context).await,
                 }?;
+                self.epoch = context.epoch;
                 Ok(Answer::new(rows.len() as u64, &rows, query.columns.iter()))
             }
             Statement::Mutation(mutation) => {
@@ -193,7 +193,9 @@ impl Client {
         let mut context = context(catalog, self.epoch, &mut self.session);
         context.deadline += self.leeway;
         if let Some(transaction) = &mut self.transaction {
-            return transaction.write(write, &[], &mut context).await;
+            let affected = transaction.write(write, &[], &mut context).await;
+            self.epoch = context.epoch;
+            return affected;
         }
         let outcome = self.engine.write(write, &[], &mut context).await;
         self.acknowledge(outcome).await

@@ -1,0 +1,270 @@
+//! The writes that are transactions of their own: a lone statement, or a batch.
+//!
+//! One that the shards can work out for themselves takes no lock, and waits only if a transaction has one
+//! of its rows. A lone statement that has to read first tries the same, under guards. If those fail, and
+//! in every other case, it runs as a [`Transaction`](crate::Transaction), and so takes its turn.
+//!
+//! Invariant: a write is sent again only after a shard has said that it had no effect.
+
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use tributary_epoch::Epoch;
+use tributary_schema::Catalog;
+use tributary_shard::{Held, LockError, Op, Want, WriteError, Written};
+use tributary_value::{SqlError, SqlResult, Value};
+
+use crate::ambient::{Ambience, Tape};
+use crate::cut::Cut;
+use crate::engine::{failed_op, is_outdated, serialization_failure};
+use crate::locks::{Locks, Wait};
+use crate::tables::{Later, Overlay, Stored};
+use crate::transaction::breaks_constraint;
+use crate::write::{Assurance, Draft, Size};
+use crate::{Affected, Context, Engine, Isolation, Outcome, PreparedWrite};
+
+/// Statements, each with its parameters.
+type Batch = [(Arc<PreparedWrite>, Vec<Value>)];
+
+fn is_deadlock(error: &SqlError) -> bool {
+    error.state == SqlError::from(LockError::Deadlock).state
+}
+
+impl Engine {
+    /// Runs one statement as a transaction of its own.
+    pub async fn write(
+        &self,
+        write: &Arc<PreparedWrite>,
+        params: &[Value],
+        context: &mut Context<'_>,
+    ) -> Outcome<Affected> {
+        let (catalog, epoch) = (context.catalog, context.epoch);
+        let ambience = self.ambience(context);
+        let mut direct = match ambience.compute(|statement| write.direct(params, statement)).await {
+            Ok(Some(direct)) => direct,
+            Ok(None) => return Box::pin(self.write_drafted(write, params, context)).await,
+            Err(error) => return Outcome::at(epoch, Err(error)),
+        };
+        let Written { result, commit } = self.send_alone(catalog, direct.take(), context).await;
+        let answer = |replies: Vec<_>| write.answer(direct.counted(&replies), params);
+        Outcome { result: result.map_err(SqlError::from).and_then(answer), epoch, commit }
+    }
+
+    async fn write_drafted(
+        &self,
+        write: &Arc<PreparedWrite>,
+        params: &[Value],
+        context: &mut Context<'_>,
+    ) -> Outcome<Affected> {
+        let (now, mut tape) = (self.start_of(context), Tape::default());
+        if !write.needs_locks() {
+            match self.try_without_locks((write, params), (&now, &mut tape), context).await {
+                Some(outcome) => return outcome,
+                None => self.retries().increment(),
+            }
+        }
+        let batch = [(write.clone(), params.to_vec())];
+        let (Outcome { result, epoch, commit }, _) =
+            Box::pin(self.write_locked(&batch, (now, tape), context)).await;
+        Outcome { result: result.map(|mut all| all.remove(0)), epoch, commit }
+    }
+
+    /// `None` if it has had no effect, and has to lock its rows.
+    async fn try_without_locks(
+        &self,
+        (write, params): (&PreparedWrite, &[Value]),
+        (now, tape): (&Value, &mut Tape),
+        context: &mut Context<'_>,
+    ) -> Option<Outcome<Affected>> {
+        let (catalog, epoch) = (context.catalog, self.newest_for(context).ok()?);
+        let later = write.inserts_given_rows().then(Later::default);
+        let stored = Stored { later: later.as_ref(), ..self.stored(catalog, epoch) };
+        let mut cut = match write.searches() || write.searches_for_children() {
+            true => Cut::of_all(self.cluster(), epoch),
+            false => Cut::new(self.cluster(), epoch),
+        };
+        let ambience = Ambience::new(self, context, now.clone(), Tape::default());
+        let tables = ([&stored as _; 2], &Overlay::default());
+        let draft = ambience.draft(write, params, tables, Assurance::FromReplies).await;
+        *tape = ambience.into_tape();
+        let epoch = later.map_or(epoch, |later| later.or(epoch));
+        let Draft { mut ops, counted, searched_parents, is_unchecked, .. } = match draft {
+            Ok(draft) if !draft.needs_locks => draft,
+            Err(error) if !breaks_constraint(&error) => return Some(Outcome::at(epoch, Err(error))),
+            // The row that is in its way may be about to go.
+            _ => return None,
+        };
+        write.searched_table().into_iter().for_each(|table| cut.forbid_moves(&mut ops, table));
+        let forbid = |(anchors, key): (Arc<_>, _)| cut.forbid_references(&anchors, key);
+        ops.extend(searched_parents.into_iter().map(forbid));
+        let Written { result, commit } = self.send_alone(catalog, ops, context).await;
+        let result = match result {
+            Ok(replies) => write.answer(counted.iter().map(|at| &replies[*at]), params),
+            Err(error @ WriteError::Failed { .. }) if is_unchecked => Err(error.into()),
+            Err(error) if is_outdated(&error) => return None,
+            Err(error) => Err(error.into()),
+        };
+        Some(Outcome { result, epoch, commit })
+    }
+
+    /// Runs statements as one write, when the client has been told nothing about any of them. An
+    /// error comes with the position of the statement that caused it, or of the last.
+    pub async fn write_batch(
+        &self,
+        batch: &Batch,
+        context: &mut Context<'_>,
+    ) -> (Outcome<Vec<Affected>>, usize) {
+        if let [(write, params)] = batch {
+            let Outcome { result, epoch, commit } = self.write(write, params, context).await;
+            (Outcome { result: result.map(|affected| vec![affected]), epoch, commit }, 0)
+        } else if batch.iter().all(|(write, _)| write.is_blind()) {
+            self.write_blind(batch, context).await
+        } else {
+            let start = (self.start_of(context), Tape::default());
+            Box::pin(self.write_locked(batch, start, context)).await
+        }
+    }
+
+    async fn write_blind(
+        &self,
+        batch: &Batch,
+        context: &mut Context<'_>,
+    ) -> (Outcome<Vec<Affected>>, usize) {
+        let (catalog, epoch, last) = (context.catalog, context.epoch, batch.len().saturating_sub(1));
+        let (now, mut ops, mut parts) = (self.start_of(context), Vec::new(), Vec::new());
+        let (mut size, mut hold) = (Size::default(), None);
+        for (at, (write, params)) in batch.iter().enumerate() {
+            let ambience = Ambience::new(self, context, now.clone(), Tape::default());
+            let mut direct =
+                match ambience.compute(|statement| write.direct(params, statement)).await {
+                    Ok(direct) => direct.expect("every statement of the batch is direct"),
+                    Err(error) => return (Outcome::at(epoch, Err(error)), at),
+                };
+            size = match size.plus(Size::of(&direct.ops)) {
+                Ok(size) => size,
+                Err(error) => return (Outcome::at(epoch, Err(error)), at),
+            };
+            let start = ops.len();
+            ops.append(&mut direct.ops);
+            parts.push((start..ops.len(), direct));
+        }
+        let Written { result, commit } = match self.holdings().resize(&mut hold, size.footprint()) {
+            Ok(()) => Box::pin(self.send_alone(catalog, ops, context)).await,
+            Err(why) => WriteError::Refused(why).into(),
+        };
+        let failed = result.as_ref().err().and_then(failed_op);
+        let at = failed.and_then(|op| parts.iter().position(|(ops, _)| ops.contains(&op)));
+        let answers = |replies: Vec<_>| {
+            let statements = batch.iter().zip(parts);
+            statements
+                .map(|((write, params), (ops, direct))| {
+                    write.answer(direct.counted(&replies[ops]), params)
+                })
+                .collect()
+        };
+        let result = result.map_err(SqlError::from).and_then(answers);
+        (Outcome { result, epoch, commit }, at.unwrap_or(last))
+    }
+
+    /// The `tape` is the first statement's. Since the client has been told nothing, a deadlock only makes
+    /// it start again.
+    async fn write_locked(
+        &self,
+        batch: &Batch,
+        (now, mut tape): (Value, Tape),
+        context: &mut Context<'_>,
+    ) -> (Outcome<Vec<Affected>>, usize) {
+        let (drawn, first_deadline) = (context.session.drawn.clone(), context.deadline);
+        'attempt: loop {
+            context.epoch = match self.newest_for(context) {
+                Ok(epoch) => epoch,
+                Err(error) => return (Outcome::at(context.epoch, Err(error)), 0),
+            };
+            let (mut transaction, mut answers) = (self.begin(Isolation::ReadCommitted, false), Vec::new());
+            transaction.backdate(Some(now.clone()));
+            for (write, params) in batch {
+                match transaction.write_with(write, params, std::mem::take(&mut tape), context).await {
+                    Ok(affected) => answers.push(affected),
+                    Err(error) if is_deadlock(&error) && Instant::now() < first_deadline => {
+                        self.retries().increment();
+                        context.session.drawn = drawn.clone();
+                        continue 'attempt;
+                    }
+                    Err(error) => return (Outcome::at(context.epoch, Err(error)), answers.len()),
+                }
+            }
+            let Outcome { result, epoch, commit } = transaction.commit(context).await;
+            return (Outcome { result: result.map(|()| answers), epoch, commit }, batch.len() - 1);
+        }
+    }
+
+    /// The newer the epoch that a write reads at, the less likely a conflict. This fails if there is a later
+    /// catalog, under which its tables' names and columns may mean something else.
+    fn newest_for(&self, context: &Context<'_>) -> SqlResult<Epoch> {
+        let epoch = context.epoch.max(self.cluster().newest());
+        match self.cluster().describes(context.catalog.version, epoch) {
+            true => Ok(epoch),
+            false => Err(serialization_failure().with_detail("The catalog has changed.")),
+        }
+    }
+
+    /// Applies `ops`, of which there may be none, for a session that has no transaction.
+    async fn send_alone(&self, catalog: &Catalog, ops: Vec<Op>, context: &mut Context<'_>) -> Written {
+        if let Some(written) = self.without_sending(&ops) {
+            return written;
+        }
+        let locks = self.locks_of(context.session);
+        match locks.locker.write(catalog, ops, None, context.deadline).await {
+            Ok(written) => written,
+            Err(held) => {
+                let written = Box::pin(take_turn(&locks, (catalog, held), None, true, context)).await;
+                locks.release(None);
+                written
+            }
+        }
+    }
+
+    /// Applies `ops` for a transaction that holds `locks`, with any `replacement` of the catalog.
+    pub(crate) async fn send_as(
+        &self,
+        locks: &Locks,
+        (catalog, ops): (&Catalog, Vec<Op>),
+        replacement: Option<(&Catalog, &Catalog)>,
+        context: &mut Context<'_>,
+    ) -> Written {
+        if let Some(written) = self.without_sending(&ops) {
+            return written;
+        }
+        match locks.locker.write(catalog, ops, replacement, context.deadline).await {
+            Ok(written) => written,
+            Err(held) => Box::pin(take_turn(locks, (catalog, held), replacement, false, context)).await,
+        }
+    }
+}
+
+/// Waits for the locks that have kept ops out, and sends those again. One that `is_alone` holds nothing
+/// else, and so can give way in a deadlock.
+async fn take_turn(
+    locks: &Locks,
+    (catalog, Held(mut ops)): (&Catalog, Held),
+    replacement: Option<(&Catalog, &Catalog)>,
+    is_alone: bool,
+    context: &mut Context<'_>,
+) -> Written {
+    let first_deadline = context.deadline;
+    loop {
+        let wait = Wait::new(context.environment, context.deadline);
+        let queued = wait.until(locks.locker.queue(&Want::of_ops(catalog, &ops))).await;
+        context.deadline = wait.deadline();
+        match queued {
+            Ok(()) => match locks.locker.write(catalog, ops, replacement, context.deadline).await {
+                Ok(written) => return written,
+                Err(Held(back)) => ops = back,
+            },
+            Err(error) if is_alone && is_deadlock(&error) && Instant::now() < first_deadline => {
+                locks.release(None)
+            }
+            Err(error) => return WriteError::Failed { op: ops.len(), error }.into(),
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Sends a transaction's steps to the shards, with the guards of its level.
+//!
+//! Invariant: a commit succeeds only if every lock was held until then, and is never tried a second time.
+
+use tributary_schema::Catalog;
+use tributary_shard::{Op, WriteError, Written};
+use tributary_value::{SqlError, SqlResult, SqlState};
+
+use super::{Isolation, Transaction};
+use crate::engine::serialization_failure;
+use crate::{Context, Outcome};
+
+impl Transaction {
+    /// Costs nothing if nothing was written or locked.
+    pub async fn commit(mut self, context: &mut Context<'_>) -> Outcome<()> {
+        if let Err(error) = self.check_deferred(context).await {
+            return Outcome::at(context.epoch, Err(error));
+        }
+        let Some(locks) = self.locks.clone() else { return Outcome::at(context.epoch, Ok(())) };
+        // The context has the catalog of the snapshot, if there is one.
+        let catalog = &self.engine.cluster().catalog();
+        let written = match self.final_ops(catalog, context).await {
+            Ok(ops) if ops.is_empty() => {
+                return Outcome::at(context.epoch, locks.locker.check().map_err(SqlError::from));
+            }
+            Ok(ops) => self.engine.send_as(&locks, (catalog, ops), None, context).await,
+            Err(error) => return Outcome::at(context.epoch, Err(error)),
+        };
+        let Written { result, commit } = written;
+        Outcome { result: result.map(drop).map_err(as_told), epoch: context.epoch, commit }
+    }
+
+    /// The guards on the stored tables, and then the steps' own ops.
+    pub(super) async fn final_ops(
+        &mut self,
+        catalog: &Catalog,
+        context: &mut Context<'_>,
+    ) -> SqlResult<Vec<Op>> {
+        let mut ops = self.locked.clone();
+        // If it wrote nothing, it is as if it ran alone at its snapshot.
+        if self.has_writes() || self.overlay.holds_any() {
+            if !self.cached.is_empty() {
+                Box::pin(self.witness_cached(context)).await?;
+            }
+            match self.read.guards() {
+                Some(read) => ops.extend_from_slice(read),
+                None if self.isolation == Isolation::Serializable => return Err(read_too_much()),
+                // Its exact writes still make it snapshot isolation, which is all that is owed.
+                None => {}
+            }
+        }
+        ops.extend(self.own_ops().cloned());
+        self.revisions.revise(&mut ops, catalog)?;
+        Ok(ops)
+    }
+}
+
+fn read_too_much() -> SqlError {
+    let message = "the transaction read too many rows for its commit to check them";
+    SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+        .with_hint("Read by primary key, or use REPEATABLE READ.")
+}
+
+/// The error for a commit. The client was told that each statement succeeded, so one that breaks a
+/// constraint after all has met a concurrent write, and will say so itself if it is tried again.
+pub(super) fn as_told(error: WriteError) -> SqlError {
+    match error {
+        WriteError::Conflict { .. } => serialization_failure(),
+        WriteError::Failed { error, .. } if matches!(&error.state.0[..2], b"22" | b"23") => {
+            serialization_failure().with_detail(format!("By now, {}.", error.message))
+        }
+        error => error.into(),
+    }
+}

@@ -1,0 +1,157 @@
+//! A transaction's writes.
+//!
+//! Invariant: a statement that fails adds no step. Its locks stay until its savepoint is rolled back.
+
+use std::sync::Arc;
+
+use tributary_epoch::Epoch;
+use tributary_schema::Table;
+use tributary_shard::Mode;
+use tributary_value::{SqlResult, Value};
+
+use super::{Isolation, Transaction};
+use crate::ambient::{Ambience, Tape};
+use crate::cut::Cut;
+use crate::locks::Locking;
+use crate::tables::{Evidence, Tables, Witness};
+use crate::write::{Assurance, Draft, Schedule};
+use crate::{Affected, Context, PreparedWrite};
+
+/// What a step is drafted from.
+#[derive(Clone, Copy)]
+pub(super) enum Work<'a> {
+    Write(&'a PreparedWrite, &'a [Value]),
+    /// `SET CONSTRAINTS`, or the checks that were put off until the end of a `COPY`.
+    Checks(Option<&'a Schedule>),
+}
+
+impl Transaction {
+    /// Locks a statement's rows, and buffers it. It reads at the context's epoch, or earlier.
+    pub async fn write(
+        &mut self,
+        write: &PreparedWrite,
+        params: &[Value],
+        context: &mut Context<'_>,
+    ) -> SqlResult<Affected> {
+        self.write_with(write, params, Tape::default(), context).await
+    }
+
+    /// The same for one that has been evaluated before, and is to keep the values that it drew.
+    pub(crate) async fn write_with(
+        &mut self,
+        write: &PreparedWrite,
+        params: &[Value],
+        mut tape: Tape,
+        context: &mut Context<'_>,
+    ) -> SqlResult<Affected> {
+        self.check_writable(write.command())?;
+        let (epoch, work) = (self.epoch(context.epoch), Work::Write(write, params));
+        let mut draft = self.draft(work, &mut tape, epoch, context).await;
+        // Only a search was preceded by a question to the sequencer.
+        let has_missed = |draft: &Draft| draft.affected.count == 0 && write.names_its_row();
+        if draft.as_ref().map_or_else(super::breaks_constraint, has_missed)
+            && self.doubts(epoch, context).await?
+        {
+            draft = Box::pin(self.draft(work, &mut tape, context.epoch, context)).await;
+        }
+        if let Err(error) = &draft
+            && let Some(epoch) = self.doubts_snapshot(error, context).await?
+        {
+            Box::pin(self.check_violation((write, params), (&mut tape, epoch), context)).await?;
+        }
+        let mut draft = draft.inspect_err(|_| self.note_unguarded_answer())?;
+        let affected = std::mem::take(&mut draft.affected);
+        self.push(draft, true).map(|()| affected)
+    }
+
+    /// Waits until nobody else has locked a row of `tables` so as to write it, and keeps it so. That comes
+    /// before a table's lease, which the shards would not know it waits for.
+    pub async fn lock_tables(
+        &mut self,
+        tables: &[Arc<Table>],
+        is_emptied: bool,
+        context: &mut Context<'_>,
+    ) -> SqlResult<()> {
+        let (locks, own) = (self.locks(context), (&self.overlay, self.isolation));
+        let locking = Locking::new((&self.engine, &locks), own, context.epoch, context);
+        let all: Vec<_> = tables.iter().map(|table| (table, Vec::new())).collect();
+        let mode = if is_emptied { Mode::Update } else { Mode::Share };
+        let locked = locking.lock(&all, &[mode, Mode::Presence]).await;
+        let taken = locking.finish(None);
+        self.note_taken(taken, context);
+        locked
+    }
+
+    /// What `work` does, when it follows the steps so far.
+    pub(super) async fn draft(
+        &mut self,
+        work: Work<'_>,
+        tape: &mut Tape,
+        mut epoch: Epoch,
+        context: &mut Context<'_>,
+    ) -> SqlResult<Draft> {
+        self.revisions.check_overlay(&self.overlay, context.catalog)?;
+        let engine = self.engine.clone();
+        let mut cut = self.has_snapshot().then(|| Cut::of_all(engine.cluster(), epoch));
+        let draft = loop {
+            match self.draft_at(work, tape, epoch, context).await {
+                (_, Some(later)) => epoch = later,
+                (draft, None) => break draft,
+            }
+        };
+        if let Work::Write(write, _) = work {
+            write.tables(context.catalog).iter().for_each(|table| self.revisions.note(table));
+        }
+        let mut draft = draft?;
+        if let Work::Write(write, params) = work {
+            Box::pin(self.check_search((write, params), &draft, tape, context)).await?;
+        }
+        // Without a snapshot, it searched for children only once their parents were locked.
+        cut.iter_mut().for_each(|cut| self.forbid_new_children(&mut draft, cut));
+        self.settle(&mut draft);
+        if let (Isolation::RepeatableRead, Some(cut)) = (self.isolation, &mut cut) {
+            cut.forbid_rewrites(&mut draft.ops);
+        }
+        Ok(draft)
+    }
+
+    /// Also returns the epoch at which to start again, if it should.
+    async fn draft_at(
+        &mut self,
+        work: Work<'_>,
+        tape: &mut Tape,
+        epoch: Epoch,
+        context: &mut Context<'_>,
+    ) -> (SqlResult<Draft>, Option<Epoch>) {
+        let searches = matches!(work, Work::Write(write, _) if !write.is_self_contained());
+        let (is_witnessed, assurance) = match self.isolation {
+            Isolation::ReadCommitted => (false, Assurance::Guarded),
+            Isolation::RepeatableRead => (searches, Assurance::Exact),
+            Isolation::Serializable => (true, Assurance::Guarded),
+        };
+        let (locks, own) = (self.locks(context), (&self.overlay, self.isolation));
+        let locking = Box::new(Locking::new((&self.engine, &locks), own, epoch, context));
+        let (stored, latest) = (self.engine.stored(context.catalog, epoch), locking.latest());
+        let mut evidence = Evidence::default();
+        let witness = Witness::new(&stored, self.checks_searches(), &mut evidence);
+        let bases: [&dyn Tables; 2] = [
+            if is_witnessed { &witness } else { &stored },
+            if self.has_snapshot() { &stored } else { &latest },
+        ];
+        let ambience = Ambience::new(&self.engine, context, self.started(), std::mem::take(tape))
+            .with_locking(Some(&locking));
+        let tables = (bases, &self.overlay);
+        let draft = match work {
+            Work::Write(write, params) => ambience.draft(write, params, tables, assurance).await,
+            Work::Checks(schedule) => Box::pin(ambience.draft_checks(schedule, tables)).await,
+        };
+        *tape = ambience.into_tape();
+        let taken = locking.finish(draft.as_ref().err());
+        drop(locking);
+        let is_implied = matches!(work, Work::Write(..)) && !searches;
+        if is_implied { &mut self.implied } else { &mut self.read }.absorb(evidence);
+        let again = taken.restarts.then_some(taken.epoch);
+        self.note_taken(taken, context);
+        (draft, again)
+    }
+}
