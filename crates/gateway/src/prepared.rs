@@ -60,7 +60,7 @@ pub struct Prepared {
     /// At most what its constants take, which may be far more than their text.
     constant_bytes: usize,
     /// For what binding has made. A transaction that keeps the write keeps this too.
-    pub claim: Arc<Claim>,
+    claim: Claim,
 }
 
 /// A cache that can serve a statement.
@@ -135,7 +135,7 @@ impl Prepared {
         let (bound, bytes) = heap::measure(|| meter.run(|| planning::run(bind)));
         let mut bound = bound?;
         bound.constant_bytes = (meter.used() / meter::STEPS_PER_BYTE) as usize;
-        bound.claim = Arc::new(Claim::of(bytes));
+        bound.claim = Claim::of(bytes);
         Ok(bound)
     }
 
@@ -179,7 +179,7 @@ impl Prepared {
             unenforced_key: unenforced_key(&statement, &catalog),
             shape: OnceLock::new(),
             constant_bytes: 0,
-            claim: Arc::default(),
+            claim: Claim::default(),
             zone: zone.cloned(),
             has_local_literal,
             literal_zone: literal_zone.cloned(),
@@ -244,11 +244,7 @@ impl Prepared {
         /// The text and constants of a short statement.
         const ORDINARY: usize = 4 << 10;
         let bytes = self.constant_bytes + self.parsed.as_ref().map_or(0, |it| it.text().len());
-        match &self.write {
-            Some(_) => bytes.saturating_sub(ORDINARY),
-            None if self.changes_catalog() => bytes + ORDINARY,
-            None => 0,
-        }
+        if self.changes_catalog() { bytes + ORDINARY } else { 0 }
     }
 
     /// The oldest matching cache that has been published.

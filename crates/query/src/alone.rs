@@ -90,7 +90,9 @@ impl Engine {
         let epoch = later.map_or(epoch, |later| later.or(epoch));
         let Draft { mut ops, counted, searched_parents, is_unchecked, .. } = match draft {
             Ok(draft) if !draft.needs_locks => draft,
-            Err(error) if !breaks_constraint(&error) => return Some(Outcome::at(epoch, Err(error))),
+            Err(error) if !breaks_constraint(&error) => {
+                return Some(Outcome::at(epoch, Err(error)));
+            }
             // The row that is in its way may be about to go.
             _ => return None,
         };
@@ -130,7 +132,8 @@ impl Engine {
         batch: &Batch,
         context: &mut Context<'_>,
     ) -> (Outcome<Vec<Affected>>, usize) {
-        let (catalog, epoch, last) = (context.catalog, context.epoch, batch.len().saturating_sub(1));
+        let (catalog, epoch, last) =
+            (context.catalog, context.epoch, batch.len().saturating_sub(1));
         let (now, mut ops, mut parts) = (self.start_of(context), Vec::new(), Vec::new());
         let (mut size, mut hold) = (Size::default(), None);
         for (at, (write, params)) in batch.iter().enumerate() {
@@ -180,10 +183,14 @@ impl Engine {
                 Ok(epoch) => epoch,
                 Err(error) => return (Outcome::at(context.epoch, Err(error)), 0),
             };
-            let (mut transaction, mut answers) = (self.begin(Isolation::ReadCommitted, false), Vec::new());
+            let (mut transaction, mut answers) =
+                (self.begin(Isolation::ReadCommitted, false), Vec::new());
             transaction.backdate(Some(now.clone()));
             for (write, params) in batch {
-                match transaction.write_with(write, params, std::mem::take(&mut tape), context).await {
+                match transaction
+                    .write_with(write, params, std::mem::take(&mut tape), context)
+                    .await
+                {
                     Ok(affected) => answers.push(affected),
                     Err(error) if is_deadlock(&error) && Instant::now() < first_deadline => {
                         self.retries().increment();
@@ -209,7 +216,12 @@ impl Engine {
     }
 
     /// Applies `ops`, of which there may be none, for a session that has no transaction.
-    async fn send_alone(&self, catalog: &Catalog, ops: Vec<Op>, context: &mut Context<'_>) -> Written {
+    async fn send_alone(
+        &self,
+        catalog: &Catalog,
+        ops: Vec<Op>,
+        context: &mut Context<'_>,
+    ) -> Written {
         if let Some(written) = self.without_sending(&ops) {
             return written;
         }
@@ -217,7 +229,8 @@ impl Engine {
         match locks.locker.write(catalog, ops, None, context.deadline).await {
             Ok(written) => written,
             Err(held) => {
-                let written = Box::pin(take_turn(&locks, (catalog, held), None, true, context)).await;
+                let written =
+                    Box::pin(take_turn(&locks, (catalog, held), None, true, context)).await;
                 locks.release(None);
                 written
             }
@@ -237,7 +250,9 @@ impl Engine {
         }
         match locks.locker.write(catalog, ops, replacement, context.deadline).await {
             Ok(written) => written,
-            Err(held) => Box::pin(take_turn(locks, (catalog, held), replacement, false, context)).await,
+            Err(held) => {
+                Box::pin(take_turn(locks, (catalog, held), replacement, false, context)).await
+            }
         }
     }
 }

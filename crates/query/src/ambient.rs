@@ -22,8 +22,8 @@ use tributary_host::workers::aside_if_costly;
 use tributary_schema::{Catalog, LeaseId, Restart, SEQUENCE_PREFIX, Sequence, SequenceId};
 use tributary_value::heap::Account;
 use tributary_value::{
-    Advisory, AmbientCall, CatalogCall, Meter, Row, SqlError, SqlResult, SqlState, Type, Value, key, meter,
-    panics,
+    Advisory, AmbientCall, CatalogCall, Meter, Row, SqlError, SqlResult, SqlState, Type, Value,
+    key, meter, panics,
 };
 
 use crate::budget::{Budget, STATEMENT_BYTES};
@@ -264,7 +264,16 @@ impl<'a> Ambience<'a> {
         let Context { catalog, environment, deadline, .. } = *context;
         let state =
             Mutex::new(State { session: context.session, tape, wanted: None, census: None });
-        Self { engine, catalog, shown: OnceLock::new(), environment, first_deadline: deadline, locking: None, now, state }
+        Self {
+            engine,
+            catalog,
+            shown: OnceLock::new(),
+            environment,
+            first_deadline: deadline,
+            locking: None,
+            now,
+            state,
+        }
     }
 
     pub fn with_locking(self, locking: Option<&'a Locking<'a>>) -> Self {

@@ -15,9 +15,7 @@ use crate::digest::Digester;
 use crate::locks::Locks;
 use crate::tables::{Overlaid, Overlay, Stored, Tables};
 use crate::write::{Assurance, Draft, Enforcer, Schedule, Size, Views};
-use crate::{
-    Environment, Isolation, Outlet, PreparedWrite, SessionState, plan,
-};
+use crate::{Environment, Isolation, Outlet, PreparedWrite, SessionState, plan};
 
 /// One node's means of running statements. Clones are cheap.
 #[derive(Clone)]
@@ -171,7 +169,9 @@ impl Engine {
             Err(error) => Err(WriteError::Failed { op: ops.len(), error }),
             Ok(_) if !ops.is_empty() => return None,
             // Nothing rests on this: a search that found no rows was made at a confirmed epoch.
-            Ok(_) if self.cluster().is_cut_off() => Err(WriteError::Refused("this node is cut off")),
+            Ok(_) if self.cluster().is_cut_off() => {
+                Err(WriteError::Refused("this node is cut off"))
+            }
             Ok(_) => Ok(Vec::new()),
         };
         Some(Written { result, commit: None })
@@ -296,4 +296,3 @@ impl Ambience<'_> {
         .await
     }
 }
-

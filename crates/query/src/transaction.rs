@@ -126,7 +126,7 @@ impl Engine {
             overlay: Overlay::default(),
             revisions: Revisions::default(),
             locks: None,
-locked: Vec::new(),
+            locked: Vec::new(),
             read: Evidence::default(),
             implied: Evidence::default(),
             cached: Vec::new(),

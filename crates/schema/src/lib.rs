@@ -11,9 +11,9 @@ mod copy;
 mod delta;
 mod foreign;
 mod lease;
+mod lock;
 mod loss;
 mod map;
-mod lock;
 mod mutation;
 mod names;
 mod pack;
@@ -37,9 +37,9 @@ pub use copy::*;
 pub use delta::{Definitions, Delta};
 pub use foreign::{ForeignKey, Reaction, Rules, Timing};
 pub use lease::{LEASED, Lease, LeaseId};
+pub use lock::*;
 pub use loss::{BEING_MENDED, NotedLoss};
 pub use map::Map;
-pub use lock::*;
 pub use mutation::*;
 pub use names::{
     identifiers, invalid_name, is_schema, no_relation, no_schema, no_type, public_name, qualified,

@@ -2,9 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tributary_schema::{
-    CacheId, CopyFrom, CopyOptions, Mutation, Query, Restart, TableId,
-};
+use tributary_schema::{CacheId, CopyFrom, CopyOptions, Mutation, Query, Restart, TableId};
 use tributary_value::{Expr, Type};
 
 use crate::{Arguments, Ddl, Parsed, RoleChange};

@@ -50,9 +50,15 @@ pub enum AmbientCall {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Advisory {
     /// Gives `void` if it `waits`, and otherwise whether it has the lock.
-    Lock { is_shared: bool, for_session: bool, waits: bool },
+    Lock {
+        is_shared: bool,
+        for_session: bool,
+        waits: bool,
+    },
     /// Gives whether the session had the lock.
-    Unlock { is_shared: bool },
+    Unlock {
+        is_shared: bool,
+    },
     UnlockAll,
 }
 

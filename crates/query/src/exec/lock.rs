@@ -89,7 +89,8 @@ impl<'e> Locked<'_, 'e> {
         let mut rows: Vec<Row> = self.waiting.drain(..offered).collect();
         for lock in &self.plan.locks {
             let taken = self.lock_first(lock, &rows, wanted).await?;
-            let tried = taken.last().filter(|_| taken.len() == wanted).map_or(rows.len(), |it| it + 1);
+            let tried =
+                taken.last().filter(|_| taken.len() == wanted).map_or(rows.len(), |it| it + 1);
             rows.drain(tried..).rev().for_each(|row| self.waiting.push_front(row));
             rows = taken.into_iter().map(|at| std::mem::take(&mut rows[at])).collect();
         }
@@ -102,9 +103,9 @@ impl<'e> Locked<'_, 'e> {
         for (at, row) in rows.iter().enumerate() {
             match key_of(lock, row) {
                 Some(key) => {
- places.push(at);
- keys.push(key);
-}
+                    places.push(at);
+                    keys.push(key);
+                }
                 None => passed.push(at),
             }
         }

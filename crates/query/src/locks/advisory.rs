@@ -41,7 +41,10 @@ impl Locking<'_> {
 
     async fn take_for_session(&self, want: &Want, waits: bool) -> SqlResult<bool> {
         let locker = &self.locks.locker;
-        self.acquire(locker.try_lock_for_session(want), waits.then(|| locker.lock_for_session(want)))
-            .await
+        self.acquire(
+            locker.try_lock_for_session(want),
+            waits.then(|| locker.lock_for_session(want)),
+        )
+        .await
     }
 }

@@ -77,7 +77,8 @@ fn wants<'k>(
     keys: impl IntoIterator<Item = &'k Vec<u8>>,
     strength: Strength,
 ) -> Vec<Want> {
-    let want = |key: &Vec<u8>| Want { name: LockName::encoded(table.id, key), mode: mode(strength) };
+    let want =
+        |key: &Vec<u8>| Want { name: LockName::encoded(table.id, key), mode: mode(strength) };
     keys.into_iter().map(want).collect()
 }
 
@@ -130,7 +131,8 @@ impl<'a> Locking<'a> {
     pub fn finish(&self, error: Option<&SqlError>) -> Taken {
         let Notes { tables, guards, .. } = std::mem::take(&mut *self.notes.lock());
         let (epoch, deadline) = (self.epoch(), self.wait.deadline());
-        let is_overtaken = |error: &SqlError| *error == moved() || *error == ReadError::TooOld.into();
+        let is_overtaken =
+            |error: &SqlError| *error == moved() || *error == ReadError::TooOld.into();
         let restarts =
             self.follows_changes() && epoch > self.found_at && error.is_some_and(is_overtaken);
         Taken { epoch, deadline, restarts, tables: tables.into_values().collect(), guards }
@@ -167,7 +169,8 @@ impl<'a> Locking<'a> {
     pub async fn lock(&self, rows: &[(&Arc<Table>, Vec<u8>)], modes: &[Mode]) -> SqlResult<()> {
         let open = rows.iter().filter(|(table, _)| self.is_open(table));
         let names = open.map(|(table, key)| LockName::encoded(table.id, key));
-        let each = |name: LockName| modes.iter().map(move |&mode| Want { name: name.clone(), mode });
+        let each =
+            |name: LockName| modes.iter().map(move |&mode| Want { name: name.clone(), mode });
         let wanted: Vec<Want> = names.flat_map(each).collect();
         self.take(&wanted, true).await.map(drop)
     }
@@ -205,9 +208,12 @@ impl<'a> Locking<'a> {
     ) -> SqlResult<Vec<usize>> {
         let first = &keys[..most.min(keys.len())];
         let taken = match when_locked {
-            WhenLocked::Skip if self.is_open(table) => self.skip(table, keys, strength, most).await?,
+            WhenLocked::Skip if self.is_open(table) => {
+                self.skip(table, keys, strength, most).await?
+            }
             WhenLocked::Fail if !self.try_lock_in(table, first, strength).await? => {
-                let message = format!("could not obtain lock on row in relation \"{}\"", table.name);
+                let message =
+                    format!("could not obtain lock on row in relation \"{}\"", table.name);
                 return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message));
             }
             _ => self.lock_in(table, first, strength).await.map(|()| (0..first.len()).collect())?,
@@ -228,7 +234,8 @@ impl<'a> Locking<'a> {
         most: usize,
     ) -> SqlResult<Vec<usize>> {
         let _turn = self.turn.lock().await;
-        let is_new = |at: &usize| !self.notes.lock().skipped.contains(&(table.id, keys[*at].clone()));
+        let is_new =
+            |at: &usize| !self.notes.lock().skipped.contains(&(table.id, keys[*at].clone()));
         let offered: Vec<usize> = (0..keys.len()).filter(is_new).collect();
         let wanted = wants(table, offered.iter().map(|at| &keys[*at]), strength);
         let (taken, epoch) = self.locks.locker.lock_some(&wanted, most).await?;
@@ -257,8 +264,10 @@ impl<'a> Locking<'a> {
     /// only the parent's claim, so that is locked as well.
     pub async fn exclude_children(&self, parent: &Arc<Table>, keys: &[Vec<u8>]) -> SqlResult<()> {
         let referring = self.catalog.foreign_keys().filter(|key| key.parent == parent.id);
-        let uniques: BTreeMap<_, _> =
-            referring.filter_map(|key| self.catalog.anchor(key)).map(|it| (it.claims, it)).collect();
+        let uniques: BTreeMap<_, _> = referring
+            .filter_map(|key| self.catalog.anchor(key))
+            .map(|it| (it.claims, it))
+            .collect();
         if uniques.is_empty() || !self.is_open(parent) {
             return Ok(());
         }
@@ -354,7 +363,8 @@ impl<'a> Locking<'a> {
 
     /// Whether a locked row of `table` may have changed since `epoch`. Fails if its columns may have.
     fn is_behind(&self, table: &Table, epoch: Epoch) -> SqlResult<bool> {
-        let (is_behind, newest) = (self.is_open(table) && self.epoch() > epoch, self.engine.cluster());
+        let (is_behind, newest) =
+            (self.is_open(table) && self.epoch() > epoch, self.engine.cluster());
         if is_behind && newest.schema().catalog.is_rewritten_since(table.id, table.revision) {
             let detail = "A table that the statement locks rows of has been altered or locked.";
             return Err(serialization_failure().with_detail(detail));
@@ -372,7 +382,9 @@ impl<'a> Locking<'a> {
         let unique = table.uniques.iter().flat_map(|unique| &unique.columns);
         let keyed: Vec<usize> = table.key.iter().chain(unique).copied().collect();
         let is_same = |before: Option<&[Value]>, now: Option<&[Value]>| match (before, now) {
-            (Some(a), Some(b)) if strength == Strength::KeyShare => pick(a, &keyed) == pick(b, &keyed),
+            (Some(a), Some(b)) if strength == Strength::KeyShare => {
+                pick(a, &keyed) == pick(b, &keyed)
+            }
             _ => before == now,
         };
         let now = fetch(&self.latest(), table, &keys).await?;
@@ -381,7 +393,9 @@ impl<'a> Locking<'a> {
     }
 
     fn allow(&self, changed: Changed) -> SqlResult<Changed> {
-        (changed.is_empty() || self.follows_changes()).then_some(changed).ok_or_else(serialization_failure)
+        (changed.is_empty() || self.follows_changes())
+            .then_some(changed)
+            .ok_or_else(serialization_failure)
     }
 
     /// Has the statement [start again](Taken::restarts) if a row that it found under one of `keys`

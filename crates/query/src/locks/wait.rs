@@ -72,8 +72,12 @@ impl<'a> Wait<'a> {
         self.environment.patience().lock_timeout.is_some()
     }
 
-    pub async fn until<T>(&self, grant: impl Future<Output = Result<T, LockError>>) -> SqlResult<T> {
-        let (patience, started, mut grant) = (self.environment.patience(), Instant::now(), pin!(grant));
+    pub async fn until<T>(
+        &self,
+        grant: impl Future<Output = Result<T, LockError>>,
+    ) -> SqlResult<T> {
+        let (patience, started, mut grant) =
+            (self.environment.patience(), Instant::now(), pin!(grant));
         self.stopped.lock().since = (!patience.is_deadline_firm).then_some(started);
         let _pause = Pause(&self.stopped);
         let ends = [
@@ -101,6 +105,7 @@ fn lock_timed_out() -> SqlError {
 }
 
 fn presumed_deadlock() -> SqlError {
-    SqlError::from(LockError::Deadlock)
-        .with_detail("The holder of a row may be waiting for a table that this transaction has locked.")
+    SqlError::from(LockError::Deadlock).with_detail(
+        "The holder of a row may be waiting for a table that this transaction has locked.",
+    )
 }

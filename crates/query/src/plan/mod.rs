@@ -18,7 +18,9 @@ use std::collections::BTreeSet;
 pub(crate) use access::{Access, Part, Path, fixed_value};
 pub use explain::scans_a_table;
 pub(crate) use explain::{explain, may_stop_among_ties};
-use tributary_schema::{Aggregate, Catalog, JoinKind, Rel, RowLock, SortKey, SourceId, SubqueryKind};
+use tributary_schema::{
+    Aggregate, Catalog, JoinKind, Rel, RowLock, SortKey, SourceId, SubqueryKind,
+};
 use tributary_value::{AmbientCall, Comparison, Direction, Expr, SqlResult, Value, planning};
 
 use self::copies::Copies;

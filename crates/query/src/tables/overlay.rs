@@ -100,8 +100,7 @@ impl Layer {
     /// The rows whose keys start with `prefix`.
     fn under<'a>(&'a self, prefix: &'a [u8]) -> impl Iterator<Item = &'a Row> {
         let rows = self.rows.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
-        rows.take_while(move |(key, _)| key.starts_with(prefix))
-            .filter_map(|(_, row)| row.as_ref())
+        rows.take_while(move |(key, _)| key.starts_with(prefix)).filter_map(|(_, row)| row.as_ref())
     }
 }
 
@@ -160,8 +159,7 @@ impl Tables for Overlaid<'_> {
         let Some(layer) = self.overlay.tables.get(&selection.table.id) else {
             return self.base.scan(selection);
         };
-        let own =
-            layer.under(&[]).map(|row| selected(&selection, row));
+        let own = layer.under(&[]).map(|row| selected(&selection, row));
         let own = stream::iter([own.filter_map(Result::transpose).collect()]);
         if layer.opaque {
             return own.boxed();

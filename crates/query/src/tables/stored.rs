@@ -165,7 +165,8 @@ impl Tables for Stored<'_> {
             );
         }
         let kept = if selection.is_fit_to_send() { None } else { selection.take_filter() };
-        let state = (self.shards.scan(selection.definition(ORDER), self.current()), selection, kept);
+        let state =
+            (self.shards.scan(selection.definition(ORDER), self.current()), selection, kept);
         let batches =
             stream::try_unfold(state, move |(mut scan, mut selection, mut kept)| async move {
                 if self.drifting {

@@ -88,7 +88,11 @@ impl Transaction {
 
     /// A constraint may be broken, or a row missing, only in this node's past. Moves the context to a confirmed
     /// epoch, and says true, if a statement that found so at `read_at` should be drafted again there.
-    pub(super) async fn doubts(&self, read_at: Epoch, context: &mut Context<'_>) -> SqlResult<bool> {
+    pub(super) async fn doubts(
+        &self,
+        read_at: Epoch,
+        context: &mut Context<'_>,
+    ) -> SqlResult<bool> {
         if self.has_snapshot() {
             return Ok(false);
         }

@@ -58,7 +58,11 @@ impl Transaction {
 
     /// Whether its commit would write or check a table that `test` picks.
     pub fn involves(&self, test: impl Fn(TableId) -> bool) -> bool {
-        self.own_ops().map(|op| op.table).chain(self.tables_owed()).chain(self.revisions.tables_locked()).any(test)
+        self.own_ops()
+            .map(|op| op.table)
+            .chain(self.tables_owed())
+            .chain(self.revisions.tables_locked())
+            .any(test)
     }
 
     /// Starts to hold `tables`, which are as the shards have them. `epoch` must show the last write
@@ -235,7 +239,6 @@ impl Transaction {
         };
         Outcome { result, epoch, commit }
     }
-
 }
 
 /// The same for equal sets of rows.

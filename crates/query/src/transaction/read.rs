@@ -58,8 +58,7 @@ impl Transaction {
         let stored = self.engine.stored(context.catalog, self.snapshot.unwrap_or(context.epoch));
         let phantoms = self.isolation == Isolation::Serializable;
         for (cache, args) in std::mem::take(&mut self.cached) {
-            let witness =
-                Witness::new(&stored, phantoms, &mut self.read);
+            let witness = Witness::new(&stored, phantoms, &mut self.read);
             let ambience =
                 Ambience::new(&self.engine, context, self.started.clone(), Tape::default());
             ambience.query(&cache.query.rel, &args, &witness).await?;
@@ -81,7 +80,8 @@ impl Transaction {
         let (mut epoch, mut tape, rel) = (self.epoch(context.epoch), Tape::default(), &query.rel);
         let held = (locks || rel.calls(AmbientCall::is_advisory)).then(|| self.locks(context));
         let rows = loop {
-            match self.query((rel, params), (&mut tape, epoch), held.as_ref(), None, context).await {
+            match self.query((rel, params), (&mut tape, epoch), held.as_ref(), None, context).await
+            {
                 (_, Some(later)) => epoch = later,
                 (rows, None) => break rows?,
             }
@@ -150,9 +150,11 @@ impl Transaction {
         let base: &dyn Tables = if is_witnessed { &witness } else { &stored };
         let tables = Overlaid::new(base, &self.overlay);
         let own = (&self.overlay, self.isolation);
-        let locking = locks.map(|it| Box::new(Locking::new((&self.engine, it), own, epoch, context)));
-        let ambience = Ambience::new(&self.engine, context, self.started.clone(), std::mem::take(tape))
-            .with_locking(locking.as_deref());
+        let locking =
+            locks.map(|it| Box::new(Locking::new((&self.engine, it), own, epoch, context)));
+        let ambience =
+            Ambience::new(&self.engine, context, self.started.clone(), std::mem::take(tape))
+                .with_locking(locking.as_deref());
         let rows = ambience.query_into(rel, params, &tables, outlet).await;
         *tape = ambience.into_tape();
         let taken = locking.map(|locking| locking.finish(rows.as_ref().err()));

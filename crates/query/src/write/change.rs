@@ -75,7 +75,11 @@ pub(super) fn narrowed(expr: Expr, width: usize, row: &[Value]) -> Expr {
 }
 
 impl<'a> Writer<'a> {
-    pub async fn change_all(&mut self, target: &Rel, set: Option<&[(usize, Expr)]>) -> SqlResult<()> {
+    pub async fn change_all(
+        &mut self,
+        target: &Rel,
+        set: Option<&[(usize, Expr)]>,
+    ) -> SqlResult<()> {
         let (table, mut rows) = (self.table(), self.read(target).await?);
         let mut seen = BTreeSet::new();
         rows.retain(|row| seen.insert(encoded_key(table, row)));
@@ -142,7 +146,8 @@ impl<'a> Writer<'a> {
         let (table, mark) = (self.table(), locking.mark());
         let keys: Vec<_> = rows.iter().map(|row| (table, encoded_key(table, row))).collect();
         locking.lock(&keys, modes).await?;
-        let changed = locking.changes_to(table, &rows, (Strength::Update, locking.found_at)).await?;
+        let changed =
+            locking.changes_to(table, &rows, (Strength::Update, locking.found_at)).await?;
         if changed.is_empty() {
             return Ok(rows);
         } else if self.write.key.is_none() {

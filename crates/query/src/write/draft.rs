@@ -103,7 +103,9 @@ impl PreparedWrite {
         };
         let mut writer = Writer::new(write, params, statement, views, assurance);
         match &write.action {
-            Action::Insert { rows, on_conflict } => writer.insert(rows, on_conflict.as_ref()).await?,
+            Action::Insert { rows, on_conflict } => {
+                writer.insert(rows, on_conflict.as_ref()).await?
+            }
             Action::Update { target, set } => writer.change_all(target, Some(set)).await?,
             Action::Delete { target } => writer.change_all(target, None).await?,
         }
@@ -115,4 +117,3 @@ impl PreparedWrite {
         Box::pin(enforcer.follow(write.target.clone(), writer.draft, write.is_partial)).await
     }
 }
-

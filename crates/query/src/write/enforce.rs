@@ -99,7 +99,8 @@ impl<'a> Enforcer<'a> {
     ) -> SqlResult<Draft> {
         self.is_partial = is_partial;
         let changed = self.absorb(target.clone(), draft)?.into_iter();
-        let mut events = Vec::from_iter(changed.map(|(old, new)| Event { target: target.clone(), old, new }));
+        let mut events =
+            Vec::from_iter(changed.map(|(old, new)| Event { target: target.clone(), old, new }));
         // PostgreSQL takes rows as they lie in its heap, which is most often in this order.
         events.sort_by_cached_key(|event| encoded_key(&target.table, &event.old));
         while !self.queue.is_empty() {
@@ -240,7 +241,8 @@ impl<'a> Enforcer<'a> {
         children: &[Row],
     ) -> SqlResult<()> {
         let references = children.iter().filter_map(|child| link.reference_of(child).ok()?);
-        let anchors: BTreeSet<_> = references.map(|it| key::encode(&link.anchor_key(&it))).collect();
+        let anchors: BTreeSet<_> =
+            references.map(|it| key::encode(&link.anchor_key(&it))).collect();
         let (anchors, mut parents) = (Vec::from_iter(anchors), Vec::new());
         // A claim may pass to another row while the first is waited for.
         while link.anchors.id != link.parent.id {
@@ -257,7 +259,9 @@ impl<'a> Enforcer<'a> {
         if !locking.follows_changes() {
             let found = fetch(&self.tables(), &link.anchors, &anchors).await?;
             let since = (Strength::KeyShare, locking.found_at);
-            locking.changes_to(&link.anchors, &Vec::from_iter(found.into_iter().flatten()), since).await?;
+            locking
+                .changes_to(&link.anchors, &Vec::from_iter(found.into_iter().flatten()), since)
+                .await?;
         }
         Ok(())
     }
@@ -277,5 +281,4 @@ impl<'a> Enforcer<'a> {
         }
         Ok(())
     }
-
 }

@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 
 use tributary_schema::{Arbiter, OnConflict, Rel, Strength, Upsert};
 use tributary_shard::{Expect, OnDuplicate, Op, Verb, check_constraints};
-use tributary_value::{AmbientCall, Expr, Function, Row, Scope, SqlError, SqlResult, SqlState, Value};
+use tributary_value::{
+    AmbientCall, Expr, Function, Row, Scope, SqlError, SqlResult, SqlState, Value,
+};
 
 use super::change::{RowChange, narrowed};
 use super::direct::{on_duplicate, resolve_reached, resolve_set};
@@ -19,7 +21,11 @@ use crate::scalar::{conjoin, pick};
 use crate::tables::{Edit, encoded_key, guard};
 
 impl<'a> Writer<'a> {
-    pub async fn insert(&mut self, source: &Rel, on_conflict: Option<&OnConflict>) -> SqlResult<()> {
+    pub async fn insert(
+        &mut self,
+        source: &Rel,
+        on_conflict: Option<&OnConflict>,
+    ) -> SqlResult<()> {
         let (rows, mut arrivals) = (self.read(source).await?, Vec::new());
         check_recall(source, &self.write.returning, rows.len())?;
         for row in &rows {
@@ -75,7 +81,11 @@ impl<'a> Writer<'a> {
         }
     }
 
-    async fn settle_conflicts(&mut self, rows: Vec<Row>, on_conflict: &OnConflict) -> SqlResult<()> {
+    async fn settle_conflicts(
+        &mut self,
+        rows: Vec<Row>,
+        on_conflict: &OnConflict,
+    ) -> SqlResult<()> {
         let (table, mut written) = (self.table(), BTreeSet::new());
         let in_place = !self.is_guarded() && self.write.target.settles_in_place(on_conflict);
         for row in rows {
@@ -172,9 +182,13 @@ impl<'a> Writer<'a> {
         if !applies {
             let key = pick(&old, &table.key);
             match self.statement.locking() {
-                Some(it) => it.note_selected(table, &[encoded_key(table, &old)], Strength::NoKeyUpdate),
+                Some(it) => {
+                    it.note_selected(table, &[encoded_key(table, &old)], Strength::NoKeyUpdate)
+                }
                 // Without a lock, the condition has to be as false at the shard.
-                None => self.draft.ops.extend(change.filter.map(|it| guard(table, key, Some(it), 0))),
+                None => {
+                    self.draft.ops.extend(change.filter.map(|it| guard(table, key, Some(it), 0)))
+                }
             }
             return Ok(None);
         }

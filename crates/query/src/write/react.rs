@@ -65,7 +65,8 @@ impl Event {
                 (Reaction::NoAction, new) => key::encode(&new) == key::encode(&reference),
                 (_, new) => new == reference,
             };
-            let stays = reference.iter().any(Value::is_null) || self.new.as_ref().is_some_and(is_kept);
+            let stays =
+                reference.iter().any(Value::is_null) || self.new.as_ref().is_some_and(is_kept);
             (!stays).then_some(((self.target.table.id, at, self.new.is_some()), link, reference))
         })
     }
@@ -98,18 +99,23 @@ impl Enforcer<'_> {
     }
 
     /// Finds the children that `events` concern now, and leaves the others' checks for later.
-    async fn gather<'e>(&mut self, events: &'e [Event]) -> SqlResult<BTreeMap<Trigger, Vacated<'e>>> {
+    async fn gather<'e>(
+        &mut self,
+        events: &'e [Event],
+    ) -> SqlResult<BTreeMap<Trigger, Vacated<'e>>> {
         let mut found = BTreeMap::new();
         for (trigger @ (.., is_update), link, reference) in events.iter().flat_map(Event::vacates) {
             let reaction = if is_update { link.rules.on_update } else { link.rules.on_delete };
             let (references, children) = Default::default();
-            let vacated = found.entry(trigger).or_insert(Vacated { link, reaction, references, children });
+            let vacated =
+                found.entry(trigger).or_insert(Vacated { link, reaction, references, children });
             vacated.references.insert(key::encode(&reference), reference);
         }
         let acting = found.values().filter(|it| acts(it.reaction));
         let written: BTreeSet<_> = acting.map(|it| it.link.child.id).collect();
         for ((.., is_update), vacated) in &mut found {
-            let (link, mut references) = (vacated.link, Vec::from_iter(vacated.references.values()));
+            let (link, mut references) =
+                (vacated.link, Vec::from_iter(vacated.references.values()));
             let strength = match vacated.reaction {
                 Reaction::NoAction if self.is_deferred(link) => {
                     let duty = Duty::NoChildren(references.into_iter().cloned().collect());
@@ -173,7 +179,11 @@ impl Enforcer<'_> {
         Ok(())
     }
 
-    async fn flush(&mut self, found: &BTreeMap<Trigger, Vacated<'_>>, wave: &mut Wave) -> SqlResult<()> {
+    async fn flush(
+        &mut self,
+        found: &BTreeMap<Trigger, Vacated<'_>>,
+        wave: &mut Wave,
+    ) -> SqlResult<()> {
         wave.waiting.clear();
         for (trigger, actions) in std::mem::take(&mut wave.pending) {
             let link = found[&trigger].link;
@@ -182,11 +192,14 @@ impl Enforcer<'_> {
                 None => Arc::new(Target::new(link.child.id, self.statement.catalog)?),
             };
             wave.targets.insert(link.child.id, target.clone());
-            let parts = actions.into_iter().map(|(turn, child, key, set)| ((turn, key), (child, set)));
+            let parts =
+                actions.into_iter().map(|(turn, child, key, set)| ((turn, key), (child, set)));
             let (places, rows): (Vec<_>, Vec<_>) = parts.unzip();
             let (tables, rows) = (self.tables(), (rows, &link.columns[..]));
             let draft = act_on(&target, rows, self.statement, &tables, self.assurance).await?;
-            for ((turn, key), (old, new)) in places.into_iter().zip(self.absorb(target.clone(), draft)?) {
+            for ((turn, key), (old, new)) in
+                places.into_iter().zip(self.absorb(target.clone(), draft)?)
+            {
                 wave.changed.insert(key, new.clone());
                 wave.caused.insert(turn, Event { target: target.clone(), old, new });
             }
@@ -195,7 +208,11 @@ impl Enforcer<'_> {
     }
 
     /// Fails if one of `references` has a child, and no other parent has taken it over.
-    pub(super) async fn check_replaced(&mut self, link: &Link, references: &[Row]) -> SqlResult<()> {
+    pub(super) async fn check_replaced(
+        &mut self,
+        link: &Link,
+        references: &[Row],
+    ) -> SqlResult<()> {
         let distinct: BTreeMap<_, _> = references.iter().map(|it| (key::encode(it), it)).collect();
         let lost = self.unreplaced(link, distinct.into_values().collect()).await?;
         match self.children(link, &lost, (Some(1), Strength::KeyShare)).await?.pop() {
@@ -205,7 +222,11 @@ impl Enforcer<'_> {
     }
 
     /// Those of `references` that no other parent has taken over.
-    async fn unreplaced<'r>(&mut self, link: &Link, references: Vec<&'r Row>) -> SqlResult<Vec<&'r Row>> {
+    async fn unreplaced<'r>(
+        &mut self,
+        link: &Link,
+        references: Vec<&'r Row>,
+    ) -> SqlResult<Vec<&'r Row>> {
         let (exist, mut lost) = (link.have_parents(&references, &self.tables()).await?, Vec::new());
         for (reference, exists) in references.into_iter().zip(exist) {
             if exists { self.draft.ops.push(link.refer(reference)) } else { lost.push(reference) }
@@ -234,9 +255,11 @@ impl Enforcer<'_> {
             let anchor = (link.anchors.id, key::encode(&key));
             self.searched.entry(anchor).or_insert_with(|| (link.anchors.clone(), key));
         }
-        let (child, rel, locking) = (&link.child, link.children(references, limit), self.statement.locking());
+        let (child, rel, locking) =
+            (&link.child, link.children(references, limit), self.statement.locking());
         loop {
-            let epoch = locking.map(|it| if it.follows_changes() { it.epoch() } else { it.found_at });
+            let epoch =
+                locking.map(|it| if it.follows_changes() { it.epoch() } else { it.found_at });
             let mut rows = self.statement.query(&rel, &[], &self.tables()).await?;
             Size::check(rows.len())?;
             rows.sort_by_cached_key(|row| encoded_key(child, row));

@@ -63,7 +63,8 @@ impl Revisions {
             return Err(serialization_failure().with_detail(detail));
         }
         let written = ops.iter().map(|op| (op.table, op.revision));
-        let mut used = written.chain(self.locked.iter().map(|(table, revision)| (*table, *revision)));
+        let mut used =
+            written.chain(self.locked.iter().map(|(table, revision)| (*table, *revision)));
         if used.any(|(table, revision)| catalog.is_rewritten_since(table, revision)) {
             let detail = "A table that the transaction used has been altered or locked.";
             return Err(serialization_failure().with_detail(detail));
