@@ -53,6 +53,7 @@ pub enum Event {
         bulk_rows: i64,
     },
     Call(Call),
+    Turn(Turn),
     Fault(Fault),
     /// Every serving node was up, and nothing was being done to it.
     Healthy(Span),
@@ -88,6 +89,36 @@ pub struct Call {
     /// The time that `statement_timeout` allows the call's statements, together.
     pub limit: Option<Micros>,
     pub request: Request,
+    pub reply: Reply,
+}
+
+/// What keeps the clients of `--locks` apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Exclusion {
+    /// `FOR UPDATE`.
+    Row,
+    /// A key that is inserted, and deleted again.
+    Key,
+    /// An advisory lock until the commit.
+    Transaction,
+    /// An advisory lock around lone statements.
+    Session,
+    /// `FOR UPDATE SKIP LOCKED`, of the job that has run least often.
+    Job,
+}
+
+impl Exclusion {
+    pub const ALL: [Self; 5] = [Self::Row, Self::Key, Self::Transaction, Self::Session, Self::Job];
+}
+
+/// One attempt to raise a count under a lock.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Turn {
+    pub by: Exclusion,
+    pub node: usize,
+    pub span: Span,
+    /// The lock, the count that it read, and the time from its grant until it was about to be given up.
+    pub held: Option<(i64, i64, Span)>,
     pub reply: Reply,
 }
 

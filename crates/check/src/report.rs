@@ -17,6 +17,7 @@ pub enum Promise {
     OwnWrites,
     Tokens,
     Isolated,
+    Locks,
     Unique,
     Copy,
     Migrations,
@@ -36,7 +37,7 @@ pub enum Promise {
     Enough,
 }
 
-const PROMISES: [(Promise, &str); 26] = [
+const PROMISES: [(Promise, &str); 27] = [
     (Promise::Durable, "acknowledged writes survive"),
     (Promise::Refused, "refused writes never appear"),
     (Promise::Once, "a write applies at most once"),
@@ -46,6 +47,7 @@ const PROMISES: [(Promise, &str); 26] = [
     (Promise::OwnWrites, "a session sees its own writes"),
     (Promise::Tokens, "a token carries a session"),
     (Promise::Isolated, "transactions get the isolation they ask for"),
+    (Promise::Locks, "a lock has one holder, and contention is no error"),
     (Promise::Unique, "UNIQUE holds, and a sequence never repeats"),
     (Promise::Copy, "a COPY loads what it says that it has"),
     (Promise::Migrations, "DDL and TRUNCATE commit with their writes"),

@@ -66,6 +66,9 @@ pub struct Options {
     /// Add clients that race to write parents and children, under every kind of foreign key
     #[arg(long)]
     pub foreign_keys: bool,
+    /// Add clients that take turns under row locks and advisory locks, and share a queue of jobs
+    #[arg(long)]
+    pub locks: bool,
     /// Add so many threads and votes that no query shows, and readers that nearly always miss
     #[arg(long, default_value_t = 0, value_name = "ROWS")]
     pub ballast: i64,
@@ -109,8 +112,8 @@ impl Options {
     }
 
     fn extras(&self) -> Extras {
-        let Self { migrations, ballast, joins, foreign_keys, .. } = *self;
-        Extras { migrations, ballast, joins, foreign_keys, traps: self.traps.clone() }
+        let Self { migrations, ballast, joins, foreign_keys, locks, .. } = *self;
+        Extras { migrations, ballast, joins, foreign_keys, locks, traps: self.traps.clone() }
     }
 
     /// After this long without writes, any node that lacks one has broken the freshness promise.

@@ -109,6 +109,8 @@ survives! {
     pause_of_a_shards_leader: "--fault pause --seed 1",
     restart_of_all_in_a_backfill: "--fault restart-all --seed 3",
     isolation: "--fault isolate --seed 0",
+    locks_through_a_kill: "--fault kill --seed 1 --locks",
+    locks_through_a_pause: "--fault pause --seed 1 --locks",
     minority: "--fault minority --seed 1 --nodes 5",
     one_way_partition: "--fault one-way --seed 0",
     one_broken_link: "--fault one-link --seed 0",

@@ -59,7 +59,7 @@ pub struct Prepared {
     shape: OnceLock<String>,
     /// At most what its constants take, which may be far more than their text.
     constant_bytes: usize,
-    /// For what binding has made. A transaction that keeps the write keeps this too.
+    /// For what binding has made.
     claim: Claim,
 }
 
@@ -239,7 +239,7 @@ impl Prepared {
         (2048 + self.constant_bytes + 16 * text).max(self.bytes() / 8)
     }
 
-    /// About what a transaction holds of it until it ends. The limit on rows covers a short write.
+    /// About what a transaction holds of it until it ends.
     pub fn kept_bytes(&self) -> usize {
         /// The text and constants of a short statement.
         const ORDINARY: usize = 4 << 10;

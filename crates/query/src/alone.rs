@@ -185,6 +185,7 @@ impl Engine {
             };
             let (mut transaction, mut answers) =
                 (self.begin(Isolation::ReadCommitted, false), Vec::new());
+            transaction.is_alone = true;
             transaction.backdate(Some(now.clone()));
             for (write, params) in batch {
                 match transaction

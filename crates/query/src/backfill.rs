@@ -15,7 +15,7 @@ use tributary_shard::{OnDuplicate, Op, Verb, Written, duplicated};
 use tributary_value::{Row, SqlError, SqlResult, key};
 
 use crate::ambient::{Ambience, Tape, clock};
-use crate::engine::{Attempts, is_outdated, serialization_failure};
+use crate::engine::{is_outdated, serialization_failure};
 use crate::exec::{fetch, fetch_selected};
 use crate::tables::{Overlaid, Overlay, Selection, Stored, Tables, encoded_key, guard};
 use crate::write::{Link, Target, check_key};
@@ -172,25 +172,29 @@ impl<'a> Builder<'a> {
     /// Returns once this node holds an epoch at which the chore is done for these keys.
     async fn finish(&self, chore: Chore, keys: &[Vec<u8>], epoch: Epoch) -> SqlResult<()> {
         let deadline = Instant::now() + BATCH_TIME;
-        let mut attempts = Attempts::new(self.engine, epoch, deadline);
         loop {
+            let epoch = epoch.max(self.engine.cluster().newest());
             let ops = match chore {
-                Chore::Claim => self.missing_claims(keys, attempts.epoch()).await?,
-                Chore::Sweep => self.stale_claims(keys, attempts.epoch()).await?,
+                Chore::Claim => self.missing_claims(keys, epoch).await?,
+                Chore::Sweep => self.stale_claims(keys, epoch).await?,
             };
             let Written { result, commit } = match self.is_mending {
                 true => self.engine.shards().mend(self.catalog, ops, deadline).await,
                 false => self.engine.send(self.catalog, ops, deadline).await,
             };
-            match (result, commit) {
-                (Ok(_), None) => return Ok(()),
-                (Ok(_), Some(commit)) => {
-                    let visible =
-                        tokio::time::timeout_at(deadline, self.engine.shards().visible(commit));
-                    return visible.await.map(drop).map_err(|_| serialization_failure());
-                }
-                (Err(error), _) if is_outdated(&error) => attempts.again(commit).await?,
-                (Err(error), _) => return Err(error.into()),
+            if let Some(error) = result.as_ref().err().filter(|error| !is_outdated(error)) {
+                return Err(error.clone().into());
+            }
+            // After a conflict too, so that the next attempt can read what caused it.
+            if let Some(commit) = commit {
+                let visible =
+                    tokio::time::timeout_at(deadline, self.engine.shards().visible(commit));
+                visible.await.map_err(|_| serialization_failure())?;
+            }
+            match result {
+                Ok(_) => return Ok(()),
+                Err(_) if Instant::now() >= deadline => return Err(serialization_failure()),
+                Err(_) => self.engine.retries().increment(),
             }
         }
     }

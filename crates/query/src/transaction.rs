@@ -62,6 +62,8 @@ pub struct Transaction {
     read_only: bool,
     /// Only until the innermost savepoint ends. It may write after that, so it reads as before.
     writes_suspended: bool,
+    /// Whether it stands for a lone statement or a batch, whose client is answered only at the end.
+    pub(crate) is_alone: bool,
     started: Value,
     /// Whether a statement has run.
     queried: bool,
@@ -117,6 +119,7 @@ impl Engine {
             read_only,
             writes_suspended: false,
             started: clock(self.host()),
+            is_alone: false,
             queried: false,
             snapshot: None,
             confirmation: Confirmation::None,

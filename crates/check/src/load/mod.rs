@@ -6,6 +6,7 @@ mod author;
 mod batch;
 mod clients;
 mod kin;
+mod locks;
 mod registry;
 mod session;
 mod tls;
@@ -62,6 +63,7 @@ pub struct Extras {
     pub joins: bool,
     pub traps: Vec<Trap>,
     pub foreign_keys: bool,
+    pub locks: bool,
 }
 
 impl Extras {
@@ -132,6 +134,7 @@ impl Load {
         let debtors = DEBTORS_PER_NODE * targets.len() as i64;
         statements.extend(extras.traps.iter().flat_map(|trap| trap.schema(debtors)));
         statements.extend(model::kin::schema().into_iter().filter(|_| extras.foreign_keys));
+        statements.extend(locks::schema().into_iter().filter(|_| extras.locks));
         for statement in statements {
             connection.text(&statement).await?;
         }
@@ -245,7 +248,10 @@ impl Load {
         }
         self.set_traps(&mut tasks, &mut client);
         if self.extras.foreign_keys {
-            self.start_kin(&mut tasks, client);
+            self.start_kin(&mut tasks, &mut client);
+        }
+        if self.extras.locks {
+            self.start_locks(&mut tasks, &mut client);
         }
         tasks
     }

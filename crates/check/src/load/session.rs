@@ -501,7 +501,7 @@ fn judge_error(error: &Error) -> Reply {
 
 pub fn judge_state(state: &SqlState, message: &str) -> Reply {
     match *state {
-        SqlState::T_R_SERIALIZATION_FAILURE => Reply::Refused,
+        SqlState::T_R_SERIALIZATION_FAILURE | SqlState::T_R_DEADLOCK_DETECTED => Reply::Refused,
         SqlState::T_R_STATEMENT_COMPLETION_UNKNOWN => Reply::Unknown,
         SqlState::UNIQUE_VIOLATION => Reply::AlreadyDone,
         SqlState::ADMIN_SHUTDOWN => Reply::Lost,

@@ -8,6 +8,7 @@ mod copies;
 mod ending;
 mod handles;
 mod kin;
+mod locks;
 mod reads;
 mod scrolls;
 #[cfg(test)]
@@ -19,7 +20,7 @@ mod writes;
 use std::collections::BTreeSet;
 
 use crate::history::{
-    Call, Effect, Event, Fault, Micros, Reply, Request, Route, SECOND, Span, seconds,
+    Call, Effect, Event, Fault, Micros, Reply, Request, Route, SECOND, Span, Turn, seconds,
 };
 use crate::model::archive::REWRITE_COUNTER;
 use crate::model::{LOCKED_COUNTER, SPLIT_COUNTER, Shape};
@@ -48,12 +49,14 @@ pub fn verify(events: &[Event], slack: f64) -> Report {
     check_effort(&history, &mut report);
     traps::check(&history, &mut report);
     kin::check(&history, &mut report);
+    locks::check(&history, &mut report);
     report
 }
 
 #[derive(Default)]
 struct History<'a> {
     calls: Vec<&'a Call>,
+    turns: Vec<&'a Turn>,
     faults: Vec<&'a Fault>,
     healthy: Vec<Span>,
     quiet: Option<Micros>,
@@ -77,6 +80,7 @@ impl<'a> History<'a> {
                 }
                 Event::Follows { bulk_rows } => history.bulk_rows = Some(*bulk_rows),
                 Event::Call(call) => history.calls.push(call),
+                Event::Turn(turn) => history.turns.push(turn),
                 Event::Fault(fault) => history.faults.push(fault),
                 Event::Healthy(span) => history.healthy.push(*span),
                 Event::Quiet { at } => history.quiet = Some(*at),

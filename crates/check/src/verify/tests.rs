@@ -1,6 +1,7 @@
 //! Hand-made histories: a good one passes, and each bad one breaks the promise that it should.
 
 mod kin;
+mod locks;
 mod traps;
 
 use super::verify;

@@ -14,7 +14,7 @@ mod wait;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-pub(crate) use statement::{Changed, Locking, REMOVAL, Taken};
+pub(crate) use statement::{Changed, Locking, REMOVAL, Taken, overtaken};
 use tributary_shard::{LockMark, Locker, Released, Shards};
 pub use wait::Patience;
 pub(crate) use wait::Wait;

@@ -35,7 +35,9 @@ pub(crate) struct Locking<'a> {
     isolation: Isolation,
     /// The epoch at which the statement finds its rows.
     pub found_at: Epoch,
-    pub later: Later,
+    later: Later,
+    /// Whether its client has been told nothing yet, so that it may as well begin later.
+    pub is_alone: bool,
     pub wait: Wait<'a>,
     /// Subqueries run side by side, and a locker makes one call at a time.
     turn: tokio::sync::Mutex<()>,
@@ -82,8 +84,9 @@ fn wants<'k>(
     keys.into_iter().map(want).collect()
 }
 
-fn moved() -> SqlError {
-    serialization_failure().with_detail("A row has been given another primary key.")
+/// Has a statement [start again](Taken::restarts).
+pub(crate) fn overtaken() -> SqlError {
+    serialization_failure().with_detail("A row changed while the statement waited for it.")
 }
 
 impl<'a> Locking<'a> {
@@ -106,6 +109,7 @@ impl<'a> Locking<'a> {
             isolation,
             found_at,
             later: Later::default(),
+            is_alone: false,
             wait: Wait::new(environment, deadline).within(limit),
             turn: tokio::sync::Mutex::default(),
             notes: Mutex::default(),
@@ -132,7 +136,7 @@ impl<'a> Locking<'a> {
         let Notes { tables, guards, .. } = std::mem::take(&mut *self.notes.lock());
         let (epoch, deadline) = (self.epoch(), self.wait.deadline());
         let is_overtaken =
-            |error: &SqlError| *error == moved() || *error == ReadError::TooOld.into();
+            |error: &SqlError| *error == overtaken() || *error == ReadError::TooOld.into();
         let restarts =
             self.follows_changes() && epoch > self.found_at && error.is_some_and(is_overtaken);
         Taken { epoch, deadline, restarts, tables: tables.into_values().collect(), guards }
@@ -408,7 +412,7 @@ impl<'a> Locking<'a> {
         let mut cut = Cut::new(self.engine.cluster(), self.found_at);
         let guards = keys.into_iter().map(|key| cut.forbid_move(table, decoded(key))).collect();
         let written = self.engine.shards().write(self.catalog, guards, self.wait.deadline());
-        Box::pin(written).await.result.map(drop).map_err(|_| moved())
+        Box::pin(written).await.result.map(drop).map_err(|_| overtaken())
     }
 }
 

@@ -36,7 +36,7 @@ impl MemoryTables {
         let world = Sequences { catalog, drawn: Mutex::new(&mut self.drawn) };
         let statement = statement(catalog, &world);
         let tables = Overlaid::new(&Nothing, &self.rows);
-        let views = Views { witnessed: &tables, plain: &tables.twin() };
+        let views = Views { witnessed: &tables, plain: &tables };
         let draft = wait(prepared.draft(params, &statement, views, Assurance::Guarded))?;
         self.rows.apply(&draft.edits);
         Ok(draft.affected)

@@ -130,7 +130,8 @@ impl Transaction {
             Isolation::Serializable => (true, Assurance::Guarded),
         };
         let (locks, own) = (self.locks(context), (&self.overlay, self.isolation));
-        let locking = Box::new(Locking::new((&self.engine, &locks), own, epoch, context));
+        let mut locking = Box::new(Locking::new((&self.engine, &locks), own, epoch, context));
+        locking.is_alone = self.is_alone;
         let (stored, latest) = (self.engine.stored(context.catalog, epoch), locking.latest());
         let mut evidence = Evidence::default();
         let witness = Witness::new(&stored, self.checks_searches(), &mut evidence);

@@ -15,7 +15,7 @@ use super::enforce::{Changes, Views};
 use super::writer::{Arrival, Writer, equalities};
 use super::{Affected, RowWrite, Size, Target};
 use crate::exec::{Statement, fetch};
-use crate::locks::{Locking, REMOVAL};
+use crate::locks::{Locking, REMOVAL, overtaken};
 use crate::scalar::{conjoin, is_exactly, may_change, pick, row_size, values_of};
 use crate::tables::{Overlaid, encoded_key, guard};
 
@@ -150,6 +150,9 @@ impl<'a> Writer<'a> {
             locking.changes_to(table, &rows, (Strength::Update, locking.found_at)).await?;
         if changed.is_empty() {
             return Ok(rows);
+        } else if locking.is_alone && self.write.filter.is_none() {
+            // Then its subqueries and joins see the change as well.
+            return Err(overtaken());
         } else if self.write.key.is_none() {
             locking.check_not_moved(table, changed.keys()).await?;
         }
