@@ -1,6 +1,6 @@
 //! What a statement leaves behind in sequences, settings and cursors, as it does in PostgreSQL.
 
-use crate::stories::tell;
+use crate::stage::tell;
 
 #[tokio::test(start_paused = true)]
 async fn no_number_comes_twice_after_a_setval() {

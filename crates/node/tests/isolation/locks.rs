@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use crate::stories::tell;
+use crate::stage::{tell, tell_both};
 use crate::wire::{self, Connection};
 
 const FOLDERS: &str = "CREATE TABLE folders (id int PRIMARY KEY, name text UNIQUE); \
@@ -16,22 +16,18 @@ const LOCK: &str = "SELECT id FROM folders WHERE id = 1 FOR UPDATE";
 #[tokio::test(start_paused = true)]
 async fn a_locked_parent_gets_no_child_behind_the_back_of_its_holder() {
     let lock_in_a_write = "INSERT INTO entries SELECT id, 0 FROM folders WHERE id = 1 FOR UPDATE";
-    let looks = [
-        "SELECT FROM files",
-        "SELECT FROM files WHERE folder = 1 OR name = 'x'",
-        "INSERT INTO entries SELECT 7, id FROM files",
-        "SAVEPOINT s; SELECT FROM files; ROLLBACK TO s",
-    ];
-    for (lock, told) in [(LOCK, "1"), (lock_in_a_write, "")] {
-        for (look, child) in looks.iter().flat_map(|it| [(it, "1, NULL"), (it, "NULL, 'x'")]) {
-            tell(&format!(
-                "a {FOLDERS}
+    let rename = "UPDATE folders SET code = 1 WHERE id = 1";
+    for (lock, told) in [(LOCK, "1"), (lock_in_a_write, ""), (rename, "")] {
+        for (begin, child) in
+            ["", "BEGIN;"].iter().flat_map(|it| [(it, "1, NULL"), (it, "NULL, 'x'")])
+        {
+            tell_both(&format!(
+                "a {FOLDERS}; ALTER TABLE folders ADD code int UNIQUE
                  a BEGIN; {lock} => {told}
-                 a {look}
-                 b INSERT INTO files VALUES (1, {child})
-                 a DELETE FROM folders WHERE id = 1
-                 a COMMIT => 40001
-                 a SELECT count(*) FROM files => 1"
+                 b {begin} INSERT INTO files VALUES (1, {child}) => waits
+                 a SELECT count(*) FROM files => 0
+                 a DELETE FROM folders WHERE id = 1; COMMIT
+                 b … => 23503"
             ))
             .await;
         }
@@ -39,32 +35,73 @@ async fn a_locked_parent_gets_no_child_behind_the_back_of_its_holder() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_child_that_changes_no_answer_costs_the_holder_no_retry() {
-    for (look, child) in [("files", "2, 'y'"), ("entries", "1, 'x'"), ("files WHERE id > 9", "1")] {
-        tell(&format!(
-            "a {FOLDERS}
-             a BEGIN; {LOCK} => 1
-             a SELECT count(*) FROM {look} => 0
-             b INSERT INTO files VALUES (1, {child})
-             a UPDATE accounts SET balance = 0 WHERE id = 1; COMMIT"
+async fn a_child_that_has_waited_costs_nobody_a_retry() {
+    for begin in ["", "BEGIN;", "BEGIN ISOLATION LEVEL REPEATABLE READ;"] {
+        tell_both(&format!(
+            "a {FOLDERS}; ALTER TABLE folders ADD size int
+             a BEGIN; {LOCK}; SELECT count(*) FROM files => 1 0
+             c INSERT INTO files VALUES (2, 2, 'y')
+             b {begin} INSERT INTO files VALUES (1, 1, 'x') => waits
+             a UPDATE folders SET size = 1; COMMIT
+             b …
+             b COMMIT; SELECT count(*) FROM files => 2"
         ))
         .await;
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_child_that_was_not_found_by_a_whole_key_is_noticed_too() {
-    for look in ["folder = 1", "name = 'x'"] {
-        tell(&format!(
-            "a {FOLDERS}
-             a CREATE TABLE pins (folder int PRIMARY KEY REFERENCES folders ON DELETE CASCADE, name text UNIQUE)
-             a BEGIN; {LOCK} => 1
-             a SELECT folder FROM pins WHERE {look}
-             b INSERT INTO pins VALUES (1, 'x')
-             a DELETE FROM folders WHERE id = 1; COMMIT => 40001"
+async fn a_cascade_locks_the_children_that_it_changes() {
+    for begin in ["", "BEGIN;"] {
+        tell_both(&format!(
+            "a {FOLDERS}; INSERT INTO files VALUES (1, 1), (2, 1)
+             a BEGIN; UPDATE files SET folder = 2 WHERE id = 1
+             b {begin} DELETE FROM folders WHERE id = 1 => waits
+             a COMMIT
+             b …
+             c SELECT id FROM files ORDER BY id FOR KEY SHARE SKIP LOCKED => 1
+             b COMMIT; SELECT id FROM files => 1"
         ))
         .await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_parents_keys_run_before_the_next_parents() {
+    let events = [("DELETE", "DELETE FROM users"), ("UPDATE", "UPDATE users SET id = -id")];
+    let mut story = String::new();
+    for ((event, statement), check) in
+        events.iter().flat_map(|it| [(it, "RESTRICT"), (it, "NO ACTION")])
+    {
+        for (message, is_deleted) in [("2, 1", false), ("1, 2", true), ("1, 1", true)] {
+            let told = if is_deleted && *event == "DELETE" { "" } else { "23503" };
+            story += &format!(
+                "a CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1), (2)
+                 a CREATE TABLE messages (sender int REFERENCES users ON {event} CASCADE, reviewer int REFERENCES users ON {event} {check})
+                 a INSERT INTO messages VALUES ({message})
+                 a {statement} => {told}
+                 a DROP TABLE messages, users\n"
+            );
+        }
+    }
+    // Two keys on one column, and two actions on one child.
+    for (message, told) in [(1, "23503"), (2, "23503")] {
+        story += &format!(
+            "a CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1), (2)
+             a CREATE TABLE messages (n int REFERENCES users ON UPDATE RESTRICT REFERENCES users ON UPDATE CASCADE)
+             a INSERT INTO messages VALUES ({message}); UPDATE users SET id = -id => {told}
+             a DROP TABLE messages, users\n"
+        );
+    }
+    for (message, told) in [("2, 1", "23502"), ("1, 2", "")] {
+        story += &format!(
+            "a CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1), (2)
+             a CREATE TABLE messages (x int REFERENCES users ON DELETE CASCADE, y int NOT NULL REFERENCES users ON DELETE SET NULL)
+             a INSERT INTO messages VALUES ({message}); DELETE FROM users => {told}
+             a DROP TABLE messages, users\n"
+        );
+    }
+    tell_both(&story).await;
 }
 
 const WEAK: [&str; 3] = ["SHARE", "KEY SHARE", "NO KEY UPDATE"];
@@ -83,15 +120,16 @@ async fn the_weaker_locks_let_children_in() {
     }
 }
 
-/// A child's writer reads a balance that `other` then changes, and is `told` this at its commit.
-async fn read_after_adding_a_child(add: &str, other: &str, told: &str) {
-    tell(&format!(
+/// A child's writer reads a balance that `other` goes on to change, unless that `waits`.
+async fn read_after_adding_a_child(add: &str, other: &str, waits: bool) {
+    let (told, balance, then) = if waits { ("waits", 100, "b …") } else { ("", 0, "b SELECT") };
+    tell_both(&format!(
         "a {FOLDERS}; ALTER TABLE folders ADD size int
          a CREATE TABLE tags (id int PRIMARY KEY, folder int REFERENCES folders INITIALLY DEFERRED)
          a BEGIN; {add}
-         a SELECT balance FROM accounts WHERE id = 1 => 100
-         b BEGIN; {other}; UPDATE accounts SET balance = 0; COMMIT
-         a COMMIT => {told}"
+         b BEGIN; {other}; UPDATE accounts SET balance = 0; COMMIT => {told}
+         a SELECT balance FROM accounts WHERE id = 1; COMMIT => {balance}
+         {then}"
     ))
     .await;
 }
@@ -113,7 +151,7 @@ async fn what_a_childs_writer_reads_is_kept_from_a_holder_of_the_parent() {
             in_a_write,
             "DELETE FROM folders WHERE id = 1; INSERT INTO folders VALUES (1, 'x')",
         ] {
-            read_after_adding_a_child(add, other, "40001").await;
+            read_after_adding_a_child(add, other, true).await;
         }
     }
 }
@@ -127,19 +165,8 @@ async fn a_childs_writer_fails_for_nothing_that_postgresql_would_have_let_past()
         "INSERT INTO files VALUES (2, 1, 'x')",
         "SELECT FROM folders WHERE id = 2 FOR UPDATE",
     ]) {
-        read_after_adding_a_child("INSERT INTO files VALUES (1, 1, 'x')", other, "").await;
+        read_after_adding_a_child("INSERT INTO files VALUES (1, 1, 'x')", other, false).await;
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_holder_that_changes_no_answer_costs_a_childs_writer_no_retry() {
-    tell(&format!(
-        "a {FOLDERS}
-         a BEGIN; INSERT INTO files VALUES (1, 1, 'x'); SELECT count(*) FROM accounts => 2
-         b BEGIN; INSERT INTO entries VALUES (1, 1); {LOCK}; COMMIT => 1
-         a COMMIT; SELECT count(*) FROM files => 1"
-    ))
-    .await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -159,16 +186,13 @@ async fn a_holder_gets_through_a_steady_stream_of_children() {
             }
         };
         let hold = async {
-            for _ in 0..5 {
-                holder
-                    .ok("BEGIN; SELECT FROM folders FOR UPDATE; SELECT count(*) FROM files")
-                    .await;
-                sleep(Duration::from_millis(200)).await;
-                if holder.query("INSERT INTO folders VALUES (3, 'z'); COMMIT").await.is_ok() {
-                    return;
-                }
-            }
-            panic!("the holder of {parents} parents keeps losing");
+            sleep(Duration::from_millis(200)).await;
+            let count = "SELECT count(*) FROM files";
+            let before =
+                holder.ok(&format!("BEGIN; SELECT FROM folders FOR UPDATE; {count}")).await.pop();
+            sleep(Duration::from_millis(200)).await;
+            let end = format!("INSERT INTO folders VALUES (3, 'z'); {count}; COMMIT");
+            assert_eq!(holder.ok(&end).await.pop(), before);
         };
         tokio::select! { biased; () = add => {}, () = hold => {} }
     }
@@ -193,8 +217,7 @@ async fn repeatable_read_notices_a_write_to_a_row_that_an_upsert_only_locks() {
     tell(
         "a BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1 => 1
          b UPDATE accounts SET balance = 0 WHERE id = 1
-         a INSERT INTO accounts VALUES (1) ON CONFLICT (id) DO UPDATE SET balance = 1 WHERE false
-         a INSERT INTO entries VALUES (1, 1); COMMIT => 40001",
+         a INSERT INTO accounts VALUES (1) ON CONFLICT (id) DO UPDATE SET balance = 1 WHERE false => 40001",
     )
     .await;
 }
@@ -214,8 +237,6 @@ async fn a_value_that_is_only_spelled_anew_has_changed() {
         for (key, read) in [
             ("id", "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT v FROM t WHERE id = 1"),
             ("id, v", "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT v FROM t WHERE id = 1"),
-            ("id", "BEGIN; SELECT v FROM t WHERE id = 1 FOR UPDATE"),
-            ("id", "BEGIN; UPDATE t SET n = 1 WHERE id = 1 RETURNING v"),
         ] {
             tell(&format!(
                 "a CREATE TABLE t (id int, v {ty}, n int, PRIMARY KEY ({key}))
@@ -232,33 +253,32 @@ async fn a_value_that_is_only_spelled_anew_has_changed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_unique_value_is_claimed_as_it_is_worked_out_at_the_commit() {
+async fn a_value_that_is_spelled_anew_during_a_wait_is_read_again() {
+    for (ty, old, new) in SPELLINGS {
+        for read in ["SELECT v FROM t FOR UPDATE", "UPDATE t SET n = 1 RETURNING v"] {
+            tell(&format!(
+                "a CREATE TABLE t (id int PRIMARY KEY, v {ty}, n int); INSERT INTO t VALUES (1, '{old}')
+                 b BEGIN; UPDATE t SET v = '{new}'
+                 a BEGIN; {read} => waits
+                 b COMMIT
+                 a … => {new}"
+            ))
+            .await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_unique_value_is_claimed_as_it_is_worked_out_after_the_wait() {
     tell(
         "a CREATE TABLE t (id int PRIMARY KEY, term interval, ends date UNIQUE)
          a INSERT INTO t VALUES (1, '1 mon')
-         a BEGIN; UPDATE t SET ends = date '2021-02-01' + term WHERE id = 1
-         b UPDATE t SET term = '30 days'
+         b BEGIN; UPDATE t SET term = '30 days'
+         a BEGIN; UPDATE t SET ends = date '2021-02-01' + term WHERE id = 1 => waits
+         b COMMIT
+         a …
          a COMMIT; SELECT ends FROM t => 2021-03-03
          a INSERT INTO t VALUES (2, NULL, '2021-03-03') => 23505",
     )
     .await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_child_that_gives_way_waits_though_its_statements_cannot_run_again() {
-    for (meanwhile, expected) in [("SELECT 1", true), ("DELETE FROM folders WHERE id = 1", false)] {
-        let (_network, nodes) = wire::start(0).await;
-        let mut holder = Connection::to(&nodes[0]).await;
-        let mut adder = Connection::to(&nodes[1]).await;
-        holder.ok(FOLDERS).await;
-        for id in 0..2 {
-            sleep(Duration::from_millis(200)).await;
-            holder.ok(&format!("BEGIN; {LOCK}; SELECT count(*) FROM files")).await;
-            adder.ok(&format!("INSERT INTO files VALUES ({id}, 1)")).await;
-            assert!(holder.query("INSERT INTO folders VALUES (3, 'z'); COMMIT").await.is_err());
-        }
-        adder.ok("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO files VALUES (2, 1)").await;
-        holder.ok(meanwhile).await;
-        assert_eq!(adder.query("COMMIT").await.is_ok(), expected);
-    }
 }

@@ -6,6 +6,7 @@
 //! ISOLATION_SEEDS=0..500 cargo test -p tributary-node --test isolation -- --nocapture
 //! ```
 
+mod advisory;
 mod anomalies;
 #[path = "../common/mod.rs"]
 mod common;
@@ -13,9 +14,11 @@ mod effects;
 mod history;
 mod locks;
 mod reshaped;
+mod stage;
 mod stories;
 mod tokens;
 mod told;
+mod waits;
 mod wire;
 mod workload;
 

@@ -1,49 +1,21 @@
 //! Particular meetings of two transactions, each of which once ended wrongly or might.
 
-use std::time::Duration;
-
 use futures::future::join_all;
 
 use crate::history::Level;
+use crate::stage::{SETUP, tell, tell_both};
 use crate::wire::{self, Connection};
-
-const SETUP: [&str; 5] = [
-    "CREATE TABLE accounts (id int PRIMARY KEY, balance int, email text)",
-    "CREATE TABLE entries (account int, amount int, PRIMARY KEY (account, amount))",
-    "CREATE UNIQUE INDEX emails ON accounts (email)",
-    "CREATE CACHE balance AS SELECT balance FROM accounts WHERE id = $1",
-    "INSERT INTO accounts VALUES (1, 100), (2, 100)",
-];
-
-/// Each line is a client, a statement, and after `=>` its rows or SQLSTATE. `|` continues a pipeline.
-pub async fn tell(story: &str) {
-    let (_network, nodes) = wire::start(0).await;
-    let mut clients = [Connection::to(&nodes[0]).await, Connection::to(&nodes[1]).await];
-    for sql in SETUP {
-        clients[0].ok(sql).await;
-    }
-    for line in story.trim().lines().map(str::trim) {
-        tokio::time::sleep(Duration::from_millis(100)).await;
-        let (sql, expected) = line[2..].split_once("=>").unwrap_or((&line[2..], ""));
-        let client = &mut clients[usize::from(line.starts_with('b'))];
-        let answer = match sql.trim().strip_prefix('|') {
-            Some("") => client.sync().await,
-            Some(sql) => client.pipe(sql).await,
-            None => client.query(sql).await,
-        };
-        let answer = answer.map_or_else(|error| error[..5].to_owned(), |rows| rows.join(" "));
-        assert_eq!(answer, expected.trim(), "{line} in {story}");
-    }
-}
 
 #[tokio::test(start_paused = true)]
 async fn a_write_keeps_the_rows_that_it_read_for_update() {
-    tell("a BEGIN
-          a UPDATE accounts SET balance = balance + (SELECT balance FROM accounts WHERE id = 2 FOR UPDATE) WHERE id = 1
-          b UPDATE accounts SET balance = balance + 50 WHERE id = 2
-          a UPDATE accounts SET balance = 0 WHERE id = 2
-          a COMMIT
-          a SELECT balance FROM accounts ORDER BY id => 250 0").await;
+    tell_both(
+"a BEGIN
+         a UPDATE accounts SET balance = balance + (SELECT balance FROM accounts WHERE id = 2 FOR UPDATE) WHERE id = 1
+         b UPDATE accounts SET balance = balance + 50 WHERE id = 2 => waits
+         a UPDATE accounts SET balance = 0 WHERE id = 2; COMMIT
+         b …
+         a SELECT balance FROM accounts ORDER BY id => 200 50"
+).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -54,11 +26,12 @@ async fn a_locked_row_is_a_mutex_even_if_it_is_left_unchanged() {
         "UPDATE accounts SET balance = balance + 1 WHERE id = 1",
     ];
     for (ours, theirs) in locks.iter().flat_map(|ours| locks.map(|theirs| (ours, theirs))) {
-        tell(&format!(
+        tell_both(&format!(
             "a BEGIN; {ours}
              a SELECT count(*) FROM entries WHERE account = 1 => 0
-             b BEGIN; {theirs}; INSERT INTO entries VALUES (1, 1); COMMIT
-             a INSERT INTO entries VALUES (1, 2); COMMIT => 40001"
+             b BEGIN; {theirs}; SELECT count(*) FROM entries => waits
+             a INSERT INTO entries VALUES (1, 2); COMMIT
+             b … => 1"
         ))
         .await;
     }
@@ -66,45 +39,47 @@ async fn a_locked_row_is_a_mutex_even_if_it_is_left_unchanged() {
 
 #[tokio::test(start_paused = true)]
 async fn a_parent_is_not_deleted_from_under_a_new_child() {
-    tell(
+    tell_both(
         "a BEGIN; DELETE FROM accounts WHERE id = 1; DELETE FROM entries WHERE account = 1
-          b BEGIN; SELECT id FROM accounts WHERE id = 1 FOR KEY SHARE => 1
-          b INSERT INTO entries VALUES (1, 1); COMMIT
-          a COMMIT => 40001",
+         b BEGIN; SELECT id FROM accounts WHERE id = 1 FOR KEY SHARE => waits
+         a COMMIT
+         b …",
     )
     .await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn another_holder_costs_no_retry_if_it_changed_no_answer() {
-    tell(
+async fn another_holder_costs_no_retry() {
+    tell_both(
         "a BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id = 1
-          a SELECT balance FROM accounts WHERE id = 2 => 100
-          b BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id = 1
-          b SELECT balance FROM accounts WHERE id = 2; COMMIT => 100
-          a COMMIT; SELECT balance FROM accounts WHERE id = 1 => 102",
+         a SELECT balance FROM accounts WHERE id = 2 => 100
+         b BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id = 1 => waits
+         a UPDATE accounts SET balance = 0 WHERE id = 2; COMMIT
+         b …
+         b COMMIT; SELECT balance FROM accounts ORDER BY id => 102 0",
     )
     .await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_was_read_under_a_lock_is_checked_even_if_nothing_is_written() {
-    tell(
+async fn a_lock_protects_what_is_read_even_if_nothing_is_written() {
+    tell_both(
         "a BEGIN; SELECT balance FROM accounts WHERE id = 1 FOR SHARE => 100
-          b UPDATE accounts SET balance = balance + 10 * (3 - 2 * id)
-          a SELECT balance FROM accounts WHERE id = 2 => 90
-          a COMMIT => 40001",
+         b UPDATE accounts SET balance = balance + 10 * (3 - 2 * id) => waits
+         a SELECT balance FROM accounts WHERE id = 2; COMMIT => 100
+         b …",
     )
     .await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn what_was_read_of_an_own_write_outlasts_a_savepoint() {
-    tell(
+    tell_both(
         "a BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id = 1
-          a SAVEPOINT p; SELECT balance FROM accounts WHERE id = 1; ROLLBACK TO p => 101
-          b UPDATE accounts SET balance = balance + 50 WHERE id = 1
-          a UPDATE accounts SET balance = 202 WHERE id = 1; COMMIT => 40001",
+         a SAVEPOINT p; SELECT balance FROM accounts WHERE id = 1; ROLLBACK TO p => 101
+         b UPDATE accounts SET balance = balance + 50 WHERE id = 1 RETURNING balance => waits
+         a UPDATE accounts SET balance = 202 WHERE id = 1; COMMIT
+         b … => 252",
     )
     .await;
 }
@@ -150,7 +125,7 @@ async fn repeatable_read_notices_a_row_that_was_written_and_is_as_it_was() {
              a {ours}; {seat} => 40001
              a ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; {ours}
              b UPDATE accounts SET balance = 0 WHERE id = 2; INSERT INTO entries VALUES (1, 3)
-             b UPDATE accounts SET balance = 0 WHERE id = 1 AND balance < 0
+             b BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1 AND balance < 0; COMMIT
              a {seat}"
         ))
         .await;
@@ -164,22 +139,22 @@ async fn of_many_that_rewrite_one_row_and_commit_together_only_one_gets_through(
     for sql in SETUP {
         first.ok(sql).await;
     }
-    // Their other rows are on several shards, and the first to commit is sometimes bound to fail.
+    // Their other rows are on several shards, and sometimes another has been there first.
     for (account, spoiled) in (3..19).zip([false, true].into_iter().cycle()) {
         first.ok(&format!("INSERT INTO accounts VALUES ({account}, 0)")).await;
         let mut clients = Vec::new();
         for seat in 0..6 {
             let mut client = Connection::to(&nodes[0]).await;
-            let update = format!("UPDATE accounts SET balance = balance WHERE id = {account}");
-            client.ok(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {update}")).await;
+            client.ok("BEGIN ISOLATION LEVEL REPEATABLE READ").await;
             client.ok(&format!("INSERT INTO entries VALUES ({seat}, {account})")).await;
             clients.push(client);
         }
         if spoiled {
-            first.ok(&format!("INSERT INTO entries VALUES (0, {account})")).await;
+            first.ok(&format!("UPDATE accounts SET balance = balance WHERE id = {account}")).await;
         }
-        let commits = join_all(clients.iter_mut().map(|client| client.query("COMMIT"))).await;
-        assert_eq!(commits.iter().flatten().count(), 1, "{commits:?}");
+        let end = format!("UPDATE accounts SET balance = balance WHERE id = {account}; COMMIT");
+        let commits = join_all(clients.iter_mut().map(|client| client.query(&end))).await;
+        assert_eq!(commits.iter().flatten().count(), usize::from(!spoiled), "{commits:?}");
     }
 }
 
@@ -191,8 +166,7 @@ async fn a_pipeline_is_one_transaction_from_its_first_read() {
              a | SELECT balance FROM accounts WHERE id = 1 => 100
              b UPDATE accounts SET balance = 150
              a | SELECT balance FROM accounts WHERE id = 2 => 100
-             a | UPDATE accounts SET balance = 101 WHERE id = 1
-             a | => 40001",
+             a | UPDATE accounts SET balance = 101 WHERE id = 1 => 40001",
             level.name()
         ))
         .await;
@@ -296,7 +270,7 @@ async fn a_search_is_still_checked_when_its_index_is_gone() {
 #[tokio::test(start_paused = true)]
 async fn what_cannot_be_honoured_is_refused() {
     tell(
-        "a SELECT FROM accounts FOR UPDATE NOWAIT => 0A000
+        "a SELECT FROM (SELECT DISTINCT email FROM accounts) e FOR UPDATE => 0A000
           a COPY (SELECT * FROM accounts FOR UPDATE) TO STDOUT => 0A000
           a SET search_path = tenant => 0A000
           a SET search_path = tenant, public",

@@ -7,7 +7,7 @@ use tributary_epoch::Epoch;
 use tributary_host::memory::{Conditions, Network};
 use tributary_node::Node;
 
-use crate::stories::tell;
+use crate::stage::tell;
 use crate::told::sessions;
 use crate::wire::Connection;
 

@@ -1,4 +1,4 @@
-//! What a transaction was told must be what its commit checks.
+//! What a transaction was told must still hold when it commits.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use tokio::time::{advance, sleep};
 use tributary_host::memory::{Conditions, Network};
 use tributary_node::Node;
 
-use crate::stories::tell;
+use crate::stage::{tell, tell_both};
 use crate::wire::{self, Connection};
 
 const SESSIONS: &str = "CREATE TABLE sessions (id int PRIMARY KEY, owner int)";
@@ -268,16 +268,18 @@ async fn a_search_may_take_longer_than_its_node_remembers_epochs() {
 
 #[tokio::test(start_paused = true)]
 async fn a_search_does_not_mistake_a_new_row_for_the_one_that_had_its_key() {
-    tell(
-        "a BEGIN; UPDATE accounts SET balance = balance + 1 WHERE balance > 0
-         b UPDATE accounts SET id = id + 1; INSERT INTO accounts VALUES (1, 100)
-         a COMMIT => 40001",
+    tell_both(
+        "b BEGIN; UPDATE accounts SET id = id + 2; INSERT INTO accounts VALUES (1, 0)
+         a BEGIN; UPDATE accounts SET balance = balance + 1 WHERE balance > 0 => waits
+         b COMMIT
+         a …
+         a COMMIT; SELECT id, balance FROM accounts ORDER BY id => 1|0 3|101 4|101",
     )
     .await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_search_is_checked_for_the_own_rows_that_it_passed_over() {
+async fn a_search_may_trust_the_own_rows_that_it_passed_over() {
     let take = "UPDATE accounts SET balance = balance - 50 WHERE id = 1";
     let close = "DELETE FROM accounts WHERE balance = 0";
     for index in ["SET application_name = ''", "CREATE INDEX ON accounts (balance)"] {
@@ -285,8 +287,10 @@ async fn a_search_is_checked_for_the_own_rows_that_it_passed_over() {
             tell(&format!(
                 "a {index}
                  a BEGIN ISOLATION LEVEL {level}; {take}
-                 b {take}; {close}
-                 a {close}; COMMIT => 40001"
+                 b {take}; {close} => waits
+                 a {close}; COMMIT
+                 b …
+                 a SELECT id FROM accounts => 2"
             ))
             .await;
         }
@@ -338,23 +342,21 @@ async fn take_jobs(key: &str, next: &str) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_holder_of_a_rows_lock_is_noticed_even_if_it_left_no_trace() {
+async fn a_write_waits_even_if_it_will_leave_no_trace() {
     let ours = [
         "SELECT FROM accounts WHERE id = 1 FOR UPDATE",
         "UPDATE accounts SET balance = 5 WHERE id = 1",
     ];
     let theirs = [
         "UPDATE accounts SET balance = 100 WHERE id = 1",
-        "UPDATE accounts SET balance = 0 WHERE id = 1\nb UPDATE accounts SET balance = 100 WHERE id = 1",
         "INSERT INTO accounts VALUES (1) ON CONFLICT (id) DO UPDATE SET balance = 0 WHERE false",
     ];
     for (ours, theirs) in ours.iter().flat_map(|ours| theirs.map(|theirs| (ours, theirs))) {
-        tell(&format!(
+        tell_both(&format!(
             "a BEGIN; {ours}
-             a SELECT count(*) FROM entries => 0
-             b INSERT INTO entries VALUES (1, 1)
-             b {theirs}
-             a INSERT INTO entries VALUES (1, 2); COMMIT => 40001"
+             b {theirs} => waits
+             a COMMIT
+             b …"
         ))
         .await;
     }
@@ -363,9 +365,9 @@ async fn a_holder_of_a_rows_lock_is_noticed_even_if_it_left_no_trace() {
 #[tokio::test(start_paused = true)]
 async fn repeatable_read_notices_a_write_that_is_alone_in_changing_nothing() {
     tell(
-        "a BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE accounts SET balance = 5 WHERE id = 1
+        "a BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1 => 1
          b UPDATE accounts SET balance = 100 WHERE id = 1
-         a COMMIT => 40001
+         a UPDATE accounts SET balance = 5 WHERE id = 1; COMMIT => 40001
          a BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE accounts SET balance = 5 WHERE id = 1
          a COMMIT",
     )
@@ -380,9 +382,10 @@ async fn an_inserted_key_is_a_lock() {
             |n| format!("INSERT INTO entries SELECT 1, {n} WHERE NOT EXISTS (SELECT FROM entries)");
         tell(&format!(
             "a BEGIN; INSERT INTO accounts VALUES ({ours}); {}
-             b BEGIN; INSERT INTO accounts VALUES ({theirs}); {}
+             b BEGIN; INSERT INTO accounts VALUES ({theirs}); {} => waits
              a DELETE FROM accounts WHERE id = 7; COMMIT
-             b DELETE FROM accounts WHERE id > 2; COMMIT => 40001",
+             b …
+             b DELETE FROM accounts WHERE id > 2; COMMIT; TABLE entries => 1|1",
             seat(1),
             seat(2)
         ))
@@ -391,7 +394,7 @@ async fn an_inserted_key_is_a_lock() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_a_failed_or_undone_statement_showed_under_a_lock_is_checked() {
+async fn what_a_failed_or_undone_statement_showed_under_a_lock_stays_true() {
     let lock = "BEGIN; SELECT FROM accounts WHERE id = 1 FOR UPDATE";
     for probe in [
         "INSERT INTO entries VALUES (1, 1) => 23505",
@@ -403,27 +406,30 @@ async fn what_a_failed_or_undone_statement_showed_under_a_lock_is_checked() {
              a {lock}; SAVEPOINT p
              a {probe}
              a ROLLBACK TO p; INSERT INTO entries VALUES (2, 2)
-             b {lock}; DELETE FROM entries; COMMIT
-             a COMMIT => 40001"
+             b {lock}; DELETE FROM entries; COMMIT => waits
+             a COMMIT
+             b …
+             b TABLE entries"
         ))
         .await;
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_statement_that_fails_as_before_costs_no_retry() {
+async fn a_statement_that_fails_costs_no_earlier_lock() {
     tell(
         "a BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id = 1; SAVEPOINT p
          a INSERT INTO accounts VALUES (2) => 23505
          a ROLLBACK TO p
-         b UPDATE accounts SET balance = balance + 1 WHERE id = 1
-         a COMMIT; SELECT balance FROM accounts WHERE id = 1 => 102",
+         b UPDATE accounts SET balance = balance + 1 WHERE id = 1 RETURNING balance => waits
+         a COMMIT
+         b … => 102",
     )
     .await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_batch_that_is_tried_again_stores_the_ids_of_its_last_attempt() {
+async fn a_batch_that_meets_other_writes_stores_the_ids_that_it_drew() {
     let (_network, nodes) = sessions().await;
     let (mut a, mut b) = (Connection::to(&nodes[0]).await, Connection::to(&nodes[1]).await);
     a.ok("CREATE TABLE sold (id serial PRIMARY KEY, item int)").await;
@@ -455,7 +461,8 @@ async fn a_batch_that_is_tried_again_stores_the_ids_of_its_last_attempt() {
         }
     };
     tokio::join!(biased; ours, theirs);
-    assert!(nodes[0].host.metrics().total("tributary_write_retries_total") > 0.0);
+    let contended = a.ok("SELECT count(*) > 0 FROM sold WHERE item = 3").await;
+    assert_eq!(contended, ["t"], "the two never met");
 }
 
 #[tokio::test(start_paused = true)]
@@ -465,36 +472,13 @@ async fn a_commit_never_draws_other_ids_than_the_client_was_told() {
     let pick = "INSERT INTO parents (n) SELECT g FROM generate_series";
     let child = "INSERT INTO entries VALUES (currval('parents_id_seq'), 0)";
     let joined = "SELECT count(*) FROM entries JOIN parents ON id = account AND id = lastval()";
-    for (rows, end) in [(1000, format!("{joined} => 1")), (300_000, "=> 40001".to_owned())] {
+    for rows in [1000, 300_000] {
         tell(&format!(
             "a {table}
              a BEGIN; {lock}; {pick}(1, {rows}) g ORDER BY random() LIMIT 1; {child}
-             b {lock}
-             a COMMIT; {end}"
+             b {lock} => waits
+             a COMMIT; {joined} => 1"
         ))
         .await;
     }
-    // The second run would use one number more, and give the last to the row that it stores.
-    tell(&format!(
-        "a {table}; INSERT INTO parents (n) VALUES (1)
-         a BEGIN; {lock}
-         a INSERT INTO parents (n) SELECT id FROM accounts WHERE id > 1 OR email = 'x' ORDER BY id ON CONFLICT DO NOTHING
-         b UPDATE accounts SET email = 'x' WHERE id = 1
-         a COMMIT => 40001"
-    ))
-    .await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn chosen_values_do_not_pass_for_the_rows_that_were_read() {
-    // With these, both answers have one 64-bit SipHash under the key of zero.
-    let (first, second) = ("mmbapldboccngkkn", "lpeoolaonammcngi");
-    let take = "UPDATE accounts SET balance = balance - 100 WHERE id = 1";
-    tell(&format!(
-        "a UPDATE accounts SET email = '{first}' WHERE id = 1
-         a BEGIN; {take}; SELECT balance, email FROM accounts WHERE id = 1 => 0|{first}
-         b {take}; UPDATE accounts SET email = '{second}' WHERE id = 1
-         a COMMIT => 40001"
-    ))
-    .await;
 }

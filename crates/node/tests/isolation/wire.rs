@@ -1,6 +1,6 @@
 //! Connections to a cluster in memory that speak the protocol, pipelines included.
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tributary_node::Node;
 
 pub use crate::common::start;
@@ -8,15 +8,30 @@ pub use crate::common::start;
 /// Rows, each with its fields between bars, or else an SQLSTATE and a message.
 pub type Answer = Result<Vec<String>, String>;
 
-pub struct Connection(DuplexStream);
+trait Stream: AsyncRead + AsyncWrite + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
+
+pub struct Connection(Box<dyn Stream>);
 
 impl Connection {
     pub async fn to(node: &Node) -> Self {
-        let (mut client, server) = tokio::io::duplex(1 << 16);
+        let (client, server) = tokio::io::duplex(1 << 16);
         let gateway = node.gateway.clone();
         node.host.spawn(async move { gateway.serve(server).await });
-        client.write_all(b"\0\0\0\x18\0\x03\0\0user\0tributary\0\0").await.unwrap();
-        let mut connection = Self(client);
+        Self::log_in(Box::new(client), "tributary").await
+    }
+
+    pub async fn to_postgres(port: u16) -> Self {
+        let stream = tokio::net::TcpStream::connect(("127.0.0.1", port)).await.unwrap();
+        stream.set_nodelay(true).unwrap();
+        Self::log_in(Box::new(stream), "postgres").await
+    }
+
+    async fn log_in(mut stream: Box<dyn Stream>, user: &str) -> Self {
+        let body = format!("\0\x03\0\0user\0{user}\0\0");
+        let length = (body.len() as u32 + 4).to_be_bytes();
+        stream.write_all(&[&length, body.as_bytes()].concat()).await.unwrap();
+        let mut connection = Self(stream);
         connection.receive(b"Z").await.unwrap();
         connection
     }
@@ -70,6 +85,11 @@ impl Connection {
     pub async fn sync(&mut self) -> Answer {
         self.send(b'S', "").await;
         self.receive(b"Z").await
+    }
+
+    /// The error with which the server ends an idle connection.
+    pub async fn farewell(&mut self) -> String {
+        self.receive(b"E").await.unwrap_err()
     }
 
     async fn send(&mut self, kind: u8, body: &str) {

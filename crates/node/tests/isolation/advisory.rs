@@ -1,0 +1,95 @@
+//! The `pg_advisory_` functions, as PostgreSQL has them.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+
+use crate::stage::tell_both;
+use crate::wire::{self, Connection};
+
+const TRY: &str = "SELECT pg_try_advisory_xact_lock(1), pg_try_advisory_xact_lock_shared(1)";
+
+#[tokio::test(start_paused = true)]
+async fn a_sessions_lock_is_counted_and_outlasts_its_transactions() {
+    tell_both(&format!(
+        "a BEGIN; SELECT pg_advisory_lock(1); ROLLBACK
+         a SELECT pg_try_advisory_lock(1) => t
+         b {TRY} => f|f
+         b SELECT pg_advisory_unlock(1), pg_try_advisory_lock(0, 1), pg_try_advisory_lock(NULL) => f|t|
+         a SELECT pg_advisory_unlock_shared(1), pg_advisory_unlock(1) => f|t
+         b SELECT pg_advisory_lock_shared(1) => waits
+         a INSERT INTO entries VALUES (1, 1)
+         a SELECT pg_advisory_unlock(1), pg_advisory_unlock(1) => t|f
+         b …
+         b SELECT count(*) FROM entries => 1
+         a {TRY} => f|t"
+    ))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sessions_locks_end_all_at_once() {
+    for end in ["SELECT pg_advisory_unlock_all()", "DISCARD ALL", "hangs up"] {
+        tell_both(&format!(
+            "a SELECT count(pg_advisory_lock(g % 2)) FROM generate_series(1, 4) g => 4
+             b SELECT pg_advisory_lock(1) => waits
+             a {end}
+             b …
+             b SELECT pg_advisory_lock(0)"
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transactions_lock_ends_with_it_or_with_its_savepoint() {
+    tell_both(&format!(
+        "a BEGIN READ ONLY; SELECT pg_advisory_xact_lock_shared(1)
+         a SAVEPOINT s; SELECT pg_advisory_xact_lock(1)
+         a SELECT pg_advisory_unlock(1), pg_advisory_unlock_all() => f|
+         b {TRY} => f|f
+         a ROLLBACK TO s
+         b {TRY} => f|t
+         a COMMIT
+         b {TRY} => t|t
+         a INSERT INTO entries SELECT 1, 1 WHERE pg_try_advisory_xact_lock(1) RETURNING amount => 1
+         b {TRY} => t|t"
+    ))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_limit_spares_the_other_rows_their_locks() {
+    let next = "SELECT g FROM generate_series(1, 9) g WHERE pg_try_advisory_lock(g) LIMIT 1";
+    tell_both(&format!("a {next} => 1\nb {next} => 2\nc {next} => 3")).await;
+}
+
+/// Rails, Flyway, Prisma, golang-migrate and sqlx each hold one of these around their migrations.
+#[tokio::test(start_paused = true)]
+async fn migration_tools_take_turns() {
+    for key in ["7123456789012345678", "-1", "'1486364155'", "72707369", "1::int, 2::int"] {
+        tell_both(&format!(
+            "a SELECT pg_try_advisory_lock({key}) => t
+             b | SELECT pg_catalog.pg_advisory_lock({key}) => waits
+             a BEGIN; CREATE TABLE versions (n int); INSERT INTO versions VALUES (1); COMMIT
+             a SELECT pg_advisory_unlock({key}) => t
+             b …
+             b |
+             b TABLE versions => 1"
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_session_that_loses_its_lock_is_ended_before_another_has_it() {
+    let (network, nodes) = wire::start(0).await;
+    let (mut holder, mut waiter) =
+        (Connection::to(&nodes[0]).await, Connection::to(&nodes[1]).await);
+    holder.ok("SELECT pg_advisory_lock(1)").await;
+    network.isolate(nodes[0].host.address());
+    let granted = async { while waiter.query("SELECT pg_advisory_lock(1)").await.is_err() {} };
+    timeout(Duration::from_secs(30), granted).await.expect("the lock outlived its node");
+    let farewell = timeout(Duration::ZERO, holder.farewell()).await.expect("it has not been told");
+    assert!(farewell.starts_with("57P01"), "{farewell}");
+}

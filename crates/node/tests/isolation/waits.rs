@@ -1,0 +1,479 @@
+//! Who waits for whom, and what each sees afterwards. PostgreSQL plays nearly every story too.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::stage::{Stage, WAITS, tell, tell_both, tell_postgres};
+use crate::wire::{self, Connection};
+
+const LOCK: &str = "SELECT balance FROM accounts WHERE id = 1 FOR UPDATE";
+const RAISE: &str = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
+const JOBS: &str = "CREATE TABLE jobs (id int PRIMARY KEY, state text, run_at int); \
+    INSERT INTO jobs SELECT g, 'new', -g FROM generate_series(1, 4) g";
+
+#[tokio::test(start_paused = true)]
+async fn the_second_holder_waits_and_then_sees_what_the_first_wrote() {
+    for (end, seen) in [("COMMIT", "101 1"), ("ROLLBACK", "100 0"), ("hangs up", "100 0")] {
+        tell_both(&format!(
+            "a BEGIN; {LOCK} => 100
+             b BEGIN; {LOCK}; SELECT count(*) FROM entries => waits
+             c SELECT balance FROM accounts WHERE id = 1 => 100
+             a {RAISE}; INSERT INTO entries VALUES (1, 1)
+             a {end}
+             b … => {seen}
+             b {RAISE}; COMMIT"
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_modes_conflict_as_in_postgresql() {
+    let select = |mode| format!("SELECT FROM accounts WHERE id = 1 FOR {mode}");
+    let modes = ["KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE"];
+    let writes = [
+        (2, "UPDATE accounts SET balance = 0, email = NULL WHERE id = 1"),
+        (
+            2,
+            "INSERT INTO accounts VALUES (1) ON CONFLICT (id) DO UPDATE SET balance = 0 WHERE false",
+        ),
+        (3, "UPDATE accounts SET email = 'x' WHERE id = 1"),
+        (3, "UPDATE accounts SET id = 7 WHERE id = 1"),
+        (3, "DELETE FROM accounts WHERE id = 1"),
+    ];
+    let holders = modes.map(select).into_iter().enumerate();
+    let mut story = String::new();
+    for (held, holder) in holders.chain(writes.map(|(mode, sql)| (mode, sql.to_owned()))) {
+        story += &format!("a BEGIN; {holder}\n");
+        for (wanted, mode) in modes.into_iter().enumerate() {
+            let told = if held + wanted >= 3 { "55P03" } else { "" };
+            story += &format!("b {} NOWAIT => {told}\n", select(mode));
+        }
+        story += "a ROLLBACK\n";
+    }
+    tell_both(&story).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_is_checked_again_after_the_wait() {
+    for (waiter, told) in [
+        ("UPDATE accounts SET balance = balance * 2 WHERE id = 1 RETURNING balance", "202"),
+        ("UPDATE accounts SET balance = 0 WHERE balance = 100 RETURNING id", "2"),
+        ("DELETE FROM accounts WHERE id = 1 AND balance = 100 RETURNING id", ""),
+        ("SELECT id FROM accounts WHERE balance = 100 ORDER BY id LIMIT 1 FOR UPDATE", "2"),
+        ("SELECT balance FROM accounts ORDER BY balance, id FOR SHARE", "101 100"),
+        ("SELECT * FROM (SELECT balance + 1 FROM accounts WHERE id = 1) x FOR UPDATE", "102"),
+        (
+            "SELECT (SELECT balance FROM accounts WHERE id = g FOR UPDATE) FROM generate_series(1, 1) g",
+            "101",
+        ),
+        (
+            "SELECT x.balance, y.balance FROM accounts x JOIN accounts y USING (id) WHERE id = 1 FOR UPDATE OF y",
+            "100|101",
+        ),
+        (
+            "UPDATE accounts SET balance = balance + (SELECT sum(balance) FROM accounts) WHERE id = 1 RETURNING balance",
+            "301",
+        ),
+        (
+            "INSERT INTO accounts VALUES (1) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1 RETURNING balance",
+            "102",
+        ),
+    ] {
+        tell_both(&format!(
+            "a BEGIN; {RAISE}
+             b BEGIN; {waiter} => waits
+             a COMMIT
+             b … => {told}
+             b COMMIT"
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_that_comes_to_match_during_the_wait_is_left_alone() {
+    tell_both(
+        "a UPDATE accounts SET balance = 10 * id
+         a BEGIN; UPDATE accounts SET balance = balance + 10
+         b BEGIN; DELETE FROM accounts WHERE balance = 20 RETURNING id => waits
+         a COMMIT
+         b …",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_is_followed_to_its_new_key() {
+    for waiter in [
+        "UPDATE accounts SET balance = 0 WHERE email = 'x' RETURNING id",
+        "SELECT id FROM accounts WHERE email = 'x' FOR UPDATE",
+    ] {
+        tell_both(&format!(
+            "a UPDATE accounts SET email = 'x' WHERE id = 1
+             a BEGIN; UPDATE accounts SET id = 7 WHERE id = 1; INSERT INTO accounts VALUES (1)
+             b BEGIN; {waiter} => waits
+             a COMMIT
+             b … => 7"
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_higher_levels_fail_only_if_the_holder_changed_the_row() {
+    for level in ["REPEATABLE READ", "SERIALIZABLE"] {
+        for (holder, told) in [("; COMMIT", "40001"), ("; ROLLBACK", "")] {
+            for waiter in [RAISE, "SELECT FROM accounts WHERE id = 1 FOR SHARE"] {
+                tell_both(&format!(
+                    "a BEGIN; {RAISE}
+                     b BEGIN ISOLATION LEVEL {level}; {waiter} => waits
+                     a {holder}
+                     b … => {told}
+                     b COMMIT"
+                ))
+                .await;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lone_statements_and_batches_wait_too() {
+    for (waiter, balance) in [
+        (RAISE.to_owned(), 102),
+        (format!("{RAISE}; {RAISE}"), 103),
+        (format!("{RAISE}; DELETE FROM entries"), 102),
+        ("UPDATE accounts SET balance = balance + 1 WHERE balance > 0".to_owned(), 102),
+        ("UPDATE accounts SET balance = balance + 1, email = 'x' WHERE id = 1".to_owned(), 102),
+        ("INSERT INTO accounts VALUES (1) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1".to_owned(), 102),
+    ] {
+        tell_both(&format!(
+            "a BEGIN; {LOCK} => 100
+             b {waiter} => waits
+             a {RAISE}; COMMIT
+             b …
+             b {LOCK} NOWAIT => {balance}"
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_insert_waits_for_whoever_has_taken_or_given_up_its_key() {
+    let insert = "INSERT INTO accounts VALUES (7, 0, 'x')";
+    for begin in ["BEGIN;", "", "BEGIN ISOLATION LEVEL REPEATABLE READ;"] {
+        for (holder, waiter, [committed, undone]) in [
+            (insert, "INSERT INTO accounts VALUES (7)", ["23505", ""]),
+            (insert, "INSERT INTO accounts VALUES (8, 0, 'x')", ["23505", ""]),
+            ("DELETE FROM accounts WHERE id = 1", "INSERT INTO accounts VALUES (1)", ["", "23505"]),
+        ] {
+            for (end, told) in [("COMMIT", committed), ("ROLLBACK", undone)] {
+                // PostgreSQL would let that snapshot have two rows with one key.
+                if begin.contains("REPEATABLE") && (end, told) == ("COMMIT", "") {
+                    continue;
+                }
+                tell_both(&format!(
+                    "a BEGIN; {holder}
+                     b {begin} {waiter} => waits
+                     a {end}
+                     b … => {told}"
+                ))
+                .await;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_postgresql_lets_past_does_not_wait() {
+    tell_both(&format!(
+        "a BEGIN; {LOCK}; INSERT INTO accounts VALUES (7) => 100
+         b BEGIN; INSERT INTO accounts VALUES (1), (2) ON CONFLICT DO NOTHING
+         b UPDATE accounts SET balance = 0 WHERE id = 7; DELETE FROM accounts WHERE id = 1 AND balance = 0
+         c UPDATE accounts SET balance = 0 WHERE id = 7
+         c DELETE FROM accounts WHERE id = 2
+         a COMMIT
+         b COMMIT"
+    ))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upsert_that_waits_keeps_no_claim_from_the_holder() {
+    let upsert = "INSERT INTO accounts VALUES (9, 1, 'x') ON CONFLICT (email) \
+        DO UPDATE SET balance = accounts.balance + 1 RETURNING id, balance";
+    for (next, [first, second]) in
+        [(upsert, ["1|101", "1|102"]), ("DELETE FROM accounts WHERE id = 1", ["", "9|1"])]
+    {
+        tell_both(&format!(
+            "a UPDATE accounts SET email = 'x' WHERE id = 1
+             a BEGIN; {LOCK} => 100
+             b BEGIN; {upsert} => waits
+             a {next}; COMMIT => {first}
+             b … => {second}
+             b COMMIT"
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_rows_that_are_taken_are_locked() {
+    let free = "SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED";
+    for index in ["SET TIME ZONE 'UTC'", "CREATE INDEX ON jobs (state, run_at)"] {
+        let mut story = format!(
+            "a {JOBS}; CREATE VIEW due AS SELECT run_at FROM jobs WHERE state = 'new'\na {index}\n"
+        );
+        for (taker, told, left) in [
+            (
+                "SELECT id FROM jobs WHERE state = 'new' ORDER BY run_at LIMIT 1 FOR UPDATE",
+                "4",
+                "1 2 3",
+            ),
+            (
+                "SELECT id FROM jobs WHERE state = 'new' ORDER BY run_at DESC LIMIT 1 OFFSET 1 FOR SHARE",
+                "2",
+                "3 4",
+            ),
+            ("SELECT run_at FROM due ORDER BY run_at LIMIT 2 FOR UPDATE", "-4 -3", "1 2"),
+            (
+                "SELECT j.id FROM accounts a JOIN jobs j ON j.id = a.id + 1 ORDER BY 1 LIMIT 1 FOR UPDATE",
+                "2",
+                "1 3 4",
+            ),
+            (
+                "SELECT a.id FROM accounts a JOIN jobs USING (id) ORDER BY 1 FOR UPDATE OF a",
+                "1 2",
+                "1 2 3 4",
+            ),
+            ("SELECT id FROM (SELECT * FROM jobs FOR UPDATE) j WHERE id = 2", "2", "1 3 4"),
+            (
+                "WITH j AS (SELECT * FROM jobs WHERE id = 2) SELECT id FROM j FOR UPDATE",
+                "2",
+                "1 2 3 4",
+            ),
+            ("SELECT id FROM jobs ORDER BY id + random() / 2 LIMIT 1 FOR UPDATE", "1", "2 3 4"),
+        ] {
+            story += &format!("a BEGIN; {taker} => {told}\nb {free} => {left}\na COMMIT\n");
+        }
+        tell_both(&story).await;
+    }
+}
+
+const NEXT: &str = "SELECT id FROM jobs WHERE state = 'new' ORDER BY run_at LIMIT 1 FOR UPDATE";
+
+/// The ways in which libraries take the `next` job, in one statement.
+fn claims(next: &str) -> [String; 3] {
+    let done = "UPDATE jobs SET state = 'done'";
+    [
+        format!("{done} WHERE id = ({next}) RETURNING id"),
+        format!("{done} WHERE id IN ({next}) RETURNING id"),
+        format!("WITH next AS ({next}) {done} FROM next WHERE jobs.id = next.id RETURNING jobs.id"),
+    ]
+}
+
+#[tokio::test(start_paused = true)]
+async fn skip_locked_gives_each_the_next_free_job() {
+    for claim in claims(&format!("{NEXT} SKIP LOCKED")) {
+        tell_both(&format!(
+            "a {JOBS}
+             a BEGIN; {claim} => 4
+             b BEGIN; {claim}; {claim} => 3 2
+             c {claim} => 1
+             c {claim}
+             a ROLLBACK
+             c {claim} => 4"
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn eight_workers_that_never_retry_do_each_job_once() {
+    const COUNT: usize = 100;
+    let ways = [format!("{NEXT} SKIP LOCKED"), NEXT.to_owned()];
+    for (seed, way) in
+        (0..).zip(ways.iter().flat_map(|it| [it.clone()].into_iter().chain(claims(it))))
+    {
+        let (_network, nodes) = wire::start(seed).await;
+        let mut first = Connection::to(&nodes[0]).await;
+        first.ok(&JOBS.replace("1, 4", &format!("1, {COUNT}"))).await;
+        if seed % 2 == 0 {
+            first.ok("CREATE INDEX ON jobs (state, run_at)").await;
+        }
+        let worker = async |nth: usize| {
+            let (mut worker, mut done) = (Connection::to(&nodes[nth % 3]).await, Vec::new());
+            while let Some(job) = worker.ok(&format!("BEGIN; {way}")).await.pop() {
+                worker.ok(&format!("DELETE FROM jobs WHERE id = {job}; COMMIT")).await;
+                done.push(job);
+            }
+            worker.ok("COMMIT").await;
+            done
+        };
+        let done = join_all((0..8).map(worker)).await;
+        assert!(done.iter().all(|jobs| !jobs.is_empty()), "{way}: one starved: {done:?}");
+        let done = done.concat();
+        assert_eq!((done.len(), BTreeSet::from_iter(&done).len()), (COUNT, COUNT), "{way}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deadlock_fails_one_and_frees_the_other() {
+    let other = RAISE.replace("id = 1", "id = 2");
+    for [first, second] in [
+        [RAISE, &other],
+        ["INSERT INTO entries VALUES (1, 1)", "SELECT FROM pg_advisory_xact_lock(1)"],
+    ] {
+        tell_both(&format!(
+            "a BEGIN; {first}
+             b BEGIN; {second}
+             a {second} => waits
+             b {first} => 40P01
+             a …
+             a COMMIT"
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deadlock_by_way_of_a_table_is_noticed_too() {
+    tell_both(&format!(
+        "a BEGIN; {RAISE}
+         b BEGIN; TRUNCATE entries
+         a INSERT INTO entries VALUES (1, 1) => waits
+         b {RAISE} => 40P01
+         a …
+         a COMMIT"
+    ))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_savepoint_or_an_error_gives_locks_up() {
+    let free = "SELECT id FROM accounts ORDER BY id FOR NO KEY UPDATE SKIP LOCKED";
+    tell_both(&format!(
+        "a BEGIN; SELECT FROM accounts WHERE id = 1 FOR KEY SHARE; SAVEPOINT s; UPDATE accounts SET balance = 0
+         b {free}
+         a ROLLBACK TO s
+         b {free} => 1 2
+         b {LOCK} NOWAIT => 55P03
+         a {RAISE}; SAVEPOINT t; DELETE FROM accounts; SELECT 1 / 0 => 22012
+         b {free} => 2
+         a ROLLBACK TO t; RELEASE s
+         b {free} => 2
+         a SELECT 1 / 0 => 22012
+         b {LOCK} NOWAIT => 100"
+    ))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wait_ends_at_the_timeouts_that_the_client_has_set() {
+    for (setting, told) in [("lock_timeout", "55P03"), ("statement_timeout", "40001")] {
+        let mut story = format!(
+            "a BEGIN; {LOCK}; SELECT FROM pg_advisory_lock(1) => 100\nb SET {setting} = 300\n"
+        );
+        for waiter in [LOCK, RAISE, &format!("BEGIN; {RAISE}"), "SELECT pg_advisory_lock(1)"] {
+            story += &format!("b {waiter} => {told}\nb ROLLBACK\n");
+        }
+        story += &format!("a COMMIT\nc {LOCK} NOWAIT => 100");
+        tell_postgres(&story.replace("40001", "57014"));
+        tell(&story).await;
+    }
+    // Asking for a lock that is free is no wait.
+    tell(&format!("a SET lock_timeout = 1; BEGIN; {RAISE}; COMMIT")).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn truncate_and_lock_table_take_turns_with_the_holders_of_rows() {
+    for (table_lock, left) in [("TRUNCATE accounts", "1"), ("LOCK TABLE accounts", "3")] {
+        tell_both(&format!(
+            "a BEGIN; {RAISE}
+             b BEGIN; {table_lock} => waits
+             a UPDATE accounts SET balance = 0; COMMIT
+             b …
+             a BEGIN; INSERT INTO accounts VALUES (7) => waits
+             b COMMIT
+             a …
+             a COMMIT; SELECT count(*) FROM accounts => {left}"
+        ))
+        .await;
+    }
+    tell_both(&format!("a BEGIN; {RAISE}\nb TRUNCATE accounts => waits\na COMMIT\nb …")).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_migration_does_not_wait_for_ever_for_a_holder_that_waits_for_it() {
+    tell(&format!(
+        "a SET statement_timeout = 0; BEGIN; {RAISE}; INSERT INTO entries VALUES (1, 1)
+         b BEGIN; ALTER TABLE entries ADD note text
+         a COMMIT => waits
+         b {RAISE} => 40P01
+         a …"
+    ))
+    .await;
+}
+
+/// Statements for [`random_meetings_end_as_in_postgresql`]. `#` is a small number.
+const MOVES: [&str; 20] = [
+    "SELECT balance FROM accounts WHERE id = # FOR UPDATE",
+    "SELECT balance FROM accounts WHERE id = # FOR SHARE",
+    "SELECT id FROM accounts WHERE id = # FOR KEY SHARE",
+    "SELECT id FROM accounts WHERE id = # FOR NO KEY UPDATE NOWAIT",
+    "SELECT id, balance FROM accounts WHERE balance % 2 = 0 ORDER BY id LIMIT # FOR UPDATE",
+    "SELECT id FROM accounts ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED",
+    "SELECT * FROM accounts LEFT JOIN notes ON account = accounts.id ORDER BY 1, 4",
+    "UPDATE accounts SET balance = balance + 1 WHERE id = # RETURNING balance",
+    "UPDATE accounts SET balance = balance + 2 WHERE id = # AND balance % 2 = 0 RETURNING balance",
+    "UPDATE accounts SET email = id || '.' || balance WHERE id = # RETURNING email",
+    "DELETE FROM accounts WHERE id = # RETURNING balance",
+    "INSERT INTO accounts VALUES (#, 0) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1 RETURNING balance",
+    "INSERT INTO notes SELECT id, id FROM accounts WHERE id = # ON CONFLICT DO NOTHING RETURNING id",
+    "DELETE FROM notes WHERE id = # RETURNING id",
+    "SELECT pg_advisory_xact_lock(#)",
+    "SELECT pg_try_advisory_xact_lock_shared(#)",
+    "ROLLBACK TO s",
+    "COMMIT; BEGIN; SAVEPOINT s",
+    "COMMIT; BEGIN; SAVEPOINT s",
+    "COMMIT; BEGIN; SAVEPOINT s",
+];
+
+/// Two clients that never stop to think meet on three rows. What they are told is then held against PostgreSQL.
+#[tokio::test(start_paused = true)]
+async fn random_meetings_end_as_in_postgresql() {
+    let mut waits = 0;
+    for seed in crate::seeds() {
+        let (mut stage, mut dice) = (Stage::cluster(seed).await, StdRng::seed_from_u64(seed));
+        stage.patience = Duration::from_secs(1);
+        let (mut story, mut waiting) = (String::new(), None);
+        let mut play = async |name: char, sql: &str| {
+            let told = stage.step(name, sql, true).await;
+            story += &format!("{name} {sql} => {told}\n");
+            told
+        };
+        play('a', "CREATE TABLE notes (id int PRIMARY KEY, account int REFERENCES accounts ON DELETE CASCADE)").await;
+        play('a', "BEGIN; SAVEPOINT s").await;
+        play('b', "BEGIN; SAVEPOINT s").await;
+        for _ in 0..100 {
+            let name = if waiting.map_or(dice.random(), |it| it == 'b') { 'a' } else { 'b' };
+            let sql = MOVES
+                .choose(&mut dice)
+                .unwrap()
+                .replace('#', &dice.random_range(1..=3).to_string());
+            if play(name, &sql).await == WAITS {
+                (waiting, waits) = (Some(name), waits + 1);
+            } else if let Some(other) = waiting {
+                waiting = (play(other, "…").await == WAITS).then_some(other);
+            }
+        }
+        tell_postgres(&story);
+    }
+    assert!(waits > 2 * crate::seeds().count(), "only {waits} statements waited");
+}
