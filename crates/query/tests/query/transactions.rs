@@ -17,15 +17,21 @@ async fn bank(seed: u64) -> Database {
     database
 }
 
-/// Runs `mine` in a transaction, then `theirs` elsewhere, and commits. Returns the commit's
-/// SQLSTATE, and then every balance.
+/// Runs `mine` in a transaction, then `theirs` elsewhere, and commits. Returns the commit's SQLSTATE,
+/// whether `theirs` waited for it and its own SQLSTATE if it failed, and then every balance.
 async fn race(level: &str, mine: &str, theirs: &str) -> String {
     let database = bank(0).await;
     let (mut me, mut them) = (database.connect(0), database.connect(1));
     me.ok(&format!("BEGIN ISOLATION LEVEL {level}; {mine}")).await;
-    them.ok(theirs).await;
-    let state =
+    let mut rival = std::pin::pin!(them.run(theirs));
+    let early = tokio::time::timeout(Duration::from_secs(1), &mut rival).await.ok();
+    let mut state =
         me.run("COMMIT").await.map_or_else(|error| error.state.to_string(), |_| "ok".into());
+    match early {
+        Some(answer) => _ = answer.unwrap(),
+        None => state += &rival.await.map_or_else(|it| format!(" waits {}", it.state), |_| " waits".into()),
+    }
+    tokio::time::sleep(Duration::from_millis(100)).await;
     let balances = database.connect(2).ok("SELECT n FROM a ORDER BY id").await;
     format!("{state} {}", balances.join(" "))
 }
@@ -34,47 +40,47 @@ async fn race(level: &str, mine: &str, theirs: &str) -> String {
 const RACES: &str = "
 UPDATE a SET n = n - 1 WHERE id = 1
 UPDATE a SET n = n + 10 WHERE id = 1
-ok 1009 1000 1000 1000 / 40001 1010 1000 1000 1000 / ok 1009 1000 1000 1000
+ok waits 1009 1000 1000 1000 / same / same
 
 UPDATE a SET n = n - 1 WHERE id = 1 RETURNING id, kind
 UPDATE a SET n = n + 10 WHERE id = 1
-ok 1009 1000 1000 1000 / 40001 1010 1000 1000 1000 / ok 1009 1000 1000 1000
+ok waits 1009 1000 1000 1000 / same / same
 
 UPDATE a SET n = n - 1 WHERE id = 1 RETURNING n
 UPDATE a SET n = n + 10 WHERE id = 1
-40001 1010 1000 1000 1000 / same / same
+ok waits 1009 1000 1000 1000 / same / same
 
 UPDATE a SET n = n - 1 WHERE id = 1; SELECT n FROM a WHERE id = 1
 UPDATE a SET n = n + 10 WHERE id = 1
-40001 1010 1000 1000 1000 / same / same
+ok waits 1009 1000 1000 1000 / same / same
 
 UPDATE a SET n = n - 1 WHERE id = 1; SELECT count(*) FROM a WHERE n < 10
 UPDATE a SET n = 5 WHERE id = 1
-40001 5 1000 1000 1000 / same / same
+ok waits 5 1000 1000 1000 / same / same
 
 UPDATE a SET n = n - 600 WHERE id = 1 AND n >= 600
 UPDATE a SET n = n - 600 WHERE id = 1
-40001 400 1000 1000 1000 / same / same
+ok waits 23514 400 1000 1000 1000 / same / same
 
 UPDATE a SET n = n - 600 WHERE id = 1
 UPDATE a SET n = n - 600 WHERE id = 1
-40001 400 1000 1000 1000 / same / same
+ok waits 23514 400 1000 1000 1000 / same / same
 
 UPDATE a SET n = 0 WHERE id = 5; UPDATE a SET n = 0 WHERE id = 1
 INSERT INTO a VALUES (5, 5)
-40001 1000 1000 1000 1000 5 / same / same
+ok 0 1000 1000 1000 5 / 40001 1000 1000 1000 1000 5 / same
 
 INSERT INTO a VALUES (5, 5, 'new')
 INSERT INTO a VALUES (6, 6, 'new')
-40001 1000 1000 1000 1000 6 / same / same
+ok waits 23505 1000 1000 1000 1000 5 / same / same
 
 SELECT id FROM a WHERE id = 1 FOR UPDATE; UPDATE a SET n = 0 WHERE id = 2
 UPDATE a SET n = n + 10 WHERE id = 1
-40001 1010 1000 1000 1000 / same / same
+ok waits 1010 0 1000 1000 / same / same
 
 SELECT n FROM a WHERE id = 1; UPDATE a SET n = 999 WHERE id = 1
 UPDATE a SET n = n + 10 WHERE id = 1
-ok 999 1000 1000 1000 / 40001 1010 1000 1000 1000 / same
+ok waits 1009 1000 1000 1000 / same / same
 
 SELECT sum(n) FROM a WHERE kind = 0; UPDATE a SET n = 0 WHERE id = 1
 UPDATE a SET n = 0 WHERE id = 2
@@ -98,15 +104,15 @@ ok 0 1000 1000 1000 / same / 40001 1000 1000 1000 1000
 
 UPDATE a SET id = 9 WHERE id = 1
 UPDATE a SET n = 7 WHERE id = 1
-ok 1000 1000 1000 7 / 40001 7 1000 1000 1000 / same
+ok waits 1000 1000 1000 1000 / same / same
 
 UPDATE a SET n = n + 1 WHERE id = 1; INSERT INTO a (id, n) SELECT 5, n FROM a WHERE id = 1
 UPDATE a SET n = 7 WHERE id = 1
-ok 8 1000 1000 1000 8 / 40001 7 1000 1000 1000 / same
+ok waits 7 1000 1000 1000 1001 / same / same
 
 UPDATE a SET n = 0 WHERE owner = 'p'
 UPDATE a SET owner = CASE id WHEN 1 THEN 'q' ELSE 'p' END WHERE id < 3
-ok 1000 0 1000 1000 / 40001 1000 1000 1000 1000 / same
+ok waits 0 1000 1000 1000 / same / same
 
 SAVEPOINT p; SELECT n FROM a WHERE id = 1; ROLLBACK TO p; UPDATE a SET n = 0 WHERE id = 2
 UPDATE a SET n = 7 WHERE id = 1
@@ -122,7 +128,7 @@ ok 7 7 7 7 / same / same
 ";
 
 #[tokio::test(start_paused = true)]
-async fn a_commit_fails_only_if_what_the_client_saw_has_changed() {
+async fn a_rival_waits_for_what_was_written_and_fails_the_commit_only_by_what_was_read() {
     for case in RACES.trim().split("\n\n") {
         let [mine, theirs, results] = case.lines().collect::<Vec<_>>()[..] else {
             panic!("{case}")
@@ -169,15 +175,16 @@ async fn past_its_limit_repeatable_read_checks_only_what_it_writes() {
     let database = bank(0).await;
     database.connect(0).ok("INSERT INTO log SELECT 1, n, n FROM generate_series(1, 11000) n").await;
     let cases = [
-        ("REPEATABLE READ", 1, Some("40001")),
-        ("REPEATABLE READ", 2, None),
-        ("SERIALIZABLE", 2, Some("54000")),
+        ("REPEATABLE READ", "n = n WHERE id = 1", Some("40001")),
+        ("REPEATABLE READ", "n = n + 1 WHERE id = 2", None),
+        ("SERIALIZABLE", "n = n + 1 WHERE id = 2", Some("54000")),
     ];
     for (level, rival, expected) in cases {
         let mut me = database.connect(0);
         me.ok(&format!("BEGIN ISOLATION LEVEL {level}; SELECT sum(n) FROM log")).await;
-        me.ok("SELECT n FROM a WHERE id = 1; UPDATE a SET n = 5 WHERE id = 1").await;
-        database.connect(1).ok(&format!("UPDATE a SET n = n + 1 WHERE id = {rival}")).await;
+        me.ok("SELECT n FROM a WHERE id < 3").await;
+        database.connect(1).ok(&format!("UPDATE a SET {rival}")).await;
+        me.ok("UPDATE a SET n = 5 WHERE id = 1").await;
         let state = me.run("COMMIT").await.err().map(|error| error.state.to_string());
         assert_eq!(state.as_deref(), expected, "{level}");
     }
@@ -198,8 +205,7 @@ async fn a_long_expression_is_not_kept_for_every_row() {
     let long = long.replace("n > 0 OR n", "log.n > 0 OR log.n");
     for sql in [count, format!("{upsert} WHERE NOT {long}")] {
         me.ok("BEGIN; UPDATE log SET n = n + 1 WHERE id = 1").await;
-        assert_eq!(me.fails(&sql).await, "54000");
-        me.ok("ROLLBACK").await;
+        me.ok(&format!("{sql}; ROLLBACK")).await;
     }
 }
 
@@ -213,8 +219,8 @@ async fn long_values_cannot_pile_up_in_a_batch_or_in_what_is_returned() {
     let returning = "RETURNING repeat('x', 40000000 + id)";
     assert_eq!(me.fails(&format!("{update} {returning}")).await, "54000");
     let one = format!("{update} WHERE id = 1 {returning}");
-    me.ok(&format!("BEGIN; {one}; {one}")).await;
-    assert_eq!(me.fails(&one).await, "54000");
+    // A transaction does not keep what it has returned.
+    me.ok(&format!("BEGIN; {one}; {one}; {one}; COMMIT")).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -267,7 +273,10 @@ async fn transfers_between_hot_rows_need_no_retries() {
         let mut client = database.connect(nth);
         async move {
             for round in 0..12 {
-                client.ok(&transfer(1 + (nth + round) % 4, 1 + (nth / 4 + round) % 4)).await;
+                let (from, to) = (1 + (nth + round) % 4, 1 + (nth / 4 + round) % 4);
+                // As in PostgreSQL, rows have to be locked in one order.
+                let lock = format!("SELECT FROM a WHERE id IN ({from}, {to}) ORDER BY id FOR UPDATE");
+                client.ok(&transfer(from, to).replace("BEGIN", &format!("BEGIN; {lock}"))).await;
                 assert_eq!(client.ok("COMMIT; SELECT sum(n) FROM a").await, ["4000"]);
             }
         }
@@ -276,7 +285,7 @@ async fn transfers_between_hot_rows_need_no_retries() {
     assert_eq!(database.connect(0).ok("SELECT DISTINCT n FROM a").await, ["1000"]);
 }
 
-/// Commits that go to the shards together must still succeed or fail one by one.
+/// Batches and transactions that queue for one row must still succeed or fail one by one.
 #[tokio::test(start_paused = true)]
 async fn an_account_is_drained_exactly() {
     let database = bank(0).await;
@@ -292,12 +301,10 @@ async fn an_account_is_drained_exactly() {
                     .map_err(|error| assert_eq!(error, ("23514".into(), 1)))
                     .is_ok();
             }
-            client.ok(&format!("BEGIN; {log}; {debit}")).await;
-            client
-                .run("COMMIT")
-                .await
-                .map_err(|error| assert_eq!(error.state.as_str(), "40001"))
-                .is_ok()
+            client.ok(&format!("BEGIN; {log}")).await;
+            let debited = client.run(debit).await;
+            client.ok(if debited.is_ok() { "COMMIT" } else { "ROLLBACK" }).await;
+            debited.map_err(|error| assert_eq!(error.state.as_str(), "23514")).is_ok()
         }
     });
     let succeeded = join_all(withdrawals).await.into_iter().enumerate().filter(|(_, ok)| *ok);
