@@ -5,7 +5,7 @@
 
 use ring::hmac;
 use tributary_host::Host;
-use tributary_value::{Row, Value, row};
+use tributary_value::{Value, row};
 
 pub(crate) struct Digester(hmac::Key);
 
@@ -13,16 +13,6 @@ impl Digester {
     pub fn new(host: &Host) -> Self {
         let secret = [(); 4].map(|()| host.random().to_le_bytes());
         Self(hmac::Key::new(hmac::HMAC_SHA256, secret.as_flattened()))
-    }
-
-    /// Of these rows in this order.
-    pub fn of_list(&self, rows: &[Row]) -> Value {
-        let mut context = hmac::Context::with_key(&self.0);
-        for encoded in rows.iter().map(row::encode) {
-            context.update(&(encoded.len() as u64).to_le_bytes());
-            context.update(&encoded);
-        }
-        Value::Bytes(context.sign().as_ref().into())
     }
 
     /// Of one row. The wrapping sum of these is a digest of rows in any order.

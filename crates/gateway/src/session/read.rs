@@ -15,7 +15,6 @@ use tributary_host::Bug;
 use tributary_query::Context;
 use tributary_schema::{Cache, Catalog, Query};
 use tributary_shard::{ReadError, Work, Worth};
-use tributary_sql::Statement;
 use tributary_value::wire::Format;
 use tributary_value::{AmbientCall, Row, Scope, SqlError, SqlResult, SqlState, Value};
 use tributary_view::{At, CacheHandle, Formats, Request, Served};

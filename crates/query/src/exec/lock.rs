@@ -98,7 +98,12 @@ impl<'e> Locked<'_, 'e> {
     }
 
     /// The positions of the first `most` of `rows` that `lock` lets through.
-    async fn lock_first(&self, lock: &RowLock, rows: &[Row], most: usize) -> SqlResult<Vec<usize>> {
+    async fn lock_first(
+        &mut self,
+        lock: &RowLock,
+        rows: &[Row],
+        most: usize,
+    ) -> SqlResult<Vec<usize>> {
         let (mut passed, mut places, mut keys) = (Vec::new(), Vec::new(), Vec::new());
         for (at, row) in rows.iter().enumerate() {
             match key_of(lock, row) {

@@ -243,17 +243,9 @@ impl<'a> Enforcer<'a> {
         let references = children.iter().filter_map(|child| link.reference_of(child).ok()?);
         let anchors: BTreeSet<_> =
             references.map(|it| key::encode(&link.anchor_key(&it))).collect();
-        let (anchors, mut parents) = (Vec::from_iter(anchors), Vec::new());
-        // A claim may pass to another row while the first is waited for.
-        while link.anchors.id != link.parent.id {
-            let claims = fetch(&self.tables(), &link.anchors, &anchors).await?;
-            let claimant = |claim: Row| key::encode(&claim[link.anchors.key.len()..]);
-            let now: Vec<_> = claims.into_iter().flatten().map(claimant).collect();
-            if now == parents {
-                break;
-            }
-            parents = now;
-            locking.lock_in(&link.parent, &parents, Strength::KeyShare).await?;
+        let anchors = Vec::from_iter(anchors);
+        if link.anchors.id != link.parent.id {
+            self.lock_claimants(locking, link, &anchors).await?;
         }
         locking.lock_in(&link.anchors, &anchors, Strength::KeyShare).await?;
         if !locking.follows_changes() {
@@ -264,6 +256,26 @@ impl<'a> Enforcer<'a> {
                 .await?;
         }
         Ok(())
+    }
+
+    /// A claim may pass to another row while the first is waited for.
+    async fn lock_claimants(
+        &self,
+        locking: &Locking<'_>,
+        link: &Link,
+        claims: &[Vec<u8>],
+    ) -> SqlResult<()> {
+        let (mut locked, claimant) =
+            (Vec::new(), |claim: Row| key::encode(&claim[link.anchors.key.len()..]));
+        loop {
+            let claims = fetch(&self.tables(), &link.anchors, claims).await?;
+            let parents: Vec<_> = claims.into_iter().flatten().map(claimant).collect();
+            if parents == locked {
+                return Ok(());
+            }
+            locking.lock_in(&link.parent, &parents, Strength::KeyShare).await?;
+            locked = parents;
+        }
     }
 
     /// Fails unless these would-be orphans have since been deleted, or been given other references.

@@ -29,7 +29,10 @@ async fn race(level: &str, mine: &str, theirs: &str) -> String {
         me.run("COMMIT").await.map_or_else(|error| error.state.to_string(), |_| "ok".into());
     match early {
         Some(answer) => _ = answer.unwrap(),
-        None => state += &rival.await.map_or_else(|it| format!(" waits {}", it.state), |_| " waits".into()),
+        None => {
+            state +=
+                &rival.await.map_or_else(|it| format!(" waits {}", it.state), |_| " waits".into())
+        }
     }
     tokio::time::sleep(Duration::from_millis(100)).await;
     let balances = database.connect(2).ok("SELECT n FROM a ORDER BY id").await;
@@ -275,7 +278,8 @@ async fn transfers_between_hot_rows_need_no_retries() {
             for round in 0..12 {
                 let (from, to) = (1 + (nth + round) % 4, 1 + (nth / 4 + round) % 4);
                 // As in PostgreSQL, rows have to be locked in one order.
-                let lock = format!("SELECT FROM a WHERE id IN ({from}, {to}) ORDER BY id FOR UPDATE");
+                let lock =
+                    format!("SELECT FROM a WHERE id IN ({from}, {to}) ORDER BY id FOR UPDATE");
                 client.ok(&transfer(from, to).replace("BEGIN", &format!("BEGIN; {lock}"))).await;
                 assert_eq!(client.ok("COMMIT; SELECT sum(n) FROM a").await, ["4000"]);
             }
