@@ -57,11 +57,11 @@ impl Engine {
         context: &mut Context<'_>,
     ) -> Outcome<Affected> {
         let (now, mut tape) = (self.start_of(context), Tape::default());
-        if !write.needs_locks() {
-            match self.try_without_locks((write, params), (&now, &mut tape), context).await {
-                Some(outcome) => return outcome,
-                None => self.retries().increment(),
-            }
+        if !write.needs_locks()
+            && let Some(outcome) =
+                self.try_without_locks((write, params), (&now, &mut tape), context).await
+        {
+            return outcome;
         }
         let batch = [(write.clone(), params.to_vec())];
         let (Outcome { result, epoch, commit }, _) =
@@ -103,7 +103,10 @@ impl Engine {
         let result = match result {
             Ok(replies) => write.answer(counted.iter().map(|at| &replies[*at]), params),
             Err(error @ WriteError::Failed { .. }) if is_unchecked => Err(error.into()),
-            Err(error) if is_outdated(&error) => return None,
+            Err(error) if is_outdated(&error) => {
+                self.retries().increment();
+                return None;
+            }
             Err(error) => Err(error.into()),
         };
         Some(Outcome { result, epoch, commit })
@@ -269,7 +272,7 @@ async fn take_turn(
 ) -> Written {
     let first_deadline = context.deadline;
     loop {
-        let wait = Wait::new(context.environment, context.deadline);
+        let wait = Wait::new(context.environment, context.deadline, replacement.is_some());
         let queued = wait.until(locks.locker.queue(&Want::of_ops(catalog, &ops))).await;
         context.deadline = wait.deadline();
         match queued {

@@ -7,6 +7,7 @@
 //! Text sorts as in the `C` collation and the time zone is UTC,
 //! unless an expression names another.
 
+mod accidents;
 mod ambient;
 mod cast;
 mod datetime;
@@ -27,6 +28,7 @@ pub mod planning;
 pub mod resolve;
 pub mod row;
 mod rules;
+pub mod share;
 mod sum;
 mod types;
 mod value;

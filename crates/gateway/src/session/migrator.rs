@@ -28,6 +28,11 @@ fn tables_read(rel: &Rel, tables: &mut BTreeSet<TableId>) {
     rel.inputs().into_iter().for_each(|(input, _)| tables_read(input, tables));
 }
 
+fn are_renamed(tables: &BTreeSet<TableId>, old: &Catalog, new: &Catalog) -> bool {
+    let name = |table: &Arc<Table>| table.name.clone();
+    tables.iter().any(|id| new.tables.get(id).map(name) != old.tables.get(id).map(name))
+}
+
 /// Takes the open block through DDL, and so makes it a migration.
 pub struct Migrator<'a> {
     shared: &'a Shared,
@@ -137,6 +142,18 @@ impl<'a> Migrator<'a> {
         is_emptied: bool,
         catalog: &Catalog,
     ) -> SqlResult<()> {
+        // A migration that has one of them may yet need its rows, and may give its name to another.
+        let Migration { tenancy, lease, .. } = self.migrate()?;
+        let (id, patience) =
+            (tenancy.id, if lease.locked.is_empty() { NO_TIMEOUT } else { PATIENCE });
+        let is_taken =
+            |now: &Catalog| tables.iter().any(|it| now.lessee(*it).is_some_and(|it| it != id));
+        let deadline =
+            if is_emptied { self.caller.locals.deadline } else { Instant::now() + patience };
+        self.caller.await_unlocked(deadline, is_taken).await?;
+        if are_renamed(tables, catalog, &self.migrate()?.private) {
+            return Err(outdated());
+        }
         let tables = Vec::from_iter(tables.iter().flat_map(|id| catalog.tables.get(id)).cloned());
         let (epoch, block) = (self.caller.read_epoch(), self.blocks.open.as_mut());
         let transaction = &mut block.expect("a block is open").transaction;
@@ -156,9 +173,7 @@ impl<'a> Migrator<'a> {
     ) -> SqlResult<()> {
         for _ in 0..MAX_ATTEMPTS {
             let migration = self.migrate()?;
-            let now = &migration.private.tables;
-            let name = |table: &Arc<Table>| table.name.clone();
-            if tables.iter().any(|id| now.get(id).map(name) != catalog.tables.get(id).map(name)) {
+            if are_renamed(tables, catalog, &migration.private) {
                 return Err(outdated());
             }
             let lease = migration.lease_for(tables, &migration.private);

@@ -336,6 +336,7 @@ async fn take_jobs(key: &str, next: &str) {
         for (client, job) in clients.iter_mut().zip(&jobs) {
             let take = format!("UPDATE jobs SET owner = 1 WHERE queue = 0 AND id = {job}; COMMIT");
             taken.extend(client.query(&take).await.map(|_| job));
+            client.ok("ROLLBACK").await;
         }
         assert!(!taken.is_empty() && taken.first() != taken.get(1), "{taken:?}");
     }

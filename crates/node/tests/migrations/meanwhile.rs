@@ -17,10 +17,9 @@ const FROM_CENTS: &str =
     "BEGIN; ALTER TABLE items RENAME cents TO price; UPDATE items SET price = price / 100; COMMIT";
 
 #[tokio::test(start_paused = true)]
-async fn a_buffered_write_outlasts_no_change_of_names_or_columns_and_no_lock() {
+async fn a_buffered_write_outlasts_no_change_of_names_or_columns() {
     let changes = [
         &format!("{SWAP}; COMMIT"),
-        "BEGIN; LOCK u IN SHARE MODE; COMMIT",
         "ALTER TABLE u RENAME TO retired",
         "ALTER TABLE u RENAME name TO handle",
         "ALTER TABLE u RENAME TO away; ALTER TABLE away RENAME TO u",
@@ -48,7 +47,7 @@ async fn a_buffered_write_outlasts_what_moves_no_rows() {
     run(&mut migrator, "CREATE SEQUENCE q; ALTER TABLE u ALTER n SET DEFAULT nextval('q')").await;
     run(&mut writer, "BEGIN; INSERT INTO u VALUES (3, 'eve'); SELECT setval('q', 9)").await;
     run(&mut migrator, "CREATE INDEX ON u (name); ALTER TABLE u ADD CHECK (id > 0)").await;
-    run(&mut migrator, "DROP INDEX once; BEGIN; LOCK u; ROLLBACK").await;
+    run(&mut migrator, "DROP INDEX once; BEGIN; ALTER TABLE u ADD m int; ROLLBACK").await;
     assert_eq!(run(&mut writer, "COMMIT; SELECT count(*) FROM u").await, "3");
 }
 

@@ -97,10 +97,7 @@ impl<'a> Locking<'a> {
         found_at: Epoch,
         context: &Context<'a>,
     ) -> Self {
-        /// The shards do not know who waits for a table that DDL has locked, so this ends such a deadlock.
-        const MIGRATION_PATIENCE: std::time::Duration = std::time::Duration::from_secs(15);
         let Context { catalog, environment, deadline, .. } = *context;
-        let limit = overlay.holds_any().then_some(MIGRATION_PATIENCE);
         Self {
             engine,
             catalog,
@@ -110,7 +107,7 @@ impl<'a> Locking<'a> {
             found_at,
             later: Later::default(),
             is_alone: false,
-            wait: Wait::new(environment, deadline).within(limit),
+            wait: Wait::new(environment, deadline, overlay.holds_any()),
             turn: tokio::sync::Mutex::default(),
             notes: Mutex::default(),
         }

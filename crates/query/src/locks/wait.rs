@@ -17,6 +17,10 @@ use crate::exec::timed_out;
 /// How often a wait looks whether its statement is still wanted.
 const GLANCE: Duration = Duration::from_millis(50);
 
+/// The shards do not know who waits for a table that DDL has locked. So a transaction that has locked one
+/// waits only so long, which ends any such deadlock.
+const MIGRATION_PATIENCE: Duration = Duration::from_secs(15);
+
 /// How long a session waits for locks.
 #[derive(Clone, Copy, Default)]
 pub struct Patience {
@@ -53,12 +57,9 @@ impl Drop for Pause<'_> {
 }
 
 impl<'a> Wait<'a> {
-    pub fn new(environment: &'a dyn Environment, deadline: Instant) -> Self {
-        Self { environment, deadline, limit: None, stopped: Mutex::default() }
-    }
-
-    pub fn within(self, limit: Option<Duration>) -> Self {
-        Self { limit, ..self }
+    pub fn new(environment: &'a dyn Environment, deadline: Instant, is_migration: bool) -> Self {
+        let limit = is_migration.then_some(MIGRATION_PATIENCE);
+        Self { environment, deadline, limit, stopped: Mutex::default() }
     }
 
     /// The statement's deadline, as its waits have put it off so far.

@@ -60,7 +60,8 @@ impl Transaction {
             Box::pin(self.check_violation((write, params), (&mut tape, epoch), context)).await?;
         }
         let mut draft = draft.inspect_err(|_| self.note_unguarded_answer())?;
-        let affected = std::mem::take(&mut draft.affected);
+        // A batch keeps its answers until its end.
+        let affected = if self.is_alone { draft.affected.clone() } else { draft.take_answer() };
         self.push(draft, true).map(|()| affected)
     }
 

@@ -62,6 +62,12 @@ impl Draft {
         self.bytes += bytes;
     }
 
+    /// What is left no longer counts it.
+    pub fn take_answer(&mut self) -> Affected {
+        self.returned = 0;
+        std::mem::take(&mut self.affected)
+    }
+
     /// Adds a later part of the same statement.
     pub fn append(&mut self, other: Draft) {
         self.counted.extend(other.counted.iter().map(|at| at + self.ops.len()));

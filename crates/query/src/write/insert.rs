@@ -180,15 +180,12 @@ impl<'a> Writer<'a> {
         let mut change = upserted(&old, &row, Upsert { set, condition: None });
         change.filter = Some(condition).filter(Expr::is_deterministic);
         if !applies {
-            let key = pick(&old, &table.key);
             match self.statement.locking() {
                 Some(it) => {
                     it.note_selected(table, &[encoded_key(table, &old)], Strength::NoKeyUpdate)
                 }
-                // Without a lock, the condition has to be as false at the shard.
-                None => {
-                    self.draft.ops.extend(change.filter.map(|it| guard(table, key, Some(it), 0)))
-                }
+                // It locks the row all the same, which no op does.
+                None => self.draft.needs_locks = true,
             }
             return Ok(None);
         }

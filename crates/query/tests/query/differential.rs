@@ -2,6 +2,7 @@
 //!
 //! With one client no guard may ever fail, so this also checks that guards say what was read.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
@@ -194,18 +195,27 @@ fn many_pages() {
 
 type History = BTreeMap<String, Vec<(String, Reply)>>;
 
-/// Runs random transactions, and returns what the client saw in those that committed. Each appends
-/// its name to one row, unread, which records the order of their commits.
-async fn overlap(mut client: Client, seeds: impl Iterator<Item = u64>) -> History {
-    let mut history = History::new();
-    for seed in seeds {
+/// Runs random transactions, and returns what the client saw in those that committed. Each takes one
+/// lock just before its commit, so their names are in `order` as they commit.
+async fn overlap(
+    mut client: Client,
+    seeds: impl Iterator<Item = u64>,
+    order: &RefCell<Vec<String>>,
+) -> History {
+    let (mut history, is_lost) = (History::new(), |state: &str| state.starts_with("40"));
+    'transactions: for seed in seeds {
         let mut seen = Vec::new();
-        client.ok("BEGIN ISOLATION LEVEL SERIALIZABLE").await;
+        client.ok("ROLLBACK; BEGIN ISOLATION LEVEL SERIALIZABLE").await;
         for sql in Generator::transaction(seed) {
-            let reply = client.run(&sql).await.map_err(|error| error.state.to_string());
-            seen.push((sql, reply));
+            match client.run(&sql).await.map_err(|error| error.state.to_string()) {
+                Err(state) if is_lost(&state) => continue 'transactions,
+                reply => seen.push((sql, reply)),
+            }
         }
-        client.ok(&format!("UPDATE commits SET names = names || ' {seed}' WHERE id = 0")).await;
+        client
+            .ok(&format!("INSERT INTO commits VALUES ({seed}); SELECT pg_advisory_xact_lock(0)"))
+            .await;
+        order.borrow_mut().push(seed.to_string());
         match client.run("COMMIT").await {
             Ok(_) => drop(history.insert(seed.to_string(), seen)),
             Err(error) => assert_eq!(error.state.as_str(), "40001", "{error}"),
@@ -216,11 +226,11 @@ async fn overlap(mut client: Client, seeds: impl Iterator<Item = u64>) -> Histor
 
 #[tokio::test(start_paused = true)]
 async fn serializable_transactions_are_as_if_run_in_commit_order() {
-    let schema = format!("{SCHEMA}; CREATE TABLE commits (id int PRIMARY KEY, names text)");
+    let schema = format!("{SCHEMA}; CREATE TABLE commits (id int PRIMARY KEY)");
     for seed in seeds() {
         let (database, mut oracle) = (Database::start(seed, &schema).await, Oracle::new(&schema));
         let mut client = database.connect(0);
-        client.ok("INSERT INTO commits VALUES (0, '')").await;
+        let order = RefCell::default();
         for sql in Generator::script(seed, 0) {
             assert_eq!(client.run(&sql).await.is_ok(), oracle.run(&sql).is_ok());
         }
@@ -228,12 +238,14 @@ async fn serializable_transactions_are_as_if_run_in_commit_order() {
             overlap(
                 database.connect(nth as usize),
                 (0..50).map(move |n| 1000 * seed + 100 * nth + n),
+                &order,
             )
         });
         let mut history: History = join_all(clients).await.into_iter().flatten().collect();
         assert!((100..300).contains(&history.len()), "seed {seed} tests too little");
         let mut client = database.connect(0);
-        for name in client.ok("SELECT names FROM commits").await[0].split_whitespace() {
+        let committed = client.ok("TABLE commits").await;
+        for name in order.take().iter().filter(|name| committed.contains(name)) {
             for (sql, reply) in history.remove(name).expect("only what committed is there, once") {
                 let expected = oracle.run(&sql).map_err(|error| error.state.to_string());
                 assert_eq!(canonical(&sql, reply), canonical(&sql, expected), "seed {seed}: {sql}");

@@ -14,13 +14,13 @@ SET TRANSACTION READ WRITE; SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION
 --> Transaction(Set(Modes { read_only: Some(false), isolation: None }))
 --> Transaction(SetDefault(Modes { read_only: None, isolation: Some("serializable") }))
 SET tributary.token = 'a;b'; SET LOCAL statement_timeout TO 100; SET search_path = a, "B"; SET TIME ZONE 'UTC'; SET "DateStyle" TO DEFAULT
---> Set { name: "tributary.token", value: Some("a;b"), local: false }
---> Set { name: "statement_timeout", value: Some("100"), local: true }
---> Set { name: "search_path", value: Some("a, \"B\""), local: false }
---> Set { name: "timezone", value: Some("UTC"), local: false }
---> Set { name: "datestyle", value: None, local: false }
+--> Set { name: "tributary.token", value: Some("a;b"), local: false, tag: "SET" }
+--> Set { name: "statement_timeout", value: Some("100"), local: true, tag: "SET" }
+--> Set { name: "search_path", value: Some("a, \"B\""), local: false, tag: "SET" }
+--> Set { name: "timezone", value: Some("UTC"), local: false, tag: "SET" }
+--> Set { name: "datestyle", value: None, local: false, tag: "SET" }
 RESET tributary.token; RESET ALL; SHOW tributary.token; SHOW TRANSACTION ISOLATION LEVEL; SHOW ALL
---> Set { name: "tributary.token", value: None, local: false }
+--> Set { name: "tributary.token", value: None, local: false, tag: "RESET" }
 --> ResetAll
 --> Show { name: "tributary.token" }
 --> Show { name: "transaction_isolation" }

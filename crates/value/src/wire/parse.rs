@@ -4,7 +4,7 @@ use std::num::IntErrorKind;
 
 use crate::datetime::text as datetime;
 use crate::inet::Inet;
-use crate::{Rules, SqlError, SqlResult, SqlState, Type, Value, cast, json, meter};
+use crate::{Rules, SqlError, SqlResult, SqlState, Type, Value, accidents, cast, json, meter};
 
 const NAME_BYTES: usize = 63;
 
@@ -24,7 +24,11 @@ pub fn parse(text: &str, ty: Type) -> SqlResult<Value> {
         Type::Bool => boolean(text).ok_or_else(invalid)?.into(),
         Type::Float4 | Type::Float8 => Value::float(float(text, ty)?),
         Type::Numeric => Value::Numeric(meter::spend(0).and_then(|()| text.parse())?),
-        Type::Bytea => Value::Bytes(bytea(text)?.into()),
+        Type::Bytea => {
+            let bytes = bytea(text)?;
+            accidents::check_spelling(text, ty)?;
+            Value::Bytes(bytes.into())
+        }
         Type::Date => Value::Date(datetime::parse_date(text)?),
         Type::Time => Value::Time(datetime::parse_time(text)?),
         Type::Timestamp | Type::Timestamptz => {
