@@ -40,7 +40,6 @@ pub use foreign::{ForeignKey, Reaction, Reference, Rules, Timing};
 pub use lease::{LEASED, Lease, LeaseId};
 pub use lock::*;
 pub use loss::{BEING_MENDED, Doubts, NotedLoss, Occasion, Upgrade};
-pub use loss::{BEING_MENDED, NotedLoss};
 pub use map::Map;
 pub use mutation::*;
 pub use names::{

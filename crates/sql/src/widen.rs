@@ -63,8 +63,9 @@ fn widen_after(rel: &mut Rel, scans: usize, find: Finder) -> Widened {
             let mut rows = widen_after(input, scans, find);
             rows.follow(&mut *columns);
             for at in rows.keys.iter_mut().flatten() {
-                columns.push(Expr::Column(*at));
-                *at = columns.len() - 1;
+                let key = Expr::Column(*at);
+                *at = columns.iter().position(|it| *it == key).unwrap_or(columns.len());
+                columns.extend((*at == columns.len()).then_some(key));
             }
             Widened { places, keys: rows.keys }
         }

@@ -89,7 +89,7 @@ impl Caller {
     /// Before a reply which tells the client that it has given up locks.
     pub async fn flush_locks(&self) {
         if let Some(locks) = &self.locals.state.locks {
-            locks.flush().await;
+            _ = tokio::time::timeout_at(self.locals.deadline, locks.flush()).await;
         }
     }
 

@@ -19,7 +19,7 @@ const FROM_CENTS: &str =
 #[tokio::test(start_paused = true)]
 async fn a_buffered_write_outlasts_no_change_of_names_or_columns() {
     let changes = [
-        &format!("{SWAP}; COMMIT"),
+        &format!("{}; COMMIT", SWAP.replace("LOCK u;", "")),
         "ALTER TABLE u RENAME TO retired",
         "ALTER TABLE u RENAME name TO handle",
         "ALTER TABLE u RENAME TO away; ALTER TABLE away RENAME TO u",
@@ -135,9 +135,12 @@ async fn a_write_is_not_drafted_again_over_rows_that_a_migration_has_changed() {
     let [mut migrator, mut writer] = sessions(&nodes);
     run(&mut migrator, &format!("{PRICES}; ALTER TABLE u ADD paid int")).await;
     let pay = "UPDATE u SET paid = (SELECT price FROM items WHERE id = 1) WHERE name = 'ann'";
-    run(&mut writer, &format!("BEGIN; {pay}")).await;
-    run(&mut migrator, &format!("UPDATE u SET id = 7 WHERE id = 1; {TO_CENTS}")).await;
-    assert_eq!(attempt(&mut writer, "COMMIT").await, REFUSED);
+    run(&mut migrator, "BEGIN; UPDATE u SET id = 7 WHERE id = 1").await;
+    let (pay, commit) = (format!("BEGIN; {pay}"), async {
+        sleep(Duration::from_secs(1)).await;
+        run(&mut migrator, &format!("{TO_CENTS}; COMMIT")).await
+    });
+    assert_eq!(tokio::join!(biased; attempt(&mut writer, &pay), commit).0, REFUSED);
 }
 
 #[tokio::test(start_paused = true)]

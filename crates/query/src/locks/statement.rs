@@ -134,9 +134,21 @@ impl<'a> Locking<'a> {
         let (epoch, deadline) = (self.epoch(), self.wait.deadline());
         let is_overtaken =
             |error: &SqlError| *error == overtaken() || *error == ReadError::TooOld.into();
-        let restarts =
-            self.follows_changes() && epoch > self.found_at && error.is_some_and(is_overtaken);
+        let restarts = self.follows_changes()
+            && epoch > self.found_at
+            && error.is_some_and(is_overtaken)
+            && self.is_still_described();
         Taken { epoch, deadline, restarts, tables: tables.into_values().collect(), guards }
+    }
+
+    /// Whether no table has come to mean something else than in the statement's catalog.
+    fn is_still_described(&self) -> bool {
+        let newest = self.engine.cluster().catalog();
+        let mut open = self.catalog.tables.values().filter(|table| self.is_open(table));
+        newest.version == self.catalog.version
+            || open.all(|it| {
+                newest.tables.contains_key(&it.id) && !newest.is_rewritten_since(it.id, it.revision)
+            })
     }
 
     /// Nobody else can write a table that DDL holds, so its rows need no locks.

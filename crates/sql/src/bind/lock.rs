@@ -14,7 +14,7 @@ use super::Binder;
 use crate::ast::{N, Node, each, pg};
 use crate::build;
 use crate::error::{At, error, unsupported};
-use crate::widen::widen;
+use crate::widen::{Widened, widen};
 
 /// One `FOR UPDATE`, of the query whose `FROM` is being bound.
 pub(super) struct LockClause {
@@ -133,17 +133,38 @@ fn lock_tables(rel: &mut Rel, how: (Strength, WhenLocked), catalog: &Catalog) ->
     }
 }
 
+/// Appends to the columns of a `FROM` the keys that its locks will need. Later that would move the columns
+/// of subqueries, which nothing may read unless it needs them.
+pub(super) fn with_keys(mut from: Rel) -> Rel {
+    let width = from.width();
+    let Widened { places, keys } = widen(&mut from, &mut |rel, _| keys_locked(rel));
+    match from.width() == width {
+        true => from,
+        false => build::project(
+            from,
+            places.into_iter().chain(keys.concat()).map(Expr::Column).collect(),
+        ),
+    }
+}
+
+fn keys_locked(rel: &Rel) -> Option<Vec<Vec<usize>>> {
+    match rel {
+        Rel::Lock { locks, .. } => Some(locks.iter().map(|lock| lock.key.clone()).collect()),
+        Rel::Limit { .. } => Some(Vec::new()),
+        _ => None,
+    }
+}
+
 /// Moves to the top of `rel` the locks in its `FROM` that are under no `LIMIT`.
 pub(super) fn lift(rel: &mut Rel) {
     let (width, mut locks) = (rel.width(), Vec::<RowLock>::new());
     let widened = widen(rel, &mut |rel, scans_before| {
-        let Rel::Lock { input, locks: own } = rel else {
-            return matches!(rel, Rel::Limit { .. }).then(Vec::new);
-        };
-        let keys = own.iter().map(|lock| lock.key.clone()).collect();
-        locks.extend(own.drain(..).map(|it| RowLock { scan: scans_before + it.scan, ..it }));
-        *rel = std::mem::replace(input, build::unit());
-        Some(keys)
+        let keys = keys_locked(rel);
+        if let Rel::Lock { input, locks: own } = rel {
+            locks.extend(own.drain(..).map(|it| RowLock { scan: scans_before + it.scan, ..it }));
+            *rel = std::mem::replace(input, build::unit());
+        }
+        keys
     });
     if locks.is_empty() {
         return;

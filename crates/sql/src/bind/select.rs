@@ -135,6 +135,7 @@ impl Binder<'_> {
                 let from = binder.relations(None, &select.from_clause);
                 binder.lock_clauses = outer;
                 let Named { rel, scope } = from?;
+                let rel = if select.locking_clause.is_empty() { rel } else { lock::with_keys(rel) };
                 Ok(binder.within(scope, Clause::SELECT, |binder| binder.clauses(rel, select))?.0)
             }
         })
