@@ -138,9 +138,12 @@ async fn a_write_is_not_drafted_again_over_rows_that_a_migration_has_changed() {
     run(&mut migrator, "BEGIN; UPDATE u SET id = 7 WHERE id = 1").await;
     let (pay, commit) = (format!("BEGIN; {pay}"), async {
         sleep(Duration::from_secs(1)).await;
-        run(&mut migrator, &format!("{TO_CENTS}; COMMIT")).await
+        run(&mut migrator, TO_CENTS).await
     });
-    assert_eq!(tokio::join!(biased; attempt(&mut writer, &pay), commit).0, REFUSED);
+    assert_eq!(
+        tokio::join!(biased; attempt(&mut writer, &pay), commit).0,
+        Err(SqlState::UNDEFINED_COLUMN)
+    );
 }
 
 #[tokio::test(start_paused = true)]

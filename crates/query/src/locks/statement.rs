@@ -10,8 +10,8 @@ use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_schema::{Catalog, Strength, Table, TableId, WhenLocked};
-use tributary_shard::{LockError, LockMark, LockName, Mode, Op, ReadError, Want, duplicate};
-use tributary_value::{Row, SqlError, SqlResult, SqlState, Value, key};
+use tributary_shard::{LockError, LockMark, LockName, Mode, Op, Want, duplicate};
+use tributary_value::{Cause, Row, SqlError, SqlResult, SqlState, Value, key};
 
 use super::{Locks, Wait};
 use crate::cut::Cut;
@@ -86,7 +86,13 @@ fn wants<'k>(
 
 /// Has a statement [start again](Taken::restarts).
 pub(crate) fn overtaken() -> SqlError {
-    serialization_failure().with_detail("A row changed while the statement waited for it.")
+    serialization_failure()
+        .with_detail("A row changed while the statement waited for it.")
+        .because(Cause::Overtaken)
+}
+
+fn altered() -> SqlError {
+    serialization_failure().with_detail("A table was altered or locked while the statement waited.")
 }
 
 impl<'a> Locking<'a> {
@@ -128,27 +134,20 @@ impl<'a> Locking<'a> {
         Stored { later: Some(&self.later), ..self.engine.stored(self.catalog, self.found_at) }
     }
 
-    /// For a statement that has ended, with this `error` if any.
-    pub fn finish(&self, error: Option<&SqlError>) -> Taken {
+    /// For a statement that has ended. Its `error` is replaced if it could start again with a new catalog.
+    pub fn finish(&self, error: Option<&mut SqlError>) -> Taken {
         let Notes { tables, guards, .. } = std::mem::take(&mut *self.notes.lock());
         let (epoch, deadline) = (self.epoch(), self.wait.deadline());
-        let is_overtaken =
-            |error: &SqlError| *error == overtaken() || *error == ReadError::TooOld.into();
-        let restarts = self.follows_changes()
-            && epoch > self.found_at
-            && error.is_some_and(is_overtaken)
-            && self.is_still_described();
+        let may_restart = self.follows_changes() && epoch > self.found_at;
+        let mut error = error.filter(|error| may_restart && error.is(Cause::Overtaken));
+        if !self.engine.cluster().describes(self.catalog.version, epoch) {
+            error
+                .take()
+                .into_iter()
+                .for_each(|error| *error = altered().because(Cause::CatalogChanged));
+        }
+        let restarts = error.is_some();
         Taken { epoch, deadline, restarts, tables: tables.into_values().collect(), guards }
-    }
-
-    /// Whether no table has come to mean something else than in the statement's catalog.
-    fn is_still_described(&self) -> bool {
-        let newest = self.engine.cluster().catalog();
-        let mut open = self.catalog.tables.values().filter(|table| self.is_open(table));
-        newest.version == self.catalog.version
-            || open.all(|it| {
-                newest.tables.contains_key(&it.id) && !newest.is_rewritten_since(it.id, it.revision)
-            })
     }
 
     /// Nobody else can write a table that DDL holds, so its rows need no locks.
@@ -379,8 +378,7 @@ impl<'a> Locking<'a> {
         let (is_behind, newest) =
             (self.is_open(table) && self.epoch() > epoch, self.engine.cluster());
         if is_behind && newest.schema().catalog.is_rewritten_since(table.id, table.revision) {
-            let detail = "A table that the statement locks rows of has been altered or locked.";
-            return Err(serialization_failure().with_detail(detail));
+            return Err(altered().because(Cause::Overtaken));
         }
         Ok(is_behind)
     }

@@ -155,9 +155,9 @@ impl Transaction {
         let ambience =
             Ambience::new(&self.engine, context, self.started.clone(), std::mem::take(tape))
                 .with_locking(locking.as_deref());
-        let rows = ambience.query_into(rel, params, &tables, outlet).await;
+        let mut rows = ambience.query_into(rel, params, &tables, outlet).await;
         *tape = ambience.into_tape();
-        let taken = locking.map(|locking| locking.finish(rows.as_ref().err()));
+        let taken = locking.map(|locking| locking.finish(rows.as_mut().err()));
         let again = taken.as_ref().filter(|taken| taken.restarts).map(|taken| taken.epoch);
         taken.into_iter().for_each(|taken| self.note_taken(taken, context));
         (rows, again)

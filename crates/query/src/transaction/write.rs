@@ -143,12 +143,12 @@ impl Transaction {
         let ambience = Ambience::new(&self.engine, context, self.started(), std::mem::take(tape))
             .with_locking(Some(&locking));
         let tables = (bases, &self.overlay);
-        let draft = match work {
+        let mut draft = match work {
             Work::Write(write, params) => ambience.draft(write, params, tables, assurance).await,
             Work::Checks(schedule) => Box::pin(ambience.draft_checks(schedule, tables)).await,
         };
         *tape = ambience.into_tape();
-        let taken = locking.finish(draft.as_ref().err());
+        let taken = locking.finish(draft.as_mut().err());
         drop(locking);
         let is_implied = matches!(work, Work::Write(..)) && !searches;
         if is_implied { &mut self.implied } else { &mut self.read }.absorb(evidence);
