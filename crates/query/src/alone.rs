@@ -8,10 +8,10 @@
 
 use std::sync::Arc;
 
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use tributary_epoch::Epoch;
 use tributary_schema::Catalog;
-use tributary_shard::{Held, LockError, Op, Want, WriteError, Written};
+use tributary_shard::{Commit, Held, LockError, Op, Want, WriteError, Written};
 use tributary_value::{SqlError, SqlResult, Value};
 
 use crate::ambient::{Ambience, Tape};
@@ -22,6 +22,16 @@ use crate::tables::{Later, Overlay, Stored};
 use crate::transaction::breaks_constraint;
 use crate::write::{Assurance, Draft, Size};
 use crate::{Affected, Context, Engine, Isolation, Outcome, PreparedWrite};
+
+/// Many upserts that all found no row lose to the first. The second time they find it, and then commute.
+const TRIES_WITHOUT_LOCKS: usize = 2;
+
+/// How a lone statement fared without locks. Unless it is done, it has had no effect.
+enum Tried {
+    Done(Outcome<Affected>),
+    Conflict(Option<Commit>),
+    NeedsLocks,
+}
 
 /// Statements, each with its parameters.
 type Batch = [(Arc<PreparedWrite>, Vec<Value>)];
@@ -57,11 +67,12 @@ impl Engine {
         context: &mut Context<'_>,
     ) -> Outcome<Affected> {
         let (now, mut tape) = (self.start_of(context), Tape::default());
-        if !write.needs_locks()
-            && let Some(outcome) =
-                self.try_without_locks((write, params), (&now, &mut tape), context).await
-        {
-            return outcome;
+        for _ in 0..if write.needs_locks() { 0 } else { TRIES_WITHOUT_LOCKS } {
+            match self.try_without_locks((write, params), (&now, &mut tape), context).await {
+                Tried::Done(outcome) => return outcome,
+                Tried::Conflict(commit) => self.await_rival(commit, context).await,
+                Tried::NeedsLocks => break,
+            }
         }
         let batch = [(write.clone(), params.to_vec())];
         let (Outcome { result, epoch, commit }, _) =
@@ -69,21 +80,33 @@ impl Engine {
         Outcome { result: result.map(|mut all| all.remove(0)), epoch, commit }
     }
 
-    /// `None` if it has had no effect, and has to lock its rows.
+    /// Moves the context to an epoch that shows what a write has lost to, if that comes in time.
+    async fn await_rival(&self, rival: Option<Commit>, context: &mut Context<'_>) {
+        self.retries().increment();
+        if let Some(rival) = rival
+            && let Ok(epoch) = timeout_at(context.deadline, self.shards().visible(rival)).await
+        {
+            context.epoch = context.epoch.max(epoch);
+        }
+    }
+
     async fn try_without_locks(
         &self,
         (write, params): (&PreparedWrite, &[Value]),
         (now, tape): (&Value, &mut Tape),
         context: &mut Context<'_>,
-    ) -> Option<Outcome<Affected>> {
-        let (catalog, epoch) = (context.catalog, self.newest_for(context).ok()?);
+    ) -> Tried {
+        let (catalog, epoch) = match self.newest_for(context) {
+            Ok(epoch) => (context.catalog, epoch),
+            Err(error) => return Tried::Done(Outcome::at(context.epoch, Err(error))),
+        };
         let later = write.inserts_given_rows().then(Later::default);
         let stored = Stored { later: later.as_ref(), ..self.stored(catalog, epoch) };
         let mut cut = match write.searches() || write.searches_for_children() {
             true => Cut::of_all(self.cluster(), epoch),
             false => Cut::new(self.cluster(), epoch),
         };
-        let ambience = Ambience::new(self, context, now.clone(), Tape::default());
+        let ambience = Ambience::new(self, context, now.clone(), std::mem::take(tape));
         let tables = ([&stored as _; 2], &Overlay::default());
         let draft = ambience.draft(write, params, tables, Assurance::FromReplies).await;
         *tape = ambience.into_tape();
@@ -91,10 +114,10 @@ impl Engine {
         let Draft { mut ops, counted, searched_parents, is_unchecked, .. } = match draft {
             Ok(draft) if !draft.needs_locks => draft,
             Err(error) if !breaks_constraint(&error) => {
-                return Some(Outcome::at(epoch, Err(error)));
+                return Tried::Done(Outcome::at(epoch, Err(error)));
             }
             // The row that is in its way may be about to go.
-            _ => return None,
+            _ => return Tried::NeedsLocks,
         };
         write.searched_table().into_iter().for_each(|table| cut.forbid_moves(&mut ops, table));
         let forbid = |(anchors, key): (Arc<_>, _)| cut.forbid_references(&anchors, key);
@@ -103,13 +126,10 @@ impl Engine {
         let result = match result {
             Ok(replies) => write.answer(counted.iter().map(|at| &replies[*at]), params),
             Err(error @ WriteError::Failed { .. }) if is_unchecked => Err(error.into()),
-            Err(error) if is_outdated(&error) => {
-                self.retries().increment();
-                return None;
-            }
+            Err(error) if is_outdated(&error) => return Tried::Conflict(commit),
             Err(error) => Err(error.into()),
         };
-        Some(Outcome { result, epoch, commit })
+        Tried::Done(Outcome { result, epoch, commit })
     }
 
     /// Runs statements as one write, when the client has been told nothing about any of them. An

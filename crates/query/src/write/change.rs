@@ -210,8 +210,10 @@ impl<'a> Writer<'a> {
         let (key, encoded) = (pick(&old, &table.key), encoded_key(table, &old));
         let moves = new.as_ref().is_some_and(|new| pick(new, &table.key) != key);
         let portable = !was_costly && set.iter().flatten().all(|(_, expr)| expr.is_deterministic());
-        // Only the shard would know what an update makes of a row, unless it is swapped.
-        let is_needed = set.is_some() && (self.is_guarded() || self.is_linked());
+        // Only the shard would know what an update makes of a row, unless it is swapped. A foreign key
+        // needs to know that only of keys.
+        let is_keyed = set.iter().flatten().any(|(column, _)| target.is_keyed_by(*column));
+        let is_needed = set.is_some() && self.is_guarded() || is_keyed && self.is_linked();
         let is_swapped = is_needed || moves || !portable || self.assurance == Assurance::Exact;
         let filter = filter.filter(|_| !is_swapped);
         if self.is_linked() {

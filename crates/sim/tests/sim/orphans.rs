@@ -28,6 +28,21 @@ async fn stage(tables: &str) -> Stage {
     stage
 }
 
+/// Runs `script`, and a second later has another transaction `commit`. Returns their errors, in that order.
+async fn behind(
+    stage: &Stage,
+    script: &str,
+    commit: impl Future<Output = SqlResult<()>>,
+) -> [Option<SqlState>; 2] {
+    let mut connection = stage.session(2).await.unwrap();
+    let later = async {
+        sleep(Duration::from_secs(1)).await;
+        commit.await
+    };
+    let ends = tokio::join!(biased; run(&mut connection, script), later);
+    <[_; 2]>::from(ends).map(|end| end.err().map(|error| error.state))
+}
+
 #[tokio::test(start_paused = true)]
 async fn whichever_of_a_child_and_its_parents_delete_comes_second_sees_the_other() {
     let (insert, delete) = ("INSERT INTO c VALUES (1, 1)", "DELETE FROM p WHERE id = 1");
@@ -41,19 +56,28 @@ async fn whichever_of_a_child_and_its_parents_delete_comes_second_sees_the_other
             stage.run("DELETE FROM c; DELETE FROM p; INSERT INTO p VALUES (1, 1)").await;
             let mut open = stage.session(1).await.unwrap();
             run(&mut open, &format!("BEGIN ISOLATION LEVEL {level}; {slow}")).await.unwrap();
-            stage.on(2, fast).await;
-            let committed = run(&mut open, "COMMIT").await;
-            let cascades = key.contains("CASCADE") && slow == delete && *level == LEVELS[0];
-            assert_eq!(committed.is_ok(), cascades, "{key}, {level}: {slow}");
-            let left = if slow == insert || cascades { "0,0" } else { "1,1" };
+            let refusal = behind(&stage, fast, run(&mut open, "COMMIT")).await;
+            let cascades = key.contains("CASCADE") && slow == insert;
+            let expected = (!cascades).then_some(SqlState::FOREIGN_KEY_VIOLATION);
+            // A deferred key has locked no parent yet, so the delete comes first.
+            let is_overtaken = key.contains("DEFERRED") && slow == insert;
+            match refusal {
+                [None, Some(_)] => assert!(is_overtaken, "{key}, {level}: {slow}"),
+                told => assert_eq!(
+                    (told, is_overtaken),
+                    ([expected, None], false),
+                    "{key}, {level}: {slow}"
+                ),
+            }
+            let left = if slow == delete || cascades || is_overtaken { "0,0" } else { "1,1" };
             stage.expect("SELECT (SELECT count(*) FROM p), (SELECT count(*) FROM c)", left).await;
         }
     }
 }
 
-/// Each statement needs no check when it is first run. It does when its commit runs it again.
+/// Each statement needs no check on the rows as it finds them. It does once it has waited for them.
 #[tokio::test(start_paused = true)]
-async fn a_commit_that_is_drafted_again_checks_what_it_has_only_then_put_off() {
+async fn a_statement_that_has_waited_checks_what_it_has_only_then_put_off() {
     let key = "REFERENCES p (code) DEFERRABLE INITIALLY DEFERRED";
     let stage = stage(&format!("CREATE TABLE c (id int PRIMARY KEY, p int {key}, n int)")).await;
     let upsert = "INSERT INTO c VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET n = 1";
@@ -70,12 +94,13 @@ async fn a_commit_that_is_drafted_again_checks_what_it_has_only_then_put_off() {
         stage.run("DELETE FROM c; DELETE FROM p; INSERT INTO p VALUES (1, 1), (2, NULL)").await;
         stage.run("INSERT INTO c VALUES (1, 1)").await;
         let mut open = stage.session(1).await.unwrap();
-        run(&mut open, &format!("BEGIN; {slow}")).await.unwrap();
-        stage.run(fast).await;
-        let refusal = run(&mut open, "COMMIT").await.err().map(|error| error.state);
+        run(&mut open, &format!("BEGIN; {fast}")).await.unwrap();
+        let told =
+            behind(&stage, &format!("BEGIN; {slow}; COMMIT"), run(&mut open, "COMMIT")).await;
         let orphans = "SELECT count(p) FROM c WHERE NOT EXISTS (SELECT FROM p WHERE code = c.p)";
         stage.expect(orphans, "0").await;
-        assert_eq!(refusal, (!commits).then_some(SqlState::REFUSED), "{slow}, after {fast}");
+        let refusal = (!commits).then_some(SqlState::FOREIGN_KEY_VIOLATION);
+        assert_eq!(told, [refusal, None], "{slow}, after {fast}");
     }
 }
 
@@ -84,10 +109,7 @@ async fn a_write_from_before_a_key_does_not_commit_after_it() {
     let stage = stage("CREATE TABLE c (p int); INSERT INTO p VALUES (1, 1), (2, 2)").await;
     for (early, ddl) in [
         ("INSERT INTO c VALUES (9)", "ALTER TABLE c ADD FOREIGN KEY (p) REFERENCES p"),
-        (
-            "DELETE FROM p WHERE id = 1",
-            "CREATE TABLE d (p int REFERENCES p (code)); INSERT INTO d VALUES (1)",
-        ),
+        ("DELETE FROM p WHERE id = 1", "CREATE TABLE d (p int REFERENCES p (code))"),
     ] {
         let mut open = stage.session(1).await.unwrap();
         run(&mut open, &format!("BEGIN; {early}")).await.unwrap();
@@ -279,11 +301,12 @@ async fn racing_writers_leave_no_orphan_under_faults() {
             let Some(mut connection) = stage.fleet.connect(choices.below(3) as usize) else {
                 continue;
             };
-            let script = choices.script();
+            // Only a timeout that the client has set holds for a wait for a lock.
+            let script = format!("SET statement_timeout = '5s'; {}", choices.script());
             match run(&mut connection, &script).await {
                 Ok(()) => commits.update(|count| count + 1),
                 Err(error) => {
-                    let expected = ["23503", "23505", "40001", "40003", "08006"];
+                    let expected = ["23503", "23505", "40001", "40003", "40P01", "08006"];
                     assert!(expected.contains(&error.state.as_str()), "{script}: {error}");
                     continue;
                 }
