@@ -226,7 +226,8 @@ impl Writer {
         }
         passes.iter().for_each(|(shard, _)| _ = shares.entry(*shard).or_default());
         let parts = shares.into_iter().map(|(shard, (indexes, ops))| {
-            let locks = Locks::of(indexes.iter().map(|&index| hashes[index]));
+            let shared = indexes.iter().zip(&ops).map(|(&at, op)| (hashes[at], op.is_referring()));
+            let locks = Locks::of_sharing(shared);
             let pass = passes.iter().find(|(of, _)| *of == shard).map(|(_, pass)| *pass);
             Part { shard, bytes: encoded_size(&ops), ops, indexes, locks, pass }
         });

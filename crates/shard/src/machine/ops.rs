@@ -101,7 +101,13 @@ fn insert_together(a: &Op, b: &Op, table: &Table) -> bool {
 
 /// What ops that have run must lock.
 pub(super) fn locks(ops: &[Op], status: &Status) -> Locks {
-    Locks::of(ops.iter().map(|op| op.shard_hash(&status.catalog.tables[&op.table])))
+    let lock = |op: &Op| (op.shard_hash(&status.catalog.tables[&op.table]), shares(op));
+    Locks::of_sharing(ops.iter().map(lock))
+}
+
+/// The children of one parent change nothing there, so they need not wait for each other.
+fn shares(op: &Op) -> bool {
+    op.is_referring() && tributary_value::Rules::V9.hold()
 }
 
 fn admit(ops: &[Op], participants: &[ShardId], status: &Status) -> Result<(), Failure> {
@@ -123,7 +129,7 @@ fn admit(ops: &[Op], participants: &[ShardId], status: &Status) -> Result<(), Fa
             return Err(Failure::Moved);
         }
         if !status.pending.is_empty()
-            && let Some(holder) = status.holder(op.shard_hash(table))
+            && let Some(holder) = status.holder(op.shard_hash(table), shares(op))
         {
             return Err(Failure::Locked { holder });
         }

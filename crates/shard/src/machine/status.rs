@@ -78,6 +78,8 @@ pub enum Locks {
     /// Sorted and distinct.
     Hashes(Vec<u32>),
     All,
+    /// The second are those of parents that it only refers to, which other children may do too.
+    Sharing(Vec<u32>, Vec<u32>),
 }
 
 /// How far one shard has built one source.
@@ -117,9 +119,9 @@ impl Status {
     }
 
     /// The oldest prepare that locks `hash`, or any hash if that is `None`.
-    pub fn holder(&self, hash: Option<u32>) -> Option<Position> {
+    pub fn holder(&self, hash: Option<u32>, shares: bool) -> Option<Position> {
         let mut pending = self.pending.iter();
-        pending.find(|(_, pending)| pending.locks.include(hash)).map(|(position, _)| *position)
+        pending.find(|(_, pending)| pending.locks.bar(hash, shares)).map(|(position, _)| *position)
     }
 }
 
@@ -141,18 +143,33 @@ impl Locks {
         Locks::Hashes(hashes)
     }
 
+    /// The same, with whether each op can share its hash.
+    pub fn of_sharing(ops: impl IntoIterator<Item = (Option<u32>, bool)>) -> Self {
+        let (shared, own): (Vec<_>, Vec<_>) = ops.into_iter().partition(|(_, shares)| *shares);
+        match [own, shared].map(|ops| Locks::of(ops.into_iter().map(|(hash, _)| hash))) {
+            [own, Locks::Hashes(shared)] if shared.is_empty() => own,
+            [Locks::Hashes(own), Locks::Hashes(shared)] => Locks::Sharing(own, shared),
+            _ => Locks::All,
+        }
+    }
+
     /// Whether one of two writes would have to wait for the other.
     pub fn overlap(&self, other: &Locks) -> bool {
+        let bars = |hashes: &[u32], shares| hashes.iter().any(|hash| self.bar(Some(*hash), shares));
         match other {
-            Locks::Hashes(hashes) => hashes.iter().any(|hash| self.include(Some(*hash))),
+            Locks::Hashes(hashes) => bars(hashes, false),
+            Locks::Sharing(own, shared) => bars(own, false) || bars(shared, true),
             Locks::All => true,
         }
     }
 
     /// Whether an op with this shard hash has to wait.
-    pub fn include(&self, hash: Option<u32>) -> bool {
+    fn bar(&self, hash: Option<u32>, shares: bool) -> bool {
         match (self, hash) {
             (Locks::Hashes(hashes), Some(hash)) => hashes.binary_search(&hash).is_ok(),
+            (Locks::Sharing(own, shared), Some(hash)) => {
+                own.binary_search(&hash).is_ok() || !shares && shared.binary_search(&hash).is_ok()
+            }
             _ => true,
         }
     }

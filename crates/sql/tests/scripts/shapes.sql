@@ -72,8 +72,9 @@ SELECT title FROM threads WHERE board_id = 1 AND author_id IN (SELECT followee_i
 SELECT id FROM threads WHERE (created_at, id) < ($1, $2) AND board_id IN (1, '2') AND id IN ($3) FOR UPDATE
 --> (timestamp with time zone, bigint, bigint) -> (id bigint) locks
 --> Project #0
--->   Filter And(Or(#5 < $1, And(#5 = $1, #0 < $2)), #1 = any {1, 2}, #0 = any Array($3))
--->     Table threads
+-->   Lock
+-->     Filter And(Or(#5 < $1, And(#5 = $1, #0 < $2)), #1 = any {1, 2}, #0 = any Array($3))
+-->       Table threads
 SELECT id, (SELECT count(*) FROM votes WHERE thread_id = id) FROM threads ORDER BY id LIMIT 5
 --> () -> (id bigint, count bigint)
 --> Project #0, #6
