@@ -276,7 +276,7 @@ impl<'a> Client<'a> {
             Ok(answer) if answer.tag.ends_with(" 0") => answer.tag,
             Ok(_) => return Ok(Outcome::Acknowledged),
             Err(error) => match error.state {
-                SqlState::REFUSED => return Ok(Outcome::Refused),
+                SqlState::REFUSED | SqlState::DEADLOCK_DETECTED => return Ok(Outcome::Refused),
                 SqlState::UNIQUE_VIOLATION if write.may_collide => return Ok(Outcome::Refused),
                 SqlState::UNIQUE_VIOLATION => error.message,
                 _ => return tolerate(sql, &error).map(|()| Outcome::Unknown),
