@@ -14,7 +14,7 @@ use tributary_schema::Catalog;
 use tributary_shard::{Commit, Held, LockError, Op, Want, WriteError, Written};
 use tributary_value::{SqlError, SqlResult, Value};
 
-use crate::ambient::{Ambience, Tape};
+use crate::ambient::{Ambience, Draws, Tape};
 use crate::cut::Cut;
 use crate::engine::{failed_op, is_outdated, serialization_failure};
 use crate::locks::{Locks, Wait};
@@ -50,11 +50,20 @@ impl Engine {
     ) -> Outcome<Affected> {
         let (catalog, epoch) = (context.catalog, context.epoch);
         let ambience = self.ambience(context);
+        if let Some(draws) = write.draws()
+            && let Err(error) = Box::pin(ambience.provide(draws, 1)).await
+        {
+            return Outcome::at(epoch, Err(error));
+        }
         let mut direct = match ambience.compute(|statement| write.direct(params, statement)).await {
             Ok(Some(direct)) => direct,
-            Ok(None) => return Box::pin(self.write_drafted(write, params, context)).await,
+            Ok(None) => {
+                drop(ambience);
+                return Box::pin(self.write_drafted(write, params, context)).await;
+            }
             Err(error) => return Outcome::at(epoch, Err(error)),
         };
+        drop(ambience);
         let Written { result, commit } = self.send_alone(catalog, direct.take(), context).await;
         let answer = |replies: Vec<_>| write.answer(direct.counted(&replies), params);
         Outcome { result: result.map_err(SqlError::from).and_then(answer), epoch, commit }
@@ -157,10 +166,14 @@ impl Engine {
     ) -> (Outcome<Vec<Affected>>, usize) {
         let (catalog, epoch, last) =
             (context.catalog, context.epoch, batch.len().saturating_sub(1));
-        let (now, mut ops, mut parts) = (self.start_of(context), Vec::new(), Vec::new());
-        let (mut size, mut hold) = (Size::default(), None);
+        let (mut ambience, mut ops, mut parts) = (self.ambience(context), Vec::new(), Vec::new());
+        let (mut size, mut hold, mut draws) = (Size::default(), None, Draws::default());
+        batch.iter().filter_map(|(write, _)| write.draws()).for_each(|it| draws.add(it));
+        if let Err(error) = Box::pin(ambience.provide(&draws, 1)).await {
+            return (Outcome::at(epoch, Err(error)), 0);
+        }
         for (at, (write, params)) in batch.iter().enumerate() {
-            let ambience = Ambience::new(self, context, now.clone(), Tape::default());
+            ambience.next_statement();
             let mut direct =
                 match ambience.compute(|statement| write.direct(params, statement)).await {
                     Ok(direct) => direct.expect("every statement of the batch is direct"),
@@ -174,6 +187,7 @@ impl Engine {
             ops.append(&mut direct.ops);
             parts.push((start..ops.len(), direct));
         }
+        drop(ambience);
         let Written { result, commit } = match self.holdings().resize(&mut hold, size.footprint()) {
             Ok(()) => Box::pin(self.send_alone(catalog, ops, context)).await,
             Err(why) => WriteError::Refused(why).into(),

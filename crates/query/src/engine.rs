@@ -9,7 +9,7 @@ use tributary_schema::{Catalog, Query, Rel, SourceId};
 use tributary_shard::{Commit, Op, Shards, WriteError, Written};
 use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value};
 
-use crate::ambient::{Ambience, Reserves, Tape, clock};
+use crate::ambient::{Ambience, Tape, clock};
 use crate::budget::{Budget, Holdings, NODE_BYTES};
 use crate::digest::Digester;
 use crate::locks::Locks;
@@ -27,7 +27,6 @@ struct EngineParts {
     shards: Shards,
     budget: Budget<'static>,
     holdings: Holdings,
-    reserves: Reserves,
     digester: OnceLock<Digester>,
     retries: Counter,
 }
@@ -90,14 +89,13 @@ impl Engine {
     pub fn new(host: Host, cluster: Cluster, shards: Shards) -> Self {
         let help = "Writes that were evaluated again because what they read had changed.";
         let retries = host.metrics().counter("tributary_write_retries_total", help);
-        let (budget, reserves) = (Budget::new(NODE_BYTES, None), Reserves::default());
+        let budget = Budget::new(NODE_BYTES, None);
         Self(Arc::new(EngineParts {
             host,
             cluster,
             shards,
             budget,
             holdings: Holdings::default(),
-            reserves,
             digester: OnceLock::new(),
             retries,
         }))
@@ -233,10 +231,6 @@ impl Engine {
 
     pub(crate) fn digester(&self) -> &Digester {
         self.0.digester.get_or_init(|| Digester::new(self.host()))
-    }
-
-    pub(crate) fn reserves(&self) -> &Reserves {
-        &self.0.reserves
     }
 }
 

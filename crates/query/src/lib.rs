@@ -32,7 +32,7 @@ pub use ambient::{Environment, SessionState};
 pub use copy::{CopyIn, CopyOut, Outlet};
 pub use engine::{Context, Engine, Outcome};
 pub use exec::aggregate;
-pub use locks::{Locks, Patience};
+pub use locks::Locks;
 pub use plan::scans_a_table;
 pub use tables::MemoryTables;
 pub use transaction::{Amended, Isolation, Savepoint, Transaction};

@@ -547,14 +547,17 @@ impl Settings {
 }
 
 impl Environment for Settings {
-    fn patience(&self) -> tributary_query::Patience {
-        let (lock_timeout, is_deadline_firm) = (self.lock_timeout(), self.has_chosen_timeout());
-        tributary_query::Patience { lock_timeout, is_deadline_firm }
+    fn is_deadline_firm(&self) -> bool {
+        self.has_chosen_timeout()
     }
 
     fn check_is_wanted(&self) -> SqlResult<()> {
         self.check_login()?;
         self.canceller.check()
+    }
+
+    fn lock_timeout(&self) -> Option<Duration> {
+        Settings::lock_timeout(self)
     }
 
     fn check_may_move_sequences(&self) -> SqlResult<()> {

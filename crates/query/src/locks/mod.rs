@@ -16,7 +16,6 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 pub(crate) use statement::{Changed, Locking, REMOVAL, Taken, overtaken};
 use tributary_shard::{LockMark, Locker, Released, Shards};
-pub use wait::Patience;
 pub(crate) use wait::Wait;
 
 /// The locks of one session. Clones are the same, and the last releases them all.

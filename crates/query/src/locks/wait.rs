@@ -21,14 +21,6 @@ const GLANCE: Duration = Duration::from_millis(50);
 /// waits only so long, which ends any such deadlock.
 const MIGRATION_PATIENCE: Duration = Duration::from_secs(15);
 
-/// How long a session waits for locks.
-#[derive(Clone, Copy, Default)]
-pub struct Patience {
-    pub lock_timeout: Option<Duration>,
-    /// Whether the statement's deadline is the client's own, and so holds for waits too.
-    pub is_deadline_firm: bool,
-}
-
 /// The waits of one statement, which come one at a time.
 pub(crate) struct Wait<'a> {
     environment: &'a dyn Environment,
@@ -70,20 +62,22 @@ impl<'a> Wait<'a> {
 
     /// Whether the time to ask for a lock that is free could be mistaken for a wait that is too long.
     pub fn is_timed(&self) -> bool {
-        self.environment.patience().lock_timeout.is_some()
+        self.environment.lock_timeout().is_some()
     }
 
     pub async fn until<T>(
         &self,
         grant: impl Future<Output = Result<T, LockError>>,
     ) -> SqlResult<T> {
-        let (patience, started, mut grant) =
-            (self.environment.patience(), Instant::now(), pin!(grant));
-        self.stopped.lock().since = (!patience.is_deadline_firm).then_some(started);
+        let (is_firm, started) = (self.environment.is_deadline_firm(), Instant::now());
+        let mut grant = pin!(grant);
+        self.stopped.lock().since = (!is_firm).then_some(started);
         let _pause = Pause(&self.stopped);
         let ends = [
-            patience.lock_timeout.map(|it| (started + it, lock_timed_out as fn() -> SqlError)),
-            patience.is_deadline_firm.then_some((self.deadline, timed_out as _)),
+            self.environment
+                .lock_timeout()
+                .map(|it| (started + it, lock_timed_out as fn() -> SqlError)),
+            is_firm.then_some((self.deadline, timed_out as _)),
             self.limit.map(|it| (started + it, presumed_deadlock as _)),
         ];
         let end = ends.into_iter().flatten().min_by_key(|(at, _)| *at);

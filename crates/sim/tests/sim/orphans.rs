@@ -317,7 +317,11 @@ async fn racing_writers_leave_no_orphan_under_faults() {
         }
     };
     let faults = async {
-        disturb(&stage, &mut Choices(0)).await;
+        // A holder on a node that has failed keeps its rows for a moment, and there are only a few.
+        let mut choices = Choices(0);
+        for _ in (0..5).take_while(|_| commits.get() <= 300) {
+            disturb(&stage, &mut choices).await;
+        }
         is_over.set(true);
     };
     tokio::join!(join_all((1..=8).map(client)), faults);
