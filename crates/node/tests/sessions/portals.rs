@@ -147,9 +147,9 @@ async fn a_portal_that_runs_late_shows_no_later_state_than_the_next() {
             assert_eq!(state_of(&mut client, FRESH_JOBS).await, "");
             begin_with(&mut client, queries).await;
             assert_eq!(state_of(&mut other, write).await, "");
-            for portal in 0..queries.len() {
+            for (portal, own) in queries.iter().enumerate() {
                 // As in PostgreSQL, a row is locked as it is by now.
-                let is_renewed = queries[portal] == LOCKING && write.starts_with("UPDATE");
+                let is_renewed = *own == LOCKING && write.starts_with("UPDATE");
                 let rows = if is_renewed { "2 3 4" } else { "1 2 3" };
                 assert_eq!(fetch(&mut client, &portal.to_string(), 0).await, rows, "{query}");
             }

@@ -30,10 +30,6 @@ pub(crate) struct Drawn {
 }
 
 impl Drawn {
-    pub(super) fn len(&self) -> usize {
-        self.by_sequence.len()
-    }
-
     fn of(&self, sequence: &Sequence) -> Option<Value> {
         let (id, value) = self.by_sequence.get(&sequence.name)?;
         (*id == sequence.first_id).then(|| value.clone())

@@ -176,8 +176,7 @@ impl<'a> Locking<'a> {
         Ok(wants.is_empty() || Box::pin(acquired).await?)
     }
 
-    /// Waits for the rows with these encoded keys, in order, whether they exist or not. A key that is
-    /// empty stands for all of its table's.
+    /// Waits for the rows with these encoded keys, in order, whether they exist or not.
     pub async fn lock(&self, rows: &[(&Arc<Table>, Vec<u8>)], modes: &[Mode]) -> SqlResult<()> {
         let open = rows.iter().filter(|(table, _)| self.is_open(table));
         let names = open.map(|(table, key)| LockName::encoded(table.id, key));
@@ -187,7 +186,19 @@ impl<'a> Locking<'a> {
         self.take(&wanted, true).await.map(drop)
     }
 
-    /// The same for rows of one table.
+    /// Waits for every row of `tables`. Two that did so at once would each get some shards first, so they
+    /// take turns by a name that no row has.
+    pub async fn lock_whole(&self, tables: &[Arc<Table>], modes: &[Mode]) -> SqlResult<()> {
+        const NO_TABLE: TableId = TableId(0);
+        let turn = |table: &Arc<Table>| LockName::row(NO_TABLE, &[Value::Int(table.id.0.into())]);
+        let open = tables.iter().filter(|table| self.is_open(table));
+        let turns =
+            Vec::from_iter(open.map(|table| Want { name: turn(table), mode: Mode::Update }));
+        self.take(&turns, true).await?;
+        self.lock(&Vec::from_iter(tables.iter().map(|table| (table, Vec::new()))), modes).await
+    }
+
+    /// [`Locking::lock`] for rows of one table.
     pub async fn lock_in(
         &self,
         table: &Table,

@@ -75,9 +75,8 @@ impl Transaction {
     ) -> SqlResult<()> {
         let (locks, own) = (self.locks(context), (&self.overlay, self.isolation));
         let locking = Locking::new((&self.engine, &locks), own, context.epoch, context);
-        let all: Vec<_> = tables.iter().map(|table| (table, Vec::new())).collect();
         let mode = if is_emptied { Mode::Update } else { Mode::Share };
-        let locked = locking.lock(&all, &[mode, Mode::Presence]).await;
+        let locked = locking.lock_whole(tables, &[mode, Mode::Presence]).await;
         let taken = locking.finish(None);
         self.note_taken(taken, context);
         locked

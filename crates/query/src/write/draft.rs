@@ -99,8 +99,7 @@ impl PreparedWrite {
             Kind::Truncate(tables) => {
                 let tables = with_claims(tables, statement.catalog)?;
                 if let Some(locking) = statement.locking() {
-                    let all = Vec::from_iter(tables.iter().map(|table| (table, Vec::new())));
-                    locking.lock(&all, &[Mode::Update]).await?;
+                    locking.lock_whole(&tables, &[Mode::Update]).await?;
                 }
                 let (ops, edits) =
                     tables.iter().map(|t| (delete_all(t), Edit::Clear(t.id))).unzip();
