@@ -57,8 +57,8 @@ pub struct Prepared {
     shape: OnceLock<String>,
     /// At most what its constants take, which may be far more than their text.
     constant_bytes: usize,
-    /// For what binding has made. A transaction that keeps the write keeps this too.
-    pub claim: Arc<Claim>,
+    /// For what binding has made.
+    claim: Claim,
 }
 
 /// A cache that can serve a statement.
@@ -133,7 +133,7 @@ impl Prepared {
         let (bound, bytes) = heap::measure(|| meter.run(|| planning::run(bind)));
         let mut bound = bound?;
         bound.constant_bytes = (meter.used() / meter::STEPS_PER_BYTE) as usize;
-        bound.claim = Arc::new(Claim::of(bytes));
+        bound.claim = Claim::of(bytes);
         Ok(bound)
     }
 
@@ -176,7 +176,7 @@ impl Prepared {
             write: analyse_write(&statement, &catalog)?,
             shape: OnceLock::new(),
             constant_bytes: 0,
-            claim: Arc::default(),
+            claim: Claim::default(),
             zone: zone.cloned(),
             has_local_literal,
             literal_zone: literal_zone.cloned(),
@@ -236,16 +236,12 @@ impl Prepared {
         (2048 + self.constant_bytes + 16 * text).max(self.bytes() / 8)
     }
 
-    /// About what a transaction holds of it until it ends. The limit on rows covers a short write.
+    /// About what a transaction holds of it until it ends.
     pub fn kept_bytes(&self) -> usize {
         /// The text and constants of a short statement.
         const ORDINARY: usize = 4 << 10;
         let bytes = self.constant_bytes + self.parsed.as_ref().map_or(0, |it| it.text().len());
-        match &self.write {
-            Some(_) => bytes.saturating_sub(ORDINARY),
-            None if self.changes_catalog() => bytes + ORDINARY,
-            None => 0,
-        }
+        if self.changes_catalog() { bytes + ORDINARY } else { 0 }
     }
 
     /// The oldest matching cache that has been published.
