@@ -30,10 +30,6 @@ pub(crate) struct Drawn {
 }
 
 impl Drawn {
-    pub(super) fn len(&self) -> usize {
-        self.by_sequence.len()
-    }
-
     fn of(&self, sequence: &Sequence) -> Option<Value> {
         let (id, value) = self.by_sequence.get(&sequence.name)?;
         (*id == sequence.first_id).then(|| value.clone())
@@ -281,7 +277,7 @@ impl Ambience<'_> {
 
     async fn ask_holder(&self, sequence: SequenceId, count: u64) -> SqlResult<Numbers> {
         let numbers = panics::expose(|| self.engine.cluster().take_numbers(sequence, count));
-        let numbers = timeout_at(self.deadline, numbers).await.map_err(|_| timed_out())?;
+        let numbers = timeout_at(self.deadline(), numbers).await.map_err(|_| timed_out())?;
         numbers.map_err(|_| SqlError::refused("the sequencer cannot be reached"))
     }
 
@@ -295,8 +291,8 @@ impl Ambience<'_> {
         let own = self.state.lock().session.lease;
         let own = own.and_then(|id| self.engine.cluster().catalog().leases.get(&id).cloned());
         let deadline = match own.is_some_and(|it| !it.locked.is_empty()) {
-            true => self.deadline.min(Instant::now() + PATIENCE),
-            false => self.deadline,
+            true => self.deadline().min(Instant::now() + PATIENCE),
+            false => self.deadline(),
         };
         let limit = self.environment.lock_timeout().and_then(|it| Instant::now().checked_add(it));
         let limit = limit.filter(|limit| *limit < deadline);
