@@ -26,6 +26,7 @@ mod spelling;
 mod statement;
 mod template;
 mod trace;
+mod widen;
 
 pub use bind::{Arguments, Bound, Constants, bind, bind_in, needs_of_query};
 pub use ddl::{

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tokio::time::{Instant, timeout_at};
+use tributary_query::Context;
 use tributary_schema::{Action, Catalog, Lease, Mutation, Rel, Table, TableId};
 use tributary_sql::{Task, is_being_altered};
 use tributary_value::{SqlError, SqlResult, SqlState, planning};
@@ -25,6 +26,11 @@ fn tables_read(rel: &Rel, tables: &mut BTreeSet<TableId>) {
         tables.insert(*table);
     }
     rel.inputs().into_iter().for_each(|(input, _)| tables_read(input, tables));
+}
+
+fn are_renamed(tables: &BTreeSet<TableId>, old: &Catalog, new: &Catalog) -> bool {
+    let name = |table: &Arc<Table>| table.name.clone();
+    tables.iter().any(|id| new.tables.get(id).map(name) != old.tables.get(id).map(name))
 }
 
 /// Takes the open block through DDL, and so makes it a migration.
@@ -117,6 +123,7 @@ impl<'a> Migrator<'a> {
         tables: &BTreeSet<TableId>,
         catalog: &Catalog,
     ) -> SqlResult<()> {
+        self.await_holders(tables, true, catalog).await?;
         let new = tables - &self.migrate()?.lease.locked;
         // It is a write, and so has a timeout. A lease that comes later ends with the transaction.
         let deadline = self.caller.locals.deadline;
@@ -128,6 +135,35 @@ impl<'a> Migrator<'a> {
         Ok(())
     }
 
+    /// Waits for the transactions that have locked rows of `tables`, and makes later ones wait.
+    async fn await_holders(
+        &mut self,
+        tables: &BTreeSet<TableId>,
+        is_emptied: bool,
+        catalog: &Catalog,
+    ) -> SqlResult<()> {
+        // A migration that has one of them may yet need its rows, and may give its name to another.
+        let Migration { tenancy, lease, .. } = self.migrate()?;
+        let (id, patience) =
+            (tenancy.id, if lease.locked.is_empty() { NO_TIMEOUT } else { PATIENCE });
+        let is_taken =
+            |now: &Catalog| tables.iter().any(|it| now.lessee(*it).is_some_and(|it| it != id));
+        let deadline =
+            if is_emptied { self.caller.locals.deadline } else { Instant::now() + patience };
+        self.caller.await_unlocked(deadline, is_taken).await?;
+        if are_renamed(tables, catalog, &self.migrate()?.private) {
+            return Err(outdated());
+        }
+        let tables = Vec::from_iter(tables.iter().flat_map(|id| catalog.tables.get(id)).cloned());
+        let (epoch, block) = (self.caller.read_epoch(), self.blocks.open.as_mut());
+        let transaction = &mut block.expect("a block is open").transaction;
+        let mut context = self.caller.locals.context(catalog, epoch);
+        let locked = transaction.lock_tables(&tables, is_emptied, &mut context).await;
+        let Context { epoch, deadline, .. } = context;
+        self.caller.follow_locks(epoch, deadline);
+        locked
+    }
+
     /// Keeps others from writing `tables` until the open block ends. A statement found them by
     /// their names in `catalog`, and is bound again if those have changed while it waited.
     async fn lock_tables(
@@ -137,9 +173,7 @@ impl<'a> Migrator<'a> {
     ) -> SqlResult<()> {
         for _ in 0..MAX_ATTEMPTS {
             let migration = self.migrate()?;
-            let now = &migration.private.tables;
-            let name = |table: &Arc<Table>| table.name.clone();
-            if tables.iter().any(|id| now.get(id).map(name) != catalog.tables.get(id).map(name)) {
+            if are_renamed(tables, catalog, &migration.private) {
                 return Err(outdated());
             }
             let lease = migration.lease_for(tables, &migration.private);
@@ -259,6 +293,7 @@ impl<'a> Migrator<'a> {
             let message = "LOCK TABLE can only be used in transaction blocks";
             return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
         }
+        self.await_holders(tables, false, catalog).await?;
         self.lock_tables(tables, catalog).await?;
         let migration = self.migrate()?;
         migration.only_emptied.retain(|table| !tables.contains(table));

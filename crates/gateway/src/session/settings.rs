@@ -546,6 +546,10 @@ impl Settings {
 }
 
 impl Environment for Settings {
+    fn is_deadline_firm(&self) -> bool {
+        self.has_chosen_timeout()
+    }
+
     fn check_is_wanted(&self) -> SqlResult<()> {
         self.check_login()?;
         self.canceller.check()

@@ -149,7 +149,9 @@ impl<'a> Client<'a> {
             Ok(_) if is_given_up => Outcome::Aborted,
             Ok(_) => Outcome::Committed,
             Err(error) if error.starts_with("40003") => Outcome::Unknown,
-            Err(error) if ["40001", "25001", "23505"].contains(&&error[..5]) => Outcome::Aborted,
+            Err(error) if ["40001", "40P01", "25001", "23505"].contains(&&error[..5]) => {
+                Outcome::Aborted
+            }
             Err(error) => panic!("{error} in {:#?}", self.current.statements),
         };
         self.current.clone()
