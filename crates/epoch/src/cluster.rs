@@ -23,7 +23,7 @@ use crate::steering::Steering;
 use crate::{
     CatalogError, ClusterTime, Epoch, FetchError, Frame, Gone, Horizon, Membership, Moment, NodeId,
     Pending, Position, Reporter, Schema, ShardId, Status, Token, TokenError, Touch, Transaction,
-    Unreachable, keepers, token,
+    Unreachable, keepers, lease, token,
 };
 
 /// How long a request to the sequencer is retried. Several elections fit in it.
@@ -73,6 +73,10 @@ impl Cluster {
         let lag = move || weak.upgrade().map_or(0.0, |node| node.lag().as_secs_f64());
         let help = "How far behind the cluster this node's answers may be.";
         node.host.metrics().gauge_fn("tributary_lag_seconds", help, lag);
+        let weak = Arc::downgrade(&node);
+        let held = move || weak.upgrade().is_some_and(|node| node.lease.is_held()).into();
+        let help = "Whether this node may answer reads without asking the sequencer.";
+        node.host.metrics().gauge_fn("tributary_lease_held", help, held);
         let is_doubtful = (was_doubtful || unanswered.is_some()).into();
         let (is_admitted, sequences) = Default::default();
         Cluster(Arc::new(Inner { id, node, unanswered, is_doubtful, is_admitted, sequences }))
@@ -391,26 +395,27 @@ impl Cluster {
         self.node().shown()
     }
 
-    /// Whether writes may not be waiting for this node. A read must then call
-    /// [`confirm_floor`](Self::confirm_floor) first. An atomic load.
-    pub fn is_trailing(&self) -> bool {
-        self.node().questions.is_trailing()
-    }
-
-    /// Brings the floor up to whatever has settled anywhere by now. It gives up, and returns false,
-    /// only if this node is cut off or the sequencer has no leader.
-    pub async fn confirm_floor(&self) -> bool {
-        self.node().questions.confirm().await
-    }
-
-    /// Whether this node has every epoch that has settled.
+    /// Whether this node may answer by itself. If so, every epoch that has settled is [shown](Self::shown) from
+    /// now on. Ask after a request has arrived, and before looking at anything else. It reads the clock.
+    #[inline]
     pub fn holds_lease(&self) -> bool {
-        !self.is_trailing() && !self.is_cut_off()
+        self.node().lease.is_held()
     }
 
-    /// Returns once this node has every epoch that had settled when this was called.
+    /// Returns once every epoch that had settled when this was called is [shown](Self::shown). Without a lease
+    /// it asks the root. It fails once the node [is adrift](Self::is_adrift).
     pub async fn assure(&self) -> Result<(), Unreachable> {
-        (!self.is_cut_off() && self.confirm_floor().await).then_some(()).ok_or(Unreachable)
+        lease::assure(self.node()).await
+    }
+
+    /// Whether this node has for a couple of seconds had neither a lease nor the root's word.
+    pub fn is_adrift(&self) -> bool {
+        self.node().lease.is_adrift()
+    }
+
+    /// Every epoch that had settled this long ago is [shown](Self::shown). Zero under a lease.
+    pub fn staleness(&self) -> Duration {
+        self.node().lease.staleness()
     }
 
     /// An epoch that shows every write that was visible anywhere when this was called, however far
@@ -423,7 +428,7 @@ impl Cluster {
 
     /// The same, but it returns once the epoch is here.
     pub async fn confirmed_unsettled(&self) -> Result<Epoch, Unreachable> {
-        let epoch = self.node().confirmations.next().await?;
+        let epoch = self.node().confirmations.next().await?.newest;
         self.wait_epoch(epoch).await;
         Ok(epoch)
     }
@@ -443,15 +448,15 @@ impl Cluster {
         self.node().newest.reach(epoch).await;
     }
 
-    /// Waits until every healthy node's reads show `epoch`.
+    /// Waits until every node shows `epoch`, or has no [lease](Self::holds_lease) and can get none without it.
     pub async fn wait_settled(&self, epoch: Epoch) {
         self.node().settled.reach(epoch).await;
     }
 
     /// For a writer that does not wait for its own `epoch` to settle. It waits while earlier ones are
-    /// slow to, or a node sets the pace, so that it cannot write faster than the nodes can show.
+    /// slow to, or a very large one has not, so that it cannot write faster than the nodes can show.
     pub async fn keep_pace(&self, epoch: Epoch) {
-        if self.node().pulse().is_paced {
+        if self.node().is_busy() {
             return self.wait_settled(epoch).await;
         }
         let Node { settled, timeline, .. } = &**self.node();
@@ -461,12 +466,6 @@ impl Cluster {
             next > epoch || timeline.read().arrival(next).is_none_or(is_recent)
         };
         settled.until(|| is_keeping_up().then_some(())).await;
-    }
-
-    /// Like [`wait_settled`](Self::wait_settled), and also waits for a node that has stalled or is cut off,
-    /// until it has not been heard from for [`LONGEST_DISSENT`](crate::LONGEST_DISSENT).
-    pub async fn wait_unanimous(&self, epoch: Epoch) {
-        self.node().unanimous.reach(epoch).await;
     }
 
     /// Waits for the first epoch whose cut covers `position`, or gives the oldest that this node

@@ -9,9 +9,8 @@ pub struct Config {
     /// write waits for one. A lone write does not wait for this. From nine nodes on,
     /// it is multiplied by half the square root of their number.
     pub epoch_spacing: Duration,
-    /// The longest that the settled epoch waits for a node that lags or has fallen silent, before it
-    /// is warned. A relay gets a little longer. Beyond eight nodes it waits less, if the others are
-    /// quick.
+    /// The longest that a parent waits for a node that lags or has fallen silent. That node's views get three
+    /// quarters of it. Beyond eight nodes both are shorter, if the others are quick.
     pub settle_deadline: Duration,
     /// How long an epoch stays readable even if no index needs it.
     pub retention: Duration,

@@ -121,19 +121,7 @@ impl Entrance {
         host.set_members(state.membership.nodes().map(|member| member.address.clone()));
         let id = state.membership.node_at(address)?.id;
         let root = state.membership.node_at(&reply.leader)?.id;
-        let (term, now) = (reply.term, reply.now);
-        let (settled, unanimous, everywhere) = Default::default();
-        let pulse = Pulse {
-            term,
-            beat: 0,
-            root,
-            now,
-            settled,
-            unanimous,
-            everywhere,
-            lateness: 0,
-            is_paced: false,
-        };
+        let pulse = Pulse::first(reply.term, root, reply.now);
         let news = match unanswered {
             None => "joined the cluster",
             Some(_) => "starting the shards, from which the sequencer is being rebuilt",

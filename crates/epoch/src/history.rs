@@ -37,6 +37,11 @@ impl Lineage {
     }
 }
 
+/// The reverse of [`Epoch::pulse_term`].
+pub(crate) fn raft_term(pulse_term: u64) -> u64 {
+    pulse_term % ERA
+}
+
 impl Epoch {
     /// The first epoch of the era after this one's.
     pub(crate) fn next_era(self) -> Epoch {

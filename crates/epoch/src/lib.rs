@@ -13,7 +13,8 @@
 //! | `sequencer::ledger` | the replicated state; makes frames | `sequencer::service` |
 //! | `sequencer::leader` | when to make an epoch, and who is down | `sequencer::service` |
 //! | `sequencer::rebuild`, `history` | going on after the sequencer has lost its disks | `sequencer::inquest`, `witness` |
-//! | `relay` | the tree, *done* and *settled*, and who is late or left behind | `node`, `trailing` |
+//! | `relay` | the tree, *done* and *settled*, and who is late | `node` |
+//! | `lease::holders`, `lease::register` | who may answer by itself, and so what has settled | `node`, `sequencer::service` |
 //! | `state`, `timeline`, `touched` | what a node knows of recent epochs | `node`, `fetch` |
 //!
 //! Where replicas should be, and how a node finds its cluster, is for the `fleet` crate. All that it
@@ -30,6 +31,7 @@ mod frame;
 mod grid;
 mod history;
 mod keepers;
+mod lease;
 mod membership;
 mod node;
 mod notice;
@@ -46,7 +48,6 @@ pub mod steering;
 mod timeline;
 mod token;
 mod touched;
-mod trailing;
 mod witness;
 
 pub use cluster::Cluster;
@@ -56,7 +57,6 @@ pub use frame::*;
 pub use membership::*;
 pub use notice::{Notice, Notices, Roster};
 pub use pending::Pending;
-pub use relay::LONGEST_DISSENT;
 pub use report::*;
 pub use reporter::Reporter;
 pub use revocations::Revocations;

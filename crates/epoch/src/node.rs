@@ -18,13 +18,16 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tributary_host::watch;
-use tributary_host::{Address, Counter, Histogram, Host};
+use tributary_host::{Address, Bug, Counter, Histogram, Host};
 use tributary_replica::Postmark;
 
 use crate::ceiling::Ceiling;
 use crate::confirm::{self, Confirmations};
 use crate::grid::Grid;
-use crate::relay::messages::{Down, Parcel, Pulse, Up, Warning};
+use crate::lease::holders::{self, Holders};
+use crate::lease::register::{Note, Roll};
+use crate::lease::{self, Lease, renewal};
+use crate::relay::messages::{Down, NodeSet, Parcel, Pulse, Up};
 use crate::relay::{Bundle, CUT_OFF, HEARTBEAT, Output, Relay};
 use crate::reporter::Line;
 use crate::revocations::Revocations;
@@ -32,7 +35,6 @@ use crate::sequencer::service::Sequencer;
 use crate::state::State;
 use crate::timeline::{Frames, Indexed, Timeline};
 use crate::touched::TouchTable;
-use crate::trailing::{self, Questions};
 use crate::{
     ClusterTime, Config, Epoch, Frame, Membership, NodeId, Outcome, Position, Schema, ShardId,
     TransactionId,
@@ -122,6 +124,8 @@ impl Gap {
 
 struct Core {
     relay: Relay,
+    /// From when this node was last elected. They count only while it leads.
+    holders: Option<Holders>,
     early: BTreeMap<Epoch, Arc<Frame>>,
     gap: Option<Gap>,
     lines: BTreeMap<ShardId, Weak<Line>>,
@@ -145,9 +149,9 @@ pub(crate) struct Node {
     floor: AtomicU64,
     /// See [`Cluster::shown`](crate::Cluster::shown).
     shown: AtomicU64,
-    /// See [`Pulse::unanimous`].
-    pub unanimous: Watermark,
-    pub questions: Questions,
+    pub lease: Lease,
+    /// This node leads, and has something new to tell the voters.
+    pub roll_changed: Notify,
     pub confirmations: Confirmations,
     pub ceiling: Ceiling,
     /// See [`Pulse::everywhere`].
@@ -172,6 +176,7 @@ pub(crate) struct Node {
     pub freshness: Histogram,
     view_delay: Histogram,
     late_views: Counter,
+    struck_off: Counter,
 }
 
 impl Node {
@@ -186,10 +191,9 @@ impl Node {
         let (now, epoch) = (Instant::now(), state.epoch);
         sequencer.witness.note(&state);
         let relay = Relay::new(id, &config, &state, pulse, now);
-        let questions = Questions::default();
-        questions.follow(&relay, now);
         let core = Core {
             relay,
+            holders: None,
             early: BTreeMap::new(),
             gap: None,
             lines: BTreeMap::new(),
@@ -206,8 +210,8 @@ impl Node {
             settled: Watermark::default(),
             floor: AtomicU64::new(epoch.0),
             shown: AtomicU64::new(epoch.0),
-            unanimous: Watermark::default(),
-            questions,
+            lease: Lease::new(host.clone()),
+            roll_changed: Notify::new(),
             confirmations: Confirmations::default(),
             ceiling: Ceiling::default(),
             everywhere: Watermark::default(),
@@ -233,26 +237,27 @@ impl Node {
                 "tributary_late_views_total",
                 "Times that this node's caches caught up only after reads had passed over them.",
             ),
+            struck_off: host.metrics().counter(
+                "tributary_leases_ended_total",
+                "Times that this node, leading the sequencer, let writes go on without another.",
+            ),
             freshness: host.metrics().histogram(
                 "tributary_freshness_seconds",
                 "From a shard's report of a write until every healthy node's caches show it.",
             ),
         });
         node.newest.raise(epoch);
-        node.settled.raise(epoch);
         let this = node.clone();
         host.on_message(move |from, down| this.on_down(from, down));
         let this = node.clone();
         host.on_message(move |from, up: Up| {
             this.act(|core, now| core.relay.receive(from, up, now))
         });
-        let this = node.clone();
-        host.on_message(move |from, warning: Warning| {
-            this.act(|core, now| core.relay.heed(from, warning, now))
-        });
         host.spawn(node.clone().tick());
         host.spawn(node.clone().sample_lateness());
-        host.spawn(trailing::run(node.clone()));
+        renewal::start(&node);
+        host.spawn(lease::keep_asking(node.clone()));
+        host.spawn(holders::call_roll(node.clone()));
         host.spawn(confirm::run(node.clone()));
         node.sequencer.attach(&node);
         let (this, grid) = (Arc::downgrade(&node), Grid::new(id, node.config.fully_connected));
@@ -266,9 +271,13 @@ impl Node {
     fn act<T>(&self, action: impl FnOnce(&mut Core, Instant) -> T) -> T {
         let core = &mut *self.core.lock();
         let now = Instant::now();
+        let news = core.holders.as_ref().map(Holders::news);
         let result = action(core, now);
-        while self.flush(&mut core.relay, now) {
+        while self.flush(core, now) {
             self.tend_lines(core, true, now);
+        }
+        if core.relay.is_leading() {
+            self.settle(core, news, now);
         }
         let pulse = core.relay.pulse();
         let settled = pulse.settled.min(self.newest.get());
@@ -276,7 +285,6 @@ impl Node {
             self.settled.raise(settled);
             self.time_settling(&mut core.timed, now);
         }
-        self.unanimous.raise(pulse.unanimous);
         self.everywhere.raise(pulse.everywhere);
         let pulsed = (now - self.started).saturating_sub(core.relay.silence(now));
         self.pulsed.store(pulsed.as_millis() as u64, Ordering::Relaxed);
@@ -285,6 +293,26 @@ impl Node {
             self.tick_sooner.notify_one();
         }
         result
+    }
+
+    /// For the root. `news` is what the voters were last meant to be told.
+    fn settle(&self, core: &mut Core, news: Option<(u64, bool)>, now: Instant) {
+        let Core { relay, holders: Some(holders), .. } = core else { return };
+        let arrived = self.timeline.read().arrival(holders.settle(now).next());
+        let membership = self.membership.current.load();
+        for (node, has_outlasted) in holders.strike_off(&membership, arrived, now) {
+            tracing::info!(node = node.0, "ending a lease, so that writes go on without the node");
+            self.struck_off.increment();
+            // Otherwise each large write would stop all others for as long, and as vainly.
+            if has_outlasted {
+                self.sequencer.take_parcel(Parcel::Slow(node), now);
+            }
+        }
+        relay.settle(holders.settled(), now);
+        if Some(holders.news()) != news {
+            self.roll_changed.notify_one();
+        }
+        self.flush(core, now);
     }
 
     fn time_settling(&self, timed: &mut Option<(ShardId, Position, Instant)>, now: Instant) {
@@ -298,20 +326,22 @@ impl Node {
     }
 
     /// Returns whether there is a new path to the sequencer.
-    fn flush(&self, relay: &mut Relay, now: Instant) -> bool {
+    fn flush(&self, Core { relay, holders, .. }: &mut Core, now: Instant) -> bool {
         self.raise_floor(relay.floor());
         if relay.shown().0 > self.shown.load(Ordering::Relaxed) {
             self.shown.store(relay.shown().0, Ordering::Release);
         }
-        self.questions.follow(relay, now);
         let mut rerouted = false;
         for output in relay.outputs() {
             match output {
                 Output::Up(to, up) => self.host.send(&to, up),
                 Output::Down(to, down) => self.host.broadcast(&to, &down),
-                Output::Warning(to, warning) => self.host.send(&to, warning),
                 Output::Parcel(parcel) => self.sequencer.take_parcel(parcel, now),
                 Output::Attendance(attendance) => self.sequencer.take_attendance(attendance, now),
+                Output::Account(account) => {
+                    let membership = self.membership.current.load();
+                    holders.iter_mut().for_each(|it| it.take_account(&account, &membership));
+                }
                 Output::Rerouted => rerouted = true,
             }
         }
@@ -337,7 +367,7 @@ impl Node {
             let extra = Duration::from_millis(self.host.random() % HEARTBEAT.as_millis() as u64);
             let due = Instant::now() + HEARTBEAT / 2 + extra;
             sleep_until(due).await;
-            self.act(|core, now| core.relay.sample(now - due, now));
+            self.act(|core, now| core.relay.sample(now - due, self.lease.is_held(), now));
         }
     }
 
@@ -360,12 +390,31 @@ impl Node {
         Epoch(self.shown.load(Ordering::Acquire)).max(self.floor())
     }
 
+    /// No later epoch has settled. Only the root can tell.
     pub fn furthest_settled(&self) -> Option<Epoch> {
-        self.core.lock().relay.furthest_settled()
+        let core = self.core.lock();
+        core.holders.as_ref().filter(|_| core.relay.is_leading()).map(Holders::floor)
     }
 
-    pub fn ways_to_root(&self) -> Vec<Address> {
-        self.core.lock().relay.ways_to_root()
+    /// What the root tells the voters, and when it should next do so.
+    pub fn roll(&self) -> Option<(Roll, Instant)> {
+        self.act(|_, _| ());
+        let core = self.core.lock();
+        let holders = core.holders.as_ref().filter(|_| core.relay.is_leading())?;
+        Some((holders.roll(), holders.next_call(Instant::now())))
+    }
+
+    pub fn take_note(&self, voter: Address, roll: &Roll, note: Note) {
+        self.act(|core, now| core.holders.as_mut().map(|it| it.take_note(voter, roll, note, now)));
+    }
+
+    pub fn avoid_failed_parent(&self, before: &NodeSet, present: &NodeSet) {
+        self.act(|core, now| core.relay.avoid_failed_parent(before, present, now));
+    }
+
+    /// See [`Relay::is_busy`].
+    pub fn is_busy(&self) -> bool {
+        self.core.lock().relay.is_busy()
     }
 
     /// Waits for an epoch that `peer` has named. The tree may not be bringing any.
@@ -374,19 +423,8 @@ impl Node {
         self.newest.reach(epoch).await;
     }
 
-    /// No epoch after this one, which is here, had settled by `asked`.
-    pub fn confirm(&self, epoch: Epoch, asked: Instant) {
-        self.raise_floor(epoch);
-        self.act(|core, _| core.relay.answered(asked));
-    }
-
     pub fn parent(&self) -> Option<NodeId> {
         self.core.lock().relay.parent().map(|(id, _)| id)
-    }
-
-    pub fn reachable_parent(&self) -> Option<Address> {
-        let relay = &self.core.lock().relay;
-        relay.parent().filter(|_| relay.in_touch(Instant::now())).map(|(_, it)| it.clone())
     }
 
     /// Repeats what the shards' leaders sent and the sequencer seems not to have.
@@ -537,7 +575,6 @@ impl Node {
             self.memorable.notify_one();
             self.announce_newest();
             self.raise_floor(epoch);
-            self.settled.raise(epoch);
             self.undecided.lock().clear();
             core.lines.values().filter_map(Weak::upgrade).for_each(|line| line.wake());
             let mut applied = Vec::new();
@@ -547,9 +584,25 @@ impl Node {
     }
 
     /// This node leads the sequencer, which is at the epoch `newest`.
-    pub fn lead(&self, term: u64, clock: ClusterTime, everywhere: Epoch, newest: Epoch) {
+    pub fn lead(
+        &self,
+        (term, newest): (u64, Epoch),
+        clock: ClusterTime,
+        everywhere: Epoch,
+        voters: Vec<Address>,
+    ) {
         self.act(|core, now| {
-            core.relay.lead(term, clock, everywhere, newest, now);
+            if core.relay.lead(term, clock, everywhere, now) {
+                let (last, membership) = (core.holders.as_ref(), self.membership.current.load());
+                let holders = Holders::new((term, newest), last, &membership, now);
+                let holders = core.holders.insert(holders);
+                if self.host.has_bug(Bug::NewRootIgnoresLeases) {
+                    holders.forget_all();
+                }
+            }
+            if let Some(holders) = &mut core.holders {
+                holders.follow_voters(voters);
+            }
             self.note_gap(core, self.host.address(), newest, now);
         });
     }
@@ -568,7 +621,7 @@ impl Node {
     }
 
     pub fn nudge(&self, address: &Address) {
-        self.act(|core, now| core.relay.nudge(address, now));
+        self.act(|core, now| core.relay.reply(address, now));
     }
 
     pub fn report_done(&self, epoch: Epoch) {

@@ -62,11 +62,13 @@ trait Transport: Send + Sync + 'static {
     fn spawn(&self, task: BoxFuture<'static, ()>);
     fn threads(&self) -> usize;
     fn spawn_dedicated(&self, name: &str, task: BoxFuture<'static, ()>);
+    fn spawn_punctual(&self, task: BoxFuture<'static, ()>);
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
     fn hidden_work(&self) -> Duration {
         Duration::ZERO
     }
     fn wall_clock(&self) -> SystemTime;
+    fn boot_clock(&self) -> Duration;
     fn random(&self) -> u64;
     fn fail(&self, host: &Host, reason: String);
 }
@@ -140,6 +142,17 @@ impl Host {
         self.0.transport.spawn_dedicated(name, Box::pin(task));
     }
 
+    /// Starts a task that must not wait for others, however busy the node is. In production such tasks share
+    /// one thread, with their own timers, so they must do next to nothing and wait for no lock that is held long.
+    pub fn spawn_punctual(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.0.transport.spawn_punctual(Box::pin(task));
+    }
+
+    /// Starts the task that carries a connection.
+    fn spawn_for(&self, lane: Lane, task: impl Future<Output = ()> + Send + 'static) {
+        if lane == Lane::Lease { self.spawn_punctual(task) } else { drop(self.spawn(task)) }
+    }
+
     /// Runs blocking work off the threads that serve requests. Never returns if the node dies.
     pub async fn blocking<T: Send + 'static>(
         &self,
@@ -162,6 +175,12 @@ impl Host {
     /// The time of day, which may differ between nodes and jump. Durations use `tokio::time`.
     pub fn wall_clock(&self) -> SystemTime {
         self.0.transport.wall_clock()
+    }
+
+    /// The time since the machine started. Unlike `tokio::time`, it runs on while the machine is suspended.
+    #[inline]
+    pub fn boot_clock(&self) -> Duration {
+        self.0.transport.boot_clock()
     }
 
     /// Random bits: unguessable in production, drawn from the seed in simulation.

@@ -68,6 +68,8 @@ pub enum Lane {
     Reads,
     /// Snapshots and backfills.
     Bulk,
+    /// Leases. Its connections and handlers run with the [punctual](crate::Host::spawn_punctual) tasks.
+    Lease,
     /// Measurements of the link, which would otherwise measure a lane's queue. It is seldom open.
     Soundings,
 }

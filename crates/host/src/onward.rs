@@ -2,7 +2,7 @@
 //!
 //! A call is *casual* if there is no link for it yet, and few like it have been made lately. A pair
 //! that talks often gets a link of its own, and so does one whose go-between has failed it. The
-//! `Control` lane is always direct, and so is that of `Soundings`, which would measure the go-between.
+//! `Control` and `Lease` lanes are always direct, and so is that of `Soundings`, which would measure the go-between.
 //!
 //! Invariant: the caller and the handler see what they would have seen over a direct link: the
 //! caller's address, a request that is handled at most once, and errors that mean the same.
@@ -52,7 +52,7 @@ struct CallCounts {
 impl Casual {
     /// The go-between for a call that has no link, unless it should get one.
     pub fn route(&self, to: &Address, lane: Lane) -> Option<Address> {
-        let is_direct = matches!(lane, Lane::Control | Lane::Soundings);
+        let is_direct = matches!(lane, Lane::Control | Lane::Lease | Lane::Soundings);
         let via = self.router.get().filter(|_| !is_direct)?(to)?;
         let CallCounts { since, counts, failures } = &mut *self.window.lock();
         if since.is_none_or(|since| since.elapsed() > WINDOW) {

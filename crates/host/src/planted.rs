@@ -33,11 +33,27 @@ pub enum Bug {
     RecoverySkipped,
     /// A mirror passes over the changes of some epochs.
     MirrorGoesStale,
+    /// A node answers by itself whether or not it has a lease.
+    LeaseNeverRunsOut,
+    /// A lease runs from when it was granted, and not from when the node asked.
+    LeaseRunsFromAnswer,
+    /// One voter is enough to extend a lease.
+    LeaseFromMinority,
+    /// A node gets a lease back before it shows what settled without it.
+    LeaseBeforeItsEpoch,
+    /// Writes go on as soon as a lease has been ended, whatever is left of it.
+    LeaseNotWaitedOut,
+    /// The voters go on extending a lease that has been ended.
+    EndedLeaseExtended,
+    /// A voter that has restarted says that no lease is left.
+    RestartedVoterForgetsLeases,
+    /// A new leader of the sequencer waits only for the nodes that it has heard.
+    NewRootIgnoresLeases,
 }
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 11] = [
+    pub const ALL: [Bug; 19] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -49,6 +65,14 @@ impl Bug {
         Bug::MinorityAcceptsWrites,
         Bug::RecoverySkipped,
         Bug::MirrorGoesStale,
+        Bug::LeaseNeverRunsOut,
+        Bug::LeaseRunsFromAnswer,
+        Bug::LeaseFromMinority,
+        Bug::LeaseBeforeItsEpoch,
+        Bug::LeaseNotWaitedOut,
+        Bug::EndedLeaseExtended,
+        Bug::RestartedVoterForgetsLeases,
+        Bug::NewRootIgnoresLeases,
     ];
 }
 
@@ -66,6 +90,14 @@ impl fmt::Display for Bug {
             Bug::MinorityAcceptsWrites => "minority-accepts-writes",
             Bug::RecoverySkipped => "recovery-skipped",
             Bug::MirrorGoesStale => "mirror-goes-stale",
+            Bug::LeaseNeverRunsOut => "lease-never-runs-out",
+            Bug::LeaseRunsFromAnswer => "lease-runs-from-answer",
+            Bug::LeaseFromMinority => "lease-from-minority",
+            Bug::LeaseBeforeItsEpoch => "lease-before-its-epoch",
+            Bug::LeaseNotWaitedOut => "lease-not-waited-out",
+            Bug::EndedLeaseExtended => "ended-lease-extended",
+            Bug::RestartedVoterForgetsLeases => "restarted-voter-forgets-leases",
+            Bug::NewRootIgnoresLeases => "new-root-ignores-leases",
         })
     }
 }

@@ -12,7 +12,8 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
-use std::sync::Arc;
+use std::os::fd::AsFd;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use bytes::BytesMut;
@@ -21,12 +22,13 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tributary_security::{NodeSecrets, PeerClient, TlsServer};
 
@@ -46,7 +48,7 @@ const CONNECT_STAGGER: Duration = Duration::from_millis(250);
 /// How long calls fail without another attempt after a connection could not be made.
 const REFUSAL_MEMORY: Duration = Duration::from_millis(50);
 /// A cold node wants hundreds of connections at once, and with TLS each costs both ends a
-/// millisecond. Beyond a burst, they are opened this far apart, but for the `Control` lane's.
+/// millisecond. Beyond a burst, they are opened this far apart, but for the `Control` and `Lease` lanes'.
 const DIAL_SPACING: Duration = Duration::from_millis(2);
 /// Enough that a small cluster never waits to connect.
 const DIAL_BURST: u32 = 128;
@@ -92,6 +94,7 @@ pub fn serve_with(
             source,
             tls,
             dials: Dials::default(),
+            punctual: OnceLock::new(),
             last_act: Box::new(last_act),
         },
     );
@@ -109,6 +112,7 @@ pub fn client(tls: Option<PeerClient>) -> Host {
             source: None,
             tls,
             dials: Dials::default(),
+            punctual: OnceLock::new(),
             last_act: Box::new(|| {}),
         },
     )
@@ -134,12 +138,18 @@ pub fn descriptors() -> usize {
 trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
 
+/// One with no TLS over it.
+trait Bare: Stream + AsFd {}
+impl<S: Stream + AsFd> Bare for S {}
+
 struct Tcp {
     runtime: Handle,
     workers: Option<&'static Workers>,
     source: Option<IpAddr>,
     tls: Option<PeerClient>,
     dials: Dials,
+    /// The runtime of the [punctual](Host::spawn_punctual) tasks, once there is one.
+    punctual: OnceLock<Handle>,
     last_act: Box<dyn Fn() + Send + Sync>,
 }
 
@@ -159,8 +169,9 @@ impl Dials {
 
 impl Transport for Tcp {
     fn connect(&self, host: &Host, link: Arc<Link>) {
-        let turn = (link.lane != Lane::Control).then(|| self.dials.book()).flatten();
-        host.spawn(dial(host.clone(), link, turn, self.source, self.tls.clone()));
+        let may_wait = !matches!(link.lane, Lane::Control | Lane::Lease);
+        let turn = may_wait.then(|| self.dials.book()).flatten();
+        host.spawn_for(link.lane, dial(host.clone(), link, turn, self.source, self.tls.clone()));
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
@@ -185,12 +196,21 @@ impl Transport for Tcp {
         thread.spawn(run).expect("the system allows another thread");
     }
 
+    fn spawn_punctual(&self, task: BoxFuture<'static, ()>) {
+        self.punctual.get_or_init(|| start_punctual(&self.runtime)).spawn(task);
+    }
+
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
         self.runtime.spawn_blocking(work);
     }
 
     fn wall_clock(&self) -> SystemTime {
         SystemTime::now()
+    }
+
+    fn boot_clock(&self) -> Duration {
+        let time = clock_gettime(ClockId::Boottime);
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
     }
 
     fn random(&self) -> u64 {
@@ -203,6 +223,21 @@ impl Transport for Tcp {
         (self.last_act)();
         std::process::abort();
     }
+}
+
+/// A runtime on one thread, which lasts as long as `main` does.
+fn start_punctual(main: &Handle) -> Handle {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let runtime = runtime.expect("the system allows another poller");
+    let (handle, (mut lifeline, end)) = (runtime.handle().clone(), oneshot::channel::<()>());
+    main.spawn(async move { lifeline.closed().await });
+    let run = move || {
+        crate::workers::use_any_core();
+        _ = runtime.block_on(end);
+    };
+    let thread = std::thread::Builder::new().name("punctual".into());
+    thread.spawn(run).expect("the system allows another thread");
+    handle
 }
 
 #[derive(Serialize, Deserialize)]
@@ -252,7 +287,7 @@ fn check_cluster(host: &Host, cluster: u64) -> io::Result<()> {
     if ours { Ok(()) } else { Err(invalid("the peer belongs to another cluster")) }
 }
 
-fn configure(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
+fn configure(stream: TcpStream) -> io::Result<Box<dyn Bare>> {
     stream.set_nodelay(true)?;
     let socket = SockRef::from(&stream);
     #[cfg(target_os = "linux")]
@@ -289,14 +324,46 @@ async fn answer(
 ) -> io::Result<()> {
     let stream = configure(stream)?;
     let handshake = async {
-        let mut stream: Box<dyn Stream> = match tls {
-            Some(tls) => Box::new(Box::pin(tls.accept(stream)).await?),
-            None => stream,
-        };
-        read_hello(&mut stream).await.map(|hello| (stream, hello))
+        match tls {
+            Some(tls) => {
+                let stream = Box::pin(tls.accept(stream)).await?;
+                take_up(host, stream, |stream| stream.get_mut().0).await
+            }
+            None => take_up(host, stream, |stream| stream).await,
+        }
     };
-    let (mut stream, hello) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    let theirs = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
     drop(stranger);
+    let Some((stream, hello)) = theirs else { return Ok(()) };
+    serve_caller(host, stream, hello).await
+}
+
+/// Reads a caller's hello. `None` if its connection has moved to the punctual thread, which then watches the
+/// `bare` socket itself.
+async fn take_up<S: Stream + 'static>(
+    host: &Host,
+    mut stream: S,
+    bare: fn(&mut S) -> &mut Box<dyn Bare>,
+) -> io::Result<Option<(Box<dyn Stream>, Hello)>> {
+    let hello = read_hello(&mut stream).await?;
+    if hello.lane != Lane::Lease {
+        return Ok(Some((Box::new(stream), hello)));
+    }
+    let this = host.clone();
+    let serve = async move {
+        let socket = bare(&mut stream).as_fd().try_clone_to_owned()?;
+        *bare(&mut stream) = Box::new(TcpStream::from_std(socket.into())?);
+        serve_caller(&this, Box::new(stream), hello).await
+    };
+    host.spawn_punctual(async move {
+        if let Err(error) = serve.await {
+            tracing::debug!(%error, "connection for leases ended");
+        }
+    });
+    Ok(None)
+}
+
+async fn serve_caller(host: &Host, mut stream: Box<dyn Stream>, hello: Hello) -> io::Result<()> {
     send_hello(host, (&hello.from, hello.lane), &mut stream).await?;
     check_cluster(host, hello.cluster)?;
     let link = Arc::new(Link::accepted(hello.from.clone(), hello.lane));
@@ -328,7 +395,7 @@ async fn greet(
     let handshake = async {
         let mut stream: Box<dyn Stream> = match tls {
             Some(tls) => Box::new(Box::pin(tls.connect(stream)).await?),
-            None => stream,
+            None => Box::new(stream),
         };
         send_hello(host, to, &mut stream).await?;
         read_hello(&mut stream).await.map(|hello| (stream, hello))

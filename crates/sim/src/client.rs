@@ -1,13 +1,15 @@
 //! A client: it reads, writes and changes caches, moves between nodes, and records what it is told.
 //!
 //! It checks what can be checked on the spot: that no statement hangs, that errors are of the
-//! promised kinds, and that its session never goes backwards.
+//! promised kinds, that its session never goes backwards, and that a read shows every write that any
+//! client had been told of.
 
 use tokio::time::{Instant, sleep};
 use tributary_epoch::Epoch;
 use tributary_gateway::Answer;
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Value};
 
+use crate::connection::ALLOW_STALENESS;
 use crate::dice::Dice;
 use crate::faults::Cue;
 use crate::history::{Read, WriteId};
@@ -43,6 +45,7 @@ pub struct Client<'a> {
     dice: Dice,
     connection: Connection,
     commits_locally: bool,
+    allows_staleness: bool,
     /// Acknowledged under `synchronous_commit = local`, and due at the next read or token.
     unconfirmed: Vec<WriteId>,
     /// The highest epoch that it has been at, on any connection.
@@ -53,7 +56,16 @@ impl<'a> Client<'a> {
     pub fn new(world: &'a World, dice: Dice, machine: usize) -> Verdict<Self> {
         let connection = world.fleet.connect(machine).ok_or("a healthy node has stopped")?;
         let (unconfirmed, floor) = (Vec::new(), Epoch(0));
-        Ok(Client { world, dice, connection, commits_locally: false, unconfirmed, floor })
+        let (commits_locally, allows_staleness) = (false, false);
+        Ok(Client {
+            world,
+            dice,
+            connection,
+            commits_locally,
+            allows_staleness,
+            unconfirmed,
+            floor,
+        })
     }
 
     pub async fn work(mut self, until: Instant) -> Verdict {
@@ -165,6 +177,11 @@ impl<'a> Client<'a> {
         let timeout = self.dice.pick(&[100, 400, 400, 1000, 5000]);
         self.attempt(&format!("SET tributary.token = '{token}'"), &[]).await?;
         self.attempt(&format!("SET synchronous_commit = {commit}"), &[]).await?;
+        // Those that will not wait also read where a node is cut off, and must not go backwards there.
+        self.allows_staleness = timeout == 100;
+        if self.allows_staleness {
+            self.attempt(ALLOW_STALENESS, &[]).await?;
+        }
         self.attempt(&format!("SET statement_timeout = {timeout}"), &[]).await.map(drop)
     }
 
@@ -194,9 +211,16 @@ impl<'a> Client<'a> {
         snapshot: Option<Epoch>,
     ) -> Verdict<Option<Epoch>> {
         let sql = &self.world.queries[query].sql;
+        let acknowledged = self.world.history.borrow().acknowledged;
         let Some(Answer { rows, .. }) = self.attempt(sql, &args).await? else { return Ok(None) };
         self.confirm();
         let (machine, epoch) = (self.connection.machine, self.connection.epoch());
+        if snapshot.is_none() && !self.allows_staleness && epoch < acknowledged {
+            let node = machine + 1;
+            return Err(format!(
+                "node{node} missed a write: read {epoch:?} after {acknowledged:?}"
+            ));
+        }
         let read = Read { machine, query, args, epoch: snapshot.unwrap_or(epoch), rows };
         let mut history = self.world.history.borrow_mut();
         history.counts.reads += 1;
@@ -237,7 +261,10 @@ impl<'a> Client<'a> {
                 history.acknowledge(write.id);
                 match self.commits_locally {
                     true => self.unconfirmed.push(write.id),
-                    false => history.require(write.id, self.connection.epoch()),
+                    false => {
+                        history.require(write.id, self.connection.epoch());
+                        history.acknowledged = history.acknowledged.max(self.connection.epoch());
+                    }
                 }
             }
         }

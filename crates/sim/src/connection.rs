@@ -13,6 +13,8 @@ use tributary_value::{SqlError, SqlResult, SqlState, Value};
 /// Longer than any `statement_timeout` in use.
 const PATIENCE: Duration = Duration::from_secs(6);
 
+pub(crate) const ALLOW_STALENESS: &str = "SET tributary.max_staleness = '1h'";
+
 pub struct Connection {
     pub(crate) node: Node,
     pub(crate) machine: usize,
@@ -35,6 +37,11 @@ impl Connection {
 
     pub fn is_lost(&self) -> bool {
         self.session.is_none()
+    }
+
+    /// From now on it reads even if its node is cut off.
+    pub async fn allow_staleness(&mut self) {
+        self.execute(ALLOW_STALENESS, &[]).await.expect("the node runs");
     }
 
     /// Fails with `08006` if the node dies or is paused for too long, and with `57014` if it runs

@@ -41,15 +41,10 @@ pub struct Layout {
 
 impl Default for Layout {
     fn default() -> Layout {
-        Layout {
-            nodes: 3,
-            shards: 4,
-            replicas: 3,
-            zones: 1,
-            per_host: 1,
-            config: Config::default(),
-            bug: None,
-        }
+        let mut config = Config::default();
+        // A session still has to ask.
+        config.gateway.max_staleness = Duration::MAX;
+        Layout { nodes: 3, shards: 4, replicas: 3, zones: 1, per_host: 1, config, bug: None }
     }
 }
 

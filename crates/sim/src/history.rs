@@ -95,6 +95,8 @@ pub struct History {
     /// But for these, at which the rows are not known.
     pub unobserved: Vec<Range<Epoch>>,
     pub changes: Vec<(Epoch, RowChange)>,
+    /// Of the last write that any client was told had settled.
+    pub acknowledged: Epoch,
     pub reads: Vec<Read>,
     pub counts: Counts,
     /// Each row as of `observed`, and when it last changed.

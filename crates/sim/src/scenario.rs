@@ -254,7 +254,7 @@ fn draw_layout(dice: &mut Dice) -> Layout {
         true => 10 + dice.below(4),
         false => dice.pick(&[1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6, 7]),
     };
-    let mut config = Config { cache_memory: 8 << 20, ..Config::default() };
+    let mut config = Config { cache_memory: 8 << 20, ..Layout::default().config };
     if dice.chance(0.4) {
         config.cache_memory = dice.pick(&[8 << 10, 24 << 10, 64 << 10]);
     }

@@ -140,11 +140,11 @@ async fn overview(State(process): State<Arc<Process>>) -> Result<impl IntoRespon
     Ok(([(header::CONTENT_TYPE, "application/json")], node.dashboard.overview().await))
 }
 
-/// A node that is cut off stays ready: it still answers cached reads, and refuses the rest.
 async fn ready(State(process): State<Arc<Process>>) -> impl IntoResponse {
     match process.node.get() {
         _ if process.stopping.get().is_some() => (StatusCode::SERVICE_UNAVAILABLE, "stopping\n"),
-        Some(_) => (StatusCode::OK, "ready\n"),
+        Some(node) if node.gateway.may_answer() => (StatusCode::OK, "ready\n"),
+        Some(_) => (StatusCode::SERVICE_UNAVAILABLE, "cut off from the sequencer\n"),
         None => (StatusCode::SERVICE_UNAVAILABLE, "waiting to join a cluster\n"),
     }
 }

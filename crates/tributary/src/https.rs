@@ -111,9 +111,11 @@ impl Guard {
     async fn admits(&self, headers: &HeaderMap) -> bool {
         let Some((user, password)) = credentials(headers) else { return false };
         let turn = self.turns.take(&user).await;
-        // Before the node has joined, it knows only the built-in role.
-        let catalog =
-            self.process.node.get().map(|node| node.cluster.catalog()).unwrap_or_default();
+        // A node that has not joined, or is cut off, knows only the built-in role.
+        let catalog = match self.process.node.get() {
+            Some(node) => node.gateway.catalog_for_login(&user).await.unwrap_or_default(),
+            None => Default::default(),
+        };
         let verifier = tributary_gateway::verifier_of(&user, &self.secrets, &catalog);
         let check = move || turn.is_some_and(|_turn| verifier.accepts(&password));
         let admitted = self.process.host.blocking(check).await;

@@ -6,35 +6,22 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tributary_host::Address;
 
-use super::HEARTBEAT;
-use super::burdens::{Record, Respite};
 use super::messages::{Account, Attendance, News, Stamp};
 use super::pace::{Median, Strikes};
 use crate::{Epoch, Membership, NodeId};
 
 /// That of a thousand nodes on a few hosts.
 const MAX_HEIGHT: u8 = 5;
-/// A child that is busy may be late with one heartbeat.
-const ATTENTION: Duration = HEARTBEAT.saturating_mul(2);
 
 struct Child {
     address: Address,
     heard: Instant,
     account: Account,
     height: u8,
-    is_trailing: bool,
+    is_excused: bool,
     attendance: Option<Attendance>,
     round_trip: Median,
     strikes: Strikes,
-    record: Record,
-}
-
-impl Child {
-    /// Only one that both speaks and hears is excused, so one that has failed gains little from a respite.
-    fn excused_until(&self, respite: Option<Respite>) -> Option<Instant> {
-        self.attendance.as_ref().filter(|it| it.count() > 0 && self.record.deserves_respite())?;
-        Some(respite?.excuses_until(self.account.done)?.min(self.heard + ATTENTION))
-    }
 }
 
 pub(super) struct Children {
@@ -43,8 +30,6 @@ pub(super) struct Children {
     arrivals: VecDeque<(Epoch, Instant)>,
     /// Whoever is not done with this epoch has been waited for long enough.
     overdue: Epoch,
-    respite: Option<Respite>,
-    excused_until: Option<Instant>,
     has_new_roll: bool,
     /// What stamps count from.
     started: Instant,
@@ -56,8 +41,6 @@ impl Children {
             by_id: BTreeMap::new(),
             arrivals: VecDeque::new(),
             overdue: epoch,
-            respite: None,
-            excused_until: None,
             has_new_roll: false,
             started: now,
         }
@@ -97,22 +80,19 @@ impl Children {
             heard: now,
             account: Account::default(),
             height: 0,
-            is_trailing: false,
+            is_excused: false,
             attendance: None,
             round_trip: Median::default(),
             strikes: Strikes::default(),
-            record: Record::default(),
         });
         (child.heard, child.height) = (now, news.height);
         if news.account.done > child.account.done {
             child.account = std::mem::take(&mut news.account);
         } else if news.account.done == child.account.done {
             child.account.covers.merge(&news.account.covers);
-            child.account.silent = std::mem::take(&mut news.account.silent);
         }
-        child.record.note_done(child.account.done, now);
-        (child.is_trailing, child.attendance) =
-            (news.is_trailing, news.attendance.take().or(child.attendance.take()));
+        (child.is_excused, child.attendance) =
+            (news.is_excused, news.attendance.take().or(child.attendance.take()));
         news.echo.into_iter().for_each(|echo| child.round_trip.add(stamp.since(echo)));
         is_new
     }
@@ -129,18 +109,8 @@ impl Children {
         self.arrivals.push_back((epoch, now));
     }
 
-    pub fn grant_respite(&mut self, burden: Epoch, now: Instant) {
-        self.respite = Some(Respite::grant(self.respite, (self.overdue, burden), now));
-        self.by_id.values_mut().for_each(|child| child.record.note_burden(burden, now));
-    }
-
-    /// When the first excuse ends, of those that the last account went by.
-    pub fn excused_until(&self) -> Option<Instant> {
-        self.excused_until
-    }
-
     fn awaited(&self) -> impl Iterator<Item = &Child> {
-        self.by_id.values().filter(|child| !child.is_trailing)
+        self.by_id.values().filter(|child| !child.is_excused)
     }
 
     /// The usual round trip to the farthest child that is waited for.
@@ -164,23 +134,10 @@ impl Children {
             self.overdue = epoch;
         }
         let mut account = Account { done: own, ..Account::default() };
-        self.excused_until = None;
-        for (id, child) in &self.by_id {
-            let is_late = child.account.done < self.overdue;
-            let excuse = child.excused_until(self.respite).filter(|until| is_late && now < *until);
-            self.excused_until = self.excused_until.into_iter().chain(excuse).min();
-            if child.is_trailing {
-                account.covers.insert(*id);
-            } else if is_late && excuse.is_none() {
-                account.silent.insert(*id);
-            } else {
-                account.done = account.done.min(child.account.done);
-                account.covers.insert(*id);
-                account.covers.merge(&child.account.covers);
-                account.silent.merge(&child.account.silent);
-            }
+        for child in self.awaited().filter(|child| child.account.done >= self.overdue) {
+            account.done = account.done.min(child.account.done);
+            account.covers.merge(&child.account.covers);
         }
-        self.respite.iter_mut().for_each(|it| it.note_done(account.done, now + patience));
         account
     }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tributary_host::{Lane, Message};
 
 use super::Bundle;
-use super::burdens::are_heavy;
+use super::heavy::are_heavy;
 use super::pace::Standard;
 use crate::sequencer::command::ShardReport;
 use crate::{ClusterTime, Epoch, Group, Ingestion, Load, NodeId, NodeState, ShardId, Transaction};
@@ -21,15 +21,17 @@ pub(crate) struct Pulse {
     pub root: NodeId,
     pub now: ClusterTime,
     pub settled: Epoch,
-    /// It has settled, and no node was [left behind](super::absences) that was heard from lately.
-    pub unanimous: Epoch,
     /// Every node that is not down has the schema changes through this epoch.
     pub everywhere: Epoch,
     /// The nodes' usual [lateness](super::pace), in microseconds.
     pub lateness: u32,
-    /// Whether some node [sets the pace](super::laggards), or [a burden](super::burdens) has yet to settle, so that
-    /// every write must wait to settle.
-    pub is_paced: bool,
+}
+
+impl Pulse {
+    /// What a node goes by until it hears one.
+    pub fn first(term: u64, root: NodeId, now: ClusterTime) -> Pulse {
+        Pulse { term, beat: 0, root, now, settled: Epoch(0), everywhere: Epoch(0), lateness: 0 }
+    }
 }
 
 /// A reading of one node's own clock, in microseconds. It wraps.
@@ -52,14 +54,12 @@ pub(crate) struct Down {
     pub pulse: Pulse,
     /// Whether the sender has a path to the root.
     pub in_touch: bool,
-    /// Whether there is a path from the receiver to the root too: the sender has one, and hears it.
-    pub is_heard: bool,
     /// The sender's newest epoch, which tells the receiver of a gap.
     pub newest: Epoch,
     /// That epoch's [mark](crate::history).
     pub history: u64,
     pub sent: Stamp,
-    /// Frames that may still be on [their way](super::burdens), so that to lack one is no gap.
+    /// Frames that may still be on [their way](super::heavy), so that to lack one is no gap.
     pub in_transit: Vec<Epoch>,
     pub frames: Bundle,
 }
@@ -71,42 +71,16 @@ pub(crate) enum Up {
     /// Asks for one [`Down`], to learn whether the receiver would do as a parent.
     Probe,
     Leave(NodeId),
-    /// Goes straight to the root.
-    Pledge(Pledge),
-    /// So does this, from a node that hears nothing while [the pace is set](super::laggards).
-    Call(NodeId),
     /// A large report, which travels by itself.
     Heavy(Hops, Parcel),
-}
-
-/// The root tells a node that epochs are settling without it. It may come by way of a third.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Warning {
-    pub to: NodeId,
-    pub term: u64,
-    pub root: NodeId,
-    pub sent: Stamp,
-    pub lasts: Duration,
-}
-
-/// A node that was warned will trail at least until the root's clock reads `until`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Pledge {
-    pub from: NodeId,
-    pub term: u64,
-    pub until: Stamp,
-    pub newest: Epoch,
 }
 
 /// How far a subtree is, and of whom that holds. It stays true, however late it arrives.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Account {
-    /// Every read at the top of the subtree shows this epoch.
     pub done: Epoch,
-    /// The nodes below, whose reads show it too.
+    /// The nodes whose reads show that epoch.
     pub covers: NodeSet,
-    /// Those whose own parents have waited for them in vain.
-    pub silent: NodeSet,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -115,8 +89,8 @@ pub(crate) struct News {
     pub account: Account,
     /// How many levels there are below the sender.
     pub height: u8,
-    /// The sender's reads [ask how far the others are](crate::trailing), so nobody need wait for it.
-    pub is_trailing: bool,
+    /// The sender is slow, and has no lease and no children, so nobody need wait for it.
+    pub is_excused: bool,
     /// The receiver's latest stamp, plus the time for which the sender held it.
     pub echo: Option<Stamp>,
     pub attendance: Option<Attendance>,
@@ -205,8 +179,12 @@ impl NodeSet {
         self.0.iter().map(|bits| bits.count_ones()).sum()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub fn remove(&mut self, NodeId(id): NodeId) {
+        self.0.get_mut(id as usize / 8).into_iter().for_each(|bits| *bits &= !(1 << (id % 8)));
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = NodeId> {
+        (0..8 * self.0.len() as u32).map(NodeId).filter(|node| self.contains(*node))
     }
 
     pub fn contains(&self, NodeId(id): NodeId) -> bool {
@@ -214,9 +192,12 @@ impl NodeSet {
     }
 }
 
-impl Message for Warning {
-    const NAME: &str = "epoch.warning";
-    const LANE: Lane = Lane::Control;
+impl FromIterator<NodeId> for NodeSet {
+    fn from_iter<I: IntoIterator<Item = NodeId>>(nodes: I) -> NodeSet {
+        let mut set = NodeSet::default();
+        nodes.into_iter().for_each(|node| set.insert(node));
+        set
+    }
 }
 
 impl Message for Down {

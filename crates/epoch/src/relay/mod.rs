@@ -3,21 +3,18 @@
 //! Children choose parents. A parent serves whoever has written to it lately, and a child that
 //! hears no new [`Pulse`] tries its next choice. So the tree mends itself without agreement, and
 //! round a cut link as well as a dead node. Nothing here can make an answer wrong: frames are
-//! numbered, and *settled* only decides who waits. `pace` says who is not waited for, and `absences`
-//! how those are told.
+//! numbered, and the root holds each *done* against the [leases](crate::lease). `pace` says how long a
+//! parent waits.
 //!
-//! Invariant: `pulse.settled`, `pulse.unanimous` and `pulse.everywhere` never fall.
+//! Invariant: `pulse.settled` and `pulse.everywhere` never fall.
 
-mod absences;
-mod burdens;
 mod children;
 mod compressed;
-mod laggards;
+mod heavy;
 pub(crate) mod messages;
 mod pace;
 mod steady;
 mod tree;
-mod warnings;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,18 +22,14 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tributary_host::Address;
 
-use self::absences::Absences;
-pub use self::absences::LONGEST_DISSENT;
-use self::burdens::{HEAVY_BYTES, InTransit, is_burden};
 use self::children::Children;
 pub(crate) use self::compressed::Bundle;
-use self::laggards::Laggards;
-use self::messages::{Account, Attendance, Down, Hops, News, Parcel, Pulse, Stamp, Up, Warning};
+use self::heavy::{HEAVY_BYTES, InTransit};
+use self::messages::{Account, Attendance, Down, Hops, News, NodeSet, Parcel, Pulse, Stamp, Up};
 use self::pace::Pace;
-pub(crate) use self::pace::leeway;
+pub(crate) use self::pace::{LONGEST_RESPITE, leeway};
 use self::steady::SteadyClock;
 use self::tree::Tree;
-use self::warnings::Warned;
 use crate::state::State;
 use crate::{ClusterTime, Config, Epoch, Membership, NodeId};
 
@@ -52,9 +45,7 @@ const PATIENCE: Duration = Duration::from_millis(1200);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// After this long without a pulse, a node is cut off, and stops guessing at the sequencer's clock.
 pub(crate) const CUT_OFF: Duration = Duration::from_secs(2);
-/// A node that is no longer slow goes on trailing until its parent has surely heard that.
-const TRAILING_AFTERWARDS: Duration = Duration::from_secs(1);
-pub(crate) const MAX_HOPS: Hops = 12;
+const MAX_HOPS: Hops = 12;
 /// This many parcels are sent on at once, however recently others were.
 const MAX_HELD: usize = 256;
 
@@ -62,10 +53,10 @@ const MAX_HELD: usize = 256;
 pub(crate) enum Output {
     Up(Address, Up),
     Down(Vec<Address>, Down),
-    Warning(Address, Warning),
     /// For the sequencer's leader, which is this node.
     Parcel(Parcel),
     Attendance(Attendance),
+    Account(Account),
     /// There is a new path to the sequencer, and what was sent along the old one may be lost.
     Rerouted,
 }
@@ -91,10 +82,6 @@ pub(crate) struct Relay {
     pulse: Pulse,
     /// When `pulse` was new.
     pulsed: Instant,
-    /// When a new pulse last showed that this node is heard.
-    heard: Instant,
-    /// The sequencer's newest epoch when this node was last elected. Any of those may have settled.
-    inherited: Epoch,
     steady: SteadyClock,
     leading: bool,
     parent: Option<Parent>,
@@ -103,14 +90,9 @@ pub(crate) struct Relay {
     choices: Vec<NodeId>,
     children: Children,
     in_transit: InTransit,
-    /// The last epoch that was [one](burdens).
-    burden: Epoch,
     pace: Pace,
-    warned: Option<Warned>,
-    absences: Absences,
-    /// When those were last looked at.
-    reviewed: Instant,
-    laggards: Laggards,
+    /// It is called slow, and its lease has run out.
+    is_excused: bool,
     parcels: Vec<(Hops, Parcel)>,
     hold_parcels_until: Option<Instant>,
     /// The subtree's *done* and schema epoch, as last passed on.
@@ -135,8 +117,6 @@ impl Relay {
             schema: state.schema.epoch,
             pulse,
             pulsed: now,
-            heard: now,
-            inherited: Epoch(0),
             steady: SteadyClock::new(pulse.term, pulse.now, now),
             leading: false,
             parent: None,
@@ -144,12 +124,8 @@ impl Relay {
             choices: Vec::new(),
             children: Children::new(state.epoch, now),
             in_transit: InTransit::default(),
-            burden: Epoch(0),
             pace: Pace::default(),
-            warned: None,
-            absences: Absences::default(),
-            reviewed: now,
-            laggards: Laggards::default(),
+            is_excused: false,
             parcels: Vec::new(),
             hold_parcels_until: None,
             told: (Epoch(0), None),
@@ -159,8 +135,6 @@ impl Relay {
             next_probe: now,
             outputs: Vec::new(),
         };
-        // Any warning that was sent while it was starting is lost.
-        relay.trail_for(SILENCE, now);
         relay.start_over(now);
         relay
     }
@@ -175,7 +149,7 @@ impl Relay {
 
     /// Reads must be answered at this epoch or later, since it may have been reported done.
     pub fn floor(&self) -> Epoch {
-        self.pace.floor().max(self.pulse.settled).max(self.inherited).min(self.newest)
+        self.pace.floor().max(self.pulse.settled).min(self.newest)
     }
 
     /// The newest epoch that this node may have reported done, and so one that may have settled.
@@ -183,9 +157,13 @@ impl Relay {
         self.done().max(self.floor())
     }
 
-    /// No later epoch has settled. Only the root can tell.
-    pub fn furthest_settled(&self) -> Option<Epoch> {
-        self.leading.then(|| self.told.0.max(self.pulse.settled).max(self.inherited))
+    pub fn is_leading(&self) -> bool {
+        self.leading
+    }
+
+    /// Whether a very large write is here, and has yet to settle.
+    pub fn is_busy(&self) -> bool {
+        self.pace.large() > self.pulse.settled
     }
 
     pub fn parent(&self) -> Option<(NodeId, &Address)> {
@@ -216,35 +194,21 @@ impl Relay {
     pub fn next_tick(&self) -> Instant {
         let held = self.hold_parcels_until.filter(|_| !self.parcels.is_empty());
         let deadline = self.children.awaited_since(self.told.0).map(|it| it + self.patience());
-        let absences = self.absences.next_due(self.reviewed).filter(|_| self.leading);
-        let excuse = self.children.excused_until();
-        let due = [held, deadline, excuse, absences, self.pace.next_due(self.grace())];
+        let due = [held, deadline, self.pace.next_due(self.grace())];
         due.into_iter().flatten().fold(self.next_heartbeat, Instant::min)
     }
 
-    /// This node leads the sequencer, which is at the epoch `newest`, and whose clock reads `clock`.
-    pub fn lead(
-        &mut self,
-        term: u64,
-        clock: ClusterTime,
-        everywhere: Epoch,
-        newest: Epoch,
-        now: Instant,
-    ) {
+    /// This node leads the sequencer, whose clock reads `clock`. Returns whether that is new.
+    pub fn lead(&mut self, term: u64, clock: ClusterTime, everywhere: Epoch, now: Instant) -> bool {
         if term < self.pulse.term {
-            return;
+            return false;
         }
         let elected = !self.leading || term > self.pulse.term;
-        if elected {
-            (self.absences, self.laggards) = Default::default();
-            self.inherited = newest;
-            self.absences.expect(self.pulse.root, now);
-        }
         let spread = everywhere > self.pulse.everywhere;
         let beat = if term > self.pulse.term { 0 } else { self.pulse.beat };
         let everywhere = everywhere.max(self.pulse.everywhere);
         self.pulse = Pulse { term, beat, root: self.me, now: clock, everywhere, ..self.pulse };
-        (self.pulsed, self.heard, self.leading) = (now, now, true);
+        (self.pulsed, self.leading) = (now, true);
         self.steady.hear(term, clock, now);
         if elected {
             self.leave_parent();
@@ -253,6 +217,15 @@ impl Relay {
             self.outputs.push(Output::Rerouted);
             self.pass_up(true, now);
         } else if spread {
+            self.send_down(Bundle::default(), now);
+        }
+        elected
+    }
+
+    /// For the root, once every node shows `epoch` or has no lease.
+    pub fn settle(&mut self, epoch: Epoch, now: Instant) {
+        if epoch > self.pulse.settled {
+            self.pulse.settled = epoch;
             self.send_down(Bundle::default(), now);
         }
     }
@@ -274,13 +247,9 @@ impl Relay {
         let fresh = (down.pulse.term, down.pulse.beat) > (old.term, old.beat);
         if fresh {
             let settled = old.settled.max(down.pulse.settled);
-            let unanimous = old.unanimous.max(down.pulse.unanimous);
             let everywhere = old.everywhere.max(down.pulse.everywhere);
-            self.pulse = Pulse { settled, unanimous, everywhere, ..down.pulse };
+            self.pulse = Pulse { settled, everywhere, ..down.pulse };
             self.pulsed = now;
-            if down.is_heard {
-                self.heard = now;
-            }
             self.steady.hear(down.pulse.term, down.pulse.now, now);
         }
         let astray = !self.leading
@@ -310,14 +279,8 @@ impl Relay {
         if state.epoch > self.newest {
             self.children.arrived(state.epoch, now);
             self.pace.arrived(state.epoch, now);
-            if self.leading {
-                self.laggards.arrived(state.epoch, now);
-            }
-            if frames.frames().iter().any(|frame| is_burden(frame, &state.schema)) {
-                self.children.grant_respite(state.epoch, now);
+            if frames.frames().iter().any(|frame| pace::is_large(frame, &state.schema)) {
                 self.pace.grant_respite(state.epoch, now);
-                self.burden = state.epoch;
-                self.pulse.is_paced |= self.leading;
             }
             (self.newest, self.schema) = (state.epoch, state.schema.epoch);
             self.history = state.postmark().history;
@@ -326,24 +289,13 @@ impl Relay {
         if !Arc::ptr_eq(&self.membership, &state.membership) {
             self.follow_membership(&state.membership, now);
         }
-        // Nobody warns a node that is marked down, as one is that has been cut off.
-        if self.pulse.settled > self.newest {
-            self.trail_for(SILENCE, now);
-        }
         self.send_down(frames, now);
         self.pass_up(false, now);
     }
 
     fn follow_membership(&mut self, membership: &Arc<Membership>, now: Instant) {
-        if self.is_slow() {
-            self.trail_for(TRAILING_AFTERWARDS, now);
-        }
         let first = self.choices.first().copied();
         let old = std::mem::replace(&mut self.membership, membership.clone());
-        if self.leading {
-            let arrivals = membership.live_nodes().iter().filter(|node| !old.is_live(**node));
-            arrivals.for_each(|node| self.absences.expect(*node, now));
-        }
         if !old.shares_members(membership) || old.sequencer() != membership.sequencer() {
             self.tree = Tree::of(membership);
         }
@@ -359,7 +311,8 @@ impl Relay {
     }
 
     /// Takes how far a timer overran, about ten times a second, and reports whoever is slow.
-    pub fn sample(&mut self, overrun: Duration, now: Instant) {
+    pub fn sample(&mut self, overrun: Duration, has_lease: bool, now: Instant) {
+        self.is_excused = self.membership.is_slow(self.me) && !has_lease;
         let usual = Duration::from_micros(self.pulse.lateness.into());
         let own = self.pace.sample(overrun, usual, now).then_some(self.me);
         for node in self.children.complaints(self.me, &self.membership).into_iter().chain(own) {
@@ -377,8 +330,6 @@ impl Relay {
         match up {
             Up::Probe => self.reply(address, now),
             Up::Leave(child) => self.children.remove(child),
-            Up::Pledge(pledge) => self.take_pledge(pledge, now),
-            Up::Call(node) => self.laggards.note_call(node, now),
             Up::Heavy(hops, parcel) => self.carry(hops.saturating_add(1), parcel, now),
             Up::News(mut news) => {
                 if self.children.hear(address, &mut news, now) {
@@ -393,13 +344,8 @@ impl Relay {
         self.pass_up(false, now);
     }
 
-    /// Tells a node that has not been heard from where things stand.
-    pub fn nudge(&mut self, address: &Address, now: Instant) {
-        let down = Down { is_heard: false, ..self.down(Bundle::default(), now) };
-        self.outputs.push(Output::Down(vec![address.clone()], down));
-    }
-
-    fn reply(&mut self, address: &Address, now: Instant) {
+    /// Tells one node where things stand.
+    pub fn reply(&mut self, address: &Address, now: Instant) {
         self.outputs.push(Output::Down(vec![address.clone()], self.down(Bundle::default(), now)));
     }
 
@@ -414,7 +360,6 @@ impl Relay {
                 self.send_down(Bundle::default(), now);
             }
             self.mend(now);
-            self.call_out(now);
         }
         self.pass_up(heartbeat, now);
         heartbeat
@@ -447,6 +392,17 @@ impl Relay {
             self.next_probe = now + PROBE_INTERVAL;
             let first = self.choices.first().and_then(|id| self.membership.address(*id));
             self.outputs.extend(first.map(|address| Output::Up(address.clone(), Up::Probe)));
+        }
+    }
+
+    /// Goes round a parent that was renewing its lease `before`, and is no longer among those `present`. That
+    /// is known well before its silence shows it, and writes are waiting. A root is replaced by an election.
+    pub fn avoid_failed_parent(&mut self, before: &NodeSet, present: &NodeSet, now: Instant) {
+        let parent = self.parent.as_ref().map(|it| it.id).filter(|id| *id != self.pulse.root);
+        if parent.is_some_and(|id| before.contains(id) && !present.contains(id))
+            && let Some(rank) = self.choices.iter().position(|id| present.contains(*id))
+        {
+            self.choose_parent(rank, now);
         }
     }
 
@@ -484,7 +440,6 @@ impl Relay {
             from,
             pulse,
             in_touch: self.in_touch(now),
-            is_heard: self.is_heard(now),
             newest,
             history: self.history,
             sent: self.children.stamp(now),
@@ -550,15 +505,15 @@ impl Relay {
         )
     }
 
-    fn is_slow(&self) -> bool {
-        self.membership.is_slow(self.me)
-    }
-
-    /// The newest epoch that every read in the subtree shows, but for nodes that are left behind.
+    /// The newest epoch that every read in the subtree shows, but for nodes that are late or excused.
     fn account(&mut self, now: Instant) -> Account {
         self.pace.raise_floor(self.grace(), now);
-        let own = if self.is_slow() { self.newest } else { self.done().max(self.pace.floor()) };
-        self.children.account(own, self.patience(), now)
+        if self.is_excused {
+            return self.children.account(self.newest, self.patience(), now);
+        }
+        let mut account = self.children.account(self.shown(), self.patience(), now);
+        account.covers.insert(self.me);
+        account
     }
 
     /// A node that is out of touch stays out of attendance, so that it is marked down even if its own
@@ -599,7 +554,7 @@ impl Relay {
                 self.pulse.lateness = attendance.standard.usual().as_micros() as u32;
                 self.outputs.push(Output::Attendance(attendance));
             }
-            return self.settle(&account, now);
+            return self.outputs.push(Output::Account(account));
         }
         let held = self.hold_parcels_until.is_some_and(|until| now < until);
         // This node's own come in bursts, which the sequencer is waiting to see the end of.
@@ -611,8 +566,7 @@ impl Relay {
     }
 
     fn send_up(&mut self, account: Account, attendance: Option<Attendance>, now: Instant) {
-        // Children that it still has are not trailing, and must be waited for.
-        let (is_trailing, gap) = (self.is_slow() && self.children.is_empty(), self.parcel_gap());
+        let (is_excused, gap) = (self.is_excused && self.children.is_empty(), self.parcel_gap());
         let Some(parent) = &mut self.parent else { return };
         if !self.parcels.is_empty() {
             self.hold_parcels_until = Some(now + gap);
@@ -620,7 +574,7 @@ impl Relay {
         let echo = parent.stamp.take().zip(parent.heard).map(|(it, heard)| it.plus(now - heard));
         let parcels = std::mem::take(&mut self.parcels);
         let (from, height) = (self.me, self.children.height());
-        let news = News { from, account, height, is_trailing, echo, attendance, parcels };
+        let news = News { from, account, height, is_excused, echo, attendance, parcels };
         self.outputs.push(Output::Up(parent.address.clone(), Up::News(news)));
     }
 }
@@ -636,7 +590,7 @@ mod tests {
             from,
             account,
             height: 0,
-            is_trailing: false,
+            is_excused: false,
             echo: None,
             attendance,
             parcels,
@@ -646,18 +600,7 @@ mod tests {
     #[test]
     fn two_nodes_that_take_each_other_for_parents_fall_silent() {
         let (now, address) = (Instant::now(), Address::new("other:1"));
-        let (root, [settled, unanimous, everywhere]) = (NodeId(3), [Epoch(0); 3]);
-        let pulse = Pulse {
-            term: 1,
-            beat: 0,
-            root,
-            now: ClusterTime(0),
-            settled,
-            unanimous,
-            everywhere,
-            lateness: 0,
-            is_paced: false,
-        };
+        let pulse = Pulse::first(1, NodeId(3), ClusterTime(0));
         let mut relays = [(1, 2), (2, 1)].map(|(me, other)| {
             let (config, state) = (Config::default(), State::default());
             let mut relay = Relay::new(NodeId(me), &config, &state, pulse, now);

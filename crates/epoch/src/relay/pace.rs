@@ -1,15 +1,16 @@
 //! How long to wait for a node, and when to call it slow, both by its peers' standard.
 //!
 //! A write's reply waits until every node's reads would show it. A late node is taken out of that
-//! wait in one of three ways, of which the first two keep that true:
+//! wait in one of three ways:
 //!
 //! | the node | what happens | its reads |
 //! | --- | --- | --- |
 //! | has an epoch, but its views are not done within the *grace* | it raises its own floor to that epoch, and reports it done | pass over the views |
-//! | is late for seconds on end | the sequencer calls it *slow*, and it asks not to be waited for | first ask the root what has settled |
-//! | says nothing for a little longer than the grace | its parent goes on without it, and the root [warns](super::absences) it and all below it | ask too, once the warning is heard, and may miss a write until then |
+//! | is late for seconds on end | the sequencer calls it *slow*, and it gets no [lease](crate::lease) | first ask the root what has settled |
+//! | says nothing for a little longer than the grace | its parent reports the others without it, and the root waits until its lease has run out | the same, from then on |
 //!
-//! All get longer for [a very large write](super::burdens).
+//! Over a very large write the views get a *respite* instead of the grace. If it settled without them, every
+//! hit would wait for it, so it is the writes that wait.
 //!
 //! A node's *lateness* is how long its timers overrun plus how long its views take over an epoch.
 //! The standard is the geometric mean over all nodes, which one very slow node hardly moves.
@@ -20,22 +21,22 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::burdens::Respite;
-use crate::{Config, Epoch};
+use super::heavy::HEAVY_BYTES;
+use crate::{Config, Epoch, Frame, Notice, Schema};
 
 /// Lateness is a moving average over about this many samples, of which there are ten a second.
 const SMOOTHING: u32 = 8;
 /// One long stall must not look like seconds of slowness.
 const LONGEST_SAMPLE: Duration = Duration::from_millis(250);
 /// The grace is this many times the usual lateness.
-pub(super) const SLACK: u32 = 4;
+const SLACK: u32 = 4;
 /// Up to this many nodes, the whole deadline is given. Stalls add up over nodes, so beyond it the
 /// least grace shrinks in proportion, down to this share of the longest.
 const FEW_NODES: usize = 8;
 /// The divisor of that share. A shorter grace would leave healthy nodes behind.
 const LEAST_SHARE: usize = 5;
 /// Less than this is what a healthy machine's scheduler and network do.
-pub(super) const NOISE: Duration = Duration::from_millis(10);
+const NOISE: Duration = Duration::from_millis(10);
 /// A slow delay is a strike, and a usual one takes a strike back. So no single stall comes to this
 /// many.
 const STRIKES_TO_COMPLAIN: u8 = 20;
@@ -43,6 +44,20 @@ const STRIKES_TO_COMPLAIN: u8 = 20;
 const STRIKES_BETWEEN_COMPLAINTS: u8 = 10;
 /// Bounds the epochs that are being timed while the views are stuck. It is seconds of them.
 const MOST_UNDONE: usize = 1024;
+
+/// The writes that wait must still be answered within a statement's default timeout.
+pub(crate) const LONGEST_RESPITE: Duration = Duration::from_secs(3);
+
+/// Whether a frame lists very many keys, or has too many to list, which each node then has to ask a shard for.
+/// No result reads a source that is not published, so nobody asks about its backfill.
+pub(super) fn is_large(frame: &Frame, schema: &Schema) -> bool {
+    let is_unnamed = |notice: &Notice| match *notice {
+        Notice::All { source } => schema.published(&[source]).is_some(),
+        _ => false,
+    };
+    let mut notices = frame.advances.iter().flat_map(|advance| advance.notices.iter());
+    frame.weight() >= HEAVY_BYTES || notices.any(is_unnamed)
+}
 
 /// The lateness of some nodes, in a form that adds up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,7 +151,10 @@ pub(super) struct Pace {
     floor: Epoch,
     /// When the epochs after `done` arrived, by the last of each batch.
     undone: VecDeque<(Epoch, Instant)>,
-    respite: Option<Respite>,
+    /// The last epoch that [was large](is_large).
+    large: Epoch,
+    /// Until then no epoch is overdue.
+    respite: Option<Instant>,
     /// How long the views took since the last sample, and over how many batches.
     took: (Duration, u32),
     lateness: Duration,
@@ -162,18 +180,29 @@ impl Pace {
         }
     }
 
-    pub fn grant_respite(&mut self, burden: Epoch, now: Instant) {
-        self.respite = Some(Respite::grant(self.respite, (self.floor, burden), now));
+    pub fn large(&self) -> Epoch {
+        self.large
+    }
+
+    /// Views that were late already get none. One that comes before they are done with the last only joins that.
+    pub fn grant_respite(&mut self, large: Epoch, now: Instant) {
+        let done = self.done.unwrap_or(large);
+        if done >= self.floor && done >= self.large {
+            self.respite = Some(now + LONGEST_RESPITE);
+        }
+        self.large = large;
     }
 
     /// When the views must be done with an epoch that `arrived` then.
     fn due(&self, arrived: Instant, grace: Duration) -> Instant {
-        let excused = self.respite.zip(self.done).and_then(|(it, done)| it.excuses_until(done));
-        excused.map_or(arrived + grace, |until| until.max(arrived + grace))
+        self.respite.map_or(arrived + grace, |until| until.max(arrived + grace))
     }
 
     pub fn finished(&mut self, epoch: Epoch, grace: Duration, now: Instant) {
-        self.respite.iter_mut().for_each(|it| it.note_done(epoch, now + grace));
+        if epoch >= self.large {
+            // That is for the epochs that queued behind it.
+            self.respite = self.respite.map(|until| until.min(now + grace));
+        }
         self.done = self.done.max(Some(epoch));
         while let Some((_, arrived)) = self.undone.pop_front_if(|(it, _)| *it <= epoch) {
             self.took = (self.took.0 + (now - arrived), self.took.1 + 1);

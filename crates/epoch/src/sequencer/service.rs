@@ -24,6 +24,7 @@ use super::inquest::{Inquest, Verdict};
 use super::leader::{CLOCK_LEASE, Leader};
 use super::ledger::{Ledger, stored_frames};
 use super::rebuild::Rebuilt;
+use crate::lease::register::{Extend, Extension, Plea, Register, Roll};
 use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::relay::messages::{Attendance, Parcel};
@@ -62,6 +63,8 @@ pub(crate) struct Reply {
     pub donor: Option<Address>,
     /// The sequencer's newest, which has whatever the request did.
     pub epoch: Epoch,
+    /// No later epoch had settled.
+    pub floor: Epoch,
     /// With [`Answer::Rebuilding`]: a state of the past, by which the node can run its shards.
     pub basis: Option<State>,
     /// Some shard is in [doubt](super::doubt), so that epoch may lack acknowledged writes.
@@ -157,6 +160,7 @@ pub struct Sequencer {
     leader: Mutex<Option<Leader<Responder<Ask>>>>,
     wake: Notify,
     pub(crate) witness: Witness,
+    leases: Mutex<Register>,
     /// The index of the replica's last entry that the ledger has.
     applied: Arc<AtomicU64>,
     /// No later epoch is given out. An election commits whatever ends the winner's log, and only
@@ -183,6 +187,7 @@ impl Sequencer {
             host: host.clone(),
             store,
             witness: Witness::new(replicas.clone()),
+            leases: Mutex::new(Register::new(host.clone())),
             applied: Arc::default(),
             vetted: Arc::default(),
             ruling: Mutex::default(),
@@ -213,7 +218,22 @@ impl Sequencer {
         host.on_request(move |_, request: Recollect, responder| {
             responder.reply(request.answer(this.node().as_deref()));
         });
+        let this = sequencer.clone();
+        host.on_request(move |_, roll: Roll, responder| {
+            let note = |status| this.leases.lock().note(roll, &status, Instant::now());
+            responder.reply(this.replica().map(|group| group.status()).and_then(note));
+        });
+        let this = sequencer.clone();
+        host.on_request(move |_, Extend(pleas), responder| {
+            responder.reply(this.extend_leases(&pleas));
+        });
         sequencer
+    }
+
+    /// `None` unless this node is a voter, and knows who may hold one.
+    pub(crate) fn extend_leases(&self, pleas: &[Plea]) -> Option<Extension> {
+        let status = self.replica()?.status();
+        self.leases.lock().extend(pleas, &status, Instant::now())
     }
 
     /// Tries each voter once.
@@ -335,6 +355,7 @@ impl Sequencer {
             now,
             donor: None,
             epoch: Epoch(0),
+            floor: Epoch(0),
             basis,
             is_doubtful: false,
             holds_writes: false,
@@ -634,7 +655,7 @@ impl Sequencer {
             });
             let Some((command, news, next_review)) = step else { return };
             if let Some(((clock, everywhere, newest), node)) = news.zip(self.node()) {
-                node.lead(pulse_term, clock, everywhere, newest);
+                node.lead((pulse_term, newest), clock, everywhere, group.status().voters);
                 is_root = true;
             }
             let Some((command, callers)) = command else {
@@ -665,6 +686,8 @@ impl Sequencer {
         }
         let answered = callers.into_iter().zip(applied.answers).zip(&command.requests);
         let epoch = self.ledger.lock().state().epoch;
+        let root = self.node().filter(|_| !command.requests.is_empty());
+        let floor = root.and_then(|node| node.furthest_settled()).unwrap_or(epoch);
         let is_doubtful = self.ledger.lock().doubt().since().is_some();
         let holds_writes = is_doubtful && self.ledger.lock().holds_writes();
         for ((caller, answer), request) in answered {
@@ -678,6 +701,7 @@ impl Sequencer {
                 now,
                 donor,
                 epoch,
+                floor,
                 basis,
                 is_doubtful,
                 holds_writes,

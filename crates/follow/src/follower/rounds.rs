@@ -294,7 +294,7 @@ impl Follower {
         if had_caches.contains(&next.caches.is_empty()) {
             // The first cache has come, or the last has gone and may still be read where that is not known.
             // A node that knows of no cache holds no commit's reply, unless it is out of touch.
-            _ = timeout(2 * LEASE, self.node.cluster.wait_unanimous(self.epoch)).await;
+            _ = timeout(2 * LEASE, self.node.cluster.wait_settled(self.epoch)).await;
         }
         self.reconciled = Some(next.version);
         let next = Arc::new(next);

@@ -24,7 +24,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
-use tributary_epoch::{Cluster, Epoch, LONGEST_DISSENT};
+use tributary_epoch::{Cluster, Epoch};
 use tributary_host::Host;
 use tributary_schema::Server;
 
@@ -38,7 +38,6 @@ use crate::messages::Barrier;
 
 /// The most that a cached answer may lag PostgreSQL. It is the second that is promised.
 pub(crate) const LEASE: Duration = Duration::from_secs(1);
-const _: () = assert!(LEASE.as_millis() <= LONGEST_DISSENT.as_millis());
 /// Several renewals fit in a lease, so that one may be lost.
 const RENEWAL: Duration = Duration::from_millis(200);
 /// A read would rather go upstream than wait longer for a barrier.
@@ -153,10 +152,9 @@ impl Freshness {
     pub async fn await_everywhere(&self, server: &Server) -> Result<(), Withheld> {
         self.note_reply();
         let committed = self.now();
-        // Settling leaves behind a node that has stalled or is cut off, whose lease may still run.
         let shown_by_all = async {
             self.barrier().await;
-            self.0.cluster.wait_unanimous(Epoch(self.0.epoch.load(Acquire))).await;
+            self.0.cluster.wait_settled(Epoch(self.0.epoch.load(Acquire))).await;
         };
         tokio::select! {
             biased;

@@ -18,6 +18,7 @@ use tributary_value::{Expr, SqlError, SqlResult, SqlState, Value, planning};
 use super::interrupts::{Interrupts, check_deadline};
 use super::progress::{Progress, explain_wait};
 use super::settings::{NO_TIMEOUT, Settings};
+use crate::staleness;
 
 /// Longer than a healthy sequencer takes to answer. It adds to the wait of each request on a node
 /// that is cut off, so it is short.
@@ -29,6 +30,10 @@ pub const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);
 /// It knows nothing of transactions, statements or output.
 pub struct Caller {
     host: Host,
+    /// The node's.
+    max_staleness: Duration,
+    /// This node has been found to be current since the statement began.
+    is_assured: bool,
     pub cluster: Cluster,
     pub shards: Shards,
     pub progress: Progress,
@@ -58,10 +63,12 @@ impl Locals {
 }
 
 impl Caller {
-    pub fn new(host: Host, cluster: Cluster, shards: Shards) -> Caller {
+    pub fn new(host: Host, cluster: Cluster, shards: Shards, max_staleness: Duration) -> Caller {
         let (deadline, settings) = (Instant::now(), Settings::default());
         Caller {
             host,
+            max_staleness,
+            is_assured: false,
             cluster,
             shards,
             progress: Progress::default(),
@@ -89,6 +96,7 @@ impl Caller {
     pub fn resume_clock(&mut self, spent: Duration) {
         let left = self.locals.settings.timeout().saturating_sub(spent);
         (self.locals.deadline, self.interrupts.limit) = (Instant::now() + left, None);
+        self.is_assured = false;
     }
 
     /// Begins DDL or a `COPY`, whose only limit is a timeout that the client has chosen.
@@ -119,13 +127,26 @@ impl Caller {
         Instant::now() >= self.locals.deadline
     }
 
-    /// Waits until this node holds all that the session has seen or written.
+    /// Waits until this node holds all that the session has seen, and all that anyone had been told was
+    /// written when the statement began.
     pub async fn catch_up(&mut self) -> SqlResult<()> {
+        if !self.is_assured && !self.cluster.holds_lease() {
+            let allowed = self.settings().max_staleness().min(self.max_staleness);
+            let assured = Box::pin(staleness::assure(&self.cluster, allowed));
+            self.interrupts.guard(self.locals.deadline, assured).await.flatten()?;
+        }
+        self.is_assured = true;
+        self.settings().check_login()?;
+        self.catch_up_with_itself().await
+    }
+
+    /// Waits only for what the session itself has seen or written.
+    pub async fn catch_up_with_itself(&mut self) -> SqlResult<()> {
         let Caller { cluster, host, .. } = &*self;
         if self.progress.is_reached(cluster) || host.has_bug(Bug::SessionIgnored) {
             return Ok(());
         }
-        let reached = Box::pin(self.progress.reach(&self.cluster));
+        let reached = Box::pin(self.progress.await_epoch(&self.cluster));
         self.interrupts.guard(self.locals.deadline, reached).await.map_err(explain_wait)?
     }
 

@@ -106,5 +106,5 @@ pub async fn catch_up_to_bind(caller: &mut Caller, blocks: &mut Blocks) -> SqlRe
     if caller.progress.epoch() <= caller.cluster.newest() && !caller.progress.has_claim() {
         return Ok(());
     }
-    caller.catch_up().await
+    caller.catch_up_with_itself().await
 }

@@ -150,9 +150,9 @@ impl Done {
 
 impl Session {
     pub(crate) fn new(shared: Arc<Shared>) -> Session {
-        let Shared { host, cluster, shards, engine, .. } = &*shared;
+        let Shared { host, cluster, shards, engine, max_staleness, .. } = &*shared;
         Session {
-            caller: Caller::new(host.clone(), cluster.clone(), shards.clone()),
+            caller: Caller::new(host.clone(), cluster.clone(), shards.clone(), *max_staleness),
             blocks: Blocks::new(engine.clone(), cluster.clone()),
             out: Output::default(),
             unsent: Unsent::new(shared.results.clone()),

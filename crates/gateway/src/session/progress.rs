@@ -43,19 +43,12 @@ impl Progress {
     }
 
     pub fn is_reached(&self, cluster: &Cluster) -> bool {
-        self.claim.is_none() && self.epoch <= cluster.newest() && !cluster.is_trailing()
-    }
-
-    /// May be dropped at any point, and called again.
-    pub async fn reach(&mut self, cluster: &Cluster) -> SqlResult<()> {
-        self.await_epoch(cluster).await?;
-        cluster.confirm_floor().await;
-        Ok(())
+        self.claim.is_none() && self.epoch <= cluster.newest()
     }
 
     /// Waits until this node has the epoch. Anyone can write a token, so one that is ahead may be for
     /// an epoch that the sequencer has not made. The session then falls back to the newest, which is
-    /// past all that it can really have seen, and fails this once.
+    /// past all that it can really have seen, and fails this once. It may be dropped at any point, and called again.
     pub async fn await_epoch(&mut self, cluster: &Cluster) -> SqlResult<()> {
         if let Some(claim) = self.claim {
             self.epoch = cluster.redeem(claim).await.unwrap_or(self.epoch);

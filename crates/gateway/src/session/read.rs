@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_host::Bug;
 use tributary_query::Context;
-use tributary_schema::{Cache, Catalog, Query, Strength};
+use tributary_schema::{Cache, Catalog, Query, Rel, Strength};
 use tributary_shard::{ReadError, Work, Worth};
 use tributary_sql::Statement;
 use tributary_value::wire::Format;
@@ -159,6 +159,17 @@ impl Reader<'_> {
         Some(Tag::counted("SELECT", self.served(served)))
     }
 
+    /// Whether a query asks at most what this node knows of the cluster, which an operator needs most when it is
+    /// cut off. In a transaction, any query may fix the snapshot.
+    fn needs_no_lease(&self, query: &Query, locks: bool) -> bool {
+        let is_stored = |rel: &Rel| match rel {
+            Rel::Table { .. } => true,
+            Rel::System { name, .. } => !matches!(&**name, "tributary.nodes" | "tributary.shards"),
+            _ => false,
+        };
+        !locks && self.blocks.open.is_none() && !query.rel.any(&is_stored)
+    }
+
     /// Returns the number of rows.
     pub async fn select(
         &mut self,
@@ -168,6 +179,13 @@ impl Reader<'_> {
         try_hit: bool,
     ) -> SqlResult<u64> {
         self.caller.progress.raise(Epoch(call.prepared.catalog.since));
+        if !self.shared.cluster.holds_lease() && self.needs_no_lease(query, locks) {
+            self.caller.catch_up_with_itself().await?;
+            let epoch = Some(epoch_now(self.caller, self.blocks, &call.prepared.catalog)?);
+            return Ok(
+                Box::pin(self.select_uncached(call, query, locks, epoch)).await?.len() as u64
+            );
+        }
         self.caller.catch_up().await?;
         let Some(cached) = self.cached(call) else {
             return Ok(Box::pin(self.select_uncached(call, query, locks, None)).await?.len() as u64);

@@ -301,6 +301,22 @@ impl<'a> Binder<'a> {
         declared: &[Option<Type>],
     ) -> SqlResult<Arc<Prepared>> {
         self.blocks.admit(parsed.as_ref())?;
+        // Without a lease, an error may come of DDL that this node has yet to hear of. Whatever binds is bound
+        // again if need be, before it is run.
+        if !self.shared.cluster.holds_lease() {
+            if let Ok(prepared) = Box::pin(self.bind_now(parsed.clone(), declared)).await {
+                return Ok(prepared);
+            }
+            self.caller.catch_up().await?;
+        }
+        self.bind_now(parsed, declared).await
+    }
+
+    async fn bind_now(
+        &mut self,
+        parsed: Option<Parsed>,
+        declared: &[Option<Type>],
+    ) -> SqlResult<Arc<Prepared>> {
         self.blocks.refresh_catalog();
         let catalog = self.blocks.catalog();
         let prepared =

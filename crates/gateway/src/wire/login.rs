@@ -66,7 +66,7 @@ pub(super) async fn authenticate(
     let first = ask(stream, &mut session.out).await?;
     let mut first = Body(&first);
     let (mechanism, _length) = (first.text()?, first.int()?);
-    let catalog = shared.cluster.catalog();
+    let catalog = shared.catalog_for_login(user).await?;
     let (verifier, random) = (verifier_of(user, secrets, &catalog), shared.random_bytes());
     let message = String::from_utf8_lossy(first.0);
     let (exchange, challenge) = Exchange::start(verifier, mechanism, &message, binding, random)

@@ -110,7 +110,9 @@ impl Protocol {
 
     /// Returns false if the message is left for [`Protocol::handle`].
     pub fn handle_at_once(&mut self, tag: u8, body: &[u8]) -> bool {
-        if !matches!(self.mode, Mode::Normal) || !self.session.is_at_rest() {
+        // First, since only what is looked at afterwards is sure to be current.
+        let may_be_stale = tag == EXECUTE && !self.session.caller.cluster.holds_lease();
+        if may_be_stale || !matches!(self.mode, Mode::Normal) || !self.session.is_at_rest() {
             return false;
         }
         match tag {

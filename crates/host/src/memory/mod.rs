@@ -21,7 +21,7 @@ use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, Sleep};
 
 use crate::link::Link;
-use crate::{Address, Host, Transport};
+use crate::{Address, Host, Lane, Transport};
 use process::Process;
 
 /// What the network does to each message. Tokio rounds delays up to whole milliseconds.
@@ -61,6 +61,7 @@ struct State {
     link_conditions: BTreeMap<(Address, Address), Conditions>,
     cut: BTreeSet<(Address, Address)>,
     isolated: BTreeSet<Address>,
+    spared: Option<Lane>,
     clock_offsets: BTreeMap<Address, i64>,
     failures: Vec<(Address, String)>,
 }
@@ -79,6 +80,7 @@ impl Network {
             link_conditions: BTreeMap::new(),
             cut: BTreeSet::new(),
             isolated: BTreeSet::new(),
+            spared: None,
             clock_offsets: BTreeMap::new(),
             failures: Vec::new(),
         })))
@@ -154,6 +156,12 @@ impl Network {
         self.0.lock().isolated.insert(address.clone());
     }
 
+    /// Cuts, and the conditions of single links, leave this lane alone. They then stand for a fault of the other
+    /// connections, or of the threads that serve them.
+    pub fn spare(&self, lane: Option<Lane>) {
+        self.0.lock().spared = lane;
+    }
+
     /// Ends all cuts. Conditions stay.
     pub fn heal(&self) {
         let mut state = self.0.lock();
@@ -183,7 +191,7 @@ impl Network {
         self.0.lock().narrow.insert((from.clone(), to.clone()), byte_time);
     }
 
-    /// Applies to the tasks of every node.
+    /// Applies to the tasks of every node, but for the [punctual](Host::spawn_punctual) ones.
     pub fn set_stalls(&self, stalls: Stalls) {
         self.0.lock().stalls = stalls;
     }
@@ -204,8 +212,11 @@ impl Network {
     }
 
     /// The conditions from one node to another, unless they are cut apart.
-    fn route(&self, from: &Address, to: &Address) -> Option<Conditions> {
+    fn route(&self, from: &Address, to: &Address, lane: Lane) -> Option<Conditions> {
         let state = self.0.lock();
+        if state.spared == Some(lane) {
+            return Some(state.conditions);
+        }
         let pair = (from.clone(), to.clone());
         if state.cut.contains(&pair) || state.isolated.contains(from) || state.isolated.contains(to)
         {
@@ -250,8 +261,11 @@ impl Transport for Memory {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.spawn_punctual(Box::pin(self.network.clone().with_stalls(task)));
+    }
+
+    fn spawn_punctual(&self, task: BoxFuture<'static, ()>) {
         let (network, address) = (self.network.clone(), self.address.clone());
-        let task = network.clone().with_stalls(task);
         self.process.spawn(Box::pin(async move {
             // The runtime would swallow it, and a test pass that should not.
             if AssertUnwindSafe(task).catch_unwind().await.is_err() {
@@ -283,6 +297,10 @@ impl Transport for Memory {
         let offset = state.clock_offsets.get(&self.address).copied().unwrap_or(0);
         let start = Duration::from_millis(START_MILLIS.saturating_add_signed(offset));
         SystemTime::UNIX_EPOCH + start + state.started.elapsed()
+    }
+
+    fn boot_clock(&self) -> Duration {
+        self.network.0.lock().started.elapsed()
     }
 
     fn random(&self) -> u64 {

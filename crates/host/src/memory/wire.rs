@@ -82,7 +82,7 @@ impl End {
         let inbox = Arc::new(Inbox::default());
         let (network, remote) = (network.clone(), Mutex::new(remote));
         let end = End { network, host: host.clone(), link, inbox: inbox.clone(), remote };
-        host.spawn(async move {
+        host.spawn_for(end.link.lane, async move {
             tokio::select! {
                 biased;
                 () = end.receive() => {}
@@ -113,9 +113,9 @@ impl End {
             self.link.queued().await;
             self.link.take_queue(&mut queue);
             let (from, to) = (self.host.address(), &self.link.peer);
-            let Some(conditions) = self.network.route(from, to) else { continue };
+            let Some(conditions) = self.network.route(from, to, self.link.lane) else { continue };
             let Some(remote) = self.remote() else {
-                if self.network.route(to, from).is_some() {
+                if self.network.route(to, from, self.link.lane).is_some() {
                     return;
                 }
                 continue;
@@ -162,7 +162,7 @@ impl Drop for End {
         self.host.0.peers.forget(&self.link);
         self.link.close();
         *self.inbox.state.lock() = InFlight { closed: true, ..InFlight::default() };
-        let route = self.network.route(self.host.address(), &self.link.peer);
+        let route = self.network.route(self.host.address(), &self.link.peer, self.link.lane);
         if let (Some(remote), Some(conditions)) = (self.remote.get_mut(), route) {
             remote.post(Instant::now() + conditions.delay + conditions.jitter, None);
         }

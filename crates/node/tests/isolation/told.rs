@@ -113,7 +113,7 @@ async fn a_snapshot_that_nobody_confirmed_hides_no_row_from_a_write() {
                 network.set_link_conditions(from, to, Conditions::default());
             }
             sleep(Duration::from_secs(5)).await;
-            assert!(!nodes[2].cluster.is_trailing());
+            assert!(nodes[2].cluster.holds_lease());
             begin_to_lag(&network, &nodes);
             near.ok("UPDATE sessions SET owner = 1 WHERE id = 0").await;
             far.ok(&script).await;

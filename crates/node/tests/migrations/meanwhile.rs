@@ -116,7 +116,7 @@ async fn a_cached_read_sees_a_migrations_rows_only_with_its_names() {
         delay_frames(0);
         // The read is bound, and then waits to hear what has settled, since its node was left behind.
         let mut read = std::pin::pin!(attempt(&mut reader, price));
-        waited += usize::from(nodes[1].cluster.is_trailing());
+        waited += usize::from(!nodes[1].cluster.holds_lease());
         if futures::poll!(read.as_mut()).is_pending() {
             run(&mut migrator, TO_CENTS).await;
             let answer = read.await;

@@ -49,6 +49,14 @@ const BULKY: Patience = Patience {
     total: Duration::from_secs(4),
 };
 
+/// A node that is cut off never hears which replicas are down. Those that it can still reach answer sooner, and
+/// a pool that waited longer for the others would have no connection left for its hits.
+const ADRIFT: Patience = Patience {
+    hedge: Duration::from_millis(10),
+    call: Duration::from_millis(50),
+    total: Duration::from_millis(50),
+};
+
 /// A question that is still open.
 struct Inquiry {
     slot: usize,
@@ -183,6 +191,8 @@ impl Search<'_> {
         let bulky = self.open.iter().any(|inquiry| inquiry.question.is_bulky());
         let patience = if bulky {
             self.bulky_patience()
+        } else if self.fetcher.cluster.is_adrift() && self.fetcher.cluster.is_cut_off() {
+            ADRIFT
         } else {
             Patience::brief(self.fetcher.health.patience())
         };

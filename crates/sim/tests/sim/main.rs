@@ -16,6 +16,7 @@ mod hazards;
 mod herds;
 mod histories;
 mod latecomers;
+mod leases;
 mod leftovers;
 mod lists;
 mod loads;

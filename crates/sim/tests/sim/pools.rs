@@ -6,24 +6,27 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
-use tributary_epoch::Epoch;
+use tributary_host::Lane;
 use tributary_host::memory::Conditions;
 use tributary_sim::{Connection, Fleet, Layout};
 use tributary_value::{SqlState, Value};
 
 use crate::stage::Stage;
 
-const MS: Duration = Duration::from_millis(1);
-const NETWORK: Conditions = Conditions { delay: MS, jitter: MS, loss: 0.0, duplication: 0.0 };
-const WRITE: &str = "UPDATE threads SET score = score + 1 WHERE id = 1 RETURNING score";
-const CACHED: &str = "SELECT score FROM threads WHERE id = 1";
-const UNCACHED: &str = "SELECT score, author FROM threads WHERE id = 1";
+pub const MS: Duration = Duration::from_millis(1);
+pub const NETWORK: Conditions = Conditions { delay: MS, jitter: MS, loss: 0.0, duplication: 0.0 };
+pub const WRITE: &str = "UPDATE threads SET score = score + 1 WHERE id = 1 RETURNING score";
+pub const CACHED: &str = "SELECT score FROM threads WHERE id = 1";
+pub const UNCACHED: &str = "SELECT score, author FROM threads WHERE id = 1";
 
 async fn stage(nodes: usize) -> Stage {
-    let stage = Stage::with(Layout { nodes, shards: 1, ..Layout::default() }).await;
+    stage_with(Layout { nodes, shards: 1, ..Layout::default() }).await
+}
+
+pub async fn stage_with(layout: Layout) -> Stage {
+    let stage = Stage::with(layout).await;
     stage.run("INSERT INTO threads VALUES (1, 0, 0)").await;
     stage.run("CREATE CACHE c AS SELECT score FROM threads WHERE id = $1").await;
     stage.fleet.network.set_conditions(NETWORK);
@@ -34,7 +37,7 @@ async fn stage(nodes: usize) -> Stage {
     stage
 }
 
-fn root(fleet: &Fleet) -> usize {
+pub fn root(fleet: &Fleet) -> usize {
     fleet.machine_of(fleet.membership().unwrap().sequencer().leader.unwrap()).unwrap()
 }
 
@@ -43,7 +46,7 @@ fn parent(fleet: &Fleet, node: usize) -> Option<usize> {
 }
 
 /// The node above the one that is farthest from the root, and next to the root.
-fn top_relay(fleet: &Fleet) -> usize {
+pub fn top_relay(fleet: &Fleet) -> usize {
     let path = |node| std::iter::successors(Some(node), |it| parent(fleet, *it)).take(8).collect();
     // While the tree is being mended it can hold a cycle.
     let paths = fleet.members().into_iter().map(path).filter(|path: &Vec<usize>| path.len() < 8);
@@ -291,6 +294,7 @@ async fn a_node_that_hears_but_is_not_heard_answers_from_the_past() {
         let (mute, heard): (Vec<_>, Vec<_>) = (0..nodes).partition(is_mute);
         let mut readers = Vec::from_iter(mute.iter().map(|it| fleet.connect(*it).unwrap()));
         for reader in &mut readers {
+            reader.allow_staleness().await;
             for _ in 0..30 {
                 reader.execute(CACHED, &[]).await.unwrap();
             }
@@ -356,27 +360,6 @@ async fn reads_that_no_resident_result_serves_start_at_what_the_node_has_reporte
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_node_that_trails_answers_from_the_past_once_it_is_cut_off() {
-    let stage = stage(12).await;
-    let (fleet, relay) = (&stage.fleet, top_relay(&stage.fleet));
-    let orphan = (0..12).find(|node| parent(fleet, *node) == Some(relay)).unwrap();
-    let (cluster, mut reader) =
-        (fleet.node(orphan).unwrap().cluster, fleet.connect(orphan).unwrap());
-    fleet.kill(relay);
-    stage.on(root(fleet), WRITE).await;
-    for _ in 0..10 {
-        reader.execute(CACHED, &[]).await.unwrap();
-    }
-    assert!(cluster.is_trailing());
-    fleet.network.isolate(&fleet.address(orphan));
-    timeout(600 * MS, reader.execute(CACHED, &[])).await.unwrap().unwrap();
-    timeout(MS, reader.execute(CACHED, &[])).await.unwrap().unwrap();
-    fleet.network.heal();
-    sleep(3000 * MS).await;
-    assert!(!cluster.is_trailing());
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_search_finds_the_row_of_a_local_commit() {
     let stage = Stage::with(Layout { shards: 6, ..Layout::default() }).await;
     sleep(3000 * MS).await;
@@ -430,6 +413,8 @@ async fn longest_lag_on(stage: &Stage, commit: &str, writers: u32, rest: Duratio
     let membership = fleet.membership().unwrap();
     let leaders = Vec::from_iter(membership.groups().map(|(_, it)| fleet.machine_of(it.leader?)));
     let late = (0..3).find(|node| !leaders.contains(&Some(*node))).unwrap();
+    // The backlog is its workers', and leases have a thread of their own.
+    fleet.network.spare(Some(Lane::Lease));
     let backlog = &Cell::new(MS);
     let (laggard, lags) = (&fleet.node(late).unwrap().cluster, &RefCell::new(Vec::new()));
     let work_off = async {
@@ -642,65 +627,22 @@ async fn writes_go_on_without_a_leader_whose_link_is_too_narrow_for_them() {
     assert!(failures[3] == 0, "writes still fail after half a minute: {failures:?}");
 }
 
-/// Any node may lose a frame and its warnings. It has then been cut off for as long as writes wait.
-/// So has one that got the frame and whose answer was lost, and it is not waited for again until it is heard.
 #[tokio::test(start_paused = true)]
-async fn where_messages_are_lost_only_a_node_that_was_waited_for_in_vain_misses_a_write() {
+async fn where_messages_are_lost_no_node_misses_a_write() {
     let stage = stage(3).await;
-    let fleet = &stage.fleet;
+    let (fleet, mut answered) = (&stage.fleet, 0);
     let mut connections = [0, 1, 2].map(|node| fleet.connect(node).unwrap());
-    let clusters = [0, 1, 2].map(|node| fleet.node(node).unwrap().cluster);
     fleet.network.set_conditions(Conditions { loss: 0.3, ..NETWORK });
-    // When each epoch's write was sent, or else when some node first had it.
-    let (begun, mut misses) = (&RefCell::new(BTreeMap::new()), 0);
-    // The last for which the root had every node's answer before the write was sent.
-    let mut answered = clusters[0].newest();
-    let note_epochs = clusters.iter().map(async |cluster| {
-        loop {
-            let next = cluster.newest().next();
-            cluster.wait_epoch(next).await;
-            for epoch in next.0..=cluster.newest().0 {
-                begun.borrow_mut().entry(Epoch(epoch)).or_insert(Instant::now());
-            }
+    for turn in 0..3000 {
+        sleep(MS).await;
+        let Ok(written) = connections[turn % 3].execute(WRITE, &[]).await else { continue };
+        for (node, reader) in connections.iter_mut().enumerate() {
+            let Ok(read) = reader.execute(CACHED, &[]).await else { continue };
+            assert!(read.rows >= written.rows, "node {node} in turn {turn}");
+            answered += 1;
         }
-    });
-    let write_and_read = async {
-        let mut sent = BTreeMap::new();
-        for turn in 0..3000 {
-            sleep(MS).await;
-            while clusters
-                .iter()
-                .any(|it| it.wait_unanimous(answered.next()).now_or_never().is_some())
-            {
-                answered = answered.next();
-            }
-            let started = Instant::now();
-            let Ok(written) = connections[turn % 3].execute(WRITE, &[]).await else { continue };
-            let epoch = connections[turn % 3].epoch();
-            begun.borrow_mut().insert(epoch, started);
-            sent.insert(epoch, started);
-            for (node, reader) in connections.iter_mut().enumerate() {
-                let (newest, asked) = (clusters[node].newest(), Instant::now());
-                let trails = clusters[node].is_trailing();
-                if reader.execute(CACHED, &[]).await.is_ok_and(|it| it.rows < written.rows) {
-                    assert!(newest < epoch, "node {node} had {epoch:?}");
-                    let (waited, least) = match trails {
-                        // It is the read that waits, for the silence after which a node is cut off.
-                        true => (begun.borrow()[&newest.next()].elapsed(), 350 * MS),
-                        false => (asked - begun.borrow()[&newest.min(answered).next()], 160 * MS),
-                    };
-                    assert!(waited >= least, "node {node} was given {waited:?} for {epoch:?}");
-                    // This asks more than is promised, and holds for this seed but not for all.
-                    let first_lacked = sent.range(newest.next()..).next();
-                    let waited = asked - *first_lacked.expect("it had the write").1;
-                    assert!(waited >= 160 * MS, "node {node} was given {waited:?} for {epoch:?}");
-                    misses += 1;
-                }
-            }
-        }
-    };
-    tokio::select! { biased; _ = join_all(note_epochs) => {} () = write_and_read => {} }
-    assert!(misses > 0);
+    }
+    assert!(answered > 3000, "{answered}");
 }
 
 /// It searches at an epoch that has not settled, and has no epoch of its own to wait for.

@@ -114,6 +114,11 @@ fn an_ignored_session_is_caught() {
 }
 
 #[test]
+fn a_node_that_answers_without_a_lease_is_caught() {
+    assert_caught(Bug::LeaseNeverRunsOut, &["missed a write"]);
+}
+
+#[test]
 fn late_maintenance_is_caught() {
     assert_caught(Bug::MaintenanceDelayed, &["to show in the calm"]);
 }

@@ -49,6 +49,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 freshness.epoch_after(self.seen).or_relay()?
             }
         };
+        let has_lease = shared.cluster.holds_lease();
         let (at, start) = (self.epoch.max(floor).max(shared.cluster.shown()), self.out.0.len());
         let request = Request {
             cache,
@@ -57,7 +58,7 @@ impl<C: Client> RelayedSession<'_, C> {
             at: At::Latest(at),
         };
         let sample = shared.sampler.start(&mut self.next_sample);
-        let is_ready = at <= shared.cluster.newest() && !shared.cluster.is_trailing();
+        let is_ready = at <= shared.cluster.newest() && has_lease;
         let hit = is_ready.then(|| shared.views.hit(&request, &mut self.out.0)).flatten();
         // The results may be a moment ahead of the epoch, and so of the catalog, that readers are shown.
         let hit = hit.filter(|served| served.epoch <= shared.cluster.newest());
@@ -72,9 +73,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 let miss = async {
                     shared.cluster.wait_epoch(at).await;
                     // Commits have not been waiting for this node, whatever is left of its lease.
-                    if !shared.cluster.confirm_floor().await {
-                        return None;
-                    }
+                    shared.cluster.assure().await.ok()?;
                     let served = shared.views.read(&request, &mut self.out.0).await.ok()?;
                     // Another node may have answered from beyond a change of the catalog.
                     shared.cluster.wait_epoch(served.epoch).await;

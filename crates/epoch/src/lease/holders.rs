@@ -1,0 +1,248 @@
+//! The root's part: who may hold a lease, and so which epoch has settled.
+//!
+//! A node is put on the roll once the tree answers for it. It is struck off when it holds up an epoch and
+//! waiting would be in vain: its lease has run out, or it is down, or it has had [`LONGEST_WAIT`]. Any other
+//! is waited for, be it changing parents or busy with a very large write, so that its hits go on. A node
+//! that is called slow is struck off at once.
+//!
+//! Invariant: an epoch settles only if each node shows it, or was struck off a roll that a majority of the
+//! voters have noted, and the time that they said was left has passed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout_at};
+use tributary_host::Address;
+
+use super::register::{Note, Roll};
+use crate::node::Node;
+use crate::relay::messages::{Account, NodeSet};
+use crate::relay::{CUT_OFF, HEARTBEAT, LONGEST_RESPITE};
+use crate::{Epoch, Membership, NodeId};
+
+/// Enough for a node to say that its views have had their respite. The writes that waited are still answered
+/// within a statement's default timeout.
+const LONGEST_WAIT: Duration = LONGEST_RESPITE.saturating_add(Duration::from_millis(500));
+/// While an epoch is held up, the voters are asked this often for news of those it waits for.
+const INQUIRY: Duration = Duration::from_millis(20);
+/// Stands for whoever was on an earlier root's roll and is not on this one's. No node has this id.
+const STRANGERS: NodeId = NodeId(0);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    OnRoll,
+    /// Since the roll of this number.
+    StruckOff(u64),
+    /// A majority has noted that, and it has no lease after this.
+    Until(Instant),
+}
+
+/// A node that may have a lease.
+struct Holder {
+    shown: Epoch,
+    standing: Standing,
+}
+
+/// A voter's latest note.
+struct Noted {
+    number: u64,
+    /// Whoever that roll lacks has no lease from this voter after this.
+    until: Instant,
+    /// The awaited whose leases are not running there.
+    lapsed: NodeSet,
+}
+
+pub(crate) struct Holders {
+    term: u64,
+    /// Of the current roll.
+    number: u64,
+    voters: Vec<Address>,
+    elected: Instant,
+    /// The sequencer's newest epoch then. Any of those may have settled.
+    inherited: Epoch,
+    /// The newest that the tree has said some nodes show.
+    reached: Epoch,
+    settled: Epoch,
+    by_id: BTreeMap<NodeId, Holder>,
+    notes: BTreeMap<Address, Noted>,
+}
+
+impl Holders {
+    /// For a root that has just been elected. It keeps every live node on the roll, so that none loses its
+    /// lease by the election. This node's `last` term may have been the same one.
+    pub fn new(
+        (term, inherited): (u64, Epoch),
+        last: Option<&Holders>,
+        membership: &Membership,
+        now: Instant,
+    ) -> Holders {
+        let number = last.map_or(0, |last| last.number + 1);
+        let holder = |standing| Holder { shown: Epoch(0), standing };
+        let live = membership.live_nodes().iter().map(|node| (*node, holder(Standing::OnRoll)));
+        Holders {
+            term,
+            number,
+            voters: Vec::new(),
+            elected: now,
+            inherited,
+            reached: Epoch(0),
+            settled: Epoch(0),
+            by_id: live.chain([(STRANGERS, holder(Standing::StruckOff(number)))]).collect(),
+            notes: BTreeMap::new(),
+        }
+    }
+
+    /// For a planted bug.
+    pub fn forget_all(&mut self) {
+        self.by_id.clear();
+    }
+
+    /// No later epoch has settled, under this root or an earlier one.
+    pub fn floor(&self) -> Epoch {
+        self.settled.max(self.inherited)
+    }
+
+    pub fn settled(&self) -> Epoch {
+        self.settled
+    }
+
+    /// Changes whenever the voters have to be told at once.
+    pub fn news(&self) -> (u64, bool) {
+        (self.number, self.is_held_up())
+    }
+
+    fn is_held_up(&self) -> bool {
+        self.settled < self.reached
+    }
+
+    pub fn follow_voters(&mut self, voters: Vec<Address>) {
+        if voters != self.voters {
+            (self.voters, self.number) = (voters, self.number + 1);
+            self.notes.clear();
+        }
+    }
+
+    fn on_roll(&self) -> impl Iterator<Item = (NodeId, &Holder)> {
+        let all = self.by_id.iter().map(|(node, holder)| (*node, holder));
+        all.filter(|(_, holder)| holder.standing == Standing::OnRoll)
+    }
+
+    pub fn roll(&self) -> Roll {
+        let awaited = self.on_roll().filter(|(_, holder)| holder.shown < self.reached);
+        Roll {
+            version: (self.term, self.number),
+            voters: self.voters.clone(),
+            holders: self.on_roll().map(|(node, _)| node).collect(),
+            floor: self.floor(),
+            awaited: awaited.map(|(node, _)| node).collect(),
+        }
+    }
+
+    pub fn take_account(&mut self, account: &Account, membership: &Membership) {
+        self.reached = self.reached.max(account.done);
+        for node in account.covers.iter() {
+            let holder = self.by_id.get_mut(&node);
+            let is_on_roll = holder.as_ref().is_some_and(|it| it.standing == Standing::OnRoll);
+            holder.into_iter().for_each(|holder| holder.shown = holder.shown.max(account.done));
+            if !is_on_roll && membership.is_live(node) && !membership.is_slow(node) {
+                self.by_id.insert(node, Holder { shown: account.done, standing: Standing::OnRoll });
+                self.number += 1;
+                self.notes.values_mut().for_each(|noted| noted.lapsed.remove(node));
+            }
+        }
+    }
+
+    pub fn take_note(&mut self, voter: Address, roll: &Roll, note: Note, now: Instant) {
+        let number = roll.version.1;
+        if roll.voters != self.voters || self.notes.get(&voter).is_some_and(|it| it.number > number)
+        {
+            return;
+        }
+        // What was said of an earlier roll may be of a node that has been put back since.
+        let mut lapsed =
+            if number == self.number { roll.awaited.clone() } else { NodeSet::default() };
+        for (node, shown) in note.running {
+            lapsed.remove(node);
+            self.by_id.entry(node).and_modify(|holder| holder.shown = holder.shown.max(shown));
+        }
+        self.notes.insert(voter, Noted { number, until: now + note.left, lapsed });
+    }
+
+    /// Strikes off those that are not worth a wait. The first epoch that has not settled `arrived` then.
+    /// Returns them, each with whether it has had the longest.
+    pub fn strike_off(
+        &mut self,
+        membership: &Membership,
+        arrived: Option<Instant>,
+        now: Instant,
+    ) -> Vec<(NodeId, bool)> {
+        let is_overdue = arrived.is_some_and(|at| now >= at.max(self.elected) + LONGEST_WAIT);
+        let has_lapsed = |node| {
+            2 * self.notes.values().filter(|it| it.lapsed.contains(node)).count()
+                > self.voters.len()
+        };
+        let struck = Vec::from_iter(self.on_roll().filter_map(|(node, holder)| {
+            let is_late = holder.shown < self.reached;
+            let has_outlasted = is_late && is_overdue && holder.shown <= self.settled;
+            let has_failed = is_late && (!membership.is_live(node) || has_lapsed(node));
+            (has_outlasted || has_failed || membership.is_slow(node))
+                .then_some((node, has_outlasted))
+        }));
+        self.number += u64::from(!struck.is_empty());
+        for (node, _) in &struck {
+            self.by_id.entry(*node).and_modify(|it| it.standing = Standing::StruckOff(self.number));
+        }
+        struck
+    }
+
+    /// Returns the newest epoch that has settled.
+    pub fn settle(&mut self, now: Instant) -> Epoch {
+        let (notes, half) = (&self.notes, self.voters.len() / 2);
+        self.by_id.retain(|_, holder| {
+            if let Standing::StruckOff(number) = holder.standing {
+                let noted = notes.values().filter(|noted| noted.number >= number);
+                let mut ends = Vec::from_iter(noted.map(|noted| noted.until));
+                ends.sort_unstable();
+                holder.standing = ends.get(half).map_or(holder.standing, |it| Standing::Until(*it));
+            }
+            !matches!(holder.standing, Standing::Until(end) if end <= now)
+        });
+        let shown = self.by_id.values().map(|holder| holder.shown).fold(self.reached, Epoch::min);
+        self.settled = self.settled.max(shown);
+        if !self.is_held_up() {
+            self.notes.values_mut().for_each(|noted| noted.lapsed = NodeSet::default());
+        }
+        self.settled
+    }
+
+    /// When the voters should next be told the roll. One that has restarted needs it even if nothing changes.
+    pub fn next_call(&self, now: Instant) -> Instant {
+        let ends = self.by_id.values().filter_map(|holder| match holder.standing {
+            Standing::Until(end) => Some(end),
+            _ => None,
+        });
+        ends.fold(now + if self.is_held_up() { INQUIRY } else { HEARTBEAT }, Instant::min)
+    }
+}
+
+/// Tells the voters the roll, whenever this node is the root.
+pub(crate) async fn call_roll(node: Arc<Node>) {
+    loop {
+        let Some((roll, next)) = node.roll() else {
+            node.roll_changed.notified().await;
+            continue;
+        };
+        let roll = Arc::new(roll);
+        for voter in roll.voters.iter().cloned() {
+            let call = node.host.call(&voter, Roll::clone(&roll), CUT_OFF);
+            let (this, roll) = (node.clone(), roll.clone());
+            node.host.spawn(async move {
+                if let Ok(Some(note)) = call.await {
+                    this.take_note(voter, &roll, note);
+                }
+            });
+        }
+        _ = timeout_at(next, node.roll_changed.notified()).await;
+    }
+}

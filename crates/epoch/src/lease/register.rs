@@ -1,0 +1,147 @@
+//! The leases that one of the sequencer's voters has extended. They are kept only in memory.
+//!
+//! Invariant: a voter extends a lease only for a node that is on the latest roll that it has noted, and
+//! that shows all that settled while it was not. A [`Note`] covers every lease that the voter can have
+//! extended for any other node, in this boot or an earlier one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use tributary_host::{Address, Bug, Host, requests};
+use tributary_replica::Status;
+
+use super::{LEASE, RENEWAL};
+use crate::relay::messages::NodeSet;
+use crate::{Epoch, NodeId};
+
+/// The root's word on who may hold a lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Roll {
+    /// The root's [term](crate::relay::messages::Pulse), and a number that rises with each change.
+    pub version: (u64, u64),
+    /// Whose majority the root counts.
+    pub voters: Vec<Address>,
+    pub holders: NodeSet,
+    /// No later epoch has settled without any of the holders.
+    pub floor: Epoch,
+    /// The holders that an epoch is waiting for, of whom the root wants news.
+    pub awaited: NodeSet,
+}
+
+/// A voter's answer to a roll, which it now goes by.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Note {
+    /// For how long a node that is not on the roll may still have a lease from this voter.
+    pub left: Duration,
+    /// Those of the awaited whose leases are running, with the epoch that each shows.
+    pub running: Vec<(NodeId, Epoch)>,
+}
+
+/// One node's wish for a lease.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Plea {
+    pub node: NodeId,
+    pub shown: Epoch,
+    /// Whether it has one. A node that is heard but cannot hear goes on asking, and is not worth a wait.
+    pub is_renewal: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Extend(pub Vec<Plea>);
+
+/// A voter's answer to some pleas.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Extension {
+    pub voters: Vec<Address>,
+    pub granted: NodeSet,
+    /// All whose leases it has just extended. A relay that drops out of these has failed.
+    pub present: NodeSet,
+}
+
+requests! {
+    Roll("epoch.roll", Lease) -> Option<Note>;
+    Extend("epoch.extend", Lease) -> Option<Extension>;
+}
+
+#[derive(Default)]
+struct Entry {
+    /// What the node must show first.
+    floor: Epoch,
+    /// The last plea that was granted, and when.
+    granted: Option<(Plea, Instant)>,
+}
+
+pub(crate) struct Register {
+    host: Host,
+    /// With when it first had one of these voters. It knows nothing of the leases from before then, which
+    /// an earlier boot or other voters extended.
+    roll: Option<(Roll, Instant)>,
+    entries: BTreeMap<NodeId, Entry>,
+}
+
+impl Register {
+    pub fn new(host: Host) -> Register {
+        Register { host, roll: None, entries: BTreeMap::new() }
+    }
+
+    /// `replica` is this node's, of the sequencer. Until that has recovered its term, the voter cannot
+    /// tell a root from one that has been replaced.
+    pub fn note(&mut self, roll: Roll, replica: &Status, now: Instant) -> Option<Note> {
+        let is_late = self.roll.as_ref().is_some_and(|(old, _)| roll.version < old.version);
+        if is_late || replica.recovering || crate::history::raft_term(roll.version.0) < replica.term
+        {
+            return None;
+        }
+        let old = self.roll.take();
+        let is_new = |node: &NodeId| old.as_ref().is_none_or(|it| !it.0.holders.contains(*node));
+        for node in roll.holders.iter().filter(is_new) {
+            self.entries.entry(node).or_default().floor = roll.floor;
+        }
+        let since = old.filter(|(old, _)| old.voters == roll.voters).map_or(now, |it| it.1);
+        let note = Note { left: self.left(&roll, since, now), running: self.running(&roll, now) };
+        self.roll = Some((roll, since));
+        Some(note).filter(|_| self.current(replica).is_some())
+    }
+
+    fn left(&self, roll: &Roll, since: Instant, now: Instant) -> Duration {
+        let others = self.entries.iter().filter(|(node, _)| !roll.holders.contains(**node));
+        let known = others.filter_map(|(_, entry)| Some(entry.granted?.1));
+        let unknown = Some(since).filter(|_| !self.host.has_bug(Bug::RestartedVoterForgetsLeases));
+        let last =
+            known.chain(unknown).max().filter(|_| !self.host.has_bug(Bug::LeaseNotWaitedOut));
+        last.map_or(Duration::ZERO, |last| (last + LEASE).saturating_duration_since(now))
+    }
+
+    fn running(&self, roll: &Roll, now: Instant) -> Vec<(NodeId, Epoch)> {
+        let granted = roll.awaited.iter().filter_map(|node| self.entries.get(&node)?.granted);
+        let running = granted.filter(|(plea, at)| plea.is_renewal && now < *at + LEASE);
+        running.map(|(plea, _)| (plea.node, plea.shown)).collect()
+    }
+
+    /// A roll counts only where Raft has the same voters. So a majority for a lease and one for a later
+    /// roll have a voter in common, as any two of Raft's do.
+    fn current(&self, replica: &Status) -> Option<&Roll> {
+        self.roll.as_ref().map(|(roll, _)| roll).filter(|roll| roll.voters == replica.voters)
+    }
+
+    pub fn extend(&mut self, pleas: &[Plea], replica: &Status, now: Instant) -> Option<Extension> {
+        let Roll { voters, holders, .. } = self.current(replica)?.clone();
+        let mut granted = NodeSet::default();
+        for plea in pleas {
+            let Some(entry) = self.entries.get_mut(&plea.node) else { continue };
+            let is_on_roll =
+                holders.contains(plea.node) || self.host.has_bug(Bug::EndedLeaseExtended);
+            let is_current =
+                plea.shown >= entry.floor || self.host.has_bug(Bug::LeaseBeforeItsEpoch);
+            if is_on_roll && is_current {
+                entry.granted = Some((*plea, now));
+                granted.insert(plea.node);
+            }
+        }
+        let lately = self.entries.values().filter_map(|entry| entry.granted);
+        let present = lately.filter(|(_, at)| now < *at + 2 * RENEWAL).map(|(plea, _)| plea.node);
+        Some(Extension { voters, granted, present: present.collect() })
+    }
+}

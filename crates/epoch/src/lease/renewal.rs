@@ -1,0 +1,164 @@
+//! How a node keeps its lease: by asking the voters, on a thread and a lane that nothing else uses.
+//!
+//! In a large cluster the voters could not answer everyone. So most nodes plead through a *deputy*, which
+//! asks for all of them at once. A node whose deputy is late asks the voters itself.
+//!
+//! Invariant: a lease is counted from no later than when any voter of its majority extended it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::stream::{FuturesUnordered, StreamExt};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until, timeout_at};
+use tributary_host::{Address, Bug, Responder, requests, watch};
+
+use super::RENEWAL;
+use super::register::{Extend, Extension, Plea};
+use crate::node::Node;
+use crate::relay::CUT_OFF;
+use crate::relay::messages::NodeSet;
+use crate::{Membership, NodeId};
+
+/// So many neighbouring ids share a deputy. A cluster of no more nodes has none.
+const BLOCK: u32 = 16;
+/// A deputy asks once in each renewal. After this long there is still time to do without it.
+const DEPUTY_PATIENCE: Duration = Duration::from_millis(130);
+/// Several from each node of a block. Whoever is turned away asks the voters.
+const MOST_WAITING: usize = 4 * BLOCK as usize;
+
+/// What a majority of the voters made of a plea.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Verdict {
+    /// If they granted it: how long it had waited at the deputy before they were asked.
+    granted_after: Option<Duration>,
+    present: NodeSet,
+}
+
+requests! {
+    Plea("epoch.plea", Lease) -> Verdict;
+}
+
+/// A plea, since when it has waited, and whom to answer unless it is this node's own.
+type Waiting = (Plea, Duration, Option<Responder<Plea>>);
+
+struct Renewer {
+    node: Arc<Node>,
+    /// See [`Extension::present`].
+    present: watch::Sender<NodeSet>,
+}
+
+pub(crate) fn start(node: &Arc<Node>) {
+    let (host, (sender, pleas)) = (node.host.clone(), mpsc::channel(MOST_WAITING));
+    node.host.on_request(move |_, plea: Plea, responder| {
+        _ = sender.try_send((plea, host.boot_clock(), Some(responder)));
+    });
+    let renewer = Arc::new(Renewer { node: node.clone(), present: Default::default() });
+    node.host.spawn(watch_relays(node.clone(), renewer.present.subscribe()));
+    node.host.spawn_punctual(renewer.run(pleas));
+}
+
+/// The voters are the first to know that a relay has failed. This takes the node's lock, as no renewal may.
+async fn watch_relays(node: Arc<Node>, mut present: watch::Receiver<NodeSet>) {
+    let mut before = NodeSet::default();
+    while present.changed().await.is_ok() {
+        let now = present.borrow_and_update().clone();
+        node.avoid_failed_parent(&before, &now);
+        before = now;
+    }
+}
+
+fn deputy(me: NodeId, membership: &Membership) -> Option<Address> {
+    let (live, voters) = (membership.live_nodes(), &membership.sequencer().replicas);
+    let block = live[live.partition_point(|it| it.0 / BLOCK < me.0 / BLOCK)..].iter();
+    let mut earlier = block.take_while(|it| **it < me);
+    let deputy = earlier.find(|it| !voters.contains(it) && !membership.is_slow(**it))?;
+    let needs_one = live.len() > BLOCK as usize && !voters.contains(&me);
+    membership.address(*deputy).filter(|_| needs_one).cloned()
+}
+
+impl Renewer {
+    async fn run(self: Arc<Self>, mut pleas: mpsc::Receiver<Waiting>) {
+        let host = &self.node.host;
+        loop {
+            let began = Instant::now();
+            let deputy = deputy(self.node.id, &self.node.membership.current.load());
+            let is_answered = match deputy.filter(|_| pleas.is_empty()) {
+                Some(deputy) => self.ask_deputy(&deputy, began + DEPUTY_PATIENCE).await,
+                None => false,
+            };
+            if !is_answered {
+                let mut waiting = vec![(self.plea(), host.boot_clock(), None)];
+                waiting.extend(std::iter::from_fn(|| pleas.try_recv().ok()));
+                host.spawn_punctual(self.clone().ask_voters(waiting));
+                sleep_until(began + RENEWAL).await;
+            }
+            self.node.lease.note_running(began.elapsed().min(DEPUTY_PATIENCE));
+        }
+    }
+
+    fn plea(&self) -> Plea {
+        Plea { node: self.node.id, shown: self.node.shown(), is_renewal: self.node.lease.is_held() }
+    }
+
+    /// Returns whether it answered in time. It does so only when it next asks, which sets the pace.
+    async fn ask_deputy(&self, deputy: &Address, deadline: Instant) -> bool {
+        let asked = self.node.host.boot_clock();
+        let call = self.node.host.call(deputy, self.plea(), DEPUTY_PATIENCE);
+        let Ok(Ok(verdict)) = timeout_at(deadline, call).await else { return false };
+        self.take(verdict, asked);
+        true
+    }
+
+    fn take(&self, Verdict { granted_after, present }: Verdict, asked: Duration) {
+        if let Some(wait) = granted_after {
+            self.node.lease.extend(asked + wait);
+        }
+        if *self.present.borrow() != present {
+            self.present.send_replace(present);
+        }
+    }
+
+    /// Answers each plea as soon as a majority agrees on it, so that none waits for a voter that is paused.
+    async fn ask_voters(self: Arc<Self>, mut waiting: Vec<Waiting>) {
+        let Node { host, sequencer, membership, .. } = &*self.node;
+        let (asked, membership) = (host.boot_clock(), membership.current.load_full());
+        let pleas = Vec::from_iter(waiting.iter().map(|(plea, ..)| *plea));
+        let voters =
+            membership.sequencer().replicas.iter().filter_map(|it| membership.address(*it));
+        let ask = |voter: &Address| match voter == host.address() {
+            // A call to this node would wait for a worker.
+            true => std::future::ready(Ok(sequencer.extend_leases(&pleas))).left_future(),
+            false => host.call(voter, Extend(pleas.clone()), CUT_OFF).right_future(),
+        };
+        let (mut calls, mut answers) = (FuturesUnordered::from_iter(voters.map(ask)), Vec::new());
+        while !waiting.is_empty()
+            && let Some(answer) = calls.next().await
+        {
+            answers.extend(answer.ok().flatten());
+            let outcome = |plea: &Plea| self.outcome(plea.node, &answers);
+            for (plea, since, caller) in waiting.extract_if(.., |it| outcome(&it.0).is_some()) {
+                let mut present = NodeSet::default();
+                answers.iter().for_each(|answer| present.merge(&answer.present));
+                let granted_after = (outcome(&plea) == Some(true)).then(|| asked - since);
+                match caller {
+                    Some(caller) => caller.reply(Verdict { granted_after, present }),
+                    None => self.take(Verdict { granted_after, present }, since),
+                }
+            }
+        }
+    }
+
+    /// Whether a majority has granted a node's plea or refused it, if either. They say whose majority.
+    fn outcome(&self, node: NodeId, answers: &[Extension]) -> Option<bool> {
+        let word = |answer: &Extension| answer.granted.contains(node);
+        let is_majority = |one: &&Extension| {
+            let alike =
+                answers.iter().filter(|it| it.voters == one.voters && word(it) == word(one));
+            2 * alike.count() > one.voters.len() || self.node.host.has_bug(Bug::LeaseFromMinority)
+        };
+        answers.iter().find(is_majority).map(word)
+    }
+}
