@@ -50,7 +50,15 @@ pub async fn take_some(load: Arc<Load>, config: Config, duration: Duration) -> V
             }
         };
         backups.extend(reply.succeeded().then_some(Backup { file, session, span }));
-        let call = Call { session, node, span, limit: None, request: Request::Backup, reply };
+        let call = Call {
+            session,
+            node,
+            span,
+            limit: None,
+            may_be_stale: false,
+            request: Request::Backup,
+            reply,
+        };
         load.recorder.record(Event::Call(call));
         pause.await;
     }
@@ -75,12 +83,14 @@ pub async fn read_back(backup: Backup, load: &Load, config: &Config) -> Result<(
     {
         let reply = Reply::Rows(connection.read_uncached(query).await?);
         let request = Request::Read { query, route: Route::Uncached };
-        let call = Call { session, node: 0, span, limit: None, request, reply };
+        let call =
+            Call { session, node: 0, span, limit: None, may_be_stale: false, request, reply };
         load.recorder.record(Event::Call(call));
     }
     if load.has_trap(Trap::Constrain) {
         for (request, reply) in probe_constraints(&connection).await? {
-            let call = Call { session, node: 0, span, limit: None, request, reply };
+            let call =
+                Call { session, node: 0, span, limit: None, may_be_stale: false, request, reply };
             load.recorder.record(Event::Call(call));
         }
     }

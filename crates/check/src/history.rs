@@ -87,6 +87,9 @@ pub struct Call {
     pub span: Span,
     /// The time that `statement_timeout` allows the call's statements, together.
     pub limit: Option<Micros>,
+    /// Its session has set `tributary.max_staleness`.
+    #[serde(default)]
+    pub may_be_stale: bool,
     pub request: Request,
     pub reply: Reply,
 }

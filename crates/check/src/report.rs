@@ -16,6 +16,7 @@ pub enum Promise {
     Forward,
     OwnWrites,
     Tokens,
+    Pools,
     Isolated,
     Unique,
     Copy,
@@ -36,7 +37,7 @@ pub enum Promise {
     Enough,
 }
 
-const PROMISES: [(Promise, &str); 26] = [
+const PROMISES: [(Promise, &str); 27] = [
     (Promise::Durable, "acknowledged writes survive"),
     (Promise::Refused, "refused writes never appear"),
     (Promise::Once, "a write applies at most once"),
@@ -45,6 +46,7 @@ const PROMISES: [(Promise, &str); 26] = [
     (Promise::Forward, "a session never goes backwards"),
     (Promise::OwnWrites, "a session sees its own writes"),
     (Promise::Tokens, "a token carries a session"),
+    (Promise::Pools, "any read shows every acknowledged write"),
     (Promise::Isolated, "transactions get the isolation they ask for"),
     (Promise::Unique, "UNIQUE holds, and a sequence never repeats"),
     (Promise::Copy, "a COPY loads what it says that it has"),

@@ -189,6 +189,7 @@ catches! {
     catches_a_mirror_that_goes_stale: "mirror-goes-stale" under "none" breaks "Prefix",
     catches_an_old_disk_that_votes: "recovery-skipped" under "old-disk-lagging" breaks "Durable",
     catches_a_forgotten_session: "session-ignored" under "none" breaks "OwnWrites",
+    catches_a_node_that_needs_no_lease: "lease-never-runs-out" under "isolate" breaks "Pools",
     catches_stale_caches: "maintenance-delayed" under "none" breaks "Fresh",
     catches_blocked_hits: "hit-waits-for-eviction" under "none" breaks "Resident",
     catches_a_minority_that_acknowledges: "minority-accepts-writes" under "isolate" breaks "Minority",

@@ -300,13 +300,9 @@ impl Node {
         let Core { relay, holders: Some(holders), .. } = core else { return };
         let arrived = self.timeline.read().arrival(holders.settle(now).next());
         let membership = self.membership.current.load();
-        for (node, has_outlasted) in holders.strike_off(&membership, arrived, now) {
+        for node in holders.strike_off(&membership, arrived, now) {
             tracing::info!(node = node.0, "ending a lease, so that writes go on without the node");
             self.struck_off.increment();
-            // Otherwise each large write would stop all others for as long, and as vainly.
-            if has_outlasted {
-                self.sequencer.take_parcel(Parcel::Slow(node), now);
-            }
         }
         relay.settle(holders.settled(), now);
         if Some(holders.news()) != news {
@@ -594,7 +590,8 @@ impl Node {
         self.act(|core, now| {
             if core.relay.lead(term, clock, everywhere, now) {
                 let (last, membership) = (core.holders.as_ref(), self.membership.current.load());
-                let holders = Holders::new((term, newest), last, &membership, now);
+                let settled = core.relay.pulse().settled;
+                let holders = Holders::new((term, newest), settled, last, &membership, now);
                 let holders = core.holders.insert(holders);
                 if self.host.has_bug(Bug::NewRootIgnoresLeases) {
                     holders.forget_all();

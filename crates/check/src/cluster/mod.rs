@@ -267,6 +267,7 @@ impl Cluster {
         }
         command.args(["--advertise", &self.config.peer(number), "--join", &peers.join(",")]);
         command.args(["--threads", "2", "--cache-memory", &self.config.cache_memory]);
+        command.args(["--max-staleness", "1h"]);
         command.args(self.accepts_loss.then_some("--accept-data-loss"));
         command.env("LD_PRELOAD", &self.shim).env("CHECK_KNOBS", &self.nodes[&number].knobs.path);
         command.stdout(log.try_clone()?).stderr(log).kill_on_drop(true);

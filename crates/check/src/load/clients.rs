@@ -201,7 +201,15 @@ pub async fn batch_teller(mut client: Client) {
             let reply = load.interpret(reply);
             stays = reply.succeeded() && client.rng.random_bool(0.97);
             let (span, limit) = (load.recorder.since(start), Some(limit));
-            load.recorder.record(Event::Call(Call { session, node, span, limit, request, reply }));
+            load.recorder.record(Event::Call(Call {
+                session,
+                node,
+                span,
+                limit,
+                may_be_stale: false,
+                request,
+                reply,
+            }));
             client.rest(40).await;
         }
     }

@@ -114,12 +114,18 @@ pub struct Session {
     /// How long the call under way has spent on preparing statements with success.
     preparing: Micros,
     broken: bool,
+    may_be_stale: bool,
 }
 
 impl Session {
     pub async fn open(load: &Arc<Load>, target: &Target, settings: Settings) -> Option<Self> {
         let connection = Connection::open(target).await.ok()?;
-        let mut set = String::new();
+        let (id, mut set) = (load.unique() as u64, String::new());
+        // These go on reading where a node is cut off, and all other promises must hold there.
+        let may_be_stale = load.upstream.is_none() && id.is_multiple_of(3);
+        if may_be_stale {
+            set += "SET tributary.max_staleness = '1h';";
+        }
         if let Some(limit) = settings.timeout {
             set += &format!("SET statement_timeout = {};", limit / 1000);
         }
@@ -129,7 +135,8 @@ impl Session {
         timeout(CONNECT_TIMEOUT, connection.client.batch_execute(&set)).await.ok()?.ok()?;
         Some(Self {
             load: load.clone(),
-            id: load.unique() as u64,
+            id,
+            may_be_stale,
             node: target.node,
             settings,
             connection,
@@ -401,8 +408,8 @@ impl Session {
         let apart = each + preparing.min(running).min(each);
         let limit = if statements == Some(1) { Some(apart) } else { limit };
         self.broken |= matches!(reply, Reply::Lost | Reply::Hung);
-        let (session, node) = (self.id, self.node);
-        let call = Call { session, node, span, limit, request, reply: reply.clone() };
+        let (session, node, may_be_stale) = (self.id, self.node, self.may_be_stale);
+        let call = Call { session, node, span, limit, may_be_stale, request, reply: reply.clone() };
         self.load.recorder.record(Event::Call(call));
         reply
     }

@@ -66,6 +66,7 @@ async fn attempt(
         node,
         span: load.recorder.since(start),
         limit: None,
+        may_be_stale: false,
         request: Request::Trespass { what: what.into(), revoked: revoked.is_some() },
         reply: if got_in { Reply::Done } else { Reply::Refused },
     }));

@@ -103,6 +103,10 @@ pub fn check(history: &History, writes: &Writes, report: &mut Report) -> Misses 
                     Ok(sightings) => {
                         // A snapshot need only be fresh as of its start.
                         let asked = session.snapshot_began.unwrap_or(call.span.start);
+                        // A write that goes straight to a PostgreSQL waits for no cache.
+                        if !call.may_be_stale && history.bulk_rows.is_none() {
+                            check_pool(call, asked, &sightings, writes, report);
+                        }
                         let asked = Span { start: asked, end: asked };
                         for seen in sightings.iter().filter(|_| route != Route::Uncached) {
                             misses.entry(seen.line).or_default().push((asked, seen.newest));
@@ -117,6 +121,16 @@ pub fn check(history: &History, writes: &Writes, report: &mut Report) -> Misses 
     check_forks(&wide, writes, report);
     report.measure(Promise::Forward, format!("{} sessions", sessions.len()));
     misses
+}
+
+/// Whoever wrote it, on whichever node, and with no token.
+fn check_pool(call: &Call, asked: Micros, seen: &[Sighting], writes: &Writes, report: &mut Report) {
+    let least = |line| writes.line(line).settled_before(asked);
+    if let Some(&Sighting { line, newest, .. }) = seen.iter().find(|it| it.newest < least(it.line))
+    {
+        let why = format!("it shows {line:?} at {newest}, and {} was acknowledged", least(line));
+        report.blame(Promise::Pools, call, why);
+    }
 }
 
 fn watched_counter(call: &Call) -> Option<Line> {

@@ -28,7 +28,8 @@ impl Story {
     fn call(&mut self, session: u64, request: Request, reply: Reply) -> &mut Call {
         let span = Span { start: self.now + 1, end: self.now + TICK };
         self.now = span.end;
-        let call = Call { session, node: 1, span, limit: Some(TIMEOUT), request, reply };
+        let limit = Some(TIMEOUT);
+        let call = Call { session, node: 1, span, limit, may_be_stale: true, request, reply };
         self.events.push(Event::Call(call));
         let Some(Event::Call(call)) = self.events.last_mut() else { unreachable!() };
         call
@@ -538,6 +539,19 @@ fn a_migration_that_loses_a_row_or_a_constraint() {
                 Query { shape: Shape::Roll, key: None },
                 ids.map(|id| vec![id]).collect(),
             );
+        });
+    }
+}
+
+#[test]
+fn a_read_must_show_what_another_session_was_told_unless_it_may_be_stale() {
+    for (may_be_stale, shown, broken) in
+        [(false, 0, &[Promise::Pools][..]), (false, 1, &[]), (true, 0, &[])]
+    {
+        breaks(broken, |story| {
+            story.increment(value(1));
+            let counter = Query { shape: Shape::Counter, key: Some(0) };
+            story.read(1, counter, vec![vec![shown]]).may_be_stale = may_be_stale;
         });
     }
 }

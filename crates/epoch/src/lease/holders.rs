@@ -15,15 +15,19 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 use tributary_host::Address;
 
+use super::LEASE;
 use super::register::{Note, Roll};
 use crate::node::Node;
 use crate::relay::messages::{Account, NodeSet};
 use crate::relay::{CUT_OFF, HEARTBEAT, LONGEST_RESPITE};
 use crate::{Epoch, Membership, NodeId};
 
-/// Enough for a node to say that its views have had their respite. The writes that waited are still answered
-/// within a statement's default timeout.
-const LONGEST_WAIT: Duration = LONGEST_RESPITE.saturating_add(Duration::from_millis(500));
+/// The writes that waited are still answered within a statement's default timeout.
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
+const _: () = assert!(LONGEST_RESPITE.as_millis() < LONGEST_WAIT.as_millis());
+/// A node that has outlasted a wait is for this long given only the length of a lease. Otherwise each large write
+/// would stop all others for as long, and as vainly.
+const PROBATION: Duration = Duration::from_secs(30);
 /// While an epoch is held up, the voters are asked this often for news of those it waits for.
 const INQUIRY: Duration = Duration::from_millis(20);
 /// Stands for whoever was on an earlier root's roll and is not on this one's. No node has this id.
@@ -66,6 +70,8 @@ pub(crate) struct Holders {
     settled: Epoch,
     by_id: BTreeMap<NodeId, Holder>,
     notes: BTreeMap<Address, Noted>,
+    /// When each node last outlasted a wait.
+    outlasted: BTreeMap<NodeId, Instant>,
 }
 
 impl Holders {
@@ -73,6 +79,7 @@ impl Holders {
     /// lease by the election. This node's `last` term may have been the same one.
     pub fn new(
         (term, inherited): (u64, Epoch),
+        settled: Epoch,
         last: Option<&Holders>,
         membership: &Membership,
         now: Instant,
@@ -86,10 +93,11 @@ impl Holders {
             voters: Vec::new(),
             elected: now,
             inherited,
-            reached: Epoch(0),
-            settled: Epoch(0),
+            reached: settled,
+            settled,
             by_id: live.chain([(STRANGERS, holder(Standing::StruckOff(number)))]).collect(),
             notes: BTreeMap::new(),
+            outlasted: BTreeMap::new(),
         }
     }
 
@@ -169,31 +177,42 @@ impl Holders {
         self.notes.insert(voter, Noted { number, until: now + note.left, lapsed });
     }
 
-    /// Strikes off those that are not worth a wait. The first epoch that has not settled `arrived` then.
-    /// Returns them, each with whether it has had the longest.
+    /// Strikes off and returns those that are not worth a wait. The first epoch that has not settled `arrived` then.
     pub fn strike_off(
         &mut self,
         membership: &Membership,
         arrived: Option<Instant>,
         now: Instant,
-    ) -> Vec<(NodeId, bool)> {
-        let is_overdue = arrived.is_some_and(|at| now >= at.max(self.elected) + LONGEST_WAIT);
-        let has_lapsed = |node| {
-            2 * self.notes.values().filter(|it| it.lapsed.contains(node)).count()
-                > self.voters.len()
-        };
-        let struck = Vec::from_iter(self.on_roll().filter_map(|(node, holder)| {
+    ) -> Vec<NodeId> {
+        self.outlasted.retain(|_, when| now < *when + PROBATION);
+        let mut struck = Vec::new();
+        for (node, holder) in self.by_id.iter().filter(|(_, it)| it.standing == Standing::OnRoll) {
             let is_late = holder.shown < self.reached;
-            let has_outlasted = is_late && is_overdue && holder.shown <= self.settled;
-            let has_failed = is_late && (!membership.is_live(node) || has_lapsed(node));
-            (has_outlasted || has_failed || membership.is_slow(node))
-                .then_some((node, has_outlasted))
-        }));
+            let is_last = is_late && holder.shown <= self.settled;
+            if is_last && arrived.is_some_and(|at| now >= self.deadline(*node, at)) {
+                self.outlasted.insert(*node, now);
+                struck.push(*node);
+            } else if membership.is_slow(*node)
+                || is_late && (!membership.is_live(*node) || self.has_lapsed(*node))
+            {
+                struck.push(*node);
+            }
+        }
         self.number += u64::from(!struck.is_empty());
-        for (node, _) in &struck {
+        for node in &struck {
             self.by_id.entry(*node).and_modify(|it| it.standing = Standing::StruckOff(self.number));
         }
         struck
+    }
+
+    /// By when a node must show an epoch that `arrived` then. After an election it first has to find the root.
+    fn deadline(&self, node: NodeId, arrived: Instant) -> Instant {
+        let wait = if self.outlasted.contains_key(&node) { LEASE } else { LONGEST_WAIT };
+        (arrived + wait).max(self.elected + CUT_OFF / 2)
+    }
+
+    fn has_lapsed(&self, node: NodeId) -> bool {
+        2 * self.notes.values().filter(|it| it.lapsed.contains(node)).count() > self.voters.len()
     }
 
     /// Returns the newest epoch that has settled.

@@ -12,11 +12,11 @@ use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep};
 use tributary_host::{Address, Bug, Responder, requests, watch};
 
-use super::RENEWAL;
 use super::register::{Extend, Extension, Plea};
+use super::{LEASE, RENEWAL};
 use crate::node::Node;
 use crate::relay::CUT_OFF;
 use crate::relay::messages::NodeSet;
@@ -81,19 +81,19 @@ fn deputy(me: NodeId, membership: &Membership) -> Option<Address> {
 
 impl Renewer {
     async fn run(self: Arc<Self>, mut pleas: mpsc::Receiver<Waiting>) {
-        let host = &self.node.host;
+        let (host, mut shunned_until) = (&self.node.host, Instant::now());
         loop {
             let began = Instant::now();
             let deputy = deputy(self.node.id, &self.node.membership.current.load());
-            let is_answered = match deputy.filter(|_| pleas.is_empty()) {
-                Some(deputy) => self.ask_deputy(&deputy, began + DEPUTY_PATIENCE).await,
-                None => false,
-            };
-            if !is_answered {
+            if let Some(deputy) = deputy.filter(|_| pleas.is_empty() && began >= shunned_until) {
+                if !self.ask_deputy(&deputy).await {
+                    shunned_until = Instant::now() + LEASE;
+                }
+            } else {
                 let mut waiting = vec![(self.plea(), host.boot_clock(), None)];
                 waiting.extend(std::iter::from_fn(|| pleas.try_recv().ok()));
                 host.spawn_punctual(self.clone().ask_voters(waiting));
-                sleep_until(began + RENEWAL).await;
+                sleep(RENEWAL).await;
             }
             self.node.lease.note_running(began.elapsed().min(DEPUTY_PATIENCE));
         }
@@ -104,10 +104,10 @@ impl Renewer {
     }
 
     /// Returns whether it answered in time. It does so only when it next asks, which sets the pace.
-    async fn ask_deputy(&self, deputy: &Address, deadline: Instant) -> bool {
+    async fn ask_deputy(&self, deputy: &Address) -> bool {
         let asked = self.node.host.boot_clock();
         let call = self.node.host.call(deputy, self.plea(), DEPUTY_PATIENCE);
-        let Ok(Ok(verdict)) = timeout_at(deadline, call).await else { return false };
+        let Ok(verdict) = call.await else { return false };
         self.take(verdict, asked);
         true
     }

@@ -45,8 +45,8 @@ const STRIKES_BETWEEN_COMPLAINTS: u8 = 10;
 /// Bounds the epochs that are being timed while the views are stuck. It is seconds of them.
 const MOST_UNDONE: usize = 1024;
 
-/// The writes that wait must still be answered within a statement's default timeout.
-pub(crate) const LONGEST_RESPITE: Duration = Duration::from_secs(3);
+/// It leaves the node time to say so, before the root gives up on it.
+pub(crate) const LONGEST_RESPITE: Duration = Duration::from_millis(2900);
 
 /// Whether a frame lists very many keys, or has too many to list, which each node then has to ask a shard for.
 /// No result reads a source that is not published, so nobody asks about its backfill.

@@ -177,6 +177,7 @@ impl Caller {
 
     fn rise_to(&mut self, confirmed: Result<Epoch, Unreachable>) -> SqlResult<Epoch> {
         let refused = |_| SqlError::refused("this node cannot reach the sequencer");
+        self.is_assured |= confirmed.is_ok();
         confirmed.map_err(refused).inspect(|epoch| self.progress.raise(*epoch))
     }
 

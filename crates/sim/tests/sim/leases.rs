@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
+use tributary_epoch::NodeId;
 use tributary_host::memory::Conditions;
 use tributary_host::{Bug, Lane};
 use tributary_sim::{Connection, Fleet, Layout};
@@ -38,6 +39,13 @@ fn bystanders(fleet: &Fleet) -> Vec<usize> {
     let membership = fleet.membership().unwrap();
     let leaders = Vec::from_iter(membership.groups().map(|(_, it)| fleet.machine_of(it.leader?)));
     fleet.members().into_iter().filter(|node| !leaders.contains(&Some(*node))).collect()
+}
+
+/// A node with no replica, whose loss costs no group anything.
+fn outsider(fleet: &Fleet) -> usize {
+    let membership = fleet.membership().unwrap();
+    let is_outside = |id: &NodeId| membership.groups().all(|(_, group)| !group.involves(*id));
+    fleet.machine_of(membership.nodes().map(|it| it.id).find(is_outside).unwrap()).unwrap()
 }
 
 /// Writes on one node for three seconds while `fault` happens, and reads on another all the while. Returns how
@@ -140,16 +148,17 @@ async fn an_extension_that_was_long_on_its_way_is_worth_nothing() {
 
 /// A node is cut off, and the root hands over `after` so long. From then on the node's leases get through.
 async fn change_of_root(bug: Option<Bug>, after: Duration) -> usize {
-    let stage = stage(5, bug).await;
+    let stage = stage(9, bug).await;
     let (fleet, old, others) = (&stage.fleet, root(&stage.fleet), bystanders(&stage.fleet));
-    let node = *others.last().unwrap();
+    let node = outsider(fleet);
+    let writer = others.into_iter().find(|it| *it != node).unwrap();
     let fault = async {
         fleet.network.isolate(&fleet.address(node));
         sleep(after).await;
         fleet.network.spare(Some(Lane::Lease).filter(|_| !after.is_zero()));
         fleet.stop(old).await;
     };
-    misses(fleet, (others[0], node), fault).await
+    misses(fleet, (writer, node), fault).await
 }
 
 #[tokio::test(start_paused = true)]
@@ -163,19 +172,19 @@ async fn a_node_gets_no_lease_before_it_has_what_settled_without_it() {
     assert_needs(Bug::LeaseBeforeItsEpoch, async |bug| change_of_root(bug, 400 * MS).await).await;
 }
 
-/// The node's lease is from the two voters that do not lead. One of them restarts, and makes a majority with the root.
+/// The node's lease is from three of the five voters. One of those restarts, and makes a majority with the other two.
 #[tokio::test(start_paused = true)]
 async fn a_voter_that_restarts_allows_for_the_leases_that_it_has_forgotten() {
     let story = async |bug| {
         let mut missed = 0;
-        for (turn, offset) in [0, 1].into_iter().flat_map(|it| [0, 30, 60].map(|ms| (it, ms))) {
-            let stage = stage(4, bug).await;
-            let (fleet, root) = (&stage.fleet, root(&stage.fleet));
+        for offset in [0, 30, 60] {
+            let stage = stage(9, bug).await;
+            let (fleet, root, node) = (&stage.fleet, root(&stage.fleet), outsider(&stage.fleet));
             let voters = fleet.membership().unwrap().sequencer().replicas.clone();
-            let voters = Vec::from_iter(voters.iter().filter_map(|it| fleet.machine_of(*it)));
-            let node = (0..4).find(|node| !voters.contains(node)).unwrap();
-            let voter = voters.into_iter().filter(|it| *it != root).nth(turn).unwrap();
-            fleet.network.partition(&[fleet.address(node)], &[fleet.address(root)]);
+            let votes = |it: &usize| voters.iter().any(|id| fleet.machine_of(*id) == Some(*it));
+            let voters = Vec::from_iter(bystanders(fleet).into_iter().filter(votes));
+            let (voter, unreached) = (voters[0], [root, voters[1]].map(|it| fleet.address(it)));
+            fleet.network.partition(&[fleet.address(node)], &unreached);
             sleep((2000 + offset) * MS).await;
             let fault = async {
                 fleet.network.isolate(&fleet.address(node));

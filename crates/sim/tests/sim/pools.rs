@@ -280,6 +280,7 @@ async fn a_node_that_is_made_root_while_it_trails_hides_nothing() {
     for answer in tokio::join!(biased; read, fleet.stop(old)).0 {
         assert_eq!(answer.unwrap().rows, [[Value::Int(1)]]);
     }
+    sleep(1000 * MS).await;
     assert!(orphans.contains(&root(fleet)));
 }
 

@@ -126,7 +126,7 @@ async fn a_relay_behind_a_slow_link() {
     assert_slows_only_itself(&stage, RELAY, delay_its_links(&stage.fleet, RELAY)).await;
 }
 
-/// Each is still for only 0.3% of the time, but a write that waited for all would often meet one.
+/// Each keeps its lease meanwhile, so a write waits out the stall, and nothing more.
 #[tokio::test(start_paused = true)]
 async fn machines_that_each_stall_now_and_then() {
     let fleet = &stage().await.fleet;
@@ -138,13 +138,13 @@ async fn machines_that_each_stall_now_and_then() {
             fleet.resume(node);
         }
     };
-    let writes = tokio::select! {
+    let (writes, stale) = tokio::select! {
         biased;
-        record = work(fleet, 0, 15) => p99(&record.writes),
+        record = work(fleet, 10, 15) => (p99(&record.writes), record.stale),
         () = stall => unreachable!("it never ends"),
     };
     println!("writes: {writes:?}");
-    assert!(writes < 100 * MS);
+    assert!(writes < 170 * MS && stale == 0);
 }
 
 /// It runs for a seventh of the time, and is never silent for long enough to be deposed.

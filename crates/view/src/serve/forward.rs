@@ -111,7 +111,8 @@ impl Forwarder {
         reads: u8,
         out: &mut BytesMut,
     ) -> Result<Option<SqlResult<Answer>>, Unheard> {
-        if request.cache.fill_cost.is_below_a_hop() || request.formats.has_ranks {
+        let is_adrift = self.keeping.cluster.is_adrift();
+        if request.cache.fill_cost.is_below_a_hop() || request.formats.has_ranks || is_adrift {
             return Ok(None);
         }
         let response = self.share_call(request, key, epoch, reads).await?;

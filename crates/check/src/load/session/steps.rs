@@ -107,7 +107,15 @@ impl Session {
             };
             let request = Request::Read { query: shape.of(*key), route: Route::Cached };
             let (session, node, span) = (self.id, self.node, recorder.since(start));
-            Call { session, node, span, limit: Some(limit), request, reply }
+            Call {
+                session,
+                node,
+                span,
+                limit: Some(limit),
+                may_be_stale: self.may_be_stale,
+                request,
+                reply,
+            }
         };
         // Up to 30 are first polled in order, so they are sent in the order that they are recorded.
         assert!(keys.len() <= 30);
