@@ -46,6 +46,7 @@ pub fn begin(catalog: &Catalog, server: Server) -> Catalog {
         term: 0,
         lineage: String::new(),
         fingerprint: String::new(),
+        release: None,
         collation: Default::default(),
         overloaded: BTreeSet::new(),
         tables: BTreeMap::new(),
@@ -130,6 +131,7 @@ fn record(
     obstacles: BTreeMap<String, String>,
 ) {
     (upstream.tables, upstream.obstacles) = (tables, obstacles);
+    upstream.release = Some(survey.release);
     (upstream.collation, upstream.overloaded) = (survey.collation, survey.overloaded.clone());
 }
 
@@ -211,14 +213,13 @@ fn carry_on(
     relation: &Relation,
     copied: Option<u32>,
 ) -> Option<(Followed, Table)> {
-    if !before.is_copied {
-        let is_same = before.relation == Relation { membership: None, ..relation.clone() };
-        let mut followed = Followed { is_copied: copied.is_some(), ..before.clone() };
-        followed.relation.membership = copied;
-        let is_sound = is_same && copied.is_none_or(|copied| relation.membership == Some(copied));
-        return is_sound.then(|| (followed, table.clone()));
+    // Until it is copied, only the copy knows which membership it began under.
+    let is_copied = before.is_copied || copied.is_some();
+    let membership = copied.or(before.relation.membership);
+    if is_copied && relation.membership != membership {
+        return None;
     }
-    let identity = |it: &Relation| (it.oid, it.storage, it.membership, it.key.clone());
+    let identity = |it: &Relation| (it.oid, it.storage, it.key.clone());
     let added: Vec<_> =
         relation.attributes.iter().filter(|it| it.number > before.relation.last_number).collect();
     // A column that came and went unseen, or a name that has moved, makes rows in the stream ambiguous.
@@ -228,7 +229,11 @@ fn carry_on(
     if !is_traceable {
         return None;
     }
-    let mut followed = Followed { relation: relation.clone(), ..before.clone() };
+    let mut followed = Followed {
+        relation: Relation { membership, ..relation.clone() },
+        is_copied,
+        ..before.clone()
+    };
     followed.numbers.extend(added.iter().map(|attribute| attribute.number));
     let columns = (0..followed.numbers.len()).map(|at| match followed.attribute(at) {
         Some(attribute) => column(attribute, relation),
@@ -296,7 +301,7 @@ fn query_for(wanted: &Wanted, catalog: &Catalog) -> Result<Option<Query>, String
     let upstream = upstream_of(catalog).map_err(|error| error.message)?;
     exact::check_names(&wanted.sql, &wanted.tables, upstream)?;
     let query = bind_cache(&wanted.sql, catalog).map_err(|error| error.message)?;
-    exact::admit(&query, catalog)?;
+    exact::admit(&wanted.sql, &[], None, catalog)?;
     let is_copied = |name| upstream.tables.get(name).is_some_and(|table| table.is_copied);
     Ok(wanted.tables.iter().all(is_copied).then_some(query))
 }

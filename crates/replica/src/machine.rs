@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tributary_host::Address;
 use tributary_store::{Batch, KeyRange, Result};
 
-use crate::{GroupId, Status};
+use crate::{GroupId, Scribe, Status};
 
 /// A place in a group's log. The default is before the first entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,7 +31,7 @@ pub enum Haste {
 /// Any error is taken for a failed disk, and stops the node. A command that every replica would
 /// reject is a [`Machine::Reply`].
 pub trait Machine: Send + 'static {
-    /// Stored in the log with `postcard`, so add variants only at the end.
+    /// Stored in the log with `postcard`, so a change needs a new format of data directories.
     type Command: Serialize + DeserializeOwned + Send + 'static;
     /// What applying a command gives its proposer.
     type Reply: Send + 'static;
@@ -56,7 +56,8 @@ pub trait Machine: Send + 'static {
     }
 
     /// Applies one entry, deterministically, and returns one reply for each command. It sees every
-    /// index in turn; those of elections and membership have no commands.
+    /// index in turn; those of elections and membership have no commands. The entry's
+    /// [rules](tributary_value::Rules) are in force meanwhile.
     ///
     /// `batch` holds this group's earlier writes of the turn, which the store does not have yet:
     /// read through [`Batch::over`].
@@ -70,6 +71,12 @@ pub trait Machine: Send + 'static {
     /// Has the disk start on what these commands will read, without waiting for it. Only speed
     /// depends on this. Entries before them may have yet to be applied.
     fn read_ahead(&self, _commands: &[Self::Command]) {}
+
+    /// What says in words what its commands would have done, so that they can be set aside when the
+    /// end of its log is cut. `None` if whatever it loses is made up for.
+    fn scribe(&self) -> Option<Scribe<Vec<Self::Command>>> {
+        None
+    }
 
     /// The voters as of the entries applied so far, or none until the log has named them. In order
     /// with `apply`, so every replica has the same ones at the same entry.

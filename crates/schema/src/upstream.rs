@@ -26,6 +26,8 @@ pub struct Upstream {
     /// Changes with any definition or privilege that matters to a cache. It begins with the
     /// [incarnation](Upstream::incarnation).
     pub fingerprint: String,
+    /// The server's major release, such as 17, as of that fingerprint.
+    pub release: Option<u32>,
     /// The database's own.
     pub collation: Collation,
     /// Built-in functions of which the database has versions of its own, for types that we hold.
@@ -73,6 +75,9 @@ pub struct Server {
     pub user: String,
     pub password: Option<Secret>,
     pub tls: Tls,
+    /// As libpq's `channel_binding=require`: a login shows that nobody is in between.
+    #[serde(default)]
+    pub is_bound: bool,
 }
 
 impl Server {
@@ -92,19 +97,6 @@ pub enum Tls {
     Verify(String),
     /// The same, whatever host the certificate names.
     VerifyCa(String),
-    /// Any of the above, with libpq's `channel_binding=require`: a login shows that nobody is in between.
-    Bound(Box<Tls>),
-}
-
-impl Tls {
-    /// Whether or not it is bound.
-    pub fn mode(&self) -> &Tls {
-        if let Tls::Bound(mode) = self { mode.mode() } else { self }
-    }
-
-    pub fn is_bound(&self) -> bool {
-        matches!(self, Tls::Bound(_))
-    }
 }
 
 /// What `CREATE CACHE` asked for.

@@ -143,8 +143,13 @@ async fn overview(State(process): State<Arc<Process>>) -> Result<impl IntoRespon
 async fn ready(State(process): State<Arc<Process>>) -> impl IntoResponse {
     match process.node.get() {
         _ if process.stopping.get().is_some() => (StatusCode::SERVICE_UNAVAILABLE, "stopping\n"),
-        Some(node) if node.gateway.may_answer() => (StatusCode::OK, "ready\n"),
-        Some(_) => (StatusCode::SERVICE_UNAVAILABLE, "cut off from the sequencer\n"),
+        Some(node) if !node.gateway.may_answer() => {
+            (StatusCode::SERVICE_UNAVAILABLE, "cut off from the sequencer\n")
+        }
+        Some(node) if !node.gateway.follow().freshness().can_serve().await => {
+            (StatusCode::SERVICE_UNAVAILABLE, "cannot reach PostgreSQL\n")
+        }
+        Some(_) => (StatusCode::OK, "ready\n"),
         None => (StatusCode::SERVICE_UNAVAILABLE, "waiting to join a cluster\n"),
     }
 }

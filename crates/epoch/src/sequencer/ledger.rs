@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tributary_host::Address;
 use tributary_schema::{Delta, SequenceId, SourceId};
 use tributary_store::{Batch, Reader, Result};
+use tributary_value::Rules;
 
 use super::command::{Answer, Applied, Census, Command, Orders, Request, ShardReport};
 use super::doubt::Doubt;
@@ -38,25 +39,26 @@ const CHECKPOINT_INTERVAL: u64 = 1 << 14;
 const REMEMBERED_SWAPS: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Counters {
+pub struct Counters {
     clock: ClusterTime,
-    /// The size of all frames ever made.
+    /// The size of the frames since the last mark. Unlike a running total, it forgets how older ones were encoded.
     bytes: u64,
     checkpoint: Epoch,
 }
 
 /// An epoch at which the horizon may stop.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Mark {
+pub struct Mark {
     epoch: Epoch,
     time: ClusterTime,
+    /// The size of the frames since the mark before.
     bytes: u64,
     /// What the shards' horizons would be, where that differs from the mark before.
     floors: Vec<(ShardId, Position)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct Ledger {
+pub struct Ledger {
     state: State,
     counters: Counters,
     transactions: Transactions,
@@ -107,7 +109,7 @@ impl Draft<'_> {
 
 impl Ledger {
     pub fn load(store: &dyn Reader) -> Result<Ledger> {
-        let mut state: State = Kind::Checkpoint.grown(store)?;
+        let mut state: State = Kind::Checkpoint.single(store)?;
         while let Some(frames) = stored_frames(store, state.epoch, 1 << 20)? {
             frames.iter().for_each(|frame| state.apply(frame));
         }
@@ -162,10 +164,12 @@ impl Ledger {
     /// How far the horizon may move: past what is older than `retention` and not `needed` by an
     /// index, and past whatever exceeds `limit` bytes and is not still in use.
     pub fn next_horizon(&self, needed: Epoch, retention: Duration, limit: u64) -> Epoch {
+        let mut later = self.counters.bytes + self.marks.iter().map(|it| it.bytes).sum::<u64>();
         let expendable = |mark: &&Mark| {
+            later -= mark.bytes;
             let unwanted = mark.time + retention <= self.counters.clock && mark.epoch <= needed;
             let is_recent = mark.time + LEAST_RETENTION > self.counters.clock;
-            unwanted || !is_recent && self.counters.bytes - mark.bytes > limit
+            unwanted || !is_recent && later > limit
         };
         let passed = self.marks.iter().take(MARKS_PER_STEP).take_while(expendable);
         passed.last().map_or(self.state.horizon, |mark| mark.epoch)
@@ -351,10 +355,10 @@ impl Ledger {
                 let next = self.sequences.entry(sequence).or_default();
                 let first = std::mem::replace(next, next.saturating_add(count));
                 Kind::Sequence.put(draft.batch, sequence.0, &(sequence, *next));
-                // Before any mark this made no epoch, and such a log must replay as it first ran.
-                let is_marked = self.state.lineage.mark_at(self.state.epoch).is_some()
-                    || draft.frame.events.iter().any(|it| matches!(it, Event::Mark(_)));
-                draft.frame.events.extend(is_marked.then_some(Event::Drawn(sequence, *next)));
+                draft
+                    .frame
+                    .events
+                    .extend(Rules::V7.hold().then_some(Event::Drawn(sequence, *next)));
                 return Answer::Allocated(first);
             }
             Request::Newest | Request::Heard(_) => true,
@@ -443,7 +447,7 @@ impl Ledger {
         }
         floors.retain(|shard, floor| *floor > self.floors.get(shard).copied().unwrap_or_default());
         self.floors.extend(&floors);
-        let Counters { clock: time, bytes, .. } = self.counters;
+        let (time, bytes) = (self.counters.clock, std::mem::take(&mut self.counters.bytes));
         let mark =
             Mark { epoch: self.state.epoch, time, bytes, floors: floors.into_iter().collect() };
         Kind::Mark.put(batch, mark.epoch.0, &mark);

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytes::BytesMut;
-use tributary_follow::{Candidate, Follow, Standing};
+use tributary_follow::{Candidate, Follow};
 use tributary_schema::{Catalog, Field, Upstream};
 use tributary_sql::Statement;
 use tributary_upstream::Rows;
@@ -42,7 +42,7 @@ enum Command {
     ShowUncached,
     ShowTables,
     ShowToken,
-    SetToken(Option<String>),
+    SetToken(Option<String>, &'static str),
     Explain {
         has_params: bool,
     },
@@ -116,8 +116,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 return Ok(own(Command::ShowTables, texts(&["name", "state", "detail"])));
             }
             Statement::Show { name } if name == "tributary.token" => Command::ShowToken,
-            Statement::Set { name, value, .. } if name == "tributary.token" => {
-                Command::SetToken(value)
+            Statement::Set { name, value, tag, .. } if name == "tributary.token" => {
+                Command::SetToken(value, tag)
             }
             Statement::Select { query, locks: false, .. } if !reads_tables(&query.rel) => {
                 Command::Select
@@ -155,9 +155,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 )
             }
             Command::ShowToken => (vec![vec![Value::text(self.token().await)]], "SHOW"),
-            Command::SetToken(token) => (
+            Command::SetToken(token, tag) => (
                 token.as_deref().map_or(Ok(()), |token| self.merge_token(token)).map(nothing)?,
-                "SET",
+                *tag,
             ),
             Command::Explain { has_params } => {
                 let lines = self.explain(&own.text, *has_params).await?;
@@ -300,7 +300,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             }
         } else if self.freshness().may_hide_commits() {
             self.seen = self.freshness().now();
-            self.freshness().await_everywhere(self.server).await.map_err(|_| Stop::Ended)?;
+            self.freshness().await_everywhere().await;
         }
         Ok(())
     }
@@ -320,7 +320,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         let Some((matched, _)) = cached.prepared.cache(&shared.views) else {
             return Ok(Err("its cache is being built".into()));
         };
-        if self.freshness().standing() == Standing::Late {
+        if !self.is_fresh_enough() {
             return Ok(Err(format!("the caches are {:.1?} behind", self.freshness().lag())));
         }
         let shards = shared.cluster.membership().shards().len();

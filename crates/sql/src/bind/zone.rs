@@ -75,6 +75,7 @@ impl Binder<'_> {
         coercion: Coercion,
     ) -> SqlResult<Expr> {
         use Type::{Date, Time, Timestamp, Timestamptz, Unknown};
+        self.note(|notes| notes.cast(&input, from, to));
         let cast = |input, from| resolve::cast(input, from, to, modifier, coercion);
         let crosses = is_instant(from) != is_instant(to)
             && input != Expr::NULL
@@ -142,8 +143,7 @@ impl Binder<'_> {
     /// Shards evaluate a `CHECK` in UTC, whoever writes.
     fn check_checks(&mut self, table: &Table) -> SqlResult<()> {
         for check in &table.checks {
-            let Some(sql) = self.catalog.texts.constraints.get(&(table.id, check.name.clone()))
-            else {
+            let Some(sql) = self.catalog.texts.checks.get(&(table.id, check.name.clone())) else {
                 continue;
             };
             let mut binder = Binder::new(self.catalog);

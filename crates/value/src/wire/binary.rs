@@ -11,6 +11,7 @@ use crate::{Interval, Numeric, SqlError, SqlResult, SqlState, Type, Value, datet
 
 const JSONB_VERSION: u8 = 1;
 const NUMERIC_NEGATIVE: u16 = 0x4000;
+const NUMERIC_MOST_SCALE: u16 = 0x3fff;
 const NUMERIC_SPECIAL: u16 = 0xc000;
 
 /// Null writes nothing.
@@ -121,13 +122,13 @@ pub fn read(bytes: &[u8], ty: Type) -> SqlResult<Value> {
         },
         Type::Interval => {
             let mut bytes = &exact::<16>(bytes, ty)?[..];
-            Value::Interval(Interval {
+            Value::Interval(crate::accidents::check_finite(Interval {
                 micros: bytes.get_i64(),
                 days: bytes.get_i32(),
                 months: bytes.get_i32(),
-            })
+            })?)
         }
-        Type::Char if bytes == [0] => "".into(),
+        Type::Char if exact(bytes, ty)? == [0] => "".into(),
         Type::Jsonb => super::parse(
             super::utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(|| malformed(ty))?)?,
             ty,
@@ -147,6 +148,7 @@ fn read_numeric(mut bytes: &[u8]) -> SqlResult<Numeric> {
     let (count, weight, sign, scale) =
         (bytes.get_u16(), bytes.get_i16(), bytes.get_u16(), bytes.get_u16());
     let sign = match sign {
+        _ if scale > NUMERIC_MOST_SCALE => return Err(malformed(Type::Numeric)),
         0 => "",
         NUMERIC_NEGATIVE => "-",
         NUMERIC_SPECIAL.. => return "NaN".parse(),
@@ -166,7 +168,10 @@ fn read_numeric(mut bytes: &[u8]) -> SqlResult<Numeric> {
 /// Its elements must be of type `ty`, and are read as `read_as`.
 pub fn read_array(mut bytes: &[u8], ty: Type, read_as: Type) -> SqlResult<Value> {
     let word = |bytes: &mut &[u8]| bytes.try_get_i32().map_err(|_| malformed(ty));
-    let (dimensions, _has_nulls, oid) = (word(&mut bytes)?, word(&mut bytes)?, word(&mut bytes)?);
+    let (dimensions, has_nulls, oid) = (word(&mut bytes)?, word(&mut bytes)?, word(&mut bytes)?);
+    if !matches!(has_nulls, 0 | 1) {
+        return Err(malformed(ty));
+    }
     if oid as u32 != ty.oid() {
         let message = format!(
             "binary data has array element type {oid} instead of expected {} ({ty})",
@@ -179,7 +184,7 @@ pub fn read_array(mut bytes: &[u8], ty: Type, read_as: Type) -> SqlResult<Value>
         1 => (word(&mut bytes)?, word(&mut bytes)?),
         _ => return Err(super::nested_array()),
     };
-    if count > 0 && lower_bound != 1 {
+    if count < 0 || count > 0 && lower_bound != 1 {
         return Err(super::array_bounds());
     }
     let array = Value::try_array((0..count).map(|_| match word(&mut bytes)? {

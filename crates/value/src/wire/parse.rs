@@ -4,7 +4,7 @@ use std::num::IntErrorKind;
 
 use crate::datetime::text as datetime;
 use crate::inet::Inet;
-use crate::{SqlError, SqlResult, SqlState, Type, Value, cast, earlier, json, meter};
+use crate::{Rules, SqlError, SqlResult, SqlState, Type, Value, accidents, cast, json, meter};
 
 const NAME_BYTES: usize = 63;
 
@@ -24,7 +24,11 @@ pub fn parse(text: &str, ty: Type) -> SqlResult<Value> {
         Type::Bool => boolean(text).ok_or_else(invalid)?.into(),
         Type::Float4 | Type::Float8 => Value::float(float(text, ty)?),
         Type::Numeric => Value::Numeric(meter::spend(0).and_then(|()| text.parse())?),
-        Type::Bytea => Value::Bytes(bytea(text)?.into()),
+        Type::Bytea => {
+            let bytes = bytea(text)?;
+            accidents::check_spelling(text, ty)?;
+            Value::Bytes(bytes.into())
+        }
         Type::Date => Value::Date(datetime::parse_date(text)?),
         Type::Time => Value::Time(datetime::parse_time(text)?),
         Type::Timestamp | Type::Timestamptz => {
@@ -41,13 +45,13 @@ pub fn parse(text: &str, ty: Type) -> SqlResult<Value> {
 
 /// As C has it, which unlike Rust counts the vertical tab.
 fn is_space(letter: char) -> bool {
-    letter.is_ascii_whitespace() || letter == '\x0b' && !earlier::apply()
+    letter.is_ascii_whitespace() || letter == '\x0b' && Rules::V7.hold()
 }
 
 /// The first byte, or the one that is written as in `\101`.
 fn one_byte(text: &str) -> SqlResult<Value> {
     let byte = match *text.as_bytes() {
-        [b'\\', a @ b'0'..=b'7', b @ b'0'..=b'7', c @ b'0'..=b'7'] if !earlier::apply() => {
+        [b'\\', a @ b'0'..=b'7', b @ b'0'..=b'7', c @ b'0'..=b'7'] if Rules::V7.hold() => {
             (a & 3) << 6 | (b & 7) << 3 | c & 7
         }
         [first, ..] => first,
