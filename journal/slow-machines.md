@@ -1,5 +1,7 @@
 # A slow machine slows only itself
 
+The third kind of lateness below has since been closed by [the lease](lease.md).
+
 ## The problem
 
 A write's reply waits until every node's caches show it, so that a connection pool sees its own writes. On 40 machines with

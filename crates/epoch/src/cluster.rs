@@ -405,7 +405,7 @@ impl Cluster {
     /// Returns once every epoch that had settled when this was called is [shown](Self::shown). Without a lease
     /// it asks the root. It fails once the node [is adrift](Self::is_adrift).
     pub async fn assure(&self) -> Result<(), Unreachable> {
-        lease::assure(self.node()).await
+        lease::floor::assure(self.node()).await
     }
 
     /// Whether this node has for a couple of seconds had neither a lease nor the root's word.
@@ -428,7 +428,7 @@ impl Cluster {
 
     /// The same, but it returns once the epoch is here.
     pub async fn confirmed_unsettled(&self) -> Result<Epoch, Unreachable> {
-        let epoch = self.node().confirmations.next().await?.newest;
+        let epoch = self.node().confirmations.next().await?;
         self.wait_epoch(epoch).await;
         Ok(epoch)
     }

@@ -19,27 +19,21 @@ use tributary_host::Address;
 use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::sequencer::command::{Answer, Request};
-use crate::sequencer::service::Reply;
 use crate::{Epoch, Unreachable};
 
-#[derive(Clone)]
-pub(crate) struct Confirmed {
-    pub newest: Epoch,
-    /// No later epoch had settled.
-    pub floor: Epoch,
-    /// Who has both.
-    pub leader: Address,
-}
-
-#[derive(Default)]
-pub(crate) struct Confirmations {
+/// Those who wait for an answer that the sequencer gives after they have begun to.
+pub(crate) struct Questions<T> {
     /// For the next question. One for each statement that waits.
-    waiting: Mutex<Vec<oneshot::Sender<Confirmed>>>,
+    waiting: Mutex<Vec<oneshot::Sender<T>>>,
     is_wanted: Notify,
 }
 
-impl Confirmations {
-    pub async fn next(&self) -> Result<Confirmed, Unreachable> {
+impl<T> Questions<T> {
+    pub fn new() -> Self {
+        Self { waiting: Mutex::default(), is_wanted: Notify::new() }
+    }
+
+    pub async fn next(&self) -> Result<T, Unreachable> {
         let (sender, answer) = oneshot::channel();
         self.waiting.lock().push(sender);
         self.is_wanted.notify_one();
@@ -47,32 +41,52 @@ impl Confirmations {
     }
 }
 
-pub(crate) async fn run(node: Arc<Node>) {
-    let Confirmations { waiting, is_wanted } = &node.confirmations;
+pub(crate) async fn confirm_epochs(node: Arc<Node>) {
+    let ask = |voter| {
+        let sequencer = &node.sequencer;
+        async move {
+            match sequencer.ask(&[voter], &Request::Newest).await?.answer {
+                Answer::Done(epoch) => Some(epoch),
+                _ => None,
+            }
+        }
+    };
+    run::<Epoch, _>(&node, &node.confirmations, ask).await;
+}
+
+/// Answers `questions` with what `ask` gets of some voter.
+pub(crate) async fn run<T: Clone, F: Future<Output = Option<T>>>(
+    node: &Node,
+    Questions { waiting, is_wanted }: &Questions<T>,
+    ask: impl Fn(Address) -> F,
+) {
     let mut callers = Vec::new();
     loop {
         callers.append(&mut waiting.lock());
         callers.retain(|caller| !caller.is_closed() && !node.is_cut_off());
         if callers.is_empty() {
             is_wanted.notified().await;
-        } else if let Some(confirmed) = ask_any(&node).await {
-            callers.drain(..).for_each(|caller| _ = caller.send(confirmed.clone()));
+        } else if let Some(answer) = ask_any(node, &ask).await {
+            callers.drain(..).for_each(|caller| _ = caller.send(answer.clone()));
         }
     }
 }
 
 /// The likeliest leader is asked first. The others follow soon, in case only its link is broken.
-async fn ask_any(node: &Node) -> Option<Confirmed> {
-    let ask_one = async |(voter, turn)| {
+async fn ask_any<T, F: Future<Output = Option<T>>>(
+    node: &Node,
+    ask: &impl Fn(Address) -> F,
+) -> Option<T> {
+    let ask_one = |(voter, turn)| async move {
         if turn > 0 {
             sleep(HEARTBEAT * turn).await;
         }
-        node.sequencer.ask(&[voter], &Request::Newest).await
+        ask(voter).await
     };
     let mut asks: FuturesUnordered<_> = node.voters().into_iter().zip(0..).map(ask_one).collect();
-    while let Some(reply) = asks.next().await {
-        if let Some(Reply { answer: Answer::Done(newest), floor, leader, .. }) = reply {
-            return Some(Confirmed { newest, floor, leader });
+    while let Some(answer) = asks.next().await {
+        if answer.is_some() {
+            return answer;
         }
     }
     sleep(HEARTBEAT / 2).await;

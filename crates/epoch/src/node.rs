@@ -18,15 +18,16 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tributary_host::watch;
-use tributary_host::{Address, Bug, Counter, Histogram, Host};
+use tributary_host::{Address, Bug, Counter, Histogram, Host, Responder};
 use tributary_replica::Postmark;
 
 use crate::ceiling::Ceiling;
-use crate::confirm::{self, Confirmations};
+use crate::confirm::{self, Questions};
 use crate::grid::Grid;
+use crate::lease::floor::{self, HowFar};
 use crate::lease::holders::{self, Holders};
 use crate::lease::register::{Note, Roll};
-use crate::lease::{self, Lease, renewal};
+use crate::lease::{Lease, renewal};
 use crate::relay::messages::{Down, NodeSet, Parcel, Pulse, Up};
 use crate::relay::{Bundle, CUT_OFF, HEARTBEAT, Output, Relay};
 use crate::reporter::Line;
@@ -152,7 +153,9 @@ pub(crate) struct Node {
     pub lease: Lease,
     /// This node leads, and has something new to tell the voters.
     pub roll_changed: Notify,
-    pub confirmations: Confirmations,
+    /// Those who have asked it what has settled since it last did.
+    pub askers: Mutex<Vec<Responder<HowFar>>>,
+    pub confirmations: Questions<Epoch>,
     pub ceiling: Ceiling,
     /// See [`Pulse::everywhere`].
     pub everywhere: Watermark,
@@ -212,7 +215,8 @@ impl Node {
             shown: AtomicU64::new(epoch.0),
             lease: Lease::new(host.clone()),
             roll_changed: Notify::new(),
-            confirmations: Confirmations::default(),
+            askers: Mutex::default(),
+            confirmations: Questions::new(),
             ceiling: Ceiling::default(),
             everywhere: Watermark::default(),
             membership: Shared::new(&state.membership),
@@ -256,9 +260,9 @@ impl Node {
         host.spawn(node.clone().tick());
         host.spawn(node.clone().sample_lateness());
         renewal::start(&node);
-        host.spawn(lease::keep_asking(node.clone()));
-        host.spawn(holders::call_roll(node.clone()));
-        host.spawn(confirm::run(node.clone()));
+        floor::start(&node);
+        host.spawn(holders::call_rolls(node.clone()));
+        host.spawn(confirm::confirm_epochs(node.clone()));
         node.sequencer.attach(&node);
         let (this, grid) = (Arc::downgrade(&node), Grid::new(id, node.config.fully_connected));
         host.route_casual_calls(move |to| {
@@ -384,12 +388,6 @@ impl Node {
 
     pub fn shown(&self) -> Epoch {
         Epoch(self.shown.load(Ordering::Acquire)).max(self.floor())
-    }
-
-    /// No later epoch has settled. Only the root can tell.
-    pub fn furthest_settled(&self) -> Option<Epoch> {
-        let core = self.core.lock();
-        core.holders.as_ref().filter(|_| core.relay.is_leading()).map(Holders::floor)
     }
 
     /// What the root tells the voters, and when it should next do so.

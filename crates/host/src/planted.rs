@@ -49,11 +49,13 @@ pub enum Bug {
     RestartedVoterForgetsLeases,
     /// A new leader of the sequencer waits only for the nodes that it has heard.
     NewRootIgnoresLeases,
+    /// A leader of the sequencer says what has settled, without finding out whether it still leads.
+    FloorFromAnyRoot,
 }
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 19] = [
+    pub const ALL: [Bug; 20] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -73,6 +75,7 @@ impl Bug {
         Bug::EndedLeaseExtended,
         Bug::RestartedVoterForgetsLeases,
         Bug::NewRootIgnoresLeases,
+        Bug::FloorFromAnyRoot,
     ];
 }
 
@@ -98,6 +101,7 @@ impl fmt::Display for Bug {
             Bug::EndedLeaseExtended => "ended-lease-extended",
             Bug::RestartedVoterForgetsLeases => "restarted-voter-forgets-leases",
             Bug::NewRootIgnoresLeases => "new-root-ignores-leases",
+            Bug::FloorFromAnyRoot => "floor-from-any-root",
         })
     }
 }

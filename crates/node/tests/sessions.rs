@@ -114,6 +114,7 @@ async fn a_node_that_is_cut_off_refuses_writes_and_sessions_that_are_past_it() {
     let (network, nodes) = start(4).await;
     let [mut writer, mut traveller, mut stranded] =
         [0, 2, 2].map(|node| nodes[node].gateway.session());
+    traveller.execute("SET tributary.max_staleness = '1h'", &[]).await.unwrap();
     network.isolate(nodes[2].host.address());
     let state = failure(&mut stranded, "INSERT INTO votes VALUES (9, 9)").await;
     assert!(matches!(state, SqlState::REFUSED | SqlState::OUTCOME_UNKNOWN), "{state}");

@@ -250,6 +250,11 @@ impl Replicas {
         }
     }
 
+    /// Whether this node's link has been found far narrower than others'.
+    pub fn is_narrow(&self) -> bool {
+        self.node.is_narrow()
+    }
+
     /// Whether the log has lost writes that it had synced, and has not been [refilled](Self::set_refilled).
     pub fn is_short(&self) -> bool {
         self.node.notes.is_short()

@@ -12,10 +12,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout_at};
-use tributary_host::Address;
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{Instant, sleep, timeout_at};
+use tributary_host::{Address, Bug, Responder};
 
 use super::LEASE;
+use super::floor::HowFar;
 use super::register::{Note, Roll};
 use crate::node::Node;
 use crate::relay::messages::{Account, NodeSet};
@@ -30,6 +32,8 @@ const _: () = assert!(LONGEST_RESPITE.as_millis() < LONGEST_WAIT.as_millis());
 const PROBATION: Duration = Duration::from_secs(30);
 /// While an epoch is held up, the voters are asked this often for news of those it waits for.
 const INQUIRY: Duration = Duration::from_millis(20);
+/// The least time between two calls of the roll, however many nodes ask what has settled.
+const SPACING: Duration = Duration::from_millis(1);
 /// Stands for whoever was on an earlier root's roll and is not on this one's. No node has this id.
 const STRANGERS: NodeId = NodeId(0);
 
@@ -107,7 +111,7 @@ impl Holders {
     }
 
     /// No later epoch has settled, under this root or an earlier one.
-    pub fn floor(&self) -> Epoch {
+    fn floor(&self) -> Epoch {
         self.settled.max(self.inherited)
     }
 
@@ -245,23 +249,36 @@ impl Holders {
     }
 }
 
-/// Tells the voters the roll, whenever this node is the root.
-pub(crate) async fn call_roll(node: Arc<Node>) {
+/// Tells the voters the roll, whenever this node is the root. Their notes also show [that it still is](super::floor).
+pub(crate) async fn call_rolls(node: Arc<Node>) {
     loop {
+        let askers = std::mem::take(&mut *node.askers.lock());
         let Some((roll, next)) = node.roll() else {
+            drop(askers);
             node.roll_changed.notified().await;
             continue;
         };
-        let roll = Arc::new(roll);
-        for voter in roll.voters.iter().cloned() {
-            let call = node.host.call(&voter, Roll::clone(&roll), CUT_OFF);
-            let (this, roll) = (node.clone(), roll.clone());
-            node.host.spawn(async move {
-                if let Ok(Some(note)) = call.await {
-                    this.take_note(voter, &roll, note);
-                }
-            });
+        let is_asked = !askers.is_empty();
+        node.host.spawn(call_roll(node.clone(), roll, askers));
+        if is_asked {
+            sleep(SPACING).await;
         }
         _ = timeout_at(next, node.roll_changed.notified()).await;
+    }
+}
+
+async fn call_roll(node: Arc<Node>, roll: Roll, mut askers: Vec<Responder<HowFar>>) {
+    let call = |voter: &Address| {
+        let (voter, call) = (voter.clone(), node.host.call(voter, roll.clone(), CUT_OFF));
+        async { (voter, call.await) }
+    };
+    let (mut calls, mut noted) = (FuturesUnordered::from_iter(roll.voters.iter().map(call)), 0);
+    while let Some((voter, answer)) = calls.next().await {
+        let Ok(Some(note)) = answer else { continue };
+        node.take_note(voter, &roll, note);
+        noted += 1;
+        if 2 * noted > roll.voters.len() || node.host.has_bug(Bug::FloorFromAnyRoot) {
+            askers.drain(..).for_each(|it| it.reply((roll.floor, node.host.address().clone())));
+        }
     }
 }

@@ -8,7 +8,8 @@
 //! | [`holders`] | the root | makes the *roll* of who may hold one, and says which epoch has settled |
 //! | [`register`] | each voter | extends the leases of those on the roll, and says how long the others' have left |
 //! | [`renewal`] | each node | asks a majority of the voters to extend its own |
-//! | [`Lease`] | each node | what a read checks, and how it does without |
+//! | [`Lease`] | each node | what a read checks |
+//! | [`floor`] | a node without one | asks the root what has settled |
 //!
 //! To settle an epoch without a node, the root has a majority note a roll that lacks it, and waits for as
 //! long as they say. Every lease was extended by one of that majority. If that was before the note, the
@@ -18,22 +19,21 @@
 //! Invariant: while clocks' rates differ by less than one part in [`DRIFT`], a node that holds a lease
 //! shows every epoch that has settled. Nothing but that freshness rests on a clock.
 
+pub(crate) mod floor;
 pub(crate) mod holders;
 pub(crate) mod register;
 pub(crate) mod renewal;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
 
 use tokio::sync::Notify;
-use tokio::time::sleep;
 use tributary_host::{Bug, Counter, Host};
 
 use crate::Unreachable;
-use crate::node::Node;
-use crate::relay::{CUT_OFF, HEARTBEAT};
+use crate::confirm::Questions;
+use crate::relay::CUT_OFF;
 
 /// Writes wait this long for a node that has failed, and a node that stalls for less loses nothing.
 pub(crate) const LEASE: Duration = Duration::from_millis(250);
@@ -69,15 +69,25 @@ pub(crate) struct Lease {
     adrift: Time,
     changed: Notify,
     should_ask: Notify,
-    questions: Counter,
+    questions: Questions<floor::Floor>,
+    asked: Counter,
 }
 
 impl Lease {
     pub fn new(host: Host) -> Lease {
         let help = "Times that this node had no lease, and asked the sequencer what has settled.";
-        let questions = host.metrics().counter("tributary_lease_questions_total", help);
+        let asked = host.metrics().counter("tributary_lease_questions_total", help);
         let (until, assured, adrift, changed, should_ask) = Default::default();
-        Lease { host, until, assured, adrift, changed, should_ask, questions }
+        Lease {
+            host,
+            until,
+            assured,
+            adrift,
+            changed,
+            should_ask,
+            questions: Questions::new(),
+            asked,
+        }
     }
 
     /// It reads the clock, since a flag that a timer clears would still be set when a node wakes.
@@ -119,52 +129,22 @@ impl Lease {
         self.changed.notify_waiters();
     }
 
-    /// Returns once the lease is held, or there is no hope.
-    async fn outcome(&self) -> Result<(), Unreachable> {
+    /// This node now shows all that had settled when it `asked`.
+    fn note_assured(&self, asked: Duration) {
+        self.assured.raise(asked);
+        self.adrift.0.store(0, Relaxed);
+    }
+
+    /// Waits until it is held, unless it is time to `give_up`.
+    async fn regained(&self, give_up: fn(&Lease) -> bool) -> Result<(), Unreachable> {
         loop {
             let changed = self.changed.notified();
             if self.is_held() {
                 return Ok(());
-            } else if self.is_adrift() {
+            } else if give_up(self) {
                 return Err(Unreachable);
             }
             changed.await;
-        }
-    }
-}
-
-/// See [`Cluster::assure`](crate::Cluster::assure).
-pub(crate) async fn assure(node: &Node) -> Result<(), Unreachable> {
-    tokio::select! {
-        biased;
-        outcome = node.lease.outcome() => outcome,
-        () = ask_root(node) => Ok(()),
-    }
-}
-
-/// Raises the floor to what has settled. The answer goes through the sequencer's log, since a root that
-/// has been replaced would not know what its successor has let settle.
-async fn ask_root(node: &Node) {
-    node.lease.questions.increment();
-    loop {
-        let asked = node.host.boot_clock();
-        if let Ok(confirmed) = node.confirmations.next().await {
-            node.obtain(&confirmed.leader, confirmed.floor).await;
-            node.raise_floor(confirmed.floor);
-            node.lease.assured.raise(asked);
-            return node.lease.adrift.0.store(0, Relaxed);
-        }
-        // A node that has just woken takes itself to be cut off until it has read its sockets.
-        sleep(HEARTBEAT / 10).await;
-    }
-}
-
-/// Tells a node that is only slow from one that is cut off, whether or not anyone reads there.
-pub(crate) async fn keep_asking(node: Arc<Node>) {
-    loop {
-        node.lease.should_ask.notified().await;
-        if node.lease.adrift.get() >= LONGEST_QUIET {
-            ask_root(&node).await;
         }
     }
 }

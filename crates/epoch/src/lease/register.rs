@@ -35,7 +35,7 @@ pub(crate) struct Roll {
 pub(crate) struct Note {
     /// For how long a node that is not on the roll may still have a lease from this voter.
     pub left: Duration,
-    /// Those of the awaited whose leases are running, with the epoch that each shows.
+    /// Those of the awaited that are worth a wait and whose leases are running, with the epoch that each shows.
     pub running: Vec<(NodeId, Epoch)>,
 }
 
@@ -44,8 +44,8 @@ pub(crate) struct Note {
 pub(crate) struct Plea {
     pub node: NodeId,
     pub shown: Epoch,
-    /// Whether it has one. A node that is heard but cannot hear goes on asking, and is not worth a wait.
-    pub is_renewal: bool,
+    /// It has one, and can keep up. A node that is heard but cannot hear goes on asking too.
+    pub is_worth_a_wait: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -116,7 +116,7 @@ impl Register {
 
     fn running(&self, roll: &Roll, now: Instant) -> Vec<(NodeId, Epoch)> {
         let granted = roll.awaited.iter().filter_map(|node| self.entries.get(&node)?.granted);
-        let running = granted.filter(|(plea, at)| plea.is_renewal && now < *at + LEASE);
+        let running = granted.filter(|(plea, at)| plea.is_worth_a_wait && now < *at + LEASE);
         running.map(|(plea, _)| (plea.node, plea.shown)).collect()
     }
 

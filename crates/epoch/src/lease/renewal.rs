@@ -100,7 +100,8 @@ impl Renewer {
     }
 
     fn plea(&self) -> Plea {
-        Plea { node: self.node.id, shown: self.node.shown(), is_renewal: self.node.lease.is_held() }
+        let is_worth_a_wait = self.node.lease.is_held() && !self.node.sequencer.is_narrow();
+        Plea { node: self.node.id, shown: self.node.shown(), is_worth_a_wait }
     }
 
     /// Returns whether it answered in time. It does so only when it next asks, which sets the pace.

@@ -63,8 +63,6 @@ pub(crate) struct Reply {
     pub donor: Option<Address>,
     /// The sequencer's newest, which has whatever the request did.
     pub epoch: Epoch,
-    /// No later epoch had settled.
-    pub floor: Epoch,
     /// With [`Answer::Rebuilding`]: a state of the past, by which the node can run its shards.
     pub basis: Option<State>,
     /// Some shard is in [doubt](super::doubt), so that epoch may lack acknowledged writes.
@@ -230,6 +228,11 @@ impl Sequencer {
         sequencer
     }
 
+    /// Whether this node's link is far narrower than the others'.
+    pub(crate) fn is_narrow(&self) -> bool {
+        self.replicas.is_narrow()
+    }
+
     /// `None` unless this node is a voter, and knows who may hold one.
     pub(crate) fn extend_leases(&self, pleas: &[Plea]) -> Option<Extension> {
         let status = self.replica()?.status();
@@ -355,7 +358,6 @@ impl Sequencer {
             now,
             donor: None,
             epoch: Epoch(0),
-            floor: Epoch(0),
             basis,
             is_doubtful: false,
             holds_writes: false,
@@ -686,8 +688,6 @@ impl Sequencer {
         }
         let answered = callers.into_iter().zip(applied.answers).zip(&command.requests);
         let epoch = self.ledger.lock().state().epoch;
-        let root = self.node().filter(|_| !command.requests.is_empty());
-        let floor = root.and_then(|node| node.furthest_settled()).unwrap_or(epoch);
         let is_doubtful = self.ledger.lock().doubt().since().is_some();
         let holds_writes = is_doubtful && self.ledger.lock().holds_writes();
         for ((caller, answer), request) in answered {
@@ -701,7 +701,6 @@ impl Sequencer {
                 now,
                 donor,
                 epoch,
-                floor,
                 basis,
                 is_doubtful,
                 holds_writes,

@@ -29,7 +29,8 @@ async fn a_paused_relay_delays_settling_briefly_and_only_it_is_marked_down() {
     let (harness, relay, orphan) = deep_cluster().await;
     let (shard, start) = (shard_not_led_by(&harness, relay), harness.cluster(3).newest());
     harness.network.pause(&address(relay));
-    within(200, harness.write(60, shard, 1)).await;
+    // Its lease, which its last plea can still renew from its deputy.
+    within(380, harness.write(60, shard, 1)).await;
     within(30, harness.write(60, shard, 2)).await;
     within(400, harness.write(orphan, shard, 3)).await;
     until(900, "it is down", || harness.state(orphan, relay) == Some(NodeState::Down)).await;
@@ -108,5 +109,6 @@ async fn an_idle_node_sends_a_bounded_number_of_messages() {
     let leaf = (20..=80).filter(is_leaf).find(holds_nothing).unwrap();
     let before = sent(leaf);
     sleep(millis(10_000)).await;
-    assert!(sent(leaf) - before <= 101.0);
+    // A heartbeat in each 100 ms, and a plea for its lease in each 80.
+    assert!(sent(leaf) - before <= 101.0 + 126.0);
 }

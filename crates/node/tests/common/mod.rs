@@ -23,6 +23,7 @@ pub async fn start_with(seed: u64, init: Init) -> (Network, Vec<Node>) {
     let starting = addresses.map(|address| {
         let host = network.start(address);
         let mut config = Config::default();
+        config.gateway.max_staleness = Duration::MAX;
         config.cluster.join = vec!["a:1".into()];
         let (store, log) = (Arc::new(MemoryStore::new()), Arc::new(MemoryLog::new()));
         host.run(Node::start(host.clone(), store, log, config))

@@ -21,7 +21,7 @@ pub async fn sessions() -> (Network, Vec<Node>) {
     (network, nodes)
 }
 
-/// Frames reach the last node late, and so does the warning that it is left behind. The shards' leaders
+/// Frames reach the last node late, and it loses its lease. The shards' leaders
 /// can still be asked.
 fn begin_to_lag(network: &Network, nodes: &[Node]) {
     let late = Conditions { delay: Duration::from_millis(400), ..Conditions::default() };
@@ -83,7 +83,7 @@ async fn with_a_lag() -> (Network, Vec<Node>, Connection, Connection) {
     let (network, nodes) = sessions().await;
     let (mut near, mut far) = (Connection::to(&nodes[0]).await, Connection::to(&nodes[2]).await);
     near.ok("INSERT INTO sessions VALUES (0, 0)").await;
-    far.ok("SET statement_timeout = '30s'").await;
+    far.ok("SET statement_timeout = '30s'; SET tributary.max_staleness = '1h'").await;
     begin_to_lag(&network, &nodes);
     (network, nodes, near, far)
 }

@@ -106,12 +106,14 @@ async fn a_cached_read_sees_a_migrations_rows_only_with_its_names() {
     run(&mut migrator, &format!("{PRICES}; CREATE CACHE price AS {price}")).await;
     let delay_frames = |millis| {
         let late = Conditions { delay: Duration::from_millis(millis), ..Conditions::default() };
-        network.set_link_conditions(nodes[0].host.address(), nodes[1].host.address(), late);
+        for from in [&nodes[0], &nodes[2]] {
+            network.set_link_conditions(from.host.address(), nodes[1].host.address(), late);
+        }
     };
     let mut waited = 0;
     for id in 3..23 {
         sleep(Duration::from_secs(1)).await;
-        delay_frames(200);
+        delay_frames(600);
         run(&mut migrator, &format!("INSERT INTO u VALUES ({id})")).await;
         delay_frames(0);
         // The read is bound, and then waits to hear what has settled, since its node was left behind.

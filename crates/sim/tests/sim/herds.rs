@@ -177,6 +177,8 @@ async fn a_herd_shares_the_reading_of_a_key_that_is_too_large_to_fill() {
     const HUGE: &str = "SELECT max(length(repeat(u.name, 300000) || v.voter)) \
         FROM votes v JOIN users u ON u.id = v.voter WHERE v.thread = $1";
     let (stage, huge) = (&with_cache(spread_out(), HUGE).await, HUGE.replace("$1", "1"));
+    // With jitter, the read can be over before the last of the herd has heard that the fill failed.
+    stage.fleet.network.set_conditions(Conditions { delay: 4 * MS, ..Conditions::default() });
     let uncached = || {
         let text = stage.fleet.node(0).unwrap().host.metrics().render();
         let line = r#"tributary_statement_seconds_count{kind="uncached_read"} "#;

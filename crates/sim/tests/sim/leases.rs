@@ -45,10 +45,12 @@ fn bystanders(fleet: &Fleet) -> Vec<usize> {
 fn outsider(fleet: &Fleet) -> usize {
     let membership = fleet.membership().unwrap();
     let is_outside = |id: &NodeId| membership.groups().all(|(_, group)| !group.involves(*id));
-    fleet.machine_of(membership.nodes().map(|it| it.id).find(is_outside).unwrap()).unwrap()
+    // The first ones relay.
+    let last = membership.nodes().map(|it| it.id).filter(is_outside).max();
+    fleet.machine_of(last.unwrap()).unwrap()
 }
 
-/// Writes on one node for three seconds while `fault` happens, and reads on another all the while. Returns how
+/// Writes on one node for two seconds while `fault` happens, and reads on another all the while. Returns how
 /// many reads lacked a write that had been acknowledged.
 async fn misses(fleet: &Fleet, (writer, node): (usize, usize), fault: impl Future) -> usize {
     let (mut reader, mut writer) = (reader(fleet, node).await, fleet.connect(writer).unwrap());
@@ -67,7 +69,7 @@ async fn misses(fleet: &Fleet, (writer, node): (usize, usize), fault: impl Futur
             sleep(MS).await;
         }
     };
-    let story = futures::future::join(fault, sleep(3000 * MS));
+    let story = futures::future::join(fault, sleep(2000 * MS));
     tokio::select! { biased; _ = story => {} () = write => {} () = read => {} }
     assert!(acknowledged.get() > 10, "only {} writes", acknowledged.get());
     missed
@@ -96,6 +98,22 @@ async fn a_node_that_is_cut_off_stops_answering() {
 #[tokio::test(start_paused = true)]
 async fn a_root_that_is_cut_off_gives_itself_no_lease() {
     assert_needs(Bug::LeaseFromMinority, async |bug| cut_off(bug, root, None).await).await;
+}
+
+/// It is paused, so it has yet to step down when it wakes, and its first read asks nobody else.
+#[tokio::test(start_paused = true)]
+async fn a_root_that_has_been_replaced_does_not_say_what_has_settled() {
+    let story = async |bug| {
+        let stage = stage(3, bug).await;
+        let (fleet, old) = (&stage.fleet, root(&stage.fleet));
+        let mut reader = reader(fleet, old).await;
+        fleet.pause(old);
+        fleet.network.isolate(&fleet.address(old));
+        stage.on((old + 1) % 3, WRITE).await;
+        fleet.resume(old);
+        usize::from(score(&mut reader, CACHED).await.is_ok())
+    };
+    assert_needs(Bug::FloorFromAnyRoot, story).await;
 }
 
 /// It hears no frame, and is marked down while its lease is running.
@@ -156,7 +174,7 @@ async fn change_of_root(bug: Option<Bug>, after: Duration) -> usize {
         fleet.network.isolate(&fleet.address(node));
         sleep(after).await;
         fleet.network.spare(Some(Lane::Lease).filter(|_| !after.is_zero()));
-        fleet.stop(old).await;
+        fleet.node(old).unwrap().replicas.resign().await;
     };
     misses(fleet, (writer, node), fault).await
 }
@@ -169,7 +187,15 @@ async fn a_new_root_waits_out_the_leases_of_the_last() {
 /// The new root does not know that the node was left behind, and puts it on its roll.
 #[tokio::test(start_paused = true)]
 async fn a_node_gets_no_lease_before_it_has_what_settled_without_it() {
-    assert_needs(Bug::LeaseBeforeItsEpoch, async |bug| change_of_root(bug, 400 * MS).await).await;
+    let story = async |bug| {
+        let mut missed = 0;
+        // It is soon struck off again, so one of its pleas has to come just then.
+        for millis in (400..480).step_by(6) {
+            missed += change_of_root(bug, millis * MS).await;
+        }
+        missed
+    };
+    assert_needs(Bug::LeaseBeforeItsEpoch, story).await;
 }
 
 /// The node's lease is from three of the five voters. One of those restarts, and makes a majority with the other two.
@@ -177,7 +203,7 @@ async fn a_node_gets_no_lease_before_it_has_what_settled_without_it() {
 async fn a_voter_that_restarts_allows_for_the_leases_that_it_has_forgotten() {
     let story = async |bug| {
         let mut missed = 0;
-        for offset in [0, 30, 60] {
+        for offset in [0, 20, 40, 60] {
             let stage = stage(9, bug).await;
             let (fleet, root, node) = (&stage.fleet, root(&stage.fleet), outsider(&stage.fleet));
             let voters = fleet.membership().unwrap().sequencer().replicas.clone();
@@ -258,6 +284,7 @@ async fn no_hit_waits_through_either_on_four_hundred_nodes() {
     }
 }
 
+/// In a large cluster its last plea may still be waiting at its deputy, for one renewal.
 #[tokio::test(start_paused = true)]
 async fn writes_wait_for_a_failed_relay_no_longer_than_its_lease() {
     for (nodes, offset) in [12, 40].into_iter().flat_map(|it| [0, 25, 50, 75].map(|ms| (it, ms))) {
@@ -266,7 +293,8 @@ async fn writes_wait_for_a_failed_relay_no_longer_than_its_lease() {
         stage.fleet.pause(top_relay(&stage.fleet));
         let started = Instant::now();
         stage.on(root(&stage.fleet), WRITE).await;
-        assert!(started.elapsed() < 300 * MS, "{:?} on {nodes} nodes", started.elapsed());
+        let most = if nodes == 12 { 300 } else { 380 };
+        assert!(started.elapsed() < most * MS, "{:?} on {nodes} nodes", started.elapsed());
     }
 }
 

@@ -1,0 +1,60 @@
+# The lease
+
+A read on any node now shows every acknowledged write. Before, a write stopped waiting for a silent node after 40 to 160 ms, and that node might not know.
+Warnings, pledges, trailing, absences, laggards and burdens narrowed the gap. `bbb366f` is the last release with them. `epoch/src/lease/mod.rs` has the rules and the argument.
+
+## The options
+
+| who keeps the leases | why not |
+| --- | --- |
+| nobody: every read asks the root | A hit would take a round trip, and then a majority's. |
+| the root | Hits would stop at each election, which lasts longer than a lease. A draft in which voters only stood in during one missed a write in one of 2,709 runs of a model. |
+| the voters, with a number for each lease | It held in 5,000 runs of that model. But a new root has to learn or replace every number, and each node's reply differs. |
+| **the voters, with one roll for all** | Chosen. A roll is a bit for each node, and is the same message for every voter. A voter notes a floor when a node comes back onto it, which does the number's job. |
+
+Renewals do not follow the relay tree. Each level would have added its own wait for a batch, and a relay's death would have cost its whole subtree their renewals just when writes were waiting for them.
+One level of *deputies*, one for 16 ids, is enough: at 1,000 nodes a voter answers about 800 calls a second, where it would have answered 12,500 (reasoned). A deputy says how long it held a plea,
+so that time is not lost from the lease.
+
+## Whom a write waits for
+
+Our first plan ended the lease of any node that lagged by a parent's patience. That would have cost the nodes below a dead relay their leases, and every node its own beside a very large write.
+The voters already know who is alive, on a lane that no frame can fill. So **a node that keeps renewing is waited for**, for up to 3 s, and one that does not is dropped when its lease runs out.
+That one rule took the place of laggards and of the parents' half of burdens. The same knowledge tells a dead relay's children to move, 160 to 240 ms after its last renewal instead of 350 to 450.
+
+Two things had to stay. A node's own views still get a respite over a very large write, or its hits would wait. And a node that outlasts the 3 s gets only 250 ms for the next half minute: without that,
+one node behind a narrow link stopped all writes for 3.2 s at every large one. We first called such a node slow instead, but a cluster of under five calls nobody slow.
+A node whose link is known to be narrow says in its pleas that it is not worth a wait, as does one that has no lease left to lose.
+
+## Reads without a lease
+
+They first went through the sequencer's log, as a searching write's question does, which needed no new message. But the sequencer has one command in flight, so on a network with 240 ms round trips
+those questions held up the epochs, and writes timed out. With disks that took 2 s, it no longer found the time to mark a node down. The root now answers once a majority has noted a roll (`floor.rs`).
+
+## What it costs
+
+Simulated, with 1 to 2 ms each way:
+
+| | before | after |
+| --- | --- | --- |
+| writes' wait for a node that has died | 160 ms, or 40 on 40 nodes | under 300 ms, for a relay too; up to 340 if it pleaded through a deputy |
+| writes' p99 on 40 nodes, of which one stalls for 120 ms in each second | 67 ms, and a pool could miss them | 144 ms |
+| messages from an idle leaf, each second | 10 | 22.5, or 12.5 more for each further voter in a cluster of up to 16 |
+| hits that waited through an election or a relay's death, on 3, 12, 40 and 400 nodes | all below the relay | none |
+
+A hit reads `CLOCK_BOOTTIME` once, at `Execute`. Once for each look at the sockets would be cheaper still, but is wrong: a request can arrive between the look and the read.
+
+## For what comes next
+
+- **The length is a constant.** A lease needs a round trip of under 165 ms to a majority. If the tick is to stretch it, put the length in the roll, and have a voter with no record answer with the longest that there can be.
+- **Failover in 400 ms.** A dead root's lease runs out during the election, so its successor waits one round of the voters and no more. That round can overlap the first epoch.
+  A voter with no record says that a whole lease is left, counted from its first roll. That costs 250 ms only if it is needed for the majority.
+- **A cache node** is an ordinary holder. To say goodbye it need only stop renewing and then tell the voters, which is not built: a clean stop costs writes as much as a death. It should not be a deputy in its first minute.
+- **Every node without a lease asks the root directly**, once for each batch of its reads. If many are without one, their deputies should ask for them.
+- **A site** would be a roll of its own.
+- The root looks at every holder for each account that reaches it. With digests it should do so once in a tick.
+
+## What it rests on
+
+A voter extends a lease only while its replica has the voters that the roll names, and says that a whole lease is left when they change. So a change of seats can make a few reads ask the root.
+Two processes under one address are told apart by the host's boots, and not by the lease.
