@@ -181,7 +181,8 @@ async fn change_of_root(bug: Option<Bug>, after: Duration) -> usize {
 
 #[tokio::test(start_paused = true)]
 async fn a_new_root_waits_out_the_leases_of_the_last() {
-    assert_needs(Bug::NewRootIgnoresLeases, async |bug| change_of_root(bug, 0 * MS).await).await;
+    assert_needs(Bug::NewRootIgnoresLeases, async |bug| change_of_root(bug, Duration::ZERO).await)
+        .await;
 }
 
 /// The new root does not know that the node was left behind, and puts it on its roll.
@@ -320,14 +321,18 @@ async fn a_node_that_knows_it_is_cut_off_refuses_at_once_and_says_what_it_knows_
         let (answer, time) = timed(&mut reader, CACHED).await;
         assert!(answer == Err(SqlState::REFUSED) && time < 2000 * MS, "{answer:?} after {time:?}");
         for sql in [CACHED, UNCACHED, "SELECT * FROM later", "SELECT relname FROM pg_class"] {
-            assert_eq!(timed(&mut reader, sql).await, (Err(SqlState::REFUSED), 0 * MS), "{sql}");
+            assert_eq!(
+                timed(&mut reader, sql).await,
+                (Err(SqlState::REFUSED), Duration::ZERO),
+                "{sql}"
+            );
         }
         for sql in ["SELECT 1", "SELECT * FROM tributary.nodes", "SET application_name = 'a'"] {
-            assert_eq!(timed(&mut reader, sql).await, (Ok(()), 0 * MS), "{sql}");
+            assert_eq!(timed(&mut reader, sql).await, (Ok(()), Duration::ZERO), "{sql}");
         }
         fleet.network.heal();
         sleep(1000 * MS).await;
-        assert_eq!(timed(&mut reader, CACHED).await, (Ok(()), 0 * MS));
+        assert_eq!(timed(&mut reader, CACHED).await, (Ok(()), Duration::ZERO));
     }
 }
 

@@ -12,6 +12,7 @@ mod dumps;
 mod fixtures;
 mod follow;
 mod hostile;
+mod leases;
 mod majorities;
 mod memory;
 mod operations;

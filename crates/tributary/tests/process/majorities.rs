@@ -12,7 +12,7 @@ use crate::cluster::{Cluster, Ports, connect, succeed, tributary};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
-async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
+pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
     let wait = async {
         while !holds().await {
             sleep(Duration::from_millis(50)).await;
