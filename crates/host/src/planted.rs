@@ -51,11 +51,13 @@ pub enum Bug {
     NewRootIgnoresLeases,
     /// A leader of the sequencer says what has settled, without finding out whether it still leads.
     FloorFromAnyRoot,
+    /// The holder of a sequence gives out numbers without a lease.
+    HolderIgnoresLease,
 }
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 20] = [
+    pub const ALL: [Bug; 21] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -76,6 +78,7 @@ impl Bug {
         Bug::RestartedVoterForgetsLeases,
         Bug::NewRootIgnoresLeases,
         Bug::FloorFromAnyRoot,
+        Bug::HolderIgnoresLease,
     ];
 }
 
@@ -102,6 +105,7 @@ impl fmt::Display for Bug {
             Bug::RestartedVoterForgetsLeases => "restarted-voter-forgets-leases",
             Bug::NewRootIgnoresLeases => "new-root-ignores-leases",
             Bug::FloorFromAnyRoot => "floor-from-any-root",
+            Bug::HolderIgnoresLease => "holder-ignores-lease",
         })
     }
 }

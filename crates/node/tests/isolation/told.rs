@@ -24,7 +24,7 @@ pub async fn sessions() -> (Network, Vec<Node>) {
 /// Frames reach the last node late, and it loses its lease. The shards' leaders
 /// can still be asked.
 fn begin_to_lag(network: &Network, nodes: &[Node]) {
-    let late = Conditions { delay: Duration::from_millis(400), ..Conditions::default() };
+    let late = Conditions { delay: Duration::from_millis(650), ..Conditions::default() };
     for node in &nodes[..2] {
         network.set_link_conditions(node.host.address(), nodes[2].host.address(), late);
     }

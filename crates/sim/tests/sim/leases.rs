@@ -164,25 +164,33 @@ async fn an_extension_that_was_long_on_its_way_is_worth_nothing() {
     assert_needs(Bug::LeaseRunsFromAnswer, story).await;
 }
 
+/// It hears no frame, so nobody tells the new root of it, but it renews its lease through the election.
+#[tokio::test(start_paused = true)]
+async fn a_new_root_waits_out_the_leases_of_the_last() {
+    let story = async |bug| {
+        let stage = stage(9, bug).await;
+        let (fleet, old, node) = (&stage.fleet, root(&stage.fleet), outsider(&stage.fleet));
+        let fault = async {
+            fleet.network.spare(Some(Lane::Lease));
+            fleet.network.isolate(&fleet.address(node));
+            fleet.kill(old);
+        };
+        misses(fleet, (bystanders(fleet)[0], node), fault).await
+    };
+    assert_needs(Bug::NewRootIgnoresLeases, story).await;
+}
+
 /// A node is cut off, and the root hands over `after` so long. From then on the node's leases get through.
 async fn change_of_root(bug: Option<Bug>, after: Duration) -> usize {
     let stage = stage(9, bug).await;
-    let (fleet, old, others) = (&stage.fleet, root(&stage.fleet), bystanders(&stage.fleet));
-    let node = outsider(fleet);
-    let writer = others.into_iter().find(|it| *it != node).unwrap();
+    let (fleet, old, node) = (&stage.fleet, root(&stage.fleet), outsider(&stage.fleet));
     let fault = async {
         fleet.network.isolate(&fleet.address(node));
         sleep(after).await;
-        fleet.network.spare(Some(Lane::Lease).filter(|_| !after.is_zero()));
+        fleet.network.spare(Some(Lane::Lease));
         fleet.node(old).unwrap().replicas.resign().await;
     };
-    misses(fleet, (writer, node), fault).await
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_new_root_waits_out_the_leases_of_the_last() {
-    assert_needs(Bug::NewRootIgnoresLeases, async |bug| change_of_root(bug, Duration::ZERO).await)
-        .await;
+    misses(fleet, (bystanders(fleet)[0], node), fault).await
 }
 
 /// The new root does not know that the node was left behind, and puts it on its roll.
@@ -205,7 +213,10 @@ async fn a_voter_that_restarts_allows_for_the_leases_that_it_has_forgotten() {
     let story = async |bug| {
         let mut missed = 0;
         for offset in [0, 20, 40, 60] {
-            let stage = stage(9, bug).await;
+            let mut layout = Layout { nodes: 8, shards: 1, bug, ..Layout::default() };
+            // Or its parent would wait for it for most of its lease.
+            layout.config.cluster.epochs.settle_deadline = 20 * MS;
+            let stage = stage_with(layout).await;
             let (fleet, root, node) = (&stage.fleet, root(&stage.fleet), outsider(&stage.fleet));
             let voters = fleet.membership().unwrap().sequencer().replicas.clone();
             let votes = |it: &usize| voters.iter().any(|id| fleet.machine_of(*id) == Some(*it));
