@@ -18,6 +18,7 @@ pub enum Promise {
     Tokens,
     Pools,
     Isolated,
+    Locks,
     Unique,
     Copy,
     Migrations,
@@ -37,7 +38,7 @@ pub enum Promise {
     Enough,
 }
 
-const PROMISES: [(Promise, &str); 27] = [
+const PROMISES: [(Promise, &str); 28] = [
     (Promise::Durable, "acknowledged writes survive"),
     (Promise::Refused, "refused writes never appear"),
     (Promise::Once, "a write applies at most once"),
@@ -48,6 +49,7 @@ const PROMISES: [(Promise, &str); 27] = [
     (Promise::Tokens, "a token carries a session"),
     (Promise::Pools, "any read shows every acknowledged write"),
     (Promise::Isolated, "transactions get the isolation they ask for"),
+    (Promise::Locks, "a lock has one holder, and contention is no error"),
     (Promise::Unique, "UNIQUE holds, and a sequence never repeats"),
     (Promise::Copy, "a COPY loads what it says that it has"),
     (Promise::Migrations, "DDL and TRUNCATE commit with their writes"),

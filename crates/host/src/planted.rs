@@ -31,6 +31,14 @@ pub enum Bug {
     MinorityAcceptsWrites,
     /// A restarted replica trusts its disk, however old or empty.
     RecoverySkipped,
+    /// A lock is granted before the last write to its row shows.
+    GrantBeforePublished,
+    /// A shard's new leader grants locks without waiting for their holders to claim them.
+    ClaimsNotAwaited,
+    /// A leader lets through the write of a holder that has lost its lock.
+    LostLockCommits,
+    /// A session keeps an advisory lock until its node hears that it is lost.
+    LockOutlivesLease,
     /// A mirror passes over the changes of some epochs.
     MirrorGoesStale,
     /// A node answers by itself whether or not it has a lease.
@@ -57,7 +65,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 21] = [
+    pub const ALL: [Bug; 25] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -68,6 +76,10 @@ impl Bug {
         Bug::HitWaitsForEviction,
         Bug::MinorityAcceptsWrites,
         Bug::RecoverySkipped,
+        Bug::GrantBeforePublished,
+        Bug::ClaimsNotAwaited,
+        Bug::LostLockCommits,
+        Bug::LockOutlivesLease,
         Bug::MirrorGoesStale,
         Bug::LeaseNeverRunsOut,
         Bug::LeaseRunsFromAnswer,
@@ -95,6 +107,10 @@ impl fmt::Display for Bug {
             Bug::HitWaitsForEviction => "hit-waits-for-eviction",
             Bug::MinorityAcceptsWrites => "minority-accepts-writes",
             Bug::RecoverySkipped => "recovery-skipped",
+            Bug::GrantBeforePublished => "grant-before-published",
+            Bug::ClaimsNotAwaited => "claims-not-awaited",
+            Bug::LostLockCommits => "lost-lock-commits",
+            Bug::LockOutlivesLease => "lock-outlives-lease",
             Bug::MirrorGoesStale => "mirror-goes-stale",
             Bug::LeaseNeverRunsOut => "lease-never-runs-out",
             Bug::LeaseRunsFromAnswer => "lease-runs-from-answer",

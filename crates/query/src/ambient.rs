@@ -25,7 +25,7 @@ use tributary_host::workers::aside_if_costly;
 use tributary_schema::{Catalog, LeaseId, Restart, SEQUENCE_PREFIX, SequenceId};
 use tributary_value::heap::Account;
 use tributary_value::{
-    AmbientCall, CatalogCall, Meter, Row, SqlError, SqlResult, Value, key, meter, panics,
+    Advisory, AmbientCall, CatalogCall, Meter, Row, SqlError, SqlResult, Value, key, meter, panics,
 };
 
 pub(crate) use self::piles::Draws;
@@ -33,8 +33,8 @@ use self::piles::Pile;
 use self::sequences::{Drawn, Source};
 pub(crate) use self::sequences::{nth_value, sequence_of};
 use crate::budget::{Budget, STATEMENT_BYTES};
-use crate::engine::serialization_failure;
 use crate::exec::{Statement, timed_out};
+use crate::locks::{Locking, Locks};
 use crate::{Context, Engine, system};
 
 /// Later answers are not kept, and are drawn afresh if the statement is evaluated again.
@@ -61,6 +61,11 @@ pub trait Environment: Send + Sync {
         None
     }
 
+    /// Whether the statement's deadline is the client's own, and so holds for waits for locks too.
+    fn is_deadline_firm(&self) -> bool {
+        false
+    }
+
     /// Fails if the client has cancelled the statement, gone, or lost its rights.
     fn check_is_wanted(&self) -> SqlResult<()> {
         Ok(())
@@ -76,12 +81,22 @@ pub struct SessionState {
     cached: BTreeMap<(SequenceId, u64), Pile>,
     /// The last that it has taken, whose locks are its own.
     pub lease: Option<LeaseId>,
+    /// From its first write or lock on.
+    pub locks: Option<Locks>,
+    /// Whether it has ever called for an advisory lock.
+    pub is_advised: bool,
+    /// What its client has yet to be told.
+    pub warnings: Vec<String>,
 }
 
 /// All that an evaluation may ask, other than tables.
 pub(crate) trait World: Sync {
     fn call(&self, call: AmbientCall, args: &[Value]) -> SqlResult<Value>;
     fn relation(&self, name: &str) -> SqlResult<Vec<Row>>;
+
+    fn locking(&self) -> Option<&Locking<'_>> {
+        None
+    }
 
     /// Gets ready for these calls of `nextval`, so many `times` over.
     fn expect<'a>(&'a self, _draws: &'a Draws, _times: usize) -> BoxFuture<'a, SqlResult<()>> {
@@ -98,10 +113,6 @@ pub(crate) struct Tape {
     before: Option<Arc<Drawn>>,
     /// Whether that has been asked about.
     reads_session: bool,
-    /// Whether an answer was given that is not on it.
-    has_gaps: bool,
-    /// See [`Tape::seal`].
-    is_sealed: bool,
 }
 
 #[derive(Default)]
@@ -117,7 +128,9 @@ pub(crate) struct Ambience<'a> {
     /// See [`Ambience::shown_catalog`].
     shown: OnceLock<Box<Catalog>>,
     environment: &'a dyn Environment,
-    deadline: Instant,
+    /// See [`Ambience::deadline`].
+    first_deadline: Instant,
+    locking: Option<&'a Locking<'a>>,
     now: Value,
     state: Mutex<State<'a>>,
 }
@@ -139,6 +152,7 @@ enum Want {
     Standing(SequenceId),
     /// The end of a lease that has locked the sequence of this name.
     Release(LeaseId, String),
+    Advisory(Advisory, Row),
 }
 
 pub(crate) fn clock(host: &Host) -> Value {
@@ -164,7 +178,25 @@ impl<'a> Ambience<'a> {
         let (session, (wanted, piles, standings)) = (&mut *context.session, Default::default());
         let state =
             Mutex::new(State { session, tape, wanted, piles, has_vetted: false, standings });
-        Self { engine, catalog, shown: OnceLock::new(), environment, deadline, now, state }
+        Self {
+            engine,
+            catalog,
+            shown: OnceLock::new(),
+            environment,
+            first_deadline: deadline,
+            locking: None,
+            now,
+            state,
+        }
+    }
+
+    pub fn with_locking(self, locking: Option<&'a Locking<'a>>) -> Self {
+        Self { locking, ..self }
+    }
+
+    /// Waits for locks put it off.
+    fn deadline(&self) -> Instant {
+        self.locking.map_or(self.first_deadline, |locking| locking.wait.deadline())
     }
 
     /// What the system relations and their functions describe: nothing that may yet be taken back.
@@ -189,7 +221,7 @@ impl<'a> Ambience<'a> {
         tape.tracks.values_mut().for_each(|track| track.played = 0);
         session.drawn = tape.before.get_or_insert_with(|| session.drawn.clone()).clone();
         let budget = Budget::new(STATEMENT_BYTES, Some(self.engine.budget()));
-        Statement::new(self.catalog, self, budget, Some(self.deadline))
+        Statement::new(self.catalog, self, budget, Some(self.deadline()))
     }
 
     /// Evaluates what cannot wait, again if a sequence runs dry.
@@ -214,8 +246,14 @@ impl<'a> Ambience<'a> {
             let watched =
                 pin!(Meter::new(u64::MAX).supervise(|_| self.watch(), contained(attempt)));
             let counted = pin!(Account::default().over(watched));
-            let result = timeout_at(self.deadline, aside_if_costly(Duration::ZERO, counted)).await;
-            let result = result.map_err(|_| timed_out())?;
+            let mut evaluation = pin!(aside_if_costly(Duration::ZERO, counted));
+            let result = loop {
+                match timeout_at(self.deadline(), &mut evaluation).await {
+                    Ok(result) => break result,
+                    Err(_) if Instant::now() >= self.deadline() => return Err(timed_out()),
+                    Err(_) => {}
+                }
+            };
             let Some(want) = self.take_want() else { return result };
             self.supply(want).await?;
         }
@@ -224,7 +262,7 @@ impl<'a> Ambience<'a> {
     /// Whether an evaluation that is taking long may go on. It has had no effect yet.
     fn watch(&self) -> SqlResult<()> {
         self.environment.check_is_wanted()?;
-        if Instant::now() >= self.deadline {
+        if Instant::now() >= self.deadline() {
             return Err(timed_out());
         }
         if tributary_host::workers::is_one_too_many() {
@@ -239,10 +277,26 @@ impl<'a> Ambience<'a> {
 
     async fn supply(&self, want: Want) -> SqlResult<()> {
         match want {
+            Want::Advisory(call, key) => Box::pin(self.advise(call, key)).await,
             Want::Numbers(source) => self.refill(source).await,
             Want::Standing(sequence) => self.find_standing(sequence).await,
             Want::Release(lease, name) => Box::pin(self.await_release(lease, &name)).await,
         }
+    }
+
+    /// Makes the call, and puts its answer on the tape for the next evaluation.
+    async fn advise(&self, call: Advisory, key: Row) -> SqlResult<()> {
+        let outside = || SqlError::unsupported("an advisory lock outside a query or a write");
+        let locking = self.locking.ok_or_else(outside)?;
+        self.state.lock().session.is_advised = true;
+        let answer = locking.advise(call, &key).await?;
+        let State { session, tape, .. } = &mut *self.state.lock();
+        if let (Advisory::Unlock { is_shared }, Value::Bool(false)) = (call, &answer) {
+            let kind = if is_shared { "ShareLock" } else { "ExclusiveLock" };
+            session.warnings.push(format!("you don't own a lock of type {kind}"));
+        }
+        tape.tracks.entry((AmbientCall::Advisory(call), key)).or_default().answers.push(answer);
+        Ok(())
     }
 
     fn draw(&self, state: &mut State, call: AmbientCall, args: &[Value]) -> SqlResult<Value> {
@@ -262,12 +316,20 @@ impl<'a> Ambience<'a> {
                 self.environment.check_may_move_sequences()?;
                 state.session.set_value(self.catalog, args)
             }
+            AmbientCall::Advisory(call) => {
+                state.wanted.get_or_insert_with(|| Want::Advisory(call, args.to_vec()));
+                Err(SqlError::refused("the lock's leader has not been asked"))
+            }
             _ => self.environment.call(call, args),
         }
     }
 }
 
 impl World for Ambience<'_> {
+    fn locking(&self) -> Option<&Locking<'_>> {
+        self.locking
+    }
+
     fn call(&self, call: AmbientCall, args: &[Value]) -> SqlResult<Value> {
         match (call, args) {
             (AmbientCall::Now, _) => return Ok(self.now.clone()),
@@ -323,40 +385,11 @@ impl World for Ambience<'_> {
 }
 
 impl Tape {
-    pub fn bytes(&self) -> usize {
-        let sequences = self.before.as_ref().map_or(0, |drawn| drawn.len());
-        (self.length + 2 * sequences) * size_of::<Value>()
-    }
-
-    /// For a statement that is to run again after its client has had its answer, and may have asked
-    /// for its ids, or changed a setting. It must then use exactly the numbers that it had, and learns
-    /// nothing new from the session.
-    pub fn seal(&mut self) {
-        self.is_sealed = true;
-    }
-
-    /// Whether the last evaluation was bound to repeat an earlier one, and may not have.
-    pub fn is_broken(&self) -> bool {
-        let is_unused = |((call, _), track): (&(AmbientCall, Row), &Track)| {
-            *call == AmbientCall::NextVal && track.played != track.answers.len()
-        };
-        self.is_sealed && (self.has_gaps || self.tracks.iter().any(is_unused))
-    }
-
-    /// For a statement that is to run again after others, when its client has been told nothing. They
-    /// may use more numbers or fewer, and its own must follow theirs.
-    pub fn forget_numbers(&mut self) {
-        self.tracks.retain(|(call, _), _| *call != AmbientCall::NextVal);
-        let answers = self.tracks.values().flat_map(|track| &track.answers);
-        self.length = answers.map(|answer| 1 + answer.weight() / TAPED_BYTES).sum();
-        self.before = None;
-    }
-
     /// How many of the next so many `calls` of a sequence's `nextval` will draw a number.
     fn numbers_to_draw(&self, sequence: SequenceId, calls: u64) -> u64 {
         let track = self.tracks.get(&(AmbientCall::NextVal, vec![Value::Int(sequence.0.into())]));
         let taped = track.map_or(0, |track| track.answers.len().saturating_sub(track.played));
-        if self.is_sealed { 0 } else { calls.saturating_sub(taped as u64) }
+        calls.saturating_sub(taped as u64)
     }
 
     /// The next answer to this call, which is drawn if there is none.
@@ -366,14 +399,8 @@ impl Tape {
         args: &[Value],
         draw: impl FnOnce() -> SqlResult<Value>,
     ) -> SqlResult<Value> {
-        use AmbientCall::{ClockTimestamp, CurrVal, LastVal, Random, RandomUuid};
-        let is_recalled = matches!(call, CurrVal | LastVal);
-        let may_draw = !self.is_sealed
-            || matches!(call, ClockTimestamp | Random | RandomUuid)
-            || is_recalled && self.reads_session;
-        let draw = || if may_draw { draw() } else { Err(serialization_failure()) };
-        if is_recalled {
-            self.reads_session |= may_draw;
+        if matches!(call, AmbientCall::CurrVal | AmbientCall::LastVal) {
+            self.reads_session = true;
             return draw();
         }
         // Only a setting's name or value can be long, and until the statement ends, the session
@@ -381,7 +408,6 @@ impl Tape {
         let full = self.length >= MAX_TAPED;
         let key = args.iter().all(|arg| arg.weight() <= 256).then(|| (call, args.to_vec()));
         let Some(key) = key.filter(|key| !full || self.tracks.contains_key(key)) else {
-            self.has_gaps = true;
             return draw();
         };
         let track = self.tracks.entry(key).or_default();
@@ -391,7 +417,6 @@ impl Tape {
             self.length += 1 + answer.weight() / TAPED_BYTES;
         }
         track.played += 1;
-        self.has_gaps |= track.played > track.answers.len();
         Ok(answer)
     }
 }

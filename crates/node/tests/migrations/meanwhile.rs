@@ -17,10 +17,9 @@ const FROM_CENTS: &str =
     "BEGIN; ALTER TABLE items RENAME cents TO price; UPDATE items SET price = price / 100; COMMIT";
 
 #[tokio::test(start_paused = true)]
-async fn a_buffered_write_outlasts_no_change_of_names_or_columns_and_no_lock() {
+async fn a_buffered_write_outlasts_no_change_of_names_or_columns() {
     let changes = [
-        &format!("{SWAP}; COMMIT"),
-        "BEGIN; LOCK u IN SHARE MODE; COMMIT",
+        &format!("{}; COMMIT", SWAP.replace("LOCK u;", "")),
         "ALTER TABLE u RENAME TO retired",
         "ALTER TABLE u RENAME name TO handle",
         "ALTER TABLE u RENAME TO away; ALTER TABLE away RENAME TO u",
@@ -48,7 +47,7 @@ async fn a_buffered_write_outlasts_what_moves_no_rows() {
     run(&mut migrator, "CREATE SEQUENCE q; ALTER TABLE u ALTER n SET DEFAULT nextval('q')").await;
     run(&mut writer, "BEGIN; INSERT INTO u VALUES (3, 'eve'); SELECT setval('q', 9)").await;
     run(&mut migrator, "CREATE INDEX ON u (name); ALTER TABLE u ADD CHECK (id > 0)").await;
-    run(&mut migrator, "DROP INDEX once; BEGIN; LOCK u; ROLLBACK").await;
+    run(&mut migrator, "DROP INDEX once; BEGIN; ALTER TABLE u ADD m int; ROLLBACK").await;
     assert_eq!(run(&mut writer, "COMMIT; SELECT count(*) FROM u").await, "3");
 }
 
@@ -138,9 +137,15 @@ async fn a_write_is_not_drafted_again_over_rows_that_a_migration_has_changed() {
     let [mut migrator, mut writer] = sessions(&nodes);
     run(&mut migrator, &format!("{PRICES}; ALTER TABLE u ADD paid int")).await;
     let pay = "UPDATE u SET paid = (SELECT price FROM items WHERE id = 1) WHERE name = 'ann'";
-    run(&mut writer, &format!("BEGIN; {pay}")).await;
-    run(&mut migrator, &format!("UPDATE u SET id = 7 WHERE id = 1; {TO_CENTS}")).await;
-    assert_eq!(attempt(&mut writer, "COMMIT").await, REFUSED);
+    run(&mut migrator, "BEGIN; UPDATE u SET id = 7 WHERE id = 1").await;
+    let (pay, commit) = (format!("BEGIN; {pay}"), async {
+        sleep(Duration::from_secs(1)).await;
+        run(&mut migrator, TO_CENTS).await
+    });
+    assert_eq!(
+        tokio::join!(biased; attempt(&mut writer, &pay), commit).0,
+        Err(SqlState::UNDEFINED_COLUMN)
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -41,6 +41,7 @@ impl Binder<'_> {
     /// The levels from `siblings` on hold earlier items of the same `FROM`.
     pub(super) fn relation(&mut self, node: &Node, siblings: usize) -> SqlResult<Named> {
         let Named { mut rel, mut scope } = self.unmarked(node, siblings)?;
+        self.lock_item(ast::kind(node)?, &mut rel)?;
         if let (true, [only]) = (self.marks_padding, &mut scope.items[..])
             && only.whole.witness.is_none()
         {
@@ -231,7 +232,9 @@ impl Binder<'_> {
         if returns_set {
             return Ok(vec![value]);
         }
-        super::types::array_of(value.ty)?;
+        if value.ty != Type::Void {
+            super::types::array_of(value.ty)?;
+        }
         Ok(vec![Typed { expr: Expr::Array(vec![value.expr]), ..value }])
     }
 
