@@ -24,6 +24,7 @@ use super::inquest::{Inquest, Verdict};
 use super::leader::{CLOCK_LEASE, Leader};
 use super::ledger::{Ledger, stored_frames};
 use super::rebuild::Rebuilt;
+use crate::lease::register::{Extend, Extension, Plea, Register, Roll};
 use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::relay::messages::{Attendance, Parcel};
@@ -157,6 +158,7 @@ pub struct Sequencer {
     leader: Mutex<Option<Leader<Responder<Ask>>>>,
     wake: Notify,
     pub(crate) witness: Witness,
+    leases: Mutex<Register>,
     /// The index of the replica's last entry that the ledger has.
     applied: Arc<AtomicU64>,
     /// No later epoch is given out. An election commits whatever ends the winner's log, and only
@@ -183,6 +185,7 @@ impl Sequencer {
             host: host.clone(),
             store,
             witness: Witness::new(replicas.clone()),
+            leases: Mutex::new(Register::new(host.clone())),
             applied: Arc::default(),
             vetted: Arc::default(),
             ruling: Mutex::default(),
@@ -213,7 +216,27 @@ impl Sequencer {
         host.on_request(move |_, request: Recollect, responder| {
             responder.reply(request.answer(this.node().as_deref()));
         });
+        let this = sequencer.clone();
+        host.on_request(move |_, roll: Roll, responder| {
+            let note = |status| this.leases.lock().note(roll, &status, Instant::now());
+            responder.reply(this.replica().map(|group| group.status()).and_then(note));
+        });
+        let this = sequencer.clone();
+        host.on_request(move |_, Extend(pleas), responder| {
+            responder.reply(this.extend_leases(&pleas));
+        });
         sequencer
+    }
+
+    /// Whether this node's link is far narrower than the others'.
+    pub(crate) fn is_narrow(&self) -> bool {
+        self.replicas.is_narrow()
+    }
+
+    /// `None` unless this node is a voter, and knows who may hold one.
+    pub(crate) fn extend_leases(&self, pleas: &[Plea]) -> Option<Extension> {
+        let status = self.replica()?.status();
+        self.leases.lock().extend(pleas, &status, Instant::now())
     }
 
     /// Tries each voter once.
@@ -634,7 +657,7 @@ impl Sequencer {
             });
             let Some((command, news, next_review)) = step else { return };
             if let Some(((clock, everywhere, newest), node)) = news.zip(self.node()) {
-                node.lead(pulse_term, clock, everywhere, newest);
+                node.lead((pulse_term, newest), clock, everywhere, group.status().voters);
                 is_root = true;
             }
             let Some((command, callers)) = command else {

@@ -21,10 +21,10 @@ pub async fn sessions() -> (Network, Vec<Node>) {
     (network, nodes)
 }
 
-/// Frames reach the last node late, and so does the warning that it is left behind. The shards' leaders
+/// Frames reach the last node late, and it loses its lease. The shards' leaders
 /// can still be asked.
 fn begin_to_lag(network: &Network, nodes: &[Node]) {
-    let late = Conditions { delay: Duration::from_millis(400), ..Conditions::default() };
+    let late = Conditions { delay: Duration::from_millis(650), ..Conditions::default() };
     for node in &nodes[..2] {
         network.set_link_conditions(node.host.address(), nodes[2].host.address(), late);
     }
@@ -83,7 +83,7 @@ async fn with_a_lag() -> (Network, Vec<Node>, Connection, Connection) {
     let (network, nodes) = sessions().await;
     let (mut near, mut far) = (Connection::to(&nodes[0]).await, Connection::to(&nodes[2]).await);
     near.ok("INSERT INTO sessions VALUES (0, 0)").await;
-    far.ok("SET statement_timeout = '30s'").await;
+    far.ok("SET statement_timeout = '30s'; SET tributary.max_staleness = '1h'").await;
     begin_to_lag(&network, &nodes);
     (network, nodes, near, far)
 }
@@ -113,7 +113,7 @@ async fn a_snapshot_that_nobody_confirmed_hides_no_row_from_a_write() {
                 network.set_link_conditions(from, to, Conditions::default());
             }
             sleep(Duration::from_secs(5)).await;
-            assert!(!nodes[2].cluster.is_trailing());
+            assert!(nodes[2].cluster.holds_lease());
             begin_to_lag(&network, &nodes);
             near.ok("UPDATE sessions SET owner = 1 WHERE id = 0").await;
             far.ok(&script).await;
