@@ -24,6 +24,8 @@ split is a failover for half the keys, and has almost no code of its own.
 A lease is 4 s: a node has to renew an advisory lock through an election, and it stops trusting it 0.4 s early.
 Only advisory locks rest on clocks, and only their renewals go through the log. A tenancy with nothing but
 row locks ends after 1 s of silence if its node counts as down, since its holders are stopped at their commits.
+So does one that its node disowns when the leader asks. Without that, a node that restarted before it counted as down held up
+writes for 4 s after each change of leader.
 
 ## Stopping a holder that has lost its lock
 

@@ -17,7 +17,7 @@ use tributary_schema::{Definition, KeyHash, SourceId, Window};
 use crate::locks::wire::{Exchange, Heard, Pass};
 use crate::{
     Extract, KeyChanges, KeyRange, Labelled, Locks, Page, Prepare, ReadClass, ReadFailure, Request,
-    Selection, Sieve, Target, WriteResult,
+    Selection, Sieve, Target, TenancyId, WriteResult,
 };
 
 /// The bytes that `value` takes in a message or a log.
@@ -290,4 +290,17 @@ impl host::Request for Exchange {
 impl ForLeader for Exchange {
     type Success = Heard;
     const RELAYED_NAME: &str = "shard.locks.relayed";
+}
+
+/// Asks a node whether it still has a tenancy, at any shard.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RollCall(pub TenancyId);
+
+impl host::Message for RollCall {
+    const NAME: &str = "shard.locks.roll_call";
+    const LANE: host::Lane = host::Lane::Data;
+}
+
+impl host::Request for RollCall {
+    type Response = bool;
 }

@@ -109,16 +109,12 @@ pub enum Expect {
         by: Disturbance,
         must_count: bool,
     },
-    /// For a read of one row. It expects nothing, and is a [`Disturbance::Lock`] of that row.
+    /// Only in entries of earlier rules. It expects nothing, but gives its write a position of its own.
     Locking,
     /// What the leader logs on the first op of a write that has come too late, which is then refused.
     Late,
     /// For a read of one row, which must count it. It is a [`Disturbance::Reference`] to that row.
     Referring,
-    /// For a read of one row. It expects nothing, and is a [`Disturbance::Exclusion`] of that row.
-    Excluding,
-    /// `Referring`, and the row has had no [`Disturbance::Exclusion`] since then. The shard's leader decides that.
-    ReferringSince(Since),
     /// What the leader logs on the first op of a write that row locks keep out, which is then refused.
     Barred(Bar),
 }
@@ -152,12 +148,10 @@ pub struct Since {
     pub epoch: Epoch,
 }
 
-/// What a write may do to a row that exists, even if it leaves no trace. Each of the first four
+/// What a write may do to a row that exists, even if it leaves no trace. Each of the first three
 /// includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Disturbance {
-    /// PostgreSQL would have locked it.
-    Lock,
     /// It is updated, if only to what it was.
     Write,
     Removal,
@@ -165,8 +159,6 @@ pub enum Disturbance {
     Move,
     /// A foreign key has come to refer to it. That matters only to a write that looked for its children.
     Reference,
-    /// A lock that would have kept new children out, as a removal does and an update does not.
-    Exclusion,
 }
 
 impl Disturbance {
@@ -174,8 +166,6 @@ impl Disturbance {
     pub fn and_graver(self) -> impl Iterator<Item = Self> {
         use Disturbance::*;
         let all: &[Self] = match self {
-            Lock => &[Lock, Exclusion, Write, Removal, Move],
-            Exclusion => &[Exclusion, Removal, Move],
             Write => &[Write, Removal, Move],
             Removal => &[Removal, Move],
             Move => &[Move],
@@ -201,22 +191,17 @@ impl Op {
 
     /// Whether it gives its row a child.
     pub fn is_referring(&self) -> bool {
-        matches!(self.expect, Some(Expect::Referring | Expect::ReferringSince(_)))
+        self.expect == Some(Expect::Referring)
     }
 
     /// What it does to the rows that it names, if it `counts` any and if not.
     pub fn disturbance(&self, counts: bool) -> Option<Disturbance> {
         match &self.verb {
-            Verb::Read { .. } => match self.expect {
-                Some(Expect::Locking) => Some(Disturbance::Lock),
-                Some(Expect::Excluding) => Some(Disturbance::Exclusion),
-                _ => self.is_referring().then_some(Disturbance::Reference),
-            },
-            Verb::Insert { on_duplicate: OnDuplicate::Update(_), .. } => {
-                Some(if counts { Disturbance::Write } else { Disturbance::Lock })
+            Verb::Read { .. } => self.is_referring().then_some(Disturbance::Reference),
+            Verb::Update { .. } | Verb::Insert { on_duplicate: OnDuplicate::Update(_), .. } => {
+                counts.then_some(Disturbance::Write)
             }
             Verb::Insert { .. } => None,
-            Verb::Update { .. } => counts.then_some(Disturbance::Write),
             Verb::Delete { .. } => (counts || self.is_truncation()).then_some(Disturbance::Removal),
             Verb::Swap { new: Some(_), .. } | Verb::Put { row: Some(_), .. } => {
                 Some(Disturbance::Write)
@@ -233,7 +218,6 @@ impl Op {
                 Some((Since { shard, position, epoch }, Disturbance::Write))
             }
             Some(Expect::Undisturbed { since, by, .. }) => Some((since, by)),
-            Some(Expect::ReferringSince(since)) => Some((since, Disturbance::Exclusion)),
             _ => None,
         }
     }

@@ -187,13 +187,14 @@ fn expectation(expect: old::Expect) -> Result<Expect> {
         }
         E::Never => Expect::Never,
         E::Undisturbed { since, by, must_count } => {
+            // The leader had judged it before it was logged, so what it watched for no longer matters.
+            let is_gone = matches!(by, old::Disturbance::Lock | old::Disturbance::Exclusion);
+            let by = if is_gone { old::Disturbance::Write } else { by };
             Expect::Undisturbed { since: by_name(&since)?, by: by_name(&by)?, must_count }
         }
-        E::Locking => Expect::Locking,
+        E::Locking | E::Excluding => Expect::Locking,
         E::Late => Expect::Late,
-        E::Referring => Expect::Referring,
-        E::Excluding => Expect::Excluding,
-        E::ReferringSince(since) => Expect::ReferringSince(by_name(&since)?),
+        E::Referring | E::ReferringSince(_) => Expect::Referring,
     })
 }
 

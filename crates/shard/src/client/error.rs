@@ -50,7 +50,7 @@ pub enum LockError {
     TooMany,
     #[error("a node has no room for more locks")]
     Full,
-    #[error("the shard of a lock did not answer in time")]
+    #[error("the shard of a lock cannot be reached")]
     Unavailable,
     #[error("the transaction lost a lock, because its node was out of touch")]
     Lost,

@@ -3,7 +3,7 @@
 //! Its driver gives it [`Input`]s, shows it each write before proposing that, and carries out its
 //! [`Output`]s. A shard with no tenancies needs no ticks, and its writes are not looked at.
 //!
-//! Invariant: nothing is granted in a table, and no write that needs a lock there is let through,
+//! Invariant: nothing is granted in a table, and no write is let through that lacks a lock there,
 //! while a tenancy that may hold locks in it has yet to claim them.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,6 +44,8 @@ pub(crate) enum Input<'a, C> {
     Logged(Option<Position>),
     /// This epoch has committed a transaction that prepared here.
     Committed(Epoch),
+    /// The answer to an [`Output::Ask`] is no.
+    Disowned(TenancyId),
     /// A split has left the shard with the hashes through this one.
     Shrunk(u32),
     Tick {
@@ -57,6 +59,8 @@ pub(crate) enum Output<C> {
     Busy(C),
     /// The caller has heard from a later leader.
     Outdated(C),
+    /// Whether this node still has this tenancy. It may have restarted.
+    Ask(NodeId, TenancyId),
     /// Changes of the register, to be proposed at once. There may be none.
     Log(Vec<(TenancyId, Option<Registration>)>),
 }
@@ -146,6 +150,9 @@ impl<C> Landlord<C> {
                 self.evict(now);
             }
             Input::Committed(epoch) => self.horizon.raise(epoch),
+            Input::Disowned(id) => {
+                _ = self.tenants.entry(id).and_modify(|it| it.is_disowned = true)
+            }
             Input::Shrunk(last) => self.shrink(last),
             Input::Tick { is_down } => self.tick(now, is_down),
         }
@@ -188,7 +195,10 @@ impl<C> Landlord<C> {
             };
             let Some((name, modes)) = needs(op, catalog) else { continue };
             let lock = Lock { name, modes: Modes::passing(modes) };
-            if !modes.is_empty() && (is_awaited || !self.table.is_free(owner, &lock)) {
+            let may_pass = modes.is_empty()
+                || owner.is_some_and(|owner| self.table.is_covered(owner, &lock))
+                || !is_awaited && self.table.is_free(owner, &lock);
+            if !may_pass {
                 return Err(Bar::Held);
             }
             written.push(lock.name);
@@ -223,14 +233,14 @@ impl<C> Landlord<C> {
         if exchange.reign.term > self.reign.term {
             return self.outputs.push(Output::Outdated(caller));
         } else if exchange.last < self.last {
-            // The reply to this leader's own split is on its way.
+            // This leader has yet to apply a split.
             return self.outputs.push(Output::Busy(caller));
         }
         let Some(id) = exchange.tenancy else { return self.open(now, exchange.node, caller) };
         let Some(tenant) = self.tenants.get_mut(&id) else {
             return self.outputs.push(Output::Reply(caller, Heard::Ended));
         };
-        (tenant.silence, tenant.is_superseded) = (Duration::ZERO, false);
+        (tenant.silence, tenant.is_disowned) = (Duration::ZERO, false);
         if tenant.ending.is_some() {
             // If this leader is deposed before it has logged that, the tenancy goes on.
             return self.outputs.push(Output::Busy(caller));
@@ -249,7 +259,6 @@ impl<C> Landlord<C> {
         if self.tenants.is_empty() {
             self.last_tick = now;
         }
-        self.tenants.values_mut().for_each(|it| it.is_superseded |= it.node == node);
         self.next_tenancy = self.next_tenancy.wrapping_add(1);
         let tenancy = TenancyId(self.next_tenancy);
         self.tenants.insert(tenancy, Tenant::new(node));
@@ -428,7 +437,7 @@ impl<C> Landlord<C> {
         self.rounds.retry();
         let mut lapsed = Vec::new();
         for (&id, tenant) in self.tenants.iter_mut().filter(|(_, it)| it.ending.is_none()) {
-            tenant.silence += passed;
+            self.outputs.extend(tenant.stay_silent(passed).then_some(Output::Ask(tenant.node, id)));
             self.stirred.extend(tenant.stream.tick(now).then_some(id));
             lapsed.extend(tenant.has_lapsed(is_down(tenant.node)).then_some(id));
         }

@@ -177,7 +177,7 @@ impl Stage {
             match output {
                 Output::Reply(node, heard) => self.hear(node, heard),
                 Output::Log(changes) => self.unlogged = Some(changes),
-                Output::Busy(_) | Output::Outdated(_) => {}
+                Output::Ask(..) | Output::Busy(_) | Output::Outdated(_) => {}
             }
         }
         if self.unlogged.is_some() && !self.is_manual {

@@ -84,6 +84,11 @@ impl Table {
         })
     }
 
+    pub fn is_covered(&self, owner: Owner, lock: &Lock) -> bool {
+        let mut holders = self.entries.get(&lock.name).into_iter().flat_map(|it| &it.holders);
+        holders.any(|(holder, held)| *holder == owner && held.cover(lock.modes))
+    }
+
     /// Whether a request would be granted at once. A write may have no owner.
     pub fn is_free(&self, owner: Option<Owner>, lock: &Lock) -> bool {
         !self.is_blocked(owner, lock, BACK)

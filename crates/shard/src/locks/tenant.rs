@@ -14,9 +14,12 @@ use super::register::{Registration, Round};
 use super::stream::Stream;
 use super::wire::{LEASE, Stamp};
 
-/// The silence that ends a tenancy whose node counts as down, unless it may have advisory locks.
+/// The silence that ends a tenancy whose node is down or disowns it, unless it may have advisory locks.
 /// The holder of one of those acts on its own clock, while a row lock's is stopped at its commit.
 const SILENCE_OF_THE_DOWN: Duration = Duration::from_secs(1);
+
+/// After each such time of silence, its node is asked about it.
+const ASKING_MILLIS: u128 = 400;
 
 pub(super) struct Tenant<C> {
     pub node: NodeId,
@@ -29,8 +32,8 @@ pub(super) struct Tenant<C> {
     /// The round that logs its end.
     pub ending: Option<Round>,
     pub silence: Duration,
-    /// Its node has since opened another, and so has probably restarted.
-    pub is_superseded: bool,
+    /// Its node has said that it knows nothing of it.
+    pub is_disowned: bool,
     /// Those of its lockers that hold something.
     pub holders: BTreeMap<u64, Holder>,
     pub stream: Stream<C>,
@@ -53,7 +56,7 @@ impl<C> Tenant<C> {
             is_awaited,
             ending,
             silence,
-            is_superseded: false,
+            is_disowned: false,
             holders,
             stream: Stream::new(),
         }
@@ -71,9 +74,15 @@ impl<C> Tenant<C> {
             .then_some(Registration { node: self.node, spaces })
     }
 
+    /// Says whether it is time to ask its node.
+    pub fn stay_silent(&mut self, passed: Duration) -> bool {
+        let asked = self.silence.as_millis() / ASKING_MILLIS;
+        self.silence += passed;
+        self.silence.as_millis() / ASKING_MILLIS > asked
+    }
+
     pub fn has_lapsed(&self, is_down: bool) -> bool {
-        let is_hasty =
-            (is_down || self.is_superseded) && !self.spaces.contains_key(&Space::Advisory);
+        let is_hasty = (is_down || self.is_disowned) && !self.spaces.contains_key(&Space::Advisory);
         self.silence >= if is_hasty { SILENCE_OF_THE_DOWN } else { LEASE }
     }
 

@@ -22,7 +22,10 @@ use super::status::Progress;
 use super::transaction::Rehearsal;
 use super::undo::Undo;
 use super::{State, ops};
-use crate::{Applied, Command, Ingest, Op, Registration, Request, TenancyId, WriteResult};
+use crate::{
+    Applied, Command, Expect, Ingest, OnDuplicate, Op, Registration, Request, TenancyId, Verb,
+    WriteResult,
+};
 
 /// An index that would owe more spans than this stops ingesting until it has repaid some.
 const MAX_DEBTS: usize = 4096;
@@ -290,5 +293,14 @@ impl<'a> Applier<'a> {
 
 fn disturbs_a_row((ops, result): (&Vec<Op>, &WriteResult)) -> bool {
     let mut replies = ops.iter().zip(result.iter().flatten());
-    replies.any(|(op, reply)| op.disturbance(reply.count > 0).is_some())
+    replies.any(|(op, reply)| op.disturbance(reply.count > 0).is_some() || stood_for_a_lock(op))
+}
+
+/// Earlier rules had no row locks, and gave a position to each op that would have taken one.
+fn stood_for_a_lock(op: &Op) -> bool {
+    let is_lock = match op.verb {
+        Verb::Read { .. } => op.expect == Some(Expect::Locking),
+        _ => matches!(op.verb, Verb::Insert { on_duplicate: OnDuplicate::Update(_), .. }),
+    };
+    is_lock && !Rules::V9.hold()
 }

@@ -160,9 +160,9 @@ impl Run<'_, '_> {
     fn finish(mut self) -> OpResult<Reply> {
         self.dispatch()?;
         let expected = match &self.op.expect {
-            None | Some(Expect::Unwritten { .. } | Expect::Locking | Expect::Excluding) => true,
+            None | Some(Expect::Unwritten { .. } | Expect::Locking) => true,
             Some(Expect::Undisturbed { must_count, .. }) => !must_count || self.reply.count == 1,
-            Some(Expect::Referring | Expect::ReferringSince(_)) => self.reply.count == 1,
+            Some(Expect::Referring) => self.reply.count == 1,
             Some(Expect::Never | Expect::Late | Expect::Barred(_)) => false,
             Some(Expect::Count(count)) => *count == self.reply.count,
             Some(Expect::Rows(rows)) => *rows == self.reply.rows,

@@ -6,16 +6,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
-use tributary_epoch::Position;
+use tributary_epoch::{NodeId, Position};
 use tributary_host::{Bug, Metrics, Responder};
 use tributary_schema::Catalog;
 
 use super::Context;
-use crate::locks::wire::{Exchange, Pass, Reign};
+use crate::locks::wire::{Exchange, LEASE, Pass, Reign};
 use crate::locks::{Inheritance, Input, Landlord, Outlook, Output};
-use crate::messages::Declined;
-use crate::{Bar, Command, Op};
+use crate::messages::{Declined, RollCall};
+use crate::{Bar, Command, Op, TenancyId};
 
 /// On one node, in about 400 MB. More are refused, except for those that are claimed.
 const MAX_LOCKS: usize = 2_000_000;
@@ -36,6 +37,8 @@ pub(super) struct Locking<'a> {
     landlord: Landlord<Responder<Exchange>>,
     /// Its part of the node's count.
     counted: usize,
+    /// What roll calls have found since the last tick.
+    disowned: Arc<Mutex<Vec<TenancyId>>>,
     /// When the driver last looked at the clock.
     now: Instant,
 }
@@ -49,12 +52,14 @@ impl<'a> Locking<'a> {
         }
         let found = Inheritance { register, visible: status.visible, last: status.extent.last };
         let landlord = Landlord::new(now, Reign { term, random: context.host.random() }, found);
-        Self { context, landlord, counted: 0, now }
+        Self { context, landlord, counted: 0, disowned: Arc::default(), now }
     }
 
     pub fn on_call(&mut self, (exchange, caller): LockCall) {
         let room = MAX_LOCKS.saturating_sub(self.node_count().load(Relaxed));
         self.now = Instant::now();
+        // The reply to a split may have failed, although the split was made.
+        self.tell(Input::Shrunk(self.context.reader.status().extent.last));
         self.tell(Input::Call { exchange, room, caller });
         self.count(self.landlord.len());
     }
@@ -93,6 +98,8 @@ impl<'a> Locking<'a> {
         let due = self.landlord.next_tick()?;
         self.now = Instant::now();
         if self.now >= due {
+            let disowned = std::mem::take(&mut *self.disowned.lock());
+            disowned.into_iter().for_each(|tenancy| self.tell(Input::Disowned(tenancy)));
             let membership = self.context.cluster.membership().clone();
             self.tell(Input::Tick { is_down: &|node| !membership.is_live(node) });
         }
@@ -105,10 +112,23 @@ impl<'a> Locking<'a> {
                 Output::Reply(caller, heard) => caller.reply(Ok(heard)),
                 Output::Busy(caller) => caller.reply(Err(Declined::Busy)),
                 Output::Outdated(caller) => caller.reply(Err(Declined::NotLeader(None))),
+                Output::Ask(node, tenancy) => self.call_roll(node, tenancy),
                 Output::Log(changes) => command = Some(Command::Register(changes)),
             }
         }
         command
+    }
+
+    fn call_roll(&self, node: NodeId, tenancy: TenancyId) {
+        let Context { host, cluster, .. } = self.context;
+        let Some(address) = cluster.membership().address(node).cloned() else { return };
+        let (call, disowned) =
+            (host.call(&address, RollCall(tenancy), LEASE), self.disowned.clone());
+        host.spawn(async move {
+            if call.await == Ok(false) {
+                disowned.lock().push(tenancy);
+            }
+        });
     }
 
     fn node_count(&self) -> &AtomicUsize {

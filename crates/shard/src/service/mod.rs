@@ -5,7 +5,6 @@
 
 mod admission;
 mod audit;
-mod courtesy;
 mod ingest;
 mod leader;
 mod locking;

@@ -1,4 +1,4 @@
-//! Which rows have been locked, updated, deleted, moved or referred to lately, and when: what decides
+//! Which rows have been updated, deleted, moved or referred to lately, and when: what decides
 //! [`Expect::Unwritten`] and [`Expect::Undisturbed`].
 //!
 //! Rows have no versions, so the store cannot tell that one was changed and changed back. But every
@@ -10,7 +10,7 @@
 //! has disturbed its row. Whatever is unknown or forgotten counts as such a write, and so does one
 //! whose key has the same hash.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -21,7 +21,6 @@ use tributary_epoch::{
 use tributary_schema::{Catalog, TableId};
 use tributary_value::{Value, key};
 
-use super::courtesy::{Courtesy, Owed};
 use crate::{Command, Disturbance, Expect, Op, Since, Status, WriteResult, is_refused};
 
 /// One to two times this many rows are remembered, in about 5 MB. That is seconds of a busy shard's
@@ -69,7 +68,6 @@ pub(super) struct Rewrites {
     /// With their deadlines. Until one is resolved, its locks keep other ops from its rows, and
     /// those are judged again when they are proposed again.
     prepared: BTreeMap<TransactionId, (ClusterTime, Vec<RowRange>)>,
-    courtesy: Courtesy,
 }
 
 fn hash<'a>(prefix: impl IntoIterator<Item = &'a Value>) -> u64 {
@@ -85,20 +83,12 @@ fn rewritten_by(op: &Op, catalog: &Catalog) -> Option<RowRange> {
     Some((op.table, op.disturbance(true)?, hash(prefix_of(op, catalog)?)))
 }
 
-/// Who it is that fails by `op` if its row has had a new child.
-fn who_is_owed(op: &Op) -> Option<Owed> {
-    let Some(Expect::Undisturbed { by: Disturbance::Reference, must_count, .. }) = op.expect else {
-        return None;
-    };
-    Some(if must_count { Owed::Holder } else { Owed::Remover })
-}
-
 impl Rewrites {
     /// For a leader that has applied all that earlier ones wrote, which shows from `visible` on.
     pub fn new(shard: ShardId, visible: Position) -> Self {
         let unknown = ShownFrom { position: visible, epoch: Epoch(0) };
-        let (young, old, forgotten, proposed, in_flight, prepared, courtesy) = Default::default();
-        Self { shard, young, old, forgotten, unknown, proposed, in_flight, prepared, courtesy }
+        let (young, old, forgotten, proposed, in_flight, prepared) = Default::default();
+        Self { shard, young, old, forgotten, unknown, proposed, in_flight, prepared }
     }
 
     /// Judges the ops of a command that is about to be proposed, and notes what they rewrite. Each
@@ -169,7 +159,6 @@ impl Rewrites {
     pub fn prune(&mut self, now: ClusterTime, status: &Status) {
         let is_pending = |id| status.pending.values().any(|it| it.transaction.id == id);
         self.prepared.retain(|id, (deadline, _)| *deadline >= now || is_pending(*id));
-        self.courtesy.prune();
     }
 
     fn take_oldest(&mut self) -> Vec<ProposedOp> {
@@ -177,55 +166,9 @@ impl Rewrites {
     }
 
     /// Makes the first op fail whose row has been disturbed since its snapshot. `true` if none has.
-    fn judge(&mut self, ops: &mut [Op], catalog: &Catalog) -> bool {
-        let row = |op: &Op| Some((op.table, hash(prefix_of(op, catalog)?)));
-        let held: BTreeSet<_> =
-            ops.iter().filter(|op| who_is_owed(op) == Some(Owed::Holder)).filter_map(row).collect();
-        let excludes = ops.iter().any(|op| op.expect == Some(Expect::Excluding));
-        // A holder that adds children is owed nothing for those, or it would bar itself.
-        let is_adder = |op: &&Op| !excludes && matches!(op.expect, Some(Expect::ReferringSince(_)));
-        let added_to: BTreeSet<_> = ops.iter().filter(is_adder).filter_map(row).collect();
-        let is_barred = |op: &Op| match op.expect {
-            Some(Expect::Excluding) => row(op).is_some_and(|it| self.courtesy.bars_holders(it)),
-            _ => {
-                op.is_referring()
-                    && row(op).is_some_and(|it| self.courtesy.bars(it, held.contains(&it)))
-            }
-        };
-        let first = ops.iter().position(|op| self.is_outdated(op, catalog) || is_barred(op));
-        let Some(first) = first else {
-            // Another shard may yet fail it, but one that writes nothing leaves no later sign of success.
-            if !excludes {
-                held.into_iter().for_each(|it| self.courtesy.note_success(it, Owed::Holder));
-            }
-            added_to.into_iter().for_each(|it| self.courtesy.note_success(it, Owed::Adder));
-            return true;
-        };
-        let outrun =
-            ops[first..].iter().filter(is_adder).filter(|op| self.is_outdated(op, catalog));
-        let outrun: BTreeSet<_> = outrun.filter_map(row).collect();
-        let have_met = |owed, by| {
-            let (this, guards) = (&*self, ops[first..].iter());
-            guards.filter(move |op| {
-                who_is_owed(op) == Some(owed)
-                    && op
-                        .watch()
-                        .is_some_and(|(since, _)| this.is_disturbed(op, (since, by), catalog))
-            })
-        };
-        let kept: Vec<_> =
-            have_met(Owed::Remover, Disturbance::Reference).filter_map(row).collect();
-        // Holders that insert children set each other back all the time, and yet one of them always wins.
-        if have_met(Owed::Holder, Disturbance::Reference).next().is_some()
-            && have_met(Owed::Holder, Disturbance::Exclusion).next().is_none()
-        {
-            // For all its rows, or the next attempt would fail for another of them.
-            held.into_iter().for_each(|parent| self.courtesy.note_setback(parent, Owed::Holder));
-        }
-        kept.into_iter().for_each(|parent| self.courtesy.note_setback(parent, Owed::Remover));
-        outrun.into_iter().for_each(|parent| self.courtesy.note_setback(parent, Owed::Adder));
-        ops[first].expect = Some(Expect::Never);
-        false
+    fn judge(&self, ops: &mut [Op], catalog: &Catalog) -> bool {
+        let first = ops.iter_mut().find(|op| self.is_outdated(op, catalog));
+        first.map(|op| op.expect = Some(Expect::Never)).is_none()
     }
 
     fn is_outdated(&self, op: &Op, catalog: &Catalog) -> bool {
@@ -252,14 +195,6 @@ impl Rewrites {
     }
 
     fn note(&mut self, rows: RowRange, shown: ShownFrom) {
-        let (table, done, hash) = rows;
-        match done {
-            Disturbance::Exclusion => self.courtesy.note_success((table, hash), Owed::Holder),
-            Disturbance::Removal | Disturbance::Move => {
-                self.courtesy.note_success((table, hash), Owed::Remover)
-            }
-            _ => {}
-        }
         if self.young.len() == GENERATION {
             for ((table, done, _), shown) in self.old.drain() {
                 self.forgotten.entry((table, done)).or_default().raise(shown);
@@ -272,10 +207,6 @@ impl Rewrites {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
-    use tokio::time::advance;
-
     use super::*;
     use crate::Verb;
 
@@ -289,52 +220,6 @@ mod tests {
             expect: Some(Expect::Unwritten { shard, position, epoch }),
             loading: false,
         }
-    }
-
-    /// A leader whose one row was `disturbed` at position 6.
-    fn leader_after(disturbed: Disturbance) -> Rewrites {
-        let mut rewrites = Rewrites::new(ShardId(1), Position(5));
-        let shown = ShownFrom { position: Position(6), epoch: Epoch(0) };
-        rewrites.note((TableId(1), disturbed, hash([&Value::Int(0)])), shown);
-        rewrites
-    }
-
-    fn passes(rewrites: &mut Rewrites, expect: Expect) -> bool {
-        rewrites.judge(&mut [Op { expect: Some(expect), ..guard(1, 0, 0) }], &Catalog::default())
-    }
-
-    fn since(position: u64) -> Since {
-        Since { shard: ShardId(1), position: Position(position), epoch: Epoch(1) }
-    }
-
-    fn holder(position: u64) -> Expect {
-        Expect::Undisturbed { since: since(position), by: Disturbance::Reference, must_count: true }
-    }
-
-    /// Two attempts of half a second, each of which is judged twice, and most of a third.
-    async fn keep_losing(rewrites: &mut Rewrites, expect: Expect) {
-        for pause in [1, 500, 1, 400] {
-            assert!(!passes(rewrites, expect.clone()));
-            advance(Duration::from_millis(pause)).await;
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn children_give_way_for_as_long_as_a_slow_holder_needs() {
-        let mut rewrites = leader_after(Disturbance::Reference);
-        keep_losing(&mut rewrites, holder(5)).await;
-        assert!(!passes(&mut rewrites, Expect::Referring));
-        assert!(passes(&mut rewrites, holder(6)));
-        assert!(passes(&mut rewrites, Expect::Referring));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn holders_give_way_to_a_childs_writer_that_keeps_losing() {
-        let mut rewrites = leader_after(Disturbance::Exclusion);
-        keep_losing(&mut rewrites, Expect::ReferringSince(since(5))).await;
-        assert!(!passes(&mut rewrites, Expect::Excluding));
-        assert!(passes(&mut rewrites, Expect::ReferringSince(since(6))));
-        assert!(passes(&mut rewrites, Expect::Excluding));
     }
 
     #[test]

@@ -63,6 +63,30 @@ async fn a_dead_holder_keeps_nothing_for_long_even_if_it_led() {
     }
 }
 
+/// It never counts as down.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_restarts_at_once_leaves_its_row_locks_for_no_whole_lease() {
+    let (mut cluster, bank, [_, a, b]) = open_one().await;
+    let holder = a.shards.locker();
+    holder.lock(&row(1)).await.unwrap();
+    cluster.restart((0..3).find(|it| TestCluster::address(*it) == *a.host.address()).unwrap());
+    let written = timeout(Duration::from_secs(2), bank.write(&b, vec![bank.deposit(1, 1)])).await;
+    written.unwrap().result.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_commits_while_a_new_leader_waits_for_anothers_claims() {
+    let (cluster, bank, [leader, a, _]) = open_one().await;
+    let (dead, holder) = (leader.shards.locker(), a.shards.locker());
+    dead.lock(&[want(2, Mode::Update), advisory(1)]).await.unwrap();
+    holder.lock(&row(1)).await.unwrap();
+    cluster.network.kill(leader.host.address());
+    timeout(Duration::from_secs(2), write(&bank, &holder, vec![set(&bank, 1, 0)]))
+        .await
+        .unwrap()
+        .unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_holder_that_has_lost_its_lock_cannot_commit_on_any_shard() {
     for writes_elsewhere in [false, true] {
@@ -183,6 +207,10 @@ async fn a_wait_at_a_shard_without_a_majority_is_refused() {
     cluster.network.kill(a.host.address());
     let locker = b.shards.locker();
     assert_eq!(timeout(LONG, locker.lock(&row(1))).await.unwrap(), Err(LockError::Unavailable));
+    assert_eq!(
+        timeout(Duration::ZERO, locker.lock(&row(1))).await,
+        Ok(Err(LockError::Unavailable))
+    );
 }
 
 /// Every call is lost, repeated or overtaken now and then.

@@ -20,7 +20,7 @@ use tributary_schema::Catalog;
 
 use super::deadlock;
 use super::ledger::{Ledger, LockMark};
-use super::tenancies::{Party, Tenancies};
+use super::tenancies::{Awaited, Party, Tenancies};
 use super::tenancy::Tenancy;
 use crate::Op;
 use crate::client::route::Leaders;
@@ -91,6 +91,16 @@ enum How {
     Peek,
 }
 
+impl How {
+    fn question(self) -> fn(Vec<Lock>) -> Question {
+        match self {
+            How::Wait => |mut locks| Question::Wait(locks.remove(0)),
+            How::Try => Question::Try,
+            How::Peek => Question::Peek,
+        }
+    }
+}
+
 /// Locks that were asked for. Dropping it releases those that the ledger does not have by then.
 struct Attempt<'a> {
     locker: &'a Inner,
@@ -109,12 +119,32 @@ impl Drop for Attempt<'_> {
     }
 }
 
+impl Inner {
+    /// Releases what `drop` takes out of the ledger, unless that is still held for another reason.
+    fn give_back(&self, drop: impl FnOnce(&mut Ledger) -> Vec<Lock>) -> Released {
+        let Book { ledger, is_in_doubt, receipts, .. } = &mut *self.book.lock();
+        let mut locks = drop(ledger);
+        locks.retain(|lock| !ledger.has(lock));
+        let is_all = ledger.len() == 0;
+        if !locks.is_empty() {
+            // Many are listed, so that they go in several steps.
+            let listed = (!is_all || locks.len() > MAX_LOCKS_PER_STEP).then_some(&locks[..]);
+            receipts.extend(self.tenancies.release(self.party.number, listed, *is_in_doubt));
+        }
+        *is_in_doubt &= !is_all;
+        if !ledger.has_transaction() {
+            self.party.standing.has_lost_rows.store(false, SeqCst);
+        }
+        Released::new(std::mem::take(receipts))
+    }
+}
+
 impl Drop for Inner {
     fn drop(&mut self) {
-        let Book { ledger, is_in_doubt, .. } = self.book.get_mut();
-        if ledger.len() > 0 {
-            self.tenancies.release(self.party.number, None, *is_in_doubt);
-        }
+        let all = |it: &mut Ledger| {
+            [it.take_back(LockMark::default(), None), it.clear_session()].concat()
+        };
+        drop(self.give_back(all));
     }
 }
 
@@ -190,12 +220,12 @@ impl Locker {
 
     /// Releases all that the transaction has taken since `mark`.
     pub fn release_to(&self, mark: LockMark) -> Released {
-        self.give_back(|ledger| ledger.take_back(mark, None))
+        self.0.give_back(|ledger| ledger.take_back(mark, None))
     }
 
     /// The same for some names only.
     pub fn release_some(&self, mark: LockMark, names: &[LockName]) -> Released {
-        self.give_back(|ledger| ledger.take_back(mark, Some(names)))
+        self.0.give_back(|ledger| ledger.take_back(mark, Some(names)))
     }
 
     /// For the end of the transaction. Its write need not be visible yet.
@@ -292,11 +322,11 @@ impl Locker {
     pub fn unlock_for_session(&self, want: &Want) -> Option<Released> {
         let lock = want.held();
         let had_it = self.0.book.lock().ledger.take_back_from_session(&lock);
-        had_it.then(|| self.give_back(|_| vec![lock]))
+        had_it.then(|| self.0.give_back(|_| vec![lock]))
     }
 
     pub fn unlock_all_for_session(&self) -> Released {
-        self.give_back(Ledger::clear_session)
+        self.0.give_back(Ledger::clear_session)
     }
 
     /// Whether one of its advisory locks, of either kind, may be granted to another at any moment.
@@ -395,13 +425,18 @@ impl Locker {
             return Err(LockError::TooMany);
         }
         let asked: Vec<_> = needed.iter().map(|&at| locks[at].clone()).collect();
-        let since = self.0.tenancies.leaders.cluster.now();
+        let Inner { tenancies, party, .. } = &*self.0;
+        if asked.is_empty() {
+            return Ok((vec![false; locks.len()], Attempt { locker: &self.0, asked }));
+        }
+        let since = tenancies.leaders.cluster.now();
         loop {
+            let shares = tenancies.ask_about(party, (&asked, since), how.question())?;
             let at_stake = if how == How::Peek { Vec::new() } else { asked.clone() };
             let mut attempt = Attempt { locker: &self.0, asked: at_stake };
-            let Some(refused) = self.ask(&asked, how, since).await? else { continue };
+            let Some(refused) = self.hear(shares, how, since).await? else { continue };
             if how != How::Peek && asked.iter().any(|lock| lock.name.space() == Space::Advisory) {
-                let (number, now) = (self.0.party.number, Instant::now());
+                let (number, now) = (party.number, Instant::now());
                 self.confirm(|it| it.holds_for(number) && !it.is_freshly_confirmed(now)).await?;
             }
             let mut busy = vec![false; locks.len()];
@@ -416,24 +451,16 @@ impl Locker {
     }
 
     /// The positions of those that are busy, or `None` if all have to be given back and asked for again.
-    async fn ask(
+    async fn hear(
         &self,
-        locks: &[Lock],
+        shares: Vec<(Vec<usize>, Awaited<'_>)>,
         how: How,
         since: ClusterTime,
     ) -> Result<Option<Vec<usize>>, LockError> {
         let Inner { tenancies, party, book, .. } = &*self.0;
-        if locks.is_empty() {
-            return Ok(Some(Vec::new()));
-        }
-        let question: fn(Vec<Lock>) -> Question = match how {
-            How::Wait => |mut locks| Question::Wait(locks.remove(0)),
-            How::Try => Question::Try,
-            How::Peek => Question::Peek,
-        };
         let answers = async {
             let mut refused = Vec::new();
-            for (positions, mut awaited) in tenancies.ask_about(party, (locks, since), question) {
+            for (positions, mut awaited) in shares {
                 let Some((shard, answer)) = awaited.answer().await? else { return Ok(None) };
                 let Answer::Locks { busy, position, epoch } = answer else {
                     return Err(LockError::Full);
@@ -490,23 +517,5 @@ impl Locker {
         book.uncovered.clear();
         book.epoch = epoch;
         self.check().map(|()| epoch)
-    }
-
-    /// Releases what `drop` takes out of the ledger, unless that is still held for another reason.
-    fn give_back(&self, drop: impl FnOnce(&mut Ledger) -> Vec<Lock>) -> Released {
-        let Inner { tenancies, party, book, .. } = &*self.0;
-        let Book { ledger, is_in_doubt, receipts, .. } = &mut *book.lock();
-        let mut locks = drop(ledger);
-        locks.retain(|lock| !ledger.has(lock));
-        let is_all = ledger.len() == 0;
-        if !locks.is_empty() {
-            let locks = (!is_all).then_some(&locks[..]);
-            receipts.extend(tenancies.release(party.number, locks, *is_in_doubt));
-        }
-        *is_in_doubt &= !is_all;
-        if !ledger.has_transaction() {
-            party.standing.has_lost_rows.store(false, SeqCst);
-        }
-        Released::new(std::mem::take(receipts))
     }
 }

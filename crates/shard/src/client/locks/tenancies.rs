@@ -22,6 +22,7 @@ use crate::locks::Lock;
 use crate::locks::wire::{
     Answer, Ask, LockerId, MAX_LOCKS_PER_STEP, Pass, Question, Release, Stamp, Step,
 };
+use crate::messages::RollCall;
 
 /// Between looks at whether a tenancy needs renewing or has no more use.
 const TICK: Duration = Duration::from_millis(100);
@@ -98,13 +99,18 @@ impl Tenancies {
     pub fn new(leaders: Arc<Leaders>) -> Arc<Self> {
         let (metrics, membership) = (leaders.host.metrics(), leaders.cluster.membership().clone());
         let state = State { membership, by_shard: BTreeMap::new(), last_stamp: Stamp(0) };
-        Arc::new(Self {
+        let this = Arc::new(Self {
             deadlocks: metrics
                 .counter("tributary_deadlocks_total", "Waits that this node ended with 40P01."),
             next_locker: AtomicU64::new(leaders.host.random() >> 1),
             state: Mutex::new(state),
             leaders,
-        })
+        });
+        let asked = this.clone();
+        this.leaders.host.on_request(move |_, RollCall(id), responder| {
+            responder.reply(asked.state.lock().by_shard.values().any(|it| it.id == Some(id)))
+        });
+        this
     }
 
     pub(super) fn new_party(&self) -> Party {
@@ -121,13 +127,21 @@ impl Tenancies {
         party: &Party,
         (locks, since): (&[Lock], ClusterTime),
         question: fn(Vec<Lock>) -> Question,
-    ) -> Vec<(Vec<usize>, Awaited<'_>)> {
+    ) -> Result<Vec<(Vec<usize>, Awaited<'_>)>, LockError> {
         let mut state = self.state();
-        let shares = state.place(locks).into_iter().map(|(shard, positions)| {
+        let shares = state.place(locks);
+        let is_hopeless = |shard: &ShardId| {
+            self.leaders.check_reachable(*shard).is_err()
+                || state.by_shard.get(shard).is_some_and(Tenancy::is_clogged)
+        };
+        if shares.keys().any(is_hopeless) {
+            return Err(LockError::Unavailable);
+        }
+        let shares = shares.into_iter().map(|(shard, positions)| {
             let share = question(positions.iter().map(|&at| locks[at].clone()).collect());
             (positions, self.send(&mut state, shard, party, (share, since)))
         });
-        shares.collect()
+        Ok(shares.collect())
     }
 
     /// Asks the same of each shard whose tenancy is `chosen`.

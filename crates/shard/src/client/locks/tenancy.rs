@@ -27,6 +27,8 @@ const TRUSTED: Duration = LEASE.saturating_sub(Duration::from_millis(400));
 const RENEWAL: Duration = Duration::from_millis(400);
 /// Questions fail once no leader has been heard for this long.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// Several for each session that a node can have.
+const MAX_STEPS: usize = 100_000;
 
 /// What a locker learns without asking.
 #[derive(Default)]
@@ -45,7 +47,7 @@ pub(super) struct Tenancy {
     shard: ShardId,
     /// The shard's last hash, as far as this node knows.
     pub last: u32,
-    id: Option<TenancyId>,
+    pub id: Option<TenancyId>,
     /// Of the leader that the stream is for. Its term is 0 while there is none.
     reign: Reign,
     holdings: BTreeMap<u64, Holding>,
@@ -114,6 +116,11 @@ impl Tenancy {
             last_use: now,
             stirred: Arc::default(),
         }
+    }
+
+    /// Whether so many steps wait for a leader that no question should be added.
+    pub fn is_clogged(&self) -> bool {
+        self.steps.len() >= MAX_STEPS
     }
 
     pub fn holds_for(&self, locker: u64) -> bool {
