@@ -49,6 +49,11 @@ impl<C: Client> RelayedSession<'_, C> {
                 freshness.epoch_after(self.seen).or_relay()?
             }
         };
+        // Commits have not been waiting for a node without the sequencer's lease, whatever is left of this one.
+        if !shared.cluster.holds_lease() && !self.allows_lag() {
+            let assured = Box::pin(timeout(BARRIER_PATIENCE, shared.cluster.assure())).await;
+            assured.ok().and_then(Result::ok).ok_or(Stop::Unready)?;
+        }
         let (at, start) = (self.epoch.max(floor).max(shared.cluster.shown()), self.out.0.len());
         let request = Request {
             cache,
@@ -57,8 +62,7 @@ impl<C: Client> RelayedSession<'_, C> {
             at: At::Latest(at),
         };
         let sample = shared.sampler.start(&mut self.next_sample);
-        let is_ready =
-            at <= shared.cluster.newest() && (!shared.cluster.is_trailing() || self.allows_lag());
+        let is_ready = at <= shared.cluster.newest();
         let hit = is_ready.then(|| shared.views.hit(&request, &mut self.out.0)).flatten();
         // The results may be a moment ahead of the epoch, and so of the catalog, that readers are shown.
         let hit = hit.filter(|served| served.epoch <= shared.cluster.newest());
@@ -70,13 +74,8 @@ impl<C: Client> RelayedSession<'_, C> {
             None => {
                 self.out.take_back(start);
                 let started = Instant::now();
-                let allows_lag = self.allows_lag();
                 let miss = async {
                     shared.cluster.wait_epoch(at).await;
-                    // Commits have not been waiting for this node, whatever is left of its lease.
-                    if !allows_lag && !shared.cluster.confirm_floor().await {
-                        return None;
-                    }
                     let served = shared.views.read(&request, &mut self.out.0).await.ok()?;
                     // Another node may have answered from beyond a change of the catalog.
                     shared.cluster.wait_epoch(served.epoch).await;

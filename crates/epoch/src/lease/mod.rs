@@ -1,0 +1,150 @@
+//! The lease: why a read on any node shows every write that has been acknowledged.
+//!
+//! A node answers by itself only while it holds a lease, and an epoch settles only once each node shows
+//! it or can hold none. The sequencer's voters keep the leases, so they outlast an election.
+//!
+//! | part | where it runs | what it does |
+//! | --- | --- | --- |
+//! | [`holders`] | the root | makes the *roll* of who may hold one, and says which epoch has settled |
+//! | [`register`] | each voter | extends the leases of those on the roll, and says how long the others' have left |
+//! | [`renewal`] | each node | asks a majority of the voters to extend its own |
+//! | [`Lease`] | each node | what a read checks |
+//! | [`floor`] | a node without one | asks the root what has settled |
+//!
+//! To settle an epoch without a node, the root has a majority note a roll that lacks it, and waits for as
+//! long as they say. Every lease was extended by one of that majority. If that was before the note, the
+//! lease has run out, since it counts from when the node asked. If it was after, the node was on a later
+//! roll, and the voter made sure that it showed what had settled in between.
+//!
+//! Invariant: while clocks' rates differ by less than one part in [`DRIFT`], a node that holds a lease
+//! shows every epoch that has settled. Nothing but that freshness rests on a clock.
+
+pub(crate) mod floor;
+pub(crate) mod holders;
+pub(crate) mod register;
+pub(crate) mod renewal;
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::time::Duration;
+
+use tokio::sync::Notify;
+use tributary_host::{Bug, Counter, Host};
+
+use crate::Unreachable;
+use crate::confirm::Questions;
+use crate::relay::CUT_OFF;
+
+/// Writes wait this long for a node that has failed, and a node that stalls for less loses nothing.
+pub(crate) const LEASE: Duration = Duration::from_millis(250);
+/// Two renewals in a row may fail.
+const RENEWAL: Duration = Duration::from_millis(80);
+/// A node gives up one part in this many of its lease.
+const DRIFT: u32 = 50;
+/// A node without a lease asks the root after this long, even if no read does.
+const LONGEST_QUIET: Duration = Duration::from_millis(300);
+
+/// A length of time, or a reading of [`Host::boot_clock`], that is shared without a lock.
+#[derive(Default)]
+struct Time(AtomicU64);
+
+impl Time {
+    #[inline]
+    fn get(&self) -> Duration {
+        Duration::from_nanos(self.0.load(Acquire))
+    }
+
+    fn raise(&self, time: Duration) {
+        self.0.fetch_max(time.as_nanos() as u64, Release);
+    }
+}
+
+/// This node's own.
+pub(crate) struct Lease {
+    host: Host,
+    until: Time,
+    /// This node shows every epoch that had settled by then, by the root's word.
+    assured: Time,
+    /// For how long it has run with neither. A pause does not count, since it says nothing of the others.
+    adrift: Time,
+    changed: Notify,
+    should_ask: Notify,
+    questions: Questions<floor::Floor>,
+    asked: Counter,
+}
+
+impl Lease {
+    pub fn new(host: Host) -> Lease {
+        let help = "Times that this node had no lease, and asked the sequencer what has settled.";
+        let asked = host.metrics().counter("tributary_lease_questions_total", help);
+        let (until, assured, adrift, changed, should_ask) = Default::default();
+        Lease {
+            host,
+            until,
+            assured,
+            adrift,
+            changed,
+            should_ask,
+            questions: Questions::new(),
+            asked,
+        }
+    }
+
+    /// It reads the clock, since a flag that a timer clears would still be set when a node wakes.
+    #[inline]
+    pub fn is_held(&self) -> bool {
+        self.host.boot_clock() < self.until.get() || self.host.has_bug(Bug::LeaseNeverRunsOut)
+    }
+
+    /// See [`Cluster::staleness`](crate::Cluster::staleness).
+    pub fn staleness(&self) -> Duration {
+        self.host.boot_clock().saturating_sub(self.until.get().max(self.assured.get()))
+    }
+
+    /// Whether it has tried for so long that a read need not.
+    pub fn is_adrift(&self) -> bool {
+        self.adrift.get() >= CUT_OFF - LEASE
+    }
+
+    /// A majority has extended it, none of them before `asked`.
+    fn extend(&self, asked: Duration) {
+        let start = match self.host.has_bug(Bug::LeaseRunsFromAnswer) {
+            true => self.host.boot_clock(),
+            false => asked,
+        };
+        self.until.raise(start + LEASE - LEASE / DRIFT);
+        self.note_running(Duration::ZERO);
+    }
+
+    /// The node has run for `time` more.
+    fn note_running(&self, time: Duration) {
+        if self.is_held() {
+            self.adrift.0.store(0, Relaxed);
+        } else {
+            self.adrift.0.fetch_add(time.as_nanos() as u64, Relaxed);
+        }
+        if self.adrift.get() >= LONGEST_QUIET {
+            self.should_ask.notify_one();
+        }
+        self.changed.notify_waiters();
+    }
+
+    /// This node now shows all that had settled when it `asked`.
+    fn note_assured(&self, asked: Duration) {
+        self.assured.raise(asked);
+        self.adrift.0.store(0, Relaxed);
+    }
+
+    /// Waits until it is held, unless it is time to `give_up`.
+    async fn regained(&self, give_up: fn(&Lease) -> bool) -> Result<(), Unreachable> {
+        loop {
+            let changed = self.changed.notified();
+            if self.is_held() {
+                return Ok(());
+            } else if give_up(self) {
+                return Err(Unreachable);
+            }
+            changed.await;
+        }
+    }
+}
