@@ -68,13 +68,15 @@ impl Parking {
 
     /// The maintainer marks a result before it moves `heard`, so the mark must be read last.
     pub fn is_parked(&self) -> bool {
-        self.is_in_crowds.load(SeqCst) && self.has_signal()
-            || self.is_marked.load(SeqCst)
-            || self.is_dead()
+        self.has_signal() || self.is_marked.load(SeqCst) || self.is_dead()
     }
 
-    fn has_signal(&self) -> bool {
-        let (heard, signals) = (self.heard().0, self.signals.load());
+    /// Whether one of its crowds has had a change that it lacks.
+    pub fn has_signal(&self) -> bool {
+        if !self.is_in_crowds.load(SeqCst) {
+            return false;
+        }
+        let (heard, signals) = (self.heard.load(SeqCst), self.signals.load());
         signals.iter().flat_map(|all| all.iter()).any(|signal| signal.load(SeqCst) > heard)
     }
 
@@ -88,10 +90,6 @@ impl Parking {
         if self.caught_up.load().is_some() {
             self.caught_up.store(None);
         }
-    }
-
-    pub fn heard(&self) -> Epoch {
-        Epoch(self.heard.load(SeqCst))
     }
 
     pub fn set_heard(&self, epoch: Epoch) {

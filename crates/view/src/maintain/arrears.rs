@@ -18,9 +18,10 @@ use tributary_value::row;
 
 use super::Maintainer;
 use super::changes::Changes;
-use super::gather::{Interest, Late};
-use super::inventory::{Inventory, Slot};
+use super::gather::Interest;
+use super::inventory::Inventory;
 use super::step::Arrivals;
+use super::tables::Slot;
 use crate::cells::CellId;
 use crate::dataflow::Page;
 use crate::history::Step;
@@ -106,23 +107,12 @@ impl Straggler {
 }
 
 impl Maintainer {
-    /// Evicts the stragglers that cannot do without what is `late`, or lost from `arrears`. Returns
-    /// the cells that have to wait for the rest.
-    pub(super) fn turn_away(
-        &mut self,
-        behind: &Behind,
-        arrears: &Changes,
-        late: Option<&Late>,
-    ) -> Vec<CellId> {
-        let lost: FxHashSet<_> = arrears.lost_keys.iter().map(|(_, hash)| *hash).collect();
-        let lacks = |it: &&Straggler| {
-            let held = self.inventory.results().get(it.slot).filter(|_| !lost.is_empty());
-            let arrival = &behind.arrivals.results[&it.slot];
-            arrears.lost_sources.iter().any(|source| it.uses(*source))
-                || held.is_some_and(|held| arrival.unheard(held).any(|it| lost.contains(&it)))
-        };
+    /// Evicts the stragglers that read a source which `arrears` has lost, or show a cell that cannot wait
+    /// for it. Returns the cells that have to wait, in order.
+    pub(super) fn turn_away(&mut self, behind: &Behind, arrears: &Changes) -> Vec<CellId> {
+        let lacks = |it: &&Straggler| arrears.lost_sources.iter().any(|source| it.uses(*source));
         let mut bereft: Vec<_> = behind.all.iter().filter(lacks).cloned().collect();
-        let unknown = late.iter().flat_map(|late| &late.names).chain(&arrears.lost_keys);
+        let unknown = arrears.late_keys.iter().chain(&arrears.lost_keys);
         let mut owed = Vec::new();
         for (id, mut stragglers) in behind.showing(&unknown.copied().collect()) {
             let may_wait = !arrears.lost_keys.contains(&id)

@@ -25,13 +25,16 @@ const LOOKUP_PATIENCE: Duration = Duration::from_secs(1);
 const ATTEMPT_PATIENCE: Duration = Duration::from_millis(250);
 
 pub type Dated = (Epoch, Arc<KeyChanges>);
+pub type Name = (SourceId, KeyHash);
 
 #[derive(Default)]
 pub struct Changes {
     /// Oldest first.
     pub by_hash: FxHashMap<KeyHash, SmallVec<[Dated; 1]>>,
-    /// Keys, and whole sources, that changed in ways that could not be learned in time.
-    pub lost_keys: FxHashSet<(SourceId, KeyHash)>,
+    /// Keys whose changes are all still on their way.
+    pub late_keys: FxHashSet<Name>,
+    /// Keys, and whole sources, that changed in ways that could not be learned.
+    pub lost_keys: FxHashSet<Name>,
     pub lost_sources: FxHashSet<SourceId>,
 }
 
@@ -51,7 +54,7 @@ impl Changes {
 
     /// Puts before these the changes of earlier epochs, but for keys that have lost some of theirs.
     pub fn put_after(&mut self, earlier: Changes) {
-        let Changes { by_hash, lost_keys, lost_sources } = earlier;
+        let Changes { by_hash, lost_keys, lost_sources, .. } = earlier;
         for (hash, mut all) in by_hash {
             all.retain(|(_, it)| {
                 !lost_keys.contains(&(it.source, hash)) && !lost_sources.contains(&it.source)
@@ -69,57 +72,79 @@ impl Changes {
         self.by_hash.get(&hash).into_iter().flatten().any(|(_, it)| it.source == source)
     }
 
+    /// Whether it has changes to a key, and has lost none.
+    pub fn has_whole(&self, name: Name) -> bool {
+        self.has(name) && !self.lost_keys.contains(&name) && !self.lost_sources.contains(&name.0)
+    }
+
+    /// Whether a key has changed, in ways that are known or not.
+    pub fn concerns(&self, name: Name) -> bool {
+        self.has(name) || self.late_keys.contains(&name) || self.lost_keys.contains(&name)
+    }
+
     pub fn since(&self, hash: KeyHash, after: Epoch) -> impl Iterator<Item = &Dated> {
         self.by_hash.get(&hash).into_iter().flatten().filter(move |(epoch, _)| *epoch > after)
     }
 }
 
-/// The changes that one result has yet to apply. They come from its routes, its crowds and its fill,
-/// in no one order, so each keeps its epoch. Those of one key and epoch are in order.
-#[derive(Default)]
-pub struct Backlog {
-    changes: Vec<(KeyHash, Dated)>,
-    rows: usize,
-    bytes: usize,
+/// How much there is of some changes.
+#[derive(Clone, Copy, Default)]
+pub struct Weight {
+    /// One for each key and epoch.
+    pub changes: usize,
+    pub rows: usize,
+    pub bytes: usize,
 }
 
-impl Backlog {
-    pub fn push(&mut self, hash: KeyHash, dated @ (_, changes): &Dated) {
-        self.rows += changes.changes.len();
-        // The rows may be shared with other readers of the key, but any of them may be the last.
-        self.bytes += size_of_changes(changes);
-        self.changes.push((hash, dated.clone()));
+impl Weight {
+    pub fn add(&mut self, more: &KeyChanges) {
+        *self += Weight { changes: 1, rows: more.changes.len(), bytes: size_of_changes(more) };
     }
+}
 
-    pub fn append(&mut self, more: Backlog) {
-        match self.is_empty() {
-            true => self.changes = more.changes,
-            false => self.changes.extend(more.changes),
-        }
-        (self.rows, self.bytes) = (self.rows + more.rows, self.bytes + more.bytes);
+impl std::ops::AddAssign for Weight {
+    fn add_assign(&mut self, more: Weight) {
+        self.changes += more.changes;
+        self.rows += more.rows;
+        self.bytes += more.bytes;
+    }
+}
+
+/// The changes that one reader is to apply. They come from several logs, in no one order, so each keeps its
+/// epoch. Those of one key and epoch are in order.
+#[derive(Default)]
+pub struct Backlog(Vec<(KeyHash, Dated)>);
+
+impl Backlog {
+    pub fn push(&mut self, hash: KeyHash, dated: &Dated) {
+        self.0.push((hash, dated.clone()));
     }
 
     /// By hash, and then oldest first.
-    fn into_sorted(mut self) -> Vec<(KeyHash, Dated)> {
-        self.changes.sort_by_key(|(hash, (epoch, _))| (*hash, *epoch));
-        self.changes
+    pub fn into_sorted(mut self) -> Vec<(KeyHash, Dated)> {
+        self.0.sort_by_key(|(hash, (epoch, _))| (*hash, *epoch));
+        self.0
     }
 
-    /// One for each key and epoch.
-    pub fn len(&self) -> usize {
-        self.changes.len()
+    /// Those of one source, in the same order.
+    pub fn of(self, source: SourceId) -> Vec<Dated> {
+        let all = self.into_sorted().into_iter().map(|(_, dated)| dated);
+        all.filter(|(_, it)| it.source == source).collect()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.changes.is_empty()
+    /// None if it is empty.
+    pub fn first_epoch(&self) -> Option<Epoch> {
+        self.0.iter().map(|(_, (epoch, _))| *epoch).min()
     }
 
     pub fn rows(&self) -> usize {
-        self.rows
+        self.0.iter().map(|(_, (_, it))| it.changes.len()).sum()
     }
 
-    pub fn bytes(&self) -> usize {
-        self.bytes
+    pub fn weight(&self) -> Weight {
+        let mut weight = Weight::default();
+        self.0.iter().for_each(|(_, (_, changes))| weight.add(changes));
+        weight
     }
 }
 
@@ -233,7 +258,7 @@ mod tests {
         let changes = Arc::new(KeyChanges { source: SourceId(1), key: long(), changes });
         let mut backlog = Backlog::default();
         backlog.push(KeyHash(7), &(Epoch(1), changes));
-        assert!(backlog.bytes() > 4 * 30_000);
+        assert!(backlog.weight().bytes > 4 * 30_000);
     }
 
     #[test]
@@ -242,9 +267,7 @@ mod tests {
         let changes = Arc::new(KeyChanges { source, key, changes: Vec::new() });
         let mut all = Backlog::default();
         for epoch in [3, 1, 2] {
-            let mut part = Backlog::default();
-            part.push(KeyHash(7), &(Epoch(epoch), changes.clone()));
-            all.append(part);
+            all.push(KeyHash(7), &(Epoch(epoch), changes.clone()));
         }
         assert!(all.into_sorted().iter().map(|(_, (epoch, _))| epoch.0).eq([1, 2, 3]));
     }

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use tributary_schema::{Cache, CacheId};
 
-use super::inventory::Slot;
+use super::tables::Slot;
 use crate::CacheHandle;
 use crate::parking::Doom;
 use crate::resident::Resident;

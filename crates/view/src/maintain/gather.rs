@@ -1,7 +1,7 @@
 //! Gathers what a run of epochs changed of the keys that this node depends on.
 //!
 //! Notices and rosters say which keys changed, so a key that nothing here reads costs one probe, and
-//! is never pulled. A pull that is late becomes a [debt](super::debts), so that a step need not wait.
+//! is never pulled. A pull that is late [goes on by itself](super::pulls), so that a step need not wait.
 //!
 //! Invariant: of one key, either all the changes are gathered, in order, or all of them are late.
 
@@ -16,15 +16,13 @@ use tributary_epoch::{Advance, Epoch, Frame, Notice};
 use tributary_schema::{KeyHash, SourceId};
 use tributary_shard::{KeyChanges, Shards, Sieve};
 
-use super::changes::Changes;
+use super::changes::{Changes, Name};
 use crate::Thresholds;
 
-/// How long a step waits for the changes of a key with a crowd, whose log can have no gap.
+/// How long a step waits for the changes of a key with a crowd, all of whose members would miss meanwhile.
 const CROWD_PATIENCE: Duration = Duration::from_millis(200);
 /// Other tasks get to run after this many of a roster's keys.
 const TURN: usize = 4096;
-
-type Name = (SourceId, KeyHash);
 
 pub trait Interest: Sync {
     fn wants_key(&self, source: SourceId, hash: KeyHash, epoch: Epoch) -> bool;
@@ -34,11 +32,8 @@ pub trait Interest: Sync {
     fn sieve(&self, most_bytes: usize) -> Sieve;
 }
 
-/// Changes that are still on their way.
-pub struct Late {
-    pub names: FxHashSet<Name>,
-    pub changes: BoxFuture<'static, Changes>,
-}
+/// The changes of the keys that were late.
+pub type Late = BoxFuture<'static, Changes>;
 
 /// Some of one advance's changes.
 struct Part {
@@ -82,9 +77,7 @@ pub async fn gather(
     _ = timeout_at(started + CROWD_PATIENCE, finish(&mut parts, is_awaited)).await;
 
     let missing = parts.iter().filter(|part| part.is_late()).flat_map(|part| &part.pulled);
-    let (lost, late): (Vec<Name>, Vec<Name>) = missing.partition(|name| has_crowd(name));
-    gathered.lost_keys.extend(lost);
-    let (late, mut rest) = (FxHashSet::from_iter(late), Vec::new());
+    let (late, mut rest) = (FxHashSet::from_iter(missing.copied()), Vec::new());
     for mut part in parts {
         if part.is_late() {
             rest.push(part);
@@ -93,7 +86,8 @@ pub async fn gather(
             part.add_to(&mut gathered, |_| true);
         }
     }
-    (gathered, (!late.is_empty()).then(|| Late::new(late, rest, longest_debt)))
+    gathered.late_keys.clone_from(&late);
+    (gathered, (!late.is_empty()).then(|| finish_late(late, rest, longest_debt).boxed()))
 }
 
 /// Asks the shard about the sources for which a notice stands for every key. Each is asked by
@@ -258,15 +252,9 @@ impl Part {
     }
 }
 
-impl Late {
-    fn new(names: FxHashSet<Name>, mut parts: Vec<Part>, patience: Duration) -> Self {
-        let late = names.clone();
-        let changes = async move {
-            _ = timeout(patience, finish(&mut parts, |_| true)).await;
-            let mut all = Changes::default();
-            parts.into_iter().for_each(|part| part.add_to(&mut all, |name| late.contains(name)));
-            all
-        };
-        Self { names, changes: changes.boxed() }
-    }
+async fn finish_late(late: FxHashSet<Name>, mut parts: Vec<Part>, patience: Duration) -> Changes {
+    _ = timeout(patience, finish(&mut parts, |_| true)).await;
+    let mut all = Changes::default();
+    parts.into_iter().for_each(|part| part.add_to(&mut all, |name| late.contains(name)));
+    all
 }

@@ -2,7 +2,7 @@
 //!
 //! They are listed apart, since a few among millions could not be found by sampling all results.
 
-use super::inventory::Slot;
+use super::tables::Slot;
 use super::tables::Slots;
 use crate::serve::Home;
 

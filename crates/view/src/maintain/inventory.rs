@@ -18,12 +18,13 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tributary_epoch::Epoch;
 use tributary_schema::{Blob, Cache, CacheId, Entry, KeyHash, SourceId};
 
-use super::changes::Backlog;
+use super::changes::Weight;
 use super::cohorts::Cohorts;
+use super::feed::{Cursor, Cursors, News, Run, Standing};
 use super::guests::{Guests, Seat};
 use super::job::Update;
 use super::routes::Routes;
-use super::tables::{Slots, Striped};
+use super::tables::{Slot, Slots, Striped};
 use super::{Candidate, Resting, least_size};
 use crate::CacheHandle;
 use crate::cells::{CellId, Cells, Content};
@@ -49,8 +50,6 @@ const PRICE_OF_A_BYTE: f32 = 0.02;
 const BUSY: u8 = 8;
 /// So many versions are dropped at once, and as many more as have been made since the last time.
 const FORGOTTEN_AT_ONCE: usize = 1024;
-
-pub type Slot = usize;
 
 pub struct Inventory {
     residents: Arc<Residents>,
@@ -85,12 +84,9 @@ pub struct Held {
     pub state: Option<Resting>,
     /// Once for each scan that reads it.
     keys: Sorted<KeyHash>,
-    /// Those of `keys` whose crowds it is in.
-    crowds: Vec<KeyHash>,
-    /// If it is parked: the epoch at which it was last exact, and what has changed since.
-    parked: Option<Box<(Epoch, Backlog)>>,
-    /// How many late pulls it is [owed](super::debts), counting each of their keys that it reads.
-    pub claims: u32,
+    /// Those of `keys` whose crowds it is in, each with its cursor.
+    crowds: Vec<(KeyHash, Epoch)>,
+    lag: Option<Box<Lag>>,
     saving: Saving,
     /// Its recent steps, and what one for a single row takes, once it has had any.
     pub steps: Frequency,
@@ -103,6 +99,14 @@ pub struct Held {
     pub seat: Option<Seat>,
 }
 
+/// How far a result is behind its routes.
+#[derive(Default)]
+struct Lag {
+    cursors: Cursors,
+    /// If it is parked: the epoch at which it was last exact.
+    parked_at: Option<Epoch>,
+}
+
 enum Superseding {
     Page(CacheHandle, Arc<Version<Shown>>),
     Cell(Arc<Version<Content>>),
@@ -110,8 +114,8 @@ enum Superseding {
 
 impl Held {
     pub fn score(&self, now: Tick) -> f32 {
-        let put_off = self.parked.as_ref().map_or(0, |parked| parked.1.bytes());
-        let size = self.size + put_off + self.slots as usize * WATCH_SIZE / 2;
+        // Others may be behind the same changes, but any of them may be the last.
+        let size = self.size + self.put_off().bytes + self.slots as usize * WATCH_SIZE / 2;
         let reads = self.resident.reads.get(now);
         let price = self.resident.cache.fill_cost.as_saving(self.price_of_one());
         self.saving.less_upkeep(reads, self.steps.get(), price).score(reads, size)
@@ -152,9 +156,26 @@ impl Held {
         self.steps.get() >= BUSY
     }
 
-    /// How many changes it has put off, and how many rows they have.
-    pub fn put_off(&self) -> (usize, usize) {
-        self.parked.as_ref().map_or((0, 0), |parked| (parked.1.len(), parked.1.rows()))
+    /// The changes that it has yet to take, but for its crowds'.
+    pub fn put_off(&self) -> Weight {
+        self.lag.as_ref().map_or_else(Weight::default, |lag| lag.cursors.weight)
+    }
+
+    pub fn parked_at(&self) -> Option<Epoch> {
+        self.lag.as_ref()?.parked_at
+    }
+
+    fn pinned(&self) -> impl Iterator<Item = Cursor> + Clone {
+        self.lag.iter().flat_map(|lag| lag.cursors.iter())
+    }
+
+    /// All of them, its crowds' too.
+    pub fn cursors(&self) -> impl Iterator<Item = Cursor> + Clone {
+        self.pinned().chain(self.crowds.iter().map(|(hash, at)| ((Run::CURRENT, *hash), *at)))
+    }
+
+    pub fn reads_source(&self, source: SourceId) -> bool {
+        self.resident.cache.definition.sources.contains(&source)
     }
 
     /// The source keys that it reads, some of them more than once, in order.
@@ -163,7 +184,9 @@ impl Held {
     }
 
     fn publish_signals(&self, routes: &Routes) {
-        let signals = self.crowds.iter().map(|hash| routes.signal(*hash));
+        let signal =
+            |(hash, _): &(KeyHash, Epoch)| routes.feed.signal(*hash).expect("it has joined");
+        let signals = self.crowds.iter().map(signal).cloned();
         self.resident.parking.set_signals(signals.collect());
     }
 
@@ -227,7 +250,7 @@ impl Inventory {
     pub fn bytes(&self) -> usize {
         let held = self.bytes
             + self.superseded_bytes
-            + self.routes.bytes()
+            + self.routes.feed.bytes()
             + self.watched.len() * WATCH_SIZE
             + self.places.len() * PLACE_SIZE;
         held + held / 7
@@ -317,58 +340,58 @@ impl Inventory {
         self.results[slot].state.take()
     }
 
-    /// It must be as it was taken.
-    pub fn put_state_back(&mut self, slot: Slot, state: Resting) {
-        self.results[slot].state = Some(state);
-    }
-
-    pub fn claims_mut(&mut self, slot: Slot) -> &mut u32 {
-        &mut self.results[slot].claims
-    }
-
-    /// Puts off changes to a result that is exact, but for any that were put off before, at `exact_at`.
-    pub fn park(&mut self, slot: Slot, exact_at: Epoch, changes: Backlog) {
-        let held = &mut self.results[slot];
-        self.bytes += changes.bytes();
-        let parked = held.parked.get_or_insert_with(|| {
-            held.resident.parking.mark();
-            Box::new((exact_at, Backlog::default()))
-        });
-        parked.0 = parked.0.min(exact_at);
-        parked.1.append(changes);
-    }
-
-    /// Readers go on taking it for parked until they are told otherwise.
-    pub fn unpark(&mut self, slot: Slot) -> Option<(Epoch, Backlog)> {
-        let parked = self.results[slot].parked.take()?;
-        self.bytes -= parked.1.bytes();
-        Some(*parked)
-    }
-
-    /// Parks a result with whatever its crowds have logged for it, which must be all `through` an
-    /// epoch. Returns false if some of that has been forgotten.
-    pub fn hear_crowds(&mut self, slot: Slot, through: Epoch) -> bool {
-        let (held, mut backlog, mut exact_at) = (&self.results[slot], Backlog::default(), through);
-        for hash in &held.crowds {
-            let Some(logged) = self.routes.logged(*hash, held.resident.parking.heard()) else {
-                return false;
-            };
-            for dated @ (epoch, _) in logged {
-                exact_at = exact_at.min(Epoch(epoch.0 - 1));
-                backlog.push(*hash, dated);
-            }
+    /// Has a result that is exact at `after`, or is behind on that key already, [follow](super::feed::Feed::follow) it.
+    pub fn follow(&mut self, slot: Slot, news: &News, hash: KeyHash, after: Epoch) -> bool {
+        let has_news = news.has_after(hash, after);
+        if has_news {
+            let lag = self.results[slot].lag.get_or_insert_default();
+            self.routes.feed.follow(&mut lag.cursors, news, hash, after);
         }
-        if !backlog.is_empty() {
-            self.park(slot, exact_at, backlog);
+        has_news
+    }
+
+    /// Weighs again what a result has put off, since a hole in that has been filled. Returns whether it is behind.
+    pub fn weigh_again(&mut self, slot: Slot) -> bool {
+        let Some(lag) = &mut self.results[slot].lag else { return false };
+        lag.cursors.weight = self.routes.feed.read(lag.cursors.iter()).weight();
+        true
+    }
+
+    /// That of the changes which a result has put off. Its crowds' are looked at only when it catches up.
+    pub fn standing(&self, slot: Slot) -> Standing {
+        let (held, feed) = (&self.results[slot], &self.routes.feed);
+        match feed.has_holes() {
+            true => feed.standing(held.pinned(), |source| held.reads_source(source)),
+            false => Standing::Known,
         }
+    }
+
+    /// Leaves a result behind its cursors. It was last exact at `exact_at`, unless it was parked before.
+    pub fn park(&mut self, slot: Slot, exact_at: Epoch) {
         let held = &mut self.results[slot];
-        held.resident.parking.set_heard(through);
+        let parked_at = &mut held.lag.get_or_insert_default().parked_at;
+        *parked_at = Some(parked_at.map_or(exact_at, |before| before.min(exact_at)));
+        held.resident.parking.mark();
+    }
+
+    /// Moves all of a result's cursors to `end`, and returns whether it was parked. Readers go on taking it for
+    /// that until they are told otherwise.
+    pub fn catch_up(&mut self, slot: Slot, end: Epoch) -> bool {
+        let held = &mut self.results[slot];
+        let parking = &held.resident.parking;
+        let was_parked = held.parked_at().is_some() || parking.has_signal();
+        if was_parked {
+            parking.mark();
+        }
+        parking.set_heard(end);
+        held.lag.take().into_iter().for_each(|lag| self.routes.feed.release(lag.cursors));
+        held.crowds.iter_mut().for_each(|(_, cursor)| *cursor = end);
         // A member of a crowd waits to be woken after each change, which a hot result should not.
         if !held.crowds.is_empty() && held.resident.reads.get(self.residents.now()) >= HOT {
-            held.crowds.drain(..).for_each(|hash| self.routes.single_out(hash, slot));
+            held.crowds.drain(..).for_each(|(hash, _)| self.routes.single_out(hash, slot));
             held.publish_signals(&self.routes);
         }
-        true
+        was_parked
     }
 
     /// Notes what a step took. If it was for nothing but so many `rows`, the next will take as much.
@@ -408,14 +431,16 @@ impl Inventory {
             rival.is_none(),
             "a result that no hash leads to could never be evicted by its key"
         );
-        let crowds = distinct(keys.iter()).filter(|hash| self.routes.add(*hash, slot)).collect();
+        let heard = epoch.max(step.start);
+        let crowds = distinct(keys.iter()).filter(|hash| self.routes.add(*hash, slot));
+        let crowds = crowds.map(|hash| (hash, heard)).collect();
         self.watch(&cache, &page);
         self.bytes += size;
         let parking = Parking::new(self.cohorts.join(&cache, slot, size));
         let slots = page.slots.len() as u32;
         let history = History::new(step, Shown::new(page));
         let reads = Popularity::new(reads, self.residents.now());
-        parking.set_heard(epoch.max(step.start));
+        parking.set_heard(heard);
         let held = Held {
             resident: Arc::new(Resident {
                 cache,
@@ -428,8 +453,7 @@ impl Inventory {
             state: Some(state),
             keys: Sorted::Flat(keys.into_vec().into()),
             crowds,
-            parked: None,
-            claims: 0,
+            lag: None,
             saving,
             steps: Frequency::default(),
             price: None,
@@ -443,8 +467,9 @@ impl Inventory {
         self.results.insert(held)
     }
 
-    /// Records what a step made of a result, and returns the keys that it did not read before.
-    pub fn update(&mut self, slot: Slot, step: Step, update: Update) -> Vec<KeyHash> {
+    /// Records what a step made of a result, and returns the keys that it did not read before. It follows
+    /// those from `heard`, the last epoch that the feed has heard of.
+    pub fn update(&mut self, slot: Slot, step: Step, update: Update, heard: Epoch) -> Vec<KeyHash> {
         let resident = self.results[slot].resident.clone();
         if let Some(page) = update.page {
             self.watch(&resident.cache, &page);
@@ -461,7 +486,7 @@ impl Inventory {
             reroutes.extend(keys.iter().map(|hash| (*hash, 1)));
             held.saving = saving;
         }
-        let new = self.reroute(slot, reroutes);
+        let new = self.reroute(slot, reroutes, heard);
         let held = &mut self.results[slot];
         let page = &resident.history.latest().value.page;
         let size = size_of_result(&resident.key, &update.state, held.keys.len(), page);
@@ -472,7 +497,7 @@ impl Inventory {
         new
     }
 
-    fn reroute(&mut self, slot: Slot, mut reroutes: Reroutes) -> Vec<KeyHash> {
+    fn reroute(&mut self, slot: Slot, mut reroutes: Reroutes, heard: Epoch) -> Vec<KeyHash> {
         let (held, mut new, mut crowds_differ) = (&mut self.results[slot], Vec::new(), false);
         // A window that is read again leaves most of its keys and takes them up anew.
         reroutes.sort_unstable();
@@ -490,12 +515,16 @@ impl Inventory {
             if more > 0 && !was_read {
                 new.push(hash);
                 if self.routes.add(hash, slot) {
-                    held.crowds.push(hash);
+                    held.crowds.push((hash, heard));
                     crowds_differ = true;
                 }
-            } else if was_read && find(&held.keys).is_err() && self.routes.remove(hash, slot) {
-                held.crowds.retain(|other| *other != hash);
-                crowds_differ = true;
+            } else if was_read && find(&held.keys).is_err() {
+                if self.routes.remove(hash, slot) {
+                    held.crowds.retain(|(other, _)| *other != hash);
+                    crowds_differ = true;
+                } else if let Some(lag) = &mut held.lag {
+                    self.routes.feed.release_key(&mut lag.cursors, hash);
+                }
             }
         }
         if crowds_differ {
@@ -530,9 +559,9 @@ impl Inventory {
     }
 
     pub fn remove(&mut self, slot: Slot) -> Arc<Resident> {
-        self.unpark(slot);
         self.unseat(slot);
-        let Held { resident, keys, size, .. } = self.results.remove(slot);
+        let Held { resident, keys, size, lag, .. } = self.results.remove(slot);
+        lag.into_iter().for_each(|lag| self.routes.feed.release(lag.cursors));
         self.residents.remove(&resident);
         self.by_hash.remove(&resident.key.hash);
         distinct(keys.iter()).for_each(|hash| _ = self.routes.remove(hash, slot));

@@ -12,7 +12,7 @@ use tributary_value::{Meter, SqlResult, SqlState, row};
 
 use super::Resting;
 use super::changes::{Backlog, Since, Upqueries};
-use super::inventory::Slot;
+use super::tables::Slot;
 use crate::dataflow::{Page, Reroutes, Sources};
 use crate::history::Step;
 use crate::policy::{Price, Saving, timed};

@@ -1,9 +1,9 @@
 //! Cells whose row a step could not learn in time, because a pull or a lookup was late.
 //!
 //! Nothing leads from a cell to the pages that show it, so those are not parked. The cell is marked
-//! instead, and a reader who meets it fills the key. Its changes are kept until all has come.
+//! instead, and a reader who meets it fills the key. It follows its key in the [feed](super::feed) until all has come.
 //!
-//! Invariant: a late cell is marked, is changed by nothing else, and has every change since its
+//! Invariant: a late cell is marked, is changed by nothing else, and has a cursor before every change since its
 //! base unless it is lost.
 
 use std::collections::BTreeMap;
@@ -17,7 +17,8 @@ use tributary_schema::{Catalog, Definition, Entry};
 
 use super::Maintainer;
 use super::cell_steps::{Answer, First, Questions, look_up};
-use super::changes::{Changes, Dated, Upqueries};
+use super::changes::Upqueries;
+use super::feed::{Cursors, Feed, News, Standing};
 use super::inventory::Inventory;
 use crate::cells::CellId;
 use crate::history::Step;
@@ -33,12 +34,12 @@ pub struct LateCells {
 
 #[derive(Default)]
 struct LateCell {
-    /// How many pulls and lookups have yet to end.
-    waits: u32,
     /// Known once any change to it is.
     key: Option<Bytes>,
     base: Base,
-    changes: Vec<Dated>,
+    changes: Cursors,
+    /// On what was gathered for newcomers. That only says that their copies are stale.
+    arrears: Cursors,
     is_lost: bool,
 }
 
@@ -49,6 +50,8 @@ enum Base {
     #[default]
     Cell,
     Unknown,
+    /// It is being looked up.
+    Asked,
     Found(Epoch, Option<Entry>),
 }
 
@@ -60,39 +63,41 @@ impl Default for LateCells {
 }
 
 impl LateCell {
-    /// Changes through `start` were gathered for a newcomer. They only say that its copy is stale.
-    fn hear(&mut self, id @ (source, hash): CellId, changes: &Changes, start: Epoch) -> bool {
-        self.is_lost |= changes.lost_keys.contains(&id) || changes.lost_sources.contains(&source);
-        let all = changes.by_hash.get(&hash).into_iter().flatten();
-        let mut has_heard = self.is_lost;
-        for dated @ (epoch, it) in all.filter(|(_, it)| it.source == source) {
-            self.is_lost |= *self.key.get_or_insert_with(|| it.key.clone()) != it.key;
-            self.changes.extend((*epoch > start).then(|| dated.clone()));
-            has_heard = true;
+    fn standing(&self, (source, _): CellId, feed: &Feed) -> Standing {
+        match self.base {
+            Base::Asked => Standing::NotYet,
+            _ if self.is_lost => Standing::Gone,
+            _ => feed.standing(self.changes.iter().chain(self.arrears.iter()), |it| it == source),
         }
-        has_heard
     }
 
-    /// What its first entry is now. None if the cell is another key's.
+    /// What its first entry is now. None if it is lost, or the cell is another key's.
     fn first(&mut self, id: CellId, of: &Definition, inventory: &Inventory) -> Option<First> {
-        let guard = inventory.cells().guard();
-        let cell = inventory.cells().get(id, &guard);
-        let Some(key) = &self.key else { return Some(First::Untouched) };
-        if cell.is_some_and(|cell| *cell.key != **key) {
+        let feed = &inventory.routes.feed;
+        if self.standing(id, feed) == Standing::Gone {
             return None;
         }
-        let mut changes = std::mem::take(&mut self.changes);
-        let (after, base) = match (std::mem::replace(&mut self.base, Base::Unknown), cell) {
+        let [changes, arrears] =
+            [&self.changes, &self.arrears].map(|it| feed.read(it.iter()).of(id.0));
+        let mut keys = changes.iter().chain(&arrears).map(|(_, it)| &it.key);
+        let Some(key) = self.key.take().or_else(|| keys.next().cloned()) else {
+            return Some(First::Untouched);
+        };
+        let (key, guard) = (&*self.key.insert(key), inventory.cells().guard());
+        let cell = inventory.cells().get(id, &guard);
+        if keys.any(|it| it != key) || cell.is_some_and(|cell| *cell.key != **key) {
+            return None;
+        }
+        let (after, base) = match (std::mem::take(&mut self.base), cell) {
             (Base::Found(epoch, first), _) => (epoch, first),
             (Base::Cell, Some(cell)) => {
                 let place = inventory.place_of_cell(id);
                 (Epoch(0), cell.row().map(|row| Entry { place, row: row.into() }))
             }
-            (Base::Cell | Base::Unknown, _) => return Some(First::Unknown),
+            _ => return Some(First::Unknown),
         };
-        changes.retain(|(epoch, _)| *epoch > after);
-        changes.sort_by_key(|(epoch, _)| *epoch);
-        Some(match First::after(base.clone(), changes.iter().flat_map(|it| &it.1.changes), of) {
+        let later = changes.iter().filter(|(epoch, _)| *epoch > after);
+        Some(match First::after(base.clone(), later.flat_map(|it| &it.1.changes), of) {
             First::Untouched => First::Became(base),
             other => other,
         })
@@ -104,53 +109,44 @@ impl LateCells {
         self.cells.contains_key(&id)
     }
 
-    /// Takes what a step has gathered, and the lookups that have ended since the last.
-    pub fn hear(&mut self, inventory: &Inventory, step: Step, changes: &Changes) {
+    /// Follows a step's `news` and its newcomers' `arrears`, of which only the `waiting` cells wait for what is late.
+    pub fn follow(
+        &mut self,
+        inventory: &mut Inventory,
+        step: Step,
+        [news, arrears]: [&News; 2],
+        waiting: &[CellId],
+    ) {
         let has_skipped = std::mem::replace(&mut self.through, step.end) != step.start;
+        self.cells.values_mut().for_each(|cell| cell.is_lost |= has_skipped);
+        let late = news.changes.late_keys.iter().filter(|id| inventory.is_watched(**id));
+        late.chain(waiting).for_each(|id| _ = self.cells.entry(*id).or_default());
         for (id, cell) in &mut self.cells {
             // Nothing is gathered for a key that no page shows.
-            cell.is_lost |= has_skipped || !inventory.is_watched(*id);
-            if cell.hear(*id, changes, step.start) {
+            cell.is_lost |= !inventory.is_watched(*id) || news.changes.lost_sources.contains(&id.0);
+            let feed = &mut inventory.routes.feed;
+            let is_stale = arrears.changes.has_whole(*id) || waiting.binary_search(id).is_ok();
+            let has_arrears = is_stale && feed.follow(&mut cell.arrears, arrears, id.1, Epoch(0));
+            let has_news = news.changes.concerns(*id)
+                && feed.follow(&mut cell.changes, news, id.1, step.start);
+            if has_arrears || has_news || cell.is_lost {
                 inventory.cells().mark(*id, step.end);
             }
         }
         while let Ok((epoch, answers)) = self.answers.try_recv() {
             for (id, _, first) in answers {
-                let cell = self.end_wait(id);
+                let cell = self.cells.get_mut(&id).expect("a cell is late for as long as it asks");
                 cell.is_lost |= first.is_none();
                 cell.base = Base::Found(epoch, first.flatten());
             }
         }
     }
 
-    /// Some of the cell's changes are still being pulled, in `step` or before. It may have others
-    /// among those that were `gathered`.
-    pub fn owe(&mut self, id: CellId, gathered: &Changes, inventory: &Inventory, step: Step) {
-        let new = || {
-            let mut cell = LateCell::default();
-            cell.hear(id, gathered, step.start);
-            cell
-        };
-        self.cells.entry(id).or_insert_with(new).waits += 1;
-        inventory.cells().mark(id, step.end);
-    }
-
-    /// They have come, for the step that began at `start`.
-    pub fn repay(&mut self, id: CellId, changes: &Changes, start: Epoch) {
-        self.end_wait(id).hear(id, changes, start);
-    }
-
     /// The lookup that `step` needed for the cell has not been answered.
     pub fn miss(&mut self, (id, key): (CellId, Bytes), inventory: &Inventory, step: Step) {
-        self.cells
-            .insert(id, LateCell { key: Some(key), base: Base::Unknown, ..Default::default() });
+        let cell = LateCell { key: Some(key), base: Base::Unknown, ..Default::default() };
+        assert!(self.cells.insert(id, cell).is_none(), "a step asks about no cell that is late");
         inventory.cells().mark(id, step.end);
-    }
-
-    fn end_wait(&mut self, id: CellId) -> &mut LateCell {
-        let cell = self.cells.get_mut(&id).expect("a cell is late for as long as it waits");
-        cell.waits -= 1;
-        cell
     }
 }
 
@@ -164,21 +160,28 @@ impl Maintainer {
     ) -> bool {
         // Pages came in while they were late, so nothing is known of any earlier epoch.
         let step = Step { start: Epoch(0), end };
-        let due: Vec<_> = self.late_cells.cells.extract_if(.., |_, it| it.waits == 0).collect();
+        let is_due = |id: &CellId, it: &mut LateCell| {
+            it.standing(*id, &self.inventory.routes.feed) != Standing::NotYet
+        };
+        let due: Vec<_> = self.late_cells.cells.extract_if(.., is_due).collect();
         let (mut questions, mut lost) = (Questions::default(), Vec::new());
         for (id, mut cell) in due {
-            let is_needed = !cell.is_lost && self.inventory.is_watched(id);
-            let source = catalog.sources.get(&id.0).filter(|_| is_needed);
+            let source = catalog.sources.get(&id.0).filter(|_| self.inventory.is_watched(id));
             let first = source.and_then(|it| cell.first(id, &it.definition, &self.inventory));
-            match (first, cell.key.clone()) {
+            [cell.changes, cell.arrears]
+                .into_iter()
+                .for_each(|it| self.inventory.routes.feed.release(it));
+            match (first, cell.key) {
                 (None, _) => lost.push(id),
                 (Some(First::Became(first)), Some(key)) => {
                     self.inventory.set_cell(id, &key, step, first);
                     self.inventory.cells().unmark(id);
                 }
                 (Some(First::Unknown), Some(key)) => {
-                    questions.add((id, key), &self.keeping.cluster.membership());
-                    self.late_cells.cells.insert(id, LateCell { waits: 1, ..cell });
+                    questions.add((id, key.clone()), &self.keeping.cluster.membership());
+                    let asking =
+                        LateCell { key: Some(key), base: Base::Asked, ..Default::default() };
+                    self.late_cells.cells.insert(id, asking);
                 }
                 (Some(_), _) => self.inventory.cells().unmark(id),
             }

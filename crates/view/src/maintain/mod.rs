@@ -9,12 +9,13 @@ mod arrears;
 mod cell_steps;
 mod changes;
 mod cohorts;
-mod debts;
+mod feed;
 mod gather;
 mod guests;
 mod inventory;
 mod job;
 mod late_cells;
+mod pulls;
 #[cfg(test)]
 pub mod races;
 mod resting;
@@ -38,14 +39,16 @@ use tributary_host::{Bug, watch};
 use tributary_host::{Counter, Gauge};
 use tributary_schema::{Cache, CacheId, KeyHash, SourceId};
 
-use self::debts::Debts;
+use self::feed::Feed;
+use self::inventory::Inventory;
 pub use self::inventory::size_of_result;
-use self::inventory::{Inventory, Slot};
 use self::late_cells::LateCells;
+use self::pulls::Pulls;
 pub use self::resting::Resting;
 use self::routes::Routes;
 use self::schedule::Elsewhere;
 use self::step::{Arrival, Arrivals};
+use self::tables::Slot;
 use self::tidy::Chores;
 use crate::caches::Caches;
 use crate::cells::CellId;
@@ -133,7 +136,7 @@ pub struct Inbox {
     room: Arc<Semaphore>,
     /// The hashes of parked results that readers are waiting for.
     wanted: Mutex<BTreeSet<u64>>,
-    is_wanted: Notify,
+    is_wanted: Arc<Notify>,
     /// Sent after every step.
     done: watch::Sender<Epoch>,
 }
@@ -206,7 +209,7 @@ pub struct Maintainer {
     elsewhere: Elsewhere,
     refiller: Arc<Refiller>,
     chores: Chores,
-    debts: Debts,
+    pulls: Pulls,
     late_cells: LateCells,
     /// Drives the sampling of victims.
     random: u64,
@@ -228,7 +231,10 @@ impl Maintainer {
         Self {
             inventory: Inventory::new(
                 keeping.residents.clone(),
-                Routes::new(routes_per_eager * config.eager_results, longest_log),
+                Routes::new(
+                    routes_per_eager * config.eager_results,
+                    Feed::new(longest_log, config.budget),
+                ),
                 config.budget,
             ),
             offers,
@@ -236,7 +242,7 @@ impl Maintainer {
             elsewhere: Elsewhere::new(host),
             refiller: Arc::new(refiller),
             chores: Chores::default(),
-            debts: Debts::default(),
+            pulls: Pulls::new(keeping.inbox.is_wanted.clone()),
             late_cells: LateCells::default(),
             random: host.random(),
             evictions: host.metrics().counter("tributary_evictions_total", "Results evicted."),

@@ -16,10 +16,11 @@ use tributary_schema::{CacheId, Catalog, KeyHash};
 use tributary_sql::{Statement, apply_ddl, bind, parse};
 use tributary_value::{Expr, Value, key, row};
 
-use super::changes::Backlog;
-use super::inventory::{Inventory, Slot};
+use super::feed::Feed;
+use super::inventory::Inventory;
 use super::job::Update;
 use super::routes::Routes;
+use super::tables::Slot;
 use super::{Candidate, Resting};
 use crate::dataflow::Page;
 use crate::history::Step;
@@ -68,7 +69,7 @@ impl Writer {
         let residents = Arc::new(Residents::new(1 << 20, Epoch(2)));
         let inventory = Inventory::new(
             residents.clone(),
-            Routes::new(0, crate::Thresholds::default().longest_log),
+            Routes::new(0, Feed::new(crate::Thresholds::default().longest_log, 0)),
             1 << 20,
         );
         let mut writer = Self { cache, residents, inventory, slot: 0, moves: 0, kills: false };
@@ -114,7 +115,7 @@ impl Writer {
         let (step, page) = (Step { start: Epoch(n - 1), end: Epoch(end) }, Some(self.page(n)));
         let (state, reroutes) = (Resting::Packed(Box::default()), Vec::new());
         let update = Update { state, reroutes, page, stands_alone: false, afresh: None };
-        self.inventory.update(slot, step, update);
+        self.inventory.update(slot, step, update, step.end);
     }
 
     /// Does the next thing that a reader could see. Each write `n` takes the steps to that epoch and
@@ -126,13 +127,13 @@ impl Writer {
         let step = Step { start: Epoch(n - 1), end: Epoch(n) };
         match self.moves % MOVES {
             0 if is_killed => _ = self.inventory.kill(|_| true),
-            0 if is_put_off => self.inventory.park(slot, step.start, Backlog::default()),
+            0 if is_put_off => self.inventory.park(slot, step.start),
             0 => self.update(slot, n, n),
             1 => self.set_cell(n, step),
             2 => self.residents.set_done(step.end),
             3 => self.inventory.forget_before(step.end),
             4 if is_lost => _ = self.inventory.remove(slot),
-            4 if self.inventory.unpark(slot).is_some() => self.update(slot, n, n + 1),
+            4 if self.inventory.catch_up(slot, step.end) => self.update(slot, n, n + 1),
             4 => {}
             5 => self.residents.set_done(Epoch(n + 1)),
             _ if is_lost => self.admit(n),
@@ -216,7 +217,7 @@ fn a_hit_is_exact_at_its_label_wherever_maintenance_overtakes_it() {
 fn a_key_is_not_given_the_result_of_another_with_its_hash() {
     let mut writer = Writer::new(cache());
     let slot = writer.slot;
-    writer.inventory.park(slot, Epoch(2), Backlog::default());
+    writer.inventory.park(slot, Epoch(2));
     let (id, own) = (writer.cache.definition.id, Key::new(&writer.cache, &ARGS));
     assert!(writer.residents.find(&own).is_some());
     for mut twin in [Key::of(id, &[Value::Int(2)]), Key::of(CacheId(id.0 + 1), &ARGS)] {

@@ -19,10 +19,10 @@ use tributary_host::{Bug, Host};
 use tributary_value::SqlState;
 
 use super::Maintainer;
-use super::changes::{Backlog, Upqueries};
-use super::inventory::Slot;
+use super::changes::{Backlog, Upqueries, Weight};
 use super::job::{Job, JobResult, Update, run_all};
-use super::step::{Arrival, Arrivals, Work};
+use super::step::{Arrival, Arrivals, Work, Works};
+use super::tables::Slot;
 use crate::history::Step;
 use crate::policy::Price;
 use crate::{Keeping, Thresholds};
@@ -129,7 +129,7 @@ impl Maintainer {
     /// Sees to all the `work`, and returns when what the step waits for is done.
     pub(super) async fn schedule(
         &mut self,
-        mut work: BTreeMap<Slot, Work>,
+        mut work: Works,
         end: Epoch,
         upqueries: &Arc<Upqueries>,
         arrivals: &mut Arrivals,
@@ -154,23 +154,15 @@ impl Maintainer {
                     self.keeping.policy.forget(hash);
                 }
                 When::OnceWanted if host.has_bug(Bug::ParkedChangesLost) => {
-                    self.inventory.park(slot, work.start, Backlog::default());
+                    self.inventory.catch_up(slot, end);
+                    self.inventory.park(slot, work.start);
                 }
-                When::OnceWanted => self.inventory.park(slot, work.start, work.backlog),
+                When::OnceWanted => self.inventory.park(slot, work.start),
                 When::Now | When::Perhaps | When::InBackground => {
-                    let is_wanted = work.is_wanted;
-                    let Some(mut job) = self.job(slot, work, end, upqueries, arrivals) else {
-                        continue;
-                    };
-                    // Its crowds' changes are known only now.
-                    let own =
-                        self.inventory.results()[slot].price_of(&job.state, job.backlog.rows());
-                    job.is_awaited = when != When::InBackground && own <= self.most_awaited();
-                    if job.is_awaited {
+                    let job = self.start(slot, (work, when), (end, upqueries), arrivals);
+                    if let Some((job, own)) = job {
                         price.0 += own.0;
                         awaited.push(job);
-                    } else {
-                        self.run_in_background(job, own, is_wanted);
                     }
                 }
             }
@@ -179,18 +171,47 @@ impl Maintainer {
         self.run_awaited(awaited, shares, (end, upqueries), arrivals).await;
     }
 
-    /// If nobody wants its result and no lane is free, that stays parked.
-    fn run_in_background(&mut self, job: Job, price: Price, is_wanted: bool) {
-        if is_wanted {
-            self.leave_behind(job.slot, job.step.end);
-            self.elsewhere.run_wanted(&self.keeping, job, price);
-        } else if let Ok(lane) = self.elsewhere.lanes.clone().try_acquire_owned() {
-            self.leave_behind(job.slot, job.step.end);
-            self.elsewhere.run_unwanted(&self.keeping.host, job, price, lane);
-        } else {
-            self.inventory.park(job.slot, job.step.start, job.backlog);
-            self.inventory.put_state_back(job.slot, job.state);
+    /// Has a result take its changes. Returns its job and that job's price, if the step is to wait for it.
+    fn start(
+        &mut self,
+        slot: Slot,
+        (work, when): (Work, When),
+        (end, upqueries): (Epoch, &Arc<Upqueries>),
+        arrivals: &mut Arrivals,
+    ) -> Option<(Job, Price)> {
+        let (held, feed) = (&self.inventory.results()[slot], &self.inventory.routes.feed);
+        let standing = feed.standing(held.cursors(), |source| held.reads_source(source));
+        let backlog = feed.read(held.cursors());
+        // Its crowds' changes are known only now.
+        let price = held.price_of(held.state.as_ref()?, backlog.rows());
+        let parked_at = held.parked_at().unwrap_or(work.start);
+        if !self.may_go_on(slot, &work, standing) {
+            return None;
         }
+        let Some(first) = backlog.first_epoch() else {
+            self.inventory.catch_up(slot, end);
+            arrivals.unparked.push(self.inventory.results()[slot].resident.clone());
+            return None;
+        };
+        let step = Step { start: work.start.min(parked_at).min(Epoch(first.0 - 1)), end };
+        let is_awaited = when != When::InBackground && price <= self.most_awaited();
+        let lane = match is_awaited || work.is_wanted {
+            true => None,
+            false => {
+                let lane = self.elsewhere.lanes.clone().try_acquire_owned();
+                Some(lane.inspect_err(|_| self.inventory.park(slot, step.start)).ok()?)
+            }
+        };
+        let job = Job { is_awaited, ..self.job(slot, &work, (step, backlog), upqueries) };
+        if is_awaited {
+            return Some((job, price));
+        }
+        self.leave_behind(slot, end);
+        match lane {
+            Some(lane) => self.elsewhere.run_unwanted(&self.keeping.host, job, price, lane),
+            None => self.elsewhere.run_wanted(&self.keeping, job, price),
+        }
+        None
     }
 
     fn most_awaited(&self) -> Price {
@@ -203,15 +224,14 @@ impl Maintainer {
             return When::Never;
         }
         let Thresholds { few_put_off, most_put_off, .. } = self.config.thresholds;
-        let (put_off, rows) = held.put_off();
-        let (put_off, rows) = (put_off + work.backlog.len(), rows + work.backlog.rows());
+        let Weight { changes: put_off, rows, .. } = held.put_off();
         let Some(state) = &held.state else {
             return if put_off > 2 * most_put_off { When::Never } else { When::OnceWanted };
         };
         let price = held.price_of(state, rows);
         match put_off {
             _ if held.resident.parking.is_spoiled() => When::Never,
-            0 => When::Now,
+            0 if !held.resident.parking.has_signal() => When::Now,
             _ if work.is_wanted => When::Now,
             _ if held.is_in_use() && price <= self.most_awaited() => When::Perhaps,
             _ if put_off <= few_put_off => When::OnceWanted,
@@ -221,51 +241,36 @@ impl Maintainer {
         }
     }
 
-    /// All that a result has to apply. None if that is nothing, or is no longer known.
+    /// Hands a result's state to a job, with all the changes of `step`.
     fn job(
         &mut self,
         slot: Slot,
-        mut work: Work,
-        end: Epoch,
+        work: &Work,
+        (step, backlog): (Step, Backlog),
         upqueries: &Arc<Upqueries>,
-        arrivals: &mut Arrivals,
-    ) -> Option<Job> {
-        if !self.inventory.hear_crowds(slot, end) {
-            self.evict(slot);
-            return None;
-        }
-        if let Some((start, mut backlog)) = self.inventory.unpark(slot) {
-            backlog.append(work.backlog);
-            work = Work { start: start.min(work.start), is_blurred: true, backlog, ..work };
-        }
+    ) -> Job {
+        let was_parked = self.inventory.catch_up(slot, step.end);
         let held = &self.inventory.results()[slot];
         let (resident, is_busy) = (held.resident.clone(), held.is_busy());
-        if work.backlog.is_empty() {
-            arrivals.unparked.push(resident);
-            return None;
-        }
         resident.reads.count_step(work.is_wanted.then(|| self.keeping.residents.now()));
-        let Work { start, is_blurred, backlog, .. } = work;
-        let (state, step) = (self.inventory.take_state(slot)?, Step { start, end });
-        let (is_awaited, upqueries) = (true, upqueries.clone());
-        Some(Job {
+        Job {
             slot,
             resident,
-            state,
+            state: self.inventory.take_state(slot).expect("a result has one job at a time"),
             step,
+            is_blurred: was_parked || backlog.first_epoch() < Some(step.end),
             backlog,
-            is_blurred,
             is_busy,
-            is_awaited,
+            is_awaited: true,
             most_steps: self.config.thresholds.most_steps,
-            upqueries,
+            upqueries: upqueries.clone(),
             refiller: self.refiller.clone(),
-        })
+        }
     }
 
     /// Parks a result whose job will take it to `end`, so that later changes are kept for it.
     fn leave_behind(&mut self, slot: Slot, end: Epoch) {
-        self.inventory.park(slot, end, Backlog::default());
+        self.inventory.park(slot, end);
         let held = &self.inventory.results()[slot];
         let fills = Duration::from_micros((held.price_without().0 * FILLS_WAITED) as u64);
         held.resident.parking.set_away(Some(fills.min(LONGEST_WAIT)));
@@ -308,7 +313,7 @@ impl Maintainer {
             let (slot, step) = (outcome.slot, outcome.step);
             all.unparked.extend(waiting.remove(&slot));
             match self.account_for(outcome) {
-                Some(update) => _ = self.inventory.update(slot, step, update),
+                Some(update) => _ = self.inventory.update(slot, step, update, end),
                 None => _ = all.unparked.pop(),
             }
         }
@@ -328,11 +333,8 @@ impl Maintainer {
         if update.stands_alone {
             resident.parking.hand_out((own.end, page.clone()));
         }
-        // Before it joins any crowd, whose changes until now it gets as a newcomer does.
-        if !self.inventory.hear_crowds(slot, step.start) {
-            return self.evict(slot);
-        }
-        let unheard = self.inventory.update(slot, Step { start: own.start, end: step.end }, update);
+        let whole = Step { start: own.start, end: step.end };
+        let unheard = self.inventory.update(slot, whole, update, step.start);
         arrivals.listen_since(own.end, step, unheard.iter().chain(&page.slots));
         arrivals.results.insert(slot, Arrival { exact_at: own.end, unheard: Some(unheard) });
     }

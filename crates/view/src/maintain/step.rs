@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 use tributary_epoch::{Epoch, Frame};
 use tributary_host::Bug;
@@ -20,11 +20,15 @@ use tributary_shard::Sieve;
 use super::Maintainer;
 use super::arrears::Behind;
 use super::cell_steps::CellSteps;
-use super::changes::{Backlog, Changes, Dated, Upqueries};
-use super::gather::{Interest, gather};
-use super::inventory::{Held, Inventory, Slot, distinct};
+use super::changes::{Changes, Upqueries};
+use super::feed::{News, Run, Standing};
+use super::gather::{Interest, Late, gather};
+use super::inventory::{Held, Inventory, distinct};
 use super::routes::raise;
+use super::tables::Slot;
+use crate::cells::CellId;
 use crate::history::Step;
+use crate::parking::Signal;
 use crate::resident::Resident;
 
 /// Results that readers will have again once this step is done.
@@ -71,21 +75,14 @@ impl Arrivals {
 pub struct Work {
     /// When it was last exact, unless it is parked.
     pub start: Epoch,
-    /// See [`Job`](super::job::Job).
-    pub is_blurred: bool,
     pub is_wanted: bool,
-    pub backlog: Backlog,
 }
 
-impl Work {
-    pub fn new(start: Epoch) -> Self {
-        Self { start, is_blurred: false, is_wanted: false, backlog: Backlog::default() }
-    }
+/// By result.
+pub type Works = BTreeMap<Slot, Work>;
 
-    fn add(&mut self, hash: KeyHash, dated: &Dated, step: Step) {
-        self.is_blurred |= dated.0 < step.end;
-        self.backlog.push(hash, dated);
-    }
+fn work_of(works: &mut Works, slot: Slot, start: Epoch) -> &mut Work {
+    works.entry(slot).or_insert(Work { start, is_wanted: false })
 }
 
 impl Interest for Inventory {
@@ -120,33 +117,26 @@ impl Maintainer {
         let (shards, thresholds) = (self.keeping.shards.clone(), self.config.thresholds);
         let (passed, frames) = frames.split_at(frames.partition_point(|it| it.epoch <= step.start));
         let behind = Behind::new(arrivals, &self.inventory, step);
-        let ((mut changes, late), (arrears, overdue)) = futures::join!(
+        let ((mut changes, late), (mut arrears, overdue)) = futures::join!(
             gather(&shards, frames, &self.inventory, thresholds),
             gather(&shards, passed, &behind, thresholds),
         );
-        let mut optional_cells = self.optional_cells(&behind, &arrears, &changes);
-        let waiting_cells = self.turn_away(&behind, &arrears, overdue.as_ref());
-        changes.put_after(arrears);
-        self.late_cells.hear(&self.inventory, step, &changes);
-        let repaid = self.repay(step);
         if self.keeping.host.has_bug(Bug::DeltaAppliedTwice) {
-            repeat_rises(&mut changes, catalog);
+            [&mut changes, &mut arrears].into_iter().for_each(|it| repeat_rises(it, catalog));
         }
-        let mut lost = changes.lost_keys.clone();
-        self.bereft(&lost).into_iter().for_each(|slot| self.evict(slot));
-        let signals = self.inventory.routes.log(&changes, step.start, step.end);
+        let mut optional_cells = self.optional_cells(&behind, &arrears, &changes);
+        let waiting_cells = self.turn_away(&behind, &arrears);
+        let gathered = [(&changes, late), (&arrears, overdue)];
+        let (mut work, signals) = self.hear(step, gathered, arrivals, &waiting_cells);
+        changes.put_after(arrears);
         if !changes.lost_sources.is_empty() {
             self.lose_sources(|source| changes.lost_sources.contains(&source));
         }
+        self.take_deliveries(step, &mut work);
+        work.retain(|slot, work| self.may_go_on(*slot, work, self.inventory.standing(*slot)));
 
-        let upqueries = Arc::new(Upqueries::new(shards, step.end));
-        let mut work = self.work_for(step, &changes, arrivals);
-        let debts = [
-            late.map(|late| self.debt_of_step(late, step, arrivals)),
-            overdue.map(|late| self.debt_of_arrears((late, waiting_cells), step, arrivals)),
-        ];
-        debts.into_iter().flatten().for_each(|debt| self.borrow(debt, &changes, step, &mut work));
-        self.hold_back(&mut work, &repaid, step);
+        let (mut lost, upqueries) =
+            (changes.lost_keys.clone(), Arc::new(Upqueries::new(shards, step.end)));
         let (kept, membership) =
             ((&self.inventory, &self.late_cells), self.keeping.cluster.membership().clone());
         let CellSteps { mut known, to_look_up } =
@@ -174,36 +164,85 @@ impl Maintainer {
         has_lost_cells || !lost.is_empty() || !changes.lost_sources.is_empty()
     }
 
-    /// The results that lack a change to a `lost` key. A crowd tells its own members.
-    fn bereft(&self, lost: &FxHashSet<(SourceId, KeyHash)>) -> BTreeSet<Slot> {
-        lost.iter().flat_map(|(_, hash)| self.inventory.routes.readers(*hash)).collect()
+    /// Gives the feed what was gathered for a step, and for its newcomers. Returns the results that have a part
+    /// in the step, and the signals to raise at its end.
+    fn hear(
+        &mut self,
+        step: Step,
+        [(changes, late), (arrears, overdue)]: [(&Changes, Option<Late>); 2],
+        arrivals: &Arrivals,
+        waiting_cells: &[CellId],
+    ) -> (Works, Vec<(Signal, Epoch)>) {
+        let news = News::new(Run::CURRENT, step.end, changes);
+        let arrears = News::new(self.inventory.routes.feed.new_run(), step.start, arrears);
+        let works = self.follow(step, [&news, &arrears], arrivals);
+        self.late_cells.follow(&mut self.inventory, step, [&news, &arrears], waiting_cells);
+        self.pulls.go_on(&self.keeping.host, &news, late);
+        self.pulls.go_on(&self.keeping.host, &arrears, overdue);
+        let feed = &mut self.inventory.routes.feed;
+        feed.hear(&arrears);
+        (works, feed.hear(&news))
     }
 
-    /// What each result has to apply, beside what it has put off and what its crowds have logged.
-    fn work_for(&self, step: Step, changes: &Changes, arrivals: &Arrivals) -> BTreeMap<Slot, Work> {
-        let mut work = BTreeMap::<Slot, Work>::new();
+    /// Gives a cursor to each result that has a route from a key which has changed since it was exact.
+    fn follow(&mut self, step: Step, [news, arrears]: [&News; 2], arrivals: &Arrivals) -> Works {
+        let (inventory, mut works, mut found) = (&mut self.inventory, Works::new(), Vec::new());
         for (slot, arrival @ Arrival { exact_at, .. }) in &arrivals.results {
-            let Some(held) = self.inventory.results().get(*slot) else { continue };
-            let work = work.entry(*slot).or_insert(Work::new(*exact_at));
-            for hash in arrival.unheard(held).take_while(|_| *exact_at < step.start) {
-                let earlier = changes.since(hash, *exact_at).filter(|it| it.0 <= step.start);
-                earlier.for_each(|dated| work.add(hash, dated, step));
+            let Some(held) = inventory.results().get(*slot) else { continue };
+            work_of(&mut works, *slot, *exact_at);
+            let missed = arrival.unheard(held).take_while(|_| *exact_at < step.start);
+            found.extend(
+                missed.filter(|hash| arrears.has_after(*hash, *exact_at)).map(|hash| (*slot, hash)),
+            );
+            for (slot, hash) in found.drain(..) {
+                inventory.follow(slot, arrears, hash, *exact_at);
             }
         }
-        for hash in changes.by_hash.keys() {
-            for slot in self.inventory.routes.readers(*hash) {
+        for hash in news.hashes() {
+            found.extend(inventory.routes.readers(hash).map(|slot| (slot, hash)));
+            for (slot, hash) in found.drain(..) {
                 let exact_at = arrivals.results.get(&slot).map_or(step.start, |it| it.exact_at);
-                for dated in changes.since(*hash, exact_at.max(step.start)) {
-                    work.entry(slot)
-                        .or_insert_with(|| Work::new(step.start))
-                        .add(*hash, dated, step);
+                if inventory.follow(slot, news, hash, exact_at.max(step.start)) {
+                    work_of(&mut works, slot, step.start);
                 }
             }
         }
-        for slot in arrivals.wanted.iter().filter_map(|hash| self.inventory.slot_of(*hash)) {
-            work.entry(slot).or_insert_with(|| Work::new(step.start)).is_wanted = true;
+        for slot in arrivals.wanted.iter().filter_map(|hash| inventory.slot_of(*hash)) {
+            work_of(&mut works, slot, step.start).is_wanted = true;
         }
-        work
+        works
+    }
+
+    /// Fills the holes whose pulls have ended, and gives a turn to the results that may have waited for those.
+    fn take_deliveries(&mut self, step: Step, works: &mut Works) {
+        let (inventory, mut waiting) = (&mut self.inventory, BTreeSet::new());
+        for delivery in self.pulls.take_ended() {
+            inventory.routes.feed.deliver(&delivery);
+            waiting.extend(
+                delivery.names.iter().flat_map(|(_, hash)| inventory.routes.readers(*hash)),
+            );
+            waiting.append(&mut self.pulls.awaited_by);
+        }
+        for slot in waiting {
+            let Some(held) = inventory.results().get(slot) else { continue };
+            let is_wanted = held.resident.parking.is_wanted();
+            if inventory.weigh_again(slot) || is_wanted {
+                work_of(works, slot, step.start).is_wanted |= is_wanted;
+            }
+        }
+    }
+
+    /// Whether a result can take its changes. If not, it is parked until it can, or is evicted.
+    pub(super) fn may_go_on(&mut self, slot: Slot, work: &Work, standing: Standing) -> bool {
+        match standing {
+            Standing::Known => {}
+            Standing::NotYet => {
+                self.inventory.park(slot, work.start);
+                self.pulls.awaited_by.extend(work.is_wanted.then_some(slot));
+            }
+            Standing::Gone => self.evict(slot),
+        }
+        standing == Standing::Known
     }
 }
 

@@ -19,6 +19,9 @@ const BUDGET_OF_A_STRIPE: usize = 4 << 20;
 /// A stripe with less room than this is not worth shrinking.
 const LEAST_CAPACITY: usize = 256;
 
+/// Where the inventory has a result.
+pub type Slot = usize;
+
 /// Values under small numbers, which are used again.
 pub struct Slots<T> {
     pieces: Vec<Slab<T>>,
@@ -130,6 +133,13 @@ impl<K: Hash + Eq, V> Striped<K, V> {
 
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
         self.stripes[self.stripe_of(key)].get_mut(key)
+    }
+
+    pub fn get_or_insert_with(&mut self, key: K, new: impl FnOnce() -> V) -> &mut V {
+        self.stripes[self.stripe_of(&key)].entry(key).or_insert_with(|| {
+            self.len += 1;
+            new()
+        })
     }
 
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {

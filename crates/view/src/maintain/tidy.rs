@@ -7,7 +7,8 @@
 //! Invariant: no answer depends on how far this has got. What has to go is unreadable already.
 
 use super::Maintainer;
-use super::inventory::{Inventory, Slot};
+use super::inventory::Inventory;
+use super::tables::Slot;
 use crate::policy::Rank;
 use crate::resident::HOT;
 
