@@ -32,7 +32,7 @@ Those fixes left six ways to differ, all of one kind: where a portal could not r
 Any late one did once the shards had forgotten its moment. Commit `bbb366f` is the last with those fallbacks, and with the second run that compared rows.
 
 Now a portal either runs when it is overtaken, or reads at that moment and at no other. A locking one runs once, at `Execute`, and its row locks follow a changed row as PostgreSQL's do.
-One that only reads settings runs early, and again only if a setting has changed. All else gets `0A000`: a moment that has passed, its own transaction's write before its first `Execute`,
+One that only reads settings runs early, and again only if a setting has changed. All else gets `0A000`: a moment that has passed, a locked row that may have moved to another key, its own transaction's write before its first `Execute`,
 such a write beside a lock whose time depends on PostgreSQL's plan, and rows whose locks a `ROLLBACK TO` has freed.
 
 | option | why not |
@@ -43,4 +43,4 @@ such a write beside a lock whose time depends on PostgreSQL's plan, and rows who
 
 **Cost.** A locking query whose own transaction writes to its tables between `Bind` and the first `Execute` used to be answered in simple cases, and is now refused. So is one that waits for over about five seconds of writes.
 
-**Test.** `a_locking_portal_sees_no_more_of_anothers_write_than_the_rows_that_it_locks`, and the four that follow it.
+**Test.** `a_locking_portal_sees_no_more_of_anothers_write_than_the_rows_that_it_locks`, and the five that follow it.

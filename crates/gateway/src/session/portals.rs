@@ -36,7 +36,7 @@ pub struct Origins {
 impl Moment {
     /// For a query that can no longer read at its own.
     pub fn passed() -> SqlError {
-        let construct = "executing this query so long after its Bind, or after DDL on its tables,";
+        let construct = "executing this query after such changes to its tables since its Bind";
         SqlError::unsupported(construct).with_hint("Send its Execute right after its Bind.")
     }
 }

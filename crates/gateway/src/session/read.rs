@@ -313,7 +313,12 @@ impl Reader<'_> {
         let mut context = Context { started, ..self.caller.locals.context(catalog, epoch) };
         let rows = async {
             match &mut self.blocks.open {
-                Some(block) => block.transaction.select(query, params, locks, &mut context).await,
+                Some(block) => {
+                    block
+                        .transaction
+                        .select(query, params, locks, snapshot.is_some(), &mut context)
+                        .await
+                }
                 None => self.shared.engine.select(query, params, &mut context).await,
             }
         };

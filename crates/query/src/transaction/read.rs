@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use tributary_epoch::Epoch;
 use tributary_schema::{Cache, Query, Rel};
+use tributary_shard::ReadError;
 use tributary_value::{AmbientCall, Row, SqlError, SqlResult, Value};
 
 use super::{Isolation, Transaction};
@@ -67,11 +68,13 @@ impl Transaction {
     }
 
     /// Evaluates `query` over this transaction's writes. Its `FOR UPDATE`s count only if it `locks`.
+    /// It may start again at a later epoch, unless it `is_pinned` to the context's, as a portal's is.
     pub async fn select(
         &mut self,
         query: &Query,
         params: &[Value],
         locks: bool,
+        is_pinned: bool,
         context: &mut Context<'_>,
     ) -> SqlResult<Vec<Row>> {
         if locks {
@@ -82,6 +85,7 @@ impl Transaction {
         let rows = loop {
             match self.query((rel, params), (&mut tape, epoch), held.as_ref(), None, context).await
             {
+                (_, Some(_)) if is_pinned => return Err(ReadError::TooOld.into()),
                 (_, Some(later)) => epoch = later,
                 (rows, None) => break rows?,
             }

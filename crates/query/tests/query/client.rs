@@ -161,7 +161,9 @@ impl Client {
         match bind(sql, &catalog)? {
             Statement::Select { query, locks } => {
                 let rows = match &mut self.transaction {
-                    Some(transaction) => transaction.select(&query, &[], locks, &mut context).await,
+                    Some(transaction) => {
+                        transaction.select(&query, &[], locks, false, &mut context).await
+                    }
                     None => self.engine.select(&query, &[], &mut context).await,
                 }?;
                 self.epoch = context.epoch;
