@@ -17,6 +17,7 @@ mod hazards;
 mod herds;
 mod histories;
 mod latecomers;
+mod leases;
 mod leftovers;
 mod lists;
 mod loads;
