@@ -147,8 +147,11 @@ async fn a_portal_that_runs_late_shows_no_later_state_than_the_next() {
             assert_eq!(state_of(&mut client, FRESH_JOBS).await, "");
             begin_with(&mut client, queries).await;
             assert_eq!(state_of(&mut other, write).await, "");
-            for portal in 0..queries.len() {
-                assert_eq!(fetch(&mut client, &portal.to_string(), 0).await, "1 2 3", "{query}");
+            for (portal, own) in queries.iter().enumerate() {
+                // As in PostgreSQL, a row is locked as it is by now.
+                let is_renewed = *own == LOCKING && write.starts_with("UPDATE");
+                let rows = if is_renewed { "2 3 4" } else { "1 2 3" };
+                assert_eq!(fetch(&mut client, &portal.to_string(), 0).await, rows, "{query}");
             }
             assert_eq!(state_of(&mut client, "ROLLBACK").await, "");
         }
@@ -174,9 +177,8 @@ async fn a_locking_portal_sees_no_more_of_anothers_write_than_the_rows_that_it_l
     }
 }
 
-/// PostgreSQL gives "1 2 13", and commits.
 #[tokio::test(start_paused = true)]
-async fn a_locking_portal_guards_what_it_gave() {
+async fn a_locking_portal_follows_a_changed_row() {
     let (_network, nodes) = start(11).await;
     let (mut client, mut other) = (connect(&nodes[0]).await, connect(&nodes[1]).await);
     assert_eq!(state_of(&mut client, JOBS).await, "");
@@ -185,9 +187,21 @@ async fn a_locking_portal_guards_what_it_gave() {
         assert_eq!(state_of(&mut client, FRESH_JOBS).await, "");
         begin_with(&mut client, queries).await;
         assert_eq!(state_of(&mut other, change).await, "");
-        assert_eq!(fetch(&mut client, "0", 0).await, "1 2 3");
-        assert_eq!(state_of(&mut client, "UPDATE teams SET spent = 1; COMMIT").await, "40001");
+        assert_eq!(fetch(&mut client, "0", 0).await, "1 2 13");
+        assert_eq!(state_of(&mut client, "UPDATE teams SET spent = 1; COMMIT").await, "");
     }
+}
+
+/// A statement would start again to find the row, and so see the new one too.
+#[tokio::test(start_paused = true)]
+async fn a_locking_portal_is_refused_if_a_row_has_moved_to_another_key() {
+    let (_network, nodes) = start(11).await;
+    let (mut client, mut other) = (connect(&nodes[0]).await, connect(&nodes[1]).await);
+    assert_eq!(state_of(&mut client, &format!("{JOBS}; {FRESH_JOBS}")).await, "");
+    begin_with(&mut client, &[LOCKING]).await;
+    let change = "UPDATE jobs SET id = 7 WHERE id = 3; INSERT INTO jobs VALUES (0, 0)";
+    assert_eq!(state_of(&mut other, change).await, "");
+    assert_eq!(fetch(&mut client, "0", 0).await, "0A000");
 }
 
 #[tokio::test(start_paused = true)]

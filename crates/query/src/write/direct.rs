@@ -94,7 +94,7 @@ impl RowWrite {
             }
             _ => Draws::default(),
         };
-        (possible && is_cheap && self.linked.is_empty() && self.answers_late())
+        (possible && is_cheap && !self.locks && self.linked.is_empty() && self.answers_late())
             .then_some(Direct { filter, draws })
     }
 

@@ -7,7 +7,7 @@ use tributary_value::{Expr, Function, SqlResult, Type, Value};
 use super::scope::{Clause, Output, Scope};
 use super::subquery::joined_once;
 use super::types::Typed;
-use super::{Binder, Mention, check_depth, rel_size};
+use super::{Binder, Found, check_depth, rel_size};
 use crate::ast::{self, N, Node, pg, required};
 use crate::error::{At, bail, refuse, unsupported};
 use crate::reference::shift;
@@ -41,6 +41,7 @@ impl Binder<'_> {
     /// The levels from `siblings` on hold earlier items of the same `FROM`.
     pub(super) fn relation(&mut self, node: &Node, siblings: usize) -> SqlResult<Named> {
         let Named { mut rel, mut scope } = self.unmarked(node, siblings)?;
+        self.lock_item(ast::kind(node)?, &mut rel)?;
         if let (true, [only]) = (self.marks_padding, &mut scope.items[..])
             && only.whole.witness.is_none()
         {
@@ -98,15 +99,15 @@ impl Binder<'_> {
             bail!(UNDEFINED_TABLE, "relation \"{schema}.{name}\" does not exist");
         }
         if let Some(table) = self.catalog.table_named(name) {
-            let (location, has_alias) = (relation.location, relation.alias.is_some());
-            self.wording.mentions.push(Mention { table: table.id, location, has_alias });
             let mut scope = Scope::of_table(table, name, self.catalog);
+            self.record_table(table, relation, &mut scope);
             let mut added_key = table.uniques.iter().filter(|it| it.name == table.key_name);
             if added_key.any(|key| !self.catalog.is_validated(table.id, key)) {
                 scope = scope.keyed_by(&table.key);
             }
             return Ok(Named { rel: build::scan(table), scope });
         }
+        self.record(relation.location, || Found::Relation(name.to_owned()));
         if self.catalog.sequence_named(name).is_some() {
             let columns =
                 [("last_value", Type::Int8), ("log_cnt", Type::Int8), ("is_called", Type::Bool)];
@@ -231,7 +232,9 @@ impl Binder<'_> {
         if returns_set {
             return Ok(vec![value]);
         }
-        super::types::array_of(value.ty)?;
+        if value.ty != Type::Void {
+            super::types::array_of(value.ty)?;
+        }
         Ok(vec![Typed { expr: Expr::Array(vec![value.expr]), ..value }])
     }
 
