@@ -31,8 +31,4 @@ a query with `current_schema`. The note is one more entry among the catalog's te
 level, were compared with PostgreSQL message for message. They differed by the refusal above, and by [rows that `FOR UPDATE` skips](z19-portals-that-ran-late.md). A timeout of an early run is told at `Execute`, and a
 cancellation at once. The ways in which tools ask for `current_schema` gave PostgreSQL's answers.
 
-**Still open.** The cases in `tests/known/z19_small_differences.py`:
-
-- `current_schemas` gives `public` to a session with the settings of `pg_dump`, and with `check_function_bodies` off a literal may name nothing. Dumps
-  need both: see [the names](z19-names-paths-and-last-values.md).
-
+The rest was closed with [the names](z19-names-paths-and-last-values.md) and [the portals](z19-portals-that-ran-late.md).
