@@ -12,7 +12,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 - [The relay tree](relay-tree.md), [joining and healing](membership.md), [splitting a shard](splits.md)
 - [A sequence has one holder](sequences.md)
 - [Coming back with an old or empty disk](recovery.md), and [what a node does with its directory](data-directory.md)
-- [Changing what is stored](formats.md)
+- [Changing what is stored](formats.md), and [directories that other builds wrote](fixtures.md)
 - [The storage and Raft libraries](storage-libraries.md), and [one host interface](host.md) for production and simulation
 
 **Shards**
@@ -27,7 +27,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 - [Where operator state lives](operator-state.md), and [a count that shows in 100,000 feeds](fan-out.md)
 - [A change costs its delta, and no cache slows another](upkeep.md); [reading no more than the answer needs](pushdown.md)
 - [Which results get memory](eviction.md), and [a hot result that depends on every shard](hot-results.md)
-- [Parking the results that a write reaches](parking.md), and [which version a hit gives](newest-version.md)
+- [Parking the results that a write reaches](parking.md), [one log for each key](cursors.md), and [which version a hit gives](newest-version.md)
 - [One owner for each decision on the way of a miss](miss-path.md), and [a fill that builds no state](flat-fills.md)
 
 **Overload and failure**
