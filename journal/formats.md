@@ -41,3 +41,19 @@ A test makes a value of every old variant and converts it, and two files pin the
 - **Remembered errors** gained fields. An old entry's error is stored without them.
 - **Two things still differ for up to a minute:** the sequencer's frames from before the upgrade, and the notes of aborts that `cad0be8` did not write. Both are trimmed. Leaving those notes out on every replica would
   make the bytes equal, but only by knowing less.
+
+## What it takes
+
+Each once, in a debug build on three shared cores.
+
+| directory of `bbb366f` | conversion |
+| --- | --- |
+| a fixture | 0.03 to 0.08 s |
+| 8 million rows in 531 MB, and 291 MB of log | 6.2 s, and 510 MiB at the peak |
+| killed after making 1,000 tables and 1,000 caches, before the store was saved | 74 s, with other tests on those cores |
+
+The last is the weak case. Each statement that is only in the log costs one conversion of the whole catalog, since another replica may take that entry by itself. A clean stop leaves none.
+The store is read once, whole, but only to find keys of over 4 KiB.
+
+Three real nodes of each release were also killed under load, in a split, with transfers, DDL and `UNIQUE` inserts under way, and one node already behind. The new build was then killed six times as it started, or the third
+node came back only after the others had gone on. In six such runs no acknowledged write was missing, and every cache agreed with its table. In the three whose stores were compared, every row and entry was the same on all nodes.
