@@ -56,4 +56,4 @@ The last is the weak case. Each statement that is only in the log costs one conv
 The store is read once, whole, but only to find keys of over 4 KiB.
 
 Three real nodes of each release were also killed under load, in a split, with transfers, DDL and `UNIQUE` inserts under way, and one node already behind. The new build was then killed six times as it started, or the third
-node came back only after the others had gone on. In six such runs no acknowledged write was missing, and every cache agreed with its table. In the three whose stores were compared, every row and entry was the same on all nodes.
+node came back only after the others had gone on. In five such runs no acknowledged write was missing, and every cache agreed with its table. In the three whose stores were compared, every row and entry was the same on all nodes.
