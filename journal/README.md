@@ -51,6 +51,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 
 - [Small changes ride with their notices](riders.md), [cheaper frames](frames.md), and [a slower pace](idle-cost.md)
 - [Mirrors and pods](mirrors.md), [a fill that calls many nodes](wide-fills.md), and [one gatherer for a site-wide ranking](gatherer.md)
+- [The lease](lease.md), by which a pool sees its own writes
 - [A slow machine slows only itself](slow-machines.md), and [connections and the balancer](connections.md)
 - [What hearing a write costs](hearing.md), and [a thousand nodes, cold or overloaded](cold-start.md)
 
@@ -59,7 +60,8 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 - [Values](values.md), [the front end](sql-front-end.md), [uncached reads](uncached-reads.md)
 - [JSON of rows, totals, enums and addresses, without new operators](app-reads.md)
 - [DDL that commits with its transaction](migrations.md), and [thousands of tables and caches](many-tables.md)
-- [The wire protocol](wire-protocol.md), and [looking like PostgreSQL to tools](system-catalogs.md)
+- [How the catalog is stored](catalog-encoding.md)
+- [The wire protocol](wire-protocol.md), [looking like PostgreSQL to tools](system-catalogs.md), and [printing a definition](printed-definitions.md)
 
 **Running it**
 

@@ -16,6 +16,7 @@ pub enum Promise {
     Forward,
     OwnWrites,
     Tokens,
+    Pools,
     Isolated,
     Locks,
     Unique,
@@ -37,7 +38,7 @@ pub enum Promise {
     Enough,
 }
 
-const PROMISES: [(Promise, &str); 27] = [
+const PROMISES: [(Promise, &str); 28] = [
     (Promise::Durable, "acknowledged writes survive"),
     (Promise::Refused, "refused writes never appear"),
     (Promise::Once, "a write applies at most once"),
@@ -46,6 +47,7 @@ const PROMISES: [(Promise, &str); 27] = [
     (Promise::Forward, "a session never goes backwards"),
     (Promise::OwnWrites, "a session sees its own writes"),
     (Promise::Tokens, "a token carries a session"),
+    (Promise::Pools, "any read shows every acknowledged write"),
     (Promise::Isolated, "transactions get the isolation they ask for"),
     (Promise::Locks, "a lock has one holder, and contention is no error"),
     (Promise::Unique, "UNIQUE holds, and a sequence never repeats"),
