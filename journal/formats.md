@@ -50,9 +50,11 @@ Each once, in a debug build on three shared cores.
 | --- | --- |
 | a fixture | 0.03 to 0.08 s |
 | 8 million rows in 531 MB, and 291 MB of log | 6.2 s, and 510 MiB at the peak |
-| killed after making 1,000 tables and 1,000 caches, before the store was saved | 74 s, with other tests on those cores |
+| stopped after making 1,000 tables and 1,000 caches | 1.4 s |
+| killed after making 300 of each, before the store was saved | 11 s |
+| the same with 1,000 of each, before definitions were bound again in the conversion | 74 s, with other tests on those cores |
 
-The last is the weak case. Each statement that is only in the log costs one conversion of the whole catalog, since another replica may take that entry by itself. A clean stop leaves none.
+The last two are the weak case. Each statement that is only in the log costs one conversion of the whole catalog, since another replica may take that entry by itself. A clean stop leaves none.
 The store is read once, whole, but only to find keys of over 4 KiB.
 
 Three real nodes of each release were also killed under load, in a split, with transfers, DDL and `UNIQUE` inserts under way, and one node already behind. The new build was then killed six times as it started, or the third
