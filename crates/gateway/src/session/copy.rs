@@ -89,9 +89,13 @@ impl Copier<'_> {
         }
     }
 
-    /// Returns false if the copy has failed, and is to be ended now.
-    pub async fn copy_data(&mut self, copying: &mut Copying, data: &[u8]) -> bool {
+    /// Returns false if the copy has failed, and is to be ended now. If it `has_next`, another `CopyData`
+    /// has arrived whole.
+    pub async fn copy_data(&mut self, copying: &mut Copying, data: &[u8], has_next: bool) -> bool {
         self.heed_interrupts(copying);
+        if has_next && copying.copy.gather(data) {
+            return true;
+        }
         let epoch = self.caller.read_epoch();
         let transaction = self.blocks.open.as_mut().map(|block| &mut block.transaction);
         copying

@@ -502,8 +502,11 @@ impl Protocol {
         let Mode::CopyIn(mut copying) = std::mem::replace(&mut self.mode, Mode::Normal) else {
             unreachable!("only called during COPY")
         };
+        let has_next = matches!((later, message_size(later)), ([COPY_DATA, ..], Ok(Some(size))) if size <= later.len());
         let failure = match tag {
-            COPY_DATA if !self.session.copier().copy_data(&mut copying, body).await => None,
+            COPY_DATA if !self.session.copier().copy_data(&mut copying, body, has_next).await => {
+                None
+            }
             COPY_DATA | FLUSH | SYNC => {
                 self.mode = Mode::CopyIn(copying);
                 return Ok(());

@@ -39,6 +39,8 @@ pub struct CopyIn {
     catalog: Arc<Catalog>,
     /// Whether a line's fields are already the table's row.
     verbatim: bool,
+    /// The numbers that each row's defaults take from sequences.
+    draws: Draws,
     started: Value,
     limit: Option<Instant>,
     splitter: Splitter,
@@ -72,6 +74,7 @@ impl Engine {
         Ok(CopyIn {
             engine: self.clone(),
             verbatim: copy.row.iter().cloned().eq((0..copy.fields.len()).map(Expr::Column)),
+            draws: Draws::of(&copy.row),
             started: clock(self.host()),
             limit: None,
             splitter: Splitter::new(copy.options.clone()),
@@ -100,6 +103,16 @@ impl CopyIn {
     fn next_deadline(&self) -> Instant {
         let deadline = Instant::now() + RUN_TIME;
         self.limit.map_or(deadline, |limit| limit.min(deadline))
+    }
+
+    /// Keeps a `CopyData` message to be loaded with the next, which has arrived, if that saves a request to
+    /// a sequence's holder. Some clients send one for each row. Otherwise it has to be [fed](Self::feed).
+    pub fn gather(&mut self, data: &[u8]) -> bool {
+        let is_worth_it = !self.draws.is_empty() && self.fault.is_none();
+        if is_worth_it {
+            self.splitter.push(data);
+        }
+        is_worth_it
     }
 
     /// Takes one `CopyData` message. An error is kept for [`CopyIn::finish`], and makes this return
@@ -215,6 +228,7 @@ impl CopyIn {
             if !self.verbatim {
                 let ambience =
                     Ambience::new(&self.engine, &mut context, now.clone(), Tape::default());
+                ambience.provide(&self.draws, rows.len() as u64).await?;
                 rows = complete(&self.copy.row, &rows, &ambience).await?;
             }
             match (transaction.as_deref_mut(), &mut self.checked) {
@@ -303,7 +317,6 @@ async fn complete(
     lines: &[(u64, Row)],
     ambience: &Ambience<'_>,
 ) -> Result<Vec<(u64, Row)>, Fault> {
-    ambience.provide(&Draws::of(columns), lines.len() as u64).await?;
     let rows = ambience.compute(|statement| {
         let row = |(line, fields): &(u64, Row)| match statement.eval_all(
             columns,

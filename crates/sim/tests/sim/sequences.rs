@@ -69,6 +69,20 @@ async fn a_bulk_write_takes_its_numbers_in_few_requests_and_wastes_none() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_copy_takes_its_numbers_in_few_requests_though_each_row_is_a_message() {
+    let stage = Stage::new().await;
+    stage
+        .on(1, "CREATE TABLE t (id serial PRIMARY KEY, n int); INSERT INTO t (n) VALUES (1)")
+        .await;
+    let rows =
+        (2..=3000).flat_map(|n| [&b"d\0\0\0\x09"[..], format!("{n:04}\n").as_bytes()].concat());
+    let sent = Vec::from_iter(rows.chain(*b"c\0\0\0\x04"));
+    assert!(stage.converse_with(&["COPY t (n) FROM STDIN"], &sent).await.contains("COPY 2999"));
+    assert!((1..=10).contains(&stage.total(REQUESTS)), "{} requests", stage.total(REQUESTS));
+    stage.expect("SELECT count(*) FROM t WHERE id = n", "3000").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_table_with_no_key_asks_nobody_for_its_hidden_one() {
     let stage = Stage::new().await;
     stage.run("CREATE TABLE log (line text)").await;
