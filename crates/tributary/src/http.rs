@@ -140,10 +140,12 @@ async fn overview(State(process): State<Arc<Process>>) -> Result<impl IntoRespon
     Ok(([(header::CONTENT_TYPE, "application/json")], node.dashboard.overview().await))
 }
 
-/// A node that is cut off stays ready: it still answers cached reads, and refuses the rest.
 async fn ready(State(process): State<Arc<Process>>) -> impl IntoResponse {
     match process.node.get() {
         _ if process.stopping.get().is_some() => (StatusCode::SERVICE_UNAVAILABLE, "stopping\n"),
+        Some(node) if !node.gateway.may_answer() => {
+            (StatusCode::SERVICE_UNAVAILABLE, "cut off from the sequencer\n")
+        }
         Some(node) if !node.gateway.follow().freshness().can_serve().await => {
             (StatusCode::SERVICE_UNAVAILABLE, "cannot reach PostgreSQL\n")
         }
