@@ -157,6 +157,10 @@ pub enum Request {
     Release {
         row: i64,
     },
+    /// Calls `nextval`, once or several times. Its reply has the numbers.
+    Draw {
+        sequence: usize,
+    },
     /// One `COPY` of parcels, which is `atomic` if it is small or in a transaction.
     Copy {
         batch: i64,

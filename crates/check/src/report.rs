@@ -20,6 +20,7 @@ pub enum Promise {
     Isolated,
     Locks,
     Unique,
+    Sequences,
     Copy,
     Migrations,
     Searches,
@@ -38,7 +39,7 @@ pub enum Promise {
     Enough,
 }
 
-const PROMISES: [(Promise, &str); 28] = [
+const PROMISES: [(Promise, &str); 29] = [
     (Promise::Durable, "acknowledged writes survive"),
     (Promise::Refused, "refused writes never appear"),
     (Promise::Once, "a write applies at most once"),
@@ -51,6 +52,7 @@ const PROMISES: [(Promise, &str); 28] = [
     (Promise::Isolated, "transactions get the isolation they ask for"),
     (Promise::Locks, "a lock has one holder, and contention is no error"),
     (Promise::Unique, "UNIQUE holds, and a sequence never repeats"),
+    (Promise::Sequences, "a later nextval gives a higher number"),
     (Promise::Copy, "a COPY loads what it says that it has"),
     (Promise::Migrations, "DDL and TRUNCATE commit with their writes"),
     (Promise::Searches, "a write finds every acknowledged row"),

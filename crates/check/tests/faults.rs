@@ -194,5 +194,6 @@ catches! {
     catches_a_node_that_needs_no_lease: "lease-never-runs-out" under "isolate" breaks "Pools",
     catches_stale_caches: "maintenance-delayed" under "none" breaks "Fresh",
     catches_blocked_hits: "hit-waits-for-eviction" under "none" breaks "Resident",
+    catches_a_holder_with_no_lease: "holder-ignores-lease" under "isolate" breaks "Sequences",
     catches_a_minority_that_acknowledges: "minority-accepts-writes" under "isolate" breaks "Minority",
 }

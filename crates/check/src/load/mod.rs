@@ -9,6 +9,7 @@ mod kin;
 mod locks;
 mod registry;
 mod session;
+mod tickets;
 mod tls;
 mod traps;
 mod trespass;
@@ -139,8 +140,10 @@ impl Load {
             connection.text(&statement).await?;
         }
         let counters = place_counters(&connection).await?;
-        if let Some(upstream) = &upstream {
-            upstream.prepare(&connection, &recorder).await?;
+        match &upstream {
+            Some(upstream) => upstream.prepare(&connection, &recorder).await?,
+            // In front of a PostgreSQL, sequences would be that one's.
+            None => tickets::prepare(&targets).await?,
         }
         for shape in Shape::cacheable().chain(extras.shapes()) {
             connection.text(&shape.create_cache()).await?;
@@ -252,6 +255,10 @@ impl Load {
         }
         if self.extras.locks {
             self.start_locks(&mut tasks, &mut client);
+        }
+        let sequences = if self.upstream.is_none() { self.targets().len() } else { 0 };
+        for slot in 0..sequences {
+            tasks.spawn(tickets::drawer(client(), slot, sequences));
         }
         tasks
     }

@@ -174,6 +174,11 @@ impl Session {
         self.call(Request::Read { query, route }, Some(1), run).await
     }
 
+    pub async fn draw(&mut self, sequence: usize, sql: &str) -> Reply {
+        let run = async |this: &mut Self| this.rows(sql, &[], 0).await;
+        self.call(Request::Draw { sequence }, Some(1), run).await
+    }
+
     pub async fn increment(&mut self, counter: i64) -> Reply {
         let run = async |this: &mut Self| this.rows(INCREMENT, &[counter], 0).await;
         self.call(Request::Increment { counter }, Some(1), run).await

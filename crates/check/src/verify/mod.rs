@@ -13,6 +13,7 @@ mod reads;
 mod scrolls;
 #[cfg(test)]
 mod tests;
+mod tickets;
 mod timing;
 mod traps;
 mod writes;
@@ -39,6 +40,7 @@ pub fn verify(events: &[Event], slack: f64) -> Report {
     let misses = reads::check(&history, &writes, &mut report);
     ending::check(&history, &writes, &mut report);
     handles::check(&history, &mut report);
+    tickets::check(&history, &mut report);
     copies::check(&history, &mut report);
     scrolls::check(&history, &mut report);
     timing::check(&history, &writes, &misses, &mut report);
@@ -245,6 +247,11 @@ fn check_effort(history: &History, report: &mut Report) {
         ),
         ("rewrites", 0, count(|r| matches!(r, Request::Increment { counter: REWRITE_COUNTER }))),
         ("claims", 20, count(|r| matches!(r, Request::Claim { .. }))),
+        (
+            "draws",
+            if history.bulk_rows.is_some() { 0 } else { 20 },
+            count(|r| matches!(r, Request::Draw { .. })),
+        ),
         ("copies", 3, count(|r| matches!(r, Request::Copy { .. }))),
         (
             "inbox reads",

@@ -560,3 +560,21 @@ fn a_read_must_show_what_another_session_was_told_unless_it_may_be_stale() {
         });
     }
 }
+
+#[test]
+fn a_sequence_rises_from_each_draw_to_any_that_begins_after_it() {
+    let draws = |numbers: &'static [&[i64]], overlap: bool| {
+        move |story: &mut Story| {
+            for (session, numbers) in (1..).zip(numbers) {
+                let rows = numbers.iter().map(|number| vec![*number]).collect();
+                let call = story.call(session, Request::Draw { sequence: 0 }, Reply::Rows(rows));
+                call.span.start = if overlap { 0 } else { call.span.start };
+            }
+        }
+    };
+    breaks(&[], draws(&[&[1], &[2, 3], &[40]], false));
+    breaks(&[], draws(&[&[40], &[2, 3]], true));
+    breaks(&[Promise::Sequences], draws(&[&[40], &[2, 3]], false));
+    breaks(&[Promise::Sequences], draws(&[&[3, 2]], false));
+    breaks(&[Promise::Sequences], draws(&[&[1, 2], &[2]], true));
+}

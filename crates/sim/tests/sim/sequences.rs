@@ -1,12 +1,14 @@
 //! A sequence has one holder, so its numbers rise across all nodes, through any fault.
 
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep};
+use tributary_host::Bug;
 use tributary_host::memory::Conditions;
-use tributary_sim::Layout;
+use tributary_sim::{Fleet, Layout};
 use tributary_value::SqlState;
 
 use crate::stage::Stage;
@@ -20,6 +22,120 @@ async fn stage(layout: Layout, sequence: &str) -> Stage {
     let stage = Stage::with(layout).await;
     stage.run(&format!("CREATE SEQUENCE s {sequence}")).await;
     stage
+}
+
+/// What clients on every node were given, each against all that had been given before it asked.
+#[derive(Default)]
+struct Tally {
+    given: RefCell<BTreeSet<i64>>,
+    went_back: Cell<usize>,
+    repeated: Cell<usize>,
+    is_over: Cell<bool>,
+}
+
+impl Tally {
+    /// Its sessions carry no token, so nothing but the sequence keeps them in order.
+    async fn draw_on(&self, fleet: &Fleet, node: usize) {
+        while !self.is_over.get() {
+            sleep(Duration::from_millis(15 + node as u64)).await;
+            let Some(mut connection) = fleet.connect(node) else { continue };
+            let before = self.given.borrow().last().copied();
+            match connection.execute(NEXT, &[]).await {
+                Ok(answer) => {
+                    let number = answer.rows[0][0].as_int().unwrap();
+                    self.went_back.update(|it| it + usize::from(Some(number) < before));
+                    self.repeated
+                        .update(|it| it + usize::from(!self.given.borrow_mut().insert(number)));
+                }
+                Err(error) => assert!(
+                    matches!(error.state, SqlState::REFUSED | SqlState::CONNECTION_FAILURE),
+                    "{error}"
+                ),
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Kill,
+    Pause,
+    Isolate,
+    /// It hears nobody, but is heard.
+    Deafen,
+    /// It and one other node cannot reach each other, so they take the sequence in turns.
+    Estrange,
+    EmptyDisk,
+    OldDisk,
+}
+
+const FAULTS: [Fault; 7] = [
+    Fault::Kill,
+    Fault::Pause,
+    Fault::Isolate,
+    Fault::Deafen,
+    Fault::Estrange,
+    Fault::EmptyDisk,
+    Fault::OldDisk,
+];
+
+/// The `holder` suffers a fault for a few seconds, while all nodes draw.
+async fn draw_through(fault: Fault, holder: usize, layout: Layout) -> Tally {
+    let (stage, tally) = (stage(layout, "").await, Tally::default());
+    let (fleet, nodes) = (&stage.fleet, stage.fleet.members());
+    let (address, old) = (fleet.address(holder), fleet.copy_disk(holder));
+    assert_eq!(stage.on(holder, NEXT).await, "1");
+    let harm = async {
+        sleep(SECOND).await;
+        let others = nodes.iter().filter(|it| **it != holder).map(|it| fleet.address(*it));
+        let others = Vec::from_iter(others);
+        match fault {
+            Fault::Kill => fleet.kill(holder),
+            Fault::Pause => fleet.pause(holder),
+            Fault::Isolate => fleet.network.isolate(&address),
+            Fault::Deafen => others.iter().for_each(|it| fleet.network.cut_one_way(it, &address)),
+            Fault::Estrange => {
+                fleet.network.partition(&others[..1], std::slice::from_ref(&address))
+            }
+            Fault::EmptyDisk => fleet.empty_disk(holder),
+            Fault::OldDisk => fleet.swap_disk(holder, old),
+        }
+        sleep(2 * SECOND).await;
+        let count = tally.given.borrow().len();
+        sleep(2 * SECOND).await;
+        assert!(tally.given.borrow().len() > count, "{fault:?} of {holder} stops the sequence");
+        fleet.network.heal();
+        match fault {
+            Fault::Pause => fleet.resume(holder),
+            Fault::Kill | Fault::EmptyDisk | Fault::OldDisk => fleet.boot(holder),
+            _ => {}
+        }
+        fleet.until_healthy().await;
+        sleep(SECOND).await;
+        tally.is_over.set(true);
+    };
+    join(harm, join_all(nodes.iter().map(|node| tally.draw_on(fleet, *node)))).await;
+    tally
+}
+
+/// One of the holders leads the sequencer too.
+#[tokio::test(start_paused = true)]
+async fn numbers_rise_through_any_fault_of_their_holder() {
+    for fault in FAULTS {
+        for (nodes, holder) in [(3, 0), (3, 1), (3, 2), (8, 7)] {
+            let tally = draw_through(fault, holder, Layout { nodes, ..Layout::default() }).await;
+            let wrong = (tally.went_back.get(), tally.repeated.get());
+            assert_eq!(wrong, (0, 0), "{fault:?} of node {holder} of {nodes}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_ignores_its_lease_is_caught() {
+    let layout = Layout { bug: Some(Bug::HolderIgnoresLease), ..Layout::default() };
+    let tally = draw_through(Fault::Isolate, 1, layout).await;
+    assert!(tally.went_back.get() > 0);
+    assert_eq!(tally.repeated.get(), 0, "that no number repeats rests on no lease");
 }
 
 #[tokio::test(start_paused = true)]
