@@ -33,3 +33,23 @@ The holder takes numbers back only if it has given nothing since. So one client 
 **`CACHE n` is for each session**, as in PostgreSQL, and not for each node. That needed no shared state, and `DISCARD SEQUENCES` and `last_value` then agree with PostgreSQL.
 
 **The next block is asked for when half of the last is left**, so that no statement waits for the sequencer. A backup still records the end of the block, since asking every holder would let one slow node fail it.
+
+## What it costs
+
+Three nodes of one thread each shared three cores with `pgbench`, on a machine that was overloaded with other work. Each figure is the median of three runs of 3 s, and single runs differed by a third or more.
+The lone client was not on the holder's node. The new build also has the lease, so compare each `serial` with the row above it.
+
+| | `bbb366f` | One holder |
+|---|---|---|
+| One client, `INSERT` with its own key | 4.9 ms | 4.8 ms |
+| The same with a `serial` | 5.5 ms | 4.9 ms |
+| 192 clients, `INSERT` with its own key | 11,200 a second, 79 µs of CPU each | 9,900 a second, 101 µs |
+| The same with a `serial` | 10,900 a second, 85 µs | 9,300 a second, 118 µs |
+| One client, `SELECT nextval` | 22 µs | 76 µs |
+| 192 clients, `SELECT nextval` | 94,000 a second | 41,000 a second |
+| `INSERT … SELECT` of 100,000 rows | 2.4 s | 1.7 s |
+
+So a number costs a round trip, 54 µs here, and about 10 µs of CPU under load. That is lost in the noise of a write's latency. The bulk insert no longer starts again each time that it runs dry.
+
+**What we missed at first.** Some clients send each row of a `COPY` as a message, and each took a request. Messages that have arrived together are now loaded together.
+A pipelined batch of inserts into a table with a foreign key still takes one request for each.
