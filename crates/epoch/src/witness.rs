@@ -202,7 +202,7 @@ impl Witness {
     }
 
     /// Keeps the node's state, unless the memento is as late as `wanted`. Returns the size of what was
-    /// written. A node that has been retired keeps the last state that says who it was.
+    /// written, with its catalog before compression. A node that has been retired keeps the last state that says who it was.
     fn keep(&self, node: &Node, wanted: Epoch) -> usize {
         let state = node.timeline.read().state().clone();
         let mut memento = self.memento.lock();
@@ -210,7 +210,7 @@ impl Witness {
         if is_kept || state.membership.node(node.id).is_none() {
             return 0;
         }
-        self.replicas.keep_memento(&*memento.insert(state))
+        state.schema.catalog.weight() + self.replicas.keep_memento(&*memento.insert(state))
     }
 
     /// Returns once the disk has a memento of this epoch or a later one.

@@ -486,11 +486,12 @@ async fn an_enum_is_restored_with_its_order() {
 }
 
 /// One backup of each format, written by the first version that had it: `first` by `93c4bed`.
-const OLD_BACKUPS: [&[u8]; 4] = [
+const OLD_BACKUPS: [&[u8]; 5] = [
     include_bytes!("backups/first.backup"),
     include_bytes!("backups/second.backup"),
     include_bytes!("backups/third.backup"),
     include_bytes!("backups/fourth.backup"),
+    include_bytes!("backups/fifth.backup"),
 ];
 const CACHED: [&str; 4] = [
     "SELECT age FROM people WHERE mail = 'a@x'",
@@ -534,7 +535,10 @@ async fn a_backup_of_every_earlier_format_restores() {
         answers
     };
     let fresh = World::start(0, 1, 1).await;
-    for statement in include_str!("backups/contents.sql").split(';') {
+    // Earlier releases widened a sequence's range to take in its start.
+    let contents =
+        include_str!("backups/contents.sql").replace("START 100", "MAXVALUE 100 START 100");
+    for statement in contents.split(';') {
         fresh.query(statement).await;
     }
     let expected = answers(fresh).await;

@@ -157,6 +157,15 @@ impl Delta {
     }
 }
 
+impl Catalog {
+    /// The bytes of its definitions, without names or compression. The memory that it takes, and the work
+    /// of encoding it, go with that, and not with the size at which it is stored. It visits all of them.
+    pub fn weight(&self) -> usize {
+        let definitions = Delta::between(&Catalog::default(), self).definitions;
+        postcard::experimental::serialized_size(&definitions).unwrap_or(usize::MAX)
+    }
+}
+
 impl Definitions {
     /// Whether it defines, changes and drops nothing.
     pub fn is_empty(&self) -> bool {

@@ -50,14 +50,13 @@ pub fn check_swap(current: &Catalog, next: &Catalog) -> SqlResult<()> {
         let error = SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message);
         return Err(error.with_hint("If it was interrupted, run it again with the same file."));
     }
-    // A catalog or a delta is stored compressed, but is held as its definitions are.
-    let whole = |catalog| size(&Delta::between(&Catalog::default(), catalog).definitions);
+    // A whole delta would be compressed.
     let delta = Delta::between(current, next);
     match size(&(delta.leases, delta.definitions)) {
         bytes if bytes > MOST_DELTA_BYTES => {
             Err(too_large("one transaction's definitions are", MOST_DELTA_BYTES))
         }
-        ORDINARY_BYTES.. if whole(next) > whole(current).max(MOST_CATALOG_BYTES) => {
+        ORDINARY_BYTES.. if next.weight() > current.weight().max(MOST_CATALOG_BYTES) => {
             Err(too_large("all definitions together would be", MOST_CATALOG_BYTES))
         }
         _ => Ok(()),
