@@ -73,3 +73,9 @@ wanted a row on one of those, and got `40P01`. Now such a waiter gives back its 
 
 Many keys are tried on all their shards at once. At the first that is busy, the later ones are given back before the
 wait begins. Keeping them would save a round trip, but two statements with the same `ORDER BY` could then deadlock.
+
+## What was checked
+
+1,500 contested seeds of [the simulator](../docs/simulator.md) passed, with about 23,000 faults. It catches four planted bugs: a grant before the last write
+shows, a new leader that awaits no claims, a lost lock that commits, and an advisory lock that outlives its lease.
+A scripted story found that a new leader let the last node to claim jump the queue, since its waits came after its claims.
