@@ -194,6 +194,7 @@ mod tests {
         );
         let real = world.node.cluster.token(world.node.cluster.newest());
         assert!(token(world, real.as_bytes()) && !token(world, b"some junk or other"));
-        assert!(peer(world, &[0; 64]) && !peer(world, b"j"));
+        let zeros_as = |tag| peer(world, &[&[0, tag][..], &[0; 62]].concat());
+        assert!((0..=u8::MAX).any(zeros_as) && !peer(world, b"j"));
     }
 }

@@ -222,10 +222,11 @@ impl Op {
         }
     }
 
-    /// The start of the key of each row that it is for. `None` if it cannot run.
-    pub(crate) fn key_prefix(&self, table: &Table) -> Option<SmallVec<[&Value; 4]>> {
+    /// The start of the key of each row that it is for. `None` if it cannot run. Only an insert
+    /// needs its `table`, which a leader may not have yet when it proposes the op.
+    pub(crate) fn key_prefix(&self, table: Option<&Table>) -> Option<SmallVec<[&Value; 4]>> {
         match &self.verb {
-            Verb::Insert { row, .. } => table.key.iter().map(|&column| row.get(column)).collect(),
+            Verb::Insert { row, .. } => table?.key.iter().map(|&column| row.get(column)).collect(),
             Verb::Update { key, .. }
             | Verb::Delete { key, .. }
             | Verb::Swap { key, .. }

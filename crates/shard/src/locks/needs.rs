@@ -11,7 +11,7 @@ use crate::protocol::{OnDuplicate, Op, Verb};
 pub(super) fn needs(op: &Op, catalog: &Catalog) -> Option<(LockName, &'static [Mode])> {
     use Mode::*;
     let table = catalog.tables.get(&op.table)?;
-    let key = op.key_prefix(table)?;
+    let key = op.key_prefix(Some(table))?;
     let modes: &[Mode] = match &op.verb {
         Verb::Insert { on_duplicate: OnDuplicate::Update(_), .. } => &[NoKeyUpdate, Presence],
         Verb::Insert { .. } | Verb::Swap { old: None, .. } => &[Presence],

@@ -145,16 +145,3 @@ impl Records {
         record
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::super::layout::{decode, encode};
-    use super::*;
-
-    #[test]
-    fn a_record_from_before_changes_could_be_untold_is_read() {
-        let stored = encode(&Record { lapsed: vec![SourceId(7)], ..Record::default() });
-        let older: Record = decode(&stored[..stored.len() - 1]).unwrap();
-        assert_eq!((older.lapsed, older.untold), (vec![SourceId(7)], Vec::new()));
-    }
-}

@@ -75,7 +75,7 @@ fn hash<'a>(prefix: impl IntoIterator<Item = &'a Value>) -> u64 {
 }
 
 fn prefix_of<'a>(op: &'a Op, catalog: &Catalog) -> Option<SmallVec<[&'a Value; 4]>> {
-    op.key_prefix(catalog.tables.get(&op.table)?)
+    op.key_prefix(catalog.tables.get(&op.table).map(|table| &**table))
 }
 
 /// The rows that `op` may disturb, and the most that it may do to them.
