@@ -136,6 +136,9 @@ pub fn scan(
     order: Order,
     visit: &mut Visitor,
 ) -> Result<()> {
+    if start >= end {
+        return Ok(());
+    }
     let all = Group { prefix: &[], middles: 0, skipped: 0, start, end: Some(end) };
     Scan { stored, order, visit }.group(&all).map(drop)
 }
