@@ -12,6 +12,7 @@ use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value};
 use crate::ambient::{Ambience, Tape, clock};
 use crate::budget::{Budget, Holdings, NODE_BYTES};
 use crate::digest::Digester;
+use crate::exec::Shortlists;
 use crate::locks::Locks;
 use crate::tables::{Overlaid, Overlay, Stored, Tables};
 use crate::write::{Assurance, Draft, Enforcer, Schedule, Size, Views};
@@ -27,6 +28,7 @@ struct EngineParts {
     shards: Shards,
     budget: Budget<'static>,
     holdings: Holdings,
+    shortlists: Shortlists,
     digester: OnceLock<Digester>,
     retries: Counter,
 }
@@ -96,6 +98,7 @@ impl Engine {
             shards,
             budget,
             holdings: Holdings::default(),
+            shortlists: Shortlists::default(),
             digester: OnceLock::new(),
             retries,
         }))
@@ -223,6 +226,10 @@ impl Engine {
 
     pub(crate) fn budget(&self) -> &Budget<'static> {
         &self.0.budget
+    }
+
+    pub(crate) fn shortlists(&self) -> &Shortlists {
+        &self.0.shortlists
     }
 
     pub(crate) fn retries(&self) -> &Counter {

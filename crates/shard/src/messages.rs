@@ -45,6 +45,12 @@ pub(crate) enum Question {
         moment: Moment,
         from: Option<Bytes>,
     },
+    /// The keys of the table's rows that were written after `since`, as a page.
+    Touched {
+        table: tributary_schema::TableId,
+        since: Position,
+        moment: Moment,
+    },
     /// An index has no `moment`, and counts as behind if its label is before `floor`.
     Extract {
         source: SourceId,

@@ -64,6 +64,17 @@ async fn a_limit_spares_the_other_rows_their_locks() {
     tell_both(&format!("a {next} => 1\nb {next} => 2\nc {next} => 3")).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_lock_may_be_named_by_the_hash_of_a_text() {
+    let texts = "SELECT sum(hashtext(left('a job of some läter day, at noon', g))) FROM generate_series(0, 32) g";
+    tell_both(&format!(
+        "a {texts} => -8168871407
+         a SELECT pg_advisory_lock(hashtext('job'))
+         b SELECT pg_try_advisory_lock(hashtext('job')) => f"
+    ))
+    .await;
+}
+
 /// Rails, Flyway, Prisma, golang-migrate and sqlx each hold one of these around their migrations.
 #[tokio::test(start_paused = true)]
 async fn migration_tools_take_turns() {

@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::stage::{Stage, WAITS, tell, tell_both, tell_postgres};
+use crate::stage::{SETUP, Stage, WAITS, tell, tell_both, tell_postgres};
 use crate::wire::{self, Connection};
 
 const LOCK: &str = "SELECT balance FROM accounts WHERE id = 1 FOR UPDATE";
@@ -324,6 +324,44 @@ async fn eight_workers_that_never_retry_do_each_job_once() {
     }
 }
 
+/// Only the first few rows are sorted or read, and a node remembers which those were.
+#[tokio::test(start_paused = true)]
+async fn the_next_job_is_the_first_that_is_free_however_the_queue_changes() {
+    for (seed, index) in (0..).zip(["(id)", "(state)", "(state, run_at)", "(state, run_at DESC)"]) {
+        let ((_network, nodes), mut dice) = (wire::start(seed).await, StdRng::seed_from_u64(seed));
+        let (mut worker, mut other) =
+            (Connection::to(&nodes[0]).await, Connection::to(&nodes[1]).await);
+        let mut holder = Connection::to(&nodes[0]).await;
+        other
+            .ok(&format!("{}; CREATE INDEX ON jobs {index}", JOBS.replace("1, 4", "1, 2200")))
+            .await;
+        let due = "SELECT id FROM jobs WHERE state = 'new' AND now() + run_at % 7 * interval '1 day' <= now() \
+            ORDER BY run_at, id";
+        for round in 0..80 {
+            let (id, n) = (dice.random_range(1..2300), dice.random_range(-2400..0));
+            let change = match dice.random_range(0..12) {
+                0..3 => format!(
+                    "INSERT INTO jobs VALUES ({id}, 'new', {n}) ON CONFLICT (id) DO UPDATE SET run_at = {n}"
+                ),
+                3..6 => format!("UPDATE jobs SET run_at = -run_at WHERE id % 50 = {id} % 50"),
+                6..8 => format!(
+                    "UPDATE jobs SET state = CASE WHEN id % 2 = {round} % 2 THEN 'new' END WHERE run_at < {n}"
+                ),
+                8 => format!("DELETE FROM jobs WHERE run_at < -2200 + 10 * {round}"),
+                9 if round > 70 => "TRUNCATE jobs".to_owned(),
+                _ => "SELECT".to_owned(),
+            };
+            other.ok(&change).await;
+            let held = [0, 1, 3, 70][round % 4];
+            holder.ok(&format!("BEGIN; {due} LIMIT {held} FOR UPDATE")).await;
+            let expected = worker.ok(&format!("{due} LIMIT 2 OFFSET {held}")).await;
+            let taken = worker.ok(&format!("{due} LIMIT 2 FOR UPDATE SKIP LOCKED")).await;
+            assert_eq!(taken, expected, "by {index}, after {change}");
+            holder.ok("COMMIT").await;
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_deadlock_fails_one_and_frees_the_other() {
     let other = RAISE.replace("id = 1", "id = 2");
@@ -393,12 +431,34 @@ async fn a_wait_ends_at_the_timeouts_that_the_client_has_set() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_wait_can_be_cancelled() {
+    let (_network, nodes) = wire::start(0).await;
+    let (mut holder, mut waiter) =
+        (Connection::to(&nodes[0]).await, Connection::to(&nodes[1]).await);
+    holder.ok(&format!("{}; {}", SETUP[0], SETUP[4])).await;
+    holder.ok(&format!("BEGIN; {LOCK}; SELECT pg_advisory_xact_lock(1)")).await;
+    for sql in
+        [LOCK, RAISE, &format!("BEGIN; {RAISE}"), "SELECT pg_advisory_lock(1)", "TRUNCATE accounts"]
+    {
+        let cancellation = waiter.cancellation(&nodes[1]);
+        let later = async {
+            tokio::time::sleep(Duration::from_secs(7)).await;
+            cancellation.await
+        };
+        let (told, ()) = tokio::join!(biased; waiter.query(sql), later);
+        assert!(told.as_ref().is_err_and(|it| it.starts_with("57014")), "{sql}: {told:?}");
+        waiter.ok("ROLLBACK").await;
+    }
+    holder.ok(&format!("COMMIT; {LOCK} NOWAIT")).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn truncate_and_lock_table_take_turns_with_the_holders_of_rows() {
     for (table_lock, left) in [("TRUNCATE accounts", "1"), ("LOCK TABLE accounts", "3")] {
         tell_both(&format!(
             "a BEGIN; {RAISE}
              b BEGIN; {table_lock} => waits
-             a UPDATE accounts SET balance = 0 WHERE id = 1; COMMIT
+             a UPDATE accounts SET balance = 0; COMMIT
              b …
              a BEGIN; INSERT INTO accounts VALUES (7) => waits
              b COMMIT

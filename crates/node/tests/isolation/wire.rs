@@ -11,7 +11,8 @@ pub type Answer = Result<Vec<String>, String>;
 trait Stream: AsyncRead + AsyncWrite + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
 
-pub struct Connection(Box<dyn Stream>);
+/// With the key that cancels its statements.
+pub struct Connection(Box<dyn Stream>, Vec<u8>);
 
 impl Connection {
     pub async fn to(node: &Node) -> Self {
@@ -31,7 +32,7 @@ impl Connection {
         let body = format!("\0\x03\0\0user\0{user}\0\0");
         let length = (body.len() as u32 + 4).to_be_bytes();
         stream.write_all(&[&length, body.as_bytes()].concat()).await.unwrap();
-        let mut connection = Self(stream);
+        let mut connection = Self(stream, Vec::new());
         connection.receive(b"Z").await.unwrap();
         connection
     }
@@ -87,6 +88,18 @@ impl Connection {
         self.receive(b"Z").await
     }
 
+    /// Cancels whatever it is running on `node` by the time that this is awaited.
+    pub fn cancellation(&self, node: &Node) -> impl Future<Output = ()> + use<> {
+        let length = (self.1.len() as u32 + 8).to_be_bytes();
+        let request = [&length[..], &80_877_102_u32.to_be_bytes(), &self.1].concat();
+        let (gateway, host) = (node.gateway.clone(), node.host.clone());
+        async move {
+            let (mut client, server) = tokio::io::duplex(1 << 10);
+            client.write_all(&request).await.unwrap();
+            host.run(async move { gateway.serve(server).await }).await;
+        }
+    }
+
     /// The error with which the server ends an idle connection.
     pub async fn farewell(&mut self) -> String {
         self.receive(b"E").await.unwrap_err()
@@ -105,6 +118,7 @@ impl Connection {
             self.0.read_exact(&mut body).await.unwrap();
             match kind {
                 b'D' => rows.push(fields(&body[2..]).join("|")),
+                b'K' => self.1 = body,
                 b'E' => {
                     let text = String::from_utf8_lossy(&body).into_owned();
                     let part = |tag| text.split('\0').find_map(|it| it.strip_prefix(tag)).unwrap();

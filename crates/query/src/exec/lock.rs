@@ -5,14 +5,14 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use futures::TryStreamExt;
-use rustc_hash::FxHashSet;
+use futures::{StreamExt, TryStreamExt, stream};
+use rustc_hash::{FxHashMap, FxHashSet};
 use tributary_schema::{Rel, RowLock, Table, WhenLocked};
 use tributary_value::{Expr, Row, SqlResult, Value, key};
 
 use super::{Cursor, Operator, batches};
 use crate::locks::{Changed, Locking};
-use crate::plan::Lock;
+use crate::plan::{Access, Lock, Path, Plan, PlanNode};
 use crate::scalar::{is_value, pick, values_of};
 use crate::tables::{Batches, table_of};
 
@@ -23,8 +23,55 @@ impl<'a> Operator<'a, '_> {
     pub(super) fn lock(self, plan: &'a Lock, probe: &[Row]) -> Batches<'a> {
         let input = self.run(&plan.input, probe);
         let Some(locking) = self.statement().locking() else { return input };
+        let input = match &plan.head {
+            Some(head) if !locking.has_written(&plan.source.tables()) => {
+                self.head_first(locking, head, input)
+            }
+            _ => input,
+        };
         let (waiting, remade) = Default::default();
         batches(Locked { operator: self, plan, locking, input, waiting, given: 0, remade })
+    }
+
+    /// The rows of `head`, and then those of `all` that were not among them. Ties may fall otherwise there.
+    fn head_first(
+        self,
+        locking: &'a Locking<'a>,
+        head: &'a (Plan, usize),
+        all: Batches<'a>,
+    ) -> Batches<'a> {
+        let mut all = Some(all);
+        let rest = move |(head, is_all): (Vec<Row>, bool)| {
+            let all = all.take().expect("there is one head");
+            let mut given = FxHashMap::<Row, usize>::default();
+            head.iter().for_each(|row| *given.entry(row.clone()).or_default() += 1);
+            let rest = self.each(all, move |row| {
+                let copies = given.get_mut(&row).filter(|copies| **copies > 0);
+                Ok(copies.map(|copies| *copies -= 1).is_none().then_some(row))
+            });
+            let rest = (!is_all).then_some(rest);
+            stream::iter([Ok(head)]).chain(stream::iter(rest).flatten())
+        };
+        stream::once(self.head(locking, head)).map_ok(rest).try_flatten().boxed()
+    }
+
+    /// Also whether those are all the rows. The higher levels have to see each row that is passed over.
+    async fn head(
+        self,
+        locking: &Locking<'_>,
+        (plan, count): &'a (Plan, usize),
+    ) -> SqlResult<(Vec<Row>, bool)> {
+        if let PlanNode::Sort { input, by, .. } = &plan.node
+            && let PlanNode::Read(access @ Access { path: Path::Scan | Path::Index { .. }, .. }) =
+                &input.node
+            && locking.follows_changes()
+            && let Some(head) = self.shortlisted(locking, (access, by), *count).await?
+        {
+            return Ok(head);
+        }
+        let rows = self.collect(self.run(plan, &[]), *count).await?;
+        let is_all = rows.len() < *count;
+        Ok((rows, is_all))
     }
 }
 

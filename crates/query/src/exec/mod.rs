@@ -12,6 +12,7 @@ mod join;
 mod lock;
 mod once;
 mod read;
+mod shortlist;
 mod sort;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -20,6 +21,7 @@ pub use aggregate::aggregate;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 pub(crate) use read::{fetch, fetch_selected};
 use rustc_hash::FxHashSet;
+pub(crate) use shortlist::Shortlists;
 use tokio::time::Instant;
 use tributary_schema::{Catalog, Rel};
 use tributary_value::{

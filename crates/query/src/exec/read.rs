@@ -128,7 +128,10 @@ impl<'a> Operator<'a, '_> {
             }
             Path::Index { index, value } => {
                 let keys = self.keys(std::slice::from_ref(value), probe)?;
-                let found = Ranges::new(tables, selection.clone(), Through::Index(index), keys);
+                let mut found = Ranges::new(tables, selection.clone(), Through::Index(index), keys);
+                if access.is_ordered {
+                    found.page = access.rows.map_or(BATCH_ROWS, |rows| rows.clamp(1, BATCH_ROWS));
+                }
                 by_key(tables, selection, batches(found), 0)
             }
         };

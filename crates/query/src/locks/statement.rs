@@ -28,7 +28,7 @@ pub(crate) const REMOVAL: [Mode; 2] = [Mode::Update, Mode::Presence];
 pub(crate) type Changed = BTreeMap<Vec<u8>, Option<Row>>;
 
 pub(crate) struct Locking<'a> {
-    engine: &'a Engine,
+    pub engine: &'a Engine,
     catalog: &'a Catalog,
     pub(super) locks: &'a Locks,
     overlay: &'a Overlay,
@@ -148,6 +148,13 @@ impl<'a> Locking<'a> {
         }
         let restarts = error.is_some();
         Taken { epoch, deadline, restarts, tables: tables.into_values().collect(), guards }
+    }
+
+    /// Whether its transaction has written or altered one of `tables`.
+    pub fn has_written(&self, tables: &[TableId]) -> bool {
+        tables
+            .iter()
+            .any(|table| self.overlay.touches(*table) || self.overlay.held(*table).is_some())
     }
 
     /// Nobody else can write a table that DDL holds, so its rows need no locks.

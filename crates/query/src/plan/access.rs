@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tributary_schema::{Index, Table, TableId};
 use tributary_value::{Comparison, Expr, SqlResult, Value};
 
-use super::{Demand, Plan, PlanNode, Planner, Traits, equality, is_fixed};
+use super::{Demand, Plan, PlanNode, Planner, Traits, bare_column, equality, is_fixed};
 use crate::scalar::{conjoin, conjuncts, is_correlated};
 use crate::tables::table_of;
 
@@ -26,6 +26,8 @@ pub(crate) struct Access {
     pub columns: BTreeSet<usize>,
     /// About how many rows will be taken.
     pub rows: Option<usize>,
+    /// Whether the path stands in for a sort.
+    pub is_ordered: bool,
     /// Whether the path stands in for a sort by less than the whole key.
     pub leaves_ties: bool,
 }
@@ -92,7 +94,10 @@ impl Planner<'_> {
         let table = table_of(self.catalog, id)?.clone();
         let mut held = demand.hold_back(|_| true);
         let mut path = self.choose_path(&table, &demand);
-        let ordered = arrange(&mut path, &table, &demand);
+        let ordered = match &path {
+            Path::Index { index, value } => self.gives_order(index, value, &demand),
+            _ => arrange(&mut path, &table, &demand),
+        };
         let probed = path.parts().iter().any(|part| matches!(part, Part::Probe(_)));
         let narrow = !matches!(path, Path::Scan);
         let mut filters = demand.filters;
@@ -111,8 +116,16 @@ impl Planner<'_> {
         let rows = demand.rows.filter(|_| ordered || demand.order.is_empty());
         let is_sorted_by = |column: &usize| demand.order.iter().any(|(it, _)| it == column);
         let leaves_ties = ordered && !table.key.iter().skip(path.parts().len()).all(is_sorted_by);
-        let access =
-            Access { table, width, path, filter: conjoin(filters), columns, rows, leaves_ties };
+        let access = Access {
+            table,
+            width,
+            path,
+            filter: conjoin(filters),
+            columns,
+            rows,
+            is_ordered: ordered,
+            leaves_ties,
+        };
         let traits = Traits { ordered, probed, narrow, correlated };
         let mut plan = Plan { node: PlanNode::Read(access), traits };
         if shared {
@@ -141,10 +154,28 @@ impl Planner<'_> {
         let indexes = table.indexes.iter().filter(|index| (self.published)(index.source));
         let paths =
             indexes.filter_map(|index| Some((index, bind(&index.columns[..1], demand).pop()?)));
-        match paths.min_by_key(|(_, value)| !matches!(value, Part::Probe(_))) {
+        let rank = |(index, value): &(&Index, Part)| {
+            (!matches!(value, Part::Probe(_)), !self.gives_order(index, value, demand))
+        };
+        match paths.min_by_key(rank) {
             Some((index, value)) => Path::Index { index: index.clone(), value },
             None => Path::Scan,
         }
+    }
+
+    /// Whether the rows that have this `value` in `index` are there in the demanded order.
+    fn gives_order(&self, index: &Index, value: &Part, demand: &Demand) -> bool {
+        let Some(source) = self.catalog.sources.get(&index.source) else { return false };
+        let varies =
+            |column: usize| demand.filters.iter().all(|it| fixed_value(column, it).is_none());
+        let stored =
+            source.definition.order.iter().map(|key| (bare_column(&key.expr), key.direction));
+        let mut stored = stored.filter(|(column, _)| column.is_none_or(varies));
+        let mut wanted = demand.order.iter().filter(|(column, _)| varies(*column));
+        self.is_head
+            && matches!(value, Part::One(_))
+            && !demand.order.is_empty()
+            && wanted.all(|&(column, direction)| stored.next() == Some((Some(column), direction)))
     }
 }
 

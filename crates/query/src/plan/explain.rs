@@ -89,7 +89,9 @@ fn describe(node: &PlanNode) -> (Option<String>, Vec<&Plan>) {
         PlanNode::Sort { input, keep: None, .. } => ("Sort", vec![input]),
         PlanNode::Sort { input, keep: Some(_), .. } => ("Top-k", vec![input]),
         PlanNode::Limit { input, .. } => ("Limit", vec![input]),
-        PlanNode::Lock(lock) => ("Lock rows", vec![&lock.input]),
+        PlanNode::Lock(lock) => {
+            ("Lock rows", vec![lock.head.as_ref().map_or(&lock.input, |it| &it.0)])
+        }
         PlanNode::Once(once) => ("Evaluate once", vec![&once.input]),
         PlanNode::Shared(shared) if shared.keys.is_empty() => ("Keep", vec![&shared.input]),
         PlanNode::Shared(shared) => ("Keep, hashed", vec![&shared.input]),

@@ -107,6 +107,9 @@ pub(crate) enum PlanNode {
 /// Locks rows as they are asked for. See [`Rel::Lock`].
 pub(crate) struct Lock {
     pub input: Plan,
+    /// The same for only so many of its first rows, which are nearly always enough. It may follow the order
+    /// of an index, in which a transaction's own rows have no place.
+    pub head: Option<(Plan, usize)>,
     pub locks: Vec<RowLock>,
     /// What `input` was planned from, to make a row again from one that has changed.
     pub source: Rel,
@@ -260,6 +263,7 @@ impl Planned {
                     published,
                     copies,
                     is_steady,
+                    is_head: false,
                     depth,
                     slots,
                     alternatives: 64,
@@ -281,6 +285,8 @@ struct Planner<'a> {
     copies: Copies,
     /// Whether each run must give its rows in the same order. See [`Planner::alike`].
     is_steady: bool,
+    /// Whether it plans a [`Lock::head`].
+    is_head: bool,
     /// How many subqueries enclose the operator being planned.
     depth: usize,
     slots: usize,
@@ -572,12 +578,27 @@ impl Planner<'_> {
         };
         demand.columns.extend(locks.iter().flat_map(|lock| &lock.key));
         let below = Demand { columns: demand.columns, probe: demand.probe, ..Demand::default() };
-        let input = self.plan(&source, below.reading(&held))?;
+        let below = below.reading(&held);
+        let input = self.plan(&source, below.clone())?;
         // A sort above it takes every row.
         let rows = demand.rows.filter(|_| held.is_empty() && demand.order.is_empty());
+        let has_head = sorts(&source) && !source.is_volatile() && !input.traits.probed;
+        let head =
+            rows.filter(|_| has_head).map(|rows| self.head(&source, rows, below)).transpose()?;
         let traits = Traits { ordered: false, ..input.traits };
-        let node = PlanNode::Lock(Box::new(Lock { input, locks: locks.to_vec(), source, rows }));
+        let node =
+            PlanNode::Lock(Box::new(Lock { input, head, locks: locks.to_vec(), source, rows }));
         Ok(self.filtered(Plan { node, traits }, held))
+    }
+
+    fn head(&mut self, source: &Rel, rows: usize, demand: Demand) -> SqlResult<(Plan, usize)> {
+        /// For the rows that other workers have, or have just finished with.
+        const SPARE_ROWS: usize = 32;
+        let (rows, before) =
+            (rows.saturating_add(SPARE_ROWS), std::mem::replace(&mut self.is_head, true));
+        let plan = self.plan(source, Demand { rows: Some(rows), ..demand });
+        self.is_head = before;
+        Ok((plan?, rows))
     }
 
     fn union(&mut self, inputs: &[Rel], mut demand: Demand) -> SqlResult<Plan> {

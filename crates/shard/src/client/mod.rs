@@ -30,6 +30,7 @@ mod outbox;
 mod planted;
 mod route;
 mod scan;
+mod touched;
 mod transaction;
 mod write;
 
@@ -173,6 +174,15 @@ impl Shards {
     /// Every row of a definition placed in its table, in pages and in no useful order.
     pub fn scan(&self, definition: Arc<Definition>, epoch: Epoch) -> Scan {
         Scan::new(self.0.fetcher.clone(), definition, epoch)
+    }
+
+    /// The encoded keys of at least those rows of `table` that differ between two epochs, the earlier first.
+    pub async fn touched(
+        &self,
+        table: TableId,
+        epochs: (Epoch, Epoch),
+    ) -> Result<Vec<bytes::Bytes>, ReadError> {
+        touched::touched(&self.0.fetcher, table, epochs).await
     }
 
     /// What `advance` changed of the keys with the `wanted` hashes.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tributary_epoch::Position;
-use tributary_schema::{Blob, Change, Definition, Entry, SourceId, Window};
+use tributary_schema::{Blob, Change, Definition, Entry, SourceId, TableId, Window};
 use tributary_store::{Order, PREFIX_LEN, read_each};
 use tributary_value::key;
 
@@ -165,6 +165,22 @@ impl<'a> AsOf<'a> {
         let mut window = Window::default();
         self.read(shape, &run, limit.max(1), &mut window, &mut Scratch::default())?;
         Ok(window)
+    }
+
+    /// See [`Reader::touched`](super::Reader::touched). Past a run of them, the table is better read anew.
+    pub fn touched(&self, table: TableId, since: Position) -> Answer<Vec<Bytes>> {
+        let space = &self.shared.layout.space(table.0).start[..SPACE_LEN];
+        let applied = self.undo.images(space, since, |_| true)?.into_iter().flatten();
+        let prepared = self.prepared().flat_map(|it| &it.rows).map(|(key, _)| key.clone());
+        let stored =
+            applied.map(|(key, _)| key).chain(prepared.filter(|key| key.starts_with(space)));
+        let keys: Vec<_> = stored.take(RUN_ROWS).map(|key| key.slice(PREFIX_LEN..)).collect();
+        let is_many =
+            keys.len() == RUN_ROWS || keys.iter().map(Bytes::len).sum::<usize>() > RUN_BYTES;
+        match is_many || self.prepared().any(|it| it.wiped.contains(&table)) {
+            true => Err(ReadFailure::TooOld),
+            false => Ok(keys),
+        }
     }
 
     /// A table is stored by hash, so its first rows by key can be anywhere.

@@ -202,6 +202,19 @@ impl Reader {
         })
     }
 
+    /// The keys of at least those rows of `table` that were written after `since`, and by `moment`.
+    pub fn touched(
+        &self,
+        table: tributary_schema::TableId,
+        since: Position,
+        moment: &Moment,
+    ) -> Answer<Page> {
+        self.serve(moment.position, |status| {
+            check_whole(moment, status)?;
+            Ok(Page { rows: self.as_of(moment, status)?.touched(table, since)?, next: None })
+        })
+    }
+
     /// [`Reader::lookup`] for an index, at the label that this replica has reached.
     pub fn lookup_index(&self, source: SourceId, ranges: &[KeyRange]) -> Answer<Labelled> {
         let mut sheet = Sheet::new(ranges, usize::MAX);

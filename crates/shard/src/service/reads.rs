@@ -87,7 +87,7 @@ impl ReadCounters {
             Question::Lookup { ranges, .. } | Question::Index { ranges, .. } => {
                 lookups.add(ranges.len() as u64);
             }
-            Question::Scan { .. } => lookups.increment(),
+            Question::Scan { .. } | Question::Touched { .. } => lookups.increment(),
             Question::Changes { .. } | Question::Portion { .. } | Question::Keys { .. } => {
                 self.pulls.increment()
             }
@@ -253,6 +253,9 @@ fn ask(reader: &Reader, question: &Question) -> Result<Answer, ReadFailure> {
         },
         Question::Scan { definition, moment, from } => {
             reader.scan(definition, moment, from.as_ref(), PAGE_ROWS).map(Answer::Scan)
+        }
+        Question::Touched { table, since, moment } => {
+            reader.touched(*table, *since, moment).map(Answer::Scan)
         }
         Question::Extract { source, moment, floor, hashes } => {
             match reader.extract(*source, moment.as_ref(), hashes)? {

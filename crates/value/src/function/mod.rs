@@ -4,6 +4,7 @@
 
 mod array;
 mod elementary;
+mod hash;
 mod json;
 mod like;
 mod math;

@@ -38,6 +38,7 @@ pub enum TextOp {
     Decode,
     Capitalize,
     Translate,
+    Hash,
 }
 
 use TextOp::*;
@@ -108,6 +109,7 @@ impl TextOp {
             (Reverse, []) => text.chars().rev().collect::<String>().into(),
             (Ascii, []) => Value::Int(text.chars().next().map_or(0, |c| u32::from(c).into())),
             (Md5, []) => md5(text.as_bytes()),
+            (Hash, []) => Value::Int(super::hash::hash(text.as_bytes()).into()),
             (Trim | TrimStart | TrimEnd, []) => self.trim(text, " ").into(),
             (Trim | TrimStart | TrimEnd, [Value::Text(set)]) => self.trim(text, set).into(),
             (Substring, &[Value::Int(from)]) => split(text, from - 1).1.into(),

@@ -361,6 +361,7 @@ impl Table<'_> {
         self.add("ascii", &[Text], Int4, Ascii);
         self.add("chr", &[Int4], Text, Chr);
         self.add("md5", &[Text], Text, Md5);
+        self.add("hashtext", &[Text], Int4, TextOp::Hash);
         self.add("md5", &[Bytea], Text, Md5);
         self.add("encode", &[Bytea, Text], Text, Encode);
         self.add("decode", &[Text, Text], Bytea, Decode);
