@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::oracle::Oracle;
 
-const SETUP: &[&str] = &[
+pub const SETUP: &[&str] = &[
     "CREATE TABLE p (a int PRIMARY KEY, b int)",
     "CREATE TABLE q (a int, b int)",
     "INSERT INTO p VALUES (1, 2), (2, NULL), (3, 2)",
@@ -181,6 +181,11 @@ impl Generator {
     }
 }
 
+pub fn query(seed: u64) -> String {
+    let mut generator = Generator { random: StdRng::seed_from_u64(seed), aliases: 0 };
+    generator.query(&[], 1 + seed as usize % 2)
+}
+
 #[tokio::test]
 async fn random_queries_agree_with_postgres() {
     let count = std::env::var("SQL_SEEDS").map_or(1500, |count| count.parse().unwrap());
@@ -190,8 +195,7 @@ async fn random_queries_agree_with_postgres() {
     }
     let mut answered = 0;
     for seed in 0..count {
-        let mut generator = Generator { random: StdRng::seed_from_u64(seed), aliases: 0 };
-        let sql = generator.query(&[], 1 + seed as usize % 2);
+        let sql = query(seed);
         answered += u64::from(oracle.compare(&sql).await);
     }
     oracle.finish();
