@@ -121,7 +121,7 @@ impl Operator<'_, '_> {
         let queue = Queue { table, filter: conjoin(steady), by: by.to_vec() };
         let list = locking.engine.shortlists().of(&queue);
         let Some((mut rows, bound)) =
-            self.first_rows(locking, (access, &queue), &list, count).await?
+            self.listed_rows(locking, (access, &queue), &list, count).await?
         else {
             list.lock().await.epoch = None;
             return Ok(None);
@@ -140,7 +140,7 @@ impl Operator<'_, '_> {
     }
 
     /// Some rows of `queue` at the statement's epoch, which include all through the place that is returned.
-    async fn first_rows(
+    async fn listed_rows(
         self,
         locking: &Locking<'_>,
         (access, queue): (&Access, &Queue),
