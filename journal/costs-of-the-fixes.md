@@ -42,7 +42,6 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
 - A node that is cut off refuses searching writes and `FOR UPDATE`.
 - After most of the sequencer's voters restart, writes across shards that were in flight [keep their locks](bugs/lost-decisions-of-the-sequencer.md) while one of their shards is missing.
 - [Foreign keys](bugs/t8-foreign-keys-were-ignored.md) are checked: a child's insert usually spans two shards, a parent's delete searches for children, and adding a key locks both tables.
-- `FOR UPDATE` of a parent [conflicts with its new children](bugs/z61-a-locked-parent-got-children.md), if it searches their table or their writer goes on to read. On a hot parent either side then commits at a fifth to two thirds of its former rate, and waits while it gives way to the other. With several holders, a child's writer that reads on may wait until its timeout.
 - `VACUUM` and an index's `CONCURRENTLY` [are refused in a transaction](bugs/z65-some-errors-were-missing.md), as in PostgreSQL.
 - `synchronous_commit = local` [waits for the sequencer](bugs/x17-local-commits-were-known-only-to-their-shard.md), which is most of what it used to save.
 - A node that writes have left behind [asks before each read](bugs/p5-a-failed-relay-hid-writes-below-it.md), and one that lags [slows all writes](bugs/x12-overload-made-results-stale.md).

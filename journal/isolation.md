@@ -1,5 +1,7 @@
 # No anomaly that PostgreSQL forbids
 
+*Since `bbb366f`, [locks](locking-statements.md) have replaced running statements again at the commit. The check, and the guards of the higher levels, remain.*
+
 **Problem.** An independent review lost acknowledged updates at every level. `FOR UPDATE` inside a
 write was dropped. `REPEATABLE READ` could delete a row that had changed since its snapshot. A
 pipeline's first reads, and a cached read before `SET TRANSACTION`, belonged to no transaction. And

@@ -1,5 +1,7 @@
 # Transactions without locks
 
+*This was the design until `bbb366f`. Transactions now [take locks](locking-statements.md), and only lone writes still begin without.*
+
 **Problem.** A client must be answered statement by statement, but shards take a write only whole,
 and lock only between a prepare and its epoch. Transfers between a few hot rows must not need
 client retries.

@@ -1,10 +1,10 @@
-# A child's writer can starve beside holders of its parent (open)
+# A child's writer starved beside holders of its parent
 
-**How it shows.** Ten clients work on one parent without a pause: three lock it `FOR UPDATE`, and seven add children. The two that read after their insert commit a seventh to a sixteenth as often as they did, and wait for
-seconds. One got `40001` at its timeout. No answer is wrong.
+**How it showed.** Ten clients worked on one parent without a pause: three locked it `FOR UPDATE`, and seven added children. The two that read after their insert waited for
+seconds, and one got `40001` at its timeout. No answer was wrong.
 
-**Cause.** It is a cost of [z61's fix](z61-a-locked-parent-got-children.md), which stays because the old bug lost a write. Such a writer runs again whenever a holder has committed, and children give way to holders that keep losing.
+**Cause.** It was a cost of [z61's first fix](z61-a-locked-parent-got-children.md). Such a writer ran again whenever a holder had committed.
 
-**Tried, and not kept.** Letting it go ahead of those holders still left waits of 4 s.
+**Fix.** [Locks wait in order](../row-locks.md), and nothing runs again.
 
-**Test.** `tests/known/z66_a_childs_writer_starves_beside_holders.py`, an expected failure.
+**Test.** `crates/node/tests/isolation/locks.rs`: `a_holder_gets_through_a_steady_stream_of_children`.
