@@ -34,7 +34,14 @@ for more if those are taken. An index that has the order is read in that order.
 With no such index, a node keeps a *shortlist*: the keys of the first 2,048 rows, brought up to date by asking the shards which keys were written since. Rows are always read afresh.
 An automatic cache would do the same, but is DDL, and a cost to every write for ever.
 
-FIGURES
+Eight workers, 50,000 jobs, in jobs a second. Each is one run on four shared cores of a badly overloaded machine. Tributary is three nodes of a test build.
+
+| | with an index | without |
+| --- | --- | --- |
+| Tributary | 279 | 229 |
+| PostgreSQL 15 | 2,010 | 195, over its first 25 s |
+
+Without an index, about one claim in 800 took over a second. Straight after the 50,000 inserts, claims by an index wait until it has them, and some ran into `statement_timeout`; so the runs began 10 s later.
 
 ## What is left
 
