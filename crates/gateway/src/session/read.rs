@@ -12,7 +12,7 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_host::Bug;
-use tributary_query::Context;
+use tributary_query::{Context, Isolation};
 use tributary_schema::{Cache, Catalog, Query, Rel};
 use tributary_shard::{ReadError, Work, Worth};
 use tributary_value::wire::Format;
@@ -164,14 +164,17 @@ impl Reader<'_> {
     }
 
     /// Whether a query asks at most what this node knows of the cluster, which an operator needs most when it is
-    /// cut off. In a transaction, any query may fix the snapshot.
+    /// cut off. Not if it is in a transaction or begins one, since it may then fix the snapshot for others.
     fn needs_no_lease(&self, query: &Query, locks: bool) -> bool {
         let is_stored = |rel: &Rel| match rel {
             Rel::Table { .. } => true,
             Rel::System { name, .. } => !matches!(&**name, "tributary.nodes" | "tributary.shards"),
             _ => false,
         };
-        !locks && self.blocks.open.is_none() && !query.rel.any(&is_stored)
+        let is_alone = self.blocks.open.is_none()
+            && self.caller.settings().isolation() == Isolation::ReadCommitted
+            && !may_wait(query, locks);
+        is_alone && !query.rel.any(&is_stored)
     }
 
     /// Returns the number of rows.

@@ -341,6 +341,10 @@ async fn a_node_that_knows_it_is_cut_off_refuses_at_once_and_says_what_it_knows_
         for sql in ["SELECT 1", "SELECT * FROM tributary.nodes", "SET application_name = 'a'"] {
             assert_eq!(timed(&mut reader, sql).await, (Ok(()), Duration::ZERO), "{sql}");
         }
+        // Its snapshot would be that of whatever followed it before a `Sync`.
+        let mut other = fleet.connect(node).unwrap();
+        other.execute("SET default_transaction_isolation = 'repeatable read'", &[]).await.unwrap();
+        assert_eq!(timed(&mut other, "SELECT 1").await.0, Err(SqlState::REFUSED));
         fleet.network.heal();
         sleep(1000 * MS).await;
         assert_eq!(timed(&mut reader, CACHED).await, (Ok(()), Duration::ZERO));
