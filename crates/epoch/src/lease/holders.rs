@@ -40,10 +40,8 @@ const STRANGERS: NodeId = NodeId(0);
 #[derive(Clone, Copy, PartialEq)]
 enum Standing {
     OnRoll,
-    /// Since the roll of this number.
-    StruckOff(u64),
-    /// A majority has noted that, and it has no lease after this.
-    Until(Instant),
+    /// Since the roll of this number. Once a majority has noted that, it is known when its lease has ended.
+    StruckOff(u64, Option<Instant>),
 }
 
 /// A node that may have a lease.
@@ -99,7 +97,7 @@ impl Holders {
             inherited,
             reached: settled,
             settled,
-            by_id: live.chain([(STRANGERS, holder(Standing::StruckOff(number)))]).collect(),
+            by_id: live.chain([(STRANGERS, holder(Standing::StruckOff(number, None)))]).collect(),
             notes: BTreeMap::new(),
             outlasted: BTreeMap::new(),
         }
@@ -203,8 +201,9 @@ impl Holders {
             }
         }
         self.number += u64::from(!struck.is_empty());
+        let standing = Standing::StruckOff(self.number, None);
         for node in &struck {
-            self.by_id.entry(*node).and_modify(|it| it.standing = Standing::StruckOff(self.number));
+            self.by_id.entry(*node).and_modify(|it| it.standing = standing);
         }
         struck
     }
@@ -223,13 +222,13 @@ impl Holders {
     pub fn settle(&mut self, now: Instant) -> Epoch {
         let (notes, half) = (&self.notes, self.voters.len() / 2);
         self.by_id.retain(|_, holder| {
-            if let Standing::StruckOff(number) = holder.standing {
-                let noted = notes.values().filter(|noted| noted.number >= number);
-                let mut ends = Vec::from_iter(noted.map(|noted| noted.until));
-                ends.sort_unstable();
-                holder.standing = ends.get(half).map_or(holder.standing, |it| Standing::Until(*it));
-            }
-            !matches!(holder.standing, Standing::Until(end) if end <= now)
+            let Standing::StruckOff(number, end) = &mut holder.standing else { return true };
+            let noted = notes.values().filter(|noted| noted.number >= *number);
+            let mut ends = Vec::from_iter(noted.map(|noted| noted.until));
+            ends.sort_unstable();
+            // Any majority's word will do, and the first to answer may not have the least left.
+            *end = end.iter().chain(ends.get(half)).min().copied();
+            end.is_none_or(|end| now < end)
         });
         let shown = self.by_id.values().map(|holder| holder.shown).fold(self.reached, Epoch::min);
         self.settled = self.settled.max(shown);
@@ -242,8 +241,8 @@ impl Holders {
     /// When the voters should next be told the roll. One that has restarted needs it even if nothing changes.
     pub fn next_call(&self, now: Instant) -> Instant {
         let ends = self.by_id.values().filter_map(|holder| match holder.standing {
-            Standing::Until(end) => Some(end),
-            _ => None,
+            Standing::StruckOff(_, end) => end,
+            Standing::OnRoll => None,
         });
         ends.fold(now + if self.is_held_up() { INQUIRY } else { HEARTBEAT }, Instant::min)
     }
