@@ -42,6 +42,11 @@ Simulated, with 1 to 2 ms each way:
 | messages from an idle leaf, each second | 10 | 22.5, or 12.5 more for each further voter in a cluster of up to 16 |
 | hits that waited through an election or a relay's death, on 3, 12, 40 and 400 nodes | all below the relay | none |
 
+On real processes (3 and 12 nodes, a debug build, a busy machine, eight writers), we killed or paused the root or a relay six times. None of 58,000 hits was refused or stale or had to ask, and the slowest took 12 ms.
+Writes waited 0.29 and 0.39 s for a relay. Three nodes on two cores kept their leases beside 18 costly queries at a time and an `INSERT` of 200,000 rows.
+
+We expected `epoch` to shrink. `Relay` went from 31 fields to 25, but the crate grew by about a hundred lines: the lease has three parties where the warnings had two.
+
 A hit reads `CLOCK_BOOTTIME` once, at `Execute`. Once for each look at the sockets would be cheaper still, but is wrong: a request can arrive between the look and the read.
 
 ## For what comes next
