@@ -12,9 +12,9 @@ use tributary_value::Enum;
 use crate::map::Edits;
 use crate::tagged::always_tagged;
 use crate::{
-    Addition, Cache, CacheId, Catalog, Constraint, Declaration, DefaultText, Doubts, IndexText,
-    Lease, LeaseId, NotedLoss, Restoring, Role, Sequence, SequenceId, Source, SourceId, Table,
-    TableId, Texts, Upstream, View,
+    Addition, Cache, CacheId, Catalog, CheckText, Constraint, Declaration, DefaultText, Doubts,
+    IndexText, Lease, LeaseId, NotedLoss, Restoring, Role, Sequence, SequenceId, Source, SourceId,
+    Table, TableId, Texts, Upstream, View,
 };
 
 /// The difference between two catalogs, so that a small change of a large one is a small message.
@@ -47,7 +47,7 @@ pub struct Definitions {
     unfinished: Edits<LeaseId, Arc<Addition>>,
     rewritten: Edits<TableId, u32>,
     defaults: Edits<(TableId, usize), DefaultText>,
-    checks: Edits<(TableId, String), String>,
+    checks: Edits<(TableId, String), CheckText>,
     shard_key_places: Edits<TableId, usize>,
     indexes: Edits<String, IndexText>,
     upstream: Update<Option<Arc<Upstream>>>,
@@ -154,6 +154,15 @@ impl Delta {
     /// Whether it would change nothing but counters.
     pub fn is_empty(&self) -> bool {
         self.leases.is_empty() && self.definitions.is_empty()
+    }
+}
+
+impl Catalog {
+    /// The bytes of its definitions, without names or compression. The memory that it takes, and the work
+    /// of encoding it, go with that, and not with the size at which it is stored. It visits all of them.
+    pub fn weight(&self) -> usize {
+        let definitions = Delta::between(&Catalog::default(), self).definitions;
+        postcard::experimental::serialized_size(&definitions).unwrap_or(usize::MAX)
     }
 }
 
