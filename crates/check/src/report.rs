@@ -50,7 +50,7 @@ const PROMISES: [(Promise, &str); 29] = [
     (Promise::Tokens, "a token carries a session"),
     (Promise::Pools, "any read shows every acknowledged write"),
     (Promise::Isolated, "transactions get the isolation they ask for"),
-    (Promise::Locks, "a lock has one holder, and contention is no error"),
+    (Promise::Locks, "one holder, and contention is no error"),
     (Promise::Unique, "UNIQUE holds, and a sequence never repeats"),
     (Promise::Sequences, "a later nextval gives a higher number"),
     (Promise::Copy, "a COPY loads what it says that it has"),
