@@ -30,7 +30,7 @@ impl<'de, T: DeserializeOwned> Deserialize<'de> for Tagged<T> {
         let compressed = Bytes::deserialize(deserializer)?;
         let named = zstd::decode_all(&compressed[..]).map_err(D::Error::custom)?;
         let mut reader = rmp_serde::Deserializer::from_read_ref(&named);
-        // The binder bounds the depth of a definition, and its bound is above this library's.
+        // The binder bounds the depth of a definition. Whatever was stored must be read.
         reader.set_max_depth(u16::MAX.into());
         T::deserialize(&mut reader).map(Tagged).map_err(D::Error::custom)
     }

@@ -112,12 +112,11 @@ async fn the_catalogs_qualify_a_name_that_the_path_would_not_find() {
 #[tokio::test(start_paused = true)]
 async fn the_deepest_definition_that_binds_is_stored_and_read_back() {
     let mut stage = Stage::new().await;
-    let view = |depth| {
-        format!("CREATE VIEW v{depth} AS SELECT id{} AS n FROM users", " + id".repeat(depth))
-    };
+    stage.run(&format!("CREATE VIEW v0 AS SELECT id{} AS n FROM users", " + id".repeat(40))).await;
+    let above = |depth| format!("CREATE VIEW v{} AS SELECT n FROM v{depth}", depth + 1);
     let mut deepest = 0;
-    for step in (0..12).rev().map(|bit| 1 << bit) {
-        deepest += step * usize::from(stage.try_on(0, &view(deepest + step)).await.is_ok());
+    while stage.try_on(0, &above(deepest)).await.is_ok() {
+        deepest += 1;
     }
     assert!(deepest > 100, "{deepest}");
     crate::losses::restart_all(&mut stage, false).await;
