@@ -10,6 +10,9 @@ and a role that had been dropped could still log in. A stall of 160 ms was enoug
 **Siblings.** A node that had skipped epochs, or had just started, took its newest epoch to be settled, and so could acknowledge a write early. A statement that failed to bind
 on a node that lacked some DDL gave `42P01`. The dashboard took the password of a role that had been dropped.
 
+Our first version let any query without a table do without the lease, for the sake of health checks. That let through `to_regclass`, `nextval`, and a `SELECT 1` that fixed a transaction's snapshot.
+Such a query must now bind against an empty catalog, call nothing that looks at one, and stand alone.
+
 **Test.** `crates/sim/tests/sim/leases.rs`. The simulator's random runs and the history check's *Pools* now hold every read against every acknowledged write.
 
 ## It also held each miss for 1.5 s (a2)

@@ -29,6 +29,7 @@ use super::report::{Reports, reads_tables};
 use super::settings::NO_TIMEOUT;
 use crate::Shared;
 use crate::codec::{Output, Tag, Unsent};
+use crate::prepared::Prepared;
 use crate::sampler::Countdown;
 
 /// A statement as a question to its cache.
@@ -165,7 +166,7 @@ impl Reader<'_> {
 
     /// Whether a query asks at most what this node knows of the cluster, which an operator needs most when it is
     /// cut off. Not if it is in a transaction or begins one, since it may then fix the snapshot for others.
-    fn needs_no_lease(&self, query: &Query, locks: bool) -> bool {
+    fn needs_no_lease(&self, prepared: &Prepared, query: &Query, locks: bool) -> bool {
         let is_stored = |rel: &Rel| match rel {
             Rel::Table { .. } => true,
             Rel::System { name, .. } => !matches!(&**name, "tributary.nodes" | "tributary.shards"),
@@ -174,7 +175,17 @@ impl Reader<'_> {
         let is_alone = self.blocks.open.is_none()
             && self.caller.settings().isolation() == Isolation::ReadCommitted
             && !may_wait(query, locks);
-        is_alone && !query.rel.any(&is_stored)
+        let is_shared = |call| {
+            use AmbientCall::*;
+            matches!(call, Catalog(_) | NextVal | SetVal | CurrVal | LastVal)
+        };
+        // A view or a type that it names has left no trace in the query.
+        let names_nothing = || {
+            let declared = Vec::from_iter(prepared.params.iter().copied().map(Some));
+            let bind = || Prepared::bind(prepared.parsed.clone(), &declared, Arc::default(), None);
+            self.caller.locals.plan(bind).is_ok()
+        };
+        is_alone && !query.rel.any(&is_stored) && !query.rel.calls(is_shared) && names_nothing()
     }
 
     /// Returns the number of rows.
@@ -186,7 +197,7 @@ impl Reader<'_> {
         try_hit: bool,
     ) -> SqlResult<u64> {
         self.caller.progress.raise(Epoch(call.prepared.catalog.since));
-        if !self.shared.cluster.holds_lease() && self.needs_no_lease(query, locks) {
+        if !self.shared.cluster.holds_lease() && self.needs_no_lease(call.prepared, query, locks) {
             self.caller.catch_up_with_itself().await?;
             let epoch = Some(epoch_now(self.caller, self.blocks, &call.prepared.catalog)?);
             return Ok(

@@ -321,6 +321,8 @@ async fn a_node_that_knows_it_is_cut_off_refuses_at_once_and_says_what_it_knows_
     for is_deaf in [true, false] {
         let stage = stage(3, None).await;
         let (fleet, node) = (&stage.fleet, bystanders(&stage.fleet)[0]);
+        stage.run("CREATE SEQUENCE s CACHE 100; CREATE VIEW one AS SELECT 1 AS n").await;
+        stage.on(node, "SELECT nextval('s')").await;
         let (mut reader, own) = (reader(fleet, node).await, fleet.address(node));
         match is_deaf {
             true => fleet.network.isolate(&own),
@@ -331,7 +333,16 @@ async fn a_node_that_knows_it_is_cut_off_refuses_at_once_and_says_what_it_knows_
         stage.on(root(fleet), "CREATE TABLE later (id int PRIMARY KEY)").await;
         let (answer, time) = timed(&mut reader, CACHED).await;
         assert!(answer == Err(SqlState::REFUSED) && time < 2000 * MS, "{answer:?} after {time:?}");
-        for sql in [CACHED, UNCACHED, "SELECT * FROM later", "SELECT relname FROM pg_class"] {
+        for sql in [
+            CACHED,
+            UNCACHED,
+            "SELECT * FROM later",
+            "SELECT relname FROM pg_class",
+            "SELECT to_regclass('later')",
+            "SELECT 'threads'::regclass",
+            "SELECT nextval('s')",
+            "SELECT n FROM one",
+        ] {
             assert_eq!(
                 timed(&mut reader, sql).await,
                 (Err(SqlState::REFUSED), Duration::ZERO),
