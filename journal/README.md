@@ -73,6 +73,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 
 - [The simulator](simulator.md), [the history check](history-check.md), [the query tester](query-tester.md)
 - [The bugs that they found](bugs-found.md), and [their earlier runs](earlier-checks.md)
+- [Tests that changed with locks, the lease and format 9](changed-tests.md)
 - [One file for each bug](bugs) that was fixed after an outside check of `cad0be8`, [what the fixes cost](costs-of-the-fixes.md), and [the checks since](checks.md)
 
 **Reading it**

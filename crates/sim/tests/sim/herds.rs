@@ -177,19 +177,23 @@ async fn a_herd_shares_the_reading_of_a_key_that_is_too_large_to_fill() {
     const HUGE: &str = "SELECT max(length(repeat(u.name, 300000) || v.voter)) \
         FROM votes v JOIN users u ON u.id = v.voter WHERE v.thread = $1";
     let (stage, huge) = (&with_cache(spread_out(), HUGE).await, HUGE.replace("$1", "1"));
-    // With jitter, the read can be over before the last of the herd has heard that the fill failed.
-    stage.fleet.network.set_conditions(Conditions { delay: 4 * MS, ..Conditions::default() });
     let uncached = || {
         let text = stage.fleet.node(0).unwrap().host.metrics().render();
         let line = r#"tributary_statement_seconds_count{kind="uncached_read"} "#;
         text.lines().find_map(|it| it.strip_prefix(line)?.parse::<u64>().ok()).unwrap()
     };
-    for script in [huge.clone(), format!("{SNAPSHOT}; {huge}")] {
-        let before = uncached();
-        let read = async |_| assert_eq!(stage.run(&script).await, "900003");
-        join_all((0..8).map(read)).await;
-        assert_eq!(uncached() - before, 1, "{script}");
-    }
+    let share = async |most| {
+        for script in [huge.clone(), format!("{SNAPSHOT}; {huge}")] {
+            let before = uncached();
+            let read = async |_| assert_eq!(stage.run(&script).await, "900003");
+            join_all((0..8).map(read)).await;
+            assert!((1..=most).contains(&(uncached() - before)), "{script}");
+        }
+    };
+    // With jitter, a read can be over before the last of the herd has heard that the fill failed.
+    share(2).await;
+    stage.fleet.network.set_conditions(Conditions { delay: 4 * MS, ..Conditions::default() });
+    share(1).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -51,9 +51,18 @@ fn is_insert_of(id: u32, line: &str) -> bool {
     line.ends_with(&row)
 }
 
-/// The power is cut `pause` after some more writes, and all disks but one go back to before them. Says
-/// whether that one still has them all, and tells the operator so.
-async fn is_kept_after_old_disks(writes: u32, pause: Duration, rebuild_after: Duration) -> bool {
+/// What becomes of writes that only one disk has. A later one is better.
+#[derive(Debug, PartialEq, PartialOrd)]
+enum Fate {
+    Erased,
+    /// All are in a transcript, and the operator is told so.
+    SetAside,
+    /// The node stops, with its log as it was.
+    Untouched,
+}
+
+/// The power is cut `pause` after some more writes, and all disks but one go back to before them.
+async fn fate_after_old_disks(writes: u32, pause: Duration, rebuild_after: Duration) -> Fate {
     let stage = stage(rebuild_after).await;
     let (fleet, late) = (&stage.fleet, holders(&stage, ShardId(1))[2]);
     let old = Vec::from_iter((0..4).filter(|it| *it != late).map(|it| (it, fleet.copy_disk(it))));
@@ -66,20 +75,24 @@ async fn is_kept_after_old_disks(writes: u32, pause: Duration, rebuild_after: Du
     fleet.cut_power(late);
     old.into_iter().for_each(|(node, disk)| fleet.swap_disk(node, disk));
     if stops_on_its_return(&stage, late).await {
-        return true;
+        return Fate::Untouched;
     }
     let (files, lost) = ("tributary_set_aside_files", fleet.copy_disk(late).writes_aside("lost-"));
-    fleet.node(late).unwrap().host.metrics().total(files) == 1.0
-        && (1..=writes).all(|id| lost.iter().any(|line| is_insert_of(id, line)))
+    let is_aside = fleet.node(late).unwrap().host.metrics().total(files) == 1.0
+        && (1..=writes).all(|id| lost.iter().any(|line| is_insert_of(id, line)));
+    if is_aside { Fate::SetAside } else { Fate::Erased }
 }
 
 /// It returns as a voter, or after its replica has been rebuilt elsewhere.
 #[tokio::test(start_paused = true)]
 async fn a_late_log_is_kept_after_a_power_cut_and_a_resume_on_old_disks() {
     for rebuild_after in [900 * SECOND, 2 * SECOND] {
-        for (writes, pause) in [(1, SECOND / 5), (2, Duration::ZERO)] {
-            let is_kept = is_kept_after_old_disks(writes, pause, rebuild_after).await;
-            assert!(is_kept, "{writes} writes were erased, with {rebuild_after:?}");
+        // A second entry takes to the disk the news that the first is committed.
+        for (writes, pause, least) in
+            [(1, SECOND / 5, Fate::SetAside), (2, Duration::ZERO, Fate::Untouched)]
+        {
+            let fate = fate_after_old_disks(writes, pause, rebuild_after).await;
+            assert!(fate >= least, "{writes} writes were {fate:?}, with {rebuild_after:?}");
         }
     }
 }
@@ -88,8 +101,8 @@ async fn a_late_log_is_kept_after_a_power_cut_and_a_resume_on_old_disks() {
 #[tokio::test(start_paused = true)]
 async fn a_late_log_is_kept_for_a_write_that_was_acknowledged_just_as_the_power_failed() {
     for rebuild_after in [900 * SECOND, 2 * SECOND] {
-        let is_kept = is_kept_after_old_disks(1, Duration::ZERO, rebuild_after).await;
-        assert!(is_kept, "the only copy was erased, with {rebuild_after:?}");
+        let fate = fate_after_old_disks(1, Duration::ZERO, rebuild_after).await;
+        assert!(fate >= Fate::SetAside, "the only copy was erased, with {rebuild_after:?}");
     }
 }
 

@@ -1,0 +1,37 @@
+# Tests that changed with locks, the lease and format 9
+
+Someone who wrote none of those changes compared every test of `bbb366f` with what became of it, and listed the tests whose names were gone. Each had to be as strict as before, unless
+the design had changed what is right. Two had become weaker than they needed to be.
+
+## Made strict again
+
+| test | what had happened | now |
+| --- | --- | --- |
+| sim `resumes::a_late_log_is_kept_after_a_power_cut_…` | It demanded that the late node stop, and had come to take a transcript instead in every case. | With two writes it must stop again, since the second entry records that the first is committed. With one write and a pause, only the deleted sync on each tick recorded that, so a transcript of every row is demanded. |
+| sim `herds::a_herd_shares_the_reading_…` | Its jitter was removed, since one read for the whole herd held for only half of the seeds. | It runs both ways: exactly one read without jitter, and at most two for eight readers with it. |
+
+## Limits that had to move
+
+A write may no longer go on without a node until that node's lease of 250 ms has run out. It used to wait 40 to 160 ms, and the node could then miss it.
+
+| test | was | is | why |
+| --- | --- | --- | --- |
+| fleet `tree::a_paused_relay_…`, first write | 200 ms | 380 ms | The lease, which a plea that was already sent can still renew. The next write keeps its 30 ms. |
+| fleet `tree::an_idle_node_sends_…` | 101 messages | 227 | One renewal in each 80 ms, counted exactly. |
+| sim `stragglers::machines_that_each_stall_…`, p99 | 100 ms | 170 ms | A stall of 120 ms is inside a lease, so it is waited out. The test now also demands that no read be stale. |
+| `told::begin_to_lag`, `meanwhile::a_cached_read_sees_…` | 400 and 200 ms of delay | 650 and 600 | A node has to be that late to be left behind. The assertions are the same. |
+
+## Changed with the design
+
+- **Reads on a node that is cut off** set `tributary.max_staleness`, and assert what they did. The sessions of the simulator and the history check that do not set it must now see every acknowledged write.
+- **`pools::where_messages_are_lost_…`** has the same load, and allows no miss, where it allowed late ones. The sleep in `a_node_that_is_made_root_…` comes after its reads, and only before the check that the story took place.
+- **A rival now waits** where one of two commits got `40001`. Most of those stories are also played on PostgreSQL. Limits of `54000` on what a transaction kept for running again went with that mechanism.
+- **`transfers_between_hot_rows_need_no_retries`** locks its rows in order. Unordered transfers never failed before, and can now get `40P01`, as in PostgreSQL. The changelog says so.
+- **`orphans::racing_writers_…`** had its workload changed. It sets the timeout that used to be the default, takes `40P01` as a refusal, and repeats its faults up to five times to reach 300 commits.
+  It looks for orphans as hard as before. But it asks less of liveness: one round gave 114 commits, since rows stay locked for a while after their holder's node fails.
+- **Portals.** Three `FOR UPDATE` portals that were answered now get `0A000`, and so does one whose locks `ROLLBACK TO` has freed. One test had expected the later state, which was the bug. The changelog lists the refusals.
+- **The fixtures of `cad0be8`** lose their warnings that a foreign key is not enforced, and an orphan now gets `23503`. No row or definition was edited.
+- **A literal that names nothing** is refused under `check_function_bodies = off` too, as in PostgreSQL. Stored ones are tested in the migration.
+- **Sequences' bounds** are imported, so that test compares them with the source, where it expected a warning.
+
+Tests of the roll, of giving way, of running a transaction again, of blocks of numbers on each node, and of stale texts went with their mechanisms. Those of stale texts are now the migration's.
