@@ -26,3 +26,6 @@ have pushed other results out of memory. For the same reason a result lets go of
 **What changed in behaviour.** A crowd whose pull is late by over 200 ms used to lose all its members. They now wait like any other reader. A newcomer that is already exact at the end of a step is no longer evicted for a key that the step lost.
 
 **What it gains by itself.** No speed, and it was not timed. The simulator's tests were the oracle, unchanged. Still to do: `arrears.rs` holds the rules for which cells a newcomer may make wait, and the maintainer's files still import each other.
+
+**Who tried to break it.** Someone else read the feed, the step, the scheduler and late cells against `bbb366f`, for a change that is lost or taken twice: a key that a job drops or takes up while it is away, a newcomer
+with arrears, a hole under a crowd, and a trim beside a pin. That found nothing. It was a reading, with no new runs.

@@ -59,3 +59,22 @@ The store is read once, whole, but only to find keys of over 4 KiB.
 
 Three real nodes of each release were also killed under load, in a split, with transfers, DDL and `UNIQUE` inserts under way, and one node already behind. The new build was then killed six times as it started, or the third
 node came back only after the others had gone on. In five such runs no acknowledged write was missing, and every cache agreed with its table. In the three whose stores were compared, every row and entry was the same on all nodes.
+
+## Who tried to break it
+
+Someone who had not written it had both releases write new directories, and opened those.
+
+- **A schema of some 30 views**, with renames, swaps of names, enums, foreign keys, long keys, and sequences after `setval` and `RESTART`. Each relation, sequence and 42 further statements were compared on the release, the upgraded
+  node, its dump in PostgreSQL 15, and the release's backup once restored. Old tokens were taken.
+- **Eight clusters of 1, 3 and 5 nodes, killed under load** amid migrations, checks of rows, backfills and `TRUNCATE`, just after a split or a drain was asked for, or a disk was wiped, or with one node behind. The new build was
+  killed twice as it started, and the node that was behind returned only after a `resume`. Nothing was lost, and every cache and `UNIQUE` agreed with its table.
+- **Following**, with DDL in PostgreSQL during the upgrade; **an accepted loss** just before it; **a full disk**, with six amounts of room; and 13 kinds of damage.
+
+That found three faults, each of which now has a test.
+
+- [Sequences of `cad0be8` were dumped at their start](bugs/an-upgrade-showed-old-sequences-at-their-start.md).
+- **Texts were bound under the rules that happened to be in force:** an entry's for a catalog in the log, and the latest for one in the store. So a view with a spelling that is now refused could be dumped
+  from one node, and was lost on another. They are always bound as `bbb366f` did.
+- **A log was converted although its store was missing**, as when a volume is not mounted. That blanks the sequencer's entries, and the store could not be put back. It now counts as damage.
+
+One is left. `cad0be8` replaced a renamed table in a view's text by a subquery, and kept a column's `public.t.id`. Such a view works, but PostgreSQL refuses its dump.

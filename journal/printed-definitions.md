@@ -31,3 +31,6 @@ has to give the view's rows and names (`sql/tests/sql/definitions.rs`). Dumps ar
 **What else it bought.** Binding a write used to bind the text of each of its table's `CHECK`s, to learn whether that reads the time zone. It is now a flag.
 
 The old mechanism is `sql/src/ddl/{view_text,literals,shown,stale,unused}.rs` in `bbb366f`.
+
+**Who tried to break it.** Someone else ran 70 random series of renames, swaps, new columns and drops, with and without `CASCADE`, under 25 shapes of view, beside PostgreSQL 15. Each dump was loaded there, and had the same rows, names,
+constraints and indexes. One difference is older than this design: a view with a `FULL JOIN` depends on every column of its tables, so `DROP COLUMN` is refused, or with `CASCADE` drops the view.

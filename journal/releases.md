@@ -71,3 +71,6 @@ The refusals begin with the rules of format 9, so older log entries apply as the
 - `avg` of floats near `1e308` is answered where PostgreSQL overflows, and of equal values that print differently, `min` and `max` may show another.
 - A cache describes a column as `Describe` of a statement does. For a simple query or a portal, PostgreSQL describes its plan, where `coalesce(v, NULL)` has become `v` and so has a length.
 - 13 and 14 cannot print an interval of over 2³¹ hours. A cache that computes one prints it.
+
+**Who tried to break the refused spellings.** Someone else cast 381 dates, times and intervals in `bbb366f`, this build and PostgreSQL 15. They were written as common drivers and ORMs write them, or printed by PostgreSQL in its four interval styles.
+Of those that both took before, only a point with no digit after it and a fraction of sixteen nines are now refused.

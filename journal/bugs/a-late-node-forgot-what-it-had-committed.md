@@ -53,3 +53,5 @@ the store. Those are never deleted, and a node stops if they reach 1 GiB. The ot
 Under `--accept-data-loss` a replica with a longer log still stops. The operator has then said that disks are bad, and a directory that can be started is worth more than a transcript.
 
 **Cost.** Nothing on a write's path, and fewer syncs than before. While a transcript is written, the node's other logs wait.
+
+**Who tried to break it.** Someone else read how a log's end is set aside, for a cut that comes before its transcript or an entry that cannot be put into words, and found neither. They also [made its test stricter](../changed-tests.md).

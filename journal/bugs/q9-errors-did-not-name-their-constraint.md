@@ -17,3 +17,5 @@ name appeared anywhere in the message, even as a table's.
 Only the messages of PostgreSQL's parser are still read, because its bindings give nothing else.
 
 **Tests.** `crates/sim/tests/sim/answers.rs`, `an_error_names_its_constraint` and `an_error_gives_whole_names_whatever_they_hold`.
+
+**Who tried to break it.** Someone else compared the code, schema, table, column and constraint of 29 failing statements with PostgreSQL 15: writes, upserts, deferred keys, commits and `ALTER`s, with quotes in the names. None differed.

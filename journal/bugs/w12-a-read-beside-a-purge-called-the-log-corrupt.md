@@ -23,3 +23,5 @@ We could not get a full list of its commits since 0.4.2. Searches of its issues,
 - `Engine::sync` does nothing, since an empty batch returns early. We never call it: every batch is written with its own sync.
 - A failed sync panics. We catch that around a write, and stop the node. In a purge it ends the process.
 - Each thread keeps the last block that it read, under a key that does not name the engine. A node has one log.
+
+**Who tried to break it.** Someone else went through the orders in which a read, a rewrite and the unlisting of a file can meet, and found none that returns a wrong entry or a false error. It was a reading, with no new runs.

@@ -44,3 +44,6 @@ such a write beside a lock whose time depends on PostgreSQL's plan, and rows who
 **Cost.** A locking query whose own transaction writes to its tables between `Bind` and the first `Execute` used to be answered in simple cases, and is now refused. So is one that waits for over about five seconds of writes.
 
 **Test.** `a_locking_portal_sees_no_more_of_anothers_write_than_the_rows_that_it_locks`, and the five that follow it.
+
+**Who tried to break it.** Someone else played 400 stories beside PostgreSQL 15: ten queries, ten writes or settings between `Bind` and `Execute`, before or after a first fetch, at two isolation levels. 379 agreed, and 12 got `0A000`.
+In six, PostgreSQL locks or evaluates rows only as they are fetched, where a portal here does all at its first fetch. In three, an `UPDATE` that is the first statement under `REPEATABLE READ` takes its snapshot at `Execute`, and not at `Bind`.

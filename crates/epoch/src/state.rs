@@ -74,7 +74,7 @@ pub struct State {
     /// The oldest epoch that anyone may read.
     pub horizon: Epoch,
     pub lineage: Arc<Lineage>,
-    /// How many numbers each sequence has handed out, if it has done so in a marked epoch.
+    /// How many numbers each sequence has handed out, if any.
     pub drawn: Arc<BTreeMap<SequenceId, u64>>,
     /// The only node that may give out a sequence's numbers, for those that have one.
     pub holders: Arc<BTreeMap<SequenceId, Tenure>>,

@@ -65,6 +65,9 @@ impl DataDir {
         accepts_loss: bool,
     ) -> Result<(RocksStore, DiskLog)> {
         let open = || {
+            if !accepts_loss && self.would_convert_a_log_alone() {
+                return Err(unpaired("the store is missing"));
+            }
             let store = RocksStore::open(&self.path.join(STORE), storage_cache)?;
             let log = self.open_log(&store, has_peers || accepts_loss)?;
             Ok((store, log))
@@ -85,6 +88,12 @@ impl DataDir {
         })?;
         self.migrate(&store, &log).await?;
         Ok((store, log))
+    }
+
+    /// A conversion keeps only the entries that continue the store, so the store could never be put back.
+    fn would_convert_a_log_alone(&self) -> bool {
+        let has = |part| bytes_in(&self.path.join(part)) > 0;
+        self.label.data_format() != FORMAT && has(LOG) && !has(STORE)
     }
 
     /// Also stamps a new store, and checks that an old one and its log are what the label says.

@@ -4,8 +4,8 @@
 //! gives the same, at the same cost, under every later release. To change what a command, a cast or a
 //! function does, add a variant of it. Where that cannot be done, as for a price, add rules here.
 //!
-//! Invariant: other rules than the latest are in force only while a replica applies an entry, which
-//! never suspends.
+//! Invariant: other rules than the latest are in force only while a replica applies an entry, or a
+//! migration converts a catalog. Neither suspends.
 
 use std::cell::Cell;
 

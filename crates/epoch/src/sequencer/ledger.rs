@@ -384,6 +384,7 @@ impl Ledger {
             }
             Request::Mark(mark) => {
                 draft.frame.events.push(Event::Mark(mark));
+                draft.frame.events.extend(self.untold_draws().filter(|_| Rules::V9.hold()));
                 self.transactions.doubt.note_mark(mark);
                 Kind::Doubt.put(draft.batch, 0_u8, &self.transactions.doubt);
                 true
@@ -405,6 +406,15 @@ impl Ledger {
         Kind::Sequence.put(draft.batch, sequence.0, &(sequence, *next));
         draft.frame.events.extend(Rules::V7.hold().then_some(Event::Drawn(sequence, *next)));
         first
+    }
+
+    /// Blocks that were given under [`Rules::V3`] are in no frame. Nodes must hear of them before they say
+    /// where a sequence stands, and a leader's mark comes before all else that it answers.
+    fn untold_draws(&self) -> impl Iterator<Item = Event> {
+        let State { drawn, schema, .. } = &self.state;
+        let is_untold = |id| schema.catalog.sequences.contains_key(id) && !drawn.contains_key(id);
+        let untold = self.sequences.iter().filter(move |(id, _)| is_untold(*id));
+        untold.map(|(id, next)| Event::Drawn(*id, *next))
     }
 
     fn swap_catalog(

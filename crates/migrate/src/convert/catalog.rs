@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use tributary_schema::{Catalog, Source, Table, TableId, Upstream};
+use tributary_value::Rules;
 
 use self::notes::Notes;
 use super::by_name;
@@ -23,6 +24,12 @@ use crate::v8;
 
 /// Keeps the version, and every id.
 pub fn catalog(old: &v8::Catalog) -> Result<Catalog> {
+    // Texts are bound here. One node finds this version in its store, and another in a log entry, under
+    // that entry's rules. Both must read a literal alike, and as the release that took it did.
+    Rules::V8.govern(|| convert(old))
+}
+
+fn convert(old: &v8::Catalog) -> Result<Catalog> {
     let notes = Notes(old);
     let mut new = Catalog {
         version: old.version,

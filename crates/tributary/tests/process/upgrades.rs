@@ -166,3 +166,36 @@ fn a_label_that_gives_too_new_a_format_is_found_out() {
     fixture.cluster.up();
     fixture.replay(0, "answers.txt");
 }
+
+/// As if its volume had not been mounted.
+#[test]
+fn a_log_is_not_converted_without_its_store() {
+    let fixture = Fixture::unpack("bbb366f-alone-killed");
+    let (dir, away) = (data_dir(&fixture.cluster), fixture.cluster.dir().join("away"));
+    let (store, log) = (dir.join("store"), listing(&dir.join("raft")));
+    fs::rename(&store, &away).unwrap();
+    for _ in ["missing", "empty"] {
+        let said = refusal(&fixture.cluster);
+        assert!(said.contains("the store is missing"), "{said}");
+        assert_eq!(listing(&dir.join("raft")), log);
+        fs::create_dir_all(&store).unwrap();
+    }
+    fs::rename(&away, &store).unwrap();
+    fixture.cluster.up();
+    fixture.replay(0, "answers.txt");
+}
+
+/// `pg_dump` reads this, so a copy would otherwise give out the same ids again.
+#[tokio::test]
+async fn a_sequence_that_cad0be8_drew_from_shows_where_it_stands() {
+    let question = "SELECT t.is_called AND t.last_value >= 105, u.is_called AND u.last_value >= 12, \
+        NOT n.is_called FROM tickets t, users_id_seq u, unused n";
+    for name in ["cad0be8-stopped", "cad0be8-killed", "cad0be8-then-bbb366f-killed"] {
+        let fixture = Fixture::unpack(name);
+        fixture.cluster.up();
+        for node in 0..fixture.cluster.nodes() {
+            let row = fixture.cluster.connect(node).await.query_one(question, &[]).await.unwrap();
+            assert_eq!([0, 1, 2].map(|at| row.get::<_, bool>(at)), [true; 3], "{name}");
+        }
+    }
+}

@@ -63,6 +63,16 @@ fn assert_is_true(catalog: &Catalog) {
 }
 
 #[test]
+fn a_spelling_that_is_now_refused_is_converted_alike_under_any_rules() {
+    let text = "SELECT interval '1. seconds' AS pause";
+    let mut old = Rules::V8.govern(|| earlier(&format!("CREATE VIEW v AS {text}")));
+    set_text(&mut old, "v", text);
+    for rules in [Rules::V3, Rules::V8, Rules::LATEST] {
+        assert_eq!(shown(&rules.govern(|| catalog(&old)).unwrap()).unwrap(), text, "{rules:?}");
+    }
+}
+
+#[test]
 fn a_stale_text_is_shown_as_it_was_bound() {
     let cycle = ["id TO spare", "n TO id", "m TO n", "spare TO m"];
     let cycle = cycle.map(|it| format!("ALTER TABLE t RENAME {it};")).concat();
