@@ -66,7 +66,7 @@ Someone who had not written it had both releases write new directories, and open
 
 - **A schema of some 30 views**, with renames, swaps of names, enums, foreign keys, long keys, and sequences after `setval` and `RESTART`. Each relation, sequence and 42 further statements were compared on the release, the upgraded
   node, its dump in PostgreSQL 15, and the release's backup once restored. Old tokens were taken.
-- **Eight clusters of 1, 3 and 5 nodes, killed under load** amid migrations, checks of rows, backfills and `TRUNCATE`, just after a split or a drain was asked for, or a disk was wiped, or with one node behind. The new build was
+- **Eleven clusters of 1, 3 and 5 nodes, killed under load** amid migrations, checks of rows, backfills and `TRUNCATE`, just after a split or a drain was asked for, or a disk was wiped, or with one node behind. The new build was
   killed twice as it started, and the node that was behind returned only after a `resume`. Nothing was lost, and every cache and `UNIQUE` agreed with its table.
 - **Following**, with DDL in PostgreSQL during the upgrade; **an accepted loss** just before it; **a full disk**, with six amounts of room; and 13 kinds of damage.
 
