@@ -231,7 +231,8 @@ impl Caller {
         }
         let Caller { host, cluster, shards, locals, .. } = self;
         let waits_until_visible = locals.settings.waits_until_visible();
-        if host.has_bug(Bug::SessionIgnored) && !waits_until_visible {
+        let pretends = host.has_bug(Bug::MinorityAcceptsWrites) && cluster.is_cut_off();
+        if pretends || host.has_bug(Bug::SessionIgnored) && !waits_until_visible {
             return result;
         }
         let settled = async {
