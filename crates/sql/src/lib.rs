@@ -35,7 +35,7 @@ pub use ddl::{
 };
 pub use definition::{
     Recorded, Viewpoint, Word, record_check, record_default, record_index_expression, record_view,
-    relation_literal, type_in, with_names, words,
+    type_in, with_names, words,
 };
 pub use needs::{Feature, Needs, SURVEYED_FUNCTIONS, SURVEYED_OPERATORS};
 pub use parse::{Parsed, parse, parse_in_passing};

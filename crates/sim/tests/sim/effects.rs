@@ -173,12 +173,16 @@ async fn a_sequence_is_named_as_any_relation_is() {
     .await;
 }
 
-/// Earlier releases took this, and the texts that they stored are bound again.
 #[tokio::test(start_paused = true)]
 async fn a_dot_in_a_sequences_name_needs_no_quotes() {
     expect_all(&[
         (r#"CREATE SEQUENCE "my.seq"; SELECT nextval('my.seq')"#, "1"),
         ("SELECT nextval('public.My.Seq')", "2"),
+        ("CREATE VIEW v AS SELECT nextval('my.seq'); TABLE v", "3"),
+        (
+            r#"SET search_path = ''; SELECT pg_get_viewdef('public.v'::regclass)"#,
+            r#" SELECT nextval('public."my.seq"');"#,
+        ),
     ])
     .await;
 }

@@ -120,7 +120,10 @@ async fn the_deepest_definition_that_binds_is_stored_and_read_back() {
     }
     assert!(deepest > 100, "{deepest}");
     crate::losses::restart_all(&mut stage, false).await;
-    assert_eq!(stage.run(&format!("SELECT count(n) FROM v{deepest}")).await, "0");
+    let shown = stage.run(&format!("SELECT pg_get_viewdef('v{deepest}'::regclass)")).await;
+    assert_eq!(shown, format!(" SELECT n FROM v{};", deepest - 1));
+    // A query is deeper than what it reads.
+    assert_eq!(stage.run(&format!("SELECT count(n) FROM v{}", deepest - 2)).await, "0");
 }
 
 #[tokio::test(start_paused = true)]

@@ -148,7 +148,16 @@ impl Binder<'_> {
     }
 
     fn sequence_id(&mut self, name: &Node) -> SqlResult<Expr> {
-        let Some(text) = ast::word(name).filter(|text| self.record_sequence(name, text)) else {
+        // A dot in a sequence's name needs no quotes, where that could name nothing else.
+        let whole = |text: &str| text.strip_prefix("public.").unwrap_or(text).to_ascii_lowercase();
+        let spelled = |text: String| match public_name(&text) {
+            None if self.catalog.sequence_named(&whole(&text)).is_some() => {
+                crate::quoted(&whole(&text))
+            }
+            _ => text,
+        };
+        let text = ast::word(name).map(spelled);
+        let Some(text) = text.filter(|text| self.record_sequence(name, text)) else {
             let name = self.expr(name)?;
             let oid = self.coerce(name, Type::Reg(Named::Relation))?;
             return Ok(Expr::Call(

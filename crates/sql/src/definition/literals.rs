@@ -85,7 +85,7 @@ pub(crate) fn check_literal(Literal { named, text }: &Literal, catalog: &Catalog
 }
 
 /// For a relation in `public`.
-pub fn relation_literal(name: &str) -> Piece {
+pub(crate) fn relation_literal(name: &str) -> Piece {
     let written = string(&format!("public.{}", quoted(name)));
     Piece::RelationLiteral { written, name: name.into() }
 }

@@ -8,8 +8,8 @@ mod print;
 mod record;
 mod words;
 
-pub(crate) use self::literals::check_literal;
-pub use self::literals::{relation_literal, type_in};
+pub use self::literals::type_in;
+pub(crate) use self::literals::{check_literal, relation_literal};
 pub use self::print::Viewpoint;
 pub use self::record::{
     Recorded, record_check, record_default, record_index_expression, record_view, with_names,

@@ -11,11 +11,11 @@ use std::sync::Arc;
 use anyhow::Result;
 use tributary_schema::{
     Catalog, CheckText, Column, DefaultText, IndexKey, IndexPart, IndexText, Piece, Query, Rel,
-    Sequence, Sql, Table, TableId, View,
+    Sql, Table, TableId, View,
 };
 use tributary_sql::{
     Recorded, Viewpoint, reads_column, record_check, record_default, record_index_expression,
-    record_view, relation_literal, with_names, words,
+    record_view, with_names, words,
 };
 use tributary_value::{AmbientCall, CatalogCall, Expr, Function, SqlResult, Type, Value, wire};
 
@@ -152,25 +152,11 @@ pub(super) fn default(
                     .map(|it| format!("'{}'", it.replace('\'', "''")));
                 (Sql::text(literal.unwrap_or("NULL".into())), None)
             }
-            // `cad0be8` took a name with a dot in it whole.
-            _ if let Some(sequence) = stored.and_then(|it| drawn_by(it, catalog)) => {
-                let name = relation_literal(&sequence.name);
-                (Sql(vec![name]).between("nextval(", "::regclass)"), None)
-            }
             (_, None) => {
                 (lost(&old.sql, &format!("the default of a column {}", column.name)), None)
             }
         };
     (DefaultText { sql, reads_zone: old.reads_zone }, bound)
-}
-
-/// The sequence, if `default` is nothing but its next value.
-fn drawn_by<'c>(default: &Expr, catalog: &'c Catalog) -> Option<&'c Sequence> {
-    match default {
-        Expr::Cast { input, explicit: false, .. } => drawn_by(input, catalog),
-        Expr::Call(Function::Ambient(AmbientCall::NextVal), _) => catalog.sequence_called(default),
-        _ => None,
-    }
 }
 
 /// The text may qualify a column by a name that its table no longer has.
