@@ -19,3 +19,15 @@ The set of provisional columns went, since the running statements say the same.
 
 **What went wrong.** With compression, `CREATE TABLE` among 1,000 tables took 22 ms where it had taken 3. Each node keeps a copy of the catalog in its log, and paces those by the bytes written. They were now so small
 that it encoded the whole catalog after nearly every statement. They are now paced by its weight.
+
+**What it costs.** Medians of 100 statements among 1,000 tables of ten columns, with three nodes on three cores. It is one run of each release build on a very busy machine.
+The newer build also has other changes, and was guided by the older one's profile. The causes of what is left were not separated.
+
+| | `bbb366f` | with names |
+| --- | --- | --- |
+| `CREATE TABLE` | 2.9 ms | 5.9 ms |
+| `CREATE VIEW` | 2.1 ms | 3.5 ms |
+| `ALTER TABLE … ADD` | 4.7 ms | 6.7 ms |
+| `ALTER TABLE … RENAME` | 5.8 ms | 6.6 ms |
+| `DROP TABLE` | 7.0 ms | 9.8 ms |
+| reading `information_schema.columns` | 100 ms | 103 ms |

@@ -29,4 +29,7 @@ A past is accepted only if the text then reads the same columns, in the same pla
 places where two lineages differ say which names were exchanged. Where no past is found, the text is marked as lost, and `pg_dump` fails with its name and the way out.
 A constant default is printed from its value if its text gives another. A definition with `current_schema`, which `cad0be8` bound as a constant, is bound again.
 
+**Tried against it.** The real `cad0be8` made 700 views of 50 shapes, and altered their tables at random. After an upgrade, the SQL of 699 gave their rows, one was refused, and none was wrong.
+Of 500 that `bbb366f` made, all were right. Comparing lineages at first missed that a `*` also gives the keys of `row_to_json`.
+
 **Tests.** `crates/migrate/src/convert/catalog/tests.rs`, which took over those of `system`, and the two expected failures.
