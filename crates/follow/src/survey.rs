@@ -22,6 +22,8 @@ const KNOWN_FUNCTIONS: &str = include_str!("sql/functions.sql");
 #[derive(Clone)]
 pub struct Probe {
     pub snapshot: Snapshot,
+    /// When the server's settings were last read. They change with no commit.
+    configured: String,
     /// The snapshot shows no commit beyond this.
     pub inserted: Lsn,
     /// The stream can come no further than this.
@@ -70,10 +72,11 @@ impl Surveyor {
         Ok(self.execute("probe", tables).await?.0)
     }
 
-    /// Whether no transaction has ended since `probe`, which is far cheaper to ask than a new one.
+    /// Whether there has been no commit and no reload since `probe`, which is far cheaper to ask than a new one.
     pub async fn is_quiet_since(&mut self, probe: &Probe) -> SqlResult<bool> {
-        let [snapshot] = self.connection.query_one("SELECT pg_current_snapshot()").await?;
-        Ok(snapshot.parse::<Snapshot>()? == probe.snapshot)
+        let sql = "SELECT pg_current_snapshot(), pg_conf_load_time()";
+        let [snapshot, configured] = self.connection.query_one(sql).await?;
+        Ok(snapshot.parse::<Snapshot>()? == probe.snapshot && configured == probe.configured)
     }
 
     pub async fn survey(&mut self, tables: &BTreeSet<String>) -> SqlResult<(Probe, Survey)> {
@@ -96,10 +99,10 @@ impl Surveyor {
         let names: Vec<_> = tables.iter().map(|name| literal(name)).collect();
         let sql =
             format!("EXECUTE {what}(ARRAY[{}]::name[], {})", names.join(","), self.publication);
-        let [snapshot, inserted, flushed, publication, fingerprint, rest] =
+        let [snapshot, configured, inserted, flushed, publication, fingerprint, rest] =
             self.connection.query_one(&sql).await?;
         let (snapshot, inserted, flushed) =
             (snapshot.parse()?, inserted.parse()?, flushed.parse()?);
-        Ok((Probe { snapshot, inserted, flushed, publication, fingerprint }, rest))
+        Ok((Probe { snapshot, configured, inserted, flushed, publication, fingerprint }, rest))
     }
 }

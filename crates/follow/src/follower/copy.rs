@@ -12,6 +12,8 @@
 //! when every transaction has ended that could have written to the table before it was published.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
@@ -31,6 +33,7 @@ use crate::Node;
 pub struct Copy {
     /// From before it began. What this shows, the copy's own snapshots will too.
     earlier: Snapshot,
+    has_begun: Arc<AtomicBool>,
     spool: Arc<Mutex<Spool>>,
     pub loaded: Option<Loaded>,
     _task: Task,
@@ -58,7 +61,7 @@ impl Copy {
     ) -> Copy {
         let spool = Arc::new(Mutex::new(Spool::new(node.spools.clone())));
         let (id, reader) = (table.id, Reader::new(node.clone(), table));
-        let (on, filling) = (node.clone(), spool.clone());
+        let (on, filling, has_begun) = (node.clone(), spool.clone(), reader.has_begun.clone());
         let load = async move {
             let (snapshot, membership) = reader.run(&turns).await?;
             // Here it holds up no other table.
@@ -66,11 +69,14 @@ impl Copy {
             Ok(Loaded { snapshot, at: Instant::now(), membership })
         };
         let task = node.host.spawn(async move { _ = done.send((id, load.await)) });
-        Copy { earlier, spool, loaded: None, _task: Task(task) }
+        Copy { earlier, has_begun, spool, loaded: None, _task: Task(task) }
     }
 
+    /// For a transaction that some cut shows, as will any snapshot that is yet to be taken.
     pub fn has(&self, xid: u32) -> bool {
-        self.earlier.shows(xid) || self.loaded.as_ref().is_some_and(|it| it.snapshot.shows(xid))
+        !self.has_begun.load(SeqCst)
+            || self.earlier.shows(xid)
+            || self.loaded.as_ref().is_some_and(|it| it.snapshot.shows(xid))
     }
 
     /// For the ops of a change to `table` that it does not have.

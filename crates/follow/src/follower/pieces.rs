@@ -11,6 +11,8 @@
 //! Invariant: each key lies in a range that was read to its end, while the table was as the catalog had it.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -82,6 +84,8 @@ pub struct Reader {
     load: Load,
     /// Of the publication, once the stream is known to carry the table.
     membership: Option<u32>,
+    /// Set before the first snapshot is asked for. An old transaction can put that off for hours.
+    pub has_begun: Arc<AtomicBool>,
     first: Option<Snapshot>,
     /// Every row up to this one has been read.
     place: Option<Place>,
@@ -108,6 +112,7 @@ impl Reader {
             slot: slot_name(node.cluster.id()),
             load: Load::new(node.clone()),
             membership: None,
+            has_begun: Arc::default(),
             first: None,
             place: None,
             rows: 0,
@@ -147,7 +152,9 @@ impl Reader {
     fn is_passing(&self, error: &SqlError) -> bool {
         match error.state {
             SqlState::ADMIN_SHUTDOWN | SqlState::CONNECTION_FAILURE => true,
-            SqlState::LOCK_NOT_AVAILABLE => true,
+            SqlState::LOCK_NOT_AVAILABLE | SqlState::IDLE_IN_TRANSACTION_TIMEOUT => true,
+            // The guard is one long statement, and many sites cancel those.
+            SqlState::QUERY_CANCELED => true,
             // Otherwise nothing is lost by failing, and the operator is told why.
             SqlState::TOO_MANY_CONNECTIONS => self.place.is_some(),
             _ => false,
@@ -173,8 +180,10 @@ impl Reader {
         let guard = Guard::post(&upstream.server, &group).await?;
         let work = async {
             let mut surveyor = Surveyor::new(join().await?, &slot).await?;
+            // A session's first look is slow, so it is not left to be made under a lock.
+            let published = self.look(&mut surveyor).await?.membership;
             if self.membership.is_none() {
-                self.membership = Some(self.publish(&mut surveyor).await?);
+                self.membership = Some(self.publish(&mut surveyor, published).await?);
             }
             while !self.read_piece(&mut holder, &mut surveyor).await? {}
             // The stream carries this commit. So a history that lacks any piece will be found out.
@@ -184,8 +193,11 @@ impl Reader {
         guard.during(work).await
     }
 
-    async fn publish(&mut self, surveyor: &mut Surveyor) -> Result<u32, Halt> {
-        let mut membership = self.look(surveyor).await?.membership;
+    async fn publish(
+        &mut self,
+        surveyor: &mut Surveyor,
+        mut membership: Option<u32>,
+    ) -> Result<u32, Halt> {
         if membership.is_none() {
             // The lock keeps the key there until the table is published.
             let lock = format!("BEGIN; LOCK ONLY {} IN SHARE UPDATE EXCLUSIVE MODE", self.name);
@@ -264,6 +276,7 @@ impl Reader {
             "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK ONLY {} IN ACCESS SHARE MODE; {PLANNING}",
             self.name
         );
+        self.has_begun.store(true, SeqCst);
         surveyor.connection.query(&begin).await?;
         let Sight { followed, membership, snapshot } = self.look(surveyor).await?;
         if membership != self.membership {

@@ -50,6 +50,11 @@ impl Spool {
             Some(file) => file,
             none => none.insert(tempfile::tempfile_in(&self.directory)?),
         };
+        // The node's store is on the same disk, and matters more than a copy, which can be made again.
+        let disk = rustix::fs::fstatvfs(&*file)?;
+        if self.end > disk.f_bavail * disk.f_frsize {
+            return Err(io::Error::new(io::ErrorKind::StorageFull, "they took half of its room"));
+        }
         file.write_all_at(&self.tail, self.end)?;
         self.end += self.tail.len() as u64;
         self.lengths.push_back(std::mem::take(&mut self.tail).len());
@@ -94,16 +99,19 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn any_number_of_changes_come_back_in_order_from_bounded_memory() {
-        let op = |n: u32| Op {
+    fn op(n: u32) -> Op {
+        Op {
             table: TableId(1),
             revision: 0,
             verb: Verb::Delete { key: vec![Value::text(format!("{n:0100}"))], filter: None },
             returning: false,
             expect: None,
             loading: false,
-        };
+        }
+    }
+
+    #[test]
+    fn any_number_of_changes_come_back_in_order_from_bounded_memory() {
         let (mut spool, mut out) = (Spool::new(std::env::temp_dir()), Vec::new());
         for n in 0..30_000 {
             spool.push(n, &op(n)).unwrap();
@@ -116,5 +124,14 @@ mod tests {
             out.extend(batch);
         }
         assert!(out.into_iter().eq((0..30_000).map(|n| (n, op(n)))));
+    }
+
+    #[test]
+    fn it_leaves_the_disk_as_much_as_it_takes() {
+        let mut spool = Spool::new(std::env::temp_dir());
+        let disk = rustix::fs::statvfs(&spool.directory).unwrap();
+        spool.end = disk.f_blocks * disk.f_frsize;
+        let error = (0..30_000).find_map(|n| spool.push(n, &op(n)).err()).unwrap();
+        assert_eq!(error.kind(), io::ErrorKind::StorageFull);
     }
 }

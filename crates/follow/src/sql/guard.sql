@@ -10,8 +10,15 @@ BEGIN
             WHERE application_name = $1 AND usename = session_user ORDER BY backend_start DESC);
         EXIT WHEN ours = '{}';
         PERFORM pg_terminate_backend(pid) FROM unnest(ours) AS pid
-        WHERE EXISTS (SELECT FROM pg_locks waiter WHERE CASE
-            WHEN NOT granted AND waiter.pid <> ALL (ours) THEN pg_blocking_pids(waiter.pid) && ours END);
+        WHERE EXISTS (
+            WITH locks AS (
+                SELECT l.pid, l.pid = ANY (ours) AS is_ours,
+                    concat_ws(' ', locktype, relation, virtualxid, transactionid, objid) AS object
+                FROM pg_locks l WHERE NOT granted OR l.pid = ANY (ours))
+            -- Each call stalls all locking, so it is not made for a queue on one of the app's own rows.
+            SELECT FROM locks waiter WHERE CASE
+                WHEN NOT is_ours AND object IN (SELECT object FROM locks WHERE is_ours)
+                THEN pg_blocking_pids(waiter.pid) && ours END);
         PERFORM pg_sleep(0.02);
         COMMIT;
     END LOOP;

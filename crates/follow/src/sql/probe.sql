@@ -1,6 +1,7 @@
 -- The columns of a probe. A row of a catalog gets a new xmin whenever DDL changes it, but not when
 -- VACUUM does. Tables of other schemas count too, since one of the same name may hide ours.
 pg_current_snapshot(),
+pg_conf_load_time(),
 pg_current_wal_insert_lsn(),
 pg_current_wal_flush_lsn(),
 (SELECT concat(oid, '.', xmin) FROM pg_publication WHERE pubname = $2),
@@ -20,6 +21,7 @@ INCARNATION || '/' || md5(concat_ws('|',
     (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_publication_rel),
     (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_extension),
     (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_db_role_setting),
+    CASE WHEN pg_has_role('pg_read_all_settings', 'USAGE') THEN current_setting('session_preload_libraries') END,
     (SELECT string_agg(concat(oid, rolname, rolsuper, rolinherit), ',' ORDER BY oid) FROM pg_roles),
     -- What is built in has an xmin of 1 until it is altered, as by REVOKE.
     (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_proc WHERE xmin <> 1),

@@ -164,6 +164,50 @@ async fn a_copy_gives_way_to_migrations_and_goes_on_under_writes() {
 }
 
 #[tokio::test]
+async fn a_copy_that_an_operator_cancels_goes_on_from_its_last_row() {
+    let scene = Scene::new(TABLE).await;
+    let cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE usename = 'follower'
+        AND backend_type = 'client backend' AND query LIKE '%$guard$%'";
+    let client = scene.pair.through(0, "app").await;
+    scene.gate.wanted.store(1, SeqCst);
+    let disturb = async {
+        until("a copy", async || scene.gate.is_stalling.load(SeqCst)).await;
+        assert_eq!(answer(&scene.admin, cancel).await, "t");
+        until("another piece", async || scene.pieces() != (1, 0)).await;
+        scene.gate.is_stalling.store(false, SeqCst);
+    };
+    let create = format!("CREATE CACHE c AS {TOTALS}");
+    tokio::join!(run(&client, &create), disturb);
+    scene.pair.agree(&client, TOTALS).await;
+    assert_eq!(scene.pieces(), (1, 1));
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_copy_that_has_yet_to_begin_keeps_no_changes() {
+    let scene = Scene::new(&format!("{TABLE}; CREATE TABLE mark (n int PRIMARY KEY)")).await;
+    let (client, old) = (scene.pair.through(0, "app").await, scene.pair.direct("app").await);
+    let reader = scene.pair.through(0, "app").await;
+    run(&reader, "CREATE CACHE marks AS SELECT n FROM mark").await;
+    run(&old, "BEGIN; DELETE FROM t WHERE id = 60000").await;
+    let write = async {
+        let published = "SELECT 1 FROM pg_publication_rel WHERE prrelid = 't'::regclass";
+        until("the table", async || answer(&scene.admin, published).await == "1").await;
+        run(&scene.app, "UPDATE t SET n = 0 WHERE id < 5000; INSERT INTO mark VALUES (1)").await;
+        until("the write", async || answer(&reader, "SELECT n FROM mark").await == "1").await;
+        scene.pair.agree(&scene.pair.through(0, "app").await, "SELECT n FROM mark").await;
+        let [pid, data] = ["pid", "data_dir"].map(|it| scene.pair.cluster.describe(0, it));
+        let open = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();
+        let mut files = open.flat_map(|it| it.path().read_link());
+        assert_eq!(files.find(|it| it.parent() == Some(data.as_ref()) && !it.exists()), None);
+        run(&old, "COMMIT").await;
+    };
+    let create = format!("CREATE CACHE c AS {TOTALS}");
+    tokio::join!(run(&client, &create), write);
+    scene.pair.agree(&client, TOTALS).await;
+}
+
+#[tokio::test]
 async fn what_spoils_the_pieces_so_far_starts_the_copy_again() {
     let scene = Scene::new(TABLE).await;
     let steps = [

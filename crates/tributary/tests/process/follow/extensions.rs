@@ -22,6 +22,27 @@ async fn relayed_between(change: &str, undo: &str, reason: &str) {
     pair.expect_cached(&client, READ, "0").await;
 }
 
+/// A real library under another name, as a literal.
+async fn odd_library(pair: &Pair, admin: &Client) -> String {
+    let directory = answer(admin, "SELECT setting FROM pg_config WHERE name = 'PKGLIBDIR'").await;
+    pair.postgres.shell(&format!("cp {directory}/tcn.so data/odd.so"));
+    format!("'{}/odd'", answer(admin, "SHOW data_directory").await)
+}
+
+#[tokio::test]
+async fn a_library_that_a_reload_adds_stops_caching() {
+    let (pair, client, admin) = start().await;
+    run(&admin, "GRANT pg_read_all_settings TO follower").await;
+    pair.expect_cached(&client, READ, "0").await;
+    let (odd, admin) = (odd_library(&pair, &admin).await, pair.direct("postgres").await);
+    // Neither of these commits anything.
+    run(&admin, &format!("ALTER SYSTEM SET session_preload_libraries = {odd}")).await;
+    run(&admin, "SELECT pg_reload_conf()").await;
+    let tables = async || answer(&client, "SHOW tributary.tables").await;
+    until("the follower to see it", async || tables().await.contains("the library odd")).await;
+    pair.expect_relayed(&pair.through(0, "app").await, READ, "0", "the library odd").await;
+}
+
 #[tokio::test]
 async fn only_heap_tables_are_followed() {
     let other = "CREATE ACCESS METHOD other TYPE TABLE HANDLER heap_tableam_handler;
@@ -69,10 +90,8 @@ async fn harmless_libraries_change_nothing_and_an_unknown_one_does() {
     run(&admin, "CREATE EXTENSION pg_stat_statements; CREATE EXTENSION pg_trgm").await;
     pair.expect_cached(&client, READ, "0").await;
 
-    // A real library under another name, for one role's sessions and then for all.
-    let directory = answer(&admin, "SELECT setting FROM pg_config WHERE name = 'PKGLIBDIR'").await;
-    pair.postgres.shell(&format!("cp {directory}/tcn.so data/odd.so"));
-    let odd = format!("'{}/odd'", answer(&admin, "SHOW data_directory").await);
+    // For one role's sessions, and then for all.
+    let odd = odd_library(&pair, &admin).await;
     run(&admin, "CREATE ROLE masked LOGIN IN ROLE app").await;
     run(&admin, &format!("ALTER ROLE masked SET session_preload_libraries = {odd}")).await;
     pair.expect_cached(&client, READ, "0").await;
