@@ -12,3 +12,6 @@ Each session is asked once, and again after anything that could be a `LOAD`, sin
 A library with no settings and no extension stays unseen without that right, so `follow` asks for it.
 
 **Test.** `crates/tributary/tests/process/follow/extensions.rs`. The real extensions were not run.
+
+**Who tried to break it, and how.** A reviewer who had not written the fix installed every extension that comes with 15 and with 18, and preloaded three. Caches went on answering. PostGIS was not run.
+A library that a *reload* added to `session_preload_libraries` went unseen, since that commits nothing. A probe now notes reloads (`a_library_that_a_reload_adds_stops_caching`).

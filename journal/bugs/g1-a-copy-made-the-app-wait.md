@@ -13,3 +13,14 @@ From PostgreSQL 17, `transaction_timeout` ended every long copy (w4).
 Our connections turn off `transaction_timeout` and `idle_session_timeout`.
 
 **Test.** `crates/tributary/tests/process/follow/copying.rs`.
+
+**Who tried to break it, and how.** A reviewer who had not written the fix copied tables with 21 kinds of key, under writes that moved keys, and with a lock, a new column or a new label four times a second.
+Among them were text under ICU, arrays, intervals, domains over enums, and an identity by a descending index. Every copy was exact, and no statement waited over 0.1 s.
+With the node paused in mid-copy, renames, `VACUUM FULL`, `CLUSTER` and the `CONCURRENTLY` commands all went through. Nothing outlived `unfollow`. Three faults were fixed:
+
+- The guard asked who blocks *every* waiter. With 400 sessions queued on one of the app's rows, a look took 17 ms of each 37, much of it holding all of the lock manager's latches. It now asks only of those who wait for something that we have, in 2.4 ms.
+- The guard is one long statement, and cancelling it threw away all the pieces so far (`a_copy_that_an_operator_cancels_goes_on_from_its_last_row`).
+- A new session's first look at the catalogs was made under the lock. Under 50 locks a second, no row was ever read.
+
+Two waits are left, since neither is for a lock of the copy's: with the node paused, `VACUUM FREEZE` waits for a pinned page, and `CREATE INDEX CONCURRENTLY` waited 18 s for the WAL sender.
+A copy does not finish while a column is added ten times a second, while a column's name is used again every second, or while a table that is read whole is locked more often than it takes to read.

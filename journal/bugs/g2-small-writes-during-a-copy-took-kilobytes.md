@@ -9,3 +9,6 @@ The queue of transactions that wait for a cut had the same fault.
 
 **Test.** `any_number_of_changes_come_back_in_order_from_bounded_memory`, in `crates/follow/src/follower/spool.rs`, and
 `a_change_that_is_kept_does_not_keep_the_sockets_buffer`, in `crates/upstream/src/replication.rs`.
+
+**Who tried to break it, and how.** A reviewer who had not written the fix kept an old transaction open, so that the copy could not begin. Its changes went to the file all the same, without limit, on the disk of the node's store.
+Nothing is kept now until the first snapshot is asked for (`a_copy_that_has_yet_to_begin_keeps_no_changes`), and a file that has taken half of the free room fails its copy (`it_leaves_the_disk_as_much_as_it_takes`).

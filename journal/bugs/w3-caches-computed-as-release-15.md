@@ -10,3 +10,6 @@ In front of 15 or earlier, a cache answered `SELECT * FROM (SELECT …)` and `id
 
 **Test.** `crates/sql/tests/releases/` is the survey. `crates/follow/src/exact.rs`: `caches_come_and_go_as_postgresql_is_upgraded`.
 `crates/tributary/tests/process/follow/releases.rs`: `a_query_is_cached_only_where_the_release_agrees`, which fails before the fix on any release.
+
+**Who tried to break it, and how.** A reviewer who had not written the fix made caches of 277 queries from the release notes and from hunches, and sent 410 odd parameters, in eight time zones, to 13 and 18. No answer differed.
+On 15, the same 157 of the queries were cached as by `bbb366f`.

@@ -82,3 +82,6 @@ A node with no lease now answers only a session that has set `tributary.max_stal
 `/readyz` fails when the node has no lease and cannot reach PostgreSQL. Failing it for lag alone would take every node out of service at once after one
 large transaction, although all can relay. The tests are in `crates/tributary/tests/process/follow/outage.rs`.
 The history check now fails any read that is over a second behind PostgreSQL. With `--fault cut-postgres`, `bbb366f` fails that.
+
+**Who tried to break it, and how.** A reviewer who had not written the fix ran strict and tolerant readers and a pool of writers on three nodes, with the nodes' own lease in place. PostgreSQL was cut off, or fell silent,
+or one, two or all nodes were paused, each with a `REVOKE`. No strict read was over 0.1 s old or missed an acknowledged commit. Sessions that were allowed 2 s and 3 s were at most 1.1 s and 2.1 s behind, in rows and in rights.

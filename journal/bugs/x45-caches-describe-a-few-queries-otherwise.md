@@ -16,3 +16,6 @@ An earlier fix: with `backslash_quote = off`, a cache answered a query with `\'`
 
 **Test.** `crates/tributary/tests/process/follow/releases.rs`: `a_column_is_its_tables_own_only_where_postgresql_says_so` and `a_query_of_which_postgresql_has_more_to_say_is_relayed`.
 In `exactness.rs` beside it, `no_cache_answers_a_query_that_backslash_quote_forbids`.
+
+**Who tried to break it, and how.** The [comparison with 13 and 18](w3-caches-computed-as-release-15.md) covered each reply's description too. One difference was found, and is left.
+If a table's primary key is dropped while a unique index on the same columns is its replica identity, a cache still answers `SELECT id, v … GROUP BY id`, which PostgreSQL then refuses. Its rows are right.

@@ -37,3 +37,6 @@ That did not close the script, whose hog and victim are one role. Two more cause
 
 **Tests.** In `memory.rs`: `a_role_that_fills_a_node_leaves_others_their_shares` and `unnamed_statements_that_are_left_behind_keep_no_large_cached_read_out`.
 `a_cache_is_read_when_others_have_taken_the_reserve_too` now fills the reserve with cached statements, since others are kept out of it; its assertions are as they were.
+
+**Who tried to break it, and how.** A reviewer who had not written the fix had one role fill a node in four ways: half-sent messages, unread results, prepared statements and open transactions.
+Each time, another role's wide read, long list, result of 8 MB, large insert and `COPY` were all served at once. `bbb366f` refused some of those in the first three.

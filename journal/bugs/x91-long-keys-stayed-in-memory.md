@@ -41,3 +41,7 @@ So the hash covers only up to the end of the encoded string, and what follows is
 Nothing stays, and writes no longer stall. The peaks are copies on the way: the entry, its undo, its changes, the buffer, four memtables and a compaction.
 
 **Tests.** In `long_keys.rs`: `long_keys_are_stored_short_and_read_in_order` and `keys_that_were_stored_whole_are_abridged_once`. `store/tests/model.rs` now has long keys on the real disk.
+
+**Who tried to break it, and how.** A reviewer who had not written the fix indexed, and keyed, grouped, joined and ordered caches both ways by, text, `bytea`, arrays and numerics of 4 KiB to 1.2 MB with common starts.
+114 queries agreed with PostgreSQL after writes, a restart, splits, and the rebuilding of a node from an empty disk.
+So they did for data that `bbb366f` had stored, after the upgrade, a backup and restore, and a `TRUNCATE`.
