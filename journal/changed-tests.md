@@ -27,8 +27,7 @@ A write may no longer go on without a node until that node's lease of 250 ms has
 - **`pools::where_messages_are_lost_…`** has the same load, and allows no miss, where it allowed late ones. The sleep in `a_node_that_is_made_root_…` comes after its reads, and only before the check that the story took place.
 - **A rival now waits** where one of two commits got `40001`. Most of those stories are also played on PostgreSQL. Limits of `54000` on what a transaction kept for running again went with that mechanism.
 - **`transfers_between_hot_rows_need_no_retries`** locks its rows in order. Unordered transfers never failed before, and can now get `40P01`, as in PostgreSQL. The changelog says so.
-- **`orphans::racing_writers_…`** had its workload changed. It sets the timeout that used to be the default, takes `40P01` as a refusal, and repeats its faults up to five times to reach 300 commits.
-  It looks for orphans as hard as before. But it asks less of liveness: one round gave 114 commits, since rows stay locked for a while after their holder's node fails.
+- **`orphans::racing_writers_…`** takes `40P01` as a refusal. For a while it also repeated its faults until it had its 300 commits. That hid [real stalls](bugs/locks-stalled-writers-after-a-fault.md), and is undone.
 - **Portals.** Three `FOR UPDATE` portals that were answered now get `0A000`, and so does one whose locks `ROLLBACK TO` has freed. One test had expected the later state, which was the bug. The changelog lists the refusals.
 - **The fixtures of `cad0be8`** lose their warnings that a foreign key is not enforced, and an orphan now gets `23503`. No row or definition was edited.
 - **A literal that names nothing** is refused under `check_function_bodies = off` too, as in PostgreSQL. Stored ones are tested in the migration.

@@ -22,10 +22,9 @@ claim it back from the next leader, which finds no such tenancy. A split's child
 split is a failover for half the keys, and has almost no code of its own.
 
 A lease is 4 s: a node has to renew an advisory lock through an election, and it stops trusting it 0.4 s early.
-Only advisory locks rest on clocks, and only their renewals go through the log. A tenancy with nothing but
-row locks ends after 1 s of silence if its node counts as down, since its holders are stopped at their commits.
-So does one that its node disowns when the leader asks. Without that, a node that restarted before it counted as down held up
-writes for 4 s after each change of leader.
+Only advisory locks rest on clocks, and only their renewals go through the log. So a node has two tenancies at a shard, one for each kind.
+The one for rows ends after 0.4 s of silence if its node counts as down, disowns it when the leader asks, or refuses that call,
+since its holders are stopped at their commits. A new leader gives it 0.2 s. [What led to that](bugs/locks-stalled-writers-after-a-fault.md).
 
 ## Stopping a holder that has lost its lock
 
@@ -63,7 +62,7 @@ waits for that one only. The next holder is chosen as soon as the last lets go, 
 | --- | --- |
 | Wound-wait or wait-die | They fail transactions that are in no cycle, which a driver that never retries would see. |
 | One detector, at the sequencer | Every wait would go to the one node that we try to keep idle. |
-| **Each waiter follows the chain itself** | Chosen. It starts after 100 ms, so most waits cost nothing. |
+| **Each waiter follows the chain itself** | Chosen. It starts after 100 ms, or 25 if the waiter holds a lock, so most waits cost nothing. |
 
 A waiter follows only older waits, so just the one that closed a cycle finds it. It looks twice before it gives up.
 First come, first served makes cycles that PostgreSQL does not have, where one waits only behind another waiter. That one is let past the queue, and nobody fails.

@@ -307,7 +307,8 @@ async fn take_turn(
     let first_deadline = context.deadline;
     loop {
         let wait = Wait::new(context.environment, context.deadline, replacement.is_some());
-        let queued = wait.until(locks.locker.queue(&Want::of_ops(catalog, &ops))).await;
+        let wants = Want::of_ops(catalog, &ops);
+        let queued = wait.until(&locks.locker, locks.locker.queue(&wants)).await;
         context.deadline = wait.deadline();
         match queued {
             Ok(()) => match locks.locker.write(catalog, ops, replacement, context.deadline).await {

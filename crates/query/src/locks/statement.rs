@@ -172,7 +172,7 @@ impl<'a> Locking<'a> {
         let tries = waiting.is_none() || self.wait.is_timed();
         let mut granted = if tries { trying.await? } else { None };
         if let (None, Some(waiting)) = (granted, waiting) {
-            granted = Some(self.wait.until(waiting).await?);
+            granted = Some(self.wait.until(&self.locks.locker, waiting).await?);
         }
         Ok(granted.inspect(|epoch| self.later.raise(*epoch)).is_some())
     }

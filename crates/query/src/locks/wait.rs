@@ -1,14 +1,15 @@
 //! Waits for locks.
 //!
 //! Invariant: a wait ends at `lock_timeout`, at a cancellation, and at a `statement_timeout` that the
-//! client has chosen. It does not count toward the default one, which is there for a cluster in trouble.
+//! client has chosen. The default one is there for a cluster in trouble, so the time behind other
+//! lockers does not count toward that, and all other time does.
 
 use std::pin::pin;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
-use tributary_shard::LockError;
+use tributary_shard::{LockError, Locker};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use crate::Environment;
@@ -67,6 +68,7 @@ impl<'a> Wait<'a> {
 
     pub async fn until<T>(
         &self,
+        locker: &Locker,
         grant: impl Future<Output = Result<T, LockError>>,
     ) -> SqlResult<T> {
         let (is_firm, started) = (self.environment.is_deadline_firm(), Instant::now());
@@ -90,8 +92,22 @@ impl<'a> Wait<'a> {
             self.environment.check_is_wanted()?;
             if let Some((_, error)) = end.filter(|(at, _)| Instant::now() >= *at) {
                 return Err(error());
+            } else if !is_firm {
+                self.account(locker.is_queued())?;
             }
         }
+    }
+
+    /// Settles whether the clock has stood still since the last glance.
+    fn account(&self, is_queued: bool) -> SqlResult<()> {
+        let (stopped, now) = (&mut *self.stopped.lock(), Instant::now());
+        let since = stopped.since.replace(now).unwrap_or(now);
+        if is_queued {
+            stopped.earlier += now - since;
+        } else if now >= self.deadline + stopped.earlier {
+            return Err(timed_out());
+        }
+        Ok(())
     }
 }
 

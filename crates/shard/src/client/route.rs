@@ -2,7 +2,8 @@
 //!
 //! A leader that is paused or cut off says nothing, so a call does not just wait for its timeout:
 //! it is abandoned as soon as this node hears of another leader. If only the link from here is
-//! broken, there will be no other, so the next call goes by way of a third node.
+//! broken, there will be no other, so the next call goes by way of a third node. A call that has
+//! been lost in a cut is repeated when that ends, since others may be waiting for its writer's locks.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -92,6 +93,9 @@ pub(super) struct Route<'a> {
     misses: usize,
     timeout: Duration,
     first_timeout: Duration,
+    /// Whether a call has been given up for the end of a cut. That is done once, since a large one can
+    /// itself keep probes from being answered.
+    has_seen_a_cut: bool,
     /// What a leader said of its own clock, and when that arrived.
     reading: Option<(Clock, ClusterTime, Instant)>,
 }
@@ -107,6 +111,7 @@ impl<'a> Route<'a> {
             misses: 0,
             timeout,
             first_timeout: timeout,
+            has_seen_a_cut: false,
             reading: None,
         }
     }
@@ -125,10 +130,17 @@ impl<'a> Route<'a> {
         let target = self.next_target().await.ok_or(Miss::NoLeader)?;
         let is_direct = || !self.leaders.health.needs_detour(&target);
         let was_direct = is_direct();
+        let may_be_cut = self.timeout > self.first_timeout && !self.has_seen_a_cut;
         let response = tokio::select! {
             biased;
             response = self.send(&target, request) => response,
             () = self.deposed(&target) => Err(CallError::Lost),
+            () = async { Box::pin(self.end_of_cut(&target)).await }, if may_be_cut => {
+                self.has_seen_a_cut = true;
+                self.leaders.health.set_detour(&target, false);
+                self.hint = Some(target);
+                return Err(Miss::Unknown);
+            }
         };
         self.misses += 1;
         Err(match response {
@@ -186,14 +198,28 @@ impl<'a> Route<'a> {
             (Some(CallError::NotDelivered), None) => health.set_detour(to, true),
             (Some(CallError::TimedOut), None) => {
                 // It may only have been slow, or have queued the call on a lock.
-                let probe = Read { class: ReadClass::Maintenance, questions: Vec::new() };
-                let patience = PROBE_TIMEOUT.max(health.patience());
-                health.set_detour(to, host.call(to, probe, patience).await.is_err());
+                health.set_detour(to, !self.answers_a_probe(to).await);
             }
             (Some(_), Some(_)) => health.set_detour(to, false),
             _ => {}
         }
         response
+    }
+
+    async fn answers_a_probe(&self, node: &Address) -> bool {
+        let Leaders { host, health, .. } = self.leaders;
+        let probe = Read { class: ReadClass::Maintenance, questions: Vec::new() };
+        host.call(node, probe, PROBE_TIMEOUT.max(health.patience())).await.is_ok()
+    }
+
+    /// Ends if `target` cannot be reached now, as soon as it can.
+    async fn end_of_cut(&self, target: &Address) {
+        if self.answers_a_probe(target).await {
+            return std::future::pending().await;
+        }
+        while !self.answers_a_probe(target).await {
+            sleep(PAUSE).await;
+        }
     }
 
     async fn next_target(&mut self) -> Option<Address> {

@@ -44,7 +44,7 @@ pub(crate) enum Input<'a, C> {
     Logged(Option<Position>),
     /// This epoch has committed a transaction that prepared here.
     Committed(Epoch),
-    /// The answer to an [`Output::Ask`] is no.
+    /// The answer to an [`Output::Ask`] is no, or its node refuses the call.
     Disowned(TenancyId),
     /// A split has left the shard with the hashes through this one.
     Shrunk(u32),
@@ -172,7 +172,9 @@ impl<C> Landlord<C> {
             self.horizon.proposed();
         }
         for id in std::mem::take(&mut self.stirred) {
-            let replies = self.tenants.get_mut(&id).into_iter().flat_map(|it| it.stream.replies());
+            let is_deferring = self.deferred.iter().any(|(owner, _)| owner.tenancy == id);
+            let tenant = self.tenants.get_mut(&id).into_iter();
+            let replies = tenant.flat_map(|it| it.stream.replies(is_deferring));
             self.outputs.extend(replies.map(|(caller, heard)| Output::Reply(caller, heard)));
         }
         std::mem::take(&mut self.outputs)
@@ -180,7 +182,7 @@ impl<C> Landlord<C> {
 
     /// Why a write may not be in the next proposal. If it may, later grants wait for it.
     pub fn screen(&mut self, ops: &[Op], pass: Option<Pass>, catalog: &Catalog) -> Result<(), Bar> {
-        let owner = pass.map(|pass| self.check(pass)).transpose()?;
+        let [owner, advisory] = pass.map_or(Ok([None; 2]), |pass| self.check(pass))?;
         if self.tenants.is_empty() {
             self.horizon.touch_everything();
             return Ok(());
@@ -204,17 +206,24 @@ impl<C> Landlord<C> {
             written.push(lock.name);
         }
         written.iter().for_each(|name| self.horizon.touch(name, serial));
-        if let Some(Owner { tenancy, locker }) = owner {
+        for Owner { tenancy, locker } in [owner, advisory].into_iter().flatten() {
             self.tenant(tenancy).holders.entry(locker).and_modify(|it| it.wrote = serial);
         }
         Ok(())
     }
 
-    /// The owner that a pass speaks for, if it still holds all that it did when it wrote.
-    fn check(&self, Pass { tenancy, locker, stamp, last }: Pass) -> Result<Owner, Bar> {
+    /// The owners that a pass speaks for: of rows, and of advisory locks.
+    fn check(&self, pass: Pass) -> Result<[Option<Owner>; 2], Bar> {
+        let Pass { rows, advisory, locker, stamp, last } = pass;
         if last > self.last {
             return Err(Bar::Moved);
         }
+        let check = |tenancy| self.check_holder(Owner { tenancy, locker }, stamp);
+        Ok([rows.map(check).transpose()?, advisory.map(check).transpose()?])
+    }
+
+    /// Whether it still holds all that it did at `stamp`.
+    fn check_holder(&self, Owner { tenancy, locker }: Owner, stamp: Stamp) -> Result<Owner, Bar> {
         let tenant = self.tenants.get(&tenancy).filter(|it| it.ending.is_none());
         match tenant.ok_or(Bar::Lost)? {
             Tenant { is_awaited: true, .. } => Err(Bar::Held),

@@ -1,9 +1,9 @@
 //! Row locks and advisory locks, as a shard's leader keeps them. Nothing here does any I/O.
 //!
 //! Locks are only in memory: in the leader's [`table`], and on the node of the session that holds
-//! them. That node has one *tenancy* at the shard for all its sessions, which is a lease. The shard's
-//! log has only the [`register`] of tenancies, with the tables in which each may hold locks. So a new
-//! leader knows whose claims to wait for, and which writes need not wait at all.
+//! them. That node has one *tenancy* at the shard for all its sessions' rows, and one for their advisory
+//! locks. Each is a lease. The shard's log has only the [`register`] of tenancies, with the tables in which
+//! each may hold locks. So a new leader knows whose claims to wait for, and which writes need not wait at all.
 //!
 //! ```text
 //!  a node's steps ──> stream ──> Landlord ──> table      who holds what, and who is next

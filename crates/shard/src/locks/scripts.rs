@@ -121,9 +121,9 @@ impl Stage {
                 Step::Release(Release { locker, stamp, locks, epoch: Epoch(0), is_in_doubt })
             }
             "writes" => {
-                let tenancy = self.nodes[&node].tenancy.expect("it has asked before");
+                let rows = Some(self.nodes[&node].tenancy.expect("it has asked before"));
                 let stamp = if rest.is_empty() { stamp } else { Stamp(1) };
-                let pass = Pass { tenancy, locker, stamp, last: u32::MAX };
+                let pass = Pass { rows, advisory: None, locker, stamp, last: u32::MAX };
                 let verdict = self.landlord.screen(&[], Some(pass), &Default::default());
                 match verdict {
                     Ok(()) => self.tell(Input::Proposed),

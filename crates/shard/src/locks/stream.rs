@@ -65,9 +65,10 @@ impl<C> Stream<C> {
     }
 
     /// The calls to reply to now, each with its reply.
-    pub fn replies(&mut self) -> impl Iterator<Item = (C, Heard)> {
+    pub fn replies(&mut self, is_deferring: bool) -> impl Iterator<Item = (C, Heard)> {
         let (taken, first, answers) = (self.taken, self.first, &self.answers);
-        let heard = move || Heard::Answers { taken, first, answers: answers.clone().into() };
+        let heard =
+            move || Heard::Answers { taken, first, answers: answers.clone().into(), is_deferring };
         self.callers.drain(..).map(move |caller| (caller, heard()))
     }
 

@@ -14,12 +14,11 @@ use super::register::{Registration, Round};
 use super::stream::Stream;
 use super::wire::{LEASE, Stamp};
 
-/// The silence that ends a tenancy whose node is down or disowns it, unless it may have advisory locks.
-/// The holder of one of those acts on its own clock, while a row lock's is stopped at its commit.
-const SILENCE_OF_THE_DOWN: Duration = Duration::from_secs(1);
-
-/// After each such time of silence, its node is asked about it.
-const ASKING_MILLIS: u128 = 400;
+/// The silence that ends a tenancy for rows whose node is down or disowns it. Any would be safe, since
+/// a row lock's holder is stopped at its commit. That of an advisory lock acts on its own clock.
+const SILENCE_OF_THE_DOWN: Duration = Duration::from_millis(400);
+/// The same while it is awaited, and so holds up whole tables. A node that runs finds a new leader sooner.
+const SILENCE_OF_THE_AWAITED: Duration = Duration::from_millis(200);
 
 pub(super) struct Tenant<C> {
     pub node: NodeId,
@@ -32,7 +31,7 @@ pub(super) struct Tenant<C> {
     /// The round that logs its end.
     pub ending: Option<Round>,
     pub silence: Duration,
-    /// Its node has said that it knows nothing of it.
+    /// Its node has said that it knows nothing of it, or has refused to be asked.
     pub is_disowned: bool,
     /// Those of its lockers that hold something.
     pub holders: BTreeMap<u64, Holder>,
@@ -74,16 +73,21 @@ impl<C> Tenant<C> {
             .then_some(Registration { node: self.node, spaces })
     }
 
-    /// Says whether it is time to ask its node.
+    /// Says whether it is time to ask its node, which can answer before a short silence is over.
     pub fn stay_silent(&mut self, passed: Duration) -> bool {
-        let asked = self.silence.as_millis() / ASKING_MILLIS;
+        let interval = self.short_silence().as_millis() * 3 / 4;
+        let asked = self.silence.as_millis() / interval;
         self.silence += passed;
-        self.silence.as_millis() / ASKING_MILLIS > asked
+        self.silence.as_millis() / interval > asked
     }
 
     pub fn has_lapsed(&self, is_down: bool) -> bool {
         let is_hasty = (is_down || self.is_disowned) && !self.spaces.contains_key(&Space::Advisory);
-        self.silence >= if is_hasty { SILENCE_OF_THE_DOWN } else { LEASE }
+        self.silence >= if is_hasty { self.short_silence() } else { LEASE }
+    }
+
+    fn short_silence(&self) -> Duration {
+        if self.is_awaited { SILENCE_OF_THE_AWAITED } else { SILENCE_OF_THE_DOWN }
     }
 
     pub fn note_holder(&mut self, locker: u64, since: Stamp) {

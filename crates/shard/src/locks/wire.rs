@@ -13,7 +13,7 @@ use super::name::Lock;
 use super::register::TenancyId;
 
 /// A tenancy ends no sooner than this after its leader last heard from it, or began to lead. It leaves a
-/// node time for an election. One without advisory locks ends sooner if its node counts as down.
+/// node time for an election. One for rows ends sooner if its node counts as down.
 pub(crate) const LEASE: Duration = Duration::from_secs(4);
 /// For this long after a node's last lock in a table, the next needs no entry in the log.
 pub(crate) const LINGER: Duration = Duration::from_secs(2);
@@ -73,6 +73,8 @@ pub(crate) enum Heard {
         taken: u64,
         first: u64,
         answers: Vec<(Stamp, Answer)>,
+        /// Whether it has put off a question of this tenancy's until another has claimed its locks.
+        is_deferring: bool,
     },
 }
 
@@ -160,7 +162,9 @@ pub(crate) struct Release {
 /// What a write shows to each shard where its writer holds locks.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Pass {
-    pub tenancy: TenancyId,
+    /// Its node's tenancies, each if it holds anything under that.
+    pub rows: Option<TenancyId>,
+    pub advisory: Option<TenancyId>,
     pub locker: u64,
     /// It is void if the locker has released anything here since.
     pub stamp: Stamp,

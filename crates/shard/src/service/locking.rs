@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tributary_epoch::{NodeId, Position};
-use tributary_host::{Bug, Metrics, Responder};
+use tributary_host::{Bug, CallError, Metrics, Responder};
 use tributary_schema::Catalog;
 
 use super::Context;
@@ -125,7 +125,8 @@ impl<'a> Locking<'a> {
         let (call, disowned) =
             (host.call(&address, RollCall(tenancy), LEASE), self.disowned.clone());
         host.spawn(async move {
-            if call.await == Ok(false) {
+            // A node that runs behind a link which refuses calls has long called by another way.
+            if matches!(call.await, Ok(false) | Err(CallError::NotDelivered)) {
                 disowned.lock().push(tenancy);
             }
         });

@@ -75,6 +75,19 @@ async fn a_node_that_restarts_at_once_leaves_its_row_locks_for_no_whole_lease() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_wait_for_a_dead_leaders_claims_is_short_and_is_no_queue() {
+    let (cluster, _, [leader, a, _]) = open_one().await;
+    let (dead, waiter, wants) = (leader.shards.locker(), a.shards.locker(), row(1));
+    dead.lock(&[want(2, Mode::Update), advisory(1)]).await.unwrap();
+    cluster.network.pause(leader.host.address());
+    let (began, mut grant) = (Instant::now(), std::pin::pin!(waiter.queue(&wants)));
+    while timeout(Duration::from_millis(20), &mut grant).await.is_err() {
+        assert!(!waiter.is_queued());
+    }
+    assert!(began.elapsed() < Duration::from_millis(1500), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_holder_commits_while_a_new_leader_waits_for_anothers_claims() {
     let (cluster, bank, [leader, a, _]) = open_one().await;
     let (dead, holder) = (leader.shards.locker(), a.shards.locker());

@@ -44,6 +44,7 @@ mod spares;
 mod stage;
 mod stragglers;
 mod sweeps;
+mod tenancies;
 mod ties;
 mod untold;
 mod upgrades;

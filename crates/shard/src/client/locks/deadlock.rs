@@ -11,6 +11,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -23,8 +24,11 @@ use super::tenancies::{Party, Tenancies};
 use crate::locks::Lock;
 use crate::locks::wire::{Answer, Blockage, LockerId, Question, Stamp};
 
-/// Most waits are over by the first look. The pause doubles after each.
+/// Most waits are over by the first look. The pause doubles after each that finds the wait in a
+/// queue and in no cycle. One that a new leader has put off may yet close a cycle.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
+/// For a waiter that holds a lock. Cycles are closed by such, and all who need its rows wait with it.
+const HOLDERS_FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// A node that takes longer to answer is passed over until the next look.
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -108,13 +112,19 @@ async fn explain(tenancies: &Arc<Tenancies>, inquiry: Inquiry) -> Vec<Blockage> 
     blockages
 }
 
-/// Ends if the wait that `locker` began at `since` has to fail.
-pub(super) async fn watch(tenancies: &Arc<Tenancies>, locker: LockerId, since: ClusterTime) {
-    let (search, mut pause) = (Search { tenancies, own: (since, locker) }, FIRST_PAUSE);
+/// Ends if the wait that `party` began at `since` has to fail.
+pub(super) async fn watch(tenancies: &Arc<Tenancies>, party: &Party, since: ClusterTime) {
+    let locker = tenancies.id_of(party.number);
+    let holds = tenancies.least(|it| it.holds_for(party.number).then_some(())).is_some();
+    let mut pause = if holds { HOLDERS_FIRST_PAUSE } else { FIRST_PAUSE };
+    let search = Search { tenancies, own: (since, locker) };
     loop {
         sleep(pause).await;
-        pause = LONGEST_PAUSE.min(2 * pause);
-        let Some(cycle) = search.find_cycle().await else { continue };
+        let was_queued = party.standing.is_queued.load(SeqCst);
+        let cycle = search.find_cycle().await;
+        let is_quiet = was_queued && cycle.is_none();
+        pause = if is_quiet { LONGEST_PAUSE.min(2 * pause) } else { FIRST_PAUSE };
+        let Some(cycle) = cycle else { continue };
         if let Some(queued) = cycle.iter().find(|edge| edge.is_by_queue) {
             search.inquire(queued.from, Some(queued.wait)).await;
         } else if !search.find_way(&cycle).await && search.still_holds(&cycle).await {

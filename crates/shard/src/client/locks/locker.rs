@@ -233,6 +233,12 @@ impl Locker {
         self.release_to(LockMark::default())
     }
 
+    /// Whether the call under way waits only for other lockers, and not for a leader, for others' claims
+    /// or for an epoch. It may be a tenth of a second behind.
+    pub fn is_queued(&self) -> bool {
+        self.0.party.standing.is_queued.load(SeqCst)
+    }
+
     /// Fails if the transaction is known to have lost a lock.
     pub fn check(&self) -> Result<(), LockError> {
         let standing = &self.0.party.standing;
@@ -477,7 +483,7 @@ impl Locker {
         tokio::select! {
             biased;
             answers = answers => answers,
-            () = deadlock::watch(tenancies, tenancies.id_of(party.number), since), if how == How::Wait => {
+            () = deadlock::watch(tenancies, party, since), if how == How::Wait => {
                 tenancies.deadlocks.increment();
                 Err(LockError::Deadlock)
             }

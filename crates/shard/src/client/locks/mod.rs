@@ -3,7 +3,7 @@
 //! ```text
 //!  Locker ──> Ledger                     why one session holds each of its locks
 //!    ├──────> deadlock ──┐               whether its wait can ever end
-//!    └───────────────> Tenancies ──> Tenancy, one for each shard: what this node holds there, and has asked
+//!    └───────────────> Tenancies ──> Tenancy, by shard and kind: what this node holds there, and has asked
 //! ```
 //!
 //! Invariant: whatever a locker takes itself to hold, its node claims from every new leader, until it

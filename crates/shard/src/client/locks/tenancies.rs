@@ -1,7 +1,7 @@
-//! This node's [`Tenancy`] at each shard where it has locks, and the tasks that make their calls.
+//! This node's [`Tenancy`] for each kind of lock that it has at each shard, and the tasks that make their calls.
 //!
 //! Invariant: the tenancies' ranges of hashes are those of one membership, and a lock is in the
-//! tenancy whose range has it.
+//! tenancy of its kind whose range has it.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use tributary_epoch::{ClusterTime, Membership, ShardId};
 use tributary_host::Counter;
 
-use super::tenancy::{Outcome, Standing, Tenancy};
+use super::tenancy::{Kind, Outcome, Standing, Tenancy};
 use crate::client::LockError;
 use crate::client::route::{Leaders, Route};
 use crate::locks::Lock;
@@ -27,6 +27,9 @@ use crate::messages::RollCall;
 /// Between looks at whether a tenancy needs renewing or has no more use.
 const TICK: Duration = Duration::from_millis(100);
 
+/// Names one of this node's tenancies.
+type Site = (ShardId, Kind);
+
 pub(in crate::client) struct Tenancies {
     pub(super) leaders: Arc<Leaders>,
     pub(super) deadlocks: Counter,
@@ -37,7 +40,7 @@ pub(in crate::client) struct Tenancies {
 
 struct State {
     membership: Arc<Membership>,
-    by_shard: BTreeMap<ShardId, Tenancy>,
+    by_site: BTreeMap<Site, Tenancy>,
     last_stamp: Stamp,
 }
 
@@ -66,7 +69,7 @@ impl Drop for Awaited<'_> {
     fn drop(&mut self) {
         if !self.answer.is_terminated() {
             // A split may have taken it to another shard.
-            self.tenancies.state.lock().by_shard.values_mut().for_each(|it| it.forget(self.stamp));
+            self.tenancies.state.lock().by_site.values_mut().for_each(|it| it.forget(self.stamp));
         }
     }
 }
@@ -77,11 +80,11 @@ impl State {
         self.last_stamp
     }
 
-    /// For each shard, the positions of its locks.
-    fn place(&self, locks: &[Lock]) -> BTreeMap<ShardId, Vec<usize>> {
+    /// For each site, the positions of its locks.
+    fn place(&self, locks: &[Lock]) -> BTreeMap<Site, Vec<usize>> {
         let mut shares = BTreeMap::<_, Vec<_>>::new();
         for (at, lock) in locks.iter().enumerate() {
-            let mut add = |shard| shares.entry(shard).or_default().push(at);
+            let mut add = |shard| shares.entry((shard, Kind::of(&lock.name))).or_default().push(at);
             match lock.name.shard_hash() {
                 Some(hash) => add(self.membership.shard_of(hash)),
                 None => self.membership.shards().for_each(|shard| add(shard.id)),
@@ -90,15 +93,15 @@ impl State {
         shares
     }
 
-    fn shards_where(&self, holds: impl Fn(&Tenancy) -> bool) -> Vec<ShardId> {
-        self.by_shard.iter().filter(|(_, it)| holds(it)).map(|(shard, _)| *shard).collect()
+    fn sites_where(&self, holds: impl Fn(&Tenancy) -> bool) -> Vec<Site> {
+        self.by_site.iter().filter(|(_, it)| holds(it)).map(|(site, _)| *site).collect()
     }
 }
 
 impl Tenancies {
     pub fn new(leaders: Arc<Leaders>) -> Arc<Self> {
         let (metrics, membership) = (leaders.host.metrics(), leaders.cluster.membership().clone());
-        let state = State { membership, by_shard: BTreeMap::new(), last_stamp: Stamp(0) };
+        let state = State { membership, by_site: BTreeMap::new(), last_stamp: Stamp(0) };
         let this = Arc::new(Self {
             deadlocks: metrics
                 .counter("tributary_deadlocks_total", "Waits that this node ended with 40P01."),
@@ -108,7 +111,7 @@ impl Tenancies {
         });
         let asked = this.clone();
         this.leaders.host.on_request(move |_, RollCall(id), responder| {
-            responder.reply(asked.state.lock().by_shard.values().any(|it| it.id == Some(id)))
+            responder.reply(asked.state.lock().by_site.values().any(|it| it.id == Some(id)))
         });
         this
     }
@@ -130,21 +133,21 @@ impl Tenancies {
     ) -> Result<Vec<(Vec<usize>, Awaited<'_>)>, LockError> {
         let mut state = self.state();
         let shares = state.place(locks);
-        let is_hopeless = |shard: &ShardId| {
+        let is_hopeless = |site @ (shard, _): &Site| {
             self.leaders.check_reachable(*shard).is_err()
-                || state.by_shard.get(shard).is_some_and(Tenancy::is_clogged)
+                || state.by_site.get(site).is_some_and(Tenancy::is_clogged)
         };
         if shares.keys().any(is_hopeless) {
             return Err(LockError::Unavailable);
         }
-        let shares = shares.into_iter().map(|(shard, positions)| {
+        let shares = shares.into_iter().map(|(site, positions)| {
             let share = question(positions.iter().map(|&at| locks[at].clone()).collect());
-            (positions, self.send(&mut state, shard, party, (share, since)))
+            (positions, self.send(&mut state, site, party, (share, since)))
         });
         Ok(shares.collect())
     }
 
-    /// Asks the same of each shard whose tenancy is `chosen`.
+    /// Asks the same of each tenancy's leader, if that is `chosen`.
     pub(super) fn ask_where(
         self: &Arc<Self>,
         party: &Party,
@@ -152,33 +155,33 @@ impl Tenancies {
         chosen: impl Fn(&Tenancy) -> bool,
     ) -> Vec<Awaited<'_>> {
         let (mut state, since) = (self.state(), self.leaders.cluster.now());
-        let shards = state.shards_where(chosen).into_iter();
-        shards.map(|shard| self.send(&mut state, shard, party, (question.clone(), since))).collect()
+        let sites = state.sites_where(chosen).into_iter();
+        sites.map(|site| self.send(&mut state, site, party, (question.clone(), since))).collect()
     }
 
     fn send(
         self: &Arc<Self>,
         state: &mut State,
-        shard: ShardId,
+        site: Site,
         party: &Party,
         question: (Question, ClusterTime),
     ) -> Awaited<'_> {
-        if !state.by_shard.contains_key(&shard) {
-            let info = state.membership.shard(shard).expect("the lock was placed by it");
-            self.adopt(state, shard, Tenancy::new(Instant::now(), shard, *info.hashes.end()));
+        if !state.by_site.contains_key(&site) {
+            let info = state.membership.shard(site.0).expect("the lock was placed by it");
+            self.adopt(state, site, Tenancy::new(Instant::now(), site, *info.hashes.end()));
         }
-        let (stamp, answer) = Self::post(state, shard, party, question);
+        let (stamp, answer) = Self::post(state, site, party, question);
         Awaited { tenancies: self, stamp, answer }
     }
 
     fn post(
         state: &mut State,
-        shard: ShardId,
+        site: Site,
         party: &Party,
         (question, since): (Question, ClusterTime),
     ) -> (Stamp, oneshot::Receiver<Outcome>) {
         let (stamp, (asker, answer)) = (state.stamp(), oneshot::channel());
-        let tenancy = state.by_shard.get_mut(&shard).expect("the caller has seen to it");
+        let tenancy = state.by_site.get_mut(&site).expect("the caller has seen to it");
         let ask = Ask { locker: party.number, stamp, since, last: tenancy.last, question };
         tenancy.ask(Instant::now(), ask, party.standing.clone(), asker);
         (stamp, answer)
@@ -195,22 +198,22 @@ impl Tenancies {
         let mut shares = Vec::new();
         match locks {
             None => {
-                let shards = state.shards_where(|it| it.holds_for(locker));
-                shares.extend(shards.into_iter().map(|shard| (shard, None)));
+                let sites = state.sites_where(|it| it.holds_for(locker));
+                shares.extend(sites.into_iter().map(|site| (site, None)));
             }
             Some(locks) => {
-                for (shard, positions) in state.place(locks) {
+                for (site, positions) in state.place(locks) {
                     let pick = |some: &[usize]| some.iter().map(|&at| locks[at].clone()).collect();
                     shares.extend(
-                        positions.chunks(MAX_LOCKS_PER_STEP).map(|it| (shard, Some(pick(it)))),
+                        positions.chunks(MAX_LOCKS_PER_STEP).map(|it| (site, Some(pick(it)))),
                     );
                 }
             }
         }
         let (now, stamp, epoch) = (Instant::now(), state.stamp(), self.leaders.cluster.newest());
-        let send = |(shard, locks)| {
+        let send = |(site, locks)| {
             let release = Release { locker, stamp, locks, epoch, is_in_doubt };
-            Some(state.by_shard.get_mut(&shard)?.release(now, release))
+            Some(state.by_site.get_mut(&site)?.release(now, release))
         };
         shares.into_iter().filter_map(send).collect()
     }
@@ -226,16 +229,22 @@ impl Tenancies {
         if has_lost_rows.load(SeqCst) || has_lost_advisory.load(SeqCst) {
             return Err(LockError::Lost);
         }
-        let stamp = state.stamp();
-        let pass =
-            |(shard, it): (&ShardId, &Tenancy)| Some((*shard, it.pass(party.number, stamp)?));
-        Ok(state.by_shard.iter().filter_map(pass).collect())
+        let (locker, stamp, mut passes) = (party.number, state.stamp(), BTreeMap::new());
+        for (&(shard, kind), tenancy) in state.by_site.iter().filter(|it| it.1.holds_for(locker)) {
+            let blank = Pass { rows: None, advisory: None, locker, stamp, last: tenancy.last };
+            let pass = passes.entry(shard).or_insert(blank);
+            match kind {
+                Kind::Rows => pass.rows = tenancy.id,
+                Kind::Advisory => pass.advisory = tenancy.id,
+            }
+        }
+        Ok(passes.into_iter().collect())
     }
 
     /// Has a locker that waits for a whole table give back the shards that it has so far, and ask again,
     /// if that is all that keeps out `other`. Says whether it does.
     pub(super) fn give_way(&self, locker: u64, other: &Lock) -> bool {
-        let tenancies = &mut self.state.lock().by_shard;
+        let tenancies = &mut self.state.lock().by_site;
         let waits = tenancies.values().filter_map(|tenancy| tenancy.wait_of(locker));
         let waits: Vec<_> = waits.map(|it| (it.stamp, it.question.locks()[0].clone())).collect();
         let Some((_, whole)) = waits.first().filter(|(_, it)| it.name.shard_hash().is_none())
@@ -253,7 +262,7 @@ impl Tenancies {
 
     /// The least of what `look` finds in any tenancy.
     pub(super) fn least<T: Ord>(&self, look: impl Fn(&Tenancy) -> Option<T>) -> Option<T> {
-        self.state.lock().by_shard.values().filter_map(look).min()
+        self.state.lock().by_site.values().filter_map(look).min()
     }
 
     /// With every split taken in that this node knows of.
@@ -262,17 +271,17 @@ impl Tenancies {
         let membership = self.leaders.cluster.membership();
         if membership.shards().len() > state.membership.shards().len() {
             state.membership = membership.clone();
-            for shard in state.shards_where(|_| true) {
-                self.follow_splits(&mut state, shard);
+            for site in state.sites_where(|_| true) {
+                self.follow_splits(&mut state, site);
             }
         }
         state
     }
 
-    fn follow_splits(self: &Arc<Self>, state: &mut State, shard: ShardId) {
+    fn follow_splits(self: &Arc<Self>, state: &mut State, site @ (shard, kind): Site) {
         let membership = state.membership.clone();
         let last = *membership.shard(shard).expect("no shard ever goes").hashes.end();
-        let parent = state.by_shard.get_mut(&shard).expect("it was listed");
+        let parent = state.by_site.get_mut(&site).expect("it was listed");
         let (before, now) = (parent.last, Instant::now());
         if last == before {
             return;
@@ -282,24 +291,24 @@ impl Tenancies {
         let heirs: Vec<_> =
             heirs.map(|it| (it.id, parent.bequeath(now, it.id, &it.hashes))).collect();
         parent.shrink(last);
-        heirs.into_iter().for_each(|(child, tenancy)| self.adopt(state, child, tenancy));
+        heirs.into_iter().for_each(|(child, tenancy)| self.adopt(state, (child, kind), tenancy));
     }
 
-    fn adopt(self: &Arc<Self>, state: &mut State, shard: ShardId, tenancy: Tenancy) {
+    fn adopt(self: &Arc<Self>, state: &mut State, site: Site, tenancy: Tenancy) {
         let (this, stirred) = (self.clone(), tenancy.stirred.clone());
-        assert!(state.by_shard.insert(shard, tenancy).is_none(), "a shard has one tenancy");
+        assert!(state.by_site.insert(site, tenancy).is_none(), "a site has one tenancy");
         self.leaders.host.spawn(async move {
             tokio::select! {
                 biased;
-                () = this.keep_calling(shard, &stirred, false) => {}
-                () = this.keep_calling(shard, &stirred, true) => {}
-                () = this.keep_up(shard) => {}
+                () = this.keep_calling(site, &stirred, false) => {}
+                () = this.keep_calling(site, &stirred, true) => {}
+                () = this.keep_up(site) => {}
             }
         });
     }
 
     /// Renews the tenancy when that is due, and removes it once it has no more use.
-    async fn keep_up(self: &Arc<Self>, shard: ShardId) {
+    async fn keep_up(self: &Arc<Self>, site: Site) {
         let (renewer, mut membership) = (self.new_party(), self.leaders.cluster.watch_membership());
         loop {
             tokio::select! {
@@ -308,22 +317,22 @@ impl Tenancies {
                 () = sleep(TICK) => {}
             }
             let (mut state, now) = (self.state(), Instant::now());
-            let tenancy = state.by_shard.get_mut(&shard).expect("only this task removes it");
+            let tenancy = state.by_site.get_mut(&site).expect("only this task removes it");
             if !tenancy.tick(now) {
-                return drop(state.by_shard.remove(&shard));
+                return drop(state.by_site.remove(&site));
             } else if tenancy.needs_renewal(now) {
-                drop(Self::post(&mut state, shard, &renewer, (Question::Confirm, ClusterTime(0))));
+                drop(Self::post(&mut state, site, &renewer, (Question::Confirm, ClusterTime(0))));
             }
         }
     }
 
     /// Brings the tenancy's steps to the leader, or `listens` for the answers that come later.
-    async fn keep_calling(&self, shard: ShardId, stirred: &Notify, listens: bool) {
+    async fn keep_calling(&self, site @ (shard, _): Site, stirred: &Notify, listens: bool) {
         let (node, mut route) = (self.leaders.cluster.node_id(), None);
         loop {
             let mut news = pin!(stirred.notified());
             news.as_mut().enable();
-            let call = self.state.lock().by_shard[&shard].next_call(node, listens);
+            let call = self.state.lock().by_site[&site].next_call(node, listens);
             let Some(exchange) = call else {
                 news.await;
                 continue;
@@ -335,7 +344,7 @@ impl Tenancies {
             // A route's timeout only grows, and a lease must not wait out a long one.
             route = None;
             let mut state = self.state.lock();
-            let tenancy = state.by_shard.get_mut(&shard).expect("it outlasts its calls");
+            let tenancy = state.by_site.get_mut(&site).expect("it outlasts its calls");
             tenancy.hear(Instant::now(), stream, heard);
         }
     }

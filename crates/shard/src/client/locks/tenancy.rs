@@ -1,5 +1,5 @@
-//! All that this node holds and has asked at one shard, and its end of [the stream](crate::locks::wire).
-//! It does no I/O.
+//! All of one [`Kind`] that this node holds and has asked at one shard, and its end of
+//! [the stream](crate::locks::wire). It does no I/O.
 //!
 //! Invariant: the claims and questions that it would send to a new leader say all that the steps so far
 //! have said. So the steps can be thrown away at any time.
@@ -16,8 +16,8 @@ use tributary_epoch::{NodeId, ShardId};
 
 use crate::client::LockError;
 use crate::locks::wire::{
-    Answer, Ask, Exchange, Heard, LEASE, LINGER, MAX_LOCKS_PER_STEP, Pass, Question, Reign,
-    Release, Stamp, Step,
+    Answer, Ask, Exchange, Heard, LEASE, LINGER, MAX_LOCKS_PER_STEP, Question, Reign, Release,
+    Stamp, Step,
 };
 use crate::locks::{Lock, LockName, Modes, Space, TenancyId};
 
@@ -27,15 +27,32 @@ const TRUSTED: Duration = LEASE.saturating_sub(Duration::from_millis(400));
 const RENEWAL: Duration = Duration::from_millis(400);
 /// Questions fail once no leader has been heard for this long.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// A leader replies well within this, even if it has nothing to say.
+const OVERDUE: Duration = Duration::from_millis(400);
 /// Several for each session that a node can have.
 const MAX_STEPS: usize = 100_000;
+
+/// Each has a tenancy of its own, so that a lost node's rows need not wait for its advisory locks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Kind {
+    Rows,
+    Advisory,
+}
+
+impl Kind {
+    pub fn of(name: &LockName) -> Self {
+        if name.space() == Space::Advisory { Kind::Advisory } else { Kind::Rows }
+    }
+}
 
 /// What a locker learns without asking.
 #[derive(Default)]
 pub(super) struct Standing {
     pub has_lost_rows: AtomicBool,
     pub has_lost_advisory: AtomicBool,
-    /// When either is set, and when the locker takes an advisory lock.
+    /// See [`Locker::is_queued`](super::Locker::is_queued).
+    pub is_queued: AtomicBool,
+    /// When a loss is set, and when the locker takes an advisory lock.
     pub changed: Notify,
 }
 
@@ -45,6 +62,7 @@ pub(super) type Outcome = Result<(ShardId, Answer), LockError>;
 
 pub(super) struct Tenancy {
     shard: ShardId,
+    kind: Kind,
     /// The shard's last hash, as far as this node knows.
     pub last: u32,
     pub id: Option<TenancyId>,
@@ -61,6 +79,8 @@ pub(super) struct Tenancy {
     /// The tenancy stood at some time after this.
     confirmed: Option<Instant>,
     last_contact: Instant,
+    /// Whether the stream's leader has replied, and has put off no question for the sake of claims.
+    is_served: bool,
     last_use: Instant,
     /// For the tasks that make its calls.
     pub stirred: Arc<Notify>,
@@ -83,25 +103,21 @@ struct Asked {
 /// The stream that a call belongs to. A reply to one of an earlier stream is ignored.
 pub(super) type StreamId = (Option<TenancyId>, Reign);
 
-impl Holding {
-    /// Advisory locks sort first.
-    fn has_advisory(&self) -> bool {
-        self.locks.keys().next().is_some_and(|name| name.space() == Space::Advisory)
-    }
-
-    fn mark_lost(&self) {
-        let has_rows =
-            self.locks.keys().next_back().is_some_and(|it| it.space() != Space::Advisory);
-        self.standing.has_lost_rows.fetch_or(has_rows, SeqCst);
-        self.standing.has_lost_advisory.fetch_or(self.has_advisory(), SeqCst);
-        self.standing.changed.notify_waiters();
+impl Standing {
+    fn mark_lost(&self, kind: Kind) {
+        match kind {
+            Kind::Rows => self.has_lost_rows.store(true, SeqCst),
+            Kind::Advisory => self.has_lost_advisory.store(true, SeqCst),
+        }
+        self.changed.notify_waiters();
     }
 }
 
 impl Tenancy {
-    pub fn new(now: Instant, shard: ShardId, last: u32) -> Self {
+    pub fn new(now: Instant, (shard, kind): (ShardId, Kind), last: u32) -> Self {
         Self {
             shard,
+            kind,
             last,
             id: None,
             reign: Reign::default(),
@@ -113,6 +129,7 @@ impl Tenancy {
             receipts: VecDeque::new(),
             confirmed: None,
             last_contact: now,
+            is_served: false,
             last_use: now,
             stirred: Arc::default(),
         }
@@ -127,15 +144,10 @@ impl Tenancy {
         self.holdings.contains_key(&locker)
     }
 
-    pub fn pass(&self, locker: u64, stamp: Stamp) -> Option<Pass> {
-        let tenancy = self.id.filter(|_| self.holds_for(locker))?;
-        Some(Pass { tenancy, locker, stamp, last: self.last })
-    }
-
     /// Until when nobody else can be granted the locker's advisory locks here, if it has any.
     pub fn advisory_until(&self, locker: u64) -> Option<Instant> {
-        self.holdings.get(&locker).filter(|holding| holding.has_advisory())?;
-        self.confirmed.map(|confirmed| confirmed + TRUSTED)
+        let holds = self.kind == Kind::Advisory && self.holds_for(locker);
+        self.confirmed.filter(|_| holds).map(|confirmed| confirmed + TRUSTED)
     }
 
     /// Whether a new advisory lock would have time for its renewal, even through an election.
@@ -162,8 +174,15 @@ impl Tenancy {
 
     pub fn ask(&mut self, now: Instant, ask: Ask, standing: Arc<Standing>, asker: Asker) {
         self.last_use = now;
+        standing.is_queued.store(self.is_queuing(now), SeqCst);
         self.push(Step::Ask(ask.clone()));
         self.asked.insert(ask.stamp, Asked { ask, at: now, standing, asker });
+    }
+
+    /// Whether only other lockers can keep its questions waiting. A lost node's advisory locks count as
+    /// held for the rest of their lease, and whoever stands by for one has to outlast every election.
+    fn is_queuing(&self, now: Instant) -> bool {
+        self.kind == Kind::Advisory || self.is_served && now < self.last_contact + OVERDUE
     }
 
     /// Gives up on an answer. Whatever it may grant must then be released.
@@ -211,7 +230,7 @@ impl Tenancy {
             !holding.locks.is_empty()
         });
         let (id, confirmed) = (self.id, self.confirmed);
-        Self { id, confirmed, holdings, asked, ..Self::new(now, child, *hashes.end()) }
+        Self { id, confirmed, holdings, asked, ..Self::new(now, (child, self.kind), *hashes.end()) }
     }
 
     /// After all has been bequeathed that is past `last`.
@@ -230,6 +249,8 @@ impl Tenancy {
     /// Gives up on what has waited too long for a leader, and leaves if it has long had no use.
     /// Returns whether there is still a reason to make calls.
     pub fn tick(&mut self, now: Instant) -> bool {
+        let is_queuing = self.is_queuing(now);
+        self.asked.values().for_each(|it| it.standing.is_queued.store(is_queuing, SeqCst));
         let is_out_of_touch = now >= self.last_contact + PATIENCE;
         if is_out_of_touch {
             for (_, asked) in self.asked.extract_if(.., |_, it| now >= it.at + PATIENCE) {
@@ -285,7 +306,8 @@ impl Tenancy {
             Heard::Opened { reign, tenancy } => self.restart(Some(tenancy), reign),
             Heard::NewReign(reign) => self.restart(self.id, reign),
             Heard::Ended => self.lose_all(),
-            Heard::Answers { taken, first, answers } => {
+            Heard::Answers { taken, first, answers, is_deferring } => {
+                self.is_served = !is_deferring;
                 self.steps.drain(..taken.saturating_sub(self.taken) as usize);
                 self.taken = self.taken.max(taken);
                 while self.receipts.pop_front_if(|(needed, _)| *needed <= taken).is_some() {}
@@ -300,7 +322,7 @@ impl Tenancy {
     }
 
     fn has_advisory(&self) -> bool {
-        self.holdings.values().any(Holding::has_advisory)
+        self.kind == Kind::Advisory && !self.holdings.is_empty()
     }
 
     fn take_answer(&mut self, now: Instant, ask: Stamp, answer: Answer) {
@@ -326,13 +348,14 @@ impl Tenancy {
             }
             _ => {}
         }
+        standing.is_queued.store(false, SeqCst);
         _ = asker.send(Ok((self.shard, answer)));
     }
 
     /// Those who held nothing here go on waiting, under a new tenancy.
     fn lose_all(&mut self) {
         let lost = std::mem::take(&mut self.holdings);
-        lost.values().for_each(Holding::mark_lost);
+        lost.values().for_each(|holding| holding.standing.mark_lost(self.kind));
         for (_, asked) in self.asked.extract_if(.., |_, it| lost.contains_key(&it.ask.locker)) {
             _ = asked.asker.send(Err(LockError::Lost));
         }
@@ -343,6 +366,7 @@ impl Tenancy {
 
     fn restart(&mut self, id: Option<TenancyId>, reign: Reign) {
         (self.id, self.reign, self.taken, self.heard) = (id, reign, 0, 0);
+        self.is_served = false;
         self.steps.clear();
         for (&locker, Holding { since, locks, .. }) in &self.holdings {
             let locks = locks.iter().map(|(name, &modes)| Lock { name: name.clone(), modes });
