@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout_at};
 use tributary_epoch::Epoch;
 use tributary_schema::Catalog;
 use tributary_shard::{Commit, Held, LockError, Op, Want, WriteError, Written};
-use tributary_value::{SqlError, SqlResult, Value};
+use tributary_value::{Cause, SqlError, SqlResult, Value};
 
 use crate::ambient::{Ambience, Draws, Tape};
 use crate::cut::Cut;
@@ -36,8 +36,11 @@ enum Tried {
 /// Statements, each with its parameters.
 type Batch = [(Arc<PreparedWrite>, Vec<Value>)];
 
-fn is_deadlock(error: &SqlError) -> bool {
+/// Whether `error` is a deadlock that starting again would end. Locks for the session would outlast that.
+fn may_give_way(error: &SqlError, locks: &Locks, deadline: Instant) -> bool {
     error.state == SqlError::from(LockError::Deadlock).state
+        && !locks.locker.holds_any_for_session()
+        && Instant::now() < deadline
 }
 
 impl Engine {
@@ -122,10 +125,10 @@ impl Engine {
         let epoch = later.map_or(epoch, |later| later.or(epoch));
         let Draft { mut ops, counted, searched_parents, is_unchecked, .. } = match draft {
             Ok(draft) if !draft.needs_locks => draft,
-            Err(error) if !breaks_constraint(&error) => {
+            Err(error) if !breaks_constraint(&error) && !error.is(Cause::Overtaken) => {
                 return Tried::Done(Outcome::at(epoch, Err(error)));
             }
-            // The row that is in its way may be about to go.
+            // The row that is in its way may be about to go. And only a transaction moves to a later epoch.
             _ => return Tried::NeedsLocks,
         };
         write.searched_table().into_iter().for_each(|table| cut.forbid_moves(&mut ops, table));
@@ -215,6 +218,7 @@ impl Engine {
         context: &mut Context<'_>,
     ) -> (Outcome<Vec<Affected>>, usize) {
         let (drawn, first_deadline) = (context.session.drawn.clone(), context.deadline);
+        let locks = self.locks_of(context.session);
         'attempt: loop {
             context.epoch = match self.newest_for(context) {
                 Ok(epoch) => epoch,
@@ -230,7 +234,7 @@ impl Engine {
                     .await
                 {
                     Ok(affected) => answers.push(affected),
-                    Err(error) if is_deadlock(&error) && Instant::now() < first_deadline => {
+                    Err(error) if may_give_way(&error, &locks, first_deadline) => {
                         self.retries().increment();
                         context.session.drawn = drawn.clone();
                         continue 'attempt;
@@ -314,7 +318,7 @@ async fn take_turn(
                 Ok(written) => return written,
                 Err(Held(back)) => ops = back,
             },
-            Err(error) if is_alone && is_deadlock(&error) && Instant::now() < first_deadline => {
+            Err(error) if is_alone && may_give_way(&error, locks, first_deadline) => {
                 locks.release(None)
             }
             Err(error) => return WriteError::Failed { op: ops.len(), error }.into(),

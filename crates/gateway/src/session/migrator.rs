@@ -8,6 +8,7 @@ use std::sync::Arc;
 use tokio::time::{Instant, timeout_at};
 use tributary_query::Context;
 use tributary_schema::{Action, Catalog, Lease, Mutation, Rel, Table, TableId};
+use tributary_shard::Mode;
 use tributary_sql::{Task, is_being_altered};
 use tributary_value::{SqlError, SqlResult, SqlState, planning};
 
@@ -142,6 +143,8 @@ impl<'a> Migrator<'a> {
         is_emptied: bool,
         catalog: &Catalog,
     ) -> SqlResult<()> {
+        // While it waits for this turn, a deadlock is noticed. While it waits for a lease, it is not.
+        self.lock_rows(tables, &[], catalog).await?;
         // A migration that has one of them may yet need its rows, and may give its name to another.
         let Migration { tenancy, lease, .. } = self.migrate()?;
         let (id, patience) =
@@ -154,11 +157,21 @@ impl<'a> Migrator<'a> {
         if are_renamed(tables, catalog, &self.migrate()?.private) {
             return Err(outdated());
         }
+        let mode = if is_emptied { Mode::Update } else { Mode::Share };
+        self.lock_rows(tables, &[mode, Mode::Presence], catalog).await
+    }
+
+    async fn lock_rows(
+        &mut self,
+        tables: &BTreeSet<TableId>,
+        modes: &[Mode],
+        catalog: &Catalog,
+    ) -> SqlResult<()> {
         let tables = Vec::from_iter(tables.iter().flat_map(|id| catalog.tables.get(id)).cloned());
         let (epoch, block) = (self.caller.read_epoch(), self.blocks.open.as_mut());
         let transaction = &mut block.expect("a block is open").transaction;
         let mut context = self.caller.locals.context(catalog, epoch);
-        let locked = transaction.lock_tables(&tables, is_emptied, &mut context).await;
+        let locked = transaction.lock_tables(&tables, modes, &mut context).await;
         let Context { epoch, deadline, .. } = context;
         self.caller.follow_locks(epoch, deadline);
         locked

@@ -1,5 +1,6 @@
 //! Who waits for whom, and what each sees afterwards. PostgreSQL plays nearly every story too.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use tributary_epoch::ShardId;
 
 use crate::stage::{SETUP, Stage, WAITS, tell, tell_both, tell_postgres};
 use crate::wire::{self, Connection};
@@ -324,6 +326,35 @@ async fn eight_workers_that_never_retry_do_each_job_once() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn workers_are_not_refused_while_shards_split() {
+    let (_network, nodes) = wire::start(0).await;
+    Connection::to(&nodes[0]).await.ok(&JOBS.replace("1, 4", "1, 2000")).await;
+    let (has_split, [claim, ..]) = (Cell::new(false), claims(&format!("{NEXT} SKIP LOCKED")));
+    let worker = async |nth: usize| {
+        let (mut worker, mut done) = (Connection::to(&nodes[nth % 3]).await, Vec::new());
+        let (search, take) =
+            ("UPDATE jobs SET run_at = 0 WHERE run_at > 0", "FOR UPDATE SKIP LOCKED");
+        while !has_split.get() {
+            match nth % 4 {
+                0 => _ = worker.ok(search).await,
+                1 => _ = worker.ok(&format!("SELECT FROM jobs WHERE run_at > 0 {take}")).await,
+                _ => done.extend(worker.ok(&claim).await),
+            }
+        }
+        done
+    };
+    let splits = async {
+        let host = &nodes[0].host;
+        for shard in 1..=12 {
+            tributary_fleet::split(host, host.address(), ShardId(shard)).await.unwrap();
+        }
+        has_split.set(true);
+    };
+    let done = tokio::join!(biased; join_all((0..8).map(worker)), splits).0.concat();
+    assert!(!done.is_empty() && done.len() == BTreeSet::from_iter(&done).len(), "{done:?}");
+}
+
 /// Only the first few rows are sorted or read, and a node remembers which those were.
 #[tokio::test(start_paused = true)]
 async fn the_next_job_is_the_first_that_is_free_however_the_queue_changes() {
@@ -379,6 +410,60 @@ async fn a_deadlock_fails_one_and_frees_the_other() {
         ))
         .await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_write_is_told_at_once_of_a_deadlock_through_its_sessions_lock() {
+    for write in [RAISE, "UPDATE accounts SET email = 'x' WHERE id = 1"] {
+        let mut stage = Stage::cluster(0).await;
+        stage.step('a', "SELECT pg_advisory_lock(1)", false).await;
+        stage.step('b', &format!("BEGIN; {RAISE}"), false).await;
+        assert_eq!(stage.step('b', "SELECT pg_advisory_lock(1)", true).await, WAITS);
+        stage.patience = Duration::from_secs(1);
+        assert_eq!(stage.step('a', write, true).await, "40P01");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn statements_lock_their_rows_in_the_order_of_their_keys() {
+    tell_both(&format!(
+        "a {}
+         a BEGIN; SELECT FROM jobs WHERE id = 20 FOR UPDATE
+         b BEGIN; UPDATE jobs SET run_at = 0 WHERE id % 1 = 0 => waits
+         c SELECT min(id), count(*) FROM (SELECT id FROM jobs FOR UPDATE SKIP LOCKED) free => 21|20",
+        JOBS.replace("1, 4", "1, 40")
+    ))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_change_of_a_unique_value_waits_for_a_holder_for_key_share() {
+    tell_both(
+        "a BEGIN; SELECT FROM accounts WHERE id = 1 FOR KEY SHARE
+         b UPDATE accounts SET email = 'x' WHERE id = 1 => waits
+         a COMMIT
+         b …",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn those_who_move_one_row_do_not_deadlock() {
+    const MOVE: &str = "UPDATE accounts SET id = id + 10, balance = balance + 1 WHERE email = 'x'";
+    let (_network, nodes) = wire::start(0).await;
+    let mut first = Connection::to(&nodes[0]).await;
+    for sql in SETUP.into_iter().chain(["UPDATE accounts SET email = 'x' WHERE id = 1"]) {
+        first.ok(sql).await;
+    }
+    let client = async |nth: usize| {
+        let mut client = Connection::to(&nodes[nth % 3]).await;
+        for round in nth..nth + 30 {
+            let in_block = format!("BEGIN; {MOVE}; COMMIT");
+            client.ok(if round % 2 == 0 { MOVE } else { &in_block }).await;
+        }
+    };
+    join_all((0..6).map(client)).await;
+    assert_eq!(first.ok("SELECT balance FROM accounts WHERE email = 'x'").await, ["280"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -468,6 +553,56 @@ async fn truncate_and_lock_table_take_turns_with_the_holders_of_rows() {
         .await;
     }
     tell_both(&format!("a BEGIN; {RAISE}\nb TRUNCATE accounts => waits\na COMMIT\nb …")).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn whoever_has_waited_for_a_table_goes_on_as_if_it_had_come_later() {
+    for waiter in [LOCK, &format!("{RAISE} RETURNING balance - 1")] {
+        tell_both(&format!(
+            "a BEGIN; LOCK TABLE accounts; {RAISE}
+             b BEGIN; {waiter} => waits
+             a COMMIT
+             b … => 101
+             b {RAISE}
+             b COMMIT"
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_writer_of_a_table_locks_it_ahead_of_one_that_waits_for_that() {
+    for table_lock in ["TRUNCATE accounts", "LOCK TABLE accounts"] {
+        tell_both(&format!(
+            "a BEGIN; {RAISE}
+             b BEGIN; {table_lock} => waits
+             a {table_lock}; COMMIT
+             b …
+             b COMMIT"
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deadlock_between_locks_of_tables_fails_one() {
+    for verb in ["TRUNCATE", "LOCK TABLE"] {
+        for [first, second] in [
+            [format!("{verb} accounts"), format!("{verb} entries")],
+            [RAISE.to_owned(), RAISE.replace("id = 1", "id = 2")],
+        ] {
+            let other = if first == RAISE { "accounts" } else { "entries" };
+            tell_both(&format!(
+                "a BEGIN; {first}
+                 b BEGIN; {second}
+                 a {verb} {other} => waits
+                 b {verb} accounts => 40P01
+                 a …
+                 a COMMIT"
+            ))
+            .await;
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,10 +4,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use tributary_epoch::Epoch;
 use tributary_schema::{Catalog, Strength, Table, TableId, WhenLocked};
 use tributary_shard::{LockError, LockMark, LockName, Mode, Op, Want, duplicate};
@@ -24,6 +25,9 @@ use crate::{Context, Engine, Isolation};
 /// What it takes to give up a key. Whoever would insert it waits for the second.
 pub(crate) const REMOVAL: [Mode; 2] = [Mode::Update, Mode::Presence];
 
+/// A statement that a shard overtakes later than this was too slow for its epoch.
+const OVERTAKEN_PATIENCE: Duration = Duration::from_secs(2);
+
 /// The rows that others have changed, as they are now, by their encoded keys.
 pub(crate) type Changed = BTreeMap<Vec<u8>, Option<Row>>;
 
@@ -35,6 +39,7 @@ pub(crate) struct Locking<'a> {
     isolation: Isolation,
     /// The epoch at which the statement finds its rows.
     pub found_at: Epoch,
+    began: Instant,
     later: Later,
     /// Whether its client has been told nothing yet, so that it may as well begin later.
     pub is_alone: bool,
@@ -111,6 +116,7 @@ impl<'a> Locking<'a> {
             overlay,
             isolation,
             found_at,
+            began: Instant::now(),
             later: Later::default(),
             is_alone: false,
             wait: Wait::new(environment, deadline, overlay.holds_any()),
@@ -135,8 +141,13 @@ impl<'a> Locking<'a> {
     }
 
     /// For a statement that has ended. Its `error` is replaced if it could start again with a new catalog.
-    pub fn finish(&self, error: Option<&mut SqlError>) -> Taken {
-        let Notes { tables, guards, .. } = std::mem::take(&mut *self.notes.lock());
+    pub async fn finish(&self, error: Option<&mut SqlError>) -> Taken {
+        let Notes { mut tables, guards, .. } = std::mem::take(&mut *self.notes.lock());
+        if error.as_ref().is_some_and(|error| error.is(Cause::Overtaken)) {
+            // It has shown none of their rows, and may start again with newer definitions.
+            tables.clear();
+            Box::pin(self.move_on()).await;
+        }
         let (epoch, deadline) = (self.epoch(), self.wait.deadline());
         let may_restart = self.follows_changes() && epoch > self.found_at;
         let mut error = error.filter(|error| may_restart && error.is(Cause::Overtaken));
@@ -148,6 +159,19 @@ impl<'a> Locking<'a> {
         }
         let restarts = error.is_some();
         Taken { epoch, deadline, restarts, tables: tables.into_values().collect(), guards }
+    }
+
+    /// For a statement whose epoch can no longer be read, as after a split. One that was merely too slow for
+    /// its epoch would be so again.
+    async fn move_on(&self) {
+        if self.follows_changes() && self.epoch() == self.found_at {
+            let (cluster, end) = (self.engine.cluster(), self.began + OVERTAKEN_PATIENCE);
+            let next = cluster.wait_epoch(Epoch(self.found_at.0 + 1));
+            if Instant::now() < end && timeout_at(end.min(self.wait.deadline()), next).await.is_ok()
+            {
+                self.later.raise(cluster.newest());
+            }
+        }
     }
 
     /// Whether its transaction has written or altered one of `tables`.
@@ -193,14 +217,14 @@ impl<'a> Locking<'a> {
         self.take(&wanted, true).await.map(drop)
     }
 
-    /// Waits for every row of `tables`. Two that did so at once would each get some shards first, so they
-    /// take turns by a name that no row has.
+    /// Waits for every row of `tables`, or with no `modes` only for its turn to. Two that did so at once would
+    /// each get some shards first, so they take turns by a name that no row has. One that has written a
+    /// table goes ahead, as in PostgreSQL: whoever has the turn is waiting for it.
     pub async fn lock_whole(&self, tables: &[Arc<Table>], modes: &[Mode]) -> SqlResult<()> {
         const NO_TABLE: TableId = TableId(0);
         let turn = |table: &Arc<Table>| LockName::row(NO_TABLE, &[Value::Int(table.id.0.into())]);
-        let open = tables.iter().filter(|table| self.is_open(table));
-        let turns =
-            Vec::from_iter(open.map(|table| Want { name: turn(table), mode: Mode::Update }));
+        let new = tables.iter().filter(|table| !self.has_written(&[table.id]));
+        let turns = Vec::from_iter(new.map(|table| Want { name: turn(table), mode: Mode::Update }));
         self.take(&turns, true).await?;
         self.lock(&Vec::from_iter(tables.iter().map(|table| (table, Vec::new()))), modes).await
     }

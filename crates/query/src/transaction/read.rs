@@ -161,9 +161,11 @@ impl Transaction {
                 .with_locking(locking.as_deref());
         let mut rows = ambience.query_into(rel, params, &tables, outlet).await;
         *tape = ambience.into_tape();
-        let taken = locking.map(|locking| locking.finish(rows.as_mut().err()));
-        let again = taken.as_ref().filter(|taken| taken.restarts).map(|taken| taken.epoch);
-        taken.into_iter().for_each(|taken| self.note_taken(taken, context));
+        let Some(locking) = locking else { return (rows, None) };
+        let taken = locking.finish(rows.as_mut().err()).await;
+        drop(locking);
+        let again = taken.restarts.then_some(taken.epoch);
+        self.note_taken(taken, context);
         (rows, again)
     }
 }

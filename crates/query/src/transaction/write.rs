@@ -65,19 +65,18 @@ impl Transaction {
         self.push(draft, true).map(|()| affected)
     }
 
-    /// Waits until nobody else has locked a row of `tables` so as to write it, and keeps it so. That comes
+    /// Waits for all rows of `tables` in these `modes`, or with none only for others that do so. That comes
     /// before a table's lease, which the shards would not know it waits for.
     pub async fn lock_tables(
         &mut self,
         tables: &[Arc<Table>],
-        is_emptied: bool,
+        modes: &[Mode],
         context: &mut Context<'_>,
     ) -> SqlResult<()> {
         let (locks, own) = (self.locks(context), (&self.overlay, self.isolation));
         let locking = Locking::new((&self.engine, &locks), own, context.epoch, context);
-        let mode = if is_emptied { Mode::Update } else { Mode::Share };
-        let locked = locking.lock_whole(tables, &[mode, Mode::Presence]).await;
-        let taken = locking.finish(None);
+        let locked = locking.lock_whole(tables, modes).await;
+        let taken = locking.finish(None).await;
         self.note_taken(taken, context);
         locked
     }
@@ -99,11 +98,9 @@ impl Transaction {
                 (draft, None) => break draft,
             }
         };
-        if let Work::Write(write, _) = work {
-            write.tables(context.catalog).iter().for_each(|table| self.revisions.note(table));
-        }
         let mut draft = draft?;
         if let Work::Write(write, params) = work {
+            write.tables(context.catalog).iter().for_each(|table| self.revisions.note(table));
             Box::pin(self.check_search((write, params), &draft, tape, context)).await?;
         }
         // Without a snapshot, it searched for children only once their parents were locked.
@@ -147,7 +144,7 @@ impl Transaction {
             Work::Checks(schedule) => Box::pin(ambience.draft_checks(schedule, tables)).await,
         };
         *tape = ambience.into_tape();
-        let taken = locking.finish(draft.as_mut().err());
+        let taken = locking.finish(draft.as_mut().err()).await;
         drop(locking);
         let is_implied = matches!(work, Work::Write(..)) && !searches;
         if is_implied { &mut self.implied } else { &mut self.read }.absorb(evidence);

@@ -144,7 +144,9 @@ impl<'a> Writer<'a> {
         modes: &[Mode],
     ) -> SqlResult<Vec<Row>> {
         let (table, mark) = (self.table(), locking.mark());
-        let keys: Vec<_> = rows.iter().map(|row| (table, encoded_key(table, row))).collect();
+        let mut keys: Vec<_> = rows.iter().map(|row| (table, encoded_key(table, row))).collect();
+        // So that two statements cannot deadlock for having found their rows in different ways.
+        keys.sort_unstable_by(|a, b| a.1.cmp(&b.1));
         locking.lock(&keys, modes).await?;
         let changed =
             locking.changes_to(table, &rows, (Strength::Update, locking.found_at)).await?;
@@ -229,8 +231,9 @@ impl<'a> Writer<'a> {
         let traded: Vec<_> = target.uniques().map(trade).filter(|(_, a, b)| a != b).collect();
         if new.is_none() || moves || !traded.is_empty() {
             self.rekeyed.push((table, encoded.clone()));
-            // A swap or an update would let new children past.
-            self.draft.needs_locks |= new.is_some() && !moves && !target.children.is_empty();
+            // A swap or an update would pass a holder `FOR KEY SHARE`. A move would queue for keys that its
+            // row may have left, and so could deadlock with the next to move it.
+            self.draft.needs_locks |= new.is_some();
         }
         let pinned = self.pinned_by(set.as_deref());
         let exact = !optional || !pinned.is_empty() || !traded.is_empty();

@@ -36,6 +36,10 @@ impl Ledger {
         !self.taken.is_empty()
     }
 
+    pub fn has_session(&self) -> bool {
+        !self.session.is_empty()
+    }
+
     /// Advisory locks sort first.
     pub fn has_advisory(&self) -> bool {
         let firsts =

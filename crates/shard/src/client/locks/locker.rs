@@ -325,6 +325,10 @@ impl Locker {
         had_it.then(|| self.0.give_back(|_| vec![lock]))
     }
 
+    pub fn holds_any_for_session(&self) -> bool {
+        self.0.book.lock().ledger.has_session()
+    }
+
     pub fn unlock_all_for_session(&self) -> Released {
         self.0.give_back(Ledger::clear_session)
     }
