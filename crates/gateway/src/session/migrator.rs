@@ -157,8 +157,8 @@ impl<'a> Migrator<'a> {
         if are_renamed(tables, catalog, &self.migrate()?.private) {
             return Err(outdated());
         }
-        let mode = if is_emptied { Mode::Update } else { Mode::Share };
-        self.lock_rows(tables, &[mode, Mode::Presence], catalog).await
+        // Whatever the statement's mode: it may go on to write any row, and its commit fails every other holder.
+        self.lock_rows(tables, &[Mode::Update, Mode::Presence], catalog).await
     }
 
     async fn lock_rows(

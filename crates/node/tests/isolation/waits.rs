@@ -557,7 +557,9 @@ async fn truncate_and_lock_table_take_turns_with_the_holders_of_rows() {
 
 #[tokio::test(start_paused = true)]
 async fn whoever_has_waited_for_a_table_goes_on_as_if_it_had_come_later() {
-    for waiter in [LOCK, &format!("{RAISE} RETURNING balance - 1")] {
+    let (shares, raises) =
+        (LOCK.replace("UPDATE", "SHARE"), format!("{RAISE} RETURNING balance - 1"));
+    for waiter in [LOCK, &shares, &raises] {
         tell_both(&format!(
             "a BEGIN; LOCK TABLE accounts; {RAISE}
              b BEGIN; {waiter} => waits

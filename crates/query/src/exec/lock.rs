@@ -18,6 +18,8 @@ use crate::tables::{Batches, table_of};
 
 /// How many more rows than it needs `SKIP LOCKED` offers the shards at once.
 const SPARE_ROWS: usize = 16;
+/// How many times as many of its first rows it reads, if others have all that it has read.
+const GROWTH: usize = 4;
 
 impl<'a> Operator<'a, '_> {
     pub(super) fn lock(self, plan: &'a Lock, probe: &[Row]) -> Batches<'a> {
@@ -25,7 +27,7 @@ impl<'a> Operator<'a, '_> {
         let Some(locking) = self.statement().locking() else { return input };
         let input = match &plan.head {
             Some(head) if !locking.has_written(&plan.source.tables()) => {
-                self.head_first(locking, head, input)
+                self.head_first(locking, head, head.1, input)
             }
             _ => input,
         };
@@ -33,45 +35,53 @@ impl<'a> Operator<'a, '_> {
         batches(Locked { operator: self, plan, locking, input, waiting, given: 0, remade })
     }
 
-    /// The rows of `head`, and then those of `all` that were not among them. Ties may fall otherwise there.
+    /// The first `count` rows of `head`, and then the others that were not among them. Ties may fall otherwise
+    /// there. It reads further only if those are all taken, and `all` only if it must.
     fn head_first(
         self,
         locking: &'a Locking<'a>,
         head: &'a (Plan, usize),
+        count: usize,
         all: Batches<'a>,
     ) -> Batches<'a> {
         let mut all = Some(all);
-        let rest = move |(head, is_all): (Vec<Row>, bool)| {
+        let rest = move |first: Option<(Vec<Row>, bool)>| {
             let all = all.take().expect("there is one head");
+            let Some((first, is_all)) = first else { return all };
             let mut given = FxHashMap::<Row, usize>::default();
-            head.iter().for_each(|row| *given.entry(row.clone()).or_default() += 1);
-            let rest = self.each(all, move |row| {
+            first.iter().for_each(|row| *given.entry(row.clone()).or_default() += 1);
+            let more = self.head_first(locking, head, count.saturating_mul(GROWTH), all);
+            let rest = self.each(more, move |row| {
                 let copies = given.get_mut(&row).filter(|copies| **copies > 0);
                 Ok(copies.map(|copies| *copies -= 1).is_none().then_some(row))
             });
             let rest = (!is_all).then_some(rest);
-            stream::iter([Ok(head)]).chain(stream::iter(rest).flatten())
+            stream::iter([Ok(first)]).chain(stream::iter(rest).flatten()).boxed()
         };
-        stream::once(self.head(locking, head)).map_ok(rest).try_flatten().boxed()
+        stream::once(self.head(locking, head, count)).map_ok(rest).try_flatten().boxed()
     }
 
-    /// Also whether those are all the rows. The higher levels have to see each row that is passed over.
+    /// Also whether those are all the rows, or `None` if it takes a sort of all to find so many. The higher
+    /// levels have to see each row that is passed over.
     async fn head(
         self,
         locking: &Locking<'_>,
-        (plan, count): &'a (Plan, usize),
-    ) -> SqlResult<(Vec<Row>, bool)> {
+        (plan, planned): &'a (Plan, usize),
+        count: usize,
+    ) -> SqlResult<Option<(Vec<Row>, bool)>> {
         if let PlanNode::Sort { input, by, .. } = &plan.node
             && let PlanNode::Read(access @ Access { path: Path::Scan | Path::Index { .. }, .. }) =
                 &input.node
             && locking.follows_changes()
-            && let Some(head) = self.shortlisted(locking, (access, by), *count).await?
+            && let Some(head) = self.shortlisted(locking, (access, by), count).await?
         {
-            return Ok(head);
+            return Ok(Some(head));
+        } else if count > *planned && !matches!(plan.node, PlanNode::Read(_)) {
+            return Ok(None);
         }
-        let rows = self.collect(self.run(plan, &[]), *count).await?;
-        let is_all = rows.len() < *count;
-        Ok((rows, is_all))
+        let rows = self.collect(self.run(plan, &[]), count).await?;
+        let is_all = rows.len() < count;
+        Ok(Some((rows, is_all)))
     }
 }
 

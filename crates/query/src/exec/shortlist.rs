@@ -110,7 +110,7 @@ impl Operator<'_, '_> {
         count: usize,
     ) -> SqlResult<Option<(Vec<Row>, bool)>> {
         let mut expressions = by.iter().map(|key| &key.expr).chain(&access.filter);
-        if count > LIST_ROWS / 8
+        if count > LIST_ROWS / 2
             || expressions.any(|it| is_correlated(it) || !it.is_deterministic())
         {
             return Ok(None);
