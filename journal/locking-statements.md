@@ -51,3 +51,26 @@ Without an index, about one claim in 800 took over a second. Straight after the 
 ## Tests
 
 `crates/node/tests/isolation/stage.rs` plays each story on three nodes and on PostgreSQL, and compares who waits and what each is told.
+
+## Who tried to break it, and how
+
+Someone who wrote none of it played about 190 stories on three real nodes and on PostgreSQL 15, and compared who waits and what each is told. Then nine clients that never retry ran 14 contended
+workloads, also through psycopg's pipelines and asyncpg, and some while shards split or a node was restarted or killed. No update was lost, and no job was done twice. A killed or paused holder's rows were free
+after 1.4 to 3.9 s, and it never committed. 600 waiters for one row all got it, and 21,000 waits that timed out left memory flat. These were wrong, and each has a story in `isolation/waits.rs`:
+
+| what happened | why | now |
+| --- | --- | --- |
+| Half of the transactions with one multi-row `UPDATE` got `40P01`. | A scan, an index and a lone statement's ops each had another order. | Rows are locked in the order of their keys. A lone statement of several rows that meets a lock takes real locks. |
+| About 1% of a queue's claims got `40001` while shards split. | A statement started again only if a grant had given it a later epoch. | It waits for the next epoch. |
+| Whoever waited for `LOCK TABLE` or `TRUNCATE` got `40001` later on. | The abandoned attempt had noted the table's old revision. | It notes nothing. |
+| `FOR SHARE` passed `LOCK TABLE`, and read rows that were about to change. | That locked the rows only `FOR SHARE`. | `FOR UPDATE`, whatever its mode. |
+| Two crossed `LOCK TABLE`s hung for 15 s. | They waited for a lease, which the search for deadlocks cannot see. | They wait for their turns first. |
+| A table's writer that went on to lock it got `40P01` from one that waited for it. | The waiter had the turn. | The writer needs none. |
+| A lone change of a unique value passed `FOR KEY SHARE`, and moves of one row deadlocked. | They took no lock, or queued for keys that the row had left. | Both take locks at once. |
+| A lone write hung for 5 s in a deadlock through its session's advisory lock. | It started again, which frees no such lock. | It gets `40P01`. |
+
+Two things were slow. Workers that each took ten jobs soon held all of the first rows, and then every claim sorted the whole queue; now it reads four times as far, and again. And a read by an index
+straight after 50,000 inserts took 1.5 s, as in `bbb366f`, since rolling its window forward inserted each change in the middle of a list; now they are merged in order.
+
+Still open: a lone write behind `LOCK TABLE` waits for the lease, so it gets `40001` at the default timeout, even in a deadlock. And several lone `TRUNCATE`s beside transactions that update every row
+give way again and again: one statement took 8 s, and one in 58 got a needless `40P01`.

@@ -134,7 +134,12 @@ impl Engine {
         write.searched_table().into_iter().for_each(|table| cut.forbid_moves(&mut ops, table));
         let forbid = |(anchors, key): (Arc<_>, _)| cut.forbid_references(&anchors, key);
         ops.extend(searched_parents.into_iter().map(forbid));
-        let Written { result, commit } = self.send_alone(catalog, ops, context).await;
+        let Written { result, commit } = match self.try_alone(catalog, ops, context).await {
+            Ok(written) => written,
+            // It would queue for its rows in another order than transactions lock them, and deadlock with those.
+            Err(_) if counted.len() > 1 => return Tried::NeedsLocks,
+            Err(held) => Box::pin(self.send_in_turn((catalog, held), context)).await,
+        };
         let result = match result {
             Ok(replies) => write.answer(counted.iter().map(|at| &replies[*at]), params),
             Err(error @ WriteError::Failed { .. }) if is_unchecked => Err(error.into()),
@@ -264,19 +269,31 @@ impl Engine {
         ops: Vec<Op>,
         context: &mut Context<'_>,
     ) -> Written {
+        match self.try_alone(catalog, ops, context).await {
+            Ok(written) => written,
+            Err(held) => Box::pin(self.send_in_turn((catalog, held), context)).await,
+        }
+    }
+
+    /// The same, unless a lock is in the way.
+    async fn try_alone(
+        &self,
+        catalog: &Catalog,
+        ops: Vec<Op>,
+        context: &mut Context<'_>,
+    ) -> Result<Written, Held> {
         if let Some(written) = self.without_sending(&ops) {
-            return written;
+            return Ok(written);
         }
         let locks = self.locks_of(context.session);
-        match locks.locker.write(catalog, ops, None, context.deadline).await {
-            Ok(written) => written,
-            Err(held) => {
-                let written =
-                    Box::pin(take_turn(&locks, (catalog, held), None, true, context)).await;
-                locks.release(None);
-                written
-            }
-        }
+        locks.locker.write(catalog, ops, None, context.deadline).await
+    }
+
+    async fn send_in_turn(&self, held: (&Catalog, Held), context: &mut Context<'_>) -> Written {
+        let locks = self.locks_of(context.session);
+        let written = take_turn(&locks, held, None, true, context).await;
+        locks.release(None);
+        written
     }
 
     /// Applies `ops` for a transaction that holds `locks`, with any `replacement` of the catalog.

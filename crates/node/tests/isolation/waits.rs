@@ -426,14 +426,16 @@ async fn a_lone_write_is_told_at_once_of_a_deadlock_through_its_sessions_lock() 
 
 #[tokio::test(start_paused = true)]
 async fn statements_lock_their_rows_in_the_order_of_their_keys() {
-    tell_both(&format!(
-        "a {}
-         a BEGIN; SELECT FROM jobs WHERE id = 20 FOR UPDATE
-         b BEGIN; UPDATE jobs SET run_at = 0 WHERE id % 1 = 0 => waits
-         c SELECT min(id), count(*) FROM (SELECT id FROM jobs FOR UPDATE SKIP LOCKED) free => 21|20",
-        JOBS.replace("1, 4", "1, 40")
-    ))
-    .await;
+    for begin in ["BEGIN; ", ""] {
+        tell_both(&format!(
+            "a {}
+             a BEGIN; SELECT FROM jobs WHERE id = 20 FOR UPDATE
+             b {begin}UPDATE jobs SET run_at = 0 WHERE state = 'new' => waits
+             c SELECT min(id), count(*) FROM (SELECT id FROM jobs FOR UPDATE SKIP LOCKED) free => 21|20",
+            JOBS.replace("1, 4", "1, 40")
+        ))
+        .await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

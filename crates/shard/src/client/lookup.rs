@@ -507,12 +507,23 @@ fn apply(
 ) {
     let ours = found.into_iter().filter(|found| *found.key == *range.key);
     let changes = ours.flat_map(|found| found.changes).filter(|change| {
-        range.after.as_ref().is_none_or(|after| *change.place > **after)
+        window.covers(&change.place)
+            && range.after.as_ref().is_none_or(|after| *change.place > **after)
             && range.through.as_ref().is_none_or(|through| *change.place <= **through)
     });
-    if backward {
-        changes.rev().for_each(|change| window.apply(definition, &change.inverse()));
-    } else {
-        changes.for_each(|change| window.apply(definition, &change));
+    let mut changes: Vec<_> = match backward {
+        true => changes.rev().map(|change| change.inverse()).collect(),
+        false => changes.collect(),
+    };
+    // Each is made at the window's end, or a bulk write would take quadratic time. The sort is stable.
+    changes.sort_by(|a, b| a.place.cmp(&b.place));
+    let Some(first) = changes.first() else { return };
+    let untouched = window.entries.partition_point(|entry| *entry.place < *first.place);
+    let mut rest = Vec::from_iter(window.entries.drain(untouched..)).into_iter().peekable();
+    for change in &changes {
+        let reached = || rest.next_if(|entry| *entry.place <= *change.place);
+        window.entries.extend(std::iter::from_fn(reached));
+        window.apply(definition, change);
     }
+    window.entries.extend(rest);
 }
