@@ -41,7 +41,7 @@ Eight workers, 50,000 jobs, in jobs a second. Each is one run on four shared cor
 | Tributary | 279 | 229 |
 | PostgreSQL 15 | 2,010 | 195, over its first 25 s |
 
-Without an index, about one claim in 800 took over a second. Straight after the 50,000 inserts, claims by an index wait until it has them, and some ran into `statement_timeout`; so the runs began 10 s later.
+Without an index, about one claim in 800 took over a second. Straight after the 50,000 inserts, claims by an index were slow, and some ran into `statement_timeout`; so the runs began 10 s later. One cause is [gone since](#who-tried-to-break-it-and-how).
 
 ## What is left
 
