@@ -79,6 +79,7 @@ pub struct Transaction {
     revisions: Revisions,
     /// Its session's, once it has had need of them.
     locks: Option<Locks>,
+    has_run_write: bool,
     /// Under `REPEATABLE READ`, the guards on the rows that it has locked and not written.
     locked: Vec<Op>,
     /// What the isolation level has to check. No savepoint takes it back, since the client has seen it.
@@ -129,6 +130,7 @@ impl Engine {
             overlay: Overlay::default(),
             revisions: Revisions::default(),
             locks: None,
+            has_run_write: false,
             locked: Vec::new(),
             read: Evidence::default(),
             implied: Evidence::default(),
@@ -210,6 +212,11 @@ impl Transaction {
     /// Whether a write is waiting for its commit.
     pub fn has_writes(&self) -> bool {
         self.steps.iter().any(|step| step.is_write)
+    }
+
+    /// Whether it has run a statement that writes, even one that found nothing to do.
+    pub fn has_run_write(&self) -> bool {
+        self.has_run_write
     }
 
     fn has_snapshot(&self) -> bool {

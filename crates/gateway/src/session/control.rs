@@ -79,9 +79,12 @@ impl Controller<'_> {
         let catalog = pinned.unwrap_or_else(|| self.shared.cluster.catalog());
         let epoch = self.caller.read_epoch();
         let mut context = self.caller.locals.context(&catalog, epoch);
+        // A write that found its work done is acknowledged like any other: once that work shows everywhere.
+        let has_run_write = transaction.has_run_write();
         let outcome = transaction.commit(&mut context).await;
         self.caller.locals.deadline = context.deadline;
-        if outcome.commit.is_none() && outcome.result.is_ok() && outcome.epoch <= epoch {
+        let has_only_read = !has_run_write && outcome.commit.is_none();
+        if has_only_read && outcome.result.is_ok() && outcome.epoch <= epoch {
             return Ok(());
         }
         let result = self.caller.acknowledge(outcome).await;

@@ -45,6 +45,7 @@ impl Transaction {
         context: &mut Context<'_>,
     ) -> SqlResult<Affected> {
         self.check_writable(write.command())?;
+        self.has_run_write = true;
         let (epoch, work) = (self.epoch(context.epoch), Work::Write(write, params));
         let mut draft = self.draft(work, &mut tape, epoch, context).await;
         // Only a search was preceded by a question to the sequencer.

@@ -407,3 +407,30 @@ async fn a_miss_that_a_node_which_is_cut_off_cannot_serve_is_refused_quickly() {
     }
     assert!((1..98).contains(&refused), "{refused} were refused");
 }
+
+/// The second is a retry, or a second click, while the first still waits for a node that has just been cut off.
+#[tokio::test(start_paused = true)]
+async fn a_write_that_finds_its_work_done_waits_until_that_shows_everywhere() {
+    const COUNT: &str = "SELECT count(*) FROM seen WHERE id = 1";
+    for again in ["VALUES (1) ON CONFLICT DO NOTHING", "SELECT 1 WHERE NOT EXISTS (TABLE seen)"] {
+        let stage = stage(7, None).await;
+        let (fleet, far) = (&stage.fleet, outsider(&stage.fleet));
+        stage.run("CREATE TABLE seen (id int PRIMARY KEY)").await;
+        stage.run(&format!("CREATE CACHE sightings AS {COUNT}")).await;
+        let [mut first, mut second, mut reader] =
+            [root(fleet), root(fleet), far].map(|node| fleet.connect(node).unwrap());
+        for _ in 0..30 {
+            assert_eq!(score(&mut reader, COUNT).await, Ok(0));
+            sleep(MS).await;
+        }
+        fleet.network.isolate(fleet.node(far).unwrap().host.address());
+        let retry = async {
+            sleep(50 * MS).await;
+            for sql in ["BEGIN", &format!("INSERT INTO seen {again}"), "COMMIT"] {
+                second.execute(sql, &[]).await.unwrap();
+            }
+            assert_ne!(score(&mut reader, COUNT).await, Ok(0), "{again}");
+        };
+        tokio::join!(first.execute("INSERT INTO seen VALUES (1)", &[]), retry).0.unwrap();
+    }
+}
