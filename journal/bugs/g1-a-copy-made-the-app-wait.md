@@ -22,5 +22,13 @@ With the node paused in mid-copy, renames, `VACUUM FULL`, `CLUSTER` and the `CON
 - The guard is one long statement, and cancelling it threw away all the pieces so far (`a_copy_that_an_operator_cancels_goes_on_from_its_last_row`).
 - A new session's first look at the catalogs was made under the lock. Under 50 locks a second, no row was ever read.
 
-Two waits are left, since neither is for a lock of the copy's: with the node paused, `VACUUM FREEZE` waits for a pinned page, and `CREATE INDEX CONCURRENTLY` waited 18 s for the WAL sender.
+Two waits were for no lock of the copy's, with the node paused:
+
+- `VACUUM FREEZE` waited for the page that the stuck `COPY` had pinned. The guard now ends the piece when a session that has the same table locked waits for a pin
+  (`a_copy_gives_up_a_page_that_a_vacuum_waits_for`). PostgreSQL shows that wait only to members of the waiter's role or of `pg_read_all_stats`. Giving way to every `VACUUM`,
+  which any role can see, would keep starting a table again that is read whole.
+- `CREATE INDEX CONCURRENTLY` waited 18 s for the WAL sender, and that is left. It has nothing to do with a copy: a stopped `pg_recvlogical` does the same, to an index on any table,
+  until `wal_sender_timeout`. The sender keeps a snapshot while it is stuck in a transaction for which it read the catalogs. A guard has ended with its copy by then.
+  It would take one that polls for as long as we follow, and that tells a stuck sender from a busy one, which every such build waits for briefly.
+
 A copy does not finish while a column is added ten times a second, while a column's name is used again every second, or while a table that is read whole is locked more often than it takes to read.

@@ -17,5 +17,8 @@ An earlier fix: with `backslash_quote = off`, a cache answered a query with `\'`
 **Test.** `crates/tributary/tests/process/follow/releases.rs`: `a_column_is_its_tables_own_only_where_postgresql_says_so` and `a_query_of_which_postgresql_has_more_to_say_is_relayed`.
 In `exactness.rs` beside it, `no_cache_answers_a_query_that_backslash_quote_forbids`.
 
-**Who tried to break it, and how.** The [comparison with 13 and 18](w3-caches-computed-as-release-15.md) covered each reply's description too. One difference was found, and is left.
-If a table's primary key is dropped while a unique index on the same columns is its replica identity, a cache still answers `SELECT id, v … GROUP BY id`, which PostgreSQL then refuses. Its rows are right.
+**Who tried to break it, and how.** The [comparison with 13 and 18](w3-caches-computed-as-release-15.md) covered each reply's description too. One difference was found.
+If a table's primary key was dropped while a unique index on the same columns was its replica identity, a cache still answered `SELECT id, v … GROUP BY id`, which PostgreSQL then refuses.
+A copy's key is the replica identity, and the binder took it for a primary key. So the siblings were a table that never had one, one that is deferrable, and one on other columns.
+The survey now says whether the identity includes a primary key that is not deferrable. If not, the query does not bind, and so is relayed. No new copy is needed when that changes.
+The test is `only_a_primary_key_stands_for_the_other_columns_of_a_group`, in `migrations.rs`.

@@ -46,6 +46,12 @@ impl Upstream {
 }
 
 impl Catalog {
+    /// Whether `table` is a copy whose key PostgreSQL does not take for a primary key.
+    pub fn has_stand_in_key(&self, table: &str) -> bool {
+        let followed = self.upstream.as_ref().and_then(|upstream| upstream.tables.get(table));
+        followed.is_some_and(|it| !it.relation.is_key_primary)
+    }
+
     /// Lets go of every copy of a PostgreSQL's tables, and so takes every cache of those out of use.
     pub fn drop_copies(&mut self) {
         let Some(upstream) = &mut self.upstream else { return };
@@ -140,6 +146,10 @@ pub struct Relation {
     pub membership: Option<u32>,
     /// The columns by which the stream names a row.
     pub key: Vec<i16>,
+    /// Whether those include all of a primary key that is not deferrable. A unique index may name the
+    /// rows too, but PostgreSQL lets only such a key stand for the other columns in a `GROUP BY`.
+    #[serde(default)]
+    pub is_key_primary: bool,
     pub attributes: Vec<Attribute>,
     /// The highest number that a column has ever had.
     pub last_number: i16,

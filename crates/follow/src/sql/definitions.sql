@@ -113,6 +113,8 @@ SELECT json_build_object(
     'relations', coalesce(json_object_agg(relname, json_build_object(
         'oid', oid::int8, 'name', relname, 'storage', relfilenode::int8, 'membership', membership::int8,
         'key', coalesce(key, '{}'), 'last_number', relnatts,
+        'is_key_primary', EXISTS (SELECT FROM pg_index WHERE indrelid = tables.oid
+            AND indisprimary AND indimmediate AND (indkey::int2[])[0:indnkeyatts - 1] <@ key),
         'obstacle', CASE
             WHEN relkind = 'p' THEN 'it is partitioned'
             WHEN relkind = 'f' THEN 'it is a foreign table'

@@ -105,6 +105,9 @@ impl Binder<'_> {
             if added_key.any(|key| !self.catalog.is_validated(table.id, key)) {
                 scope = scope.keyed_by(&table.key);
             }
+            if self.catalog.has_stand_in_key(name) {
+                scope.items[0].key = None;
+            }
             return Ok(Named { rel: build::scan(table), scope });
         }
         self.record(relation.location, || Found::Relation(name.to_owned()));

@@ -265,6 +265,31 @@ async fn nobody_waits_behind_us_in_the_queue_for_a_lock() {
 }
 
 #[tokio::test]
+async fn a_copy_gives_up_a_page_that_a_vacuum_waits_for() {
+    let table = TABLE.replacen(';', " WITH (autovacuum_enabled = off);", 1);
+    let scene = Scene::new(&format!("{table}; SET statement_timeout = '30s'")).await;
+    let client = scene.pair.through(0, "app").await;
+    // It is stuck on one page, and has no lock that a `VACUUM` would wait for.
+    let stuck = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'ClientWrite'
+        AND query LIKE '%TO STDOUT' AND NOT EXISTS (
+            SELECT FROM pg_locks WHERE relation = 't'::regclass AND mode <> 'AccessShareLock')";
+    scene.gate.wanted.store(1, SeqCst);
+    let disturb = async {
+        until("a copy", async || scene.gate.is_stalling.load(SeqCst)).await;
+        until("it to stall", async || answer(&scene.admin, stuck).await == "1").await;
+        scene.pair.cluster.signal(0, Signal::STOP);
+        let done = scene.app.batch_execute("VACUUM FREEZE t").await;
+        scene.pair.cluster.signal(0, Signal::CONT);
+        scene.gate.is_stalling.store(false, SeqCst);
+        done.unwrap();
+    };
+    let create = format!("CREATE CACHE c AS {TOTALS}");
+    tokio::join!(run(&client, &create), disturb);
+    scene.pair.agree(&client, TOTALS).await;
+    assert_eq!(scene.pieces(), (1, 1));
+}
+
+#[tokio::test]
 async fn a_large_table_is_read_in_several_transactions() {
     let rows = "INSERT INTO t SELECT g, g, '' FROM generate_series(1, 260000) g";
     let table =

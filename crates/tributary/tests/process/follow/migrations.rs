@@ -94,6 +94,44 @@ async fn columns_come_and_go() {
 }
 
 #[tokio::test]
+async fn only_a_primary_key_stands_for_the_other_columns_of_a_group() {
+    const SPELLED: &str = "SELECT id, v FROM t GROUP BY id, v";
+    const IMPLIED: [&str; 2] = [
+        "SELECT id, v FROM t GROUP BY id",
+        "SELECT a.id, a.v FROM t a JOIN t b ON a.id = b.id GROUP BY a.id",
+    ];
+    let pair = Pair::start(1).await;
+    let client = pair.through(0, "app").await;
+    let table = "CREATE TABLE t (id int NOT NULL, v int, other int); INSERT INTO t VALUES (1, 7, 2);
+        CREATE UNIQUE INDEX identity ON t (id); ALTER TABLE t REPLICA IDENTITY USING INDEX identity";
+    run(&client, &format!("{table}; CREATE CACHE spelled AS {SPELLED}")).await;
+    let expect_refused = async |when: &str| {
+        pair.expect_cached(&client, SPELLED, "1|7").await;
+        for query in IMPLIED.repeat(10) {
+            assert_eq!(answer(&client, query).await, "42803", "{when}: {query}");
+        }
+    };
+    expect_refused("before it has had a primary key").await;
+
+    run(&client, "ALTER TABLE t ADD PRIMARY KEY (id)").await;
+    run(&client, &format!("CREATE CACHE joined AS {}", IMPLIED[1])).await;
+    for change in [
+        "DROP CONSTRAINT t_pkey",
+        "ADD PRIMARY KEY (id) DEFERRABLE",
+        "DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (other)",
+        "DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (id, other)",
+    ] {
+        run(&client, &format!("ALTER TABLE t {change}")).await;
+        expect_refused(change).await;
+    }
+
+    run(&client, "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (id) INCLUDE (v)").await;
+    for query in IMPLIED {
+        pair.expect_cached(&client, query, "1|7").await;
+    }
+}
+
+#[tokio::test]
 async fn a_prepared_statement_keeps_the_types_of_its_parameters() {
     const READ: &str = "SELECT n FROM t WHERE id = $1 AND name = $2";
     let pair = Pair::start(1).await;
