@@ -66,11 +66,11 @@ after 1.4 to 3.9 s, and it never committed. 600 waiters for one row all got it, 
 | `FOR SHARE` passed `LOCK TABLE`, and read rows that were about to change. | That locked the rows only `FOR SHARE`. | `FOR UPDATE`, whatever its mode. |
 | Two crossed `LOCK TABLE`s hung for 15 s. | They waited for a lease, which the search for deadlocks cannot see. | They wait for their turns first. |
 | A table's writer that went on to lock it got `40P01` from one that waited for it. | The waiter had the turn. | The writer needs none. |
-| A lone change of a unique value passed `FOR KEY SHARE`, and moves of one row deadlocked. | They took no lock, or queued for keys that the row had left. | Both take locks at once. |
+| A lone change of a unique value passed `FOR KEY SHARE`, and moves of one row deadlocked. | They took no lock, or queued for keys that the row had left. | Both take locks at once, up to 64 rows. With no such bound, a move of 6,000 rows over slow links took too long. |
 | A lone write hung for 5 s in a deadlock through its session's advisory lock. | It started again, which frees no such lock. | It gets `40P01`. |
 
 Two things were slow. Workers that each took ten jobs soon held all of the first rows, and then every claim sorted the whole queue; now it reads four times as far, and again. And a read by an index
-straight after 50,000 inserts took 1.5 s, as in `bbb366f`, since rolling its window forward inserted each change in the middle of a list; now they are merged in order.
+straight after 50,000 inserts took 1.5 s, as in `bbb366f`, since rolling its window forward inserted each change in the middle of a list. Now they are merged in order, and it took 0.24 s (single runs on a busy machine).
 
 Still open: a lone write behind `LOCK TABLE` waits for the lease, so it gets `40001` at the default timeout, even in a deadlock. And several lone `TRUNCATE`s beside transactions that update every row
 give way again and again: one statement took 8 s, and one in 58 got a needless `40P01`.

@@ -102,7 +102,7 @@ impl<'a> Writer<'a> {
         });
         let is_whole = filter.as_ref().is_some_and(|(_, pinned)| pinned.is_empty());
         let optional = is_whole && rows.len() > FEW_ROWS && !self.is_guarded() && !self.is_linked();
-        let width = table.columns.len();
+        let (width, is_small) = (table.columns.len(), rows.len() <= FEW_ROWS);
         let mut arrivals = Vec::new();
         for mut row in rows {
             let set = set.map(|set| resolve_set(set, self.params, self.statement)).transpose()?;
@@ -116,6 +116,9 @@ impl<'a> Writer<'a> {
             Size::check(arrivals.len())?;
             self.pace().await?;
         }
+        // A new unique value would pass a holder `FOR KEY SHARE`, and a move would queue for keys that its row
+        // may have left. To draft many rows again, under locks, would take more than twice as long.
+        self.draft.needs_locks |= is_small && set.is_some() && !self.rekeyed.is_empty();
         // Every key is given up before any is taken, so rows may trade places.
         self.waiting = 0;
         self.admit(arrivals).await
@@ -231,9 +234,8 @@ impl<'a> Writer<'a> {
         let traded: Vec<_> = target.uniques().map(trade).filter(|(_, a, b)| a != b).collect();
         if new.is_none() || moves || !traded.is_empty() {
             self.rekeyed.push((table, encoded.clone()));
-            // A swap or an update would pass a holder `FOR KEY SHARE`. A move would queue for keys that its
-            // row may have left, and so could deadlock with the next to move it.
-            self.draft.needs_locks |= new.is_some();
+            // A swap or an update would let new children past.
+            self.draft.needs_locks |= new.is_some() && !moves && !target.children.is_empty();
         }
         let pinned = self.pinned_by(set.as_deref());
         let exact = !optional || !pinned.is_empty() || !traded.is_empty();
