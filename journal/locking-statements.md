@@ -74,3 +74,6 @@ straight after 50,000 inserts took 1.5 s, as in `bbb366f`, since rolling its win
 
 Still open: a lone write behind `LOCK TABLE` waits for the lease, so it gets `40001` at the default timeout, even in a deadlock. And several lone `TRUNCATE`s beside transactions that update every row
 give way again and again: one statement took 8 s, and one in 58 got a needless `40P01`.
+
+After these changes, eight workers drained 50,000 jobs, each once, starting straight after the inserts: in 158 s with an index and updates, and in 140 s with no index and deletes. That is one run each of a test build,
+on three cores of an overloaded machine. In the second, three statements ran into `statement_timeout`, and we did not find out why.
