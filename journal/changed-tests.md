@@ -34,3 +34,5 @@ A write may no longer go on without a node until that node's lease of 250 ms has
 - **Sequences' bounds** are imported, so that test compares them with the source, where it expected a warning.
 
 Tests of the roll, of giving way, of running a transaction again, of blocks of numbers on each node, and of stale texts went with their mechanisms. Those of stale texts are now the migration's.
+
+In the history check, runs with traps now set `statement_timeout` to the 5 s that Deadline allows, since the default does not end a wait behind a migration's locks. Other runs still check the default.

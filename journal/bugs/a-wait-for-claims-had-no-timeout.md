@@ -12,3 +12,6 @@ and a statement with many short waits would have got no credit at all.
 
 **Tests.** `crates/sim/tests/sim/tenancies.rs`: `only_the_time_behind_a_holder_is_left_out_of_the_default_timeout`.
 `crates/shard/tests/cluster/lock_faults.rs`: `the_wait_for_a_dead_leaders_claims_is_short_and_is_no_queue`.
+
+**A sibling.** The error of a cancelled statement that held no lock yet did not wait for the leaders to hear that it had left
+their queues. Another's `NOWAIT` could then be refused. Now it waits. `a_wait_can_be_cancelled`, in `crates/node/tests/isolation/waits.rs`, had passed by luck.

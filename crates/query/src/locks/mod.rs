@@ -39,9 +39,8 @@ impl Locks {
 
     /// Gives up those that its transaction has taken since `mark`, or else all.
     pub(crate) fn release(&self, mark: Option<LockMark>) {
-        let held = self.locker.holds_any();
         let released = mark.map_or_else(|| self.locker.release(), |it| self.locker.release_to(it));
-        if held {
+        if !released.is_nothing() {
             self.unheard.lock().push(released);
         }
     }

@@ -74,6 +74,11 @@ impl Released {
         let heard = async { drop(timeout(RECEIPT_TIMEOUT, join_all(receipts)).await) };
         Self(any.then(|| Box::pin(heard) as _))
     }
+
+    /// Whether no leader has anything to hear, not even that a wait was given up.
+    pub fn is_nothing(&self) -> bool {
+        self.0.is_none()
+    }
 }
 
 impl Future for Released {
