@@ -35,3 +35,11 @@ A write may no longer go on without a node until that node's lease of 250 ms has
 - **Sequences' bounds** are imported, so that test compares them with the source, where it expected a warning.
 
 Tests of the roll, of giving way, of running a transaction again, of blocks of numbers on each node, and of stale texts went with their mechanisms. Those of stale texts are now the migration's.
+
+## After that review
+
+- **The history check's posters set their timeout.** They write to tables that others lock with `LOCK TABLE` and `TRUNCATE`, and a wait for a holder is now outside the *default* timeout. In one CI run two of them waited 7.5 and 15 s,
+  and Deadline called that broken. Those that had set no timeout now set the default's 5 s, and are held to the same bound as before.
+- **The planted bug `holder-ignores-lease` also skips the gateway's check.** Once `SELECT nextval(…)` needed a lease of its own, that hid the bug from both tests that must catch it. The tests are unchanged.
+- **The fuzzer's own test** took zeros for the first type of message. It now asks that zeros make up some type.
+- `a_record_from_before_changes_could_be_untold_is_read` went with the padding that it tested. The migration converts such records.

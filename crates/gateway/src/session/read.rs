@@ -197,7 +197,12 @@ impl Reader<'_> {
         try_hit: bool,
     ) -> SqlResult<u64> {
         self.caller.progress.raise(Epoch(call.prepared.catalog.since));
-        if !self.shared.cluster.holds_lease() && self.needs_no_lease(call.prepared, query, locks) {
+        let draws = |call| call == AmbientCall::NextVal;
+        let is_planted =
+            || self.shared.host.has_bug(Bug::HolderIgnoresLease) && query.rel.calls(draws);
+        if !self.shared.cluster.holds_lease()
+            && (self.needs_no_lease(call.prepared, query, locks) || is_planted())
+        {
             self.caller.catch_up_with_itself().await?;
             let epoch = Some(epoch_now(self.caller, self.blocks, &call.prepared.catalog)?);
             return Ok(
