@@ -43,3 +43,4 @@ Tests of the roll, of giving way, of running a transaction again, of blocks of n
 - **The planted bug `holder-ignores-lease` also skips the gateway's check.** Once `SELECT nextval(…)` needed a lease of its own, that hid the bug from both tests that must catch it. The tests are unchanged.
 - **The fuzzer's own test** took zeros for the first type of message. It now asks that zeros make up some type.
 - `a_record_from_before_changes_could_be_untold_is_read` went with the padding that it tested. The migration converts such records.
+- The survey's list of functions names `hashtext` as the one that is left out on purpose, and so relayed.

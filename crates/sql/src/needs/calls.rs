@@ -109,6 +109,7 @@ mod tests {
         let names = resolve::computed_names();
         assert!(names.contains("array_remove") && names.contains("?|") && !names.contains("now"));
         let names = names.iter().map(String::as_str).chain(AGGREGATE_NAMES.concat());
-        assert_eq!(Vec::from_iter(names.filter(|name| !is_surveyed(name))), [""; 0]);
+        // That one depends on the server's byte order, so no survey can vouch for it, and it is always relayed.
+        assert_eq!(Vec::from_iter(names.filter(|name| !is_surveyed(name))), ["hashtext"]);
     }
 }
