@@ -126,9 +126,7 @@ impl Session {
         if may_be_stale {
             set += "SET tributary.max_staleness = '1h';";
         }
-        // The default does not end a wait behind a holder, and a trap's migration holds whole tables.
-        let behind_traps = (!load.extras.traps.is_empty()).then_some(DEFAULT_TIMEOUT);
-        if let Some(limit) = settings.timeout.or(behind_traps) {
+        if let Some(limit) = settings.timeout {
             set += &format!("SET statement_timeout = {};", limit / 1000);
         }
         if settings.local {
