@@ -20,7 +20,7 @@ use tokio::process::{Child, Command};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use self::network::Delay;
+use self::network::{Delay, Delays};
 pub use self::postgres::Postgres;
 pub use self::shim::Knob;
 use self::shim::Knobs;
@@ -94,6 +94,7 @@ pub struct Cluster {
     nodes: BTreeMap<usize, Node>,
     newest: usize,
     proxies: JoinSet<()>,
+    delays: Delays,
     pub postgres: Option<Postgres>,
     /// A node has ended without an excuse, so the run has already failed.
     pub has_crashed: bool,
@@ -181,6 +182,7 @@ impl Cluster {
         let (count, login) = (config.nodes, config.certify().await?);
         let (nodes, proxies) = (BTreeMap::new(), JoinSet::new());
         let mut cluster = Self {
+            delays: Delays::default(),
             config,
             recorder,
             shim,
@@ -216,7 +218,13 @@ impl Cluster {
         if self.config.proxied {
             let listener = TcpListener::bind(self.config.peer(number)).await?;
             let behind = format!("{}:{PEER_PORT}", ip(number));
-            self.proxies.spawn(network::proxy(listener, behind, node.delay.clone()));
+            self.delays.lock().insert(ip(number), node.delay.clone());
+            self.proxies.spawn(network::proxy(
+                listener,
+                behind,
+                node.delay.clone(),
+                self.delays.clone(),
+            ));
         }
         self.nodes.insert(number, node);
         Ok(number)

@@ -3,12 +3,14 @@
 //! Invariant: rules name only nodes' addresses, so clients reach every node throughout. They are
 //! made in the run's own network namespace, and end with it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -60,40 +62,51 @@ pub struct Delay {
     pub delayed: AtomicU64,
 }
 
-/// Stands at a node's advertised address, and passes on what its peers send.
-pub async fn proxy(listener: TcpListener, node: String, delay: Arc<Delay>) {
+/// Each node's, by its IP address.
+pub type Delays = Arc<Mutex<BTreeMap<String, Arc<Delay>>>>;
+
+/// Stands at a node's advertised address, and passes on what its peers send. Either of two nodes may
+/// have dialled their connection, so it takes the delays of both.
+pub async fn proxy(listener: TcpListener, node: String, own: Arc<Delay>, all: Delays) {
     let mut connections = JoinSet::new();
-    while let Ok((outer, _)) = listener.accept().await {
+    while let Ok((outer, from)) = listener.accept().await {
         while connections.try_join_next().is_some() {}
-        let (node, delay) = (node.clone(), delay.clone());
+        let dialler = all.lock().get(&from.ip().to_string()).cloned().unwrap_or_default();
+        let (node, delays) = (node.clone(), [own.clone(), dialler]);
         connections.spawn(async move {
             let inner = TcpStream::connect(node).await?;
             inner.set_nodelay(true)?;
             outer.set_nodelay(true)?;
             let (outer, inner) = (outer.into_split(), inner.into_split());
             tokio::select! {
-                result = pump(outer.0, inner.1, &delay) => result,
-                result = pump(inner.0, outer.1, &delay) => result,
+                result = pump(outer.0, inner.1, &delays) => result,
+                result = pump(inner.0, outer.1, &delays) => result,
             }
         });
     }
 }
 
-async fn pump(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, delay: &Delay) -> Result<()> {
+async fn pump(
+    mut from: OwnedReadHalf,
+    mut to: OwnedWriteHalf,
+    delays: &[Arc<Delay>],
+) -> Result<()> {
     // When this is full the proxy stops reading, as a congested link would.
-    let (queue, mut queued) = mpsc::channel::<(Option<Instant>, Vec<u8>)>(1024);
+    let (queue, mut queued) = mpsc::channel::<(Option<(Instant, &Delay)>, Vec<u8>)>(1024);
     let receive = async move {
         let mut buffer = vec![0; 64 << 10];
         while let size @ 1.. = from.read(&mut buffer).await? {
-            let millis = Some(delay.millis.load(Relaxed)).filter(|&millis| millis > 0);
-            let due = millis.map(|millis| Instant::now() + Duration::from_millis(millis));
-            queue.send((due, buffer[..size].to_vec())).await?;
+            let due = delays.iter().find_map(|delay| {
+                let millis = delay.millis.load(Relaxed);
+                (millis > 0).then(|| (Instant::now() + Duration::from_millis(millis), &**delay))
+            });
+            ensure!(queue.send((due, buffer[..size].to_vec())).await.is_ok(), "the link is closed");
         }
         anyhow::Ok(())
     };
     let deliver = async {
         while let Some((due, bytes)) = queued.recv().await {
-            if let Some(due) = due {
+            if let Some((due, delay)) = due {
                 delay.delayed.fetch_add(1, Relaxed);
                 sleep_until(due).await;
             }

@@ -60,7 +60,7 @@ pub enum Kind {
     OneLink,
     /// Drop 5 to 30% of the packets between nodes
     Loss,
-    /// Delay the connections to one node by 20 to 800 ms each way
+    /// Delay one node's connections by 20 to 800 ms each way
     Delay,
     /// Move one node's wall clock by up to a year, either way, and back
     Clock,
