@@ -44,3 +44,5 @@ In the history check, runs with traps now set `statement_timeout` to the 5 s tha
 - **The fuzzer's own test** took zeros for the first type of message. It now asks that zeros make up some type.
 - `a_record_from_before_changes_could_be_untold_is_read` went with the padding that it tested. The migration converts such records.
 - The survey's list of functions names `hashtext` as the one that is left out on purpose, and so relayed.
+- **The isolation test runs 48 seeds, and not 8.** It failed because none of the eight showed a write skew any more. The wider range has those eight, and [found a lost write](bugs/a-script-lost-its-first-writes.md).
+- **The history check's `delay` also slows the connections that its node dialled.** In one CI run the node had dialled them all, so the fault had no effect, and the check said so.

@@ -13,7 +13,7 @@ use tributary_value::{SqlResult, SqlState};
 
 use super::block::Blocks;
 use super::caller::{Caller, SNAPSHOT_PATIENCE};
-use super::catalog::epoch_for;
+use super::catalog::{epoch_for, is_outdated};
 use super::cursors::Cursors;
 use crate::Shared;
 use crate::codec::{Output, Tag};
@@ -64,7 +64,11 @@ impl Controller<'_> {
             Ok(()) => self.caller.locals.settings.end_transaction(),
             Err(_) => self.caller.locals.settings.restore(block.settings_before),
         }
-        result
+        // The transaction is over, so a `COMMIT` that was run again would succeed, with nothing to commit.
+        result.map_err(|error| match is_outdated(&error) {
+            true => SqlError::refused("a table was altered while the transaction was committing"),
+            false => error,
+        })
     }
 
     async fn commit(

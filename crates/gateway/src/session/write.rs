@@ -195,7 +195,7 @@ impl Writer<'_> {
         let mut results = Vec::new();
         let mut outcome = Ok(());
         for ((_, params), gap) in deferred.writes.iter().zip(&deferred.gaps).take(count) {
-            match self.buffer(&gap.prepared, params).await {
+            match self.buffer_deferred(&gap.prepared, params).await {
                 Ok(affected) => results.push(affected),
                 Err(error) => {
                     outcome = Err(as_told(error, gap.is_fresh));
@@ -206,6 +206,29 @@ impl Writer<'_> {
         }
         splice(self.out, &deferred.gaps, &results, self.caller.settings().zone())?;
         outcome
+    }
+
+    /// Binds it again as often as the catalog changes under it. That must not be left to the caller, who
+    /// would run only its own statement again, and so go on without this write and those after it.
+    async fn buffer_deferred(
+        &mut self,
+        prepared: &Prepared,
+        params: &[Value],
+    ) -> SqlResult<Affected> {
+        let mut rebound = None;
+        loop {
+            let prepared = rebound.as_deref().unwrap_or(prepared);
+            match self.buffer(prepared, params).await {
+                Err(error) if is_outdated(&error) && self.caller.is_overdue() => {
+                    return Err(SqlError::refused("its tables kept being altered"));
+                }
+                Err(error) if is_outdated(&error) => {
+                    self.blocks.refresh_catalog();
+                    rebound = self.rebound(prepared)?.or(rebound.clone());
+                }
+                result => return result,
+            }
+        }
     }
 
     async fn buffer(&mut self, prepared: &Prepared, params: &[Value]) -> SqlResult<Affected> {

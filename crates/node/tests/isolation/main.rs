@@ -78,7 +78,7 @@ async fn run(level: Level, seed: u64) -> History {
 }
 
 fn seeds() -> Range<u64> {
-    let Ok(seeds) = std::env::var("ISOLATION_SEEDS") else { return 0..8 };
+    let Ok(seeds) = std::env::var("ISOLATION_SEEDS") else { return 0..48 };
     let (first, end) = seeds.split_once("..").expect("a range such as 0..100");
     first.parse().unwrap()..end.parse().unwrap()
 }
