@@ -1,7 +1,7 @@
 # What the fixes since `cad0be8` cost
 
 Searching writes, row locks and `REPEATABLE READ` now take about a millisecond more, and an upgrade needs all nodes stopped. Each [bug's file](bugs) has its own cost; this page gathers those
-that most users will meet. Throughput and the p99 of writes are no worse.
+that most users will meet. Throughput and the p99 of writes are no worse. The later fixes [have a section of their own](#since-bbb366f).
 
 ## Throughput
 
@@ -107,3 +107,73 @@ A correlated `LIMIT 1` with no index and no `ORDER BY` [now reads its whole tabl
 - A session's token is eight digits longer. Earlier ones are still taken.
 - Every node now keeps the catalog on its disk, with the roles' password verifiers.
 - `--skip-entry` takes [the entry's checksum](bugs/b5-skip-entry-outlives-cluster.md) too.
+
+## Since `bbb366f`
+
+The lease, row locks, sequences, shares of memory and format 9 cost **about 10 MiB and half a percent of a core on each idle node**. At a fixed rate, reads and blind writes show no cost.
+**Past saturation more reads were refused, and the cause is not known.** The main number itself has only one clean pair of runs, so neither a cost nor a gain is claimed for it.
+
+The profile was stale, so both commits were built with `TRIBUTARY_PROFILE=off`, and these figures cannot be set beside those above. Each used its own generator. They took turns on an idle 32-core virtual machine,
+`bbb366f` first, and these are all the runs, in order. The machine's host was not always idle: "waited" is how long its CPUs waited for the host in the whole turn, writes included.
+
+### The main number
+
+`tributary bench --generator-cores 14 --duration 20 --check-keys 3000`, with new data each time. A dash is a run that was stopped at 220 s, before it had checked its answers. That limit was too short.
+
+| | `bbb366f` | `7aa1f399` |
+| --- | --- | --- |
+| waited, s | 0.6, 26, 147 | 0.3, 2.2, 158 |
+| reads/s/core | 18,800, 4,064, – | 23,848, –, 644 |
+| write p99, ms | 20.8, 25.1, – | 21.1, –, 8.3 |
+| visible p99, ms | 21.2, 29.6, – | 21.5, –, 10.3 |
+| hits, % | 87.1, 86.2, – | 87.2, –, 85.2 |
+| peak MiB | 1,820, 1,743, – | 1,925, –, 1,753 |
+| retries, stale or wrong answers | 0, 0, – | 0, –, 0 |
+
+The stopped run of `7aa1f399` had failed at 105,528 requests a second and passed at 93,595, or about 15,400 reads for each core. That is below `bbb366f`'s clean run, and the host does not explain it.
+The stopped run of `bbb366f` was still failing at 24,716.
+
+### At a fixed rate, and past saturation
+
+A search follows every stall of the host downwards, so the second comparison, on another such machine, did without one. Each commit loaded the seed 731904417 once, with `bench load --dir`, and restarted on it with
+`--skip-load --generator-cores 14 --check-keys 300`, which checks less. No answer was stale or wrong.
+
+| | `bbb366f` | `288d972e` |
+| --- | --- | --- |
+| waited, s (the first turns include the load) | 18, 0.5, 0.3 | 4.1, 1.7, 0.2 |
+| **`--rate 100000 --warmup 14 --duration 10`** | | |
+| the slowest query's p99, ms | 1.91, 1.81, 2.33 | 1.72, 1.83, 1.96 |
+| server CPU for each read, less polling, µs | 44.9, 43.4, 48.5 | 42.9, 43.0, 45.8 |
+| write p99, ms | 17.6, 17.4, 18.4 | 18.4, 18.1, 18.0 |
+| visible p99, ms | 19.2, 17.0, 17.6 | 17.3, 19.1, 16.9 |
+| hits, % | 87.1, 87.0, 87.0 | 87.1, 87.0, 87.1 |
+| retries | 0, 0, 0 | 0, 0, 0 |
+| peak MiB | 1,235, 1,324, 1,302 | 1,280, 1,354, 1,366 |
+| **`--saturate --warmup 10 --duration 8`** | | |
+| reads/s/core | 22,712, 31,567, 27,606 | 22,817, 24,091, 30,496 |
+| retries | 0, 0, 5,557 | **45,707, 30,689**, 0 |
+| hits, % | 87.1, 87.0, 86.5 | 82.7, 84.2, 86.6 |
+| visible p99, ms | 34.6, 30.2, 33.0 | 60.6, 36.5, 33.4 |
+| peak MiB | 1,348, 1,406, 1,420 | 1,461, 1,440, 1,473 |
+
+At saturation the median is 13% lower, which is inside the range. The retries are not: in two runs they were 4.2% and 2.7% of reads. Hits fell by about as much, as they do when misses are refused for overload,
+but the errors were not recorded, so a lapsed lease is not ruled out. Peak memory is 4% higher in both tests, and the visible p99 at saturation is just above the range.
+
+### Blind writes
+
+`tributary bench writes --scale 0.001 --generator-cores 14` ended each turn above, with `--duration 4` in the first comparison and 3 in the second. It times a lone insert, but no lone vote. No answer was wrong.
+
+| | `bbb366f` | `7aa1f399` | `bbb366f`, again | `288d972e` |
+| --- | --- | --- | --- | --- |
+| a lone insert, p50 in ms | 1.81, 1.96, 1.92 | 1.83, 2.06, 2.26 | 1.89, 1.88, 2.07 | 1.92, 1.73, 1.71 |
+| inserts/s, thousands | 47.2, 46.0, 46.1 | 48.1, 48.4, 34.9 | 40.5, 44.3, 42.6 | 46.7, 45.1, 46.7 |
+| server CPU for each, µs | 80, 85, 83 | 77, 76, 121 | 119, 109, 107 | 90, 100, 100 |
+| Zipf votes/s, thousands | 27.4, 27.2, 23.0 | 27.9, 27.4, 27.2 | 29.0, 27.5, 27.2 | 27.5, 27.5, 27.8 |
+| server CPU for each, µs | 114, 125, 170 | 111, 123, 127 | 152, 116, 119 | 112, 121, 119 |
+| uniform votes/s, thousands | 22.7, 21.4, 15.9 | 23.2, 22.4, 17.4 | 20.1, 23.8, 21.4 | 21.1, 22.4, 23.8 |
+| server CPU for each, µs | 197, 211, 287 | 194, 202, 257 | 241, 195, 219 | 229, 208, 196 |
+| three idle nodes, % of a core | 4.8, 4.0, 4.5 | 5.2, 6.5, 6.2 | 3.3, 5.3, 3.3 | 5.3, 7.0, 5.0 |
+| three idle nodes, MiB | 273, 272, 268 | 299, 307, 297 | 268, 279, 273 | 298, 307, 299 |
+
+A run on a busy machine had suggested that an insert's CPU rose from 79 to 101 µs. Here it rose only in the turn that waited 158 s, and `bbb366f` itself took from 80 to 119.
+The lone insert was slower in one comparison and faster in the other.
