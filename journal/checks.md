@@ -817,3 +817,96 @@ for a constraint that is half built, and [that is no longer shown](bugs/a-failed
 
 One run of `scripts/test`, on the way to that commit, shared its cores and its disk with up to eight other builds and their tests, at a load of 50 to 120. Four tests failed, all for time, and none was changed. Three were fault tests that did too little
 to tell. Two of those also broke `Resumes`, by about 11 s: their writes have a timeout of 0.5 s, and the median write took that long from before the kill until after the node was back. In the fourth, reads were seconds behind their schedule. The next run passed.
+
+## The lease, row locks and sequences with one holder
+
+The outside checker was made stricter, by someone who wrote none of the code. Any read that lacks a write acknowledged before it was sent now fails it, under every fault. It allows one new error, `40P01` for transfers that lock two accounts in any order,
+and then demands that nothing happened. It also has new clients on every node. Each notes a floor before it sends, and idle ones send just before their paused node wakes.
+
+| clients | what must hold |
+| --- | --- |
+| `lease` | No read is below the floor: hits, uncached reads, `COPY`, cursors, pipelines, and reads in transactions that are already open. Under `max_staleness`, none is older than that. |
+| `noop` | The same for a write that finds its work already done. |
+| `names`, `roles` | Acknowledged DDL shows everywhere, and a dropped role does nothing more. |
+| `order`, `reset` | A number is above all given before, and in the range of the last `setval` or `RESTART`. |
+| `locks` | Holders of a row or an advisory lock never commit the same count. |
+
+The faults `blink`, `flap` and `voter` are pauses of about a lease's length, short cuts (one-way, partial, or of the sequencer's leader), and restarts of a voter. *All* means the checker's usual six kinds at once, with `--search`.
+An *aimed* run makes one fault at a time, and times the hits of the other nodes. Runs had up to nine cores, at a load of 15 to 170. Builds are release builds, but for 50001.
+
+| server | tool | seed | nodes | seconds | faults and options | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `bbb366f` | outside | 50000 | 3 | 15 | `blink,flap`, to test the checker | **broken**, as it must be: stale reads of 13 kinds, and numbers that go back |
+| the lease's branch | outside | 50001 | 3 | 25 | `blink,flap,voter` | kept |
+| `8d90bf0` | outside | 50002 | 3 | 30 | the same, with TLS and roles | **E9, S3** (1) |
+| | outside | 50003 | 5 | 30 | `blink,flap`, `--max-staleness 5s` | **E9** (1) |
+| | outside | 50004 | 3 | 40 | all | no verdict: the checker crashed in its driver. Once that was mended, kept |
+| | outside | 50005 | 5 | 40 | all | kept |
+| | outside | 50006 | 1 | 30 | all | one `40P01`, which it did not yet allow. All else kept |
+| | history | 50007 | 3 | 100 | `--locks --migrations --foreign-keys --traps --joins` | **Resumes, Deadline** (2, 3) |
+| | outside | 50008 | 12 | 40 | `blink,flap,voter` | kept |
+| | outside | 50009 | 5 | 50 | the same, with splits, drains, bad disks and power cuts | kept |
+| | outside | 50010 | 3 | 40 | `blink,flap`, kills, resets, `--rude` | kept |
+| `c5a9f74` | outside | 50011 | 3 | 40 | none | kept. Only transactions that overlapped DDL got `40001` |
+| | outside | 50012 | 3 | 100 | aimed: the leader, voters, a split, large writes | kept |
+| | outside | 50014 | 3 | 25 | aimed: large writes. 50013 is the same on `bbb366f` | both kept |
+| | outside | 50015 | 3 | 25 | `blink,flap`, with `noop` | **E9** (4) |
+| | outside | 50016 | 1 | 55 | aimed: a hung disk, a pause, a join | kept until the join. The test had left out the restart that a cluster of one needs first, and was rightly refused |
+| `2afb9a4` | outside | 50017 | 12 | 90 | aimed: the leader, voters, other nodes | kept |
+| | history | 50018 | 3 | 70 | `--follow --joins --foreign-keys` | kept |
+| | history | 50019 | 3 | 200 | `--secure --backups --locks --migrations --foreign-keys` | **Resumes, Deadline** (2, 3) |
+| | history | 50020 | 5 | 200 | `--locks --joins --traps` | **Resumes, Deadline** (2, 3) |
+| | outside | 50021 | 20 | 40 | `blink,flap,voter`, so with deputies | kept |
+| | outside | 50022 | 12 | 40 | all | kept |
+| | history | 50023 | 8 | 40 | `--shards 2 --fault old-disks --migrations` | kept |
+| | history | 50024 | 12 | 80 | `--joins` | **Deadline** (3) |
+| | history | 50025 | 5 | 120 | `--follow --joins` | kept |
+| | outside | 50026 | 3 | 60 | aimed: large writes, all disks hung, all paused, a join, a drain, a split | kept |
+| | outside | 50027 | 1 to 4 | 25 | growing, with `blink,flap` | kept |
+| | outside | 50028 | 2 | 22 | aimed: restarts and a kill | While one of the two was dead, the other refused reads, as documented: the sequencer had no majority. Quick restarts refused none |
+| | outside | 50029 | 5 | 30 | aimed: about 340 clients and all nodes on one core | kept. No node lost its lease |
+| | outside | 50031 | 3 | 25 | aimed: large writes. 50030 is the same on `bbb366f` | both kept |
+
+On 3 and 12 nodes, no other node refused a hit while the sequencer's leader or another node was killed, paused or cut off. The slowest took 20 ms, and no node had to ask for want of a lease.
+Three seconds into a cut, the node that was cut off refused every read within 6 ms, and was not ready. No run lost a write or repeated a number, and since `bbb366f` no number went back.
+
+What they found:
+
+1. **A query that names no table skipped the lease.** `to_regclass` answered from before acknowledged DDL, and a dropped role still got `nextval`. `648c5fd` fixes that.
+2. **Writes to rows that nobody had locked stopped for 4.6 s** when a node died that led their shard, held an advisory lock there, and had just written to their table. `82ff925` fixes that.
+3. **A plain write outlived the default timeout by up to 4.5 s** during an outage, since its wait counted as one for a lock. `82ff925` is meant for that too.
+4. **`BEGIN; INSERT … ON CONFLICT DO NOTHING; COMMIT` did not wait** for the row that it found to settle, so a pool could miss a write that it had repeated. `7a1fc33` fixes that.
+5. **`COPY` is 1.6 to 2.2 times slower** since statements take locks. Into an empty table on three nodes, 200,000 rows took 1.3 and 1.7 s at `bbb366f`, and 2.9 s twice at `2afb9a4`. A lone `INSERT … SELECT` is as quick as before. That is open.
+
+### `cd1ca8e`, after the last fix
+
+All runs shared nine cores, at a load of 30 to 100. The history check was built before its clients were changed to set their own timeout, so it judged the default one. The scripts for findings 1, 2 and 4 all pass, and the gap of 4.6 s is now 0.8 s.
+Before that, `d226642` kept every promise under seed 50032, which is 45 s of what 51001 is.
+
+| tool | seed | nodes | seconds | faults and options | verdict |
+| --- | --- | --- | --- | --- | --- |
+| outside | 51001 | 3 | 30 | `blink,flap,voter`, with TLS and all the new clients | kept |
+| outside | 51002 | 5 | 35 | all | kept |
+| outside | 51003 | 1 | 20 | all, by mistake | **broken**: it gave the only node an old log, and the node rightly refused to start |
+| outside | 51003 | 1 | 20 | kills, pauses, failing I/O, splits and power cuts | kept |
+| outside | 51004 | 3 | 35 | all | kept |
+| outside | 51005 | 12 | 30 | `blink,flap`, kills, bad disks and power cuts | kept |
+| outside | 51006 | 3 | 22 | aimed at the leader | kept. No hit was refused, and the slowest took 16 ms |
+| outside | 51007 | 12 | 22 | aimed at the leader and others | the same, and 12 ms |
+| history | 50019 | 3 | 200 | as above | **Deadline** |
+| history | 50020 | 5 | 200 | as above | kept |
+| history | 50024 | 12 | 80 | as above | kept |
+| history | 51008 | 3 | 45 | `--follow --joins --foreign-keys` | **Heals**, and so Enough |
+
+Writes resumed within 1.4 s of the loss of a node. Both failures are open, and every other verdict of those two runs was kept.
+
+- **50019.** One insert of a child ended 1.09 s after the default timeout, where 1 s is allowed, during `old-disk-lagging`. It may have spent that second behind its parent's holder, which the default does not count. That was not confirmed.
+- **51008.** After `clean-stop-lagging` of the follower, following resumed, but for two minutes the check never found every cache in use on every node. Its last answer was that they were 1.3 s behind, so reads went to PostgreSQL.
+  PostgreSQL, the nodes and a debug build of the check shared three cores with other tests. Whether that is the whole cause is not known.
+
+### The original scripts
+
+Of the 105 older scripts, 104 pass as they are, on `8d90bf0`, `c5a9f74` or `2afb9a4`. t3 now waits for a lock that its own other session holds. It passes once each commits before the next writes.
+
+Of the 20 for the bugs that were closed since `bbb366f`, 18 pass on `c5a9f74` or `8d90bf0`, and again on `cd1ca8e`. Four of those were adapted. a2 takes the 503 that `/readyz` now gives, and z61 lets its insert wait for the lock. Both still fail on `bbb366f`.
+x40 and x45 set `max_slot_wal_keep_size`. **The other two still exit with 1.** One of z19's eleven cases is now refused with `0A000`. In two of z65's three an error comes at another moment, as [the manual](../docs/sql.md#differences-from-postgresql) says.
