@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use tributary_query::{Context, Schedule, Transaction};
 use tributary_schema::Catalog;
 use tributary_sql::{Control, Modes};
-use tributary_value::{SqlResult, SqlState};
+use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::block::Blocks;
 use super::caller::{Caller, SNAPSHOT_PATIENCE};
