@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_query::{Affected, Context, Isolation, PreparedWrite};
@@ -195,7 +196,9 @@ impl Writer<'_> {
         let mut results = Vec::new();
         let mut outcome = Ok(());
         for ((_, params), gap) in deferred.writes.iter().zip(&deferred.gaps).take(count) {
-            match self.buffer_deferred(&gap.prepared, params).await {
+            // Its type is too deep for other crates to prove that it is `Send`.
+            let buffered: BoxFuture<_> = Box::pin(self.buffer_deferred(&gap.prepared, params));
+            match buffered.await {
                 Ok(affected) => results.push(affected),
                 Err(error) => {
                     outcome = Err(as_told(error, gap.is_fresh));
