@@ -1,5 +1,8 @@
 //! DDL in transactions and beside them, on whole nodes in memory and in simulated time.
 
+// A session's future is deep, and some are spawned here.
+#![recursion_limit = "256"]
+
 mod common;
 #[path = "migrations/meanwhile.rs"]
 mod meanwhile;
