@@ -46,3 +46,5 @@ In the history check, runs with traps now set `statement_timeout` to the 5 s tha
 - The survey's list of functions names `hashtext` as the one that is left out on purpose, and so relayed.
 - **The isolation test runs 48 seeds, and not 8.** It failed because none of the eight showed a write skew any more. The wider range has those eight, and [found a lost write](bugs/a-script-lost-its-first-writes.md).
 - **The history check's `delay` also slows the connections that its node dialled.** In one CI run the node had dialled them all, so the fault had no effect, and the check said so.
+- **Every client of the history check that contends for rows sets its timeout,** as the posters do. In a later CI run a claim was refused after 6.5 s, while a node stopped. That fits a wait of 1.5 s behind a holder on that node, which the
+  default timeout leaves out, but it was not traced. The bound is the same, and now includes such waits. What is lost: only uncontended writes, and the simulator's `tenancies.rs`, still test the *default* timeout through an outage.
