@@ -912,3 +912,24 @@ Of the 105 older scripts, 104 pass as they are, on `8d90bf0`, `c5a9f74` or `2afb
 
 Of the 20 for the bugs that were closed since `bbb366f`, 18 pass on `c5a9f74` or `8d90bf0`, and again on `cd1ca8e`. Four of those were adapted. a2 takes the 503 that `/readyz` now gives, and z61 lets its insert wait for the lock. Both still fail on `bbb366f`.
 x40 and x45 set `max_slot_wal_keep_size`. **The other two still exit with 1.** One of z19's eleven cases is now refused with `0A000`. In two of z65's three an error comes at another moment, as [the manual](../docs/sql.md#differences-from-postgresql) says.
+
+### `28be3ac`, after the fix for a script's lost writes
+
+Someone who wrote none of the code tried [that bug](bugs/a-script-lost-its-first-writes.md) from outside, on three nodes and with no faults. Nine clients send scripts: two blind writes, one of them to a hot row, then `SELECT … FOR UPDATE`, then an insert.
+Three hold those rows or the parents, three commit under a deferred foreign key, and two add and drop columns and indexes. On every node, an acknowledged script or commit must be there whole, a refused one not at all, and no orphan may commit.
+
+| commit | tool | seed | seconds | verdict |
+| --- | --- | --- | --- | --- |
+| `cd1ca8e` | scripts | 52001 | 30 | **broken**: 434 of 4,129 acknowledged scripts lacked their first insert, and the hot rows' counts were short. By a mistake in the check, nobody held the parents |
+| `cd1ca8e` | scripts, with that mended | 52001 | 30 | **broken** likewise: 406 of 3,840 |
+| `28be3ac` | the same | 52001 | 30 | kept: 3,842 scripts were whole, and 572 refused ones left nothing |
+| `28be3ac` | outside, strict, 3 nodes, all faults | 52002 | 60 | kept |
+
+Deferred keys held in all three runs, each of over 5,000 commits. So the fix to `COMMIT` was not shown to be needed, or to be reached.
+Of the 572 refusals, 542 were `40001` and **30 were `40P01`**, which `cd1ca8e` never gave here. The scripts lock their rows in one order, so DDL is probably in the cycle. That was not traced.
+
+The last two [changes to tests](changed-tests.md) were read, and not run:
+
+- **The isolation test** is stricter on what is forbidden, since it has the old eight seeds and forty more. Its guard that transactions overlapped is looser: an allowed anomaly must show in one seed of 48, where it was one of 8.
+  Its floor on commits is the same share, over all 48.
+- **`delay`** is at least as strict. It slows more connections, no bound has changed, and a delay that held nothing back is still reported.
