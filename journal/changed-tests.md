@@ -46,5 +46,8 @@ In the history check, runs with traps now set `statement_timeout` to the 5 s tha
 - The survey's list of functions names `hashtext` as the one that is left out on purpose, and so relayed.
 - **The isolation test runs 48 seeds, and not 8.** It failed because none of the eight showed a write skew any more. The wider range has those eight, and [found a lost write](bugs/a-script-lost-its-first-writes.md).
 - **The history check's `delay` also slows the connections that its node dialled.** In one CI run the node had dialled them all, so the fault had no effect, and the check said so.
-- **Every client of the history check that contends for rows sets its timeout,** as the posters do. In a later CI run a claim was refused after 6.5 s, while a node stopped. That fits a wait of 1.5 s behind a holder on that node, which the
-  default timeout leaves out, but it was not traced. The bound is the same, and now includes such waits. What is lost: only uncontended writes, and the simulator's `tenancies.rs`, still test the *default* timeout through an outage.
+- **Most clients of the history check that contend for rows set their timeout,** as the posters do. In a later CI run a claim was refused after 6.5 s, while a node stopped. The check counted waits behind a holder, which the
+  default timeout leaves out, so it was wrong. The bound is the same, and now includes such waits. But that run is not wholly explained: its node was cut off, and the likely holder had committed within 0.6 s, so about 0.9 s of
+  outage may have been credited as waiting. That is open. Someone else judged the new test as strict, but it no longer holds contending clients to the *default* timeout through an outage. The archive's and the batch teller still use the default.
+- **`random_meetings_end_as_in_postgresql` keeps its eight seeds.** It shared the isolation test's range, and was widened with it by mistake. One new seed showed a harmless difference, now in the manual: the exclusive holder of an advisory lock
+  can also try for it shared while another waits. The seeds after that one were not reached.

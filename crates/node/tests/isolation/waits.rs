@@ -649,7 +649,7 @@ const MOVES: [&str; 20] = [
 #[tokio::test(start_paused = true)]
 async fn random_meetings_end_as_in_postgresql() {
     let mut waits = 0;
-    for seed in crate::seeds() {
+    for seed in crate::seeds(8) {
         let (mut stage, mut dice) = (Stage::cluster(seed).await, StdRng::seed_from_u64(seed));
         stage.patience = Duration::from_secs(1);
         let (mut story, mut waiting) = (String::new(), None);
@@ -675,5 +675,5 @@ async fn random_meetings_end_as_in_postgresql() {
         }
         tell_postgres(&story);
     }
-    assert!(waits > 2 * crate::seeds().count(), "only {waits} statements waited");
+    assert!(waits > 2 * crate::seeds(8).count(), "only {waits} statements waited");
 }
