@@ -46,8 +46,8 @@ In the history check, runs with traps now set `statement_timeout` to the 5 s tha
 - The survey's list of functions names `hashtext` as the one that is left out on purpose, and so relayed.
 - **The isolation test runs 48 seeds, and not 8.** It failed because none of the eight showed a write skew any more. The wider range has those eight, and [found a lost write](bugs/a-script-lost-its-first-writes.md).
 - **The history check's `delay` also slows the connections that its node dialled.** In one CI run the node had dialled them all, so the fault had no effect, and the check said so.
-- **Most clients of the history check that contend for rows set their timeout,** as the posters do. In a later CI run a claim was refused after 6.5 s, while a node stopped. The check counted waits behind a holder, which the
-  default timeout leaves out, so it was wrong. The bound is the same, and now includes such waits. But that run is not wholly explained: its node was cut off, and the likely holder had committed within 0.6 s, so about 0.9 s of
-  outage may have been credited as waiting. That is open. Someone else judged the new test as strict, but it no longer holds contending clients to the *default* timeout through an outage. The archive's and the batch teller still use the default.
-- **`random_meetings_end_as_in_postgresql` keeps its eight seeds.** It shared the isolation test's range, and was widened with it by mistake. One new seed showed a harmless difference, now in the manual: the exclusive holder of an advisory lock
-  can also try for it shared while another waits. The seeds after that one were not reached.
+- **The history check's contending clients are back on the default timeout.** A claim was refused after 6.5 s while its node was cut off, and `54235361` had such clients set a timeout of their own. That hid an overrun
+  which is not explained: the likely holder had committed within 0.6 s, so about 0.9 s of outage may have been credited as waiting. The change is undone and the bug is open, so `clean_stop_beside_a_laggard` can fail under load.
+- **`random_meetings_end_as_in_postgresql` runs 48 seeds again.** It was cut back to its first eight when seed 13 failed, which hid a second difference. Four seeds are now expected to differ, and the test fails if one stops.
+  In 13 and 33 the exclusive holder of an advisory lock also gets it shared while another waits. In 36 and 46 a statement waits for a row that the holder deletes and inserts again: it acts on the new row, and in
+  PostgreSQL on none. Those four stories are compared only up to their first difference. Nobody else has reviewed this.

@@ -149,7 +149,7 @@ pub async fn rival(mut client: Client) {
     let ways =
         ways.map(|(level, select)| (if is_upstream { "SERIALIZABLE" } else { level }, select));
     while client.load.is_running() {
-        let settings = client.contending_settings();
+        let settings = client.some_settings();
         let Some(mut session) = client.connect(None, settings).await else { continue };
         while client.load.is_running() && client.rng.random_bool(0.9) && session.is_usable() {
             let (level, select) = ways.choose(&mut client.rng).expect("not empty");
@@ -164,7 +164,7 @@ pub async fn rival(mut client: Client) {
 /// Moves money between accounts that other tellers want too.
 pub async fn teller(mut client: Client, may_bypass: bool) {
     while client.load.is_running() {
-        let settings = client.contending_settings();
+        let settings = client.some_settings();
         let Some(mut session) = client.connect_writer(may_bypass, settings).await else { continue };
         while client.load.is_running() && client.stays(&session) {
             let (request, statements) = some_transfer(&mut client);

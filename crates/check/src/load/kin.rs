@@ -51,7 +51,7 @@ impl Load {
 async fn tenant(mut client: Client, kin: Kin, most: usize, may_bypass: bool, mut untried: Untried) {
     let mut own = VecDeque::new();
     while client.load.is_running() {
-        let settings = client.contending_settings();
+        let settings = client.some_settings();
         let Some(mut session) = client.connect_writer(may_bypass, settings).await else { continue };
         while client.load.is_running() && client.stays(&session) {
             client.rest(20).await;
@@ -96,7 +96,7 @@ fn arrival(client: &mut Client, kin: Kin, parent: i64) -> Vec<Deed> {
 /// Founds clans, changes their codes, deletes them, and replaces them under the same code.
 async fn steward(mut client: Client, may_bypass: bool, [mut unmoved, mut unremoved]: [Untried; 2]) {
     while client.load.is_running() {
-        let settings = client.contending_settings();
+        let settings = client.some_settings();
         let Some(mut session) = client.connect_writer(may_bypass, settings).await else { continue };
         while client.load.is_running() && client.stays(&session) {
             client.rest(30).await;

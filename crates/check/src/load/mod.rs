@@ -32,7 +32,7 @@ use tokio::time::{sleep, timeout};
 
 use self::author::Author;
 pub use self::session::Connection;
-use self::session::{DEFAULT_TIMEOUT, Session, Settings};
+use self::session::{Session, Settings};
 pub use self::tls::Login;
 pub use self::upstream::Upstream;
 use crate::history::{Event, Micros, Recorder, Route, SECOND};
@@ -451,13 +451,6 @@ impl Client {
     /// Most sessions give up on a bad node soon, which keeps the load up during a fault.
     fn some_settings(&mut self) -> Settings {
         Settings { timeout: self.rng.random_bool(0.75).then_some(SECOND), local: false }
-    }
-
-    /// For a client that waits for others' locks. Only a timeout that it has set ends such a wait, so in
-    /// place of the default it sets one of the same length.
-    fn contending_settings(&mut self) -> Settings {
-        let settings = self.some_settings();
-        Settings { timeout: settings.timeout.or(Some(DEFAULT_TIMEOUT)), ..settings }
     }
 
     fn some_route(&mut self) -> Route {

@@ -24,7 +24,7 @@ const LARGE: (i64, usize) = (400, 1500);
 /// Inserts a row, moves it from handle to handle, and deletes it.
 pub async fn claimant(mut client: Client) {
     while client.load.is_running() {
-        let settings = client.contending_settings();
+        let settings = client.some_settings();
         let Some(mut session) = client.connect(None, settings).await else { continue };
         let mut held = None;
         while client.load.is_running() && session.is_usable() {

@@ -34,7 +34,6 @@ use tokio::time::sleep;
 use wire::Connection;
 use workload::Client;
 
-const HISTORIES: u64 = 48;
 const CLIENTS: usize = 6;
 const TRANSACTIONS: usize = 40;
 
@@ -78,8 +77,8 @@ async fn run(level: Level, seed: u64) -> History {
     history
 }
 
-fn seeds(usual: u64) -> Range<u64> {
-    let Ok(seeds) = std::env::var("ISOLATION_SEEDS") else { return 0..usual };
+fn seeds() -> Range<u64> {
+    let Ok(seeds) = std::env::var("ISOLATION_SEEDS") else { return 0..48 };
     let (first, end) = seeds.split_once("..").expect("a range such as 0..100");
     first.parse().unwrap()..end.parse().unwrap()
 }
@@ -87,7 +86,7 @@ fn seeds(usual: u64) -> Range<u64> {
 /// Returns in how many histories each of the anomalies that are allowed was found.
 fn check(level: Level) -> BTreeMap<Anomaly, usize> {
     let (mut found, mut committed) = (BTreeMap::new(), 0);
-    for seed in seeds(HISTORIES) {
+    for seed in seeds() {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let runtime = runtime.enable_time().start_paused(true).build().unwrap();
         let history = runtime.block_on(run(level, seed));
@@ -100,7 +99,7 @@ fn check(level: Level) -> BTreeMap<Anomaly, usize> {
             *found.entry(anomaly).or_default() += 1;
         }
     }
-    let total = seeds(HISTORIES).count() * CLIENTS * TRANSACTIONS;
+    let total = seeds().count() * CLIENTS * TRANSACTIONS;
     println!("{level:?}: {committed} of {total} committed; histories with each anomaly: {found:?}");
     assert!(!found.keys().any(|anomaly| anomaly.is_forbidden_at(level)));
     assert!(committed > total / 4, "refusing everything is no way to pass");

@@ -646,10 +646,18 @@ const MOVES: [&str; 20] = [
 ];
 
 /// Two clients that never stop to think meet on three rows. What they are told is then held against PostgreSQL.
-#[tokio::test(start_paused = true)]
-async fn random_meetings_end_as_in_postgresql() {
+#[test]
+fn random_meetings_end_as_in_postgresql() {
+    let seeds: Vec<u64> = crate::seeds().collect();
+    for seeds in seeds.chunks(16) {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_time().start_paused(true).build().unwrap().block_on(meet(seeds));
+    }
+}
+
+async fn meet(seeds: &[u64]) {
     let mut waits = 0;
-    for seed in crate::seeds(8) {
+    for &seed in seeds {
         let (mut stage, mut dice) = (Stage::cluster(seed).await, StdRng::seed_from_u64(seed));
         stage.patience = Duration::from_secs(1);
         let (mut story, mut waiting) = (String::new(), None);
@@ -673,7 +681,11 @@ async fn random_meetings_end_as_in_postgresql() {
                 waiting = (play(other, "…").await == WAITS).then_some(other);
             }
         }
-        tell_postgres(&story);
+        // Known differences, in the manual: a shared try by an advisory lock's holder (13, 33), and a
+        // wait for a row that is deleted and inserted again (36, 46).
+        let is_known_to_differ = [13, 33, 36, 46].contains(&seed);
+        let differs = std::panic::catch_unwind(|| tell_postgres(&story)).is_err();
+        assert_eq!(differs, is_known_to_differ, "whether seed {seed} differs from PostgreSQL");
     }
-    assert!(waits > 2 * crate::seeds(8).count(), "only {waits} statements waited");
+    assert!(waits > 2 * seeds.len(), "only {waits} statements waited");
 }
