@@ -50,4 +50,4 @@ In the history check, runs with traps now set `statement_timeout` to the 5 s tha
   which is not explained: the likely holder had committed within 0.6 s, so about 0.9 s of outage may have been credited as waiting. The change is undone and the bug is open, so `clean_stop_beside_a_laggard` can fail under load.
 - **`random_meetings_end_as_in_postgresql` runs 48 seeds again.** It was cut back to its first eight when seed 13 failed, which hid a second difference. Four seeds are now expected to differ, and the test fails if one stops.
   In 13 and 33 the exclusive holder of an advisory lock also gets it shared while another waits. In 36 and 46 a statement waits for a row that the holder deletes and inserts again: it acts on the new row, and in
-  PostgreSQL on none. Those four stories are compared only up to their first difference. Nobody else has reviewed this.
+  PostgreSQL on none. Seeds 36 and 46 have since [been fixed](bugs/a-waiter-acts-on-a-row-that-was-inserted-again.md) and are compared whole. 13 and 33 differ only from PostgreSQL 16 and older, and are compared up to that difference. Nobody else has reviewed this.

@@ -35,6 +35,31 @@ async fn the_second_holder_waits_and_then_sees_what_the_first_wrote() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_row_that_was_deleted_and_inserted_again_is_not_the_one_that_was_awaited() {
+    let replace = "DELETE FROM accounts WHERE id = 1; INSERT INTO accounts VALUES (1, 100)";
+    let waiters = [
+        "SELECT id FROM accounts WHERE id = 1 FOR UPDATE",
+        "SELECT id FROM accounts WHERE id = 1 FOR KEY SHARE",
+        "UPDATE accounts SET balance = 7 WHERE id = 1 RETURNING id",
+        "DELETE FROM accounts WHERE id + 0 = 1 RETURNING id",
+    ];
+    let elsewhere = "INSERT INTO entries SELECT g, g FROM generate_series(1, 9) g; COMMIT";
+    for waiter in waiters {
+        for (end, seen) in [("COMMIT", ""), (elsewhere, ""), ("ROLLBACK", "1")] {
+            tell_both(&format!(
+                "a BEGIN; {replace}
+                 b BEGIN; {waiter} => waits
+                 a {end}
+                 b … => {seen}
+                 b {waiter} => {}",
+                if seen == "1" && waiter.starts_with("DELETE") { "" } else { "1" }
+            ))
+            .await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_modes_conflict_as_in_postgresql() {
     let select = |mode| format!("SELECT FROM accounts WHERE id = 1 FOR {mode}");
     let modes = ["KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE"];
@@ -681,9 +706,9 @@ async fn meet(seeds: &[u64]) {
                 waiting = (play(other, "…").await == WAITS).then_some(other);
             }
         }
-        // Known differences, in the manual: a shared try by an advisory lock's holder (13, 33), and a
-        // wait for a row that is deleted and inserted again (36, 46).
-        let is_known_to_differ = [13, 33, 36, 46].contains(&seed);
+        // The holder of an advisory lock tries for it shared while another waits. That is true here and
+        // from PostgreSQL 17 on, but false in the older release that plays these stories.
+        let is_known_to_differ = [13, 33].contains(&seed);
         let differs = std::panic::catch_unwind(|| tell_postgres(&story)).is_err();
         assert_eq!(differs, is_known_to_differ, "whether seed {seed} differs from PostgreSQL");
     }

@@ -378,7 +378,25 @@ impl<'a> Locking<'a> {
         keys: &[Vec<u8>],
         strength: Strength,
     ) -> SqlResult<Changed> {
-        self.allow(self.changes_since_found(table, keys, strength).await?)
+        let mut changed = self.changes_since_found(table, keys, strength).await?;
+        changed.extend(self.deleted(table, keys, false)?);
+        self.allow(changed)
+    }
+
+    /// Which of the locked rows with `keys` have been deleted since the statement found them. As in PostgreSQL,
+    /// a new row with such a key is not the statement's. See [`tributary_shard::Locker::was_deleted`].
+    pub fn deleted<'k>(
+        &self,
+        table: &Table,
+        keys: impl IntoIterator<Item = &'k Vec<u8>>,
+        only_awaited: bool,
+    ) -> SqlResult<Changed> {
+        let was_deleted = |key: &&Vec<u8>| {
+            let row = LockName::encoded(table.id, key);
+            self.locks.locker.was_deleted(&row, self.found_at, only_awaited)
+                && !self.overlay.hides(table.id, key)
+        };
+        self.allow(keys.into_iter().filter(was_deleted).map(|key| (key.clone(), None)).collect())
     }
 
     /// Fails if a snapshot is wrong about whether these locked keys are taken. An `INSERT` that cannot

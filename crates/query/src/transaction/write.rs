@@ -49,7 +49,9 @@ impl Transaction {
         let (epoch, work) = (self.epoch(context.epoch), Work::Write(write, params));
         let mut draft = self.draft(work, &mut tape, epoch, context).await;
         // Only a search was preceded by a question to the sequencer.
-        let has_missed = |draft: &Draft| draft.affected.count == 0 && write.names_its_row();
+        let has_missed = |draft: &Draft| {
+            draft.affected.count == 0 && write.names_its_row() && !draft.saw_deletion
+        };
         if draft.as_ref().map_or_else(super::breaks_constraint, has_missed)
             && self.doubts(epoch, context).await?
         {

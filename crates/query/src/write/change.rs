@@ -141,7 +141,7 @@ impl<'a> Writer<'a> {
     /// Locks the `rows` that `target` gave. Each that another has changed meanwhile goes through `target`
     /// again, against the other tables as they were. So it is in PostgreSQL.
     async fn lock_found(
-        &self,
+        &mut self,
         locking: &Locking<'_>,
         (target, mut rows): (&Rel, Vec<Row>),
         modes: &[Mode],
@@ -151,8 +151,13 @@ impl<'a> Writer<'a> {
         // So that two statements cannot deadlock for having found their rows in different ways.
         keys.sort_unstable_by(|a, b| a.1.cmp(&b.1));
         locking.lock(&keys, modes).await?;
-        let changed =
+        let mut changed =
             locking.changes_to(table, &rows, (Strength::Update, locking.found_at)).await?;
+        // Only a search has a confirmed epoch. Any other may lack a deletion from before the statement began.
+        let deleted =
+            locking.deleted(table, keys.iter().map(|it| &it.1), self.write.key.is_some())?;
+        self.draft.saw_deletion = !deleted.is_empty();
+        changed.extend(deleted);
         if changed.is_empty() {
             return Ok(rows);
         } else if locking.is_alone && self.write.filter.is_none() {

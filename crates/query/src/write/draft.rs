@@ -38,6 +38,8 @@ pub(crate) struct Draft {
     pub affected: Affected,
     /// Whether it has to keep out more than its ops would, which only a transaction can.
     pub needs_locks: bool,
+    /// Whether a row that it found was deleted before it had the lock.
+    pub saw_deletion: bool,
     /// What foreign keys have yet to see.
     pub changes: Changes,
     /// The anchors of the parents whose children it searched for. Each needs an op that says when.
@@ -74,6 +76,7 @@ impl Draft {
         self.ops.extend(other.ops);
         self.edits.extend(other.edits);
         self.needs_locks |= other.needs_locks;
+        self.saw_deletion |= other.saw_deletion;
         self.affected.count += other.affected.count;
         self.affected.rows.extend(other.affected.rows);
         self.bytes += other.bytes;

@@ -23,9 +23,12 @@ const REPLIES: usize = 1024;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Serial(u64);
 
-/// The prepares whose outcomes the leader has yet to learn.
+/// What the leader knows of its writes' outcomes.
 pub(crate) struct Outlook<'a> {
+    /// The prepares whose outcomes it has yet to learn.
     pub undecided: Vec<(Position, &'a Locks)>,
+    /// From where the last deletion of a row shows, if it is certain of one.
+    pub last_deletion: &'a dyn Fn(&LockName) -> Option<(Position, Epoch)>,
 }
 
 /// What a grant waits for.
@@ -113,6 +116,11 @@ impl Horizon {
 
     pub fn raise(&mut self, epoch: Epoch) {
         self.epoch = self.epoch.max(epoch);
+    }
+
+    /// Shows every write whose outcome is known by now.
+    pub fn known(&self) -> (Position, Epoch) {
+        (self.position_of(self.replied), self.epoch)
     }
 
     /// For a grant of these names that is made now.

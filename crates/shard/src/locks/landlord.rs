@@ -21,8 +21,8 @@ use super::register::{Registration, Round, Rounds, TenancyId};
 use super::table::{Granted, Owner, Table};
 use super::tenant::Tenant;
 use super::wire::{
-    Answer, Ask, Blockage, Exchange, Heard, LINGER, LockerId, Pass, Question, Reign, Release,
-    Stamp, Step,
+    Answer, Ask, Blockage, Deletion, Exchange, Heard, LINGER, LockerId, Pass, Question, Reign,
+    Release, Stamp, Step,
 };
 use crate::protocol::{Bar, Op};
 
@@ -92,8 +92,27 @@ struct Owed {
     ask: Stamp,
     reach: u32,
     round: Round,
-    backlog: Option<Backlog>,
+    grant: Option<Grant>,
     answer: Answer,
+}
+
+/// Locks on rows that their new holder will read.
+struct Grant {
+    backlog: Backlog,
+    rows: Vec<LockName>,
+    /// What was [known](Horizon::known) when it began to wait, if it did.
+    awaited_from: Option<(Position, Epoch)>,
+}
+
+impl Grant {
+    fn deletions(&self, outlook: &Outlook) -> Vec<Deletion> {
+        let deletion = |row: &LockName| {
+            let (position, epoch) = (outlook.last_deletion)(row)?;
+            let was_awaited = self.awaited_from.is_some_and(|it| position > it.0 || epoch > it.1);
+            Some(Deletion { row: row.clone(), position, epoch, was_awaited })
+        };
+        self.rows.iter().filter_map(deletion).collect()
+    }
 }
 
 /// What a leader finds when it begins.
@@ -310,6 +329,8 @@ impl<C> Landlord<C> {
         match ask.question {
             Question::Wait(lock) => {
                 let mut granted = self.table.release(owner, Some(&[]));
+                let known = self.horizon.known();
+                self.tenant(owner.tenancy).waits.insert(owner.locker, known);
                 granted.extend(self.table.wait(owner, lock, stamp));
                 self.grant(granted);
             }
@@ -325,7 +346,7 @@ impl<C> Landlord<C> {
             }
             Question::Confirm => {
                 let (tenancy, round, answer) = (owner.tenancy, self.rounds.next(), Answer::Done);
-                self.owed.push(Owed { tenancy, ask: stamp, reach, round, backlog: None, answer });
+                self.owed.push(Owed { tenancy, ask: stamp, reach, round, grant: None, answer });
             }
             Question::Explain => self.answer(owner.tenancy, stamp, self.explain(owner)),
             Question::Promote(wait) => {
@@ -358,6 +379,7 @@ impl<C> Landlord<C> {
         let Release { locker, stamp, locks, epoch, is_in_doubt } = release;
         let owner = Owner { tenancy, locker };
         self.deferred.retain(|(asker, _)| *asker != owner);
+        self.tenant(tenancy).waits.remove(&locker);
         self.horizon.raise(epoch);
         if is_in_doubt {
             self.horizon.doubt_all();
@@ -388,7 +410,8 @@ impl<C> Landlord<C> {
     /// A write that only waits for its turn reads nothing, so it need not wait for earlier ones to show.
     fn owe_locks(&mut self, owner: Owner, ask: (Stamp, u32), taken: &[&Lock], busy: Vec<usize>) {
         let (Owner { tenancy, locker }, (ask, reach)) = (owner, ask);
-        let answer = Answer::Locks { busy, position: Position(0), epoch: Epoch(0) };
+        let answer =
+            Answer::Locks { busy, position: Position(0), epoch: Epoch(0), deletions: Vec::new() };
         if taken.is_empty() {
             return self.answer(tenancy, ask, answer);
         }
@@ -398,7 +421,10 @@ impl<C> Landlord<C> {
         let tenant = self.tenant(tenancy);
         tenant.note_holder(locker, ask);
         let round = tenant.registered;
-        self.owed.push(Owed { tenancy, ask, reach, round, backlog, answer });
+        let (rows, awaited_from) =
+            (read.into_iter().cloned().collect(), tenant.waits.remove(&locker));
+        let grant = backlog.map(|backlog| Grant { backlog, rows, awaited_from });
+        self.owed.push(Owed { tenancy, ask, reach, round, grant, answer });
     }
 
     /// Gives an answer if it can, and otherwise goes on owing it.
@@ -408,13 +434,14 @@ impl<C> Landlord<C> {
         } else if !self.rounds.is_done(owed.round) {
             return self.owed.push(owed);
         }
-        if let (Some(backlog), Answer::Locks { position, epoch, .. }) =
-            (&owed.backlog, &mut owed.answer)
+        if let (Some(grant), Answer::Locks { position, epoch, deletions, .. }) =
+            (&owed.grant, &mut owed.answer)
         {
-            let Some(shown) = self.horizon.shows(backlog, outlook) else {
+            let Some(shown) = self.horizon.shows(&grant.backlog, outlook) else {
                 return self.owed.push(owed);
             };
             (*position, *epoch) = shown;
+            *deletions = grant.deletions(outlook);
         }
         self.answer(owed.tenancy, owed.ask, owed.answer);
     }

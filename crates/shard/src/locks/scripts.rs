@@ -171,8 +171,10 @@ impl Stage {
 
     fn tell(&mut self, input: Input<char>) {
         self.landlord.step(self.now, input);
-        let outlook =
-            Outlook { undecided: self.undecided.iter().map(|it| (it.0, &it.1)).collect() };
+        let outlook = Outlook {
+            undecided: self.undecided.iter().map(|it| (it.0, &it.1)).collect(),
+            last_deletion: &|_| None,
+        };
         for output in self.landlord.take_outputs(&outlook) {
             match output {
                 Output::Reply(node, heard) => self.hear(node, heard),

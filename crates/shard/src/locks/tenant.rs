@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use tributary_epoch::NodeId;
+use tributary_epoch::{Epoch, NodeId, Position};
 
 use super::horizon::Serial;
 use super::name::Space;
@@ -35,6 +35,8 @@ pub(super) struct Tenant<C> {
     pub is_disowned: bool,
     /// Those of its lockers that hold something.
     pub holders: BTreeMap<u64, Holder>,
+    /// Those that wait, each with what was [known](super::horizon::Horizon::known) when it began to.
+    pub waits: BTreeMap<u64, (Position, Epoch)>,
     pub stream: Stream<C>,
 }
 
@@ -57,6 +59,7 @@ impl<C> Tenant<C> {
             silence,
             is_disowned: false,
             holders,
+            waits: BTreeMap::new(),
             stream: Stream::new(),
         }
     }

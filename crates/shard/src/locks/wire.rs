@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tributary_epoch::{ClusterTime, Epoch, NodeId, Position, ShardId};
 
-use super::name::Lock;
+use super::name::{Lock, LockName};
 use super::register::TenancyId;
 
 /// A tenancy ends no sooner than this after its leader last heard from it, or began to lead. It leaves a
@@ -129,11 +129,23 @@ pub(crate) enum Answer {
         busy: Vec<usize>,
         position: Position,
         epoch: Epoch,
+        deletions: Vec<Deletion>,
     },
     /// The leader's node has no room for more.
     Full,
     Blocked(Blockage),
     Done,
+}
+
+/// The last time that a granted row was deleted. Its values cannot show that, if its key was inserted again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Deletion {
+    pub row: LockName,
+    /// It shows at any epoch from `epoch` on that covers `position`.
+    pub position: Position,
+    pub epoch: Epoch,
+    /// Whether the leader learned of it only after the locker had begun to wait for the row.
+    pub was_awaited: bool,
 }
 
 /// Why a wait goes on.

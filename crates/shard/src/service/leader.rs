@@ -513,7 +513,7 @@ impl<'a> Leader<'a> {
     /// Does what any event may have made possible, and says when to look again at the latest.
     fn follow_up(&mut self) -> Instant {
         self.split();
-        if let Some(command) = self.locking.follow_up(&self.resolving) {
+        if let Some(command) = self.locking.follow_up(&self.resolving, &self.rewrites) {
             self.propose(&command, Purpose::Register);
         }
         let is_held = Instant::now() < self.next_report;

@@ -13,6 +13,7 @@ use tributary_host::{Bug, CallError, Metrics, Responder};
 use tributary_schema::Catalog;
 
 use super::Context;
+use super::rewrites::Rewrites;
 use crate::locks::wire::{Exchange, LEASE, Pass, Reign};
 use crate::locks::{Inheritance, Input, Landlord, Outlook, Output};
 use crate::messages::{Declined, RollCall};
@@ -93,7 +94,11 @@ impl<'a> Locking<'a> {
 
     /// Does what has become possible. `resolving` are the prepares whose outcomes are known. A command
     /// that it returns must be the next proposal, and be followed by [`Input::Logged`].
-    pub fn follow_up(&mut self, resolving: &BTreeSet<Position>) -> Option<Command> {
+    pub fn follow_up(
+        &mut self,
+        resolving: &BTreeSet<Position>,
+        rewrites: &Rewrites,
+    ) -> Option<Command> {
         self.count(self.landlord.len());
         let due = self.landlord.next_tick()?;
         self.now = Instant::now();
@@ -105,7 +110,10 @@ impl<'a> Locking<'a> {
         }
         let status = self.context.reader.status();
         let pending = status.pending.iter().filter(|(prepare, _)| !resolving.contains(prepare));
-        let outlook = Outlook { undecided: pending.map(|(at, it)| (*at, &it.locks)).collect() };
+        let outlook = Outlook {
+            undecided: pending.map(|(at, it)| (*at, &it.locks)).collect(),
+            last_deletion: &|row| rewrites.last_deletion(row),
+        };
         let mut command = None;
         for output in self.landlord.take_outputs(&outlook) {
             match output {

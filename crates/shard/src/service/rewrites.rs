@@ -21,7 +21,9 @@ use tributary_epoch::{
 use tributary_schema::{Catalog, TableId};
 use tributary_value::{Value, key};
 
-use crate::{Command, Disturbance, Expect, Op, Since, Status, WriteResult, is_refused};
+use crate::{
+    Command, Disturbance, Expect, LockName, Op, Since, Space, Status, Verb, WriteResult, is_refused,
+};
 
 /// One to two times this many rows are remembered, in about 5 MB. That is seconds of a busy shard's
 /// updates, which is as long as a snapshot can be read there anyway.
@@ -78,9 +80,23 @@ fn prefix_of<'a>(op: &'a Op, catalog: &Catalog) -> Option<SmallVec<[&'a Value; 4
     op.key_prefix(catalog.tables.get(&op.table).map(|table| &**table))
 }
 
-/// The rows that `op` may disturb, and the most that it may do to them.
-fn rewritten_by(op: &Op, catalog: &Catalog) -> Option<RowRange> {
-    Some((op.table, op.disturbance(true)?, hash(prefix_of(op, catalog)?)))
+/// The rows that `op` may disturb, and the most that it may do to them. A row that it cannot
+/// fail to delete is there a second time, for [`Rewrites::last_deletion`].
+fn rewritten_by(op: &Op, catalog: &Catalog) -> impl Iterator<Item = RowRange> + use<> {
+    let disturbed = || Some((op.table, op.disturbance(true)?, hash(prefix_of(op, catalog)?)));
+    let deleted = match (&op.verb, &op.expect) {
+        (Verb::Swap { key, old: Some(_), new: None }, _)
+        | (Verb::Delete { key, .. }, Some(Expect::Count(1))) => {
+            deletion_of(&LockName::row(op.table, key))
+        }
+        _ => None,
+    };
+    disturbed().into_iter().chain(deleted)
+}
+
+fn deletion_of(row: &LockName) -> Option<RowRange> {
+    let Space::Table(table) = row.space() else { return None };
+    Some((table, Disturbance::Removal, FxBuildHasher.hash_one(row)))
 }
 
 impl Rewrites {
@@ -102,10 +118,11 @@ impl Rewrites {
                         continue;
                     }
                     for (at, op) in ops.iter().enumerate() {
-                        let Some(rows) = rewritten_by(op, catalog) else { continue };
-                        *self.in_flight.entry(rows).or_default() += 1;
-                        let otherwise = op.disturbance(false);
-                        proposed.push(ProposedOp { write, op: at, rows, otherwise });
+                        for rows in rewritten_by(op, catalog) {
+                            *self.in_flight.entry(rows).or_default() += 1;
+                            let otherwise = op.disturbance(false);
+                            proposed.push(ProposedOp { write, op: at, rows, otherwise });
+                        }
                     }
                 }
                 self.proposed.push_back(proposed);
@@ -113,7 +130,7 @@ impl Rewrites {
             Command::Prepare(prepare) => {
                 // Before it is judged: it may fail now, and pass when it is sent again.
                 let Transaction { id, deadline, .. } = prepare.transaction;
-                let rows = prepare.ops.iter().filter_map(|op| rewritten_by(op, catalog));
+                let rows = prepare.ops.iter().flat_map(|op| rewritten_by(op, catalog));
                 self.prepared.entry(id).or_insert_with(|| (deadline, rows.collect()));
                 self.judge(&mut prepare.ops, catalog);
             }
@@ -153,6 +170,13 @@ impl Rewrites {
             Some((_, ranges)) => ranges.into_iter().for_each(|rows| self.note(rows, shown)),
             None => self.unknown.raise(shown),
         }
+    }
+
+    /// From where the last deletion of a row shows, if this leader is certain of one.
+    pub fn last_deletion(&self, row: &LockName) -> Option<(Position, Epoch)> {
+        let rows = deletion_of(row)?;
+        let shown = self.young.get(&rows).or(self.old.get(&rows))?;
+        Some((shown.position, shown.epoch))
     }
 
     /// Forgets the prepares that never took their locks.

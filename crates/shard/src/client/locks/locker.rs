@@ -26,7 +26,7 @@ use crate::Op;
 use crate::client::route::Leaders;
 use crate::client::write::{Claims, Held, LOST, Replacement, Writer};
 use crate::client::{LockError, WriteError, Written};
-use crate::locks::wire::{Answer, MAX_LOCKS_PER_STEP, Question};
+use crate::locks::wire::{Answer, Deletion, MAX_LOCKS_PER_STEP, Question};
 use crate::locks::{Lock, LockName, Space, Want};
 
 /// The most names that one locker may hold: twice the rows of the largest write.
@@ -59,6 +59,8 @@ struct Book {
     /// The grants so far are shown by an epoch that is at least this, and that covers `uncovered`.
     epoch: Epoch,
     uncovered: BTreeMap<ShardId, Position>,
+    /// Of the rows that the transaction has been granted.
+    deletions: BTreeMap<LockName, (ShardId, Deletion)>,
     /// Whether a write under its present locks may yet be committed.
     is_in_doubt: bool,
     /// Of the releases that no caller has been given to wait for.
@@ -127,7 +129,7 @@ impl Drop for Attempt<'_> {
 impl Inner {
     /// Releases what `drop` takes out of the ledger, unless that is still held for another reason.
     fn give_back(&self, drop: impl FnOnce(&mut Ledger) -> Vec<Lock>) -> Released {
-        let Book { ledger, is_in_doubt, receipts, .. } = &mut *self.book.lock();
+        let Book { ledger, deletions, is_in_doubt, receipts, .. } = &mut *self.book.lock();
         let mut locks = drop(ledger);
         locks.retain(|lock| !ledger.has(lock));
         let is_all = ledger.len() == 0;
@@ -138,6 +140,7 @@ impl Inner {
         }
         *is_in_doubt &= !is_all;
         if !ledger.has_transaction() {
+            deletions.clear();
             self.party.standing.has_lost_rows.store(false, SeqCst);
         }
         Released::new(std::mem::take(receipts))
@@ -212,6 +215,16 @@ impl Locker {
             }
         }
         Ok((taken, self.epoch().await?))
+    }
+
+    /// Whether a row that it has locked is known to have been deleted after `epoch`, whatever has its key now.
+    /// If `only_awaited`, that counts only if it happened during the wait for this row.
+    pub fn was_deleted(&self, row: &LockName, epoch: Epoch, only_awaited: bool) -> bool {
+        let cluster = &self.0.tenancies.leaders.cluster;
+        self.0.book.lock().deletions.get(row).is_some_and(|(shard, it)| {
+            let is_past = cluster.moment(*shard, epoch).is_ok_and(|at| it.position > at.position);
+            (is_past || it.epoch > epoch) && (it.was_awaited || !only_awaited)
+        })
     }
 
     pub fn mark(&self) -> LockMark {
@@ -477,12 +490,14 @@ impl Locker {
             let mut refused = Vec::new();
             for (positions, mut awaited) in shares {
                 let Some((shard, answer)) = awaited.answer().await? else { return Ok(None) };
-                let Answer::Locks { busy, position, epoch } = answer else {
+                let Answer::Locks { busy, position, epoch, deletions } = answer else {
                     return Err(LockError::Full);
                 };
                 refused.extend(busy.into_iter().map(|at| positions[at]));
                 let mut book = book.lock();
                 book.epoch = book.epoch.max(epoch);
+                book.deletions
+                    .extend(deletions.into_iter().map(|it| (it.row.clone(), (shard, it))));
                 if position > book.uncovered.get(&shard).copied().unwrap_or_default() {
                     book.uncovered.insert(shard, position);
                 }
