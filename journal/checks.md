@@ -900,7 +900,7 @@ Before that, `d226642` kept every promise under seed 50032, which is 45 s of wha
 
 Writes resumed within 1.4 s of the loss of a node. Both failures are open, and every other verdict of those two runs was kept.
 
-- **50019.** One insert of a child ended 1.09 s after the default timeout, where 1 s is allowed, during `old-disk-lagging`. It may have spent that second behind its parent's holder, which the default does not count. That was not confirmed.
+- **50019.** One insert of a child ended 1.09 s after the default timeout, where 1 s is allowed, during `old-disk-lagging`. The likely cause is that a node which was cut off [took the outage for a queue](bugs/a-wait-for-claims-had-no-timeout.md#a-waiter-that-was-cut-off-ended-up-to-15-s-late). That has since been fixed.
 - **51008.** After `clean-stop-lagging` of the follower, following resumed, but for two minutes the check never found every cache in use on every node. Its last answer was that they were 1.3 s behind, so reads went to PostgreSQL.
   PostgreSQL, the nodes and a debug build of the check shared three cores with other tests.
   The seed then ran twice more, side by side, to find the cause. On six cores it kept every promise, through that fault and three more. On the same three cores it took 125 s to reach its first fault, and was ended

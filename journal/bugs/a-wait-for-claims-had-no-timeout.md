@@ -15,3 +15,17 @@ and a statement with many short waits would have got no credit at all.
 
 **A sibling.** The error of a cancelled statement that held no lock yet did not wait for the leaders to hear that it had left
 their queues. Another's `NOWAIT` could then be refused. Now it waits. `a_wait_can_be_cancelled`, in `crates/node/tests/isolation/waits.rs`, had passed by luck.
+
+## A waiter that was cut off ended up to 1.5 s late
+
+**How it showed.** The history check's Deadline failed under seed 50019 (1.09 s over), and now and then in `clean_stop_beside_a_laggard` (1.49 s). In the second, the statement had begun a few
+milliseconds before its node was cut off. Two such statements ended in the same 3 ms, and a third a second sooner.
+
+**Cause.** Two stretches of the outage were taken for a queue. The row's leader was on the waiter's own node, and went on replying until it stepped down, 0.5 to 1 s later.
+Then its silence took 0.4 s and a tick to count as one. The third statement's leader was elsewhere, so it had only the second.
+We first suspected the second for which a release waits for its receipt, but that ends at the deadline.
+
+**Fix.** A wait is no queue while the node cannot show that it is current, which its lease tells. And once a wait is found to be none, the time since the
+last sign of health is taken back (`Tenancy::judge_waits`).
+
+**Test.** `tenancies.rs`: `a_waiter_whose_node_is_cut_off_ends_at_the_default_timeout`.

@@ -56,6 +56,7 @@ pub use cluster::Cluster;
 pub use config::{Config, Naming};
 pub use error::*;
 pub use frame::*;
+pub use lease::LEASE;
 pub use membership::*;
 pub use notice::{Notice, Notices, Roster};
 pub use pending::Pending;

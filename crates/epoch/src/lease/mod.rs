@@ -36,7 +36,7 @@ use crate::confirm::Questions;
 use crate::relay::CUT_OFF;
 
 /// Writes wait this long for a node that has failed, and a node that stalls for less loses nothing.
-pub(crate) const LEASE: Duration = Duration::from_millis(250);
+pub const LEASE: Duration = Duration::from_millis(250);
 /// Two renewals in a row may fail.
 const RENEWAL: Duration = Duration::from_millis(80);
 /// A node gives up one part in this many of its lease.

@@ -93,16 +93,17 @@ impl<'a> Wait<'a> {
             if let Some((_, error)) = end.filter(|(at, _)| Instant::now() >= *at) {
                 return Err(error());
             } else if !is_firm {
-                self.account(locker.is_queued())?;
+                self.account(locker)?;
             }
         }
     }
 
     /// Settles whether the clock has stood still since the last glance.
-    fn account(&self, is_queued: bool) -> SqlResult<()> {
+    fn account(&self, locker: &Locker) -> SqlResult<()> {
         let (stopped, now) = (&mut *self.stopped.lock(), Instant::now());
         let since = stopped.since.replace(now).unwrap_or(now);
-        if is_queued {
+        stopped.earlier = stopped.earlier.saturating_sub(locker.take_misjudged());
+        if locker.is_queued() {
             stopped.earlier += now - since;
         } else if now >= self.deadline + stopped.earlier {
             return Err(timed_out());

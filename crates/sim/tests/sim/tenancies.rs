@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tributary_sim::{Connection, Layout};
 use tributary_value::SqlState;
 
@@ -86,5 +86,26 @@ async fn only_the_time_behind_a_holder_is_left_out_of_the_default_timeout() {
             end = waiting => assert!(end.unwrap().unwrap_err().message.contains("statement timeout")),
             () = outages => panic!("{sql} is still waiting"),
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_waiter_whose_node_is_cut_off_ends_at_the_default_timeout() {
+    // Some of the rows have their leader on the waiter's node, which goes on replying until it steps down.
+    for cut in 0..3 {
+        let stage = stage(Layout::default()).await;
+        let _rows = having_run(&stage, (cut + 1) % 3, &HOLD_ROWS).await;
+        let (queued, began) = (Duration::from_millis(500), Instant::now());
+        let wait = async |id| {
+            let sql = format!("UPDATE t SET n = 7 WHERE id = {id}");
+            assert_eq!(stage.try_on(cut, &sql).await.unwrap_err().state, SqlState::REFUSED);
+            began.elapsed()
+        };
+        let (took, ()) = tokio::join!(join_all((21..=40).map(wait)), async {
+            sleep(queued).await;
+            stage.fleet.network.isolate(&stage.fleet.address(cut));
+        });
+        let outage = took.into_iter().max().unwrap() - queued;
+        assert!(outage <= Duration::from_millis(5100), "node {cut} waited out {outage:?}");
     }
 }

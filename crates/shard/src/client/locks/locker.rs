@@ -244,6 +244,12 @@ impl Locker {
         self.0.party.standing.is_queued.load(SeqCst)
     }
 
+    /// For how long it has lately been [called queued](Self::is_queued) although the cluster was in trouble.
+    /// A silence shows that only once it has lasted.
+    pub fn take_misjudged(&self) -> Duration {
+        std::mem::take(&mut self.0.party.standing.misjudged.lock())
+    }
+
     /// Fails if the transaction is known to have lost a lock.
     pub fn check(&self) -> Result<(), LockError> {
         let standing = &self.0.party.standing;

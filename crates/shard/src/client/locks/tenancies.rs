@@ -318,7 +318,7 @@ impl Tenancies {
             }
             let (mut state, now) = (self.state(), Instant::now());
             let tenancy = state.by_site.get_mut(&site).expect("only this task removes it");
-            if !tenancy.tick(now) {
+            if !tenancy.tick(now, self.leaders.cluster.staleness()) {
                 return drop(state.by_site.remove(&site));
             } else if tenancy.needs_renewal(now) {
                 drop(Self::post(&mut state, site, &renewer, (Question::Confirm, ClusterTime(0))));

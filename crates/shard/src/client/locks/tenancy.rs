@@ -10,9 +10,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
-use tributary_epoch::{NodeId, ShardId};
+use tributary_epoch::{LEASE as READ_LEASE, NodeId, ShardId};
 
 use crate::client::LockError;
 use crate::locks::wire::{
@@ -52,6 +53,8 @@ pub(super) struct Standing {
     pub has_lost_advisory: AtomicBool,
     /// See [`Locker::is_queued`](super::Locker::is_queued).
     pub is_queued: AtomicBool,
+    /// See [`Locker::take_misjudged`](super::Locker::take_misjudged).
+    pub misjudged: Mutex<Duration>,
     /// When a loss is set, and when the locker takes an advisory lock.
     pub changed: Notify,
 }
@@ -79,6 +82,8 @@ pub(super) struct Tenancy {
     /// The tenancy stood at some time after this.
     confirmed: Option<Instant>,
     last_contact: Instant,
+    /// This node's [staleness](tributary_epoch::Cluster::staleness) at the last tick.
+    staleness: Duration,
     /// Whether the stream's leader has replied, and has put off no question for the sake of claims.
     is_served: bool,
     last_use: Instant,
@@ -129,6 +134,7 @@ impl Tenancy {
             receipts: VecDeque::new(),
             confirmed: None,
             last_contact: now,
+            staleness: Duration::ZERO,
             is_served: false,
             last_use: now,
             stirred: Arc::default(),
@@ -175,14 +181,32 @@ impl Tenancy {
     pub fn ask(&mut self, now: Instant, ask: Ask, standing: Arc<Standing>, asker: Asker) {
         self.last_use = now;
         standing.is_queued.store(self.is_queuing(now), SeqCst);
+        *standing.misjudged.lock() = Duration::ZERO;
         self.push(Step::Ask(ask.clone()));
         self.asked.insert(ask.stamp, Asked { ask, at: now, standing, asker });
     }
 
     /// Whether only other lockers can keep its questions waiting. A lost node's advisory locks count as
     /// held for the rest of their lease, and whoever stands by for one has to outlast every election.
+    ///
+    /// A leader's replies are not enough: one that is cut off with this node gives them until it steps down.
     fn is_queuing(&self, now: Instant) -> bool {
-        self.kind == Kind::Advisory || self.is_served && now < self.last_contact + OVERDUE
+        let silence = self.staleness.max(now - self.last_contact);
+        self.kind == Kind::Advisory || self.is_served && silence < OVERDUE
+    }
+
+    /// Tells those who wait whether they are queued, and if not, how long ago the trouble began.
+    fn judge_waits(&self, now: Instant) {
+        let is_queuing = self.is_queuing(now);
+        // A node's lease outlasts the renewal that last showed it to be in touch.
+        let adrift =
+            if self.staleness.is_zero() { Duration::ZERO } else { self.staleness + READ_LEASE };
+        let trouble = adrift.max(now - self.last_contact);
+        for Asked { standing, at, .. } in self.asked.values() {
+            if standing.is_queued.swap(is_queuing, SeqCst) && !is_queuing {
+                *standing.misjudged.lock() = trouble.min(now - *at);
+            }
+        }
     }
 
     /// Gives up on an answer. Whatever it may grant must then be released.
@@ -248,9 +272,9 @@ impl Tenancy {
 
     /// Gives up on what has waited too long for a leader, and leaves if it has long had no use.
     /// Returns whether there is still a reason to make calls.
-    pub fn tick(&mut self, now: Instant) -> bool {
-        let is_queuing = self.is_queuing(now);
-        self.asked.values().for_each(|it| it.standing.is_queued.store(is_queuing, SeqCst));
+    pub fn tick(&mut self, now: Instant, staleness: Duration) -> bool {
+        self.staleness = staleness;
+        self.judge_waits(now);
         let is_out_of_touch = now >= self.last_contact + PATIENCE;
         if is_out_of_touch {
             for (_, asked) in self.asked.extract_if(.., |_, it| now >= it.at + PATIENCE) {
