@@ -85,3 +85,12 @@ The history check now fails any read that is over a second behind PostgreSQL. Wi
 
 **Who tried to break it, and how.** A reviewer who had not written the fix ran strict and tolerant readers and a pool of writers on three nodes, with the nodes' own lease in place. PostgreSQL was cut off, or fell silent,
 or one, two or all nodes were paused, each with a `REVOKE`. No strict read was over 0.1 s old or missed an acknowledged commit. Sessions that were allowed 2 s and 3 s were at most 1.1 s and 2.1 s behind, in rows and in rights.
+
+**The last cache, again.** `a_node_that_slept_through_the_last_cache_waits_out_the_leases` failed now and then. It read nothing: it required a commit to take 800 ms, from when the only lease was
+following's, of a second. A node now also needs the sequencer's lease, of 250 ms, so a commit may go on sooner. The test mostly passed because the follower's own change of the catalog waited until the stopped
+node was called down. With the sequencer's leader as the stopped or the sleeping node, or with a late `DROP CACHE`, the commit took 480 to 710 ms in eight runs of twelve, and the stopped node's next read was right in all.
+
+Looking for that found a real hole. A node waited for a second after the last cache only if it had *seen* that cache. One that had not, and got a lease from a follower that had not heard of the drop,
+held no commit while a node with late frames still read the cache. `commits_are_held_while_any_node_could_read_the_last_cache`, in `freshness/mod.rs`, shows it in simulated time.
+The rule is now that a commit skips its wait only on a node that holds the sequencer's lease, and whose catalog has no cache and has settled. That replaces the voters' word and `freshness/cacheless.rs`, which `249d4acf` last has.
+Both tests of processes now read from the stopped node, and time nothing.

@@ -17,7 +17,6 @@ requests! {
     AskStatus("follow.status", Data) -> Option<Status>;
     Enter("follow.enter", Control) -> ();
     AskVacancy("follow.vacancy", Control) -> bool;
-    AskCacheless("follow.cacheless", Control) -> bool;
 }
 
 /// Asks for an epoch that shows all that PostgreSQL had committed when this was sent. A node that
@@ -43,10 +42,6 @@ pub struct AskVacancy {
     /// All who are asked.
     pub voters: Vec<NodeId>,
 }
-
-/// Whether a voter has the latest news, and knows of no cache that is built.
-#[derive(Serialize, Deserialize)]
-pub struct AskCacheless;
 
 /// What only the follower knows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 use tributary_epoch::{CatalogError, Epoch};
 use tributary_host::Counter;
 use tributary_schema::{Catalog, Followed, TableId, Upstream};
@@ -28,7 +28,6 @@ use super::stream::{Stream, Transaction};
 use super::superseded;
 use super::tables::Tables;
 use crate::catalog;
-use crate::freshness::LEASE;
 use crate::survey::{Probe, Survey, Surveyor};
 use crate::{Node, slot_name, upstream_mut, upstream_of};
 
@@ -272,6 +271,7 @@ impl Follower {
         let mut next = catalog::reconcile(old, survey, &self.tables.findings)?;
         upstream_mut(&mut next)?.fingerprint = probe.fingerprint.clone();
         if next != **old {
+            // It returns once the change has settled, so no later cut is older than that.
             match self.node.cluster.swap_catalog(old.version, next.clone()).await {
                 Ok(_) => next.version = old.version + 1,
                 Err(CatalogError::Conflict) => return Ok(None),
@@ -280,12 +280,6 @@ impl Follower {
         }
         // Also if it is as we found it: a barrier's epoch has to hold this catalog.
         self.epoch = self.epoch.max(self.node.cluster.newest());
-        let had_caches = [old, &self.probed.1].map(|it| !it.caches.is_empty());
-        if had_caches.contains(&next.caches.is_empty()) {
-            // The first cache has come, or the last has gone and may still be read where that is not known.
-            // A node that knows of no cache holds no commit's reply, unless it is out of touch.
-            _ = timeout(2 * LEASE, self.node.cluster.wait_settled(self.epoch)).await;
-        }
         self.reconciled = Some(next.version);
         let next = Arc::new(next);
         self.tables.adopt(&self.node, upstream_of(old)?, &next, probe)?;

@@ -11,7 +11,6 @@
 //!
 //! Invariant: all that was committed upstream before `covered` is visible at `epoch`, which is settled.
 
-mod cacheless;
 mod register;
 
 use std::sync::Arc;
@@ -27,7 +26,6 @@ use tributary_host::Host;
 use tributary_upstream::Connection;
 use tributary_value::SqlState;
 
-use self::cacheless::Cacheless;
 use self::register::Register;
 use crate::messages::Barrier;
 
@@ -67,14 +65,12 @@ struct Inner {
     covered: AtomicU64,
     epoch: AtomicU64,
     register: Register,
-    cacheless: Cacheless,
 }
 
 impl Freshness {
     pub(crate) fn new(host: Host, cluster: Cluster) -> Freshness {
-        let (covered, epoch, register, cacheless) = Default::default();
-        let inner =
-            Inner { host, cluster, started: Instant::now(), covered, epoch, register, cacheless };
+        let (covered, epoch, register) = Default::default();
+        let inner = Inner { host, cluster, started: Instant::now(), covered, epoch, register };
         Freshness(Arc::new(inner))
     }
 
@@ -135,17 +131,39 @@ impl Freshness {
         self.epoch_after(moment)
     }
 
-    /// Returns once no node can hide what has been committed: because its caches show it, or because its
-    /// lease has ended.
+    /// Whether this node knows of one that is built.
+    pub fn has_caches(&self) -> bool {
+        !self.0.cluster.schema().catalog.caches.is_empty()
+    }
+
+    /// Whether a cache on any node could lack what has been committed by now.
+    ///
+    /// That this node knows of no cache does not settle it. The first is read only under a barrier that
+    /// was asked after its catalog had settled, and a node with the sequencer's lease has every such
+    /// catalog. The last may be read until the catalog without it has settled.
+    pub fn may_hide_commits(&self) -> bool {
+        let cluster = &self.0.cluster;
+        let (is_in_touch, schema) = (cluster.holds_lease(), cluster.schema());
+        !is_in_touch || !schema.catalog.caches.is_empty() || schema.epoch > cluster.settled()
+    }
+
+    /// Returns once no node can hide what has been committed: because its caches show it, because its
+    /// lease has ended, or because there is no cache.
     pub async fn await_everywhere(&self) {
         let shown_by_all = async {
             self.barrier().await;
             self.0.cluster.wait_settled(Epoch(self.0.epoch.load(Acquire))).await;
         };
+        let cacheless = async {
+            while self.may_hide_commits() {
+                sleep(RETRY).await;
+            }
+        };
         tokio::select! {
             biased;
             _ = timeout(LEASE, shown_by_all) => {}
             () = self.until_no_lease_is_held() => {}
+            () = cacheless => {}
         }
     }
 
@@ -184,7 +202,6 @@ impl Freshness {
 
     pub(crate) fn answer_peers(&self) {
         self.keep_register();
-        self.say_if_cacheless();
     }
 
     /// Renews the lease. It never ends.
@@ -196,14 +213,11 @@ impl Freshness {
                 tokio::select! {
                     biased;
                     Some(_) = asked.next() => {}
-                    _ = ticks.tick() => {
-                        let both = futures::future::join(self.renew(), self.confirm_cacheless());
-                        asked.push(timeout(2 * LEASE, both));
-                    }
+                    _ = ticks.tick() => asked.push(timeout(2 * LEASE, self.renew())),
                 }
             }
         };
-        tokio::join!(renew, self.gauge_lag(), self.watch_for_caches());
+        tokio::join!(renew, self.gauge_lag());
     }
 
     async fn gauge_lag(&self) {
@@ -230,6 +244,7 @@ impl Freshness {
 mod tests {
     use std::sync::atomic::AtomicBool;
 
+    use tributary_host::Lane;
     use tributary_schema::{Catalog, Server, Tls, Wanted};
     use tributary_shard::testing::{Setup, TestCluster, TestNode};
 
@@ -258,11 +273,7 @@ mod tests {
             }
         });
         let renewing = node.clone();
-        host.spawn(async move {
-            loop {
-                tokio::join!(renewing.renew(), sleep(RENEWAL));
-            }
-        });
+        host.spawn(async move { renewing.keep().await });
         node
     }
 
@@ -283,5 +294,42 @@ mod tests {
         let began = Instant::now();
         nodes[0].await_everywhere().await;
         assert!(began.elapsed().as_millis() < 900, "{:?}", began.elapsed());
+    }
+
+    /// The reader keeps the sequencer's lease, and hears nothing else. The writer never knew the cache,
+    /// and the follower has yet to hear that it has gone.
+    #[tokio::test(start_paused = true)]
+    async fn commits_are_held_while_any_node_could_read_the_last_cache() {
+        let cluster = TestCluster::start(Setup::default()).await;
+        let without = crate::catalog::begin(&cluster.node(0).await.cluster.catalog(), nowhere());
+        let query = crate::catalog::bind_cache("SELECT 1", &without).unwrap();
+        cluster
+            .define(tributary_plan::create_cache(&without, "c", "SELECT 1", query).unwrap())
+            .await;
+        let mut nodes = Vec::new();
+        for node in 0..3 {
+            nodes.push((cluster.node(node).await, TestCluster::address(node)));
+        }
+        let follower = crate::follower_of(&nodes[0].0.cluster);
+        nodes.sort_by_key(|(it, _)| {
+            it.cluster.relay_parent().is_none() || Some(it.cluster.node_id()) == follower
+        });
+        cluster.network.spare(Some(Lane::Lease));
+        cluster.network.isolate(&nodes[0].1);
+        let [reader, writer] = [0, 1].map(|node| nodes[node].0.cluster.clone());
+        let dropped = writer.swap_catalog(writer.catalog_version(), without);
+        let watch = async {
+            sleep(RETRY).await;
+            let flowing = |(node, _)| start(node, Arc::new(AtomicBool::new(true)));
+            let nodes = Vec::from_iter(nodes.into_iter().map(flowing));
+            assert!(!nodes[1].has_caches() && nodes[0].has_caches() && reader.holds_lease());
+            while reader.holds_lease() {
+                assert!(nodes[1].may_hide_commits());
+                sleep(Duration::from_millis(1)).await;
+            }
+            sleep(2 * LEASE).await;
+            assert!(!nodes[1].may_hide_commits());
+        };
+        tokio::join!(dropped, watch).0.unwrap();
     }
 }

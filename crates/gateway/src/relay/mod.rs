@@ -624,7 +624,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             // Not for caches that have just gone, which may be because the witness is forbidden.
             self.talk.calls_witnesses = self.following.is_some()
                 && self.shared().relaying.witness_refused.load(Relaxed) < self.last_sent_under
-                && (self.has_caches() || self.freshness().is_out_of_touch());
+                && self.freshness().may_hide_commits();
         }
         self.reader.close_portal();
         self.note_sent(message.len());

@@ -7,6 +7,7 @@ use tributary_testkit::Postgres;
 
 use super::{Pair, TOLERANT, TOLERATE, answer, run, until};
 use crate::cluster::{Cluster, connect, succeed, tributary};
+use crate::raw::{Raw, encode};
 
 pub const READ: &str = "SELECT n FROM t WHERE id = 1";
 pub const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0);
@@ -341,29 +342,6 @@ async fn a_node_that_has_not_heard_of_the_first_cache_holds_its_commits() {
     assert_eq!(answer(&reader, READ).await, "1");
 }
 
-/// A node that has just been cut off reads that cache until its lease ends.
-#[tokio::test]
-async fn a_commit_waits_out_the_leases_although_the_last_cache_has_just_gone() {
-    let pair = Pair::start(1).await;
-    let (dropper, writer) = (pair.through(0, "app").await, pair.through(0, "app").await);
-    let admin = pair.direct("postgres").await;
-    run(&writer, TABLE).await;
-    // A node's first second would hold the commit too.
-    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-    // A new session's first cached read needs a barrier, so a lease begins after this.
-    let began = std::time::Instant::now();
-    pair.expect_cached(&pair.through(0, "app").await, READ, "0").await;
-    run(&admin, "BEGIN; LOCK pg_enum").await;
-    let write = async {
-        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
-        run(&writer, "UPDATE t SET n = 1").await;
-        // A busy machine only makes it later.
-        assert!(began.elapsed().as_secs() >= 1);
-        run(&admin, "COMMIT").await;
-    };
-    tokio::join!(run(&dropper, "DROP CACHE c"), write);
-}
-
 /// Has the last node acknowledge a commit that the caches lack, does `forget`, and stops PostgreSQL.
 async fn read_after_a_commit_is_forgotten(nodes: usize, forget: impl AsyncFnOnce(&Cluster)) {
     let pair = Pair::start(nodes).await;
@@ -434,36 +412,48 @@ async fn an_outage_does_not_hide_the_commit_of_a_drained_node_that_is_cut_off() 
     assert!(answer(&reader, READ).await != "0" || !is_acknowledged);
 }
 
-/// The node that is stopped last stands for one that is cut off, and reads until its lease ends.
-#[tokio::test]
-async fn a_node_that_slept_through_the_last_cache_waits_out_the_leases() {
+/// Node 2 is stopped, and stands for one that is cut off as the last cache goes. A commit through node 1
+/// has to wait until its lease has ended, and its next read has to show that commit.
+async fn commit_as_the_last_cache_goes(has_slept: bool) {
     let pair = Pair::start(5).await;
     let (owner, writer) = (pair.through(0, "app").await, pair.through(1, "app").await);
     let pause = |milliseconds| tokio::time::sleep(std::time::Duration::from_millis(milliseconds));
     let (table, cache) = TABLE.split_once('\n').unwrap();
     run(&writer, table).await;
-    pair.cluster.signal(1, Signal::STOP);
-    pause(4000).await;
+    if has_slept {
+        pair.cluster.signal(1, Signal::STOP);
+        // By then nothing more is sent to it.
+        pause(4000).await;
+    }
     run(&owner, cache).await;
-    let mut began = std::time::Instant::now();
-    // A new session's first cached read needs a barrier, so a lease begins after this.
-    until("a cached read", async || {
-        began = std::time::Instant::now();
-        assert_eq!(answer(&pair.through(2, "app").await, READ).await, "0");
-        pair.cached_reads(2) > 0
+    let mut reader = Raw::start(pair.cluster.port(2), "app");
+    let mut direct = Raw::start(pair.postgres.port(), "app");
+    // By then it is a hit on that node.
+    until("cached reads", async || {
+        assert_eq!(reader.query(READ), direct.query(READ));
+        pair.cached_reads(2) > 10
     })
     .await;
     pair.cluster.signal(2, Signal::STOP);
     let write = async {
         pause(50).await;
         pair.cluster.signal(1, Signal::CONT);
-        pause(400).await;
         run(&writer, "UPDATE t SET n = 1").await;
-        began.elapsed()
+        // It is there when the node wakes, together with the news.
+        reader.send(&encode(&format!("Query {READ}")));
+        pair.cluster.signal(2, Signal::CONT);
     };
     // Whether the drop is answered makes no difference.
-    let (_, waited) = tokio::join!(answer(&owner, "DROP CACHE c"), write);
-    pair.cluster.signal(2, Signal::CONT);
-    // A busy machine only makes it later. The lease may have been renewed a little before `began`.
-    assert!(waited.as_millis() >= 800, "{waited:?}");
+    tokio::join!(answer(&owner, "DROP CACHE c"), write);
+    assert_eq!(reader.read_through("Z"), direct.query(READ));
+}
+
+#[tokio::test]
+async fn a_commit_waits_out_the_leases_although_the_last_cache_has_just_gone() {
+    commit_as_the_last_cache_goes(false).await;
+}
+
+#[tokio::test]
+async fn a_node_that_slept_through_the_last_cache_waits_out_the_leases() {
+    commit_as_the_last_cache_goes(true).await;
 }
