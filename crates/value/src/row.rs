@@ -214,6 +214,12 @@ fn first_length(tag: u8, row: &[u8]) -> Option<usize> {
 pub struct Field<'a>(&'a [u8]);
 
 impl<'a> Field<'a> {
+    /// The one that `row` starts with, unless that is empty or malformed.
+    #[inline]
+    pub fn first(row: &'a [u8]) -> Option<Self> {
+        row.get(..first_length(*row.first()?, row)?).map(Field)
+    }
+
     /// Its encoding, which is also a row of one column.
     #[inline]
     pub fn encoded(self) -> &'a [u8] {

@@ -142,7 +142,7 @@ pub struct Published {
     width: usize,
     /// The argument that names the shard where its fills start.
     start: Option<usize>,
-    /// Whether it can be filled without building state.
+    /// Whether a fill that may have to call other nodes is better off without building state.
     is_flat: bool,
     fill_cost: FillCost,
     upkeep: Upkeep,
@@ -163,7 +163,7 @@ impl Published {
         Self {
             published,
             width: plan.body.width() + plan.decorations.iter().map(Scan::width).sum::<usize>(),
-            is_flat: dataflow::flat::is_flat(&plan.body),
+            is_flat: dataflow::flat::is_batched(&plan.body),
             start: serve::start_of(&definition),
             fill_cost: FillCost::default(),
             upkeep: Upkeep::default(),
@@ -176,6 +176,12 @@ impl Published {
             keys: AtomicUsize::new(0),
             bytes: AtomicUsize::new(0),
             definition,
+        }
+    }
+
+    fn count_upqueries(&self, source: SourceId, keys: usize) {
+        if let Some(at) = self.definition.sources.iter().position(|id| *id == source) {
+            self.upqueries[at].add(keys as u64);
         }
     }
 

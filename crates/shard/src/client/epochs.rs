@@ -42,3 +42,17 @@ pub(super) async fn touches(
         Ok(Err(FetchError::Unreachable)) | Err(_) => Err(ReadError::Unavailable),
     }
 }
+
+/// `true` proves that a key is the same at two epochs, in either order. It takes no lock.
+#[inline]
+pub(super) fn is_unchanged(
+    cluster: &Cluster,
+    source: SourceId,
+    key: &[u8],
+    (a, b): (Epoch, Epoch),
+) -> bool {
+    // The frames after a source was dropped are silent about it, whatever changed.
+    a == b
+        || cluster.is_untouched(source, KeyHash::of(source, key), a.min(b), a.max(b))
+            && cluster.schema().sources.contains_key(&source)
+}

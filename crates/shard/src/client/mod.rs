@@ -42,7 +42,7 @@ use tributary_epoch::{Advance, Epoch, Span};
 use tributary_fleet::Fleet;
 use tributary_host::Host;
 use tributary_replica::Replicas;
-use tributary_schema::{Blob, Catalog, Definition, KeyHash, Source, SourceId, TableId, Window};
+use tributary_schema::{Catalog, Definition, KeyHash, Source, SourceId, TableId, Window};
 use tributary_store::Store;
 
 pub(crate) use self::changes::Trail;
@@ -54,7 +54,7 @@ use self::locks::Tenancies;
 pub use self::locks::{LockMark, Locker, Released};
 use self::lookup::Lookups;
 use self::mirror::Mirrors;
-pub use self::mirror::{Lent, Loan, MirrorConfig};
+pub use self::mirror::{Lacking, MirrorConfig, Taker};
 use self::route::Leaders;
 pub use self::scan::Scan;
 use self::write::{Claims, Replacement, Writer};
@@ -153,17 +153,15 @@ impl Shards {
         self.0.lookups.lookup_table(definition, epoch, ranges)
     }
 
-    /// Shows `borrow` up to `most` entries of each of a fill's `keys`, exact at `epoch`, if this
-    /// node's mirror has them all. A null key has none. `borrow` may decline too, and must be quick.
-    pub fn lend<T>(
+    /// Shows `taker` those of a fill's `ranges` that this node's mirror has, exact at `epoch`, whatever their limits.
+    pub fn lend(
         &self,
-        source: SourceId,
+        source: &Source,
         epoch: Epoch,
-        keys: &[Option<Blob>],
-        most: usize,
-        borrow: impl FnOnce(Loan) -> Option<T>,
-    ) -> Option<T> {
-        self.0.lookups.lend(source, epoch, keys, most, borrow)
+        ranges: &[KeyRange],
+        taker: &mut impl Taker,
+    ) -> Lacking {
+        self.0.lookups.lend(source, epoch, ranges, taker)
     }
 
     /// How many other nodes a lookup of this many keys calls, on average.

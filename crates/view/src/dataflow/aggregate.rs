@@ -28,7 +28,7 @@ struct Aggregated {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-enum Accumulator {
+pub enum Accumulator {
     Total(Sum),
     /// For `min`, `max`, `bool_and` and `bool_or`: each value's key encoding, which sorts the bag, then its row encoding.
     Sorted(Bag),
@@ -47,7 +47,7 @@ enum Accumulator {
 const FEW_FLOATS: i64 = 256;
 
 /// An input row, encoded and decoded, and its count.
-type Input = (Blob, Row, i64);
+pub type Input = (Blob, Row, i64);
 
 pub async fn open(
     operator: &Operator,
@@ -159,7 +159,7 @@ impl Aggregated {
 }
 
 impl Accumulator {
-    fn new(aggregate: &Aggregate) -> Self {
+    pub fn new(aggregate: &Aggregate) -> Self {
         use AggregateFunction::{Avg, BoolAnd, BoolOr, Count, Max, Min};
         let is_invertible = !aggregate.distinct && Sum::is_invertible(aggregate.argument_type);
         match aggregate.function {
@@ -178,7 +178,12 @@ impl Accumulator {
     }
 
     /// The planner makes an argument null where its filter fails, so only `Inputs` needs the filter.
-    fn apply(&mut self, aggregate: &Aggregate, inputs: &[Input], scope: &Scope) -> SqlResult<()> {
+    pub fn apply(
+        &mut self,
+        aggregate: &Aggregate,
+        inputs: &[Input],
+        scope: &Scope,
+    ) -> SqlResult<()> {
         let mut delta = Rows::new();
         for (encoded, row, count) in inputs {
             let value = aggregate.argument.eval(row, scope)?;
@@ -201,10 +206,7 @@ impl Accumulator {
                     values.apply(Rows::from_buf([(key::encode([&value]).into(), *count)]))?;
                     sum.add(&value, values.len() as i64 - before);
                 }
-                Self::Total(sum) if aggregate.function == AggregateFunction::Count => {
-                    sum.add(&Value::Bool(true), *count);
-                }
-                Self::Total(sum) => sum.add(&value, *count),
+                Self::Total(sum) => Self::add_to(sum, aggregate, &value, *count),
                 Self::Distinct(_) => delta.push((key::encode([&value]).into(), *count)),
                 Self::Sorted(_) => {
                     let mut both = key::encode([&value]);
@@ -221,7 +223,16 @@ impl Accumulator {
         Ok(())
     }
 
-    fn finish(&self, aggregate: &Aggregate) -> SqlResult<Value> {
+    /// Adds an argument, so many times, to a [total](Self::Total).
+    pub fn add_to(sum: &mut Sum, aggregate: &Aggregate, value: &Value, count: i64) {
+        match aggregate.function {
+            _ if value.is_null() => {}
+            AggregateFunction::Count => sum.add(&Value::Bool(true), count),
+            _ => sum.add(value, count),
+        }
+    }
+
+    pub fn finish(&self, aggregate: &Aggregate) -> SqlResult<Value> {
         match (self, &aggregate.function) {
             (Self::Total(sum), AggregateFunction::Count) => Ok(Value::Int(sum.count())),
             (Self::Total(sum) | Self::DistinctTotal(_, sum), AggregateFunction::Avg) => sum.avg(),

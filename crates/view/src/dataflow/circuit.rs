@@ -235,6 +235,6 @@ async fn decorate(
 }
 
 /// Fails unless every row has each decoration that the plan requires.
-pub fn require_matches(plan: &Plan, found: &[Found]) -> SqlResult<()> {
+fn require_matches(plan: &Plan, found: &[Found]) -> SqlResult<()> {
     plan.required().iter().all(|at| found[*at].is_complete()).then_some(()).ok_or_else(unmatched)
 }

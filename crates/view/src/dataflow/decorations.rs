@@ -9,10 +9,11 @@ use futures::future::try_join_all;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tributary_schema::{Blob, Scan, Source};
-use tributary_shard::{KeyRange, Loan};
+use tributary_shard::KeyRange;
 use tributary_value::{SqlResult, meter};
 
 use super::Sources;
+use super::haul::{Haul, Wanted};
 use super::rows::{Decoder, write_nulls};
 
 /// One decoration of some rows.
@@ -47,8 +48,9 @@ pub async fn find_all(
     }
     let mut lookups = Vec::new();
     for (scan, found) in scans.iter().zip(&mut all) {
-        if !found.borrow(scan, sources)? {
-            lookups.push(found.look_up(scan, sources).boxed());
+        let lacking = found.borrow(scan, sources)?;
+        if !lacking.is_empty() {
+            lookups.push(found.look_up(scan, lacking, sources).boxed());
         }
     }
     if !lookups.is_empty() {
@@ -58,41 +60,50 @@ pub async fn find_all(
     Ok(all)
 }
 
+/// The first row of each of the `keys`.
+pub async fn first_rows(
+    scan: &Scan,
+    keys: &[Blob],
+    sources: &impl Sources,
+) -> SqlResult<Vec<Option<Blob>>> {
+    let (mut ranges, mut distinct) = (Vec::new(), FxHashMap::default());
+    let choose = |key: &Blob| {
+        *distinct.entry(key.clone()).or_insert_with(|| {
+            ranges.push(first_entry(&scan.source, key.clone()));
+            ranges.len() - 1
+        })
+    };
+    let chosen: Vec<_> = keys.iter().map(choose).collect();
+    let windows = sources.lookup(&scan.source, &ranges).await?;
+    Ok(chosen.into_iter().map(|at| Some(windows[at].entries.first()?.row.clone())).collect())
+}
+
 impl Found {
-    /// Returns whether that has found all that there is.
-    fn borrow(&mut self, scan: &Scan, sources: &impl Sources) -> SqlResult<bool> {
-        let Self { keys, spans, bytes } = self;
-        spans.resize(keys.len(), None);
-        let mut copy = |loan: Loan| {
-            let size = loan.entries.iter().map(|entry| entry.row.len()).sum();
-            meter::make(size)?;
-            bytes.reserve(size);
-            loan.entries.iter().for_each(|entry| spans[entry.key] = Some(keep(bytes, entry.row)));
-            Ok(true)
-        };
-        let asked = keys.iter().flatten().count();
-        if asked == 0 {
-            return Ok(true);
+    /// Returns the rows whose decorations could not be lent.
+    fn borrow(&mut self, scan: &Scan, sources: &impl Sources) -> SqlResult<Vec<usize>> {
+        let mut haul = Haul::default();
+        haul.start(Wanted::OfEach(1));
+        for (row, key) in self.keys.iter().enumerate() {
+            key.iter().for_each(|key| haul.ask(row, first_entry(&scan.source, key.clone())));
         }
-        // A key that was lent no entry may have one beyond what the loan reaches.
-        let is_enough = |loan: &Loan| loan.through.is_none() || loan.entries.len() == asked;
-        let lent = sources.lend(&scan.source, keys, 1, |it| is_enough(&it).then(|| copy(it)));
-        lent.unwrap_or(Ok(false))
+        let lacking = haul.borrow(&scan.source, sources)?;
+        self.spans.resize(self.keys.len(), None);
+        haul.entries.iter().for_each(|it| self.spans[it.asker as usize] = Some(it.row..it.end));
+        self.bytes = haul.bytes;
+        Ok(lacking.iter().map(|slot| haul.askers[*slot] as usize).collect())
     }
 
-    async fn look_up(&mut self, scan: &Scan, sources: &impl Sources) -> SqlResult<()> {
-        let (mut ranges, mut distinct) = (Vec::new(), FxHashMap::default());
-        let mut choose = |key: &Blob| {
-            *distinct.entry(key.clone()).or_insert_with(|| {
-                ranges.push(first_entry(&scan.source, key.clone()));
-                ranges.len() - 1
-            })
-        };
-        let chosen: Vec<_> = self.keys.iter().map(|key| key.as_ref().map(&mut choose)).collect();
-        let windows = sources.lookup(&scan.source, &ranges).await?;
-        let firsts = windows.iter().map(|window| window.entries.first());
-        let kept: Vec<_> = firsts.map(|first| Some(keep(&mut self.bytes, &first?.row))).collect();
-        self.spans = chosen.into_iter().map(|at| kept[at?].clone()).collect();
+    async fn look_up(
+        &mut self,
+        scan: &Scan,
+        rows: Vec<usize>,
+        sources: &impl Sources,
+    ) -> SqlResult<()> {
+        let keys: Vec<_> = rows.iter().filter_map(|row| self.keys[*row].clone()).collect();
+        for (row, first) in rows.iter().zip(first_rows(scan, &keys, sources).await?) {
+            meter::make(first.as_ref().map_or(0, |first| first.len()))?;
+            self.spans[*row] = first.map(|first| keep(&mut self.bytes, &first));
+        }
         Ok(())
     }
 

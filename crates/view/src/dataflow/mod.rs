@@ -25,6 +25,7 @@ mod computed;
 mod decorations;
 pub mod flat;
 mod float_sum;
+mod haul;
 mod join;
 mod map;
 mod rows;
@@ -39,8 +40,8 @@ use std::sync::Arc;
 use futures::future::{BoxFuture, FutureExt};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tributary_schema::{Blob, Change, KeyHash, Operator, Source, SourceId, Window};
-use tributary_shard::{KeyRange, Loan};
+use tributary_schema::{Change, KeyHash, Operator, Source, SourceId, Window};
+use tributary_shard::{KeyRange, Lacking, Taker};
 use tributary_value::{SqlResult, Value, meter};
 
 pub use self::circuit::{Circuit, Page, unmatched};
@@ -63,15 +64,9 @@ pub trait Sources: Sync {
         ranges: &[KeyRange],
     ) -> impl Future<Output = SqlResult<Vec<Window>>> + Send;
 
-    /// Spares a lookup, if the keys can be [lent](tributary_shard::Shards::lend) and that suits `borrow`.
-    fn lend<T>(
-        &self,
-        _source: &Source,
-        _keys: &[Option<Blob>],
-        _most: usize,
-        _borrow: impl FnOnce(Loan) -> Option<T>,
-    ) -> Option<T> {
-        None
+    /// Spares a lookup for the ranges that can be [lent](tributary_shard::Shards::lend).
+    fn lend(&self, _source: &Source, ranges: &[KeyRange], _taker: &mut impl Taker) -> Lacking {
+        (0..ranges.len()).collect()
     }
 
     /// Does `work` whose lookups can be done without, unless they fail or are slow.

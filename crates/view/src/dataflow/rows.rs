@@ -198,12 +198,12 @@ impl Decoder {
     /// The same for a row whose fields lie apart.
     pub fn decode_fields<'f>(
         &mut self,
-        fields: impl Iterator<Item = &'f [u8]>,
+        fields: impl Iterator<Item = row::Field<'f>>,
     ) -> SqlResult<&[Value]> {
         self.row.clear();
         for (column, field) in fields.take(self.width()).enumerate() {
-            let field = row::fields(field).next().filter(|_| self.wanted & bit(column) != 0);
-            self.row.push(field.map_or(Ok(Value::Null), |field| field?.to_value())?);
+            let is_wanted = self.wanted & bit(column) != 0;
+            self.row.push(if is_wanted { field.to_value()? } else { Value::Null });
         }
         Ok(&self.row)
     }

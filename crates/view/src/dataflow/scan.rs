@@ -10,9 +10,10 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use tributary_schema::{Blob, Entries, Entry, Scan};
-use tributary_shard::{KeyRange, Lent, Loan};
+use tributary_shard::{KeyRange, Lacking};
 use tributary_value::{Expr, Scope, SqlError, SqlResult, Value, key, meter};
 
+use super::haul::{Haul, Wanted};
 use super::rows::{Rows, consolidate, evaluate};
 use super::{Cutoff, Env, Opened, Sources, State};
 
@@ -21,8 +22,6 @@ pub type Totals = BTreeMap<Blob, Blob>;
 
 /// The most entries of one key that one upquery asks for.
 const PAGE: usize = 4096;
-/// A loan does not let other tasks run, so it is for no more entries than these.
-const MOST_LENT: usize = 8192;
 
 /// The encoded key of a scan for `row`. None if a part is null, since null equals nothing.
 pub fn key_of(scan: &Scan, row: &[Value], env: &[Value]) -> SqlResult<Option<Blob>> {
@@ -93,8 +92,8 @@ fn is_within(place: &Blob, through: &Option<Blob>) -> bool {
 }
 
 /// One instance while it is being read.
-pub struct Cursor {
-    pub entries: Entries,
+struct Cursor {
+    entries: Entries,
     /// What is still to be read.
     rest: Option<KeyRange>,
 }
@@ -120,75 +119,70 @@ pub async fn open(
     cutoff: &mut Cutoff,
     sources: &impl Sources,
 ) -> SqlResult<Vec<Opened>> {
-    let copy = |lent: &[Lent]| {
-        let mut all = vec![Entries::new(); envs.len()];
-        for Lent { key, place, row } in lent {
-            meter::make(place.len() + row.len() + size_of::<Entry>())?;
-            all[*key].push(Entry { place: Blob::copy(place), row: Blob::copy(row) });
-        }
-        Ok(all)
-    };
-    let all = match borrow(scan, envs, cutoff, sources, copy)? {
-        Some(all) => all,
-        None => {
-            let cursors = read(scan, envs, cutoff, sources).await?;
-            cursors.into_iter().map(|cursor| cursor.entries).collect()
-        }
-    };
+    let (mut haul, each) = (Haul::default(), envs.iter().map(|env| &env[..]));
+    let may_borrow = !(scan.windowed && (cutoff.is_chosen || cutoff.apart.is_some()));
+    if !(may_borrow && borrow(scan, each, cutoff, &mut haul, sources)?.is_empty()) {
+        let ranges = envs.iter().map(|env| range_of(scan, env)).collect::<SqlResult<_>>()?;
+        let all = read(scan, ranges, cutoff, sources).await?;
+        return Ok(all.into_iter().map(|entries| instance(scan, entries)).collect());
+    }
+    conclude(scan, &mut haul, cutoff)?;
+    let mut all = vec![Entries::new(); envs.len()];
+    for entry in &haul.entries {
+        meter::make(size_of::<Entry>())?;
+        let (place, row) = (entry.place(&haul.bytes), entry.row(&haul.bytes));
+        all[entry.asker as usize].push(Entry { place: Blob::copy(place), row: Blob::copy(row) });
+    }
     Ok(all.into_iter().map(|entries| instance(scan, entries)).collect())
 }
 
-/// Shows `take` what [`read`] would find, by instance and then by place, if that can be lent.
-pub fn borrow<T>(
+/// Starts a haul with what can be lent of each instance. A windowed scan's cutoff must not be chosen yet.
+pub fn borrow<'a>(
     scan: &Scan,
-    envs: &[Env],
-    cutoff: &mut Cutoff,
+    envs: impl Iterator<Item = &'a [Value]>,
+    cutoff: &Cutoff,
+    haul: &mut Haul,
     sources: &impl Sources,
-    take: impl FnOnce(&[Lent]) -> SqlResult<T>,
-) -> SqlResult<Option<T>> {
-    let is_bounded = scan.least.is_some() || scan.greatest.is_some();
-    if is_bounded || scan.windowed && (cutoff.is_chosen || cutoff.apart.is_some()) {
-        return Ok(None);
-    }
-    let mut keys = Vec::with_capacity(envs.len());
-    for env in envs {
-        keys.push(key_of(scan, &[], env)?);
-    }
-    let wanted = Some(cutoff.wanted).filter(|_| scan.windowed);
-    let most = wanted.unwrap_or(usize::MAX).min(MOST_LENT / keys.len().max(1)).max(1);
-    let lent = sources.lend(&scan.source, &keys, most, |Loan { mut entries, through }| {
-        let last = wanted.and_then(|wanted| nth_place(&entries, wanted));
-        let is_short = through.is_some_and(|through| last.is_none_or(|last| last > through));
-        if is_short || !scan.windowed && cutoff.ration.is_some_and(|it| entries.len() > it) {
-            return None;
-        }
-        if scan.windowed {
-            entries.retain(|entry| last.is_none_or(|last| entry.place <= last));
-            cutoff.through = last.map(Blob::copy);
-        }
-        Some(take(&entries))
+) -> SqlResult<Lacking> {
+    haul.start(if scan.windowed {
+        Wanted::InAll(cutoff.wanted)
+    } else {
+        Wanted::OfEach(usize::MAX)
     });
-    lent.transpose()
+    for (instance, env) in envs.enumerate() {
+        range_of(scan, env)?.into_iter().for_each(|range| haul.ask(instance, range));
+    }
+    haul.borrow(&scan.source, sources)
 }
 
-/// The place of the `count`th of the entries, in order, unless there are fewer.
-fn nth_place<'a>(entries: &[Lent<'a>], count: usize) -> Option<&'a [u8]> {
-    let nth = count.checked_sub(1).filter(|nth| *nth < entries.len())?;
-    let mut places: Vec<_> = entries.iter().map(|entry| entry.place).collect();
-    Some(*places.select_nth_unstable(nth).1)
+/// Does for a haul that lacks nothing what [`read`] does for the cutoff.
+pub fn conclude(scan: &Scan, haul: &mut Haul, cutoff: &mut Cutoff) -> SqlResult<()> {
+    let through = haul.finish();
+    if !scan.windowed {
+        return check_ration(cutoff, haul.entries.len());
+    }
+    cutoff.through = through;
+    Ok(())
+}
+
+/// Fails, and says that the cutoff is crowded, if there are more entries than its ration.
+fn check_ration(cutoff: &mut Cutoff, entries: usize) -> SqlResult<()> {
+    if cutoff.ration.is_some_and(|ration| entries > ration) {
+        cutoff.is_crowded = true;
+        return Err(SqlError::internal("a scan has used up its ration"));
+    }
+    Ok(())
 }
 
 /// The entries of each instance.
 pub async fn read(
     scan: &Scan,
-    envs: &[Env],
+    ranges: Vec<Option<KeyRange>>,
     cutoff: &mut Cutoff,
     sources: &impl Sources,
-) -> SqlResult<Vec<Cursor>> {
-    let mut cursors = Vec::with_capacity(envs.len());
-    for env in envs {
-        cursors.push(Cursor { entries: Entries::new(), rest: range_of(scan, env)? });
-    }
+) -> SqlResult<Vec<Entries>> {
+    let mut cursors: Vec<_> =
+        ranges.into_iter().map(|rest| Cursor { entries: Entries::new(), rest }).collect();
     if !scan.windowed {
         read_all(scan, &mut cursors, cutoff, sources).await?;
     } else if let Some(apart) = &mut cutoff.apart {
@@ -200,10 +194,9 @@ pub async fn read(
     } else {
         cutoff.through = merge(scan, &mut cursors, cutoff.wanted, sources).await?;
     }
-    Ok(cursors)
+    Ok(cursors.into_iter().map(|cursor| cursor.entries).collect())
 }
 
-/// Fails, and says that the cutoff is crowded, if there are more entries than its ration.
 async fn read_all(
     scan: &Scan,
     cursors: &mut [Cursor],
@@ -212,12 +205,7 @@ async fn read_all(
 ) -> SqlResult<()> {
     let ration = cutoff.ration.unwrap_or(usize::MAX);
     while read_more(scan, cursors, &None, PAGE.min(ration.saturating_add(1)), sources).await? {
-        if cutoff.ration.is_some()
-            && cursors.iter().map(|it| it.entries.len()).sum::<usize>() > ration
-        {
-            cutoff.is_crowded = true;
-            return Err(SqlError::internal("a scan has used up its ration"));
-        }
+        check_ration(cutoff, cursors.iter().map(|it| it.entries.len()).sum())?;
     }
     Ok(())
 }

@@ -87,6 +87,11 @@ pub fn widened(read: usize, found: usize, needed: usize) -> usize {
 /// only of its own rows, where a window over a whole table hears of every write.
 const HEAD_START: usize = if cfg!(test) { 1 } else { 16 };
 
+/// The [`Cutoff::ration`] for each of a ranking's `ways`.
+pub fn ration(ways: &[Operator], wanted: usize) -> Option<usize> {
+    (ways.len() > 1).then(|| wanted.saturating_mul(HEAD_START))
+}
+
 impl Top {
     pub async fn open(
         input: &Operator,
@@ -100,7 +105,7 @@ impl Top {
         loop {
             let mut found = 0;
             for (way, input) in ways.iter().enumerate() {
-                let ration = (ways.len() > 1).then(|| wanted.saturating_mul(HEAD_START));
+                let ration = ration(ways, wanted);
                 let mut cutoff = Cutoff { wanted, ration, ..Cutoff::default() };
                 let opened = match super::open(input, &envs, &mut cutoff, sources).await {
                     Err(_) if cutoff.is_crowded => continue,

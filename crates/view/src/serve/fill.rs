@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use tributary_epoch::Epoch;
 use tributary_host::workers::aside_if_costly;
-use tributary_schema::{Blob, Change, Plan, Source, SourceId, Window};
-use tributary_shard::{Calls, KeyRange, Loan, ReadClass, Shards, Work, Worth};
+use tributary_schema::{Change, Plan, Source, SourceId, Window};
+use tributary_shard::{Calls, KeyRange, Lacking, ReadClass, Shards, Taker, Work, Worth};
 use tributary_value::{Cause, SqlError, SqlResult, Value, meter};
 
 use super::budget::FillBudget;
@@ -55,15 +55,9 @@ struct Upqueries<'a> {
 }
 
 impl Upqueries<'_> {
-    fn count_upqueries(&self, source: &Source, keys: usize) {
-        if let Some(at) = self.cache.definition.sources.iter().position(|id| *id == source.id) {
-            self.cache.upqueries[at].add(keys as u64);
-        }
-    }
-
     async fn ask_shards(&self, source: &Source, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
         let windows = self.shards.lookup(source, self.epoch, ranges, self.class).await?;
-        self.count_upqueries(source, ranges.len());
+        self.cache.count_upqueries(source.id, ranges.len());
         Ok(windows)
     }
 
@@ -107,17 +101,11 @@ impl Sources for Upqueries<'_> {
         self.in_turns(source, ranges).await
     }
 
-    fn lend<T>(
-        &self,
-        source: &Source,
-        keys: &[Option<Blob>],
-        most: usize,
-        borrow: impl FnOnce(Loan) -> Option<T>,
-    ) -> Option<T> {
-        let borrowed = self.shards.lend(source.id, self.epoch, keys, most, borrow)?;
-        self.count_upqueries(source, keys.iter().flatten().count());
-        self.lookups.fetch_add(keys.len(), Relaxed);
-        Some(borrowed)
+    fn lend(&self, source: &Source, ranges: &[KeyRange], taker: &mut impl Taker) -> Lacking {
+        let lacking = self.shards.lend(source, self.epoch, ranges, taker);
+        self.cache.count_upqueries(source.id, ranges.len() - lacking.len());
+        self.lookups.fetch_add(ranges.len() - lacking.len(), Relaxed);
+        lacking
     }
 
     fn changes(&self, _: SourceId, _: &[u8]) -> impl Iterator<Item = &Change> {

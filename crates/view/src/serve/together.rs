@@ -15,8 +15,8 @@ use futures::channel::oneshot;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tributary_schema::{Blob, Change, Source, SourceId, Window};
-use tributary_shard::{KeyRange, Loan};
+use tributary_schema::{Change, Source, SourceId, Window};
+use tributary_shard::{KeyRange, Lacking, Taker};
 use tributary_value::SqlResult;
 
 use crate::dataflow::{Sources, count_read, size_of_windows};
@@ -106,16 +106,10 @@ impl<U: Sources> Sources for Part<'_, U> {
         Ok(windows)
     }
 
-    fn lend<T>(
-        &self,
-        source: &Source,
-        keys: &[Option<Blob>],
-        most: usize,
-        borrow: impl FnOnce(Loan) -> Option<T>,
-    ) -> Option<T> {
-        let borrowed = self.together.sources.lend(source, keys, most, borrow)?;
-        self.read.lock().0 += keys.len();
-        Some(borrowed)
+    fn lend(&self, source: &Source, ranges: &[KeyRange], taker: &mut impl Taker) -> Lacking {
+        let lacking = self.together.sources.lend(source, ranges, taker);
+        self.read.lock().0 += ranges.len() - lacking.len();
+        lacking
     }
 
     fn changes(&self, _: SourceId, _: &[u8]) -> impl Iterator<Item = &Change> {

@@ -11,6 +11,8 @@
 //! Invariant: a block has every key of its hashes, so one that it lacks has no entries. Nothing is
 //! read from a block whose checksum does not match.
 
+use std::ops::ControlFlow;
+
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tributary_schema::{Blob, Change, Definition, Entry, Window};
@@ -102,6 +104,26 @@ impl<'a> Body<'a> {
     /// Places and rows, in order.
     pub fn entries(&self) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
         pairs(self.entries)
+    }
+
+    /// Shows `visit` the entries of a range until it breaks. Returns false if it wanted more than are kept.
+    #[inline]
+    pub fn visit(
+        &self,
+        range: &KeyRange,
+        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) -> bool {
+        let (mut after, through) = (range.after.as_deref(), range.through.as_deref());
+        for (place, row) in self.entries() {
+            if after.is_some_and(|after| place <= after) {
+                continue;
+            }
+            after = None;
+            if through.is_some_and(|through| place > through) || visit(place, row).is_break() {
+                return true;
+            }
+        }
+        self.boundary.is_none_or(|boundary| through.is_some_and(|through| through <= boundary))
     }
 }
 

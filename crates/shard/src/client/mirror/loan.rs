@@ -1,105 +1,63 @@
-//! Reading many keys straight out of this node's mirror, without copying them.
+//! Showing entries where they lie in this node's mirror, so that a reader copies only those that it keeps.
 //!
 //! A feed looks at some 200 of its authors' posts to show 50. A [lookup](crate::Shards::lookup) would copy
-//! them all into windows, which costs several times as much as finding them. A *loan* shows them where
-//! they lie, so that the borrower copies only what it keeps.
+//! them all into windows, which costs several times as much as finding them.
 //!
-//! Invariant: a loan is made only if every key is exact at the epoch as it lies. Whatever would need
-//! rolling, a call or a repair is left to a lookup.
+//! Invariant: a key is lent only if it is exact at the epoch as it lies. Whatever would need rolling, a
+//! call or a repair is left to a lookup.
+
+use std::ops::ControlFlow;
 
 use smallvec::SmallVec;
-use tributary_epoch::Epoch;
-use tributary_schema::{Blob, KeyHash, SourceId};
+use tributary_epoch::{Cluster, Epoch};
+use tributary_schema::SourceId;
 use tributary_value::key;
 
-use crate::ReadClass;
-use crate::client::Lookups;
+use super::Mirrors;
+use crate::KeyRange;
+use crate::client::epochs::is_unchanged;
 
-/// The feeder cannot change a mirror while it is lent, so no loan is for more keys than these.
-const MOST_KEYS: usize = 1024;
+/// Is shown the entries of one range after another, each range's in order.
+pub trait Taker {
+    /// Breaks once it wants no more of this range. It must be quick.
+    fn take(&mut self, place: &[u8], row: &[u8]) -> ControlFlow<()>;
 
-/// The first entries of some keys.
-#[derive(Default)]
-pub struct Loan<'a> {
-    /// By key, and then by place.
-    pub entries: Vec<Lent<'a>>,
-    /// Every entry of every key up to this place is here. `None` if all are.
-    pub through: Option<&'a [u8]>,
+    /// Ends the range at this position. Unless it `is_exact`, what was shown of it has to be thrown away.
+    /// Returns whether it was kept.
+    fn end(&mut self, slot: usize, is_exact: bool) -> bool;
 }
 
-/// One entry, read in place in a mirror.
-#[derive(Clone, Copy)]
-pub struct Lent<'a> {
-    /// Its key's position among those that were asked for.
-    pub key: usize,
-    pub place: &'a [u8],
-    pub row: &'a [u8],
-}
+/// The positions of the ranges that have yet to be read, in order.
+pub type Lacking = SmallVec<[usize; 8]>;
 
-impl<'a> Loan<'a> {
-    /// Adds up to `most` of the next key's `entries`, which are all that it has up to `boundary`.
-    pub fn add(
-        &mut self,
-        key: usize,
-        mut entries: impl Iterator<Item = (&'a [u8], &'a [u8])>,
-        mut boundary: Option<&'a [u8]>,
-        most: usize,
-    ) {
-        assert!(most > 0, "a key that is cut short has a last entry");
-        let lent = |(place, row)| Lent { key, place, row };
-        self.entries.extend(entries.by_ref().take(most).map(lent));
-        if entries.next().is_some() {
-            boundary = self.entries.last().map(|last| last.place);
-        }
-        self.through = self.through.into_iter().chain(boundary).min();
-    }
-}
-
-impl Lookups {
-    /// See [`Shards::lend`](crate::Shards::lend).
-    pub fn lend<T>(
+impl Mirrors {
+    /// The feeder cannot change the mirror meanwhile.
+    pub(in crate::client) fn lend(
         &self,
-        source: SourceId,
-        epoch: Epoch,
-        keys: &[Option<Blob>],
-        most: usize,
-        borrow: impl FnOnce(Loan) -> Option<T>,
-    ) -> Option<T> {
-        let Lookups { fetcher, mirrors, .. } = self;
-        let held = mirrors.held.load();
-        let mirror = held.get(&source).filter(|_| keys.len() <= MOST_KEYS)?;
-        let present = || keys.iter().enumerate().filter_map(|(at, key)| Some((at, key.as_ref()?)));
+        cluster: &Cluster,
+        (source, epoch): (SourceId, Epoch),
+        ranges: &[KeyRange],
+        taker: &mut impl Taker,
+    ) -> Lacking {
+        let held = self.held.load();
+        let Some(mirror) = held.get(&source) else { return (0..ranges.len()).collect() };
         let hashes: SmallVec<[u32; 64]> =
-            present().map(|(_, key)| key::shard_hash_encoded(key)).collect();
-        let copy = mirror.copy.read();
+            ranges.iter().map(|range| key::shard_hash_encoded(&range.key)).collect();
+        let (copy, mut lacking) = (mirror.copy.read(), Lacking::new());
+        // A lookup will ask the other slices, and this one with them.
         if !hashes.iter().all(|hash| copy.covers(*hash)) {
-            return None;
+            return (0..ranges.len()).collect();
         }
         copy.prefetch(&hashes);
-        if copy.label != epoch {
-            let (after, through) = (copy.label.min(epoch), copy.label.max(epoch));
-            let is_untouched = |(_, key): (usize, &Blob)| {
-                fetcher.cluster.is_untouched(source, KeyHash::of(source, key), after, through)
-            };
-            // The frames after a source was dropped are silent about it, whatever changed.
-            if !present().all(is_untouched)
-                || !fetcher.cluster.schema().sources.contains_key(&source)
-            {
-                return None;
+        for (slot, (range, hash)) in ranges.iter().zip(hashes).enumerate() {
+            let is_exact = is_unchanged(cluster, source, &range.key, (copy.label, epoch))
+                && (copy.body(&range.key, hash))
+                    .is_some_and(|body| body.visit(range, |place, row| taker.take(place, row)));
+            if !taker.end(slot, is_exact) {
+                lacking.push(slot);
             }
         }
-        let mut loan =
-            Loan { entries: Vec::with_capacity(keys.len() * most.min(4)), through: None };
-        for ((at, key), hash) in present().zip(&hashes) {
-            let body = copy.body(key, *hash)?;
-            loan.add(at, body.entries(), body.boundary, most);
-        }
-        let borrowed = borrow(loan)?;
-        if hashes.len() > 1 {
-            mirrors.note_demand(source, hashes.len() as u64);
-        }
-        mirrors.meters.lookups.add(hashes.len() as u64);
-        fetcher.service.count_lookups(ReadClass::Fill, hashes.len());
-        Some(borrowed)
+        self.meters.lookups.add((ranges.len() - lacking.len()) as u64);
+        lacking
     }
 }

@@ -41,7 +41,7 @@ use tributary_schema::SourceId;
 use tributary_store::Store;
 
 use self::copy::Copy;
-pub use self::loan::{Lent, Loan};
+pub use self::loan::{Lacking, Taker};
 use self::plan::Layout;
 use self::pod::Pod;
 pub(super) use self::probe::{Probed, Prober};

@@ -109,12 +109,10 @@ fn run(catalog: &Catalog, seed: u64) {
                 result = block_on(Circuit::open(&cache.plan, args, &model));
             }
             let context = format!("seed {seed}, step {step}, {args:?}: {}", cache.sql);
-            if flat::is_flat(&cache.plan.body) {
-                let bytes = |page: Page| (page.rows, page.fields);
-                let opened = block_on(Circuit::open(&cache.plan, args, &model));
-                let filled = block_on(flat::fill(&cache.plan, args, &model));
-                assert_eq!(filled.map(bytes), opened.map(|(_, page)| bytes(page)), "{context}");
-            }
+            let bytes = |page: Page| (page.rows, page.fields);
+            let opened = block_on(Circuit::open(&cache.plan, args, &model));
+            let filled = block_on(flat::fill(&cache.plan, args, &model));
+            assert_eq!(filled.map(bytes), opened.map(|(_, page)| bytes(page)), "{context}");
             match (result, tables.select(catalog, &cache.query.rel, args)) {
                 (Ok((circuit, page)), Ok(mut expected)) => {
                     let mut actual = outputs(cache, args, &page, &model).expect(&context);

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use tributary_query::MemoryTables;
 use tributary_schema::*;
-use tributary_shard::{KeyRange, Loan};
+use tributary_shard::{KeyRange, Lacking, Taker};
 use tributary_value::{Expr, Row, Scope, SqlResult, Value, key, row};
 
 use crate::dataflow::Sources;
@@ -55,18 +55,20 @@ impl Model {
         next.changed.sort_unstable();
         next
     }
+
+    fn within(&self, source: &Source, range: &KeyRange) -> impl Iterator<Item = (&Bytes, &Bytes)> {
+        let places = self.entries.get(&(source.id, range.key.clone().into())).into_iter().flatten();
+        places
+            .filter(|(place, _)| range.after.as_ref().is_none_or(|after| place[..] > after[..]))
+            .filter(|(place, _)| range.through.as_ref().is_none_or(|last| place[..] <= last[..]))
+    }
 }
 
 impl Sources for Model {
     async fn lookup(&self, source: &Arc<Source>, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
         let window = |range: &KeyRange| {
-            let places =
-                self.entries.get(&(source.id, range.key.clone().into())).into_iter().flatten();
-            let entries: Entries = places
-                .filter(|(place, _)| range.after.as_ref().is_none_or(|after| place[..] > after[..]))
-                .filter(|(place, _)| {
-                    range.through.as_ref().is_none_or(|through| place[..] <= through[..])
-                })
+            let entries: Entries = self
+                .within(source, range)
                 .take(range.limit)
                 .map(|(place, row)| Entry { place: place.into(), row: row.into() })
                 .collect();
@@ -76,23 +78,20 @@ impl Sources for Model {
         Ok(ranges.iter().map(window).collect())
     }
 
-    /// It declines a third of the time, and otherwise keeps a few entries of a key or all.
-    fn lend<T>(
-        &self,
-        source: &Source,
-        keys: &[Option<Blob>],
-        most: usize,
-        borrow: impl FnOnce(Loan) -> Option<T>,
-    ) -> Option<T> {
-        let kept = [0, 3, usize::MAX][self.loans.fetch_add(1, Relaxed) % 7 % 3];
-        let mut loan = Loan::default();
-        for (at, key) in keys.iter().enumerate() {
-            let places = key.clone().and_then(|key| self.entries.get(&(source.id, key.into())));
-            let all = || places.into_iter().flatten().map(|(place, row)| (&place[..], &row[..]));
-            let last = all().nth(kept.checked_sub(1)?).filter(|_| all().count() > kept);
-            loan.add(at, all().take(kept), last.map(|(place, _)| place), most);
+    /// It lends all of the keys, none, or every other. Of those that it does not, it shows a false entry first.
+    fn lend(&self, source: &Source, ranges: &[KeyRange], taker: &mut impl Taker) -> Lacking {
+        let (mood, mut lacking) = (self.loans.fetch_add(1, Relaxed) % 7 % 3, Lacking::new());
+        for (slot, range) in ranges.iter().enumerate() {
+            let is_exact = [true, false, slot % 2 == 0][mood];
+            _ = match is_exact {
+                true => {
+                    self.within(source, range).try_for_each(|(place, row)| taker.take(place, row))
+                }
+                false => taker.take(&[], b"false"),
+            };
+            lacking.extend((!taker.end(slot, is_exact)).then_some(slot));
         }
-        borrow(loan)
+        lacking
     }
 
     /// As if a shard were lost in half of the steps.
