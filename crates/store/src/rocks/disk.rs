@@ -276,6 +276,9 @@ fn options(cache: &Cache) -> Result<Options> {
     options.set_enable_write_thread_adaptive_yield(false);
     options.set_level_zero_file_num_compaction_trigger(LEVEL_0_FILES as i32);
     options.set_max_bytes_for_level_base(LEVEL_0_FILES * MEMTABLE_BYTES as u64);
+    // By default, a file that is 30 days old is rewritten, even if nothing in it has changed.
+    options.set_periodic_compaction_seconds(0);
+    options.set_ttl(0);
     options.set_target_file_size_base(FILE_BYTES);
     options.set_compression_type(DBCompressionType::None);
 
