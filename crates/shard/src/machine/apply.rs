@@ -195,7 +195,10 @@ impl<'a> Applier<'a> {
             return !wiped.is_empty();
         }
         if let Some(undo) = undo {
-            undo.record(self.position, changed().map(|(key, edit)| (key, edit.old.as_ref())));
+            undo.record(
+                self.position,
+                changed().map(|(key, edit)| (&key[..], edit.old.as_deref())),
+            );
         }
         let mut writes = Vec::with_capacity(edits.len());
         for (key, Edit { old, new }) in edits.into_iter().filter(|(_, edit)| edit.is_change()) {

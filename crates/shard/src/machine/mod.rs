@@ -40,6 +40,7 @@ mod transaction;
 mod transcript;
 mod undo;
 mod untold;
+mod visit;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

@@ -168,6 +168,16 @@ impl Reader {
         sheet: &mut Sheet,
         slots: impl Iterator<Item = usize>,
     ) -> Answer<()> {
+        self.read_at(target, moment, |replica, shape| replica.fill_in(shape, sheet, slots))
+    }
+
+    /// Hands `read` the replica as it was at `moment`, if `target` can be read there.
+    pub(super) fn read_at(
+        &self,
+        target: &Target,
+        moment: &Moment,
+        read: impl FnOnce(&AsOf, &Shape) -> Answer<()>,
+    ) -> Answer<()> {
         self.serve(moment.position, |status| {
             let shape = match target {
                 Target::Table(definition) => Shape::table(definition, &status.catalog)?,
@@ -180,7 +190,7 @@ impl Reader {
             if let Target::Source(id) = target {
                 replica.check_derived(*id, &shape)?;
             }
-            replica.fill_in(&shape, sheet, slots)
+            read(&replica, &shape)
         })
     }
 
@@ -229,10 +239,21 @@ impl Reader {
         sheet: &mut Sheet,
         slots: impl Iterator<Item = usize> + Clone,
     ) -> Answer<Epoch> {
+        let ranges = sheet.ranges;
+        let keys = slots.clone().map(|slot| &ranges[slot].key[..]);
+        self.read_index(source, keys, |replica, shape| replica.fill_in(shape, sheet, slots))
+    }
+
+    /// Hands `read` an index at its label, if these keys of it can be read. Returns the label.
+    pub(super) fn read_index<'k>(
+        &self,
+        source: SourceId,
+        mut keys: impl Iterator<Item = &'k [u8]> + Clone,
+        read: impl FnOnce(&AsOf, &Shape) -> Answer<()>,
+    ) -> Answer<Epoch> {
         self.serve(Position(0), |status| {
             let (index, layout) = (known(source, status)?, &self.0.layout);
-            let is_ours = |slot: usize| layout.owns(layout.bucket(index, &sheet.ranges[slot].key));
-            if !slots.clone().all(is_ours) {
+            if !keys.clone().all(|key| layout.owns(layout.bucket(index, key))) {
                 // The caller has yet to hear of a split, and waiting here would not help it.
                 return Err(ReadFailure::TooOld);
             }
@@ -240,16 +261,16 @@ impl Reader {
             if progress.is_broken() {
                 return Err(ReadFailure::Untold);
             }
-            let owed = |slot: usize| {
-                let hash = || KeyHash::of(source, &sheet.ranges[slot].key);
+            let owed = |key: &[u8]| {
+                let hash = || KeyHash::of(source, key);
                 let mut debts = progress.debts.iter().map(|debt| debt.keys.as_ref());
                 debts.any(|keys| keys.is_none_or(|it| it.contains(&hash())))
             };
-            if slots.clone().any(owed) {
+            if keys.any(owed) {
                 return Err(ReadFailure::Owed);
             }
             let replica = AsOf::new(&self.0, &self.0.index_undo, status.applied, Vec::new());
-            match replica.fill_in(&shape, sheet, slots) {
+            match read(&replica, &shape) {
                 // Ingestion overtook this call, and the next will start from a newer label.
                 Err(ReadFailure::TooOld) => Err(ReadFailure::Behind),
                 filled => filled.map(|()| progress.label),

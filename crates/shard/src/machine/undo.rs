@@ -113,7 +113,7 @@ impl Undo {
     pub fn record<'a>(
         &self,
         position: Position,
-        overwritten: impl Iterator<Item = (&'a Bytes, Option<&'a Bytes>)>,
+        overwritten: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
     ) {
         let mut chains = self.chains.write();
         let last = chains.items.back().map(|item| item.position);
@@ -185,8 +185,8 @@ impl Undo {
 }
 
 impl Chains {
-    fn push(&mut self, slot: usize, position: Position, key: &[u8], before: Option<&Bytes>) {
-        let value = before.map_or(&[][..], |value| value);
+    fn push(&mut self, slot: usize, position: Position, key: &[u8], before: Option<&[u8]>) {
+        let value = before.unwrap_or_default();
         if self.block.capacity() < key.len() + value.len() {
             self.block = BytesMut::with_capacity(BLOCK_BYTES.max(key.len() + value.len()));
         }

@@ -2,6 +2,7 @@
 //! recomputed from them whenever it is wanted.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use tributary_schema::*;
@@ -190,6 +191,22 @@ pub fn check_window(window: &Window, range: &KeyRange, entries: &Entries) {
             assert_eq!(Some(boundary), window.entries.last().map(|entry| &entry.place));
         }
     }
+}
+
+type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+
+/// A visit of the range must show what the window has, which has been checked.
+pub fn check_visit(
+    window: &Window,
+    range: &KeyRange,
+    visit: impl FnOnce(&[u8], Option<&[u8]>, Option<&[u8]>, &mut Visitor),
+) {
+    let mut seen = Vec::new();
+    visit(&range.key, range.after.as_deref(), range.through.as_deref(), &mut |place, row| {
+        seen.push(Entry { place: place.to_vec().into(), row: row.to_vec().into() });
+        if seen.len() < range.limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+    assert_eq!(seen, window.entries, "{range:?}");
 }
 
 /// Applies changes, checking that each replaces what it says it does.

@@ -493,8 +493,15 @@ impl World {
             Err(ReadFailure::Untold)
                 if self.is_strained && definition.kind != SourceKind::Table => {}
             Err(ReadFailure::Behind) if self.is_strained && self.has_lapsed(&target) => {}
-            windows => (windows.unwrap().iter().zip(&ranges))
-                .for_each(|(window, range)| model::check_window(window, range, &entries)),
+            windows => {
+                for (window, range) in windows.unwrap().iter().zip(&ranges) {
+                    model::check_window(window, range, &entries);
+                    let Target::Source(id) = target else { continue };
+                    model::check_visit(window, range, |key, after, through, visit| {
+                        self.replica.reader.visit(id, moment, key, after, through, visit).unwrap()
+                    });
+                }
+            }
         }
         if !is_old && definition.kind == SourceKind::Table {
             self.check_scan(&definition, moment, &entries);
@@ -652,6 +659,10 @@ impl World {
                 let Labelled { label: answered, windows } = answer.unwrap();
                 assert_eq!(answered, label);
                 model::check_window(&windows[0], &range, &entries);
+                model::check_visit(&windows[0], &range, |key, after, through, visit| {
+                    let visited = self.replica.reader.visit_index(id, key, after, through, visit);
+                    assert_eq!(visited, Ok(label));
+                });
             }
         }
     }
