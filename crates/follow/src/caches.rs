@@ -13,6 +13,7 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 
 use crate::guard::{self, Guard};
 use crate::messages::{Progress, Report, Status, TableStatus};
+use crate::reasons::reword;
 use crate::survey::Surveyor;
 use crate::{Follow, catalog, exact, follower_of, slot_name, upstream_mut, upstream_of};
 
@@ -31,7 +32,9 @@ pub struct Candidate {
 impl Candidate {
     /// `scratch` is from [`Follow::scratch`]. It fails as `CREATE CACHE` would on own tables.
     pub fn of(sql: &str, scratch: &Catalog) -> SqlResult<Candidate> {
-        let query = planning::within(exact::BINDING, || catalog::bind_cache(sql, scratch))?;
+        let bind =
+            || catalog::bind_cache(sql, scratch).map_err(|error| reword(error, sql, scratch));
+        let query = planning::within(exact::BINDING, bind)?;
         let tables = tables_of(&query.rel, scratch);
         let admitted = exact::check_names(sql, &tables, upstream_of(scratch)?)
             .and_then(|()| exact::admit(sql, &[], None, scratch));

@@ -76,14 +76,6 @@ pub fn check_names(sql: &str, tables: &BTreeSet<String>, upstream: &Upstream) ->
     if sql.contains("u&\"") {
         return Err("it spells a name with escapes".into());
     }
-    // The binder drops a cast to the type that stands in for these.
-    let has = |word| words.clone().any(|it| it == word);
-    let followed = tables.iter().filter_map(|name| upstream.tables.get(name));
-    let mut attributes = followed.flat_map(|table| &table.relation.attributes);
-    if let Some(printed) = attributes.find(|it| Holding::of(it) == Holding::Printed && has("json"))
-    {
-        return Err(refusal(printed));
-    }
     // Nothing tells who may run these.
     if let Some(name) = words.find(|word| word.starts_with("pg_") && *word != "pg_catalog") {
         return Err(format!("{name} may be one of PostgreSQL's own functions or catalogs"));
@@ -137,7 +129,7 @@ pub fn is_array_of_enum(ty: Type) -> bool {
     matches!(ty.element(), Some(Type::Enum(_)))
 }
 
-fn refusal(attribute: &Attribute) -> String {
+pub fn refusal(attribute: &Attribute) -> String {
     format!("column {} {}", attribute.name, limitation(attribute))
 }
 
@@ -305,6 +297,10 @@ impl<'a> Tracer<'a> {
             }
             Expr::Compare(..) | Expr::Any(..) => self.ordered(expr.children()).map(plain),
             Expr::And(_) | Expr::Or(_) | Expr::Not(_) => self.operands(expr.children()).map(plain),
+            // It changes nothing, unless that type only stands in for the column's.
+            Expr::Cast { input, from: Type::Json, to: Type::Json, .. } => {
+                self.expr(input)?.operand()
+            }
             Expr::Cast { input, from, to, .. } => {
                 let (input, made) = (self.operands([&**input])?, Trace::of_type(*to));
                 let is_kept = made.is_text && Trace::of_type(*from).is_text;
@@ -335,6 +331,9 @@ impl<'a> Tracer<'a> {
             Function::Zone(_) if args.first().and_then(Expr::as_const).is_none() => {
                 Err("its time zone is not a constant, so its rules may not be PostgreSQL's".into())
             }
+            Function::Zone(_) if args.first().and_then(zone_named).is_none() => {
+                Err("it names a time zone that Tributary lacks".into())
+            }
             Function::Math(..) | Function::Time(_) | Function::Zone(_) | Function::IsDistinct => {
                 Ok(Trace::default())
             }
@@ -364,6 +363,10 @@ impl<'a> Tracer<'a> {
             _ => Ok(Trace { is_text: true, ..trace }),
         }
     }
+}
+
+fn zone_named(name: &Expr) -> Option<Zone> {
+    Zone::named(name.as_const()?.as_str()?).ok()
 }
 
 fn combine<'a>(traces: impl IntoIterator<Item = Trace<'a>>) -> Checked<Trace<'a>> {

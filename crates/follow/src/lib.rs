@@ -24,6 +24,7 @@ mod freshness;
 mod guard;
 mod holding;
 mod messages;
+mod reasons;
 mod survey;
 
 use std::path::PathBuf;

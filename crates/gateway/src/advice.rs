@@ -74,7 +74,12 @@ impl<'a> Adviser<'a> {
     }
 
     fn weigh(&mut self, shape: &str, cost: &Cost) -> Option<Advice> {
-        let Statement::Select { query, .. } = bind(shape, self.catalog).ok()? else { return None };
+        let Ok(Statement::Select { query, .. }) = bind(shape, self.catalog) else {
+            // PostgreSQL has run it, so it means something there.
+            self.catalog.upstream.as_ref().filter(|_| !shape.is_empty())?;
+            let error = Candidate::of(shape, self.catalog).err()?;
+            return Some(Advice::against(shape, cost, &error.message));
+        };
         if !prepared::matches(&query, 0, self.catalog).is_empty() {
             return None;
         }

@@ -15,7 +15,7 @@ mod wire;
 
 pub use connection::{Connection, INCARNATION, Rows, prove_by_scram};
 pub use position::{Lsn, Snapshot};
-pub use replication::{Cell, Change, Commit, Event, Layout, Replication, Tuple};
+pub use replication::{Cell, Change, Commit, Deed, Event, Layout, Replication, Tuple};
 pub use text::{copied_fields, identifier, literal};
 pub use url::parse_url;
 pub use wire::{KEEPALIVE_SETTINGS, Message, Reader, Stream, Wire, is_listening, put_message};

@@ -1,6 +1,8 @@
-//! The stream of a logical replication slot, in version 1 of the `pgoutput` format.
+//! The stream of a logical replication slot, in the `pgoutput` format.
 //!
-//! Transactions come whole and in the order of their commits. Values are in the text format.
+//! Commits come in their order. From PostgreSQL 14, a large transaction comes in *parts* while it is
+//! still open, between others, so that the server need not go through all of it at its commit. Values
+//! are in the text format.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,9 +16,17 @@ use crate::{Connection, Lsn, Reader, put_message};
 /// Where a message of the stream says what kind of change it is.
 const KIND_AT: usize = 30;
 
+type Layouts = BTreeMap<u32, Arc<Layout>>;
+
 pub struct Replication {
     connection: Connection,
-    layouts: BTreeMap<u32, Arc<Layout>>,
+    layouts: Layouts,
+    /// Those that each transaction in parts has been sent, which may be of definitions that only it sees.
+    private_layouts: BTreeMap<u32, Layouts>,
+    /// The transaction of which a part is arriving.
+    part: Option<u32>,
+    /// Whether the server sends a small transaction that has changed nothing that is published.
+    pub sends_empty: bool,
     /// What is left of a message that is of no use.
     skipping: usize,
 }
@@ -68,13 +78,35 @@ impl Change {
     }
 }
 
+pub enum Deed {
+    Change(Change),
+    Truncate(Vec<u32>),
+    /// A call of `pg_logical_emit_message`.
+    Message,
+}
+
 pub enum Event {
     Begin {
         xid: u32,
     },
-    Change(Change),
-    Truncate(Vec<u32>),
+    Deed(Deed),
     Commit(Commit),
+    /// Of the open transaction `xid`, by itself or a subtransaction.
+    Part {
+        xid: u32,
+        by: u32,
+        deed: Deed,
+    },
+    /// Of a transaction that came in parts.
+    LateCommit {
+        xid: u32,
+        commit: Commit,
+    },
+    /// Undoes such a transaction, or the deeds `of` one of its subtransactions.
+    Abort {
+        xid: u32,
+        of: u32,
+    },
     /// Outside a transaction, this says that every commit up to here has been sent.
     Keepalive {
         position: Lsn,
@@ -86,22 +118,25 @@ impl Replication {
     /// Streams the transactions that commit after `from`. Among them, with no changes, are those
     /// that have called `pg_logical_emit_message`.
     pub async fn start(mut connection: Connection, name: &str, from: Lsn) -> SqlResult<Self> {
-        // Earlier versions lack the option, and send even transactions that are empty.
-        let messages =
-            if connection.version().await? >= 140_000 { ", messages 'true'" } else { "" };
-        let options = format!("proto_version '1', publication_names '{name}'{messages}");
+        let version = connection.version().await?;
+        let format =
+            if version >= 140_000 { "'2', streaming 'on', messages 'true'" } else { "'1'" };
+        let options = format!("publication_names '{name}', proto_version {format}");
         let start = format!("START_REPLICATION SLOT {name} LOGICAL {from} ({options})");
         connection.send(b'Q', &[start.as_bytes(), b"\0"]).await?;
         loop {
             let message = connection.0.receive().await?;
             match message.tag {
-                b'W' => {
-                    return Ok(Replication { connection, layouts: BTreeMap::new(), skipping: 0 });
-                }
+                b'W' => return Ok(Replication::new(connection, version < 150_000)),
                 b'E' => return Err(message.error()),
                 _ => {}
             }
         }
+    }
+
+    fn new(connection: Connection, sends_empty: bool) -> Replication {
+        let (layouts, private_layouts, part, skipping) = Default::default();
+        Replication { connection, layouts, private_layouts, part, sends_empty, skipping }
     }
 
     /// Shows that we are alive. It claims to have flushed nothing, and such a connection is never
@@ -125,7 +160,9 @@ impl Replication {
     /// May be dropped at any point, and called again.
     pub async fn next(&mut self) -> SqlResult<Event> {
         loop {
-            self.skip_logical_messages().await?;
+            if let Some(event) = self.skip_logical_messages().await? {
+                return Ok(event);
+            }
             let message = self.connection.0.receive().await?;
             let event = match message.tag {
                 // A change may be kept for long, and a slice would keep all of the socket's buffer.
@@ -140,8 +177,9 @@ impl Replication {
         }
     }
 
-    /// Any role may emit one of a gigabyte, so they are dropped as they arrive.
-    async fn skip_logical_messages(&mut self) -> SqlResult<()> {
+    /// Any role may emit one of a gigabyte, so they are dropped as they arrive. It stops at one that
+    /// is in a part.
+    async fn skip_logical_messages(&mut self) -> SqlResult<Option<Event>> {
         let wire = &mut self.connection.0;
         loop {
             let skipped = self.skipping.min(wire.input.len());
@@ -151,12 +189,17 @@ impl Replication {
                 1 + u32::from_be_bytes([header[1], header[2], header[3], header[4]]) as usize
             };
             let input = &wire.input[..];
-            match input.first_chunk().map(size) {
-                Some(size) if size <= KIND_AT => return Ok(()),
-                Some(size) if input.len() > KIND_AT => match (input[0], input[5], input[KIND_AT]) {
-                    (b'd', b'w', b'M') => self.skipping = size,
-                    _ => return Ok(()),
-                },
+            let is_logical = || (input[0], input[5], input[KIND_AT]) == (b'd', b'w', b'M');
+            let by = input.get(KIND_AT + 1..).and_then(<[u8]>::first_chunk).copied();
+            match (input.first_chunk().map(size), by.map(u32::from_be_bytes)) {
+                (Some(size), _) if size <= KIND_AT + 4 => return Ok(None),
+                (Some(_), Some(_)) if !is_logical() => return Ok(None),
+                (Some(size), Some(by)) => {
+                    self.skipping = size;
+                    if let Some(xid) = self.part {
+                        return Ok(Some(Event::Part { xid, by, deed: Deed::Message }));
+                    }
+                }
                 _ => wire.fill().await?,
             }
         }
@@ -168,29 +211,71 @@ impl Replication {
             return Ok(Some(Event::Keepalive { position, wants_reply: body.u8()? == 1 }));
         }
         body.take(24)?;
-        Ok(Some(match body.u8()? {
-            b'B' => body.take(16).and(body.u32()).map(|xid| Event::Begin { xid })?,
-            b'C' => {
-                let end = Lsn(body.take(9).and(body.u64())?);
-                Event::Commit(Commit { end, time: body.u64()? })
+        let kind = body.u8()?;
+        match kind {
+            b'B' => return Ok(Some(Event::Begin { xid: body.take(16).and(body.u32())? })),
+            b'C' => return Ok(Some(Event::Commit(commit(body)?))),
+            b'c' => {
+                let xid = body.u32()?;
+                // The server now takes them to have been sent for all.
+                let private = self.private_layouts.remove(&xid).unwrap_or_default();
+                private.into_values().for_each(|layout| self.share(layout));
+                return Ok(Some(Event::LateCommit { xid, commit: commit(body)? }));
             }
-            kind @ (b'I' | b'U' | b'D') => Event::Change(self.change(kind, body)?),
+            b'A' => {
+                let (xid, of) = (body.u32()?, body.u32()?);
+                self.private_layouts.remove(&of);
+                return Ok(Some(Event::Abort { xid, of }));
+            }
+            b'S' => self.part = Some(body.u32()?),
+            b'E' => self.part = None,
+            b'O' | b'Y' => {}
+            _ => return self.decode_deed(kind, body),
+        }
+        Ok(None)
+    }
+
+    fn decode_deed(&mut self, kind: u8, mut body: Reader) -> SqlResult<Option<Event>> {
+        let by = self.part.map(|_| body.u32()).transpose()?;
+        let deed = match kind {
+            b'I' | b'U' | b'D' => Deed::Change(self.change(kind, body)?),
             b'T' => {
                 let (count, _options) = (body.u32()?, body.u8()?);
-                Event::Truncate((0..count).map(|_| body.u32()).collect::<SqlResult<_>>()?)
+                Deed::Truncate((0..count).map(|_| body.u32()).collect::<SqlResult<_>>()?)
             }
             b'R' => {
-                let layout = layout(body)?;
-                self.layouts.insert(layout.table, Arc::new(layout));
+                let layout = Arc::new(layout(body)?);
+                match self.part {
+                    Some(xid) => {
+                        _ = self
+                            .private_layouts
+                            .entry(xid)
+                            .or_default()
+                            .insert(layout.table, layout)
+                    }
+                    None => self.share(layout),
+                }
                 return Ok(None);
             }
-            b'O' | b'Y' => return Ok(None),
             _ => return Err(garbled("kind of change")),
+        };
+        Ok(Some(match self.part.zip(by) {
+            Some((xid, by)) => Event::Part { xid, by, deed },
+            None => Event::Deed(deed),
         }))
     }
 
+    /// A table that one transaction has committed changes to has no other's definition pending.
+    fn share(&mut self, layout: Arc<Layout>) {
+        for layouts in self.private_layouts.values_mut().chain([&mut self.layouts]) {
+            layouts.insert(layout.table, layout.clone());
+        }
+    }
+
     fn change(&self, kind: u8, mut body: Reader) -> SqlResult<Change> {
-        let layout = self.layouts.get(&body.u32()?).ok_or_else(|| garbled("table"))?.clone();
+        let layouts = self.part.map_or(Some(&self.layouts), |xid| self.private_layouts.get(&xid));
+        let table = body.u32()?;
+        let layout = layouts.and_then(|it| it.get(&table)).ok_or_else(|| garbled("table"))?.clone();
         let mut change = Change { layout, is_insert: kind == b'I', old: None, new: None };
         while !body.0.is_empty() {
             let side = if body.u8()? == b'N' { &mut change.new } else { &mut change.old };
@@ -207,6 +292,10 @@ impl Replication {
 fn put_status(out: &mut BytesMut, received: Lsn, flushed: Lsn, wants_reply: bool) {
     let (received, flushed) = (received.0.to_be_bytes(), flushed.0.to_be_bytes());
     put_message(out, b'd', &[b"r", &received, &flushed, &[0; 16], &[wants_reply.into()]]);
+}
+
+fn commit(mut body: Reader) -> SqlResult<Commit> {
+    Ok(Commit { end: Lsn(body.take(9).and(body.u64())?), time: body.u64()? })
 }
 
 fn layout(mut body: Reader) -> SqlResult<Layout> {
@@ -244,12 +333,14 @@ mod tests {
         let input = BytesMut::with_capacity(1 << 16);
         let connection = Connection(Wire { stream: Box::new(ours), input, certificate: None });
         let layout = Layout { table: 1, columns: vec![("id".into(), 23)], identity: vec![0] };
-        let layouts = [(1, Arc::new(layout))].into();
-        let mut replication = Replication { connection, layouts, skipping: 0 };
+        let mut replication = Replication::new(connection, false);
+        replication.layouts.insert(1, Arc::new(layout));
         let mut insert = BytesMut::new();
         put_message(&mut insert, b'd', &[b"w", &[0; 24], b"I\0\0\0\x01N\0\x01t\0\0\0\x017"]);
         theirs.write_all(&insert).await.unwrap();
-        let Ok(Event::Change(change)) = replication.next().await else { panic!("no change") };
+        let Ok(Event::Deed(Deed::Change(change))) = replication.next().await else {
+            panic!("no change")
+        };
         assert!(replication.connection.0.input.try_reclaim(1 << 16));
         assert_eq!(change.new, Some(vec![Cell::Text("7".into())]));
     }

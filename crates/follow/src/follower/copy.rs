@@ -24,7 +24,7 @@ use tributary_upstream::Snapshot;
 
 use super::Task;
 use super::load::write_visibly;
-use super::pieces::Reader;
+use super::pieces::{Loaded, Reader};
 use super::rows::Misfit;
 use super::spool::{Batch, Spool};
 use crate::Node;
@@ -40,14 +40,6 @@ pub struct Copy {
 }
 
 /// Every piece is in the shards, and visible, and so is most of the spool.
-pub struct Loaded {
-    /// Of the first piece.
-    pub snapshot: Snapshot,
-    /// A cut that is asked for after this shows all that any piece does.
-    pub at: Instant,
-    pub membership: u32,
-}
-
 pub type CopyResult = (TableId, Result<Loaded, Misfit>);
 
 impl Copy {
@@ -63,10 +55,10 @@ impl Copy {
         let (id, reader) = (table.id, Reader::new(node.clone(), table));
         let (on, filling, has_begun) = (node.clone(), spool.clone(), reader.has_begun.clone());
         let load = async move {
-            let (snapshot, membership) = reader.run(&turns).await?;
+            let loaded = reader.run(&turns).await?;
             // Here it holds up no other table.
-            replay(&on, &snapshot, || filling.lock().pop_full()).await?;
-            Ok(Loaded { snapshot, at: Instant::now(), membership })
+            replay(&on, &loaded.snapshot, || filling.lock().pop_full()).await?;
+            Ok(Loaded { at: Instant::now(), ..loaded })
         };
         let task = node.host.spawn(async move { _ = done.send((id, load.await)) });
         Copy { earlier, has_begun, spool, loaded: None, _task: Task(task) }

@@ -7,7 +7,9 @@
 mod backlog;
 mod barriers;
 mod copy;
+mod flush;
 mod load;
+mod parts;
 mod pieces;
 mod publishing;
 mod rounds;

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tributary_schema::{Attribute, Followed, Relation, Table};
 use tributary_upstream::{Connection, Rows, Snapshot, copied_fields, identifier, literal};
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Value, row};
@@ -25,6 +25,7 @@ use tributary_value::{Row, SqlError, SqlResult, SqlState, Value, row};
 use super::load::{BATCH_ROWS, Load};
 use super::publishing::await_stream;
 use super::rows::Misfit;
+use super::start::mark_stream;
 use crate::guard::{self, Guard};
 use crate::holding::{Decoder, Holding};
 use crate::messages::Progress;
@@ -74,6 +75,16 @@ struct Sight {
     snapshot: Snapshot,
 }
 
+pub struct Loaded {
+    /// Of the first piece.
+    pub snapshot: Snapshot,
+    /// A cut that is asked for after this shows all that any piece does.
+    pub at: Instant,
+    pub membership: u32,
+    /// As [`mark_stream`] said.
+    pub is_marked: bool,
+}
+
 pub struct Reader {
     node: Arc<Node>,
     /// As it was when the copy began. Its name and its key stay so.
@@ -91,6 +102,7 @@ pub struct Reader {
     place: Option<Place>,
     rows: u64,
     piece_rows: u64,
+    is_marked: bool,
 }
 
 struct Place {
@@ -117,6 +129,7 @@ impl Reader {
             place: None,
             rows: 0,
             piece_rows: PIECE_ROWS,
+            is_marked: false,
             node,
             table,
         };
@@ -124,8 +137,8 @@ impl Reader {
         reader
     }
 
-    /// Returns the first snapshot and the membership of the publication, once every row is in the shards.
-    pub async fn run(mut self, turns: &Semaphore) -> Result<(Snapshot, u32), Misfit> {
+    /// Returns once every row is in the shards.
+    pub async fn run(mut self, turns: &Semaphore) -> Result<Loaded, Misfit> {
         let (mut pause, mut outdated) = (PAUSE, 0);
         loop {
             let attempt = async {
@@ -145,7 +158,9 @@ impl Reader {
             sleep(if is_wasted { pause } else { PAUSE }).await;
         }
         self.load.finish().await?;
-        Ok(self.first.zip(self.membership).expect("a piece has been read"))
+        let (snapshot, membership) =
+            self.first.zip(self.membership).expect("a piece has been read");
+        Ok(Loaded { snapshot, at: Instant::now(), membership, is_marked: self.is_marked })
     }
 
     /// Whether it only says that we gave way, or that PostgreSQL could not serve us just then.
@@ -186,8 +201,7 @@ impl Reader {
                 self.membership = Some(self.publish(&mut surveyor, published).await?);
             }
             while !self.read_piece(&mut holder, &mut surveyor).await? {}
-            // The stream carries this commit. So a history that lacks any piece will be found out.
-            holder.query("SELECT pg_logical_emit_message(true, 'tributary', '')").await?;
+            self.is_marked = mark_stream(&mut holder, &slot).await?;
             Ok(())
         };
         guard.during(work).await

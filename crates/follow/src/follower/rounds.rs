@@ -23,10 +23,10 @@ use super::barriers::Barriers;
 use super::copy::CopyResult;
 use super::rows::{Misfit, Translator};
 use super::slot::Slot;
-use super::start::{Bookmark, WRITE_PATIENCE, promptly, slot_bytes};
+use super::start::{Bookmark, WRITE_PATIENCE, mark_lineage, promptly, slot_bytes};
 use super::stream::{Stream, Transaction};
-use super::superseded;
 use super::tables::Tables;
+use super::{flush, superseded};
 use crate::catalog;
 use crate::survey::{Probe, Survey, Surveyor};
 use crate::{Node, slot_name, upstream_mut, upstream_of};
@@ -113,6 +113,7 @@ impl Follower {
     }
 
     pub async fn run(mut self) -> SqlResult<Infallible> {
+        let flush = flush::prepare(&mut self.surveyor.connection).await?;
         loop {
             self.gather().await?;
             if self.is_round_due() {
@@ -120,7 +121,7 @@ impl Follower {
             }
             self.is_busy = self.reconciled.is_some() && self.apply().await?;
             self.barriers.answer(self.backlog.reached(), self.epoch);
-            self.nudge().await?;
+            self.nudge(flush).await?;
             if Instant::now() >= self.next_chores {
                 self.do_chores().await?;
             }
@@ -185,15 +186,12 @@ impl Follower {
     }
 
     /// A commit may be shown before it is flushed. PostgreSQL flushes its log for a commit of ours.
-    async fn nudge(&mut self) -> SqlResult<()> {
+    async fn nudge(&mut self, flush: &str) -> SqlResult<()> {
         if self.next_nudge().is_some_and(|at| at <= Instant::now())
-            && let Some((_, Cut { end, is_flushed, .. })) = self.backlog.unflushed()
+            && let Some((_, Cut { is_flushed, .. })) = self.backlog.unflushed()
         {
             *is_flushed = true;
-            let flush = format!(
-                "SELECT pg_logical_emit_message(true, 'tributary', '') WHERE pg_current_wal_flush_lsn() < '{end}'"
-            );
-            promptly(self.surveyor.connection.query(&flush)).await?;
+            promptly(self.surveyor.connection.query(flush)).await?;
         }
         Ok(())
     }
@@ -348,6 +346,10 @@ impl Follower {
         }
         for (id, membership) in caught_up {
             let Some(copy) = self.tables.copies.remove(&id) else { continue };
+            if copy.loaded.as_ref().is_some_and(|it| !it.is_marked) {
+                self.publication =
+                    mark_lineage(&self.node, &mut self.surveyor, &self.publication).await?;
+            }
             match copy.finish(&self.node).await {
                 Ok(()) => _ = self.tables.findings.copied.insert(id, membership),
                 Err(misfit) => self.fail_copy(id, misfit),

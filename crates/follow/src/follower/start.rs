@@ -22,6 +22,7 @@ use tributary_upstream::{Commit, Connection, Lsn, Replication};
 use tributary_value::{Expr, Row, SqlError, SqlResult, Value};
 
 use super::backlog::{Held, Mark};
+use super::flush::CHANGE_CATALOGS;
 use super::pieces::session_prefix;
 use super::publishing::outlast_transactions;
 use super::rounds::Follower;
@@ -273,12 +274,46 @@ async fn renew_publication(surveyor: &mut Surveyor, name: &str) -> SqlResult<Str
         "SELECT FROM pg_publication WHERE pubname = '{name}' AND pg_has_role(pubowner, 'USAGE')"
     );
     let change = if surveyor.connection.query(&is_ours).await?.is_empty() {
-        "SELECT lo_unlink(lo_create(0))".into()
+        CHANGE_CATALOGS.into()
     } else {
         format!("ALTER PUBLICATION {name} SET (publish = 'insert, update, delete, truncate')")
     };
     surveyor.connection.query(&change).await?;
     Ok(surveyor.probe(&Default::default()).await?.publication)
+}
+
+/// Puts a commit in the stream, so that a history that lacks any piece of a copy will be found out.
+/// Returns false if the publication has to be [renewed](mark_lineage) instead, since another slot
+/// would carry the message too.
+pub async fn mark_stream(connection: &mut Connection, name: &str) -> SqlResult<bool> {
+    let mark = format!(
+        "SELECT pg_logical_emit_message(true, 'tributary', '') WHERE NOT EXISTS (
+            SELECT FROM pg_replication_slots, pg_publication WHERE database = current_database()
+                AND slot_name <> '{name}' AND pubname = '{name}' AND pg_has_role(pubowner, 'USAGE'))"
+    );
+    Ok(!connection.query(&mark).await?.is_empty())
+}
+
+/// Makes every earlier copy of PostgreSQL's disk one of another lineage, and returns what has replaced
+/// the `publication`'s identity. If it stops halfway, every table is copied again.
+pub async fn mark_lineage(
+    node: &Node,
+    surveyor: &mut Surveyor,
+    publication: &str,
+) -> SqlResult<String> {
+    // Renewing it would hide that someone else has altered it.
+    if promptly(surveyor.probe(&Default::default())).await?.publication != publication {
+        return Err(SqlError::refused("the publication was altered or dropped"));
+    }
+    let renewed = promptly(renew_publication(surveyor, &slot_name(node.cluster.id()))).await?;
+    let rename = |catalog: &Catalog| {
+        let mut next = catalog.clone();
+        let lineage = &mut upstream_mut(&mut next)?.lineage;
+        *lineage = lineage.replace(&format!("/{publication}/"), &format!("/{renewed}/"));
+        Ok(next)
+    };
+    node.alter(rename).await?;
+    Ok(renewed)
 }
 
 /// Moves a new slot past all that it might decode wrongly, and returns its place. A change to
@@ -290,8 +325,8 @@ async fn renew_publication(surveyor: &mut Surveyor, name: &str) -> SqlResult<Str
 async fn skip_doubtful_start(connection: &mut Connection, name: &str) -> SqlResult<Lsn> {
     outlast_transactions(connection).await?;
     // A slot goes no further than the log is flushed, which this commit sees to.
-    let mark = "SELECT pg_logical_emit_message(true, 'tributary', '')";
-    let [end] = promptly(connection.query_one(mark)).await?;
+    let mark = format!("SELECT pg_current_wal_insert_lsn(); {CHANGE_CATALOGS}");
+    let [end] = promptly(connection.query_one(&mark)).await?;
     let advance = format!("SELECT end_lsn FROM pg_replication_slot_advance('{name}', '{end}')");
     let [start] = connection.query_one(&advance).await?;
     start.parse()

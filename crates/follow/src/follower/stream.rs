@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval};
-use tributary_upstream::{Change, Commit, Connection, Event, Lsn, Replication, Snapshot};
+use tributary_upstream::{Change, Commit, Connection, Deed, Event, Lsn, Replication, Snapshot};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::Task;
 use super::backlog::Mark;
+use super::parts::Parts;
 use super::start::promptly;
 use crate::{Node, slot_name, upstream_of};
 
@@ -56,7 +57,12 @@ impl Transaction {
         !self.is_news() && self.xid.is_some_and(|xid| snapshot.shows(xid))
     }
 
-    fn add(&mut self, change: Change) {
+    fn add(&mut self, deed: Deed) {
+        let change = match deed {
+            Deed::Change(change) if !self.spoils.contains(&change.layout.table) => change,
+            Deed::Truncate(tables) => return self.spoils.extend(tables),
+            Deed::Change(_) | Deed::Message => return,
+        };
         self.bytes += change.bytes();
         self.changes.push(change);
         if self.changes.len() > MAX_CHANGES || self.bytes > MAX_BYTES {
@@ -83,6 +89,7 @@ impl Stream {
             room: room.clone(),
             node: node.clone(),
             replication,
+            parts: Parts::default(),
             backlog_end: Some(backlog_end),
             released: released.subscribe(),
             sender: sender.clone(),
@@ -137,6 +144,7 @@ struct Reader {
     room: Arc<Semaphore>,
     node: Arc<Node>,
     replication: Replication,
+    parts: Parts,
     /// Until it has been reached.
     backlog_end: Option<Lsn>,
     released: watch::Receiver<Lsn>,
@@ -220,9 +228,21 @@ impl Reader {
     ) -> SqlResult<Option<Transaction>> {
         match event {
             Event::Begin { xid } => open.xid = Some(xid),
-            Event::Change(change) if open.spoils.contains(&change.layout.table) => {}
-            Event::Change(change) => open.add(change),
-            Event::Truncate(tables) => open.spoils.extend(tables),
+            Event::Deed(deed) => open.add(deed),
+            Event::Part { xid, by, deed } => self.parts.add(xid, by, deed),
+            Event::Abort { xid, of } => self.parts.abort(xid, of),
+            Event::LateCommit { xid, commit } => {
+                let (deeds, mut whole) = (
+                    self.parts.take(xid),
+                    Transaction { end: commit.end, ..Transaction::default() },
+                );
+                // A stream that is retraced may not have it in parts, and must have the same commits.
+                if !deeds.is_empty() || self.replication.sends_empty {
+                    (whole.xid, whole.commit) = (Some(xid), Some(commit));
+                }
+                deeds.into_iter().for_each(|deed| whole.add(deed));
+                return Ok(Some(whole));
+            }
             Event::Commit(commit) => {
                 (open.end, open.commit) = (commit.end, Some(commit));
                 return Ok(Some(std::mem::take(open)));

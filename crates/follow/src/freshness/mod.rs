@@ -235,7 +235,9 @@ impl Freshness {
         if self.0.cluster.catalog().upstream.iter().all(|it| it.caches.is_empty()) {
             tokio::join!(self.enter(self.now().plus(LEASE)), self.pass(false));
         } else if self.pass(false).await {
-            self.enter(self.covered().plus(LEASE)).await;
+            // Not only for what is left of this lease. Slow barriers would then leave gaps between
+            // entries, in which commits are not held, and so keep the follower behind.
+            self.enter(self.now().plus(LEASE)).await;
         }
     }
 }

@@ -41,7 +41,8 @@ use tributary_host::workers::HangUp;
 use tributary_host::{Counter, Host, MetricName};
 use tributary_schema::{Server, TableId, Upstream};
 use tributary_upstream::{Message, Rows, Wire, is_listening, put_message};
-use tributary_value::{SqlError, SqlResult, SqlState};
+use tributary_value::wire::{Format, write_data_row};
+use tributary_value::{SqlError, SqlResult, SqlState, Type, Value};
 
 use self::buffers::{Inbound, poll_drain, size_of_message};
 use self::completion::Completion;
@@ -196,6 +197,7 @@ async fn admit(
         put_off: Vec::new(),
         last_put_off: 0,
         committing: None,
+        footnote: None,
         last_words: None,
         lost: None,
         is_unflushed: [false; 2],
@@ -252,6 +254,8 @@ struct RelayedSession<'a, C> {
     last_put_off: u64,
     /// The end of a reply waits for that to be done. This says whether its batch failed.
     committing: Option<bool>,
+    /// One more line for the plan that PostgreSQL is about to send.
+    footnote: Option<Value>,
     /// An error that PostgreSQL sent unasked, as it does before it closes a connection.
     last_words: Option<Bytes>,
     /// When the connection upstream was lost. Only a session that allows old answers outlives that.
@@ -417,6 +421,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             if tag == b'A' {
                 self.seen = self.freshness().now();
             }
+            if let Some(line) = self.footnote.take_if(|_| *message == *b"C\0\0\0\x0cEXPLAIN\0") {
+                write_data_row(&mut self.out.0, [(&line, Type::Text, Format::Text)]);
+            }
             let query = self.talk.answering();
             match self.talk.receive(&message) {
                 Reply::Show => self.completion.show(&message, query, &mut self.out.0),
@@ -448,7 +455,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         if finished.is_witness_refused {
             shared.relaying.witness_refused.fetch_max(self.last_sent_under, Relaxed);
         }
-        self.spill = None;
+        (self.spill, self.footnote) = (None, None);
         if self.talk.is_idle() && std::mem::take(&mut self.unread) > SURELY_RECEIVED {
             self.upstream.mind_silence(true);
         }
@@ -547,7 +554,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     }
 
     fn next_batch(&self) -> Result<Next, Ended> {
-        let (buffer, mut at) = (&self.requests.buffer, 0);
+        let (buffer, mut at, mut is_bound) = (&self.requests.buffer, 0, false);
         while let Some(size) = size_of_message(&buffer[at..])? {
             let (tag, end) = (buffer[at], at + size);
             let is_copy = matches!(tag, b'c' | b'd' | b'f');
@@ -563,7 +570,14 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             if end > buffer.len() {
                 return Ok(Next::Incomplete);
             }
-            if matches!(tag, b'Q' | b'S') || (tag == b'H' && buffer.get(end) != Some(&b'S')) {
+            is_bound = tag == b'B' || (is_bound && tag != b'E');
+            // The client does not wait at a `Flush` if it has begun to send what ends the batch or the portal.
+            let goes_on = || match buffer[end..] {
+                [b'S', ..] => true,
+                [b'E', 0, 0, 0, 9, _, _, _, _, _, b'H' | b'S', ..] => is_bound,
+                _ => false,
+            };
+            if matches!(tag, b'Q' | b'S') || (tag == b'H' && !goes_on()) {
                 return Ok(Next::Whole(end));
             }
             at = end;

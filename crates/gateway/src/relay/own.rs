@@ -16,10 +16,10 @@ use tributary_value::{Row, SqlError, SqlResult, SqlState, Type, Value, planning}
 use super::caches::Edit;
 use super::conversation::WITNESS;
 use super::local::{Attempt, Stop};
-use super::routes::LIMITS;
+use super::routes::{LIMITS, Route};
 use super::scan::{Kind, after_first_word};
 use super::{Client, RelayedSession};
-use crate::codec::RowDescription;
+use crate::codec::{Body, RowDescription};
 use crate::prepared::Prepared;
 use crate::session::{reads_tables, uncached_rows};
 
@@ -238,7 +238,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         shapes.retain(|(shape, _)| {
             ownership.is_total()
                 || Candidate::of(shape, &scratch)
-                    .is_ok_and(|it| ownership.check(&it.tables).is_ok())
+                    .ok()
+                    .is_none_or(|it| ownership.check(&it.tables).is_ok())
         });
         Ok(uncached_rows(shapes, &scratch))
     }
@@ -274,7 +275,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     /// A cache's plan, or else PostgreSQL's and then the reason, so that tools find what they expect.
     async fn explain(&mut self, text: &str, has_params: bool) -> Attempt<Vec<Value>> {
         let sql = after_first_word(text).trim().trim_end_matches(';');
-        let why = match self.served_by(sql).await? {
+        let why = match self.served_by(sql, self.route_text(sql)).await? {
             Ok(plan) => return Ok(plan.into_iter().map(Value::text).collect()),
             Err(why) => why,
         };
@@ -287,6 +288,20 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         }
         plan.push(Value::text(format!("Sent to PostgreSQL: {why}")));
         Ok(plan)
+    }
+
+    /// For the `definition` of an `EXPLAIN` that is about to be relayed.
+    pub(super) async fn add_footnote(&mut self, definition: &[u8]) -> Attempt<()> {
+        let text = Body(definition).text().ok().filter(|_| !self.talk.has_other_encoding);
+        let text = text.ok_or(Stop::RelayedSession)?;
+        let sql = after_first_word(text);
+        let route = self.route(&definition[text.len() - sql.len()..]);
+        let line = match self.served_by(sql.trim().trim_end_matches(';'), route).await? {
+            Ok(plan) => plan.into_iter().next(),
+            Err(why) => Some(format!("Sent to PostgreSQL: {why}")),
+        };
+        self.footnote = line.map(Value::text);
+        Ok(())
     }
 
     /// The planner may have called a function that writes, though it is said to be immutable.
@@ -305,8 +320,15 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         Ok(())
     }
 
-    async fn served_by(&mut self, sql: &str) -> Attempt<Result<Vec<String>, String>> {
-        let (shared, route) = (self.shared(), self.route_text(sql));
+    async fn served_by(
+        &mut self,
+        sql: &str,
+        route: Option<Arc<Route>>,
+    ) -> Attempt<Result<Vec<String>, String>> {
+        if let Some(objection) = route.as_ref().and_then(|it| it.objection.clone()) {
+            return Ok(Err(objection));
+        }
+        let shared = self.shared();
         let Some((route, cached)) = route.as_ref().and_then(|it| Some((it, it.cached.as_ref()?)))
         else {
             return Ok(Err(self.why_uncached(sql).await));

@@ -15,7 +15,7 @@ use tributary_sql::{Parsed, Statement};
 use tributary_value::planning::{self, Limits};
 use tributary_value::resolve::postgres::{self, Kind};
 use tributary_value::wire::Format;
-use tributary_value::{Expr, Function, JsonOp, Type, Value, Zone};
+use tributary_value::{Expr, Function, JsonOp, SqlError, SqlResult, Type, Value, Zone};
 
 use crate::codec::{Body, Output, is_instant};
 use crate::prepared::Prepared;
@@ -41,6 +41,8 @@ pub struct Route {
     pub is_near: bool,
     pub reads_zone: bool,
     pub cached: Option<Cached>,
+    /// Why it is relayed, if a cache has its shape or a parameter's type is at fault.
+    pub objection: Option<String>,
 }
 
 pub struct Cached {
@@ -74,12 +76,13 @@ impl Route {
             is_near: false,
             reads_zone: false,
             cached: None,
+            objection: None,
         };
         if let Some(text) = text
             && parsed.is_some()
             && !catalog.caches.is_empty()
-            && let Ok(declared) = body.declared_types()
-            && body.0.is_empty()
+            && let Ok(declared) =
+                declared_types(body, &catalog).map_err(|why| route.objection = Some(why.message))
             && let Ok(prepared) = planning::within(LIMITS, || {
                 Prepared::bind(parsed, &declared, catalog.clone(), zone)
             })
@@ -89,7 +92,12 @@ impl Route {
             let mut wanted = catalog.upstream.iter().flat_map(|upstream| upstream.caches.values());
             route.is_near = wanted.any(|wanted| wanted.tables == tables);
             route.reads_zone = prepared.reads_zone;
-            route.cached = Cached::new(text, &declared, prepared, &tables);
+            if prepared.matches_a_cache() {
+                match Cached::new(text, &declared, prepared, &tables) {
+                    Ok(cached) => route.cached = Some(cached),
+                    Err(why) => route.objection = Some(why),
+                }
+            }
         }
         route
     }
@@ -121,16 +129,19 @@ impl Cached {
         declared: &[Option<Type>],
         prepared: Prepared,
         tables: &BTreeSet<String>,
-    ) -> Option<Cached> {
-        let Statement::Select { query, .. } = &prepared.statement else { return None };
-        let upstream = prepared.catalog.upstream.as_ref().filter(|_| prepared.matches_a_cache())?;
+    ) -> Result<Cached, String> {
+        let (Statement::Select { query, .. }, Some(upstream)) =
+            (&prepared.statement, &prepared.catalog.upstream)
+        else {
+            return Err("it is no query of PostgreSQL's tables".into());
+        };
         // The cache was admitted, but the query may compute its arguments in ways that are not.
-        tributary_follow::check_names(text, tables, upstream).ok()?;
+        tributary_follow::check_names(text, tables, upstream)?;
         let admitted =
-            tributary_follow::admit(text, declared, prepared.zone.as_ref(), &prepared.catalog)
-                .ok()?;
-        let followed: Vec<_> =
-            tables.iter().map(|name| upstream.tables.get(name)).collect::<Option<_>>()?;
+            tributary_follow::admit(text, declared, prepared.zone.as_ref(), &prepared.catalog)?;
+        let followed: Option<Vec<_>> =
+            tables.iter().map(|name| upstream.tables.get(name)).collect();
+        let followed = followed.ok_or("it reads a table that is not followed")?;
         let is_interval = |ty: Type| ty.element().unwrap_or(ty) == Type::Interval;
         let mut stored = followed.iter().flat_map(|it| &prepared.catalog.tables[&it.id].columns);
         let prints_intervals = stored.any(|column| is_interval(column.ty))
@@ -145,8 +156,9 @@ impl Cached {
         let (tables, reads_dates) =
             (followed.iter().map(|it| it.relation.oid).collect(), reads_dates(query));
         let has_date_literal = mentions(query, &is_date_literal);
-        let (zones, named_enums) = (zones(&prepared)?, named_enums(text, &prepared.catalog));
-        Some(Cached {
+        let zones = zones(&prepared).ok_or("it names a time zone that Tributary lacks")?;
+        let named_enums = named_enums(text, &prepared.catalog);
+        Ok(Cached {
             prepared,
             admitted,
             tables,
@@ -176,6 +188,20 @@ impl Cached {
             }
         });
     }
+}
+
+/// The end of a `Parse`. An enum has its oid upstream.
+fn declared_types(mut body: Body, catalog: &Catalog) -> SqlResult<Vec<Option<Type>>> {
+    let declared = (0..body.count()?).map(|_| match body.int()? as u32 {
+        0 => Ok(None),
+        oid if catalog.enums.contains_key(&oid) => Ok(Some(Type::Enum(oid))),
+        oid => match Type::from_oid(oid) {
+            Some(ty) => Ok(Some(ty).filter(|ty| *ty != Type::Unknown)),
+            None => Err(SqlError::unsupported(format!("a parameter of the type with OID {oid}"))),
+        },
+    });
+    let declared = declared.collect::<SqlResult<_>>()?;
+    body.end().map(|()| declared)
 }
 
 /// A built-in type hides an enum of its name here, as it does in PostgreSQL.

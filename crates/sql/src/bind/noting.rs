@@ -4,6 +4,7 @@
 
 use pg_query::protobuf::a_const::Val;
 use tributary_schema::Catalog;
+use tributary_value::resolve::Coercion;
 use tributary_value::{Expr, SqlResult, Type, Zone, panics, planning};
 
 use super::Binder;
@@ -63,6 +64,21 @@ impl Binder<'_> {
             true => notes.add_if(is_boolean(value), Feature::UnnamedBoolean),
             false => notes.labelled.push(target.location),
         });
+    }
+
+    /// For a cast to the type that a value has. `json` also stands in for types of PostgreSQL's that we lack.
+    pub(super) fn recast(&self, Typed { expr, ty, .. }: Typed, coercion: Coercion) -> Expr {
+        let is_column = matches!(expr, Expr::Column(_) | Expr::Outer { .. });
+        if self.notes.is_some() && is_column && (ty, coercion) == (Type::Json, Coercion::Explicit) {
+            return Expr::Cast {
+                input: expr.into(),
+                from: ty,
+                to: ty,
+                modifier: -1,
+                explicit: true,
+            };
+        }
+        expr
     }
 
     /// For a value that PostgreSQL computes from a column, though that changes nothing.

@@ -152,7 +152,7 @@ impl Binder<'_> {
             }
         }
         if value.ty == to && (modifier < 0 || modifier == value.modifier) {
-            return Ok(value.expr);
+            return Ok(self.recast(value, coercion));
         }
         let is_param = value.ty == Type::Unknown && matches!(value.expr, Expr::Param(_));
         match self.catalog.enum_of(to) {

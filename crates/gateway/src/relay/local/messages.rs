@@ -54,24 +54,48 @@ impl<C: Client> RelayedSession<'_, C> {
                 b'Q' if message.len() == batch.len() => self.query(body, draft).await?,
                 b'P' => self.parse(body, draft)?,
                 b'D' => self.describe(body, draft)?,
-                // In a transaction a portal outlives the `Sync`, so PostgreSQL has to have it.
-                b'S' => {
-                    let in_block = self.talk.in_upstream_block() || draft.begin.is_some();
-                    let action = self.reader.portal.as_ref().map(|portal| &portal.action);
-                    require(!in_block || matches!(action, None | Some(Action::Own(_))))?
+                b'C' => self.close_unnamed(body, draft)?,
+                // A portal outlives a `Flush`, and in a transaction a `Sync`, so PostgreSQL has to have it.
+                b'S' if self.talk.in_upstream_block() || draft.begin.is_some() => {
+                    require(!self.has_open_portal(draft))?
                 }
-                // What follows a flush would have to be answered here too, whatever it is.
-                b'H' => {
-                    require(draft.has_own || batch.len() == 5 || batch.ends_with(b"S\0\0\0\x04"))?
-                }
+                b'S' => draft.is_suspended = false,
+                b'H' => {}
                 _ => return Err(Stop::RelayedSession),
             }
         }
+        let is_flushed = || messages(batch).last().is_some_and(|last| last[0] == b'H');
+        require(!(self.has_open_portal(draft) && is_flushed()))?;
         // Only now, so that a batch which is relayed anyway is not vetted first.
         if draft.has_named_control && !draft.has_own && self.reader.may_have_freed {
             require(!self.talk.has_other_encoding)?;
             return Err(Stop::Unvetted);
         }
+        Ok(())
+    }
+
+    /// Whether the client could ask for more of the unnamed portal, in a batch that is relayed.
+    fn has_open_portal(&self, draft: &Draft) -> bool {
+        let action = self.reader.portal.as_ref().map(|portal| &portal.action);
+        draft.is_suspended || !matches!(action, None | Some(Action::Own(_)))
+    }
+
+    fn close_unnamed(&mut self, body: Body, draft: &mut Draft) -> Attempt<()> {
+        match body.0 {
+            b"P\0" => {
+                // Otherwise it may be for a portal that PostgreSQL has.
+                require(!self.talk.in_upstream_block() || draft.reads > 0 || draft.has_own)?;
+                (self.reader.portal, draft.is_suspended) = (None, false);
+            }
+            b"S\0" => {
+                let parsed = draft.parsed.iter().position(|(name, _)| name.is_empty());
+                draft.parsed.remove(parsed.or_relay()?);
+                // PostgreSQL must not be left with an earlier one.
+                require(self.talk.statement(b"").is_none())?;
+            }
+            _ => return Err(Stop::RelayedSession),
+        }
+        self.out.signal(Signal::CloseComplete);
         Ok(())
     }
 
@@ -131,7 +155,9 @@ impl<C: Client> RelayedSession<'_, C> {
                 self.permit(&route)?;
                 (statement.route, statement.agreed) = (Some(route.clone()), Some(route));
             }
-            Kind::Explain { has_params: true } => return Err(Stop::RelayedSession),
+            Kind::Explain { has_params: true } => {
+                return Err(Stop::Unexplained(statement.definition));
+            }
             kind => _ = self.other_action(kind, statement.text().or_relay()?, draft)?,
         }
         draft.parsed.retain(|(earlier, _)| **earlier != *name);
@@ -156,7 +182,9 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         let statement =
             drafted.cloned().or_else(|| self.talk.statement(name).cloned()).or_relay()?;
-        require(statement.traits.kind != Kind::Explain { has_params: true })?;
+        if statement.traits.kind == (Kind::Explain { has_params: true }) {
+            return Err(Stop::Unexplained(statement.definition));
+        }
         draft.has_named_control |= !name.is_empty() && !statement.is_own();
         self.other_action(statement.traits.kind, statement.text().or_relay()?, draft)
     }
@@ -169,7 +197,8 @@ impl<C: Client> RelayedSession<'_, C> {
         let read = read_bind(body, types, columns, self.reader.zone(), catalog);
         let (params, formats) =
             if matches!(action, Action::Own(_)) { read? } else { read.or_relay()? };
-        self.reader.portal = Some(Portal { action, params, formats });
+        (self.reader.portal, draft.is_suspended) =
+            (Some(Portal { action, params, formats }), false);
         self.out.signal(Signal::BindComplete);
         Ok(())
     }
@@ -217,8 +246,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 let rows = self.read(&route, &params, &formats).await?;
                 draft.reads += 1;
                 if limit > 0 && rows >= limit as u64 {
-                    // Outside a transaction, the rest is lost at the `Sync`.
-                    require(!in_block)?;
+                    draft.is_suspended = true;
                     let kept: usize =
                         messages(&self.out.0[start..]).take(limit as usize).map(<[u8]>::len).sum();
                     self.out.0.truncate(start + kept);

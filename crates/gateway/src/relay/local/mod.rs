@@ -91,6 +91,8 @@ pub enum Stop {
     Zones(Vec<Zone>),
     /// This text has yet to be converted from the session's encoding.
     Undecoded(Vec<u8>),
+    /// It has this definition of an `EXPLAIN` with parameters, which PostgreSQL answers and we add to.
+    Unexplained(Bytes),
     /// The caches are late, or have refused a fill.
     Unready,
     /// While it waited for them.
@@ -139,6 +141,8 @@ struct Draft {
     parsed: SmallVec<[(Name, Statement); 1]>,
     begin: Option<Bytes>,
     reads: u64,
+    /// Whether the unnamed portal has stopped at a limit. The rest of its rows are not kept.
+    is_suspended: bool,
     has_own: bool,
     /// Whether it has used a `BEGIN` or an end of a transaction that PostgreSQL holds by name.
     has_named_control: bool,
@@ -152,6 +156,7 @@ impl Draft {
             parsed: SmallVec::new(),
             begin,
             reads: 0,
+            is_suspended: false,
             has_own: false,
             has_named_control: false,
             is_final: false,

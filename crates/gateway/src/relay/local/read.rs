@@ -7,11 +7,13 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
-use tributary_value::wire::Format;
-use tributary_value::{Scope, Value};
+use tributary_value::wire::{Format, write_data_row};
+use tributary_value::{Scope, SqlResult, Type, Value};
 use tributary_view::{At, Formats, Request};
 
 use super::{Attempt, OrRelay, Stop, require};
+use crate::codec::{Body, Output, messages};
+use crate::prepared::Prepared;
 use crate::relay::routes::{Cached, Route};
 use crate::relay::{Client, RelayedSession};
 
@@ -19,6 +21,8 @@ use crate::relay::{Client, RelayedSession};
 const MISS_PATIENCE: Duration = Duration::from_secs(2);
 /// A read would rather go upstream than wait longer for a barrier, if there is room there.
 const BARRIER_PATIENCE: Duration = Duration::from_millis(100);
+/// A cache gives this many columns a format of their own, and one format to all the rest.
+const OWN_FORMATS: usize = 63;
 
 impl<C: Client> RelayedSession<'_, C> {
     /// Appends the rows of a route that was permitted, and returns how many there are.
@@ -55,10 +59,12 @@ impl<C: Client> RelayedSession<'_, C> {
             assured.ok().and_then(Result::ok).ok_or(Stop::Unready)?;
         }
         let (at, start) = (self.epoch.max(floor).max(shared.cluster.shown()), self.out.0.len());
+        let asked = Formats::of(is_binary.clone());
+        let narrow = || Formats::of(is_binary.take(OWN_FORMATS));
         let request = Request {
             cache,
             args: &args,
-            formats: Formats::of(is_binary).or_relay()?,
+            formats: asked.or_else(narrow).or_relay()?,
             at: At::Latest(at),
         };
         let sample = shared.sampler.start(&mut self.next_sample);
@@ -89,10 +95,37 @@ impl<C: Client> RelayedSession<'_, C> {
         if !shared.cluster.describes(route.version, served.epoch) {
             return Err(Stop::Unvetted);
         }
+        if asked.is_none() {
+            finish_formats(&mut self.out, start, prepared, formats).or_relay()?;
+        }
         // PostgreSQL can stream what there is no room to hold.
         self.unsent.cover(self.out.0.len()).or_relay()?;
         self.epoch = self.epoch.max(served.epoch);
         self.out.localize(start, prepared.fields(), formats, self.reader.zone()).or_relay()?;
         Ok(served.rows)
     }
+}
+
+/// For the rows from `start`, whose columns past the first [`OWN_FORMATS`] are all text.
+#[cold]
+fn finish_formats(
+    out: &mut Output,
+    start: usize,
+    prepared: &Prepared,
+    formats: &[Format],
+) -> SqlResult<()> {
+    let rows = out.0.split_off(start);
+    for row in messages(&rows) {
+        let (mut body, mut values) = (Body(&row[7..]), Vec::new());
+        for (at, (field, format)) in prepared.fields().iter().zip(formats).enumerate() {
+            // As a `bytea` in binary, any other stays as it is.
+            let (ty, is) = match (at >= OWN_FORMATS, format) {
+                (true, Format::Binary) => (field.ty, Format::Text),
+                _ => (Type::Bytea, Format::Binary),
+            };
+            values.push((body.value_in(&prepared.catalog, ty, is)?, ty));
+        }
+        write_data_row(&mut out.0, values.iter().map(|(value, ty)| (value, *ty, Format::Binary)));
+    }
+    Ok(())
 }

@@ -129,6 +129,10 @@ impl<C: Client> RelayedSession<'_, C> {
             }
             Stop::Zones(zones) => Ok(self.vet_zones(zones).await?),
             Stop::Undecoded(text) => self.decode(text).await,
+            Stop::Unexplained(definition) => match self.add_footnote(&definition).await {
+                Ok(()) => Err(Stop::RelayedSession),
+                Err(stop) => Box::pin(self.remedy(stop, efforts)).await,
+            },
             Stop::Unready => {
                 let since = *efforts.waiting_since.get_or_insert_with(Instant::now);
                 self.await_caches(Duration::ZERO, since).await

@@ -6,6 +6,7 @@
 mod access;
 mod binding;
 mod copying;
+mod drivers;
 mod exactness;
 mod extensions;
 mod failover;
@@ -18,6 +19,7 @@ mod relay;
 mod releases;
 #[cfg(target_os = "linux")]
 mod silence;
+mod stream;
 mod tampered;
 
 use std::time::{Duration, Instant};
