@@ -41,6 +41,8 @@ pub enum Bug {
     LockOutlivesLease,
     /// A mirror passes over the changes of some epochs.
     MirrorGoesStale,
+    /// Writes pass by the store's cached blocks.
+    BlockGoesStale,
     /// A node answers by itself whether or not it has a lease.
     LeaseNeverRunsOut,
     /// A lease runs from when it was granted, and not from when the node asked.
@@ -65,7 +67,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 25] = [
+    pub const ALL: [Bug; 26] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -81,6 +83,7 @@ impl Bug {
         Bug::LostLockCommits,
         Bug::LockOutlivesLease,
         Bug::MirrorGoesStale,
+        Bug::BlockGoesStale,
         Bug::LeaseNeverRunsOut,
         Bug::LeaseRunsFromAnswer,
         Bug::LeaseFromMinority,
@@ -112,6 +115,7 @@ impl fmt::Display for Bug {
             Bug::LostLockCommits => "lost-lock-commits",
             Bug::LockOutlivesLease => "lock-outlives-lease",
             Bug::MirrorGoesStale => "mirror-goes-stale",
+            Bug::BlockGoesStale => "block-goes-stale",
             Bug::LeaseNeverRunsOut => "lease-never-runs-out",
             Bug::LeaseRunsFromAnswer => "lease-runs-from-answer",
             Bug::LeaseFromMinority => "lease-from-minority",

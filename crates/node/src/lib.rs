@@ -10,7 +10,7 @@ use tributary_dashboard::Dashboard;
 use tributary_epoch::{Cluster, Refusal};
 use tributary_fleet::Fleet;
 use tributary_gateway::Gateway;
-use tributary_host::Host;
+use tributary_host::{Bug, Host};
 use tributary_migrate::rederive;
 use tributary_replica::{Log, Replicas};
 use tributary_shard::{MirrorConfig, Shards};
@@ -82,8 +82,10 @@ impl Node {
         config: Config,
         admitted: impl FnOnce(Replicas),
     ) -> Result<Node, Refusal> {
+        let uncached = host.has_bug(Bug::BlockGoesStale).then(|| store.clone());
         let store: Arc<dyn Store> = Arc::new(BucketCache::new(store, config.lookup_memory));
-        let replicas = Replicas::start(host.clone(), store.clone(), log, config.replicas);
+        let written = uncached.unwrap_or_else(|| store.clone());
+        let replicas = Replicas::start(host.clone(), written, log, config.replicas);
         let joining = Fleet::start(host.clone(), store.clone(), replicas.clone(), config.cluster)?;
         let fleet = joining.joined().await?;
         let cluster = fleet.cluster().clone();

@@ -206,7 +206,7 @@ pub fn check_visit(
         seen.push(Entry { place: place.to_vec().into(), row: row.to_vec().into() });
         if seen.len() < range.limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });
-    assert_eq!(seen, window.entries, "{range:?}");
+    assert_eq!(seen[..], window.entries[..], "{range:?}");
 }
 
 /// Applies changes, checking that each replaces what it says it does.

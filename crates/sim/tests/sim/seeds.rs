@@ -106,6 +106,11 @@ fn a_fill_that_is_not_rolled_forward_is_caught() {
 }
 
 #[test]
+fn a_cached_block_that_goes_stale_is_caught() {
+    assert_caught(Bug::BlockGoesStale, &["a wrong answer"]);
+}
+
+#[test]
 fn a_mirror_that_goes_stale_is_caught() {
     assert_caught(Bug::MirrorGoesStale, &["a wrong answer"]);
 }

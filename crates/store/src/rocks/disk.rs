@@ -34,7 +34,7 @@ const MEMTABLE_BYTES: usize = 32 << 20;
 /// adds, and every read has to ask each of its files.
 pub const LEVEL_0_FILES: u64 = 5;
 /// Building a file's filter and deleting a file are stretches that cannot be paced.
-const FILE_BYTES: u64 = 8 << 20;
+pub const FILE_BYTES: u64 = 8 << 20;
 /// Where a buffer is written before RocksDB takes it.
 const NEW_FILE: &str = "buffer.new";
 
@@ -119,6 +119,11 @@ impl Disk {
 
     pub fn compact_level_0_at(&self, files: u64) -> Result<()> {
         Ok(self.db.set_options(&[("level0_file_num_compaction_trigger", &files.to_string())])?)
+    }
+
+    /// For the files that compactions write from now on.
+    pub fn set_file_bytes(&self, bytes: u64) -> Result<()> {
+        Ok(self.db.set_options(&[("target_file_size_base", &bytes.to_string())])?)
     }
 
     /// The share of the cache that whole filters and indexes hold.

@@ -1,6 +1,6 @@
 //! Adjusting RocksDB to what it holds and how it is being written. Only speed and memory depend on it.
 
-use super::disk::{Disk, Filters, LEVEL_0_FILES};
+use super::disk::{Disk, FILE_BYTES, Filters, LEVEL_0_FILES};
 use super::pace::Hurry;
 use crate::Result;
 
@@ -22,6 +22,13 @@ const BEHIND_FILES: u64 = 18;
 const ROUNDS_BETWEEN_SUMS: u64 = 3;
 /// How many rounds without bulk writes end a load.
 const QUIET_ROUNDS: u32 = 3;
+/// Every file is kept open. So past this many, files grow in place of their number.
+const FILES: u64 = 512;
+
+/// The size for a new file in a store of this size.
+fn size_for_files(store_bytes: u64) -> u64 {
+    (store_bytes / FILES).next_power_of_two().max(FILE_BYTES)
+}
 
 #[derive(Default)]
 pub struct Housekeeper {
@@ -48,7 +55,7 @@ impl Housekeeper {
         disk.check()?;
         let files = disk.level_0_files()?;
         if self.rounds.is_multiple_of(ROUNDS_BETWEEN_SUMS) {
-            self.choose_filters(disk)?;
+            self.fit_to_size(disk)?;
         }
         self.rounds += 1;
         self.phase = match self.phase {
@@ -75,11 +82,15 @@ impl Housekeeper {
         Ok(())
     }
 
-    fn choose_filters(&mut self, disk: &Disk) -> Result<()> {
-        let file_bytes = disk.file_bytes()?;
-        if file_bytes == std::mem::replace(&mut self.file_bytes, file_bytes) {
-            return Ok(());
+    fn fit_to_size(&mut self, disk: &Disk) -> Result<()> {
+        let before = std::mem::replace(&mut self.file_bytes, disk.file_bytes()?);
+        if size_for_files(before) != size_for_files(self.file_bytes) {
+            disk.set_file_bytes(size_for_files(self.file_bytes))?;
         }
+        if before == self.file_bytes { Ok(()) } else { self.choose_filters(disk) }
+    }
+
+    fn choose_filters(&mut self, disk: &Disk) -> Result<()> {
         let share = disk.pinned_share();
         let filters = match self.filters {
             _ if share > PAGED_ABOVE => Filters::Paged,
@@ -104,6 +115,17 @@ mod tests {
         disk.write(std::iter::empty(), keys.iter().map(|key| (&key[..], Some(&[][..]))), 0)
             .unwrap();
         disk.flush().unwrap();
+    }
+
+    #[test]
+    fn a_larger_store_has_larger_files_and_not_more() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Disk::open(dir.path(), 1 << 20, &Hurry::default()).unwrap();
+        assert_eq!(size_for_files(2 << 30), FILE_BYTES);
+        for store_bytes in [5 << 30, 70 << 30, 3 << 40] {
+            assert!((FILES / 2..=FILES).contains(&(store_bytes / size_for_files(store_bytes))));
+            disk.set_file_bytes(size_for_files(store_bytes)).unwrap();
+        }
     }
 
     #[test]
