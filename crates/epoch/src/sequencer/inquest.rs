@@ -80,7 +80,16 @@ pub(super) enum Verdict {
     Whole { outvoted: BTreeSet<Address>, is_certain: bool },
     /// The ledger, which is at the epoch `base`, must be rebuilt from `basis`. Unless the loss
     /// `is_proven`, that is only for the sake of open transactions.
-    Lost { base: Epoch, basis: State, testimonies: Testimonies, is_proven: bool },
+    ///
+    /// Nodes take the basis as the state of its epoch and read there, so it must be exactly that.
+    /// What the `rival` has decided or given out goes only into the rebuilt state.
+    Lost {
+        base: Epoch,
+        basis: State,
+        rival: Option<State>,
+        testimonies: Testimonies,
+        is_proven: bool,
+    },
     /// Nothing can be done for now, and why.
     Stopped(String),
 }
@@ -173,7 +182,7 @@ impl Inquest<'_> {
         let dissent = testimonies.iter().filter(|(_, it)| it.postmarks().any(is_news));
         let dissenters: BTreeSet<_> = dissent.map(|(node, _)| node.clone()).collect();
         let is_proven = self.has_lost || !dissenters.is_empty();
-        let basis = match latest {
+        let (basis, rival) = match latest {
             None if testimonies.values().filter_map(|it| it.remembers).any(is_news) => {
                 return Verdict::Stopped("waiting for a node to send its state".into());
             }
@@ -183,14 +192,14 @@ impl Inquest<'_> {
                     2 * self.voters.iter().filter(is_sound).count() > self.voters.len();
                 return Verdict::Whole { outvoted: dissenters, is_certain };
             }
-            None => self.state.clone(),
-            Some(latest) if self.is_untold(&latest, &testimonies) => latest,
+            None => (self.state.clone(), None),
+            Some(latest) if self.is_untold(&latest, &testimonies) => (latest, None),
             Some(latest) => match self.reconcile(latest) {
-                Some(basis) => basis,
+                Some((basis, rival)) => (basis, Some(rival)),
                 None => return self.conflict(dissenters),
             },
         };
-        Verdict::Lost { base: self.state.epoch, basis, testimonies, is_proven }
+        Verdict::Lost { base: self.state.epoch, basis, rival, testimonies, is_proven }
     }
 
     fn are_too_many_short(&self, membership: &Membership, testimonies: &Testimonies) -> bool {
@@ -223,8 +232,8 @@ impl Inquest<'_> {
             && postmarks.all(|it| latest.descends_from(it) || !self.state.descends_from(it))
     }
 
-    /// Of the ledger's state and a witness's, the one whose catalog has all that the other's has.
-    fn reconcile(&self, latest: State) -> Option<State> {
+    /// The ledger's state and a witness's: first the one whose catalog has all that the other's has.
+    fn reconcile(&self, latest: State) -> Option<(State, State)> {
         let version = |state: &State| state.schema.catalog.version;
         let is_latest_better = if latest.descends_from(self.state.postmark()) {
             true
@@ -237,12 +246,10 @@ impl Inquest<'_> {
         } else {
             return None;
         };
-        let (mut basis, other) = match is_latest_better {
+        Some(match is_latest_better {
             true => (latest, self.state.clone()),
             false => (self.state.clone(), latest),
-        };
-        rebuild::absorb(&mut basis, &other);
-        Some(basis)
+        })
     }
 
     /// A minority of every shard cannot stop the rest.

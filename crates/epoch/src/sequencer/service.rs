@@ -23,7 +23,7 @@ use super::command::{Answer, Applied, Command, Orders, Request};
 use super::inquest::{Inquest, Verdict};
 use super::leader::{CLOCK_LEASE, Leader};
 use super::ledger::{Ledger, stored_frames};
-use super::rebuild::Rebuilt;
+use super::rebuild::{Rebuilt, absorb};
 use crate::lease::register::{Extend, Extension, Plea, Register, Roll};
 use crate::node::Node;
 use crate::relay::HEARTBEAT;
@@ -536,10 +536,11 @@ impl Sequencer {
                     return is_certain;
                 }
                 Verdict::Stopped(why) => why,
-                Verdict::Lost { base, mut basis, testimonies, is_proven } => {
+                Verdict::Lost { base, mut basis, rival, testimonies, is_proven } => {
+                    self.ruling.lock().basis = Some(basis.clone());
+                    rival.iter().for_each(|rival| absorb(&mut basis, rival));
                     let drawn = self.ledger.lock().sequences().clone();
                     drawn.into_iter().for_each(|(sequence, next)| basis.draw(sequence, next));
-                    self.ruling.lock().basis = Some(basis.clone());
                     self.ruling.lock().has_lost = is_proven;
                     match self.inquest(group).rebuild(basis, testimonies).await {
                         Ok(rebuilt) if !is_proven && rebuilt.guesses.is_empty() => break,

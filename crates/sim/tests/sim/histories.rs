@@ -258,6 +258,56 @@ async fn writes_across_shards_stay_whole_whenever_the_disks_go() {
     }
 }
 
+/// The old disks end just after an epoch that commits a write across shards, and its rows are written
+/// again later. The reader has missed the last epoch, and can get it only as a state from the losers.
+#[tokio::test(start_paused = true)]
+async fn a_read_during_a_rebuild_does_not_repeat_a_write_that_the_old_disks_end_on() {
+    const SUM: &str = "SELECT sum(score) FROM threads";
+    let (stage, cast) = cast(12, 3).await;
+    let fleet = &stage.fleet;
+    let is_idle = |node: &usize| {
+        [&cast.losers, &cast.other_voters, &cast.witnesses].iter().all(|it| !it.contains(node))
+    };
+    let (reader, writer) = ((0..12).find(is_idle).unwrap(), cast.witnesses[0]);
+    stage.run("INSERT INTO threads SELECT i, 0, 0 FROM generate_series(1, 40) i").await;
+    stage.run(&format!("CREATE CACHE total AS {SUM}")).await;
+    cast.part_voters(fleet).await;
+    cast.witnesses.iter().for_each(|node| fleet.slow_disk(*node, Duration::from_millis(100)));
+    let cluster = fleet.node(writer).unwrap().cluster.clone();
+    let shard = fleet.membership().unwrap().shards().next().unwrap().id;
+    let copy_when_committed = async {
+        while cluster.moment(shard, cluster.newest()).unwrap().committed.is_empty() {
+            cluster.wait_epoch(cluster.newest().next()).await;
+        }
+        cast.losers.iter().map(|node| fleet.copy_disk(*node)).collect()
+    };
+    let (_, disks) =
+        join(stage.on(writer, "UPDATE threads SET score = 1"), copy_when_committed).await;
+    stage.on(writer, "UPDATE threads SET score = 5").await;
+    sleep(Duration::from_secs(1)).await;
+    fleet.network.isolate(&fleet.address(reader));
+    stage.on(writer, "INSERT INTO users VALUES (1, 'missed')").await;
+
+    cast.lose(fleet, disks, false);
+    let stayed = Vec::from_iter((0..12).filter(|it| *it != reader && !cast.losers.contains(it)));
+    fleet.network.partition(&[fleet.address(reader)], &addresses(fleet, &stayed));
+    // The rebuild waits for an entry in each shard's log.
+    cast.witnesses.iter().for_each(|node| fleet.slow_disk(*node, Duration::from_secs(2)));
+    cast.losers.iter().for_each(|node| fleet.boot(*node));
+    let (basis, cluster) = (cluster.newest(), fleet.node(reader).unwrap().cluster.clone());
+    timeout(LONG, cluster.wait_epoch(basis)).await.unwrap();
+    fleet.network.heal();
+    stage.forget_epoch();
+    for sql in [SUM, "SELECT sum(score + 0) FROM threads"] {
+        let sum = stage.on(reader, &format!("SET tributary.max_staleness = '1h'; {sql}")).await;
+        assert_eq!(sum, "200", "{sql}");
+    }
+    assert_eq!(cluster.newest(), basis, "the reads missed the rebuild");
+    cast.witnesses.iter().for_each(|node| fleet.slow_disk(*node, Duration::ZERO));
+    boot_all(fleet).await;
+    stage.expect(SUM, "200").await;
+}
+
 /// Every disk but the losers' stalls, so that only they hold the entry that commits the write.
 #[tokio::test(start_paused = true)]
 async fn a_write_is_kept_although_only_the_lost_disks_knew_that_it_had_committed() {
