@@ -12,6 +12,9 @@ This covers w1, w2, w8 and g3 to g6. No answer was wrong: each read went to Post
 | A cache with `AT TIME ZONE 'EST'` was ready, and "being copied". | Routing refused what `CREATE CACHE` admitted, and `EXPLAIN` guessed. | Both refuse it, and a route keeps its objection for `EXPLAIN`. |
 | The advice hid queries that do not bind, and `EXPLAIN` said that their tables do not exist. | The binder's error is about our catalog. | They are listed, with the error reworded (`follow/src/reasons.rs`). A column is blamed only if the error goes when it is text. An `EXPLAIN` with parameters gets its last line too. |
 
+**A wrong answer beside them,** found by reading. If a migration came between a withheld `Parse` and its `Bind`, PostgreSQL parsed the statement afresh, and sent columns that the client had not been told of.
+It is now described again, and the session ends with PostgreSQL's `0A000` if they differ.
+
 **Still relayed,** and only the manual says so: named portals, and parameters that are declared as a domain or as an array of an enum.
 
 **Tests.** `crates/tributary/tests/process/follow/drivers.rs`, which compares each reply with PostgreSQL's.

@@ -15,6 +15,8 @@ so it cannot be hidden. Nor can the query be sent again, since it may have taken
 
 Another function would only move the fault, since any can be revoked. And after the commit, where a failure could be hidden, nothing says whether this session wrote.
 
+Reasoned, and not run: `BEGIN` and a savepoint *after* the query would contain the error, with a `COMMIT` in a second batch. That adds four statements and a packet to every relayed read.
+
 The last of the three would close it, but changes how every batch is relayed, where a mistake loses or reorders a write. It is not done.
 
 **What was fixed.** Reads used to fail until the follower had taken the caches out of use, and through a node that was cut off, until it was back. Now a node that has been

@@ -124,9 +124,10 @@ pub struct Batch {
     /// How many `CopyDone`s or `CopyFail`s were sent ahead of PostgreSQL's asking for the data: before
     /// its `Sync`, and after.
     early_copy_ends: [usize; 2],
-    /// One for each `Describe` of a statement that has not been answered. Ours seek an agreement.
-    describes: VecDeque<Option<Agreement>>,
-    is_hiding_columns: bool,
+    /// One for each `Describe` of a statement that has not been answered.
+    describes: VecDeque<Describer>,
+    /// Ours, between its parameters and its columns.
+    describing: Option<Describer>,
     /// These have the parameters that they should. If it succeeds, they have the columns too.
     agreements: Vec<Agreement>,
     timed: Option<Timed>,
@@ -134,6 +135,14 @@ pub struct Batch {
 
 /// That PostgreSQL understands the statement of this name as this route does.
 type Agreement = (Name, Arc<Route>);
+
+/// Why a statement is being described.
+enum Describer {
+    Client,
+    Agreement(Agreement),
+    /// It was withheld, and the client was told the columns of this route.
+    Doubt(Arc<Route>),
+}
 
 impl Batch {
     /// Whether a reply is to a message that we added. If so, it is taken note of.
@@ -150,13 +159,18 @@ impl Batch {
             return is_answer || tag == b'D';
         }
         if tag == b't'
-            && let Some(Some((name, route))) = self.describes.pop_front()
+            && let Some(describer) = self.describes.pop_front()
+            && !matches!(describer, Describer::Client)
         {
-            self.agreements.extend(route.takes(&message[5..]).then_some((name, route)));
-            self.is_hiding_columns = true;
+            if let Describer::Agreement(agreement) = &describer
+                && agreement.1.takes(&message[5..])
+            {
+                self.agreements.push(agreement.clone());
+            }
+            self.describing = Some(describer);
             return true;
         }
-        let is_hidden = (is_answer && std::mem::take(&mut self.is_hiding_columns))
+        let is_hidden = (is_answer && self.describing.take().is_some())
             || (self.is_translated && matches!(tag, b'1'..=b'3' | b'n'));
         self.unanswered = self.unanswered.saturating_sub(is_hidden.into());
         is_hidden
@@ -215,6 +229,8 @@ pub enum Reply {
     Ready(Finished),
     /// PostgreSQL refused a `BEGIN` that the client was told had succeeded.
     Broken,
+    /// It is about to send other columns than the client was told of.
+    Outdated,
 }
 
 #[derive(Default)]
@@ -423,8 +439,12 @@ impl Conversation {
     /// had, whatever becomes of its tables, so it is asked for them.
     pub fn seek_agreement(&mut self, name: &[u8], route: Arc<Route>) {
         self.uses(name);
+        self.describe(name, Describer::Agreement((as_name(name).into(), route)));
+    }
+
+    fn describe(&mut self, name: &[u8], describer: Describer) {
         let batch = self.open_batch();
-        batch.describes.push_back(Some((as_name(name).into(), route)));
+        batch.describes.push_back(describer);
         batch.unanswered += 1;
         put_message(&mut self.to_send, b'D', &[b"S", name, b"\0"]);
     }
@@ -476,7 +496,7 @@ impl Conversation {
                 let described = body.name().map(|name| self.uses(name)).unwrap_or_default();
                 let batch = self.open_batch();
                 batch.has_parsed_literal |= described.parsing != Parsing::Nothing;
-                batch.describes.push_back(None);
+                batch.describes.push_back(Describer::Client);
             }
             b'C' if body.byte() == Ok(b'S') => _ = body.name().map(|name| self.forget(name)),
             b'Q' => {
@@ -572,12 +592,17 @@ impl Conversation {
             return statement.map_or(Traits::UNKNOWN, |statement| statement.traits.clone());
         };
         let (traits, definition) = (statement.traits.clone(), statement.definition.clone());
+        let told = statement.agreed.clone();
         // Again and again, until one is known not to have been skipped.
         if name.is_empty() && self.is_unnamed_withheld {
             let batch = self.open_batch();
             batch.parses.push_back(Parse { name: Name::new(), statement: None, is_hidden: true });
             batch.unanswered += 1;
             put_message(&mut self.to_send, b'P', &[b"\0", &definition]);
+            // PostgreSQL cannot know what the client was told, and a migration may have changed that.
+            if let Some(route) = told {
+                self.describe(b"", Describer::Doubt(route));
+            }
         }
         traits
     }
@@ -598,6 +623,11 @@ impl Conversation {
         }
         self.has_rolled_back |= tag == b'C' && message[5..] == *b"ROLLBACK\0";
         let Some(batch) = self.batches.front_mut() else { return Reply::Show };
+        if let (b'T', Some(Describer::Doubt(route))) = (tag, &batch.describing)
+            && !route.gives(&message[5..])
+        {
+            return Reply::Outdated;
+        }
         if batch.hides(message, is_answer) {
             return Reply::Hide;
         }

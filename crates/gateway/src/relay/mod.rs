@@ -429,6 +429,11 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 Reply::Show => self.completion.show(&message, query, &mut self.out.0),
                 Reply::Hide => {}
                 Reply::Ready(finished) => self.finish(finished),
+                Reply::Outdated => {
+                    let message = "cached plan must not change result type";
+                    self.out.fatal(&SqlError::new(SqlState::NOT_SUPPORTED, message));
+                    return Err(Ended);
+                }
                 Reply::Broken => {
                     self.last_words = Some(message);
                     return Err(Ended);

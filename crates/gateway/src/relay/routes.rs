@@ -6,12 +6,13 @@ use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use bytes::BufMut;
+use bytes::{BufMut, Bytes};
 use parking_lot::RwLock;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tributary_follow::{Admitted, tables_of};
 use tributary_schema::{Catalog, Field, Query};
 use tributary_sql::{Parsed, Statement};
+use tributary_upstream::Message;
 use tributary_value::planning::{self, Limits};
 use tributary_value::resolve::postgres::{self, Kind};
 use tributary_value::wire::Format;
@@ -112,6 +113,17 @@ impl Route {
 
     pub fn signature(&self) -> Option<(&[Type], &[Field])> {
         self.cached.as_ref().map(|cached| (&cached.prepared.params[..], cached.prepared.fields()))
+    }
+
+    /// Whether its columns are those of the body of a `RowDescription`.
+    pub fn gives(&self, description: &[u8]) -> bool {
+        let columns =
+            |body: &[u8]| Message { tag: b'T', body: Bytes::copy_from_slice(body) }.columns();
+        let mut ours = Output(Default::default());
+        self.cached.as_ref().is_none_or(|cached| {
+            cached.describe(&[], &mut ours);
+            columns(&ours.0[5..]) == columns(description)
+        })
     }
 
     /// Whether its parameters are those of the body of a `ParameterDescription`.

@@ -1,6 +1,6 @@
 //! A cache that is ready answers, however a driver asks. If it cannot, it says why.
 
-use super::operations::TABLE;
+use super::operations::{READ, TABLE};
 use super::{Pair, answer, run, until};
 use crate::raw::{Raw, encode};
 
@@ -122,4 +122,19 @@ async fn the_reason_for_relaying_is_the_true_one() {
     let cast = "SELECT coalesce(json_agg(likes::json), '[]'::json) FROM people";
     run(&client, &format!("CREATE CACHE c AS {cast}")).await;
     pair.expect_cached(&client, cast, "[]").await;
+}
+
+#[tokio::test]
+async fn a_withheld_statement_gives_no_other_columns_than_the_client_was_told_of() {
+    let pair = Pair::start(1).await;
+    let client = pair.through(0, "app").await;
+    run(&client, TABLE).await;
+    pair.expect_cached(&client, READ, "0").await;
+    let mut raw = Raw::start(pair.cluster.port(0), "app");
+    raw.send(&[PARSE, "Describe S", "Sync"].map(encode).concat());
+    raw.read_through("Z");
+    run(&client, "ALTER TABLE t ALTER n TYPE real USING 1").await;
+    raw.send(&["Bind | | 1 | 1", "Execute", "Sync"].map(encode).concat());
+    let said = raw.read_through("Z");
+    assert!(said[0].contains("0A000"), "{said:?}");
 }

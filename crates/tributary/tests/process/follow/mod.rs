@@ -20,6 +20,7 @@ mod releases;
 #[cfg(target_os = "linux")]
 mod silence;
 mod stream;
+mod switches;
 mod tampered;
 
 use std::time::{Duration, Instant};

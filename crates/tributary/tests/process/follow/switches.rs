@@ -1,0 +1,106 @@
+//! Going from PostgreSQL to a cache: what that must notice, and what it must not cost.
+
+use super::operations::{READ, TABLE};
+use super::{Pair, answer, run};
+
+const OTHER: &str =
+    "CREATE TABLE other (id int PRIMARY KEY, n int); INSERT INTO other VALUES (1, 0)";
+const RELAYED: &str = "SELECT n FROM other";
+
+/// Each change comes with one to another table, which the session then reads upstream.
+#[tokio::test]
+async fn a_cache_lacks_nothing_that_came_with_what_postgresql_has_shown() {
+    const ROW: &str = "SELECT n, m FROM t WHERE id = 1";
+    let pair = Pair::start(2).await;
+    let (direct, oracle) = (pair.direct("app").await, pair.direct("app").await);
+    let setup = "CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE t (id int PRIMARY KEY, n int, k int, m mood);
+        INSERT INTO t VALUES (1, 0, -1, 'calm')";
+    run(&direct, &format!("{setup}; {OTHER}; SET synchronous_commit = off")).await;
+    let client = pair.through(0, "app").await;
+    run(&client, &format!("CREATE CACHE c AS {ROW}")).await;
+    let swap =
+        "ALTER TABLE t RENAME n TO x; ALTER TABLE t RENAME k TO n; ALTER TABLE t RENAME x TO k";
+    let changes = [
+        ("UPDATE t SET n = n + 1", ""),
+        ("TRUNCATE t", "INSERT INTO t VALUES (1, 0, -1, 'calm')"),
+        ("ALTER TABLE t ALTER n TYPE int USING n + 1", ""),
+        (swap, ""),
+        (
+            "ALTER TYPE mood RENAME VALUE 'calm' TO 'cross'",
+            "ALTER TYPE mood RENAME VALUE 'cross' TO 'calm'",
+        ),
+        ("REVOKE SELECT ON t FROM app", "GRANT SELECT ON t TO app"),
+    ];
+    for (change, undo) in changes.repeat(3) {
+        pair.agree(&client, ROW).await;
+        for _ in 0..5 {
+            run(&client, RELAYED).await;
+            assert_eq!(answer(&client, ROW).await, answer(&oracle, ROW).await);
+        }
+        run(&direct, &format!("{change}; UPDATE other SET n = n + 1")).await;
+        run(&client, RELAYED).await;
+        assert_eq!(answer(&client, ROW).await, answer(&oracle, ROW).await, "{change}");
+        run(&client, undo).await;
+    }
+}
+
+#[tokio::test]
+async fn what_a_trigger_revokes_holds_everywhere_once_its_commit_is_answered() {
+    let pair = Pair::start(2).await;
+    let owner = pair.through(1, "app").await;
+    let setup = "CREATE ROLE readers; CREATE ROLE guest LOGIN IN ROLE readers; GRANT SELECT ON t TO readers;
+        CREATE FUNCTION act() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN EXECUTE NEW.sql; RETURN NULL; END';
+        CREATE TABLE acts (sql text); CREATE TRIGGER act AFTER INSERT ON acts FOR EACH ROW EXECUTE FUNCTION act()";
+    run(&owner, &format!("{TABLE}; {setup}")).await;
+    let guest = pair.through(0, "guest").await;
+    for (revoke, refusal, grant) in [
+        ("REVOKE SELECT ON t FROM readers", "42501", "GRANT SELECT ON t TO readers"),
+        ("REVOKE readers FROM guest", "42501", "GRANT readers TO guest"),
+        ("ALTER ROLE guest NOINHERIT", "42501", "ALTER ROLE guest INHERIT"),
+        (
+            "REVOKE USAGE ON SCHEMA public FROM PUBLIC",
+            "42P01",
+            "GRANT USAGE ON SCHEMA public TO PUBLIC",
+        ),
+        ("ALTER TABLE t RENAME n TO k", "42703", "ALTER TABLE t RENAME k TO n"),
+    ] {
+        pair.expect_cached(&guest, READ, "0").await;
+        run(&owner, &format!("INSERT INTO acts VALUES ('{revoke}')")).await;
+        assert_eq!(answer(&guest, READ).await, refusal, "{revoke}");
+        run(&owner, grant).await;
+    }
+}
+
+#[tokio::test]
+async fn a_session_that_alternates_is_still_seen_to_change() {
+    const BYTES: &str = "SELECT b FROM bytes";
+    let pair = Pair::start(1).await;
+    let client = pair.through(0, "app").await;
+    let setup = "CREATE TABLE bytes (b bytea PRIMARY KEY); INSERT INTO bytes VALUES ('a');
+        CREATE SCHEMA s; CREATE TABLE s.bytes AS SELECT 's' b; CREATE ROLE guest ROLE app;
+        CREATE FUNCTION act(sql text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; RETURN 1; END';
+        CREATE OPERATOR ### (FUNCTION = act, RIGHTARG = text); CREATE TEMP TABLE scratch ()";
+    run(&client, &format!("{setup}; {OTHER}; CREATE CACHE c AS {BYTES}")).await;
+    for (change, expected, undo) in [
+        ("SET bytea_output = escape", "a", "RESET ALL"),
+        ("SET search_path = s, public", "s", "RESET ALL"),
+        // It shows only once the transaction has ended.
+        ("SET ROLE guest; SET LOCAL ROLE app", "42501", "RESET ROLE"),
+        ("CREATE TEMP TABLE bytes AS SELECT 7 b", "7", "DROP TABLE bytes"),
+    ] {
+        for _ in 0..5 {
+            run(&client, RELAYED).await;
+            pair.expect_cached(&client, BYTES, r"\x61").await;
+        }
+        run(&client, &format!("SELECT ### '{change}'")).await;
+        assert_eq!(answer(&client, BYTES).await, expected, "{change}");
+        run(&client, undo).await;
+        // That frees a statement of ours, which no client is told.
+        pair.expect_cached(&client, BYTES, r"\x61").await;
+        for sql in
+            ["BEGIN", RELAYED, BYTES, "SELECT ### 'DEALLOCATE ALL'", BYTES, RELAYED, "COMMIT"]
+        {
+            run(&client, sql).await;
+        }
+    }
+}
