@@ -41,6 +41,8 @@ pub enum Bug {
     LockOutlivesLease,
     /// A mirror passes over the changes of some epochs.
     MirrorGoesStale,
+    /// A direct fill reads at the epoch before the one that it answers for.
+    DirectFillLags,
     /// Writes pass by the store's cached blocks.
     BlockGoesStale,
     /// A node answers by itself whether or not it has a lease.
@@ -67,7 +69,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 26] = [
+    pub const ALL: [Bug; 27] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -83,6 +85,7 @@ impl Bug {
         Bug::LostLockCommits,
         Bug::LockOutlivesLease,
         Bug::MirrorGoesStale,
+        Bug::DirectFillLags,
         Bug::BlockGoesStale,
         Bug::LeaseNeverRunsOut,
         Bug::LeaseRunsFromAnswer,
@@ -115,6 +118,7 @@ impl fmt::Display for Bug {
             Bug::LostLockCommits => "lost-lock-commits",
             Bug::LockOutlivesLease => "lock-outlives-lease",
             Bug::MirrorGoesStale => "mirror-goes-stale",
+            Bug::DirectFillLags => "direct-fill-lags",
             Bug::BlockGoesStale => "block-goes-stale",
             Bug::LeaseNeverRunsOut => "lease-never-runs-out",
             Bug::LeaseRunsFromAnswer => "lease-runs-from-answer",

@@ -238,6 +238,12 @@ impl<'a> Field<'a> {
         Some((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
     }
 
+    #[inline]
+    pub(crate) fn as_timestamp(self) -> Option<i64> {
+        let [TIMESTAMP, body @ ..] = self.0 else { return None };
+        Some(i64::from_le_bytes(*body.first_chunk()?))
+    }
+
     /// The text format, for strings and numerics, which are stored in it.
     #[inline]
     pub(crate) fn printed(self) -> Option<&'a [u8]> {

@@ -8,9 +8,9 @@
 //!                        dataflow::step
 //! ```
 //!
-//! [`Views`] answers hits itself. In `serve`, `Misses` decides where any other read goes: a `Forwarder`
-//! asks another node, whose `Owner` answers, or the `Filler` answers here. `Caches` knows which caches
-//! can be read, and the `Maintainer` is a task of its own.
+//! [`Views`] answers hits itself. In `serve`, `Misses` decides where any other read goes: `Direct` fills it
+//! on the spot, or a `Forwarder` asks another node, whose `Owner` answers, or the `Filler` answers here.
+//! `Caches` knows which caches can be read, and the `Maintainer` is a task of its own.
 //!
 //! Invariant: an answer is the cache's query at the epoch that it is labelled with. Anything that
 //! might not be is evicted or computed afresh, never repaired.
@@ -302,11 +302,13 @@ impl Views {
         self.0.caches.handle_of(id)
     }
 
-    /// Appends the result if it is resident on this node. Otherwise, call [`Views::read`].
+    /// Appends the result if it is resident on this node, or can be filled on the spot. Otherwise, call [`Views::read`].
     pub fn hit(&self, request: &Request, out: &mut BytesMut) -> Option<Served> {
         let (key, epoch) =
             (Key::new(request.cache, request.args), request.earliest(&self.0.cluster));
-        let served = self.0.residents.read(request, &key, epoch, out)?;
+        let Some(served) = self.0.residents.read(request, &key, epoch, out) else {
+            return self.0.misses.read_at_once(request, &key, epoch, out);
+        };
         request.cache.hits.increment();
         Some(served)
     }

@@ -32,6 +32,11 @@ pub const POPULAR: u8 = 8;
 /// A key must be read this often here before it gets a second copy, however much room there is.
 const COPIED_FROM: u8 = 3;
 
+/// A cache whose direct fills usually take more microseconds than these is better off sharing and forwarding them.
+const LONGEST_DIRECT: f32 = 150.0;
+/// However cheap its direct fills are, a key has a chance to be kept after so many.
+const MOST_DIRECT_READS: u8 = 32;
+
 /// Recent reads of one key. Racing increments may be lost, which does no harm.
 #[derive(Default)]
 pub struct Frequency(AtomicU8);
@@ -257,6 +262,15 @@ pub struct Took {
 }
 
 impl Took {
+    pub fn by<T>(work: impl FnOnce() -> T) -> (T, Self) {
+        let (started, taken) = (Instant::now(), meter::taken());
+        (work(), Self { time: started.elapsed(), steps: meter::taken() - taken })
+    }
+
+    pub fn time(self) -> Duration {
+        self.time
+    }
+
     /// None in a simulation, whose clock stands still while anything runs.
     fn measured(self) -> Option<Price> {
         (!self.time.is_zero()).then_some(Price(self.time.as_nanos() as f32 / 1000.0))
@@ -271,10 +285,8 @@ impl Took {
 pub async fn timed<T>(work: impl Future<Output = T>) -> (T, Took) {
     let (mut work, mut took) = (pin!(work), Took::default());
     let turn = |context: &mut Context| {
-        let (started, taken) = (Instant::now(), meter::taken());
-        let poll = work.as_mut().poll(context);
-        took.time += started.elapsed();
-        took.steps += meter::taken() - taken;
+        let (poll, turn) = Took::by(|| work.as_mut().poll(context));
+        took = Took { time: took.time + turn.time, steps: took.steps + turn.steps };
         poll
     };
     (poll_fn(turn).await, took)
@@ -329,6 +341,8 @@ pub struct Wagers {
     won: AtomicU32,
     /// The microseconds that have been lost, and as of when.
     account: Mutex<(f32, Option<Instant>)>,
+    /// Whether the last key was turned down.
+    is_losing: AtomicBool,
 }
 
 impl Wagers {
@@ -352,6 +366,7 @@ impl Wagers {
         let allowed = then.replace(now).map_or(0.0, |then| (now - then).as_secs_f32());
         let won = self.won.swap(0, Relaxed) as f32 * (fill + keeping);
         *lost = (*lost + keeping - won - allowed * Self::ALLOWANCE).clamp(0.0, 2.0 * Self::STAKE);
+        self.is_losing.store(*lost > Self::STAKE, Relaxed);
         *lost <= Self::STAKE
     }
 }
@@ -368,6 +383,9 @@ pub struct FillCost {
     part: Average,
     /// In microseconds. Unlike `work`, it knows at once of a join that makes a million pairs.
     time: Average,
+    /// The same for direct fills, and the share of those that succeed.
+    direct_time: Average,
+    direct_share: Average,
 }
 
 #[derive(Default)]
@@ -433,6 +451,36 @@ impl FillCost {
     /// By the clock, with no allowance for bad luck, and whether or not the fill succeeded.
     pub fn record_time(&self, took: Took) {
         self.time.record(took.price().0);
+        // A direct fill would have taken no longer, and nothing else can show that they are cheap again.
+        if !self.may_be_direct() {
+            self.record_direct(false, Some(took));
+        }
+    }
+
+    /// Notes an attempt at a direct fill. No one that has lost its core moves the average far.
+    pub fn record_direct(&self, has_succeeded: bool, took: Option<Took>) {
+        self.direct_share.record(f32::from(u8::from(has_succeeded)));
+        took.inspect(|it| self.direct_time.record(it.price().0.min(4.0 * LONGEST_DIRECT)));
+    }
+
+    pub fn may_be_direct(&self) -> bool {
+        self.direct_time.get() <= LONGEST_DIRECT
+    }
+
+    /// Whether most misses are filled directly, so that no other node has reason to keep a key for this one.
+    pub fn is_at_hand(&self) -> bool {
+        self.direct_share.get() > 0.75 && self.may_be_direct()
+    }
+
+    /// How many direct fills take as long as it does to fill a key with its state and let it in.
+    fn reads_to_repay(&self) -> u8 {
+        match self.direct_time.get() {
+            0.0 => 2,
+            direct => {
+                let keeping = self.time.get() + Saving::of_fill(1, 0).0;
+                ((keeping / direct) as u8).clamp(2, MOST_DIRECT_READS)
+            }
+        }
     }
 
     pub fn usual_time(&self) -> Duration {
@@ -558,10 +606,30 @@ impl Policy {
     /// Whether a key that has yet to be filled stands a chance, even if its result takes only half
     /// of what the cache's usually do. A popular one always does, so that its readers share a fill.
     pub fn may_admit(&self, rank: Rank, cache: &Published, hash: u64) -> bool {
-        let (reads, keys) = (self.estimate(hash), cache.keys.load(Relaxed));
-        let bytes = cache.bytes.load(Relaxed).checked_div(2 * keys).unwrap_or(RESULT_OVERHEAD);
-        let saving = cache.fill_cost.usual_saving();
-        reads >= POPULAR || self.admits(rank, saving, reads, bytes.max(RESULT_OVERHEAD))
+        let reads = self.estimate(hash);
+        reads >= POPULAR || self.admits_usual(rank, cache, reads, 2)
+    }
+
+    /// For a result that is so many times `smaller` than the cache's usually are.
+    fn admits_usual(&self, rank: Rank, cache: &Published, reads: u8, smaller: usize) -> bool {
+        let bytes = cache.bytes.load(Relaxed).checked_div(smaller * cache.keys.load(Relaxed));
+        let bytes = bytes.unwrap_or_default().max(RESULT_OVERHEAD);
+        self.admits(rank, cache.fill_cost.usual_saving(), reads, bytes)
+    }
+
+    /// Whether the read that brings a key to so many `reads` should try to keep it, where it could be filled directly.
+    ///
+    /// Once memory is full, each try has to be paid for by direct fills that cost as much. So at most half of the
+    /// time goes to keys that are turned away, or are evicted before they are read again.
+    pub fn is_due(&self, cache: &Published, reads: u8) -> bool {
+        let Published { wagers, fill_cost, .. } = cache;
+        if self.bar(Rank::Own) == 0.0 {
+            return reads >= 2
+                || !wagers.is_losing.load(Relaxed)
+                || wagers.place(fill_cost.usual_saving());
+        }
+        (reads > 2 * MOST_DIRECT_READS || reads.is_multiple_of(fill_cost.reads_to_repay()))
+            && self.admits_usual(Rank::Own, cache, reads, 2)
     }
 
     /// Whether a key that is about to be filled has to be read again first, although there is room.

@@ -9,6 +9,7 @@ use tributary_value::{
 };
 
 use crate::Request;
+use crate::dataflow::flat::{Bench, Table};
 use crate::dataflow::{Page, is_computed, key_of, unmatched};
 
 /// Cells that may replace a page's decorations, in order of slot: the slot, and the cell's key and
@@ -21,8 +22,9 @@ const MOST_BYTES: usize = 256 << 20;
 /// About a tenth of a second.
 const MOST_STEPS: u64 = 1 << 27;
 
-/// What one reply may still take.
-struct ReplyRoom {
+/// Writes one reply, within what that may take.
+struct Writer<'a> {
+    request: &'a Request<'a>,
     last_byte: usize,
     meter: Meter,
 }
@@ -45,8 +47,7 @@ pub fn render(
         plan.outputs.iter().filter(|it| !page.computed.is_empty() && is_computed(it)).count();
     let mut overrides = overrides.iter().peekable();
     let mut fields = Fields::new();
-    let mut allowance =
-        ReplyRoom { last_byte: out.len() + MOST_BYTES, meter: Meter::new(MOST_STEPS) };
+    let mut writer = Writer::new(request, out);
     out.reserve(page.fields.len() * 3 / 2 + 16);
     for row in 0..page.rows {
         fields.clear();
@@ -64,29 +65,41 @@ pub fn render(
             replace(plan, request.args, slot % slots, key, cell.as_deref(), &mut fields)?;
             computed.clear();
         }
-        if request.formats.has_ranks {
-            panics::contain(|| write_rank(request, &fields, &mut allowance.meter, out))?;
-        }
-        panics::contain(|| write_row(request, (&fields, &computed), &mut allowance, out))?;
+        panics::contain(|| writer.write_row(|column| fields[column], &computed, out))?;
     }
     Ok(())
+}
+
+/// The same for the rows of a flat fill.
+pub fn render_table(
+    request: &Request,
+    bench: &Bench,
+    table: Table,
+    out: &mut BytesMut,
+) -> SqlResult<()> {
+    let mut writer = Writer::new(request, out);
+    panics::contain(|| {
+        (0..table.len).try_for_each(|row| {
+            let field = |column| Some(bench.field(table, row, column)).filter(|it| !it.is_null());
+            writer.write_row(field, &[], out)
+        })
+    })
 }
 
 /// Bytes that sort as a result's rows do: by their keys, and then by the fields of their bodies.
 /// They are framed as a message is.
 fn write_rank(
     request: &Request,
-    fields: &[Option<Field>],
+    body: &[Value],
     meter: &mut Meter,
     out: &mut BytesMut,
 ) -> SqlResult<()> {
-    let plan = &request.cache.definition.plan;
-    let (body, mut rank) = (decode(&fields[..plan.body.width()])?, Vec::new());
+    let (plan, mut rank) = (&request.cache.definition.plan, Vec::new());
     for SortKey { expr, direction } in &plan.ranking.order {
-        let value = meter.run(|| expr.eval(&body, &Scope::new(request.args)))?;
+        let value = meter.run(|| expr.eval(body, &Scope::new(request.args)))?;
         key::write(&mut rank, &value, *direction);
     }
-    rank.extend(row::encode(&body));
+    rank.extend(row::encode(body));
     out.put_u8(0);
     out.put_u32(rank.len() as u32 + 4);
     out.put_slice(&rank);
@@ -113,7 +126,7 @@ fn replace<'a>(
     fields: &mut Fields<'a>,
 ) -> SqlResult<()> {
     let (scan, body) = (&plan.decorations[decoration], plan.body.width());
-    if key_of(scan, &decode(&fields[..body])?, args)?.as_deref() != Some(key) {
+    if key_of(scan, &decode(fields[..body].iter().copied())?, args)?.as_deref() != Some(key) {
         return Ok(());
     }
     if cell.is_none() && plan.required().contains(&decoration) {
@@ -127,71 +140,88 @@ fn replace<'a>(
     Ok(())
 }
 
-fn decode(fields: &[Option<Field>]) -> SqlResult<Row> {
-    fields.iter().map(|field| field.map_or(Ok(Value::Null), Field::to_value)).collect()
+fn decode<'f>(fields: impl Iterator<Item = Option<Field<'f>>>) -> SqlResult<Row> {
+    fields.map(|field| field.map_or(Ok(Value::Null), Field::to_value)).collect()
 }
 
-fn write_row(
-    request: &Request,
-    (fields, mut computed): (&[Option<Field>], &[Field]),
-    allowance: &mut ReplyRoom,
-    out: &mut BytesMut,
-) -> SqlResult<()> {
-    let cache = &request.cache.definition;
-    let start = out.len();
-    let [high, low] = (cache.plan.outputs.len() as u16).to_be_bytes();
-    out.put_slice(&[b'D', 0, 0, 0, 0, high, low]);
-    let mut decoded = None;
-    for (column, (output, described)) in
-        cache.plan.outputs.iter().zip(&cache.query.columns).enumerate()
-    {
-        let (ty, format) = (described.ty, request.formats.of_column(column));
-        let picked = match computed {
-            [first, rest @ ..] if is_computed(output) => {
-                computed = rest;
-                Some(if first.is_null() {
-                    Picked::Value(&Value::Null)
-                } else {
-                    Picked::Stored(*first)
-                })
-            }
-            _ => pick(output, fields),
-        };
-        match picked {
-            Some(Picked::Stored(field)) => wire::write_stored(out, field, ty, format)?,
-            Some(Picked::Value(value)) => wire::write_field(out, value, ty, format),
-            None => {
-                let row = match &decoded {
-                    Some(row) => row,
-                    None => decoded.insert(decode(fields)?),
-                };
-                let value = allowance.meter.run(|| output.eval(row, &Scope::new(request.args)))?;
-                wire::write_field(out, &value, ty, format);
-            }
-        }
-        if out.len() > allowance.last_byte {
-            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the result is too large"));
-        }
+impl<'a> Writer<'a> {
+    fn new(request: &'a Request, out: &BytesMut) -> Self {
+        Self { request, last_byte: out.len() + MOST_BYTES, meter: Meter::new(MOST_STEPS) }
     }
-    let length = (out.len() - start - 1) as u32;
-    out[start + 1..start + 5].copy_from_slice(&length.to_be_bytes());
-    Ok(())
+
+    #[inline]
+    fn write_row<'f>(
+        &mut self,
+        field: impl Fn(usize) -> Option<Field<'f>> + Copy,
+        mut computed: &[Field<'f>],
+        out: &mut BytesMut,
+    ) -> SqlResult<()> {
+        let Request { cache, args, formats, .. } = *self.request;
+        let (plan, columns) = (&cache.definition.plan, &cache.definition.query.columns);
+        if formats.has_ranks {
+            let body = decode((0..plan.body.width()).map(field))?;
+            write_rank(self.request, &body, &mut self.meter, out)?;
+        }
+        let (start, mut decoded) = (out.len(), None);
+        let [high, low] = (plan.outputs.len() as u16).to_be_bytes();
+        out.extend_from_slice(&[b'D', 0, 0, 0, 0, high, low]);
+        for (column, (output, described)) in plan.outputs.iter().zip(columns).enumerate() {
+            let (ty, format) = (described.ty, formats.of_column(column));
+            let picked = match (output, computed) {
+                (Expr::Column(column), _) => Some(Picked::of(field(*column))),
+                (_, [first, rest @ ..]) if is_computed(output) => {
+                    computed = rest;
+                    Some(Picked::Stored(*first))
+                }
+                _ => pick(output, field),
+            };
+            match picked {
+                Some(Picked::Stored(field)) => wire::write_stored(out, field, ty, format)?,
+                Some(Picked::Value(value)) => wire::write_field(out, value, ty, format),
+                None => {
+                    let row = match &decoded {
+                        Some(row) => row,
+                        None => decoded.insert(decode((0..cache.width).map(field))?),
+                    };
+                    let value = self.meter.run(|| output.eval(row, &Scope::new(args)))?;
+                    wire::write_field(out, &value, ty, format);
+                }
+            }
+            if out.len() > self.last_byte {
+                return Err(SqlError::new(
+                    SqlState::PROGRAM_LIMIT_EXCEEDED,
+                    "the result is too large",
+                ));
+            }
+        }
+        let length = (out.len() - start - 1) as u32;
+        out[start + 1..start + 5].copy_from_slice(&length.to_be_bytes());
+        Ok(())
+    }
 }
 
-enum Picked<'a> {
-    Stored(Field<'a>),
-    Value(&'a Value),
+enum Picked<'f, 'v> {
+    Stored(Field<'f>),
+    Value(&'v Value),
+}
+
+impl<'f> Picked<'f, '_> {
+    #[inline]
+    fn of(field: Option<Field<'f>>) -> Self {
+        field.map_or(Picked::Value(&Value::Null), Picked::Stored)
+    }
 }
 
 /// An output's value, if it only chooses among fields and constants.
-fn pick<'a>(output: &'a Expr, fields: &[Option<Field<'a>>]) -> Option<Picked<'a>> {
+fn pick<'f, 'v>(
+    output: &'v Expr,
+    field: impl Fn(usize) -> Option<Field<'f>> + Copy,
+) -> Option<Picked<'f, 'v>> {
     match output {
-        Expr::Column(column) => {
-            Some(fields[*column].map_or(Picked::Value(&Value::Null), Picked::Stored))
-        }
+        Expr::Column(column) => Some(Picked::of(field(*column))),
         Expr::Const(value) => Some(Picked::Value(value)),
         Expr::Coalesce(choices) => {
-            let mut picked = choices.iter().map(|choice| pick(choice, fields));
+            let mut picked = choices.iter().map(|choice| pick(choice, field));
             let is_null =
                 |picked: &Option<Picked>| matches!(picked, Some(Picked::Value(Value::Null)));
             picked.find(|picked| !is_null(picked)).unwrap_or(Some(Picked::Value(&Value::Null)))

@@ -23,7 +23,7 @@ use tributary_value::key;
 
 use super::epochs::{moment, reach, touches};
 use super::gather::ask_gatherers;
-use super::mirror::{Lacking, Mirror, Mirrors, Probed, Prober, Taker};
+use super::mirror::{Mirror, Mirrors, Probed, Prober};
 use super::{Fetcher, ReadClass, ReadError, Trail};
 use crate::machine::{BucketId, Sheet};
 use crate::messages::{Answer, Question};
@@ -66,23 +66,6 @@ impl Lookups {
         Lookup { lookups: self, target, definition, epoch, class: ReadClass::Uncached }
             .run(ranges)
             .await
-    }
-
-    /// See [`Shards::lend`](super::Shards::lend).
-    pub fn lend(
-        &self,
-        source: &Source,
-        epoch: Epoch,
-        ranges: &[KeyRange],
-        taker: &mut impl Taker,
-    ) -> Lacking {
-        let lacking = self.mirrors.lend(&self.fetcher.cluster, (source.id, epoch), ranges, taker);
-        let lent = ranges.len() - lacking.len();
-        if lent > 1 {
-            self.mirrors.note_demand(source.id, lent as u64);
-        }
-        self.fetcher.service.count_lookups(ReadClass::Fill, lent);
-        lacking
     }
 
     /// Asks every shard, and merges their windows of a scattered source. It keeps up to twice the

@@ -26,6 +26,7 @@ mod health;
 mod locks;
 mod lookup;
 mod mirror;
+mod nearby;
 mod outbox;
 mod planted;
 mod route;
@@ -153,6 +154,16 @@ impl Shards {
         self.0.lookups.lookup_table(definition, epoch, ranges)
     }
 
+    /// A fill's [`Shards::lookup`], if this node has the replicas and they can answer without waiting.
+    pub fn lookup_at_once(
+        &self,
+        source: &Source,
+        epoch: Epoch,
+        ranges: &[KeyRange],
+    ) -> Option<Vec<Window>> {
+        self.0.lookups.lookup_at_once(source, epoch, ranges)
+    }
+
     /// Shows `taker` those of a fill's `ranges` that this node's mirror has, exact at `epoch`, whatever their limits.
     pub fn lend(
         &self,
@@ -162,6 +173,17 @@ impl Shards {
         taker: &mut impl Taker,
     ) -> Lacking {
         self.0.lookups.lend(source, epoch, ranges, taker)
+    }
+
+    /// The same from this node's replicas too. `None` once some range needs another node, the disk or a wait.
+    pub fn lend_nearby(
+        &self,
+        source: &Source,
+        epoch: Epoch,
+        ranges: &[KeyRange],
+        taker: &mut impl Taker,
+    ) -> Option<Lacking> {
+        self.0.lookups.lend_nearby(source, epoch, ranges, taker)
     }
 
     /// How many other nodes a lookup of this many keys calls, on average.

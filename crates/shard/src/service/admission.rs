@@ -225,7 +225,13 @@ impl Admission {
         self.spent.fetch_add(time.as_nanos() as u64, Relaxed);
     }
 
-    fn must_wait(&self) -> bool {
+    /// Counts work that did not have to wait, and that was done on the spot in this `time`.
+    pub fn charge_for_work(&self, time: Duration) {
+        self.charge(time + self.host.hidden_work());
+    }
+
+    /// Whether work that is no trifle has to [wait for its turn](Self::run).
+    pub fn must_wait(&self) -> bool {
         self.is_slice_over() || self.is_overloaded()
     }
 

@@ -116,6 +116,11 @@ fn a_mirror_that_goes_stale_is_caught() {
 }
 
 #[test]
+fn a_direct_fill_at_the_wrong_epoch_is_caught() {
+    assert_caught(Bug::DirectFillLags, &["a wrong answer"]);
+}
+
+#[test]
 fn a_delta_that_is_applied_twice_is_caught() {
     assert_caught(Bug::DeltaAppliedTwice, &["a wrong answer"]);
 }

@@ -50,6 +50,12 @@ pub fn write_stored(
     ty: Type,
     format: Format,
 ) -> SqlResult<()> {
+    if let (Format::Binary, Type::Int8 | Type::Timestamp | Type::Timestamptz) = (format, ty)
+        && let Some(number) = field.as_int().or_else(|| field.as_timestamp())
+    {
+        out.put_slice(&(8 << 64 | u128::from(number as u64)).to_be_bytes()[4..]);
+        return Ok(());
+    }
     match field.printed() {
         Some(bytes) if format == Format::Text || ty.is_string() => {
             out.put_u32(bytes.len() as u32);

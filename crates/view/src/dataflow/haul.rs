@@ -110,7 +110,7 @@ impl Haul {
         self.room = before + MOST_BYTES;
         let lacking = sources.lend(source, &ranges, self);
         self.ranges = ranges;
-        meter::make(self.bytes.len() - before).map(|()| lacking)
+        meter::make(self.bytes.len() - before).and(lacking)
     }
 
     /// Adds an entry of a range that it lacked.

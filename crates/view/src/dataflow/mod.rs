@@ -65,8 +65,13 @@ pub trait Sources: Sync {
     ) -> impl Future<Output = SqlResult<Vec<Window>>> + Send;
 
     /// Spares a lookup for the ranges that can be [lent](tributary_shard::Shards::lend).
-    fn lend(&self, _source: &Source, ranges: &[KeyRange], _taker: &mut impl Taker) -> Lacking {
-        (0..ranges.len()).collect()
+    fn lend(
+        &self,
+        _source: &Source,
+        ranges: &[KeyRange],
+        _taker: &mut impl Taker,
+    ) -> SqlResult<Lacking> {
+        Ok((0..ranges.len()).collect())
     }
 
     /// Does `work` whose lookups can be done without, unless they fail or are slow.

@@ -101,11 +101,16 @@ impl Sources for Upqueries<'_> {
         self.in_turns(source, ranges).await
     }
 
-    fn lend(&self, source: &Source, ranges: &[KeyRange], taker: &mut impl Taker) -> Lacking {
+    fn lend(
+        &self,
+        source: &Source,
+        ranges: &[KeyRange],
+        taker: &mut impl Taker,
+    ) -> SqlResult<Lacking> {
         let lacking = self.shards.lend(source, self.epoch, ranges, taker);
         self.cache.count_upqueries(source.id, ranges.len() - lacking.len());
         self.lookups.fetch_add(ranges.len() - lacking.len(), Relaxed);
-        lacking
+        Ok(lacking)
     }
 
     fn changes(&self, _: SourceId, _: &[u8]) -> impl Iterator<Item = &Change> {

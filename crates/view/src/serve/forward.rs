@@ -112,7 +112,8 @@ impl Forwarder {
         out: &mut BytesMut,
     ) -> Result<Option<SqlResult<Answer>>, Unheard> {
         let is_adrift = self.keeping.cluster.is_adrift();
-        if request.cache.fill_cost.is_below_a_hop() || request.formats.has_ranks || is_adrift {
+        let cost = &request.cache.fill_cost;
+        if cost.is_below_a_hop() || cost.is_at_hand() || request.formats.has_ranks || is_adrift {
             return Ok(None);
         }
         let response = self.share_call(request, key, epoch, reads).await?;

@@ -5,6 +5,7 @@
 
 mod budget;
 mod commons;
+mod direct;
 mod elsewhere;
 mod fill;
 mod filler;
@@ -23,6 +24,7 @@ use bytes::BytesMut;
 use tributary_epoch::Epoch;
 use tributary_value::{Cause, SqlError, SqlResult, SqlState};
 
+use self::direct::Direct;
 use self::elsewhere::Elsewhere;
 pub use self::filler::FillFlight;
 use self::filler::{Filler, Standing};
@@ -45,6 +47,7 @@ struct Answer {
 /// Decides where a read that missed is answered.
 pub struct Misses {
     keeping: Arc<Keeping>,
+    direct: Direct,
     filler: Arc<Filler>,
     forwarder: Forwarder,
     elsewhere: Elsewhere,
@@ -57,11 +60,26 @@ impl Misses {
         keeping.host.spawn(keeping.absences.clone().follow(keeping.cluster.clone()));
         Owner { keeping: keeping.clone(), caches, filler: filler.clone() }.start();
         let forwarder = Forwarder::start(keeping.clone(), filler.clone());
-        Self { forwarder, elsewhere: Elsewhere::start(keeping.clone()), keeping, filler }
+        let (direct, elsewhere) = (Direct::new(keeping.clone()), Elsewhere::start(keeping.clone()));
+        Self { keeping, direct, filler, forwarder, elsewhere }
     }
 
     pub fn refiller(&self, budget: usize) -> Refiller {
         Refiller::new(self.keeping.clone(), self.filler.clone(), budget)
+    }
+
+    /// Answers without waiting, if that is cheap. A list's parts are keys of their own, so a list is not.
+    pub fn read_at_once(
+        &self,
+        request: &Request,
+        key: &Key,
+        floor: Epoch,
+        out: &mut BytesMut,
+    ) -> Option<Served> {
+        if List::of(request.cache, request.args).is_some() {
+            return None;
+        }
+        self.direct.read(request, key, floor, out).inspect(|_| request.cache.misses.increment())
     }
 
     pub async fn read(&self, request: &Request<'_>, out: &mut BytesMut) -> SqlResult<Served> {

@@ -106,10 +106,15 @@ impl<U: Sources> Sources for Part<'_, U> {
         Ok(windows)
     }
 
-    fn lend(&self, source: &Source, ranges: &[KeyRange], taker: &mut impl Taker) -> Lacking {
-        let lacking = self.together.sources.lend(source, ranges, taker);
+    fn lend(
+        &self,
+        source: &Source,
+        ranges: &[KeyRange],
+        taker: &mut impl Taker,
+    ) -> SqlResult<Lacking> {
+        let lacking = self.together.sources.lend(source, ranges, taker)?;
         self.read.lock().0 += ranges.len() - lacking.len();
-        lacking
+        Ok(lacking)
     }
 
     fn changes(&self, _: SourceId, _: &[u8]) -> impl Iterator<Item = &Change> {

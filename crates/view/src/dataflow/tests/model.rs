@@ -79,7 +79,12 @@ impl Sources for Model {
     }
 
     /// It lends all of the keys, none, or every other. Of those that it does not, it shows a false entry first.
-    fn lend(&self, source: &Source, ranges: &[KeyRange], taker: &mut impl Taker) -> Lacking {
+    fn lend(
+        &self,
+        source: &Source,
+        ranges: &[KeyRange],
+        taker: &mut impl Taker,
+    ) -> SqlResult<Lacking> {
         let (mood, mut lacking) = (self.loans.fetch_add(1, Relaxed) % 7 % 3, Lacking::new());
         for (slot, range) in ranges.iter().enumerate() {
             let is_exact = [true, false, slot % 2 == 0][mood];
@@ -91,7 +96,7 @@ impl Sources for Model {
             };
             lacking.extend((!taker.end(slot, is_exact)).then_some(slot));
         }
-        lacking
+        Ok(lacking)
     }
 
     /// As if a shard were lost in half of the steps.

@@ -1,0 +1,142 @@
+//! Direct fills: answering a miss where a hit would be answered, from what this node has at hand.
+//!
+//! If a key's sources are all in this node's mirrors and replicas, its [flat](crate::dataflow::flat) fill takes
+//! less than asking its owner would, or sharing the fill, or keeping the result. So it is run on the spot and
+//! written straight into the reply. Whenever that cannot be done, the read takes the slow way, which also
+//! reports any error. So does each read that the policy picks to make its key resident.
+//!
+//! Invariant: a direct fill never waits, and takes a bounded number of steps. It appends a whole result that is
+//! exact at one epoch, or nothing.
+
+use std::sync::Arc;
+
+use bytes::BytesMut;
+use futures::FutureExt;
+use tributary_epoch::Epoch;
+use tributary_host::{Bug, Counter};
+use tributary_schema::{Change, Source, SourceId, Window};
+use tributary_shard::{KeyRange, Lacking, Shards, Taker};
+use tributary_value::{Meter, SqlError, SqlResult, SqlState};
+
+use crate::dataflow::Sources;
+use crate::dataflow::flat::Bench;
+use crate::policy::Took;
+use crate::render::render_table;
+use crate::resident::Key;
+use crate::{Keeping, Published, Request, Served};
+
+/// Some thousands of rows, or two milliseconds of expressions.
+const MOST_STEPS: u64 = 1 << 21;
+/// No lookup may be able to bring more entries than these, since it is counted only afterwards.
+const MOST_LOOKED_UP: usize = 1 << 14;
+
+pub struct Direct {
+    keeping: Arc<Keeping>,
+    fills: Counter,
+}
+
+/// This node's mirrors and replicas at one epoch.
+struct AtHand<'a> {
+    shards: &'a Shards,
+    cache: &'a Published,
+    epoch: Epoch,
+}
+
+fn elsewhere() -> SqlError {
+    SqlError::refused("some source key is not at hand")
+}
+
+impl Sources for AtHand<'_> {
+    async fn lookup(&self, source: &Arc<Source>, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
+        let most = |it: &KeyRange| match source.definition.order.is_empty() {
+            true => 1,
+            false => it.limit.min(MOST_LOOKED_UP + 1),
+        };
+        let is_small = ranges.iter().map(most).sum::<usize>() <= MOST_LOOKED_UP;
+        let windows = is_small.then(|| self.shards.lookup_at_once(source, self.epoch, ranges));
+        let windows = windows.flatten().ok_or_else(elsewhere)?;
+        self.cache.count_upqueries(source.id, ranges.len());
+        Ok(windows)
+    }
+
+    fn lend(
+        &self,
+        source: &Source,
+        ranges: &[KeyRange],
+        taker: &mut impl Taker,
+    ) -> SqlResult<Lacking> {
+        let lacking =
+            self.shards.lend_nearby(source, self.epoch, ranges, taker).ok_or_else(elsewhere)?;
+        self.cache.count_upqueries(source.id, ranges.len() - lacking.len());
+        Ok(lacking)
+    }
+
+    fn changes(&self, _: SourceId, _: &[u8]) -> impl Iterator<Item = &Change> {
+        std::iter::empty()
+    }
+}
+
+impl Direct {
+    pub fn new(keeping: Arc<Keeping>) -> Self {
+        let help = "Misses answered on the spot, from this node's mirrors and replicas.";
+        Self {
+            fills: keeping.host.metrics().counter("tributary_direct_fills_total", help),
+            keeping,
+        }
+    }
+
+    /// Appends the result of a key that is not resident here, at `floor` or later.
+    pub fn read(
+        &self,
+        request: &Request,
+        key: &Key,
+        floor: Epoch,
+        out: &mut BytesMut,
+    ) -> Option<Served> {
+        let (Keeping { residents, policy, .. }, cache) = (&*self.keeping, request.cache);
+        let reads = policy.estimate(key.hash).saturating_add(1);
+        if !cache.fill_cost.may_be_direct()
+            || policy.is_due(cache, reads)
+            || residents.contains(key)
+        {
+            return None;
+        }
+        let served = self.fill(request, request.earliest_shared(floor, residents), out)?;
+        cache.wagers.count(policy.record(key.hash));
+        Some(served)
+    }
+
+    fn fill(&self, request: &Request, epoch: Epoch, out: &mut BytesMut) -> Option<Served> {
+        let (Keeping { cluster, shards, .. }, cache) = (&*self.keeping, request.cache);
+        // The slow way waits for a turn, and begins the next slice. It too lets a trifle pass.
+        let admission = (!cache.fill_cost.is_below_a_hop()).then(|| shards.admission());
+        if !(cache.published..=cluster.newest()).contains(&epoch)
+            || admission.is_some_and(|it| it.must_wait())
+        {
+            return None;
+        }
+        let start = out.len();
+        let (rows, took) = Took::by(|| self.evaluate(request, epoch, out));
+        admission.inspect(|it| it.charge_for_work(took.time()));
+        let is_too_large =
+            rows.as_ref().is_err_and(|it| it.state == SqlState::PROGRAM_LIMIT_EXCEEDED);
+        cache.fill_cost.record_direct(rows.is_ok(), (rows.is_ok() || is_too_large).then_some(took));
+        let rows = rows.inspect_err(|_| out.truncate(start)).ok()?;
+        [&self.fills, &cache.fills].into_iter().for_each(Counter::increment);
+        Some(Served { epoch, rows })
+    }
+
+    fn evaluate(&self, request: &Request, epoch: Epoch, out: &mut BytesMut) -> SqlResult<u64> {
+        let (Keeping { host, shards, .. }, cache) = (&*self.keeping, &**request.cache);
+        let epoch = Epoch(epoch.0 - u64::from(host.has_bug(Bug::DirectFillLags)));
+        let (sources, mut bench) = (AtHand { shards, cache, epoch }, Bench::take());
+        // Under a watch, an evaluation that ran out of steps cannot be taken for a null.
+        let rows = Meter::new(MOST_STEPS).watch(&|_| Ok(()), || {
+            let filling = bench.fill(&cache.definition.plan, request.args, &sources);
+            let table = filling.now_or_never().expect("nothing that is at hand is waited for")?;
+            render_table(request, &bench, table, out).map(|()| table.len as u64)
+        });
+        bench.put_back();
+        rows?
+    }
+}
