@@ -32,8 +32,8 @@ pub const POPULAR: u8 = 8;
 /// A key must be read this often here before it gets a second copy, however much room there is.
 const COPIED_FROM: u8 = 3;
 
-/// A cache whose direct fills usually take more microseconds than these is better off sharing and forwarding them.
-const LONGEST_DIRECT: f32 = 150.0;
+/// Of the meter's, for a direct fill: some thousands of rows, or two milliseconds of expressions.
+pub const MOST_DIRECT_STEPS: u64 = 1 << 21;
 /// However cheap its direct fills are, a key has a chance to be kept after so many.
 const MOST_DIRECT_READS: u8 = 32;
 
@@ -383,8 +383,9 @@ pub struct FillCost {
     part: Average,
     /// In microseconds. Unlike `work`, it knows at once of a join that makes a million pairs.
     time: Average,
-    /// The same for direct fills, and the share of those that succeed.
+    /// The same for direct fills, their steps, and the share of them that succeed.
     direct_time: Average,
+    direct_steps: Average,
     direct_share: Average,
 }
 
@@ -443,6 +444,18 @@ impl FillCost {
         self.part.get() > Saving::of_hop(0).0
     }
 
+    /// Whether a list's elements are cheap and need no call, so that filling them together would save nothing.
+    pub fn has_only_local_parts(&self) -> bool {
+        self.part.get() > 0.0
+            && !self.has_costly_parts()
+            && self.calls() < 0.01
+            && self.may_be_direct()
+    }
+
+    pub fn saving_of_part(&self) -> Saving {
+        Saving(self.part.get())
+    }
+
     /// What a fill takes, here and on the nodes that it calls.
     pub fn usual(&self) -> Duration {
         Duration::from_secs_f32(self.price_of(Saving::of_hop(0)).0 * self.in_hops() / 1e6)
@@ -451,25 +464,31 @@ impl FillCost {
     /// By the clock, with no allowance for bad luck, and whether or not the fill succeeded.
     pub fn record_time(&self, took: Took) {
         self.time.record(took.price().0);
-        // A direct fill would have taken no longer, and nothing else can show that they are cheap again.
+        // A direct fill would have taken no more, and nothing else can show that the keys are small again.
         if !self.may_be_direct() {
-            self.record_direct(false, Some(took));
+            self.direct_steps.record(took.steps.min(MOST_DIRECT_STEPS) as f32);
         }
     }
 
-    /// Notes an attempt at a direct fill. No one that has lost its core moves the average far.
-    pub fn record_direct(&self, has_succeeded: bool, took: Option<Took>) {
+    /// Notes an attempt at a direct fill.
+    pub fn record_direct(&self, has_succeeded: bool, took: Took) {
         self.direct_share.record(f32::from(u8::from(has_succeeded)));
-        took.inspect(|it| self.direct_time.record(it.price().0.min(4.0 * LONGEST_DIRECT)));
+        self.direct_steps.record(took.steps as f32);
+        if has_succeeded {
+            // One that has lost its core must not move the average far.
+            self.direct_time
+                .record(took.price().0.min(AROUND_A_FILL + 8.0 * self.direct_time.get()));
+        }
     }
 
+    /// False if most attempts would use up their steps for nothing.
     pub fn may_be_direct(&self) -> bool {
-        self.direct_time.get() <= LONGEST_DIRECT
+        self.direct_steps.get() <= 0.75 * MOST_DIRECT_STEPS as f32
     }
 
     /// Whether most misses are filled directly, so that no other node has reason to keep a key for this one.
     pub fn is_at_hand(&self) -> bool {
-        self.direct_share.get() > 0.75 && self.may_be_direct()
+        self.direct_share.get() > 0.5 && self.may_be_direct()
     }
 
     /// How many direct fills take as long as it does to fill a key with its state and let it in.

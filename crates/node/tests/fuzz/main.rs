@@ -24,6 +24,7 @@ mod tables;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
+use tributary_host::Bug;
 use tributary_testkit::Postgres;
 
 use run::{Counts, Difference, Passed, check};
@@ -87,6 +88,18 @@ fn random_caches_as_orms_write_them_agree_with_postgres_and_cost_little() {
     let seeds = dice::ORM_SEEDS..dice::ORM_SEEDS + 6;
     let passed = seeds.map(|seed| try_seed(seed, postgres.port()).expect("the answers agree"));
     cost::check(passed.flat_map(|passed| passed.costs).collect());
+}
+
+#[test]
+fn direct_fills_agree_with_postgres_unless_they_are_faulty() {
+    let postgres = Postgres::start();
+    let agrees = |seed, bug| {
+        let script = Script { cache_memory: 8_000, ..Script::generate(seed) };
+        run::check_with(&script, bug, postgres.port(), "direct").is_ok()
+    };
+    let seeds = [100, 101, dice::APP_SEEDS, dice::ORM_SEEDS];
+    assert_eq!(seeds.map(|seed| agrees(seed, None)), [true; 4]);
+    assert!(seeds.iter().any(|seed| !agrees(*seed, Some(Bug::DirectFillLags))));
 }
 
 /// Prints a reproduction if the seed fails.

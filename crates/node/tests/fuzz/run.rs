@@ -9,6 +9,7 @@ use tokio::io::DuplexStream;
 use tokio::net::TcpStream;
 use tokio::runtime::Builder;
 use tributary_fleet::Init;
+use tributary_host::Bug;
 use tributary_host::memory::Network;
 use tributary_node::{Config, Node};
 use tributary_replica::MemoryLog;
@@ -48,11 +49,20 @@ pub struct Difference {
 
 /// `schema` is a name that no other run on that PostgreSQL is using.
 pub fn check(script: &Script, postgres: u16, schema: &str) -> Result<Passed, Box<Difference>> {
+    check_with(script, None, postgres, schema)
+}
+
+pub fn check_with(
+    script: &Script,
+    bug: Option<Bug>,
+    postgres: u16,
+    schema: &str,
+) -> Result<Passed, Box<Difference>> {
     let real_time = Builder::new_current_thread().enable_io().build().unwrap();
     let expected = real_time.block_on(ask_postgres(script, postgres, schema)).unwrap();
     let simulated = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
     simulated.block_on(async {
-        let mut cluster = Cluster::start(script).await;
+        let mut cluster = Cluster::start_with(script, bug).await;
         let outcome = cluster.compare(script, expected).await;
         cluster.network.shut_down();
         outcome
@@ -84,9 +94,14 @@ pub struct Cluster {
 
 impl Cluster {
     pub async fn start(script: &Script) -> Cluster {
+        Self::start_with(script, None).await
+    }
+
+    async fn start_with(script: &Script, bug: Option<Bug>) -> Cluster {
         let network = Network::new(script.seed);
         let start = |index| {
             let host = network.start(format!("n{index}:1").as_str());
+            bug.into_iter().for_each(|bug| host.plant(bug));
             let mut config = Config { cache_memory: script.cache_memory, ..Config::default() };
             config.cluster.join = vec!["n0:1".into()];
             let (store, log) = (Arc::new(MemoryStore::new()), Arc::new(MemoryLog::new()));

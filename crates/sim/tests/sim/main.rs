@@ -9,6 +9,7 @@ mod contests;
 mod costs;
 mod crowds;
 mod cutoffs;
+mod direct;
 mod effects;
 mod foreign_keys;
 mod growth;

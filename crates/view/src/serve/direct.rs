@@ -16,17 +16,15 @@ use tributary_epoch::Epoch;
 use tributary_host::{Bug, Counter};
 use tributary_schema::{Change, Source, SourceId, Window};
 use tributary_shard::{KeyRange, Lacking, Shards, Taker};
-use tributary_value::{Meter, SqlError, SqlResult, SqlState};
+use tributary_value::{Meter, SqlError, SqlResult};
 
 use crate::dataflow::Sources;
 use crate::dataflow::flat::Bench;
-use crate::policy::Took;
+use crate::policy::{MOST_DIRECT_STEPS, Took};
 use crate::render::render_table;
 use crate::resident::Key;
 use crate::{Keeping, Published, Request, Served};
 
-/// Some thousands of rows, or two milliseconds of expressions.
-const MOST_STEPS: u64 = 1 << 21;
 /// No lookup may be able to bring more entries than these, since it is counted only afterwards.
 const MOST_LOOKED_UP: usize = 1 << 14;
 
@@ -106,6 +104,24 @@ impl Direct {
         Some(served)
     }
 
+    /// Appends one of so many `parts` of a list at exactly `epoch`, unless it has been read enough to be kept.
+    pub fn read_part(
+        &self,
+        request: &Request,
+        (key, parts): (&Key, usize),
+        epoch: Epoch,
+        out: &mut BytesMut,
+    ) -> Option<Served> {
+        let (Keeping { residents, policy, .. }, cost) = (&*self.keeping, &request.cache.fill_cost);
+        let reads = policy.estimate(key.hash).saturating_add(1);
+        let is_due = cost.usual_saving().shared_by(parts).repays_keeping(reads)
+            && policy.is_due(request.cache, reads);
+        if is_due || !cost.has_only_local_parts() || residents.contains(key) {
+            return None;
+        }
+        self.fill(request, epoch, out).inspect(|_| _ = policy.record(key.hash))
+    }
+
     fn fill(&self, request: &Request, epoch: Epoch, out: &mut BytesMut) -> Option<Served> {
         let (Keeping { cluster, shards, .. }, cache) = (&*self.keeping, request.cache);
         // The slow way waits for a turn, and begins the next slice. It too lets a trifle pass.
@@ -118,9 +134,7 @@ impl Direct {
         let start = out.len();
         let (rows, took) = Took::by(|| self.evaluate(request, epoch, out));
         admission.inspect(|it| it.charge_for_work(took.time()));
-        let is_too_large =
-            rows.as_ref().is_err_and(|it| it.state == SqlState::PROGRAM_LIMIT_EXCEEDED);
-        cache.fill_cost.record_direct(rows.is_ok(), (rows.is_ok() || is_too_large).then_some(took));
+        cache.fill_cost.record_direct(rows.is_ok(), took);
         let rows = rows.inspect_err(|_| out.truncate(start)).ok()?;
         [&self.fills, &cache.fills].into_iter().for_each(Counter::increment);
         Some(Served { epoch, rows })
@@ -131,7 +145,7 @@ impl Direct {
         let epoch = Epoch(epoch.0 - u64::from(host.has_bug(Bug::DirectFillLags)));
         let (sources, mut bench) = (AtHand { shards, cache, epoch }, Bench::take());
         // Under a watch, an evaluation that ran out of steps cannot be taken for a null.
-        let rows = Meter::new(MOST_STEPS).watch(&|_| Ok(()), || {
+        let rows = Meter::new(MOST_DIRECT_STEPS).watch(&|_| Ok(()), || {
             let filling = bench.fill(&cache.definition.plan, request.args, &sources);
             let table = filling.now_or_never().expect("nothing that is at hand is waited for")?;
             render_table(request, &bench, table, out).map(|()| table.len as u64)

@@ -1,19 +1,23 @@
 //! The bytes in which a mirror keeps the few keys of one range of hashes.
 //!
 //! ```text
-//! block  = checksum, then for each key in no order: length key length body
+//! block  = a checksum for each chunk of its data, then the data
+//! data   = how many keys, a tag for each, where each one's record ends, then the records
+//! record = length key body
 //! body   = extent, then for each entry in order:    length place length row
 //! extent = WHOLE | UNKNOWN | 2 + length, boundary
 //! ```
 //!
 //! Of a large key only the first entries are kept, which is where rankings read.
 //!
-//! Invariant: a block has every key of its hashes, so one that it lacks has no entries. Nothing is
-//! read from a block whose checksum does not match.
+//! Invariant: a block has every key of its hashes, so one that it lacks has no entries. No answer
+//! rests on a chunk whose checksum does not match.
 
-use std::ops::ControlFlow;
+use std::hash::Hasher;
+use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
+use rustc_hash::FxHasher;
 use smallvec::SmallVec;
 use tributary_schema::{Blob, Change, Definition, Entry, Window};
 use xxhash_rust::xxh3::xxh3_64;
@@ -21,7 +25,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::KeyRange;
 use crate::machine::Arena;
 
-/// The bytes of checksum that a block starts with.
+/// A probe checks only the chunks that it reads, which are of this many bytes.
+const CHUNK: usize = 128;
 const CHECKSUM: usize = 4;
 /// All of the key's entries are there.
 const WHOLE: usize = 0;
@@ -41,8 +46,17 @@ pub struct Corrupt;
 /// Empty if its keys take too much room. It then answers nothing, and ignores changes.
 pub type Block = Box<[u8]>;
 
-fn checksum(records: &[u8]) -> [u8; CHECKSUM] {
-    (xxh3_64(records) as u32).to_le_bytes()
+#[inline]
+fn checksum(chunk: &[u8]) -> [u8; CHECKSUM] {
+    (xxh3_64(chunk) as u32).to_le_bytes()
+}
+
+/// Tells nearly all the keys of a block apart.
+#[inline]
+fn tag_of(key: &[u8]) -> u8 {
+    let mut hasher = FxHasher::default();
+    hasher.write(key);
+    hasher.finish() as u8
 }
 
 fn put_number(out: &mut Vec<u8>, mut number: usize) {
@@ -71,20 +85,21 @@ fn take_number(rest: &mut &[u8]) -> Option<usize> {
     None
 }
 
-/// Pairs of byte strings: a block's keys and bodies, or a body's places and rows.
 #[inline]
+fn take<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = take_number(rest)?;
+    rest.split_off(..length)
+}
+
+/// Places and rows, in order.
 fn pairs(mut rest: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
-    let mut take = move || {
-        let length = take_number(&mut rest)?;
-        rest.split_off(..length)
-    };
-    std::iter::from_fn(move || take().zip(take()))
+    std::iter::from_fn(move || take(&mut rest).zip(take(&mut rest)))
 }
 
 /// What is kept of one key.
-pub struct Body<'a> {
+struct Body<'a> {
     /// Nothing is known of the entries after this place.
-    pub boundary: Option<&'a [u8]>,
+    boundary: Option<&'a [u8]>,
     entries: &'a [u8],
 }
 
@@ -92,6 +107,7 @@ impl<'a> Body<'a> {
     const EMPTY: &'static [u8] = &[WHOLE as u8];
 
     /// `None` if nothing is.
+    #[inline]
     fn parse(mut entries: &'a [u8]) -> Option<Self> {
         let boundary = match take_number(&mut entries)? {
             WHOLE => None,
@@ -101,20 +117,15 @@ impl<'a> Body<'a> {
         Some(Self { boundary, entries })
     }
 
-    /// Places and rows, in order.
-    pub fn entries(&self) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
-        pairs(self.entries)
-    }
-
     /// Shows `visit` the entries of a range until it breaks. Returns false if it wanted more than are kept.
     #[inline]
-    pub fn visit(
-        &self,
+    fn visit(
+        &mut self,
         range: &KeyRange,
         mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> bool {
         let (mut after, through) = (range.after.as_deref(), range.through.as_deref());
-        for (place, row) in self.entries() {
+        while let Some((place, row)) = take(&mut self.entries).zip(take(&mut self.entries)) {
             if after.is_some_and(|after| place <= after) {
                 continue;
             }
@@ -128,12 +139,11 @@ impl<'a> Body<'a> {
 }
 
 /// Makes a block of keys, each of which is added once.
-pub struct Builder(Vec<u8>);
-
-impl Default for Builder {
-    fn default() -> Self {
-        Self(vec![0; CHECKSUM])
-    }
+#[derive(Default)]
+pub struct Builder {
+    tags: SmallVec<[u8; 64]>,
+    ends: SmallVec<[[u8; 2]; 64]>,
+    records: Vec<u8>,
 }
 
 impl Builder {
@@ -177,45 +187,117 @@ impl Builder {
     }
 
     fn add_record(&mut self, key: &[u8], body: &[u8]) {
-        put(&mut self.0, key);
-        put(&mut self.0, body);
+        put(&mut self.records, key);
+        self.records.extend_from_slice(body);
+        self.tags.push(tag_of(key));
+        // A block that is too long for this is not kept.
+        self.ends.push((self.records.len() as u16).to_le_bytes());
+    }
+
+    /// Adds a run of another block's keys.
+    fn add_from(&mut self, other: &Parts, keys: Range<usize>) {
+        let (start, length) = (other.start_of(keys.start), self.records.len());
+        let moved = |key| ((other.start_of(key + 1) - start + length) as u16).to_le_bytes();
+        self.ends.extend(keys.clone().map(moved));
+        self.records.extend_from_slice(&other.records[start..other.start_of(keys.end)]);
+        self.tags.extend_from_slice(&other.tags[keys]);
     }
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        2 + 3 * self.tags.len() + self.records.len()
     }
 
-    pub fn finish(mut self) -> Block {
-        if self.0.len() > MOST_BYTES {
+    pub fn finish(self) -> Block {
+        if self.len() > MOST_BYTES {
             return Block::default();
         }
-        let checksum = checksum(&self.0[CHECKSUM..]);
-        self.0[..CHECKSUM].copy_from_slice(&checksum);
-        // A copy, since shrinking in place would leave the allocator's larger class in use.
-        self.0[..].into()
+        let (sums, count) = (self.len().div_ceil(CHUNK) * CHECKSUM, self.tags.len() as u16);
+        let mut block = Vec::with_capacity(sums + self.len());
+        block.resize(sums, 0);
+        for part in [&count.to_le_bytes(), &self.tags[..], self.ends.as_flattened(), &self.records]
+        {
+            block.extend_from_slice(part);
+        }
+        let (sums, data) = block.split_at_mut(sums);
+        for (sum, chunk) in sums.as_chunks_mut().0.iter_mut().zip(data.chunks(CHUNK)) {
+            *sum = checksum(chunk);
+        }
+        block.into()
     }
 }
 
-/// A block's records, unless it has none for want of room.
-#[inline]
-fn open(block: &[u8]) -> Result<Option<&[u8]>, Corrupt> {
-    match block.split_first_chunk() {
-        Some((sum, records)) if *sum == checksum(records) => Ok(Some(records)),
-        None if block.is_empty() => Ok(None),
-        _ => Err(Corrupt),
+/// The parts of a block, none of which has been checked.
+struct Parts<'a> {
+    sums: &'a [[u8; CHECKSUM]],
+    /// All that follows those.
+    data: &'a [u8],
+    tags: &'a [u8],
+    ends: &'a [[u8; 2]],
+    records: &'a [u8],
+}
+
+impl<'a> Parts<'a> {
+    #[inline]
+    fn of(block: &'a [u8]) -> Option<Self> {
+        let (sums, data) =
+            block.split_at_checked(block.len().div_ceil(CHUNK + CHECKSUM) * CHECKSUM)?;
+        let (count, rest) = data.split_first_chunk()?;
+        let (tags, rest) = rest.split_at_checked(u16::from_le_bytes(*count).into())?;
+        let (ends, records) = rest.split_at_checked(2 * tags.len())?;
+        Some(Self { sums: sums.as_chunks().0, data, tags, ends: ends.as_chunks().0, records })
+    }
+
+    /// Checks all of a block. `None` if it has nothing for want of room.
+    fn checked(block: &'a [u8]) -> Result<Option<Self>, Corrupt> {
+        let sound = Self::of(block).filter(|parts| parts.is_sound(0..parts.data.len()));
+        if sound.is_some() || block.is_empty() { Ok(sound) } else { Err(Corrupt) }
+    }
+
+    /// Checks the chunks that have these bytes of the data.
+    #[inline]
+    fn is_sound(&self, bytes: Range<usize>) -> bool {
+        (bytes.start / CHUNK..bytes.end.div_ceil(CHUNK)).all(|at| {
+            self.data.chunks(CHUNK).nth(at).is_some_and(|it| checksum(it) == self.sums[at])
+        })
+    }
+
+    #[inline]
+    fn start_of(&self, key: usize) -> usize {
+        key.checked_sub(1).map_or(0, |before| u16::from_le_bytes(self.ends[before]).into())
+    }
+
+    /// A key's position and its body, if it has entries.
+    #[inline]
+    fn find(&self, key: &[u8]) -> Option<(usize, &'a [u8])> {
+        memchr::memchr_iter(tag_of(key), self.tags).find_map(|at| {
+            let mut record = self.records.get(self.start_of(at)..self.start_of(at + 1))?;
+            (take(&mut record)? == key).then_some((at, record))
+        })
+    }
+
+    /// `None` if nothing is kept of the key.
+    fn body(&self, key: &[u8]) -> Option<Body<'a>> {
+        Body::parse(self.find(key).map_or(Body::EMPTY, |(_, body)| body))
     }
 }
 
-fn find<'a>(records: &'a [u8], key: &[u8]) -> Option<Body<'a>> {
-    // Neighbouring keys mostly differ in their last byte, which spares a call to compare them.
-    let is_it = |(other, _): &(&[u8], _)| other.last() == key.last() && *other == key;
-    Body::parse(pairs(records).find(is_it).map_or(Body::EMPTY, |(_, body)| body))
-}
-
-/// `None` if the block keeps nothing of the key.
+/// Shows `visit` the entries of a range until it breaks. Unless this returns true, those were not all or not sound.
 #[inline]
-pub fn body<'a>(block: &'a [u8], key: &[u8]) -> Result<Option<Body<'a>>, Corrupt> {
-    Ok(open(block)?.and_then(|records| find(records, key)))
+pub fn visit(
+    block: &[u8],
+    range: &KeyRange,
+    visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+) -> bool {
+    let Some(parts) = Parts::of(block) else { return false };
+    // Damage anywhere could have hidden it.
+    let Some((at, body)) = parts.find(&range.key) else {
+        return parts.is_sound(0..parts.data.len());
+    };
+    let Some(mut body) = Body::parse(body) else { return false };
+    let (is_all, directory) = (body.visit(range, visit), parts.data.len() - parts.records.len());
+    let start = (directory + parts.start_of(at)).max(directory.next_multiple_of(CHUNK));
+    let end = directory + parts.start_of(at + 1) - body.entries.len();
+    is_all && parts.is_sound(0..directory) && parts.is_sound(start..end)
 }
 
 /// Fills in the empty `window`, and says whether it could. The window may be short of its limit,
@@ -226,13 +308,15 @@ pub fn read(
     window: &mut Window,
     arena: &mut Arena,
 ) -> Result<bool, Corrupt> {
-    let Some(body) = body(block, &range.key)? else { return Ok(false) };
+    let Some(body) = Parts::checked(block)?.and_then(|it| it.body(&range.key)) else {
+        return Ok(false);
+    };
     let (after, through) = (range.after.as_deref(), range.through.as_deref());
     if range.limit == 0 || body.boundary.is_some_and(|boundary| Some(boundary) <= after) {
         return Ok(false);
     }
     let is_wanted = |place: &[u8]| through.is_none_or(|through| place <= through);
-    let entries = body.entries().skip_while(|(place, _)| Some(*place) <= after);
+    let entries = pairs(body.entries).skip_while(|(place, _)| Some(*place) <= after);
     let mut entries = entries.take_while(|(place, _)| is_wanted(place));
     for (place, row) in entries.by_ref().take(range.limit) {
         window.entries.push(Entry { place: arena.keep(place), row: arena.keep(row) });
@@ -269,8 +353,8 @@ pub fn apply(
     key: &[u8],
     changes: &[Change],
 ) -> Result<Option<Block>, Corrupt> {
-    let Some(records) = open(block)? else { return Ok(None) };
-    let Some(Body { boundary, entries }) = find(records, key) else { return Ok(None) };
+    let Some(parts) = Parts::checked(block)? else { return Ok(None) };
+    let Some(Body { boundary, entries }) = parts.body(key) else { return Ok(None) };
     let mut entries: SmallVec<[_; 8]> =
         pairs(entries).map(|(place, row)| (place, Row::Held(row))).collect();
     for change in changes.iter().filter(|it| boundary.is_none_or(|last| *it.place <= *last)) {
@@ -286,12 +370,13 @@ pub fn apply(
             (Err(_), None) => {}
         }
     }
-    let mut builder = Builder(Vec::with_capacity(block.len() + 128));
-    builder.0.resize(CHECKSUM, 0);
-    let others = pairs(records).filter(|(other, _)| *other != key);
+    let mut builder =
+        Builder { records: Vec::with_capacity(block.len() + 128), ..Builder::default() };
     // The key that changed is likely to be read and to change again, so it goes first.
     builder.add_entries(key, entries.iter().map(|(place, row)| (*place, row.as_ref())), boundary);
-    others.for_each(|(key, body)| builder.add_record(key, body));
+    let (at, keys) = (parts.find(key).map(|(at, _)| at), parts.tags.len());
+    builder.add_from(&parts, 0..at.unwrap_or(keys));
+    builder.add_from(&parts, at.map_or(keys, |at| at + 1)..keys);
     Ok(Some(builder.finish()))
 }
 
@@ -365,6 +450,31 @@ mod tests {
             flipped[bit / 8] ^= 1 << (bit % 8);
             let found = read(&flipped, &range, &mut Window::default(), &mut Arena::default());
             assert_eq!(found, Err(Corrupt));
+        }
+    }
+
+    #[test]
+    fn a_visit_of_a_damaged_block_is_right_or_fails() {
+        let entry = |place| Entry { place: Blob::copy(&[place]), row: Blob::copy(&[place; 20]) };
+        let entries = |key: u8| (0..key % 8).map(entry).collect();
+        let mut builder = Builder::default();
+        (0..12)
+            .for_each(|key| builder.add(&[key], &Window { entries: entries(key), boundary: None }));
+        let block = builder.finish();
+        let is_visited = |block: &[u8], key: u8| {
+            let mut shown = Window::default().entries;
+            let is_sound = visit(block, &KeyRange::all(Blob::copy(&[key])), |place, row| {
+                shown.push(Entry { place: Blob::copy(place), row: Blob::copy(row) });
+                ControlFlow::Continue(())
+            });
+            assert!(!is_sound || shown == entries(key));
+            is_sound
+        };
+        assert!((0..12).all(|key| is_visited(&block, key)));
+        for bit in 0..block.len() * 8 {
+            let mut flipped = block.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert!((0..12).filter(|key| is_visited(&flipped, *key)).count() < 12);
         }
     }
 }

@@ -12,7 +12,7 @@ use tributary_epoch::Epoch;
 use tributary_schema::{Definition, Window};
 use tributary_value::key;
 
-use super::block::{self, Block, Body, Corrupt};
+use super::block::{self, Block, Corrupt};
 use super::plan::Layout;
 use crate::machine::Arena;
 use crate::{KeyChanges, KeyRange};
@@ -125,10 +125,9 @@ impl Copy {
         unanswered
     }
 
-    /// What is kept of a key, if its block is here and sound.
     #[inline]
-    pub fn body(&self, key: &[u8], hash: u32) -> Option<Body<'_>> {
-        block::body(self.block(self.layout.block_of(hash))?, key).ok()?
+    pub fn block_for(&self, hash: u32) -> Option<&Block> {
+        self.block(self.layout.block_of(hash))
     }
 
     pub fn covers(&self, hash: u32) -> bool {

@@ -13,7 +13,7 @@ use tributary_epoch::{Cluster, Epoch};
 use tributary_schema::SourceId;
 use tributary_value::key;
 
-use super::Mirrors;
+use super::{Mirrors, block};
 use crate::KeyRange;
 use crate::client::epochs::is_unchanged;
 
@@ -51,8 +51,9 @@ impl Mirrors {
         copy.prefetch(&hashes);
         for (slot, (range, hash)) in ranges.iter().zip(hashes).enumerate() {
             let is_exact = is_unchanged(cluster, source, &range.key, (copy.label, epoch))
-                && (copy.body(&range.key, hash))
-                    .is_some_and(|body| body.visit(range, |place, row| taker.take(place, row)));
+                && copy
+                    .block_for(hash)
+                    .is_some_and(|it| block::visit(it, range, |place, row| taker.take(place, row)));
             if !taker.end(slot, is_exact) {
                 lacking.push(slot);
             }
