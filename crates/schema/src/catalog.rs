@@ -309,7 +309,7 @@ pub struct Unique {
     pub claims: TableId,
 }
 
-/// `CREATE INDEX`: a source keyed by the first of `columns`, whose rows are the table's key.
+/// The source of one [`Ordering`](crate::Ordering) of the index, `UNIQUE` or primary key that has this name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Index {
     pub name: String,

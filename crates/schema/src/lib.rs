@@ -16,6 +16,7 @@ mod loss;
 mod map;
 mod mutation;
 mod names;
+mod ordering;
 mod pack;
 mod plan;
 mod rel;
@@ -47,6 +48,7 @@ pub use names::{
     identifiers, invalid_name, is_schema, no_relation, no_schema, no_type, public_name, qualified,
     schema_among, schema_name,
 };
+pub use ordering::Ordering;
 pub use pack::{Unpacked, pack};
 pub use plan::*;
 pub use rel::*;

@@ -13,6 +13,7 @@ mod common;
 mod effects;
 mod history;
 mod locks;
+mod orderings;
 mod reshaped;
 mod stage;
 mod stories;

@@ -14,6 +14,7 @@ mod once;
 mod read;
 mod shortlist;
 mod sort;
+mod walk;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 

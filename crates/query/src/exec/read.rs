@@ -3,25 +3,22 @@
 //! Invariant: one range's rows come in order, and no key is looked up twice.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::Bound;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
-use tributary_schema::Blob;
-use tributary_schema::{Index, Table};
+use tributary_schema::{Ordering, SourceId, Table};
 use tributary_shard::KeyRange;
-use tributary_value::{Direction, Expr, Row, SqlResult, Value, key, meter};
+use tributary_value::{Expr, Row, SqlResult, Value, key, meter};
 
+use super::walk::Walk;
 use super::{BATCH_ROWS, Cursor, Operator, batches};
-use crate::plan::{Access, Part, Path};
-use crate::tables::{Batches, KeyOrder, Selection, Tables};
+use crate::plan::{Access, Bounds, Part, Path};
+use crate::tables::{Batches, KeyOrder, Page, Selection, Tables};
 
 /// How many ranges one request names, and about how many rows it may bring back.
 const REQUEST_RANGES: usize = 512;
 /// Enough to spread a call's cost, and few enough not to hold a replica's thread for long.
-const REQUEST_ROWS: usize = 4096;
-/// A bound is sent with each range, so it is cut to this. The filter still has all of it.
-const BOUND_BYTES: usize = 1 << 10;
+pub(super) const REQUEST_ROWS: usize = 4096;
 
 /// The rows of `table` with these encoded keys.
 pub(crate) async fn fetch(
@@ -51,7 +48,7 @@ pub(crate) async fn fetch_selected(
 enum Through<'a> {
     Key(KeyOrder),
     /// The rows are primary keys.
-    Index(&'a Index),
+    Index((SourceId, &'a Ordering)),
 }
 
 struct Ranges<'a> {
@@ -73,6 +70,14 @@ impl<'a> Ranges<'a> {
         let pending = keys.into_iter().map(|key| KeyRange::all(key.into())).collect();
         Self { tables, selection, through, pending, page: BATCH_ROWS }
     }
+
+    /// Gives each range the places of `like`, and its limit for the first page.
+    fn within(mut self, like: KeyRange) -> Self {
+        for range in &mut self.pending {
+            (range.after, range.through) = (like.after.clone(), like.through.clone());
+        }
+        Self { page: like.limit, ..self }
+    }
 }
 
 impl Cursor for Ranges<'_> {
@@ -85,7 +90,10 @@ impl Cursor for Ranges<'_> {
         let ranges: Vec<KeyRange> = ranges.collect();
         let pages = match self.through {
             Through::Key(order) => self.tables.lookup(&self.selection, order, &ranges).await?,
-            Through::Index(index) => self.tables.search(&self.selection, index, &ranges).await?,
+            Through::Index(index) => {
+                let pages = self.tables.search(&self.selection, index, &ranges).await?;
+                pages.into_iter().map(Page::into_keys).collect()
+            }
         };
         let mut rows = Vec::new();
         for (range, page) in ranges.into_iter().zip(pages) {
@@ -108,17 +116,11 @@ impl<'a> Operator<'a, '_> {
         let selection = Selection { table, width: access.width, filter, columns };
         let rows = match &access.path {
             Path::Scan => tables.scan(selection),
-            Path::Key { prefix, low, high, descending } => {
+            Path::Key { prefix, bounds, descending } => {
                 let order = KeyOrder { prefix: prefix.len(), descending: *descending };
-                let keys = self.keys(prefix, probe)?;
-                let mut ranges = Ranges::new(tables, selection, Through::Key(order), keys);
-                let (after, through) = self.places(low, high, *descending)?;
-                for range in &mut ranges.pending {
-                    (range.after, range.through) = (after.clone(), through.clone());
-                }
-                // One more than is wanted, so that a short range is seen to end.
-                ranges.page = access.rows.map_or(BATCH_ROWS, |rows| rows.clamp(1, BATCH_ROWS) + 1);
-                batches(ranges)
+                let ranges =
+                    Ranges::new(tables, selection, Through::Key(order), self.keys(prefix, probe)?);
+                batches(ranges.within(self.first_range(access, bounds)))
             }
             Path::Unique { claims, values, .. } => {
                 let (claims, through) = (Selection::whole(claims), KeyOrder::whole(claims));
@@ -126,13 +128,18 @@ impl<'a> Operator<'a, '_> {
                     Ranges::new(tables, claims, Through::Key(through), self.keys(values, probe)?);
                 by_key(tables, selection, batches(found), values.len())
             }
-            Path::Index { index, value } => {
-                let keys = self.keys(std::slice::from_ref(value), probe)?;
-                let mut found = Ranges::new(tables, selection.clone(), Through::Index(index), keys);
-                if access.is_ordered {
-                    found.page = access.rows.map_or(BATCH_ROWS, |rows| rows.clamp(1, BATCH_ROWS));
+            Path::Index { index, value, bounds } => {
+                let index =
+                    (index.source.expect("a plan that runs lacks nothing"), &index.ordering);
+                let (range, keeps_order) = (self.first_range(access, bounds), access.is_ordered);
+                if value.is_some() {
+                    let keys = self.keys(value.as_slice(), probe)?;
+                    let found = Ranges::new(tables, selection.clone(), Through::Index(index), keys);
+                    by_key(tables, selection, batches(found.within(range)), 0)
+                } else {
+                    Walk { operator: self, selection, index, keeps_order, walked: 0, size: None }
+                        .through(range)
                 }
-                by_key(tables, selection, batches(found), 0)
             }
         };
         let paced = move |rows: Vec<Row>| async move {
@@ -179,59 +186,18 @@ impl<'a> Operator<'a, '_> {
         (0..count).filter_map(key).map(charged).collect()
     }
 
-    /// Places `(after, through]` that take in every row within the bounds, and few others.
-    fn places(
-        self,
-        low: &Bound<Expr>,
-        high: &Bound<Expr>,
-        descending: bool,
-    ) -> SqlResult<(Option<Blob>, Option<Blob>)> {
-        let (first, last, direction) = match descending {
-            true => (high, low, Direction::DESCENDING),
-            false => (low, high, Direction::ASCENDING),
-        };
-        let encode = |expr| {
-            let mut place = Vec::new();
-            key::write(&mut place, &self.eval(expr, &[])?, direction);
-            SqlResult::Ok(place)
-        };
-        // All that starts as a bound does is taken in, if only its start is known.
-        let cut = |place: Vec<u8>| place[..place.len().min(BOUND_BYTES)].to_vec();
-        let after = match first {
-            Bound::Included(value) => Some(just_before(encode(value)?)),
-            Bound::Excluded(value) => Some(encode(value)?),
-            Bound::Unbounded => None,
-        };
-        let through = match last {
-            Bound::Included(value) => past_extensions(encode(value)?),
-            Bound::Excluded(value) => Some(encode(value)?),
-            Bound::Unbounded => None,
-        };
-        let through = match through {
-            Some(place) if place.len() > BOUND_BYTES => past_extensions(cut(place)),
-            whole => whole,
-        };
-        Ok((after.map(cut).map(Blob::from), through.map(Blob::from)))
+    /// With an empty key.
+    fn first_range(self, access: &Access, bounds: &Bounds) -> KeyRange {
+        let order = access.path.order(&access.table);
+        let (after, through) = bounds.places(&order, &|expr| self.eval(expr, &[]).ok());
+        // One more than is wanted, so that a short range is seen to end.
+        let limit = access.rows.map_or(BATCH_ROWS, |rows| rows.clamp(1, BATCH_ROWS) + 1);
+        KeyRange { after, through, limit, ..KeyRange::all(Default::default()) }
     }
-}
-
-fn just_before(mut place: Vec<u8>) -> Vec<u8> {
-    if let Some(last) = place.pop().and_then(|last| last.checked_sub(1)) {
-        place.extend([last, u8::MAX]);
-    }
-    place
-}
-
-/// The least bytes that follow all that start with `place`.
-fn past_extensions(mut place: Vec<u8>) -> Option<Vec<u8>> {
-    let last = place.iter().rposition(|byte| *byte < u8::MAX)?;
-    place.truncate(last + 1);
-    place[last] += 1;
-    Some(place)
 }
 
 /// The selected rows among those whose primary keys are in `found`, from its column `start`.
-fn by_key<'a>(
+pub(super) fn by_key<'a>(
     tables: &'a dyn Tables,
     selection: Selection,
     found: Batches<'a>,

@@ -1,18 +1,19 @@
 //! Chooses how to find the rows of one table.
 //!
-//! Rows are stored by the hash of their shard key, so every path but a scan starts from known
-//! values: of a prefix of the primary key, of a `UNIQUE`, or of an index's first column.
+//! Rows are stored by the hash of their shard key, so most paths start from known values: of a prefix of the
+//! primary key, of a `UNIQUE`, or of an index's first column. Only an [`Ordering`] without a key needs none.
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use tributary_schema::{Index, Table, TableId};
-use tributary_value::{Comparison, Expr, SqlResult, Value};
+use tributary_schema::{Constraint, Ordering, SourceId, Table, TableId};
+use tributary_value::{Comparison, Direction, Expr, SqlResult, Value};
 
-use super::{Demand, Plan, PlanNode, Planner, Traits, bare_column, equality, is_fixed};
+use super::bounds::{Bounds, excludes_null, fixed_value, only_value};
+use super::{Demand, Plan, PlanNode, Planner, Traits, equality, is_fixed};
 use crate::scalar::{conjoin, conjuncts, is_correlated};
-use crate::tables::table_of;
+use crate::tables::{KeyOrder, table_of};
 
 /// A range of integer keys up to this long is looked up key by key, rather than by a scan.
 const MAX_ENUMERATED: i64 = 4096;
@@ -26,7 +27,7 @@ pub(crate) struct Access {
     pub columns: BTreeSet<usize>,
     /// About how many rows will be taken.
     pub rows: Option<usize>,
-    /// Whether the path stands in for a sort.
+    /// Whether the rows must come in the path's order.
     pub is_ordered: bool,
     /// Whether the path stands in for a sort by less than the whole key.
     pub leaves_ties: bool,
@@ -34,11 +35,10 @@ pub(crate) struct Access {
 
 pub(crate) enum Path {
     Scan,
-    /// A prefix of the primary key, and bounds on the column that follows it.
+    /// A prefix of the primary key, and bounds on the rest.
     Key {
         prefix: Vec<Part>,
-        low: Bound<Expr>,
-        high: Bound<Expr>,
+        bounds: Bounds,
         descending: bool,
     },
     Unique {
@@ -47,9 +47,22 @@ pub(crate) enum Path {
         values: Vec<Part>,
     },
     Index {
-        index: Index,
-        value: Part,
+        index: Box<IndexOrder>,
+        /// Of the ordering's key, if it has one.
+        value: Option<Part>,
+        bounds: Bounds,
     },
+}
+
+/// An index, a `UNIQUE` or a primary key, in one order.
+#[derive(Clone)]
+pub(crate) struct IndexOrder {
+    pub table: TableId,
+    pub name: String,
+    pub columns: Vec<usize>,
+    pub ordering: Ordering,
+    /// `None` if it is not stored in that order.
+    pub source: Option<SourceId>,
 }
 
 /// Where the values of one column of a key come from.
@@ -66,21 +79,46 @@ impl Path {
         match self {
             Path::Scan => &[],
             Path::Key { prefix: parts, .. } | Path::Unique { values: parts, .. } => parts,
-            Path::Index { value, .. } => std::slice::from_ref(value),
+            Path::Index { value, .. } => value.as_slice(),
         }
     }
 
+    fn bounds(&self) -> Option<&Bounds> {
+        match self {
+            Path::Key { bounds, .. } | Path::Index { bounds, .. } => Some(bounds),
+            Path::Scan | Path::Unique { .. } => None,
+        }
+    }
+
+    /// Of the rows that it finds for one choice of its parts.
+    pub fn order(&self, table: &Table) -> Vec<(usize, Direction)> {
+        match self {
+            Path::Key { prefix, descending, .. } => {
+                KeyOrder { prefix: prefix.len(), descending: *descending }.columns(table)
+            }
+            Path::Index { index, .. } => index.ordering.order.clone(),
+            Path::Scan | Path::Unique { .. } => Vec::new(),
+        }
+    }
+
+    /// The ordering that it would read, if that were stored.
+    pub fn lacking(&self) -> Option<&IndexOrder> {
+        match self {
+            Path::Index { index, .. } if index.source.is_none() => Some(index),
+            _ => None,
+        }
+    }
+
+    fn is_probed(&self) -> bool {
+        self.parts().iter().any(|part| matches!(part, Part::Probe(_)))
+    }
+
     fn is_correlated(&self) -> bool {
-        let moves = |bound: &Bound<Expr>| match bound {
-            Bound::Included(expr) | Bound::Excluded(expr) => is_correlated(expr),
-            Bound::Unbounded => false,
-        };
         let varies = |part: &Part| match part {
             Part::One(expr) | Part::AnyOf(expr) => is_correlated(expr),
             Part::Probe(_) => false,
         };
-        self.parts().iter().any(varies)
-            || matches!(self, Path::Key { low, high, .. } if moves(low) || moves(high))
+        self.parts().iter().any(varies) || self.bounds().is_some_and(Bounds::is_correlated)
     }
 }
 
@@ -93,19 +131,20 @@ impl Planner<'_> {
     ) -> SqlResult<Plan> {
         let table = table_of(self.catalog, id)?.clone();
         let mut held = demand.hold_back(|_| true);
-        let mut path = self.choose_path(&table, &demand);
-        let ordered = match &path {
-            Path::Index { index, value } => self.gives_order(index, value, &demand),
-            _ => arrange(&mut path, &table, &demand),
+        let path = self.choose_path(&table, width, &demand);
+        let ordered = self.gives_order(&table, &path, &demand);
+        let (probed, narrow) = (path.is_probed(), !path.parts().is_empty());
+        let may_tie = |column: &usize| {
+            demand.varies(*column) && demand.order.iter().all(|(it, _)| it != column)
         };
-        let probed = path.parts().iter().any(|part| matches!(part, Part::Probe(_)));
-        let narrow = !matches!(path, Path::Scan);
+        let leaves_ties = ordered && table.key.iter().any(may_tie);
         let mut filters = demand.filters;
         if let Path::Key { prefix, .. } = &path {
             filters.retain(|filter| !table.key.iter().zip(prefix).any(|key| implies(key, filter)));
         }
         // A subquery must not read the same rows again for each outer row.
-        let repeats = !narrow || filters.iter().any(is_correlated);
+        let is_brief = ordered && demand.stops_early;
+        let repeats = !(narrow || is_brief) || filters.iter().any(is_correlated);
         let shared = self.depth > 0 && repeats && !probed && !path.is_correlated();
         if shared {
             held.splice(..0, filters.extract_if(.., |f| is_correlated(f)).collect::<Vec<_>>());
@@ -114,8 +153,6 @@ impl Planner<'_> {
         let columns =
             demand.columns.into_iter().chain(held.iter().flat_map(Expr::columns)).collect();
         let rows = demand.rows.filter(|_| ordered || demand.order.is_empty());
-        let is_sorted_by = |column: &usize| demand.order.iter().any(|(it, _)| it == column);
-        let leaves_ties = ordered && !table.key.iter().skip(path.parts().len()).all(is_sorted_by);
         let access = Access {
             table,
             width,
@@ -123,7 +160,7 @@ impl Planner<'_> {
             filter: conjoin(filters),
             columns,
             rows,
-            is_ordered: ordered,
+            is_ordered: ordered || self.is_steady,
             leaves_ties,
         };
         let traits = Traits { ordered, probed, narrow, correlated };
@@ -135,7 +172,7 @@ impl Planner<'_> {
     }
 
     /// The path that is likely to read the fewest rows.
-    fn choose_path(&self, table: &Table, demand: &Demand) -> Path {
+    fn choose_path(&self, table: &Table, width: usize, demand: &Demand) -> Path {
         let prefix = bind(&table.key, demand);
         if prefix.len() < table.key.len() {
             for unique in table.uniques.iter().filter(|u| self.catalog.is_validated(table.id, u)) {
@@ -146,37 +183,89 @@ impl Planner<'_> {
                 }
             }
         }
-        if !prefix.is_empty() {
-            let next = table.key.get(prefix.len());
-            let (low, high) = next.map_or(UNBOUNDED, |column| bounds(*column, &demand.filters));
-            return Path::Key { prefix, low, high, descending: false };
-        }
-        let indexes = table.indexes.iter().filter(|index| (self.published)(index.source));
-        let paths =
-            indexes.filter_map(|index| Some((index, bind(&index.columns[..1], demand).pop()?)));
-        let rank = |(index, value): &(&Index, Part)| {
-            (!matches!(value, Part::Probe(_)), !self.gives_order(index, value, demand))
+        let by_key = |prefix: Vec<Part>, descending| {
+            let order = KeyOrder { prefix: prefix.len(), descending }.columns(table);
+            Path::Key { prefix, bounds: Bounds::new(table, &order, &demand.filters), descending }
         };
-        match paths.min_by_key(rank) {
-            Some((index, value)) => Path::Index { index: index.clone(), value },
-            None => Path::Scan,
+        if prefix.len() == table.key.len() {
+            return by_key(prefix, false);
         }
+        let has_prefix = !prefix.is_empty();
+        let first = demand.order.iter().find(|(column, _)| demand.varies(*column));
+        let descending = first.is_some_and(|it| it.0 == table.key[prefix.len()] && it.1.descending);
+        let plain = if has_prefix { by_key(prefix, descending) } else { Path::Scan };
+        let indexes = self
+            .orderings(table, demand)
+            .into_iter()
+            .filter_map(|index| by_index(table, width, index, demand));
+        let paths =
+            std::iter::once(plain).chain(indexes.filter(|it| !(has_prefix && it.is_probed())));
+        // Of those that tie, the first is taken.
+        let rank =
+            |path: &Path| std::cmp::Reverse((path.is_probed(), self.merit(table, path, demand)));
+        paths.min_by_key(rank).expect("there is the plain one")
     }
 
-    /// Whether the rows that have this `value` in `index` are there in the demanded order.
-    fn gives_order(&self, index: &Index, value: &Part, demand: &Demand) -> bool {
-        let Some(source) = self.catalog.sources.get(&index.source) else { return false };
-        let varies =
-            |column: usize| demand.filters.iter().all(|it| fixed_value(column, it).is_none());
-        let stored =
-            source.definition.order.iter().map(|key| (bare_column(&key.expr), key.direction));
-        let mut stored = stored.filter(|(column, _)| column.is_none_or(varies));
-        let mut wanted = demand.order.iter().filter(|(column, _)| varies(*column));
-        self.is_head
-            && matches!(value, Part::One(_))
-            && !demand.order.is_empty()
-            && wanted.all(|&(column, direction)| stored.next() == Some((Some(column), direction)))
+    /// A guess, for want of statistics, with what matters most first.
+    fn merit(&self, table: &Table, path: &Path, demand: &Demand) -> impl Ord + use<> {
+        let is_equated = |column| demand.filters.iter().any(|it| fixed_value(column, it).is_some());
+        let equated = path.order(table).iter().take_while(|it| is_equated(it.0)).count();
+        let (parts, ordered) = (path.parts().len(), self.gives_order(table, path, demand));
+        let tightness = path.bounds().map_or(0, Bounds::tightness).saturating_sub(2 * equated);
+        let is_stored = path.lacking().is_none();
+        (parts + equated, ordered && demand.stops_early, tightness, is_stored, ordered && parts > 0)
     }
+
+    /// Whether the rows come by `path` in the demanded order.
+    fn gives_order(&self, table: &Table, path: &Path, demand: &Demand) -> bool {
+        let stored = path.order(table).into_iter().filter(|(column, _)| demand.varies(*column));
+        let wanted = demand.order.iter().filter(|(column, _)| demand.varies(*column));
+        let plainly = |element| self.plainly(table, element, demand);
+        !demand.order.is_empty()
+            && path.bounds().is_some()
+            && path.parts().iter().all(|part| matches!(part, Part::One(_)))
+            // Once the whole key is in order, further columns have no ties to break.
+            && wanted.zip(stored).all(|(wanted, stored)| plainly(*wanted) == plainly(stored))
+    }
+
+    /// With nulls in their usual place, if no selected row can have one in that column.
+    pub(super) fn plainly(
+        &self,
+        table: &Table,
+        (column, way): (usize, Direction),
+        demand: &Demand,
+    ) -> (usize, Direction) {
+        let has_none = table.columns[column].not_null
+            && !self.catalog.unvalidated.contains(&(table.id, Constraint::NotNull(column)))
+            || excludes_null(table, column, &demand.filters);
+        (column, if has_none { Direction { nulls_first: way.descending, ..way } } else { way })
+    }
+}
+
+impl Demand {
+    /// Whether the selected rows may differ in `column`.
+    pub(super) fn varies(&self, column: usize) -> bool {
+        self.filters.iter().all(|filter| only_value(column, filter).is_none())
+    }
+}
+
+/// `None` if `index` is of no use for the first `width` columns of `table`.
+fn by_index(table: &Table, width: usize, index: IndexOrder, demand: &Demand) -> Option<Path> {
+    let Ordering { key, order } = &index.ordering;
+    let value = match key {
+        Some(key) => Some(bind(&[*key], demand).pop()?),
+        None => None,
+    };
+    let bounds = Bounds::new(table, order, &demand.filters);
+    // One scan that is kept and hashed serves all outer rows, where this would ask every shard for each.
+    let is_matched = |filter: &Expr| equality(filter, is_correlated, |_| true).is_some();
+    let is_better_kept = demand.filters.iter().any(is_matched)
+        || !bounds.is_correlated() && demand.filters.iter().any(is_correlated);
+    let suits = value.is_some()
+        || !is_better_kept
+            && order.iter().all(|it| it.0 < width)
+            && bind(&[order[0].0], demand).iter().all(|it| !matches!(it, Part::One(_)));
+    suits.then_some(Path::Index { index: index.into(), value, bounds })
 }
 
 const UNBOUNDED: (Bound<Expr>, Bound<Expr>) = (Bound::Unbounded, Bound::Unbounded);
@@ -201,11 +290,6 @@ fn bind(columns: &[usize], demand: &Demand) -> Vec<Part> {
         }
     }
     parts
-}
-
-/// What `filter` says that `column` equals.
-pub(crate) fn fixed_value(column: usize, filter: &Expr) -> Option<Expr> {
-    equality(filter, |side| *side == Expr::Column(column), is_fixed).map(|(_, value)| value)
 }
 
 /// An array that holds `column` wherever `filter` is true.
@@ -265,20 +349,4 @@ fn enumerate(column: usize, filters: &[Expr]) -> Option<Expr> {
     let (low, high) = (integer(low)?, integer(high)?);
     (high.checked_sub(low)? <= MAX_ENUMERATED)
         .then(|| Expr::Const(Value::Array((low..=high).map(Value::Int).collect())))
-}
-
-/// Turns `path` to give the demanded order, if it can.
-fn arrange(path: &mut Path, table: &Table, demand: &Demand) -> bool {
-    let Path::Key { prefix, descending, .. } = path else { return false };
-    if demand.order.is_empty() || !prefix.iter().all(|part| matches!(part, Part::One(_))) {
-        return false;
-    }
-    let (fixed, rest) = table.key.split_at(prefix.len());
-    // Once the whole key is in order, further columns have no ties to break.
-    let order = demand.order.iter().filter(|(column, _)| !fixed.contains(column));
-    let mut order = order.zip(rest).peekable();
-    let reverse = order.peek().is_some_and(|((_, way), _)| way.descending);
-    let suits = order.all(|((column, way), key)| column == key && way.descending == reverse);
-    *descending = suits && reverse;
-    suits
 }

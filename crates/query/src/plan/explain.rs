@@ -1,11 +1,9 @@
 //! Draws a plan for `EXPLAIN`: one line for each operator, and how each table is read.
 
-use std::ops::Bound;
-
 use tributary_schema::{Catalog, Rel, SourceId, SubqueryKind};
 use tributary_value::SqlResult;
 
-use super::{Access, Combine, Part, Path, Plan, PlanNode, Planned};
+use super::{Access, Bounds, Combine, Part, Path, Plan, PlanNode, Planned};
 
 pub(crate) fn explain(
     rel: &Rel,
@@ -19,11 +17,7 @@ pub(crate) fn explain(
 
 /// Whether evaluating `rel` reads some table whole, even with all the indexes that are being built.
 pub fn scans_a_table(rel: &Rel, catalog: &Catalog) -> bool {
-    fn scans(plan: &Plan) -> bool {
-        matches!(plan.node, PlanNode::Read(Access { path: Path::Scan, .. }))
-            || describe(&plan.node).1.into_iter().any(scans)
-    }
-    Planned::new(rel, catalog, &|_| true).is_ok_and(|planned| scans(&planned.plan))
+    Planned::new(rel, catalog, &|_| true).is_ok_and(|planned| planned.plan.scans())
 }
 
 /// Whether evaluating `rel` may end without having read all the rows that tie with one that it took.
@@ -36,13 +30,46 @@ pub(crate) fn may_stop_among_ties(rel: &Rel, catalog: &Catalog) -> bool {
     }
     rel.any(&|rel| matches!(rel, Rel::Limit { input, .. } if !is_sorted(input)))
         || rel.any(&|rel| matches!(rel, Rel::Limit { .. }))
-            && Planned::new(rel, catalog, &|_| false).ok().is_none_or(|it| leaves_ties(&it.plan))
+            && [false, true].into_iter().any(|has_indexes| {
+                Planned::new(rel, catalog, &|_| has_indexes)
+                    .ok()
+                    .is_none_or(|it| leaves_ties(&it.plan))
+            })
 }
 
 /// Whether `plan` has an ordered read in which different rows may tie.
 pub(super) fn leaves_ties(plan: &Plan) -> bool {
-    matches!(plan.node, PlanNode::Read(Access { leaves_ties: true, .. }))
-        || describe(&plan.node).1.into_iter().any(leaves_ties)
+    plan.reads().iter().any(|access| access.leaves_ties)
+}
+
+impl Plan {
+    fn nodes(&self) -> Vec<&PlanNode> {
+        let (mut nodes, mut seen) = (vec![&self.node], 0);
+        while let Some(&node) = nodes.get(seen) {
+            nodes.extend(inputs(node).into_iter().map(|input| &input.node));
+            seen += 1;
+        }
+        nodes
+    }
+
+    pub(super) fn reads(&self) -> Vec<&Access> {
+        let nodes = self.nodes().into_iter();
+        nodes
+            .filter_map(|node| if let PlanNode::Read(it) = node { Some(it) } else { None })
+            .collect()
+    }
+
+    pub(super) fn scans(&self) -> bool {
+        self.reads().iter().any(|access| matches!(access.path, Path::Scan))
+    }
+
+    pub(super) fn sorts(&self) -> bool {
+        self.nodes().iter().any(|node| matches!(node, PlanNode::Sort { .. }))
+    }
+}
+
+fn inputs(node: &PlanNode) -> Vec<&Plan> {
+    if matches!(node, PlanNode::Read(_)) { Vec::new() } else { describe(node).1 }
 }
 
 fn draw(plan: &Plan, depth: usize, lines: &mut Vec<String>) {
@@ -101,19 +128,33 @@ fn describe(node: &PlanNode) -> (Option<String>, Vec<&Plan>) {
 
 fn describe_access(access: &Access) -> String {
     let table = &access.table;
+    let order = access.path.order(table);
+    let columns = |keys: &[usize], parts: &[Part], bounds: &Bounds| {
+        let bounded = order.iter().take(bounds.depth()).map(|(column, _)| (column, " range"));
+        let all = keys.iter().zip(parts.iter().map(describe_part)).chain(bounded);
+        let all =
+            Vec::from_iter(all.map(|(at, kind)| format!("{}{kind}", table.columns[*at].name)));
+        if all.is_empty() { String::new() } else { format!(" ({})", all.join(", ")) }
+    };
     let path = match &access.path {
         Path::Scan => format!("Scan {} on every shard", table.name),
-        Path::Key { prefix, low, high, descending } => {
-            let names = table.key.iter().map(|column| &table.columns[*column].name);
-            let bounded = !matches!((low, high), (Bound::Unbounded, Bound::Unbounded));
-            let kinds = prefix.iter().map(describe_part).chain(bounded.then_some(" range"));
-            let parts: Vec<_> =
-                names.zip(kinds).map(|(name, kind)| format!("{name}{kind}")).collect();
+        Path::Key { prefix, bounds, descending } => {
             let way = if *descending { ", backwards" } else { "" };
-            format!("Look up {} by key ({}){way}", table.name, parts.join(", "))
+            format!("Look up {} by key{}{way}", table.name, columns(&table.key, prefix, bounds))
         }
         Path::Unique { name, .. } => format!("Look up {} by unique {name}", table.name),
-        Path::Index { index, .. } => format!("Look up {} by index {}", table.name, index.name),
+        Path::Index { index, value, bounds } => {
+            let range = (bounds.depth() > 0)
+                .then(|| columns(index.ordering.key.as_slice(), value.as_slice(), bounds));
+            let reach = if value.is_none() { " on every shard" } else { "" };
+            let way = if access.is_ordered { ", in order" } else { "" };
+            format!(
+                "Look up {} by index {}{}{reach}{way}",
+                table.name,
+                index.name,
+                range.unwrap_or_default()
+            )
+        }
     };
     if access.filter.is_some() { format!("{path}, filtered") } else { path }
 }

@@ -25,6 +25,7 @@ impl<'a> Side<'a> {
             // A join may drop rows, so a sort below it must keep them all.
             rows: join.rows.filter(|_| !sorts(rel)),
             order: join.order.clone(),
+            stops_early: join.stops_early,
             probe: join.probe.clone(),
             ..Demand::default()
         };

@@ -8,14 +8,17 @@
 //! the plan says which wishes it granted.
 
 mod access;
+mod bounds;
 mod copies;
 mod explain;
 mod join;
+mod orderings;
 mod seed;
 
 use std::collections::BTreeSet;
 
-pub(crate) use access::{Access, Part, Path, fixed_value};
+pub(crate) use access::{Access, IndexOrder, Part, Path};
+pub(crate) use bounds::{Bounds, fixed_value};
 pub use explain::scans_a_table;
 pub(crate) use explain::{explain, may_stop_among_ties};
 use tributary_schema::{
@@ -107,8 +110,7 @@ pub(crate) enum PlanNode {
 /// Locks rows as they are asked for. See [`Rel::Lock`].
 pub(crate) struct Lock {
     pub input: Plan,
-    /// The same for only so many of its first rows, which are nearly always enough. It may follow the order
-    /// of an index, in which a transaction's own rows have no place.
+    /// The same for only so many of its first rows, which are nearly always enough. There is none if they need no sort.
     pub head: Option<(Plan, usize)>,
     pub locks: Vec<RowLock>,
     /// What `input` was planned from, to make a row again from one that has changed.
@@ -184,6 +186,8 @@ struct Demand {
     order: Vec<(usize, Direction)>,
     /// About how many rows will be taken.
     rows: Option<usize>,
+    /// Whether only the first rows in that order will be taken, though it may not be known how many.
+    stops_early: bool,
     /// A join will supply tuples, and only wants rows that equal one: this is the column that each
     /// component is compared with.
     probe: Vec<Option<usize>>,
@@ -263,7 +267,6 @@ impl Planned {
                     published,
                     copies,
                     is_steady,
-                    is_head: false,
                     depth,
                     slots,
                     alternatives: 64,
@@ -285,8 +288,6 @@ struct Planner<'a> {
     copies: Copies,
     /// Whether each run must give its rows in the same order. See [`Planner::alike`].
     is_steady: bool,
-    /// Whether it plans a [`Lock::head`].
-    is_head: bool,
     /// How many subqueries enclose the operator being planned.
     depth: usize,
     slots: usize,
@@ -585,6 +586,11 @@ impl Planner<'_> {
         let has_head = sorts(&source) && !source.is_volatile() && !input.traits.probed;
         let head =
             rows.filter(|_| has_head).map(|rows| self.head(&source, rows, below)).transpose()?;
+        // Only a sort drops the rows that were not asked for.
+        let (input, head) = match head {
+            Some((head, _)) if !head.sorts() => (head, None),
+            head => (input, head),
+        };
         let traits = Traits { ordered: false, ..input.traits };
         let node =
             PlanNode::Lock(Box::new(Lock { input, head, locks: locks.to_vec(), source, rows }));
@@ -594,11 +600,8 @@ impl Planner<'_> {
     fn head(&mut self, source: &Rel, rows: usize, demand: Demand) -> SqlResult<(Plan, usize)> {
         /// For the rows that other workers have, or have just finished with.
         const SPARE_ROWS: usize = 32;
-        let (rows, before) =
-            (rows.saturating_add(SPARE_ROWS), std::mem::replace(&mut self.is_head, true));
-        let plan = self.plan(source, Demand { rows: Some(rows), ..demand });
-        self.is_head = before;
-        Ok((plan?, rows))
+        let rows = rows.saturating_add(SPARE_ROWS);
+        Ok((self.plan(source, Demand { rows: Some(rows), ..demand })?, rows))
     }
 
     fn union(&mut self, inputs: &[Rel], mut demand: Demand) -> SqlResult<Plan> {
@@ -625,6 +628,7 @@ impl Planner<'_> {
         let (keep, exact) = (demand.rows, std::mem::take(&mut demand.exact));
         let order = by.iter().map(|key| Some((bare_column(&key.expr)?, key.direction)));
         demand.order = order.collect::<Option<_>>().unwrap_or_default();
+        demand.stops_early = keep.is_some();
         // Below, it only sizes the first page of an ordered read.
         demand.rows = keep.filter(|_| !demand.order.is_empty() && !sorts(input));
         let input = self.plan(input, demand.reading(rel.expressions()))?;

@@ -4,14 +4,16 @@
 //! node, but none of the shards, their ops or their epochs.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, future, stream};
 use parking_lot::Mutex;
-use tributary_schema::{Catalog, Index, Mutation, Rel, SequenceId, SourceId};
+use tributary_schema::{Catalog, Mutation, Ordering, Rel, SequenceId, SourceId, Table};
 use tributary_shard::KeyRange;
 use tributary_value::{AmbientCall, Row, SqlError, SqlResult, Value};
 
-use super::{Batches, KeyOrder, Overlaid, Overlay, Page, Pages, Selection, Tables};
+use super::{Batches, KeyOrder, Listed, Overlaid, Overlay, Page, Pages, Selection, Tables};
 use crate::ambient::{World, nth_value, sequence_of};
 use crate::budget::{Budget, STATEMENT_BYTES};
 use crate::exec::Statement;
@@ -89,7 +91,7 @@ impl World for Sequences<'_> {
 
 struct Nothing;
 
-fn empty_pages(ranges: &[KeyRange]) -> Pages<'static> {
+fn empty_pages<T: Default + Send + 'static>(ranges: &[KeyRange]) -> Pages<'static, T> {
     future::ok(ranges.iter().map(|_| Page::default()).collect()).boxed()
 }
 
@@ -106,7 +108,16 @@ impl Tables for Nothing {
         true
     }
 
-    fn search(&self, _: &Selection, _: &Index, ranges: &[KeyRange]) -> Pages<'_> {
+    fn size<'a>(&'a self, _: &'a Arc<Table>) -> BoxFuture<'a, SqlResult<usize>> {
+        future::ok(0).boxed()
+    }
+
+    fn search(
+        &self,
+        _: &Selection,
+        _: (SourceId, &Ordering),
+        ranges: &[KeyRange],
+    ) -> Pages<'_, Listed> {
         empty_pages(ranges)
     }
 }

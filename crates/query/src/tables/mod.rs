@@ -21,9 +21,9 @@ pub(crate) use overlay::{Edit, Overlaid, Overlay};
 use rustc_hash::FxHashSet;
 pub(crate) use stored::{Later, Stored};
 use tributary_schema::Blob;
-use tributary_schema::{Catalog, Index, SourceId, Table, TableId};
+use tributary_schema::{Catalog, Ordering, SourceId, Table, TableId};
 use tributary_shard::{Expect, KeyRange, Op, Verb};
-use tributary_value::{Expr, Row, SqlError, SqlResult, SqlState, Value, key};
+use tributary_value::{Direction, Expr, Row, SqlError, SqlResult, SqlState, Value, key};
 pub(crate) use witness::{Evidence, Witness};
 
 use crate::scalar::{conjoin, is_exactly, may_change, pick};
@@ -31,7 +31,9 @@ use crate::write::Size;
 
 /// Rows, some at a time. A batch may be empty.
 pub(crate) type Batches<'a> = BoxStream<'a, SqlResult<Vec<Row>>>;
-pub(crate) type Pages<'a> = BoxFuture<'a, SqlResult<Vec<Page>>>;
+pub(crate) type Pages<'a, T = Row> = BoxFuture<'a, SqlResult<Vec<Page<T>>>>;
+/// An entry of an index: its place, and its row's primary key.
+pub(crate) type Listed = (Blob, Row);
 
 pub(crate) trait Tables: Sync {
     /// Every selected row, in no useful order.
@@ -46,15 +48,18 @@ pub(crate) trait Tables: Sync {
         ranges: &'a [KeyRange],
     ) -> Pages<'a>;
 
+    /// About how many rows a scan of `table` would go through.
+    fn size<'a>(&'a self, table: &'a Arc<Table>) -> BoxFuture<'a, SqlResult<usize>>;
+
     fn has_index(&self, source: SourceId) -> bool;
 
-    /// A page of primary keys for each range of `index`. They include every selected row's.
+    /// A page of entries for each range of `index`. They include every selected row's.
     fn search<'a>(
         &'a self,
         selection: &'a Selection,
-        index: &'a Index,
+        index: (SourceId, &'a Ordering),
         ranges: &'a [KeyRange],
-    ) -> Pages<'a>;
+    ) -> Pages<'a, Listed>;
 }
 
 /// The rows of a table that pass a filter.
@@ -100,6 +105,12 @@ impl KeyOrder {
         Self { prefix: table.key.len(), descending: false }
     }
 
+    /// Those that follow the prefix.
+    pub fn columns(self, table: &Table) -> Vec<(usize, Direction)> {
+        let way = if self.descending { Direction::DESCENDING } else { Direction::ASCENDING };
+        table.key[self.prefix..].iter().map(|column| (*column, way)).collect()
+    }
+
     fn place(self, table: &Table, row: &[Value]) -> Vec<u8> {
         let mut place = key::encode(table.key[self.prefix..].iter().map(|column| &row[*column]));
         if self.descending {
@@ -111,10 +122,16 @@ impl KeyOrder {
 
 /// The first rows of a range, in order.
 #[derive(Default)]
-pub(crate) struct Page {
-    pub rows: Vec<Row>,
+pub(crate) struct Page<T = Row> {
+    pub rows: Vec<T>,
     /// If there may be more, they follow this place.
     pub boundary: Option<Blob>,
+}
+
+impl Page<Listed> {
+    pub fn into_keys(self) -> Page {
+        Page { rows: self.rows.into_iter().map(|(_, key)| key).collect(), boundary: self.boundary }
+    }
 }
 
 /// Guards on one state of the tables, each kept once however often its rows are read.

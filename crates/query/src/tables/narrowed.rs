@@ -5,12 +5,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use tributary_schema::{Index, SourceId, Table, TableId};
+use tributary_schema::{Ordering, SourceId, Table, TableId};
 use tributary_shard::KeyRange;
-use tributary_value::{Expr, Row};
+use tributary_value::{Expr, Row, SqlResult};
 
-use super::{Batches, KeyOrder, Pages, Selection, Tables};
+use super::{Batches, KeyOrder, Listed, Pages, Selection, Tables};
 
 pub(super) struct Narrowed<'a> {
     pub base: &'a dyn Tables,
@@ -71,12 +72,16 @@ impl Tables for Narrowed<'_> {
         self.base.has_index(source)
     }
 
+    fn size<'a>(&'a self, table: &'a Arc<Table>) -> BoxFuture<'a, SqlResult<usize>> {
+        self.base.size(table)
+    }
+
     fn search<'a>(
         &'a self,
         selection: &'a Selection,
-        index: &'a Index,
+        index: (SourceId, &'a Ordering),
         ranges: &'a [KeyRange],
-    ) -> Pages<'a> {
+    ) -> Pages<'a, Listed> {
         let Some(narrow) = self.narrow(selection) else {
             return self.base.search(selection, index, ranges);
         };

@@ -6,13 +6,14 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use tributary_schema::{Index, SourceId, Table, TableId};
+use tributary_schema::{Ordering, SourceId, Table, TableId};
 use tributary_shard::KeyRange;
 use tributary_value::{Row, Scope, SqlResult, Value, key};
 
 use super::narrowed::Narrowed;
-use super::{Batches, KeyOrder, Page, Pages, Selection, Tables, encoded_key};
+use super::{Batches, KeyOrder, Listed, Page, Pages, Selection, Tables, encoded_key};
 use crate::scalar::pick;
 use crate::write::{Deferral, Deferrals};
 
@@ -127,17 +128,22 @@ impl<'a> Overlaid<'a> {
     ) -> SqlResult<()> {
         let table = &selection.table;
         page.rows.retain(|row| !layer.hides(&encoded_key(table, row)));
-        let through = page.boundary.as_ref().or(range.through.as_ref());
         for row in layer.under(&range.key) {
-            let place = order.place(table, row);
-            if range.after.as_ref().is_none_or(|after| place[..] > after[..])
-                && through.is_none_or(|through| place[..] <= through[..])
-            {
+            if page.covers(range, &order.place(table, row)) {
                 page.rows.extend(selected(selection, row)?);
             }
         }
         page.rows.sort_by_cached_key(|row| order.place(table, row));
         Ok(())
+    }
+}
+
+impl<T> Page<T> {
+    /// Whether this page of `range` is where a row with this `place` belongs.
+    fn covers(&self, range: &KeyRange, place: &[u8]) -> bool {
+        let through = self.boundary.as_ref().or(range.through.as_ref());
+        range.after.as_ref().is_none_or(|after| *place > after[..])
+            && through.is_none_or(|through| *place <= through[..])
     }
 }
 
@@ -197,29 +203,40 @@ impl Tables for Overlaid<'_> {
         self.base.has_index(source)
     }
 
+    fn size<'a>(&'a self, table: &'a Arc<Table>) -> BoxFuture<'a, SqlResult<usize>> {
+        self.base.size(table)
+    }
+
     fn search<'a>(
         &'a self,
         selection: &'a Selection,
-        index: &'a Index,
+        index: (SourceId, &'a Ordering),
         ranges: &'a [KeyRange],
-    ) -> Pages<'a> {
+    ) -> Pages<'a, Listed> {
         let Some(layer) = self.overlay.tables.get(&selection.table.id) else {
             return self.base.search(selection, index, ranges);
         };
         async move {
-            let mut pages = self.base.search(selection, index, ranges).await?;
+            let mut pages = match layer.opaque {
+                true => ranges.iter().map(|_| Page::default()).collect(),
+                false => self.base.search(selection, index, ranges).await?,
+            };
             for page in &mut pages {
-                page.rows.retain(|row_key| !layer.hides(&key::encode(row_key)));
+                page.rows.retain(|(_, row_key)| !layer.hides(&key::encode(row_key)));
             }
-            // The overlay's rows all go in a range's first page.
-            let starts = ranges.iter().enumerate().filter(|(_, range)| range.after.is_none());
-            let starts: BTreeMap<&[u8], usize> = starts.map(|(at, r)| (&r.key[..], at)).collect();
-            let column = index.columns[0];
-            for row in layer.under(&[]).map(|row| widen(selection, row)) {
-                if let Some(at) = starts.get(&key::encode([&row[column]])[..]) {
-                    pages[*at].rows.push(pick(&row, &selection.table.key));
+            let slots: BTreeMap<&[u8], usize> =
+                ranges.iter().map(|it| &it.key[..]).zip(0..).collect();
+            let (whole, ordering) = (Selection::whole(&selection.table), index.1);
+            for row in layer.under(&[]).map(|row| widen(&whole, row)) {
+                let key = key::encode(ordering.key.map(|column| &row[column]));
+                let (Some(&at), place) = (slots.get(&key[..]), ordering.place(&row)) else {
+                    continue;
+                };
+                if pages[at].covers(&ranges[at], &place) {
+                    pages[at].rows.push((place.into(), pick(&row, &whole.table.key)));
                 }
             }
+            pages.iter_mut().for_each(|page| page.rows.sort_by(|a, b| a.0.cmp(&b.0)));
             Ok(pages)
         }
         .boxed()

@@ -7,26 +7,28 @@
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 use tributary_epoch::{Cluster, Epoch};
 use tributary_schema::{
-    BEING_MENDED, Catalog, Definition, Index, Input, SortKey, SourceId, SourceKind, Window,
+    BEING_MENDED, Catalog, Definition, Entry, Input, Ordering, SortKey, SourceId, SourceKind,
+    Table, Window,
 };
 use tributary_shard::{KeyRange, ReadClass, ReadError, Shards};
-use tributary_value::{
-    Direction, Expr, Row, Scope, SqlError, SqlResult, SqlState, Value, meter, panics, row,
-};
+use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value, meter, panics, row};
 
-use super::{Batches, Frozen, KeyOrder, Page, Pages, Selection, Tables};
+use super::{Batches, Frozen, KeyOrder, Listed, Page, Pages, Selection, Tables};
 
 /// A larger filter is not sent to the shards.
 const MOST_FILTER_BYTES: usize = 256 << 10;
 /// How long a shard may take to find that it cannot catch an index up, and to ask for a spare.
 const SPARE_PATIENCE: Duration = Duration::from_secs(1);
+/// That of a scan.
+const ORDER: KeyOrder = KeyOrder { prefix: 0, descending: false };
 
 pub(crate) struct Stored<'a> {
     pub cluster: &'a Cluster,
@@ -49,11 +51,11 @@ pub(crate) struct Later(AtomicU64);
 
 impl Later {
     pub fn or(&self, first: Epoch) -> Epoch {
-        first.max(Epoch(self.0.load(Ordering::Relaxed)))
+        first.max(Epoch(self.0.load(Relaxed)))
     }
 
     pub fn raise(&self, epoch: Epoch) {
-        self.0.fetch_max(epoch.0, Ordering::Relaxed);
+        self.0.fetch_max(epoch.0, Relaxed);
     }
 }
 
@@ -81,14 +83,14 @@ impl Stored<'_> {
 
 impl Selection {
     fn definition(&self, order: KeyOrder) -> Arc<Definition> {
-        let (key, rest) = self.table.key.split_at(order.prefix);
-        let direction = if order.descending { Direction::DESCENDING } else { Direction::ASCENDING };
+        let key = &self.table.key[..order.prefix];
+        let sort_key = |(column, direction)| SortKey { expr: Expr::Column(column), direction };
         Arc::new(Definition {
             base: Input::Table { table: self.table.id, width: self.width },
             attachments: Vec::new(),
             filter: self.filter.clone(),
             key: key.iter().copied().map(Expr::Column).collect(),
-            order: rest.iter().map(|&c| SortKey { expr: Expr::Column(c), direction }).collect(),
+            order: order.columns(&self.table).into_iter().map(sort_key).collect(),
             columns: self.columns.iter().copied().map(Expr::Column).collect(),
             tally: None,
             kind: SourceKind::Table,
@@ -134,9 +136,12 @@ async fn passing(rows: Vec<Row>, filter: Option<&Expr>) -> SqlResult<Vec<Row>> {
 
 /// A row can be dozens of times larger than its entry, and slow to make. So the statement's memory and time
 /// are looked at for each, and this must not be [`exposed`].
-fn pages(windows: Vec<Window>, decode: impl Fn(&[u8]) -> SqlResult<Row>) -> SqlResult<Vec<Page>> {
+fn pages<T>(
+    windows: Vec<Window>,
+    decode: impl Fn(&Entry) -> SqlResult<T>,
+) -> SqlResult<Vec<Page<T>>> {
     let page = |Window { entries, boundary }| {
-        let rows = entries.iter().map(|entry| meter::spend(0).and_then(|()| decode(&entry.row)));
+        let rows = entries.iter().map(|entry| meter::spend(0).and_then(|()| decode(entry)));
         Ok(Page { rows: rows.collect::<SqlResult<_>>()?, boundary })
     };
     windows.into_iter().map(page).collect()
@@ -153,7 +158,6 @@ fn exposed_stream(mut batches: Batches<'_>) -> Batches<'_> {
 
 impl Tables for Stored<'_> {
     fn scan(&self, mut selection: Selection) -> Batches<'_> {
-        const ORDER: KeyOrder = KeyOrder { prefix: 0, descending: false };
         if let Some(frozen) = self.frozen.filter(|frozen| frozen.has(selection.table.id)) {
             let filter = Arc::new(selection.take_filter());
             let pass = move |rows| {
@@ -203,12 +207,13 @@ impl Tables for Stored<'_> {
             if selection.is_fit_to_send() {
                 let windows = ask(selection).await;
                 if !selection.was_too_costly(&windows) {
-                    return pages(windows?, |entry| selection.decode(entry));
+                    return pages(windows?, |entry| selection.decode(&entry.row));
                 }
             }
             let mut selection = selection.clone();
             let kept = selection.take_filter();
-            let mut pages = pages(Box::pin(ask(&selection)).await?, |it| selection.decode(it))?;
+            let mut pages =
+                pages(Box::pin(ask(&selection)).await?, |it| selection.decode(&it.row))?;
             for page in &mut pages {
                 page.rows = passing(std::mem::take(&mut page.rows), kept.as_ref()).await?;
             }
@@ -221,9 +226,20 @@ impl Tables for Stored<'_> {
         self.cluster.schema().published(&[source]).is_some_and(|from| from <= self.epoch)
     }
 
-    fn search<'a>(&'a self, _: &Selection, index: &'a Index, ranges: &'a [KeyRange]) -> Pages<'a> {
+    fn size<'a>(&'a self, table: &'a Arc<Table>) -> BoxFuture<'a, SqlResult<usize>> {
+        let selection = Selection { columns: [].into(), ..Selection::whole(table) };
+        let scan = self.shards.scan(selection.definition(ORDER), self.current());
+        async move { Ok(exposed(pin!(scan.estimate())).await?) }.boxed()
+    }
+
+    fn search<'a>(
+        &'a self,
+        _: &Selection,
+        index: (SourceId, &'a Ordering),
+        ranges: &'a [KeyRange],
+    ) -> Pages<'a, Listed> {
         let pages = async move {
-            let source = self.catalog.sources.get(&index.source).ok_or(ReadError::Gone)?;
+            let source = self.catalog.sources.get(&index.0).ok_or(ReadError::Gone)?;
             let windows = pin!(async {
                 self.shards.lookup(source, self.current(), ranges, ReadClass::Uncached).await
             });
@@ -235,7 +251,7 @@ impl Tables for Stored<'_> {
                 let changed = schema.wait_for(|it| it.catalog.version != self.catalog.version);
                 _ = Box::pin(timeout(SPARE_PATIENCE, changed)).await;
             }
-            pages(windows?, row::decode)
+            pages(windows?, |entry| Ok((entry.place.clone(), row::decode(&entry.row)?)))
         };
         pages.boxed()
     }

@@ -7,15 +7,17 @@
 //! state in which its guards hold.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tributary_schema::Blob;
-use tributary_schema::{Index, SourceId, Table};
+use tributary_schema::{Ordering, SourceId, Table};
 use tributary_shard::{KeyRange, Op};
 use tributary_value::{Comparison, Expr, Row, SqlResult, Value, key};
 
-use super::{Batches, Guards, KeyOrder, Page, Pages, Selection, Tables, guard};
+use super::{Batches, Guards, KeyOrder, Listed, Page, Pages, Selection, Tables, guard};
 use crate::scalar::{conjoin, is_value, pick};
 
 /// A commit checks each of them while it holds its locks.
@@ -172,12 +174,16 @@ impl Tables for Witness<'_> {
         !self.phantoms && self.base.has_index(source)
     }
 
+    fn size<'a>(&'a self, table: &'a Arc<Table>) -> BoxFuture<'a, SqlResult<usize>> {
+        self.base.size(table)
+    }
+
     fn search<'a>(
         &'a self,
         selection: &'a Selection,
-        index: &'a Index,
+        index: (SourceId, &'a Ordering),
         ranges: &'a [KeyRange],
-    ) -> Pages<'a> {
+    ) -> Pages<'a, Listed> {
         self.base.search(selection, index, ranges)
     }
 }

@@ -138,7 +138,11 @@ impl Client {
     }
 
     pub fn retries(&self) -> f64 {
-        self.node.host.metrics().total("tributary_write_retries_total")
+        self.metric("tributary_write_retries_total")
+    }
+
+    pub fn metric(&self, name: &str) -> f64 {
+        self.node.host.metrics().total(name)
     }
 
     async fn catch_up(&mut self) -> Arc<Catalog> {

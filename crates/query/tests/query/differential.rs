@@ -116,7 +116,7 @@ fn canonical(sql: &str, reply: Reply) -> Reply {
     }
 }
 
-fn compare(postgres: &Postgres, seed: u64, schema: &str, script: &[String]) {
+pub fn compare(postgres: &Postgres, seed: u64, schema: &str, script: &[String]) {
     let expected = runtime(false).block_on(ask_postgres(postgres, schema, script));
     let failed = expected.iter().filter(|reply| reply.is_err()).count();
     let found = expected.iter().flatten().filter(|answer| answer.count > 0).count();
@@ -142,7 +142,7 @@ fn compare(postgres: &Postgres, seed: u64, schema: &str, script: &[String]) {
 }
 
 /// `QUERY_SEEDS=1000` runs more.
-fn seeds() -> std::ops::Range<u64> {
+pub fn seeds() -> std::ops::Range<u64> {
     0..std::env::var("QUERY_SEEDS").map_or(10, |count| count.parse().unwrap())
 }
 

@@ -6,6 +6,7 @@ mod copy;
 mod differential;
 mod generate;
 mod paths;
+mod ranges;
 mod slow;
 mod transactions;
 mod volatile;

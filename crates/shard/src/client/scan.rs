@@ -57,6 +57,21 @@ impl Scan {
         Ok(None)
     }
 
+    /// About how many rows it has. They are stored by hash, so the first pages are a fair sample.
+    pub async fn estimate(mut self) -> Result<usize, ReadError> {
+        const HASHES: u64 = 1 << 32;
+        let rows = self.next_page().await?.map_or(0, |page| page.len()) as u64;
+        let unread = |(hashes, from): &(RangeInclusive<u32>, Option<Bytes>)| {
+            let reached = from
+                .as_ref()
+                .and_then(|it| it.first_chunk())
+                .map_or(0, |it| u32::from_be_bytes(*it));
+            (u64::from(*hashes.end()) + 1).saturating_sub(reached.max(*hashes.start()).into())
+        };
+        let read = HASHES - self.remaining.iter().map(unread).sum::<u64>();
+        Ok((rows * HASHES / read.max(1)) as usize)
+    }
+
     async fn read(&mut self) -> Result<Vec<Bytes>, ReadError> {
         let cluster = &self.fetcher.cluster;
         reach(cluster, self.epoch).await?;

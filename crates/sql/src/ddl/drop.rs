@@ -149,16 +149,18 @@ impl Editor {
                 "cannot drop index {name} because a primary key requires it"
             );
         }
-        if self.catalog.texts.indexes.remove(name).is_none() && self.has_constraint(id, name) {
+        let text = self.catalog.texts.indexes.remove(name);
+        if text.is_none() && self.has_constraint(id, name) {
             let error = error!(
                 DEPENDENT_OBJECTS_STILL_EXIST,
                 "cannot drop index {name} because constraint {name} requires it"
             );
             return Err(error.with_hint("Use ALTER TABLE ... DROP CONSTRAINT."));
         }
-        match self.table(id).indexes.iter().position(|index| index.name == name) {
-            Some(position) => drop(self.annotate(id).indexes.remove(position)),
-            None => self.drop_constraint(id, name, cascade)?,
+        let is_built = self.table(id).indexes.iter().any(|index| index.name == name);
+        match is_built && text.is_none_or(|text| !text.unique) {
+            true => self.annotate(id).indexes.retain(|index| index.name != name),
+            false => self.drop_constraint(id, name, cascade)?,
         }
         Ok(())
     }
@@ -227,6 +229,7 @@ impl Editor {
             table.key_name.clear();
         }
         if let Some(position) = table.uniques.iter().position(|unique| unique.name == name) {
+            table.indexes.retain(|index| index.name != name);
             let claims = table.uniques.remove(position).claims;
             self.catalog.tables.remove(&claims);
             self.catalog.unvalidated.remove(&(id, Constraint::Unique(claims)));

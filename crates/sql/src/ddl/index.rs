@@ -4,14 +4,10 @@
 //! columns and over all rows, or not at all.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use pg_query::protobuf::SortBy;
-use tributary_schema::{
-    Catalog, Definition, Index, IndexKey, IndexPart, IndexText, Input, SortKey, Source, SourceId,
-    SourceKind, Table, TableId,
-};
-use tributary_value::{Direction, Expr, SqlResult};
+use tributary_schema::{Catalog, IndexKey, IndexPart, IndexText, Ordering, TableId};
+use tributary_value::{Direction, SqlResult};
 
 use super::Editor;
 use super::constraint::{check_indexable, check_unique};
@@ -52,9 +48,9 @@ fn element_names(index: &pg::IndexStmt) -> String {
 
 impl Editor {
     fn build_index(&mut self, id: TableId, name: String, elements: &[(usize, Direction)]) {
-        let source = self.source(definition(self.table(id), elements));
+        let ordering = Ordering::new(self.table(id), Some(elements[0].0), elements[1..].to_vec());
         let columns = elements.iter().map(|(column, _)| *column).collect();
-        self.annotate(id).indexes.push(Index { name, columns, source });
+        self.catalog.add_ordering(id, name, columns, &ordering);
     }
 
     pub(super) fn create_index(&mut self, index: &pg::IndexStmt) -> SqlResult<()> {
@@ -151,18 +147,6 @@ impl Editor {
         self.catalog.texts.indexes.extend(text.map(|text| (new.clone(), text)));
         Ok(())
     }
-
-    /// Equal indexes share one. If a cache's is being mended, only its spare can be searched.
-    fn source(&mut self, definition: Definition) -> SourceId {
-        if let Some(source) =
-            self.catalog.sources.values().find(|source| source.definition == definition)
-        {
-            return self.catalog.spare_of(source.id).unwrap_or(source.id);
-        }
-        let id = SourceId(self.catalog.next_id());
-        self.catalog.sources.insert(id, Arc::new(Source { id, definition }));
-        id
-    }
 }
 
 fn part(key: IndexKey, element: &pg::IndexElem) -> SqlResult<IndexPart> {
@@ -194,28 +178,5 @@ fn plain_column(part: &IndexPart) -> Option<usize> {
     match part.key {
         IndexKey::Column(column) if is_plain => Some(column),
         _ => None,
-    }
-}
-
-/// Keyed by the first column, and ordered by the others and then by what is left of the table's key.
-fn definition(table: &Table, elements: &[(usize, Direction)]) -> Definition {
-    let is_listed = |column: &usize| elements.iter().any(|(listed, _)| listed == column);
-    let rest = table
-        .key
-        .iter()
-        .filter(|column| !is_listed(column))
-        .map(|&column| (column, Direction::default()));
-    let order = elements[1..].iter().copied().chain(rest);
-    Definition {
-        base: Input::Table { table: table.id, width: table.columns.len() },
-        attachments: Vec::new(),
-        filter: None,
-        key: vec![Expr::Column(elements[0].0)],
-        order: order
-            .map(|(column, direction)| SortKey { expr: Expr::Column(column), direction })
-            .collect(),
-        columns: table.key.iter().copied().map(Expr::Column).collect(),
-        tally: None,
-        kind: SourceKind::Index,
     }
 }

@@ -1,0 +1,34 @@
+# Ranges and order without a cache
+
+**The problem.** Rows are stored by the hash of their shard key, and an index by the hash of its first column. So only `=` was served, and a keyset page read its whole table:
+344 ms, against PostgreSQL's 0.43. `249d4acf` is the last commit that planned so.
+
+## Where the order comes from
+
+An *ordering* is one stored order of an index, a `UNIQUE` or a primary key. With `=` on the first column it is an index source, on one shard. Without, it is a scattered source, as a ranking is.
+Both are already exact at an epoch, split, lapse and are built again, so nothing that is stored has changed, and there is nothing to migrate.
+
+| Option | Why, or why not |
+| --- | --- |
+| Store tables by key rather than by hash | Every split, mirror and bucket rests on the hash, and a rising key would load one shard. |
+| Build a scattered ordering for every key and index at once | One more entry for every row of every table, and for each of its indexes. Most, such as votes and the indexes of foreign keys, are never read by range. |
+| Build one when a statement has read 1,000 rows for want of it | **Chosen.** Only what is used is paid for, and an index of an earlier release gets it too. The first statement is as slow as before. |
+
+Only the third was built, so the others have no figures.
+
+A query is planned as if every ordering were there. If that plan uses one that is not, the query is planned again without, and the missing ones are asked for.
+The directions are the query's, so `ORDER BY a DESC, id DESC` and `NULLS LAST` need no sort, whatever was declared.
+
+**A backward read is a second ordering.** That is a real cost: an index that is read both ways is stored twice. Reading one copy backwards would need windows, rolls and mirrors to run in both directions.
+
+## Bounds
+
+A filter becomes a tree of edges: `AND` takes the tightest, `OR` the loosest, and `=` or `<=` goes on to the next column. The binder writes a row comparison as `OR`s, so all three spellings of a keyset are one case.
+Edges are compared as encoded bytes when the read starts, so outer rows need nothing more. The filter is still applied, so a bound need only be wide enough.
+
+## No statistics
+
+`created > x` may be ten rows or all. A row through an index costs many times a scanned one, so always taking the index would make wide ranges slower than they were.
+A walk that passes 1,024 entries samples the table's size, and hands over to a scan once it has read a sixteenth of that. The sixteenth is a guess.
+
+A scattered lookup asked every shard for the whole limit, and threw most of it away. A walk asks each for its share and two standard deviations more, and takes what is complete.
