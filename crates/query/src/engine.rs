@@ -14,7 +14,8 @@ use crate::budget::{Budget, Holdings, NODE_BYTES};
 use crate::digest::Digester;
 use crate::exec::Shortlists;
 use crate::locks::Locks;
-use crate::tables::{Overlaid, Overlay, Stored, Tables};
+use crate::orderings::Requested;
+use crate::tables::{Overlaid, Overlay, ReadCounters, Stored, Tables};
 use crate::write::{Assurance, Draft, Enforcer, Schedule, Size, Views};
 use crate::{Environment, Isolation, Outlet, PreparedWrite, SessionState, plan};
 
@@ -29,6 +30,8 @@ struct EngineParts {
     budget: Budget<'static>,
     holdings: Holdings,
     shortlists: Shortlists,
+    requested: Requested,
+    read_counters: ReadCounters,
     digester: OnceLock<Digester>,
     retries: Counter,
 }
@@ -93,6 +96,8 @@ impl Engine {
         let retries = host.metrics().counter("tributary_write_retries_total", help);
         let budget = Budget::new(NODE_BYTES, None);
         Self(Arc::new(EngineParts {
+            read_counters: ReadCounters::new(host.metrics()),
+            requested: Requested::default(),
             host,
             cluster,
             shards,
@@ -197,15 +202,7 @@ impl Engine {
     }
 
     pub(crate) fn stored<'a>(&'a self, catalog: &'a Catalog, epoch: Epoch) -> Stored<'a> {
-        Stored {
-            cluster: self.cluster(),
-            shards: self.shards(),
-            catalog,
-            epoch,
-            drifting: false,
-            frozen: None,
-            later: None,
-        }
+        Stored { engine: self, catalog, epoch, drifting: false, frozen: None, later: None }
     }
 
     pub(crate) fn host(&self) -> &Host {
@@ -218,6 +215,14 @@ impl Engine {
 
     pub(crate) fn shards(&self) -> &Shards {
         &self.0.shards
+    }
+
+    pub(crate) fn requested(&self) -> &Requested {
+        &self.0.requested
+    }
+
+    pub(crate) fn read_counters(&self) -> &ReadCounters {
+        &self.0.read_counters
     }
 
     pub(crate) fn holdings(&self) -> &Holdings {

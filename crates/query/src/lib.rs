@@ -21,6 +21,7 @@ mod digest;
 mod engine;
 mod exec;
 mod locks;
+mod orderings;
 mod plan;
 mod scalar;
 mod system;

@@ -66,6 +66,24 @@ impl Ordering {
     }
 }
 
+impl Table {
+    /// The names and columns of its primary key, `UNIQUE`s and indexes, as far as each may have one more ordering.
+    pub fn orderable(&self) -> impl Iterator<Item = (&String, &Vec<usize>)> {
+        /// Each costs every write, and queries could ask for any mix of directions.
+        const MOST_ORDERINGS: usize = 6;
+        let key = (!self.columns[self.key[0]].hidden).then_some((&self.key_name, &self.key));
+        let uniques = self.uniques.iter().map(|it| (&it.name, &it.columns));
+        let all = key
+            .into_iter()
+            .chain(uniques)
+            .chain(self.indexes.iter().map(|it| (&it.name, &it.columns)));
+        all.filter(|(name, _)| {
+            !self.hidden
+                && self.indexes.iter().filter(|it| it.name == **name).count() < MOST_ORDERINGS
+        })
+    }
+}
+
 impl Catalog {
     /// Has the index, `UNIQUE` or primary key with this `name` and these `columns` stored in one more order.
     pub fn add_ordering(

@@ -24,7 +24,11 @@ async fn an_ordering_disturbs_no_transaction_and_goes_with_its_index() {
         ("d", "ALTER TABLE t DROP d, ADD d int"),
     ] {
         let page = format!("SELECT id FROM t WHERE {column} < 9 ORDER BY {column} DESC LIMIT 1");
-        assert_eq!(ask('b', "BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE t SET a = a WHERE id = 99").await, "");
+        assert_eq!(
+            ask('b', "BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE t SET a = a WHERE id = 99")
+                .await,
+            ""
+        );
         assert_eq!(ask('b', &page).await, "8");
         tokio::time::sleep(Duration::from_secs(2)).await;
         assert_eq!(ask('b', &format!("{page}; COMMIT")).await, "8");

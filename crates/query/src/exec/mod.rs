@@ -34,7 +34,7 @@ use crate::ambient::{Draws, World};
 use crate::budget::Budget;
 use crate::copy::Outlet;
 use crate::locks::Locking;
-use crate::plan::{Plan, PlanNode, Planned};
+use crate::plan::{IndexOrder, Plan, PlanNode, Planned};
 use crate::scalar::row_size;
 use crate::tables::{Batches, Tables};
 
@@ -107,10 +107,20 @@ impl<'a> Statement<'a> {
             });
         });
         resolved?;
-        let Planned { plan, slots } = Planned::new(&rel, self.catalog, &|id| tables.has_index(id))?;
+        let Planned { plan, slots, lacking } =
+            Planned::new(&rel, self.catalog, &|id| tables.has_index(id))?;
         let slots = (0..slots).map(|_| apply::Slot::default()).collect();
         let (kept, drawn) = (self.budget.charge().into(), once::Drawn::default());
-        let execution = Execution { statement: self, tables, slots, kept, drawn, effects };
+        let execution = Execution {
+            statement: self,
+            tables,
+            slots,
+            kept,
+            drawn,
+            effects,
+            lacking,
+            rows_read: 0.into(),
+        };
         let scope = Scope::default();
         let operator =
             Operator { execution: &execution, scope: &scope, run: &once::Run::STATEMENT };
@@ -227,6 +237,9 @@ struct Execution<'a> {
     kept: apply::KeptBytes<'a>,
     drawn: once::Drawn<'a>,
     effects: Effects,
+    /// See [`Planned::lacking`].
+    lacking: Vec<IndexOrder>,
+    rows_read: AtomicUsize,
 }
 
 /// Where an operator runs: in an execution, and for some outer rows.

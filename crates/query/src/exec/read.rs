@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::{StreamExt, TryStreamExt};
 use tributary_schema::{Ordering, SourceId, Table};
@@ -12,6 +13,7 @@ use tributary_value::{Expr, Row, SqlResult, Value, key, meter};
 
 use super::walk::Walk;
 use super::{BATCH_ROWS, Cursor, Operator, batches};
+use crate::orderings::WORTH_ORDERING;
 use crate::plan::{Access, Bounds, Part, Path};
 use crate::tables::{Batches, KeyOrder, Page, Selection, Tables};
 
@@ -115,7 +117,11 @@ impl<'a> Operator<'a, '_> {
         let (table, columns) = (access.table.clone(), access.columns.clone());
         let selection = Selection { table, width: access.width, filter, columns };
         let rows = match &access.path {
-            Path::Scan => tables.scan(selection),
+            Path::Scan => {
+                // The shards do not say how many rows their filter has passed over.
+                self.note_read(WORTH_ORDERING);
+                tables.scan(selection)
+            }
             Path::Key { prefix, bounds, descending } => {
                 let order = KeyOrder { prefix: prefix.len(), descending: *descending };
                 let ranges =
@@ -143,9 +149,18 @@ impl<'a> Operator<'a, '_> {
             }
         };
         let paced = move |rows: Vec<Row>| async move {
+            self.note_read(rows.len());
             self.statement().pace(rows.len()).await.map(|()| rows)
         };
         Ok(rows.and_then(paced).boxed())
+    }
+
+    /// Asks for the orderings that the plan lacks, once it has read enough to show that they would help.
+    fn note_read(self, rows: usize) {
+        let before = self.execution.rows_read.fetch_add(rows, Relaxed);
+        if before < WORTH_ORDERING && before + rows >= WORTH_ORDERING {
+            self.execution.lacking.iter().for_each(|it| self.execution.tables.lacks(it));
+        }
     }
 
     fn without_outer_rows(self, filter: &Expr) -> SqlResult<Expr> {

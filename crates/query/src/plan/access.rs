@@ -109,6 +109,19 @@ impl Path {
         }
     }
 
+    /// The columns by whose values it narrows its rows down.
+    fn known_columns(&self, table: &Table, demand: &Demand) -> Vec<usize> {
+        let keys = match self {
+            Path::Key { prefix, .. } => &table.key[..prefix.len()],
+            Path::Index { index, .. } => index.ordering.key.as_slice(),
+            Path::Scan | Path::Unique { .. } => &[],
+        };
+        let is_equated =
+            |column: &usize| demand.filters.iter().any(|it| fixed_value(*column, it).is_some());
+        let equated = self.order(table).into_iter().map(|it| it.0).take_while(is_equated);
+        keys.iter().copied().chain(equated).collect()
+    }
+
     fn is_probed(&self) -> bool {
         self.parts().iter().any(|part| matches!(part, Part::Probe(_)))
     }
@@ -190,16 +203,20 @@ impl Planner<'_> {
         if prefix.len() == table.key.len() {
             return by_key(prefix, false);
         }
-        let has_prefix = !prefix.is_empty();
+        let fixed = &table.key[..prefix.len()];
         let first = demand.order.iter().find(|(column, _)| demand.varies(*column));
         let descending = first.is_some_and(|it| it.0 == table.key[prefix.len()] && it.1.descending);
-        let plain = if has_prefix { by_key(prefix, descending) } else { Path::Scan };
+        let plain = if fixed.is_empty() { Path::Scan } else { by_key(prefix, descending) };
         let indexes = self
             .orderings(table, demand)
             .into_iter()
             .filter_map(|index| by_index(table, width, index, demand));
-        let paths =
-            std::iter::once(plain).chain(indexes.filter(|it| !(has_prefix && it.is_probed())));
+        // An index that lacks some of the key's prefix might list far more rows than that has.
+        let is_as_narrow = |path: &Path| {
+            let known = path.known_columns(table, demand);
+            fixed.iter().all(|column| known.contains(column))
+        };
+        let paths = std::iter::once(plain).chain(indexes.filter(is_as_narrow));
         // Of those that tie, the first is taken.
         let rank =
             |path: &Path| std::cmp::Reverse((path.is_probed(), self.merit(table, path, demand)));
@@ -208,8 +225,7 @@ impl Planner<'_> {
 
     /// A guess, for want of statistics, with what matters most first.
     fn merit(&self, table: &Table, path: &Path, demand: &Demand) -> impl Ord + use<> {
-        let is_equated = |column| demand.filters.iter().any(|it| fixed_value(column, it).is_some());
-        let equated = path.order(table).iter().take_while(|it| is_equated(it.0)).count();
+        let equated = path.known_columns(table, demand).len() - path.parts().len();
         let (parts, ordered) = (path.parts().len(), self.gives_order(table, path, demand));
         let tightness = path.bounds().map_or(0, Bounds::tightness).saturating_sub(2 * equated);
         let is_stored = path.lacking().is_none();

@@ -69,7 +69,11 @@ impl Plan {
 }
 
 fn inputs(node: &PlanNode) -> Vec<&Plan> {
-    if matches!(node, PlanNode::Read(_)) { Vec::new() } else { describe(node).1 }
+    match node {
+        PlanNode::Read(_) => Vec::new(),
+        PlanNode::Lock(lock) => lock.head.iter().map(|it| &it.0).chain([&lock.input]).collect(),
+        _ => describe(node).1,
+    }
 }
 
 fn draw(plan: &Plan, depth: usize, lines: &mut Vec<String>) {

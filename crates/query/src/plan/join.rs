@@ -107,12 +107,24 @@ impl Planner<'_> {
         let driver = self.plan(left.rel, left.demand.clone())?;
         if kind == JoinKind::Inner && !driver.traits.narrow && self.alternatives > 0 {
             self.alternatives -= 1;
-            let driver = self.plan(right.rel, right.demand.clone())?;
-            if driver.traits.narrow {
-                return Ok((driver, self.driven(left)?, true));
+            let rival = self.plan(right.rel, right.demand.clone())?;
+            if rival.traits.narrow || driver.scans() && !rival.scans() {
+                return self
+                    .pair((right, rival), left)
+                    .map(|(driver, other)| (driver, other, true));
             }
         }
-        Ok((driver, self.driven(right)?, false))
+        self.pair((left, driver), right).map(|(driver, other)| (driver, other, false))
+    }
+
+    /// The plans of both sides. Without a probe the driver is read in large blocks, so it cannot stop early.
+    fn pair(&mut self, (side, mut driver): (&Side, Plan), other: &Side) -> SqlResult<(Plan, Plan)> {
+        let other = self.driven(other)?;
+        if !other.is_probed() && driver.traits.ordered && !driver.traits.narrow {
+            let demand = Demand { order: Vec::new(), rows: None, ..side.demand.clone() };
+            driver = self.plan(side.rel, demand)?;
+        }
+        Ok((driver, other))
     }
 
     /// A side that is probed is run again for each batch of the driver's rows.

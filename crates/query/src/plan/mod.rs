@@ -240,6 +240,16 @@ impl Plan {
         Self { node: node(Box::new(self)), traits }
     }
 
+    fn union(inputs: Vec<Plan>) -> Self {
+        let traits = Traits {
+            ordered: false,
+            probed: inputs.iter().any(|input| input.traits.probed),
+            narrow: inputs.iter().all(|input| input.traits.narrow),
+            correlated: inputs.iter().any(|input| input.traits.correlated),
+        };
+        Self { node: PlanNode::Union { inputs }, traits }
+    }
+
     fn unordered(mut self) -> Self {
         self.traits.ordered = false;
         self
@@ -250,11 +260,29 @@ pub(crate) struct Planned {
     pub plan: Plan,
     /// How many [`Shared`] and [`Once`] nodes there may be.
     pub slots: usize,
+    /// The orderings that would have made for a better plan.
+    pub lacking: Vec<IndexOrder>,
 }
 
 impl Planned {
     /// `published` says which indexes may be read.
     pub fn new(
+        rel: &Rel,
+        catalog: &Catalog,
+        published: &dyn Fn(SourceId) -> bool,
+    ) -> SqlResult<Self> {
+        let best = Self::supposing(true, rel, catalog, published)?;
+        let reads = best.plan.reads().into_iter();
+        let lacking = Vec::from_iter(reads.filter_map(|access| access.path.lacking().cloned()));
+        if lacking.is_empty() {
+            return Ok(best);
+        }
+        drop(best);
+        Ok(Self { lacking, ..Self::supposing(false, rel, catalog, published)? })
+    }
+
+    fn supposing(
+        supposes: bool,
         rel: &Rel,
         catalog: &Catalog,
         published: &dyn Fn(SourceId) -> bool,
@@ -265,6 +293,7 @@ impl Planned {
                 let mut planner = Planner {
                     catalog,
                     published,
+                    supposes,
                     copies,
                     is_steady,
                     depth,
@@ -275,7 +304,7 @@ impl Planned {
                 let plan = planner.plan(rel, Demand::all(rel))?;
                 match planner.copies.for_another_pass() {
                     Some(wider) => copies = wider,
-                    None => return Ok(Self { plan, slots: planner.slots }),
+                    None => return Ok(Self { plan, slots: planner.slots, lacking: Vec::new() }),
                 }
             }
         })
@@ -285,6 +314,8 @@ impl Planned {
 struct Planner<'a> {
     catalog: &'a Catalog,
     published: &'a dyn Fn(SourceId) -> bool,
+    /// Whether it plans as if every index were stored in whatever order suits.
+    supposes: bool,
     copies: Copies,
     /// Whether each run must give its rows in the same order. See [`Planner::alike`].
     is_steady: bool,
@@ -544,7 +575,10 @@ impl Planner<'_> {
         let filters =
             demand.filters.iter().map(|f| f.clone().replace_columns(|c| groups[c].clone()));
         let below = Demand { filters: filters.collect(), probe: demand.probe, ..Demand::default() };
-        let input = self.plan(input, below.reading(rel.expressions()))?;
+        let below = below.reading(rel.expressions());
+        let extremes =
+            if groups.is_empty() { self.extremes(input, aggregates, &below)? } else { None };
+        let input = extremes.map_or_else(|| self.plan(input, below), Ok)?;
         let (single, groups, aggregates) =
             (groups.is_empty(), groups.to_vec(), aggregates.to_vec());
         let mut plan = input.under(rel, |input| PlanNode::Aggregate { input, groups, aggregates });
@@ -607,14 +641,7 @@ impl Planner<'_> {
     fn union(&mut self, inputs: &[Rel], mut demand: Demand) -> SqlResult<Plan> {
         demand.order.clear();
         let inputs = inputs.iter().map(|input| self.plan(input, demand.clone()));
-        let inputs = inputs.collect::<SqlResult<Vec<Plan>>>()?;
-        let traits = Traits {
-            ordered: false,
-            probed: inputs.iter().any(|input| input.traits.probed),
-            narrow: inputs.iter().all(|input| input.traits.narrow),
-            correlated: inputs.iter().any(|input| input.traits.correlated),
-        };
-        Ok(Plan { node: PlanNode::Union { inputs }, traits })
+        Ok(Plan::union(inputs.collect::<SqlResult<_>>()?))
     }
 
     /// A demand's `rows` is exact here: every operator that may drop rows clears it on the way.

@@ -17,6 +17,7 @@ use super::{Batches, KeyOrder, Listed, Overlaid, Overlay, Page, Pages, Selection
 use crate::ambient::{World, nth_value, sequence_of};
 use crate::budget::{Budget, STATEMENT_BYTES};
 use crate::exec::Statement;
+use crate::plan::IndexOrder;
 use crate::write::{Affected, Assurance, PreparedWrite, Views};
 
 /// Of the ambient functions it has only `nextval`.
@@ -111,6 +112,8 @@ impl Tables for Nothing {
     fn size<'a>(&'a self, _: &'a Arc<Table>) -> BoxFuture<'a, SqlResult<usize>> {
         future::ok(0).boxed()
     }
+
+    fn lacks(&self, _: &IndexOrder) {}
 
     fn search(
         &self,

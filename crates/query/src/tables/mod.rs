@@ -19,13 +19,14 @@ use futures::stream::BoxStream;
 pub use memory::MemoryTables;
 pub(crate) use overlay::{Edit, Overlaid, Overlay};
 use rustc_hash::FxHashSet;
-pub(crate) use stored::{Later, Stored};
+pub(crate) use stored::{Later, ReadCounters, Stored};
 use tributary_schema::Blob;
 use tributary_schema::{Catalog, Ordering, SourceId, Table, TableId};
 use tributary_shard::{Expect, KeyRange, Op, Verb};
 use tributary_value::{Direction, Expr, Row, SqlError, SqlResult, SqlState, Value, key};
 pub(crate) use witness::{Evidence, Witness};
 
+use crate::plan::IndexOrder;
 use crate::scalar::{conjoin, is_exactly, may_change, pick};
 use crate::write::Size;
 
@@ -52,6 +53,9 @@ pub(crate) trait Tables: Sync {
     fn size<'a>(&'a self, table: &'a Arc<Table>) -> BoxFuture<'a, SqlResult<usize>>;
 
     fn has_index(&self, source: SourceId) -> bool;
+
+    /// Notes that a statement reads many rows for want of `ordering`.
+    fn lacks(&self, ordering: &IndexOrder);
 
     /// A page of entries for each range of `index`. They include every selected row's.
     fn search<'a>(

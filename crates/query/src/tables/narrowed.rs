@@ -12,6 +12,7 @@ use tributary_shard::KeyRange;
 use tributary_value::{Expr, Row, SqlResult};
 
 use super::{Batches, KeyOrder, Listed, Pages, Selection, Tables};
+use crate::plan::IndexOrder;
 
 pub(super) struct Narrowed<'a> {
     pub base: &'a dyn Tables,
@@ -74,6 +75,10 @@ impl Tables for Narrowed<'_> {
 
     fn size<'a>(&'a self, table: &'a Arc<Table>) -> BoxFuture<'a, SqlResult<usize>> {
         self.base.size(table)
+    }
+
+    fn lacks(&self, ordering: &IndexOrder) {
+        self.base.lacks(ordering)
     }
 
     fn search<'a>(

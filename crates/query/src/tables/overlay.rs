@@ -14,6 +14,7 @@ use tributary_value::{Row, Scope, SqlResult, Value, key};
 
 use super::narrowed::Narrowed;
 use super::{Batches, KeyOrder, Listed, Page, Pages, Selection, Tables, encoded_key};
+use crate::plan::IndexOrder;
 use crate::scalar::pick;
 use crate::write::{Deferral, Deferrals};
 
@@ -205,6 +206,10 @@ impl Tables for Overlaid<'_> {
 
     fn size<'a>(&'a self, table: &'a Arc<Table>) -> BoxFuture<'a, SqlResult<usize>> {
         self.base.size(table)
+    }
+
+    fn lacks(&self, ordering: &IndexOrder) {
+        self.base.lacks(ordering)
     }
 
     fn search<'a>(

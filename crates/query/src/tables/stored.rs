@@ -13,15 +13,18 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
-use tributary_epoch::{Cluster, Epoch};
+use tributary_epoch::Epoch;
+use tributary_host::{Counter, Metrics};
 use tributary_schema::{
     BEING_MENDED, Catalog, Definition, Entry, Input, Ordering, SortKey, SourceId, SourceKind,
     Table, Window,
 };
-use tributary_shard::{KeyRange, ReadClass, ReadError, Shards};
+use tributary_shard::{KeyRange, ReadClass, ReadError};
 use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value, meter, panics, row};
 
 use super::{Batches, Frozen, KeyOrder, Listed, Page, Pages, Selection, Tables};
+use crate::Engine;
+use crate::plan::IndexOrder;
 
 /// A larger filter is not sent to the shards.
 const MOST_FILTER_BYTES: usize = 256 << 10;
@@ -31,8 +34,7 @@ const SPARE_PATIENCE: Duration = Duration::from_secs(1);
 const ORDER: KeyOrder = KeyOrder { prefix: 0, descending: false };
 
 pub(crate) struct Stored<'a> {
-    pub cluster: &'a Cluster,
-    pub shards: &'a Shards,
+    pub engine: &'a Engine,
     pub catalog: &'a Catalog,
     pub epoch: Epoch,
     /// Whether a scan reads each page at the newest epoch instead, so that it never grows too old.
@@ -59,7 +61,39 @@ impl Later {
     }
 }
 
+pub(crate) struct ReadCounters {
+    scans: Counter,
+    rows: Counter,
+}
+
+impl ReadCounters {
+    pub fn new(metrics: &Metrics) -> Self {
+        Self {
+            scans: metrics.counter(
+                "tributary_uncached_scans_total",
+                "Scans of a whole table that this node began.",
+            ),
+            rows: metrics.counter(
+                "tributary_uncached_rows_total",
+                "Rows and index entries that this node's statements got by key.",
+            ),
+        }
+    }
+}
+
 impl Stored<'_> {
+    /// Whether its scans may take any time, which a walk through an index may not.
+    fn outlasts_epochs(&self) -> bool {
+        self.drifting || self.frozen.is_some()
+    }
+
+    fn count(&self, windows: &[Window]) {
+        self.engine
+            .read_counters()
+            .rows
+            .add(windows.iter().map(|it| it.entries.len() as u64).sum());
+    }
+
     fn current(&self) -> Epoch {
         self.later.map_or(self.epoch, |later| later.or(self.epoch))
     }
@@ -70,14 +104,14 @@ impl Stored<'_> {
         ranges: &[KeyRange],
     ) -> Result<Vec<Window>, ReadError> {
         let epoch = self.current();
-        let answer = self.shards.lookup_table(definition, epoch, ranges).await;
+        let answer = self.engine.shards().lookup_table(definition, epoch, ranges).await;
         let (Err(ReadError::TooOld), Some(later)) = (&answer, self.later) else { return answer };
-        let newest = self.cluster.newest();
-        if newest <= epoch || !self.cluster.describes(self.catalog.version, newest) {
+        let newest = self.engine.cluster().newest();
+        if newest <= epoch || !self.engine.cluster().describes(self.catalog.version, newest) {
             return answer;
         }
         later.raise(newest);
-        Box::pin(self.shards.lookup_table(definition, newest, ranges)).await
+        Box::pin(self.engine.shards().lookup_table(definition, newest, ranges)).await
     }
 }
 
@@ -158,6 +192,7 @@ fn exposed_stream(mut batches: Batches<'_>) -> Batches<'_> {
 
 impl Tables for Stored<'_> {
     fn scan(&self, mut selection: Selection) -> Batches<'_> {
+        self.engine.read_counters().scans.increment();
         if let Some(frozen) = self.frozen.filter(|frozen| frozen.has(selection.table.id)) {
             let filter = Arc::new(selection.take_filter());
             let pass = move |rows| {
@@ -169,12 +204,15 @@ impl Tables for Stored<'_> {
             );
         }
         let kept = if selection.is_fit_to_send() { None } else { selection.take_filter() };
-        let state =
-            (self.shards.scan(selection.definition(ORDER), self.current()), selection, kept);
+        let state = (
+            self.engine.shards().scan(selection.definition(ORDER), self.current()),
+            selection,
+            kept,
+        );
         let batches =
             stream::try_unfold(state, move |(mut scan, mut selection, mut kept)| async move {
                 if self.drifting {
-                    scan.continue_at(self.epoch.max(self.cluster.newest()));
+                    scan.continue_at(self.epoch.max(self.engine.cluster().newest()));
                 }
                 let mut page = scan.next_page().await;
                 if selection.was_too_costly(&page) {
@@ -202,7 +240,9 @@ impl Tables for Stored<'_> {
             }
             let ask = async |selection: &Selection| {
                 let definition = selection.definition(order);
-                exposed(pin!(self.lookup_table(&definition, ranges))).await
+                exposed(pin!(self.lookup_table(&definition, ranges)))
+                    .await
+                    .inspect(|windows| self.count(windows))
             };
             if selection.is_fit_to_send() {
                 let windows = ask(selection).await;
@@ -223,12 +263,26 @@ impl Tables for Stored<'_> {
     }
 
     fn has_index(&self, source: SourceId) -> bool {
-        self.cluster.schema().published(&[source]).is_some_and(|from| from <= self.epoch)
+        let is_keyed =
+            self.catalog.sources.get(&source).is_none_or(|it| !it.definition.key.is_empty());
+        (is_keyed || !self.outlasts_epochs())
+            && self
+                .engine
+                .cluster()
+                .schema()
+                .published(&[source])
+                .is_some_and(|from| from <= self.epoch)
+    }
+
+    fn lacks(&self, ordering: &IndexOrder) {
+        if !self.outlasts_epochs() {
+            panics::expose(|| self.engine.request(ordering));
+        }
     }
 
     fn size<'a>(&'a self, table: &'a Arc<Table>) -> BoxFuture<'a, SqlResult<usize>> {
         let selection = Selection { columns: [].into(), ..Selection::whole(table) };
-        let scan = self.shards.scan(selection.definition(ORDER), self.current());
+        let scan = self.engine.shards().scan(selection.definition(ORDER), self.current());
         async move { Ok(exposed(pin!(scan.estimate())).await?) }.boxed()
     }
 
@@ -241,13 +295,19 @@ impl Tables for Stored<'_> {
         let pages = async move {
             let source = self.catalog.sources.get(&index.0).ok_or(ReadError::Gone)?;
             let windows = pin!(async {
-                self.shards.lookup(source, self.current(), ranges, ReadClass::Uncached).await
+                let (shards, epoch) = (self.engine.shards(), self.current());
+                match (index.1.key, ranges) {
+                    (None, [range]) => {
+                        Box::pin(shards.first_of(source, epoch, range)).await.map(|it| vec![it])
+                    }
+                    _ => shards.lookup(source, epoch, ranges, ReadClass::Uncached).await,
+                }
             });
-            let windows = exposed(windows).await;
+            let windows = exposed(windows).await.inspect(|windows| self.count(windows));
             if matches!(windows, Err(ReadError::Untold)) {
                 // It was only a cache's when a write was too much for it. The table is about to get
                 // another, and with a new catalog the statement starts again.
-                let mut schema = self.cluster.watch_schema();
+                let mut schema = self.engine.cluster().watch_schema();
                 let changed = schema.wait_for(|it| it.catalog.version != self.catalog.version);
                 _ = Box::pin(timeout(SPARE_PATIENCE, changed)).await;
             }

@@ -18,6 +18,7 @@ use tributary_shard::{KeyRange, Op};
 use tributary_value::{Comparison, Expr, Row, SqlResult, Value, key};
 
 use super::{Batches, Guards, KeyOrder, Listed, Page, Pages, Selection, Tables, guard};
+use crate::plan::IndexOrder;
 use crate::scalar::{conjoin, is_value, pick};
 
 /// A commit checks each of them while it holds its locks.
@@ -176,6 +177,12 @@ impl Tables for Witness<'_> {
 
     fn size<'a>(&'a self, table: &'a Arc<Table>) -> BoxFuture<'a, SqlResult<usize>> {
         self.base.size(table)
+    }
+
+    fn lacks(&self, ordering: &IndexOrder) {
+        if !self.phantoms {
+            self.base.lacks(ordering)
+        }
     }
 
     fn search<'a>(

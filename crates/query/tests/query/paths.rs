@@ -55,10 +55,16 @@ Filter
   Scalar subquery
     Lookup by subquery
       Aggregate
-        Look up b by key (id)
+        Limit
+          Look up b by key (id), backwards, filtered
       Look up a by key (id joined)
     Aggregate
-      Look up b by key (id)
+      Limit
+        Look up b by key (id), backwards, filtered
+
+SELECT * FROM a WHERE x = $1 AND id > $2 ORDER BY id LIMIT 3
+Limit
+  Look up a by index a_x (x, id range), in order, filtered
 
 WITH top AS (SELECT * FROM a ORDER BY y LIMIT 3) SELECT id FROM top UNION ALL SELECT x FROM top
 Union

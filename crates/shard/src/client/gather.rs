@@ -125,6 +125,8 @@ impl Gatherer {
         let cluster = &self.lookups.fetcher.cluster;
         reach(cluster, epoch).await.ok()?;
         let source = cluster.catalog().sources.get(&source)?.clone();
-        Some((epoch, self.lookups.scatter(&source, epoch, range, class).await.ok()?))
+        // So that the window is still long enough once it has been rolled.
+        let most = range.limit.saturating_mul(2);
+        Some((epoch, self.lookups.scatter(&source, epoch, (range, most), class).await.ok()?))
     }
 }

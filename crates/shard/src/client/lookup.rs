@@ -68,17 +68,16 @@ impl Lookups {
             .await
     }
 
-    /// Asks every shard, and merges their windows of a scattered source. It keeps up to twice the
-    /// limit, so that the window is still long enough once it has been rolled.
+    /// Asks every shard, and merges their windows of a scattered source. It keeps up to `most` entries.
     pub(super) async fn scatter(
         &self,
         source: &Source,
         epoch: Epoch,
-        range: KeyRange,
+        (range, most): (KeyRange, usize),
         class: ReadClass,
     ) -> Result<Window, ReadError> {
         let (target, definition) = (Target::Source(source.id), &source.definition);
-        let kept = KeyRange { limit: range.limit.saturating_mul(2), ..range.clone() };
+        let kept = KeyRange { limit: most, ..range.clone() };
         let lookup = Lookup { lookups: self, target, definition, epoch, class };
         let mut window = lookup.scatter(&[range]).await?.remove(0);
         fit(&mut window, &kept);

@@ -176,6 +176,16 @@ impl Shards {
         Scan::new(self.0.fetcher.clone(), definition, epoch)
     }
 
+    /// The start of a range of a scattered source. It may end short of the limit, at a boundary.
+    pub async fn first_of(
+        &self,
+        source: &Source,
+        epoch: Epoch,
+        range: &KeyRange,
+    ) -> Result<Window, ReadError> {
+        scan::first_of(&self.0.lookups, source, epoch, range).await
+    }
+
     /// The encoded keys of at least those rows of `table` that differ between two epochs, the earlier first.
     pub async fn touched(
         &self,

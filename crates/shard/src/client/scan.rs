@@ -1,4 +1,4 @@
-//! Reading a whole table at one epoch, a page at a time.
+//! Reading a whole table, or a range of a scattered source, at one epoch, a page at a time.
 //!
 //! A page says where the next one starts, so any replica can carry on from another.
 
@@ -7,10 +7,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tributary_epoch::{Epoch, Membership, ShardId};
-use tributary_schema::Definition;
+use tributary_schema::{Definition, Source, Window};
 
 use super::epochs::{moment, reach};
+use super::lookup::Lookups;
 use super::{Fetcher, ReadClass, ReadError};
+use crate::KeyRange;
 use crate::messages::{Answer, Question};
 
 /// How many shards are asked at once.
@@ -92,6 +94,21 @@ impl Scan {
         }
         Ok(rows)
     }
+}
+
+/// See [`Shards::first_of`](super::Shards::first_of).
+pub(super) async fn first_of(
+    lookups: &Lookups,
+    source: &Source,
+    epoch: Epoch,
+    range: &KeyRange,
+) -> Result<Window, ReadError> {
+    let cluster = &lookups.fetcher.cluster;
+    reach(cluster, epoch).await?;
+    // Rows are spread by hash, so a shard seldom has two standard deviations more than its share.
+    let share = range.limit.div_ceil(cluster.membership().shards().len());
+    let each = KeyRange { limit: range.limit.min(share + 2 * share.isqrt() + 2), ..range.clone() };
+    lookups.scatter(source, epoch, (each, range.limit), ReadClass::Uncached).await
 }
 
 /// Cuts the last few ranges down to one shard each, and returns those shards. Since that is done
