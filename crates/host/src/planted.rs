@@ -39,6 +39,8 @@ pub enum Bug {
     LostLockCommits,
     /// A session keeps an advisory lock until its node hears that it is lost.
     LockOutlivesLease,
+    /// A read of a range on every shard takes a short page for the last.
+    WalkEndsEarly,
     /// A mirror passes over the changes of some epochs.
     MirrorGoesStale,
     /// Writes pass by the store's cached blocks.
@@ -67,7 +69,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 26] = [
+    pub const ALL: [Bug; 27] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -82,6 +84,7 @@ impl Bug {
         Bug::ClaimsNotAwaited,
         Bug::LostLockCommits,
         Bug::LockOutlivesLease,
+        Bug::WalkEndsEarly,
         Bug::MirrorGoesStale,
         Bug::BlockGoesStale,
         Bug::LeaseNeverRunsOut,
@@ -114,6 +117,7 @@ impl fmt::Display for Bug {
             Bug::ClaimsNotAwaited => "claims-not-awaited",
             Bug::LostLockCommits => "lost-lock-commits",
             Bug::LockOutlivesLease => "lock-outlives-lease",
+            Bug::WalkEndsEarly => "walk-ends-early",
             Bug::MirrorGoesStale => "mirror-goes-stale",
             Bug::BlockGoesStale => "block-goes-stale",
             Bug::LeaseNeverRunsOut => "lease-never-runs-out",

@@ -147,7 +147,7 @@ async fn a_page_reads_about_as_many_rows_as_it_shows() {
         "SELECT * FROM p WHERE d < timestamp '2020-01-02 12:00'",
         "SELECT min(id), max(id), max(x) FROM p",
         "SELECT max(x) FROM q WHERE g = 1",
-        "SELECT * FROM q WHERE y = 5",
+        "SELECT * FROM q WHERE y = 7",
         "SELECT * FROM q WHERE (g, x, id) > (0, 200, 0) ORDER BY g, x, id LIMIT 10",
         "SELECT * FROM p o JOIN p ON o.id = p.y ORDER BY p.id DESC LIMIT 10",
         "SELECT id FROM p ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED",

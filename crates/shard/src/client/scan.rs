@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tributary_epoch::{Epoch, Membership, ShardId};
+use tributary_host::Bug;
 use tributary_schema::{Definition, Source, Window};
 
 use super::epochs::{moment, reach};
@@ -108,7 +109,12 @@ pub(super) async fn first_of(
     // Rows are spread by hash, so a shard seldom has two standard deviations more than its share.
     let share = range.limit.div_ceil(cluster.membership().shards().len());
     let each = KeyRange { limit: range.limit.min(share + 2 * share.isqrt() + 2), ..range.clone() };
-    lookups.scatter(source, epoch, (each, range.limit), ReadClass::Uncached).await
+    let mut window =
+        lookups.scatter(source, epoch, (each, range.limit), ReadClass::Uncached).await?;
+    if lookups.fetcher.host.has_bug(Bug::WalkEndsEarly) && window.entries.len() < range.limit {
+        window.boundary = None;
+    }
+    Ok(window)
 }
 
 /// Cuts the last few ranges down to one shard each, and returns those shards. Since that is done

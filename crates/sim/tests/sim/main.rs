@@ -28,6 +28,7 @@ mod mirrors;
 mod names;
 mod narrows;
 mod operations;
+mod orderings;
 mod orphans;
 mod outages;
 mod panics;
