@@ -122,6 +122,11 @@ impl Path {
         keys.iter().copied().chain(equated).collect()
     }
 
+    fn enumerates(&self, demand: &Demand) -> bool {
+        let Path::Index { index, value: Some(Part::AnyOf(list)), .. } = self else { return false };
+        index.ordering.key.and_then(|key| enumerate(key, &demand.filters)).as_ref() == Some(list)
+    }
+
     fn is_probed(&self) -> bool {
         self.parts().iter().any(|part| matches!(part, Part::Probe(_)))
     }
@@ -228,6 +233,9 @@ impl Planner<'_> {
         let equated = path.known_columns(table, demand).len() - path.parts().len();
         let (parts, ordered) = (path.parts().len(), self.gives_order(table, path, demand));
         let tightness = path.bounds().map_or(0, Bounds::tightness).saturating_sub(2 * equated);
+        // To try each integer of a range finds no fewer rows than to read the range.
+        let (parts, tightness) =
+            if path.enumerates(demand) { (0, tightness + 2) } else { (parts, tightness) };
         let is_stored = path.lacking().is_none();
         (parts + equated, ordered && demand.stops_early, tightness, is_stored, ordered && parts > 0)
     }

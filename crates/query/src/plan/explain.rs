@@ -1,7 +1,7 @@
 //! Draws a plan for `EXPLAIN`: one line for each operator, and how each table is read.
 
 use tributary_schema::{Catalog, Rel, SourceId, SubqueryKind};
-use tributary_value::SqlResult;
+use tributary_value::{Expr, Meter, SqlResult, meter};
 
 use super::{Access, Bounds, Combine, Part, Path, Plan, PlanNode, Planned};
 
@@ -10,8 +10,14 @@ pub(crate) fn explain(
     catalog: &Catalog,
     published: &dyn Fn(SourceId) -> bool,
 ) -> SqlResult<Vec<String>> {
-    let mut lines = Vec::new();
-    draw(&Planned::new(rel, catalog, published)?.plan, 0, &mut lines);
+    let (mut rel, mut lines) = (rel.clone(), Vec::new());
+    // As when it runs, since a path may depend on a constant.
+    Meter::new(meter::EVALUATION_STEPS).run(|| {
+        rel.each_expression_mut(0, &mut |expr, _| {
+            *expr = std::mem::replace(expr, Expr::NULL).fold()
+        })
+    });
+    draw(&Planned::new(&rel, catalog, published)?.plan, 0, &mut lines);
     Ok(lines)
 }
 
