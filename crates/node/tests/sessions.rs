@@ -1,6 +1,8 @@
 //! What a session is promised, on whole nodes in memory and in simulated time.
 
 mod common;
+#[path = "sessions/hits.rs"]
+mod hits;
 #[path = "sessions/portals.rs"]
 mod portals;
 

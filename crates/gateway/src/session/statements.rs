@@ -281,6 +281,24 @@ impl<'a> Binder<'a> {
                 self.bind_and_share(&template.text, parsed, &template.declared).await.ok()?
             }
         };
+        self.filled_in(template, prepared)
+    }
+
+    /// The statement that a simple query is, and its arguments, if nothing has to be parsed for that.
+    pub fn recognized(&self, text: &str) -> Option<(Arc<Prepared>, Vec<Value>)> {
+        if let Some(prepared) = self.common().get(text, &[]) {
+            return prepared.params.is_empty().then_some((prepared, Vec::new()));
+        }
+        let template = Template::of(text)?;
+        let prepared = self.common().get(&template.text, &template.declared)?;
+        self.filled_in(template, prepared)
+    }
+
+    fn filled_in(
+        &self,
+        template: Template,
+        prepared: Arc<Prepared>,
+    ) -> Option<(Arc<Prepared>, Vec<Value>)> {
         if prepared.reads_zone && self.caller.settings().zone().is_some() {
             return None;
         }

@@ -8,6 +8,7 @@
 mod ahead;
 mod connections;
 mod departure;
+mod hit;
 mod login;
 mod portal;
 mod protocol;
@@ -15,6 +16,7 @@ mod rows;
 mod spare;
 mod startup;
 
+use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::time::Duration;
@@ -33,6 +35,7 @@ pub use connections::Connections;
 pub use departure::attend;
 pub use login::encrypt;
 use protocol::Protocol;
+use spare::Use;
 pub use startup::{CANCEL_REQUEST, refuse, say_farewell, startup_packet};
 
 /// Enough for a usual batch of messages, and little for an idle connection to hold.
@@ -144,7 +147,7 @@ async fn converse(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     protocol: &mut Protocol,
 ) -> Result<(), Closed> {
-    let mut input = BytesMut::with_capacity(READ_BYTES);
+    let mut input = BytesMut::new();
     let (mut is_new, mut statements) = (true, 0);
     let canceller = protocol.session.canceller().clone();
     loop {
@@ -160,7 +163,7 @@ async fn converse(
                     input.clear();
                 }
                 _ => {
-                    spare::give(&mut protocol.session.out.0);
+                    spare::give(Use::Output, &mut protocol.session.out.0);
                     if input.is_empty() {
                         statements = 0;
                     }
@@ -176,7 +179,7 @@ async fn converse(
                     if is_new && input.first() == Some(&protocol::PARSE) {
                         make_way().await;
                     }
-                    spare::take(&mut protocol.session.out.0);
+                    spare::take(Use::Output, &mut protocol.session.out.0);
                 }
             }
             continue;
@@ -186,16 +189,18 @@ async fn converse(
         }
         let (tag, body) = (input[0], &input[HEADER_BYTES..size]);
         is_new &= tag != protocol::BIND;
-        statements += usize::from(matches!(tag, protocol::QUERY | protocol::EXECUTE));
-        if statements > STATEMENTS_PER_TURN {
-            statements = 1;
+        let is_statement = matches!(tag, protocol::QUERY | protocol::EXECUTE);
+        if statements >= STATEMENTS_PER_TURN && (is_statement || tag == protocol::BIND) {
+            statements = 0;
             tokio::task::yield_now().await;
         }
         if is_new && tag == protocol::PARSE {
             // A driver may send all of its statements at once, and they take as long as dozens of hits.
             tokio::task::yield_now().await;
         }
-        if !protocol.handle_at_once(tag, body) {
+        let answered = protocol.answer_hit(&input, size);
+        statements += usize::from(is_statement || answered.is_some());
+        if answered.is_none() && !protocol.handle_at_once(tag, body) {
             // Finished statements of a pipeline should not wait for this one.
             if protocol.has_finished_reply() {
                 send(stream, protocol).await?;
@@ -203,7 +208,7 @@ async fn converse(
             let handled = pin!(protocol.handle(tag, body, &input[size..]));
             attend(stream, &canceller, tag == protocol::COPY_DATA, handled).await??;
         }
-        input.advance(size);
+        input.advance(answered.unwrap_or(size));
         if protocol.sendable().len() >= SEND_BYTES {
             send(stream, protocol).await?;
             tokio::task::yield_now().await;
@@ -234,9 +239,15 @@ async fn receive(
     stream: &mut (impl AsyncRead + Unpin),
     input: &mut BytesMut,
 ) -> Result<(), Closed> {
-    // Asking for all of it goes back to its start, which is the likeliest to be in the CPU's cache.
-    input.reserve(if input.is_empty() { READ_BYTES } else { READ_BYTES / 2 });
-    if stream.read_buf(input).await? == 0 {
+    let read = poll_fn(|context| {
+        spare::take(Use::Input, input);
+        // Asking for all of it goes back to its start, which is the likeliest to be in the CPU's cache.
+        input.reserve(if input.is_empty() { READ_BYTES } else { READ_BYTES / 2 });
+        let read = pin!(stream.read_buf(input)).poll(context);
+        spare::give(Use::Input, input);
+        read
+    });
+    if read.await? == 0 {
         return Err(Closed::ByClient);
     }
     if input.len() == input.capacity() {

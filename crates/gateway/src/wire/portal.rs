@@ -12,6 +12,7 @@ use tributary_value::{SqlError, SqlResult, SqlState, Type, Value};
 use super::ahead::Ahead;
 use super::rows::Rows;
 use crate::codec::{Body, violation};
+use crate::prepared::Prepared;
 use crate::session::{Call, Held, Name, reads_tables};
 
 /// They are searched one by one, and clients seldom have more than one.
@@ -86,6 +87,36 @@ impl Portal {
     }
 }
 
+/// Reads the parameters, and the result's formats, from what follows the names in a `Bind` message.
+pub fn read_bind(
+    prepared: &Prepared,
+    mut body: Body,
+    params: &mut impl Extend<Value>,
+    formats: &mut impl Extend<Format>,
+) -> SqlResult<()> {
+    let wanted = prepared.params.len();
+    let codes = body.formats(wanted, "parameters")?;
+    let supplied = body.count()?;
+    if supplied != wanted {
+        return Err(violation(format!(
+            "bind message supplies {supplied} parameters, but prepared statement requires {wanted}"
+        )));
+    }
+    for (i, ty) in prepared.params.iter().enumerate() {
+        params.extend([match (&prepared.zone, codes.get(i)) {
+            (Some(zone), Format::Text) if crate::codec::is_instant(*ty) => {
+                let text = body.value(Type::Text, Format::Text)?;
+                text.as_str().map_or(Ok(Value::Null), |text| zone.parse(text, *ty))?
+            }
+            (_, format) => body.value_in(&prepared.catalog, *ty, format)?,
+        }]);
+    }
+    let columns = prepared.fields().len();
+    let codes = body.formats(columns, "columns")?;
+    formats.extend((0..columns).map(|i| codes.get(i)));
+    body.end()
+}
+
 #[derive(Default)]
 pub struct Portals {
     /// The open ones come first, in the order of their `Bind`s.
@@ -96,6 +127,10 @@ pub struct Portals {
 }
 
 impl Portals {
+    pub fn are_closed(&self) -> bool {
+        self.open == 0
+    }
+
     fn position(&self, name: &[u8]) -> Option<usize> {
         self.slots[..self.open].iter().position(|portal| portal.name.iter().eq(name))
     }
@@ -145,32 +180,11 @@ impl Portals {
         name: &[u8],
         statement: &Arc<Held>,
         depth: usize,
-        mut body: Body,
+        body: Body,
     ) -> SqlResult<()> {
         let portal = self.vacancy(name, statement)?;
         portal.depth = depth;
-        let prepared = &statement.0;
-        let wanted = prepared.params.len();
-        let codes = body.formats(wanted, "parameters")?;
-        let supplied = body.count()?;
-        if supplied != wanted {
-            return Err(violation(format!(
-                "bind message supplies {supplied} parameters, but prepared statement requires {wanted}"
-            )));
-        }
-        for (i, ty) in prepared.params.iter().enumerate() {
-            portal.params.push(match (&prepared.zone, codes.get(i)) {
-                (Some(zone), Format::Text) if crate::codec::is_instant(*ty) => {
-                    let text = body.value(Type::Text, Format::Text)?;
-                    text.as_str().map_or(Ok(Value::Null), |text| zone.parse(text, *ty))?
-                }
-                (_, format) => body.value_in(&prepared.catalog, *ty, format)?,
-            });
-        }
-        let columns = prepared.fields().len();
-        let codes = body.formats(columns, "columns")?;
-        portal.formats.extend((0..columns).map(|i| codes.get(i)));
-        body.end()?;
+        read_bind(&statement.0, body, &mut portal.params, &mut portal.formats)?;
         let bytes = self.slots[..=self.open].iter().map(Portal::bound_bytes).sum();
         self.claim.resize(bytes).inspect_err(|_| self.slots.truncate(self.open))?;
         self.open += 1;

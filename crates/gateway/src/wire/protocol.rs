@@ -1,7 +1,7 @@
 //! What each message from a client does: simple queries, the extended protocol and `COPY`.
 //!
 //! [`Protocol::handle`] deals with any message. [`Protocol::handle_at_once`] is a shortcut for those
-//! that need no waiting, above all cache hits.
+//! that need no waiting, and [`Protocol::answer_hit`] for the commonest requests as a whole.
 //!
 //! Invariant: a message that the shortcut declines has had no effect that the client can see, so
 //! errors, like everything unusual, are dealt with in one place.
@@ -11,11 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::AsyncWrite;
+use tributary_query::Isolation;
 use tributary_sql::{Control, Parsed, Statement};
 use tributary_value::{Meter, SqlError, SqlResult, SqlState, Value, meter, panics};
 
 use super::Closed;
 use super::ahead::{catch_up, read_ahead, run_aside};
+use super::hit::{self, Outcome};
 use super::portal::{Portals, Stage};
 use super::rows::Rows;
 use crate::Session;
@@ -47,6 +49,8 @@ pub struct Protocol {
     finished_reply: bool,
     /// How long the earlier messages of the statement under way have taken of its timeout.
     spent: Duration,
+    /// Whether the request under way has already [missed](Outcome::Missed).
+    has_missed: bool,
 }
 
 enum Mode {
@@ -85,6 +89,7 @@ impl Protocol {
             script: None,
             finished_reply: false,
             spent: Duration::ZERO,
+            has_missed: false,
         }
     }
 
@@ -106,6 +111,28 @@ impl Protocol {
         self.finished_reply = false;
         self.session.out.0.clear();
         self.session.unsent.sent(|| self.portals.bytes_of_rows());
+    }
+
+    /// Answers a whole request, if `input` starts with a [hit], and returns its length. Its first message has `size` bytes.
+    pub fn answer_hit(&mut self, input: &[u8], size: usize) -> Option<usize> {
+        // The lease first, since only what is looked at afterwards is sure to be current.
+        let may_answer = matches!(input[0], BIND | QUERY)
+            && self.session.caller.cluster.holds_lease()
+            && matches!(self.mode, Mode::Normal)
+            && self.portals.are_closed()
+            && !self.session.blocks.is_open()
+            // At any other level a read begins a transaction.
+            && self.session.caller.settings().isolation() == Isolation::ReadCommitted
+            && self.session.is_at_rest();
+        if !may_answer {
+            return None;
+        }
+        let Outcome::Answered(length) = hit::answer(&mut self.session, input, size)? else {
+            self.has_missed = true;
+            return None;
+        };
+        self.say_ready();
+        Some(length)
     }
 
     /// Returns false if the message is left for [`Protocol::handle`].
@@ -280,9 +307,13 @@ impl Protocol {
         if !self.session.blocks.is_open() {
             self.portals.close_all();
         }
+        self.say_ready();
+    }
+
+    fn say_ready(&mut self) {
         self.session.ready();
         self.session.named.is_fresh = false;
-        (self.finished_reply, self.spent) = (true, Duration::ZERO);
+        (self.finished_reply, self.spent, self.has_missed) = (true, Duration::ZERO, false);
     }
 
     async fn query(&mut self, mut body: Body<'_>) -> SqlResult<()> {
@@ -342,7 +373,7 @@ impl Protocol {
         let call = Call { prepared, params, formats: &[] };
         let done = match prepared.shows_token() && self.script.iter().all(VecDeque::is_empty) {
             true => Box::pin(self.session.show_final_token(call)).await?,
-            false => self.session.run(call, true).await?,
+            false => self.session.run(call, !self.has_missed).await?,
         };
         if let Statement::Transaction(control) = &prepared.statement {
             self.portals.follow(control, self.session.blocks.depth(), None);
@@ -436,7 +467,8 @@ impl Protocol {
         if body.0 != [0; 4] || !matches!(portal.stage, Stage::Bound) {
             return None;
         }
-        let Some(tag) = self.session.reader().hit(portal.call()) else {
+        let hit = if self.has_missed { None } else { self.session.reader().hit(portal.call()) };
+        let Some(tag) = hit else {
             portal.stage = Stage::Missed;
             return None;
         };
