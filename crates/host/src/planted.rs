@@ -39,6 +39,8 @@ pub enum Bug {
     LostLockCommits,
     /// A session keeps an advisory lock until its node hears that it is lost.
     LockOutlivesLease,
+    /// A read of a range on every shard takes a short page for the last.
+    WalkEndsEarly,
     /// A mirror passes over the changes of some epochs.
     MirrorGoesStale,
     /// A direct fill reads at the epoch before the one that it answers for.
@@ -84,6 +86,7 @@ impl Bug {
         Bug::ClaimsNotAwaited,
         Bug::LostLockCommits,
         Bug::LockOutlivesLease,
+        Bug::WalkEndsEarly,
         Bug::MirrorGoesStale,
         Bug::DirectFillLags,
         Bug::BlockGoesStale,
@@ -117,6 +120,7 @@ impl fmt::Display for Bug {
             Bug::ClaimsNotAwaited => "claims-not-awaited",
             Bug::LostLockCommits => "lost-lock-commits",
             Bug::LockOutlivesLease => "lock-outlives-lease",
+            Bug::WalkEndsEarly => "walk-ends-early",
             Bug::MirrorGoesStale => "mirror-goes-stale",
             Bug::DirectFillLags => "direct-fill-lags",
             Bug::BlockGoesStale => "block-goes-stale",
