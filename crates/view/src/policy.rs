@@ -626,29 +626,28 @@ impl Policy {
     /// of what the cache's usually do. A popular one always does, so that its readers share a fill.
     pub fn may_admit(&self, rank: Rank, cache: &Published, hash: u64) -> bool {
         let reads = self.estimate(hash);
-        reads >= POPULAR || self.admits_usual(rank, cache, reads, 2)
+        reads >= POPULAR || self.admits_usual(rank, cache, reads)
     }
 
-    /// For a result that is so many times `smaller` than the cache's usually are.
-    fn admits_usual(&self, rank: Rank, cache: &Published, reads: u8, smaller: usize) -> bool {
-        let bytes = cache.bytes.load(Relaxed).checked_div(smaller * cache.keys.load(Relaxed));
+    fn admits_usual(&self, rank: Rank, cache: &Published, reads: u8) -> bool {
+        let bytes = cache.bytes.load(Relaxed).checked_div(2 * cache.keys.load(Relaxed));
         let bytes = bytes.unwrap_or_default().max(RESULT_OVERHEAD);
         self.admits(rank, cache.fill_cost.usual_saving(), reads, bytes)
     }
 
     /// Whether the read that brings a key to so many `reads` should try to keep it, where it could be filled directly.
     ///
-    /// Once memory is full, each try has to be paid for by direct fills that cost as much. So at most half of the
-    /// time goes to keys that are turned away, or are evicted before they are read again.
+    /// Once memory is full, and the cache has used up its [allowance](Wagers), each try has to be paid for by direct
+    /// fills that cost as much. So at most half of the time goes to keys that are turned away, or not read again.
     pub fn is_due(&self, cache: &Published, reads: u8) -> bool {
         let Published { wagers, fill_cost, .. } = cache;
+        let is_allowed = || wagers.place(fill_cost.usual_saving());
         if self.bar(Rank::Own) == 0.0 {
-            return reads >= 2
-                || !wagers.is_losing.load(Relaxed)
-                || wagers.place(fill_cost.usual_saving());
+            return reads >= 2 || !wagers.is_losing.load(Relaxed) || is_allowed();
         }
-        (reads > 2 * MOST_DIRECT_READS || reads.is_multiple_of(fill_cost.reads_to_repay()))
-            && self.admits_usual(Rank::Own, cache, reads, 2)
+        let is_paid_for =
+            || reads > 2 * MOST_DIRECT_READS || reads.is_multiple_of(fill_cost.reads_to_repay());
+        self.admits_usual(Rank::Own, cache, reads) && (is_paid_for() || is_allowed())
     }
 
     /// Whether a key that is about to be filled has to be read again first, although there is room.

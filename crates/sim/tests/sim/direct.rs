@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
+use crate::mirrors::calls;
 use crate::stage::{MISSES, Stage};
 
 const DIRECT: &str = "tributary_direct_fills_total";
-const FORWARDS: &str = r#"tributary_peer_received_total{type="view.read"}"#;
 const FEED: &str = "SELECT t.id, upper(u.name), (SELECT count(*) FROM votes WHERE thread = t.id)
     FROM follows f JOIN threads t ON t.author = f.followee LEFT JOIN users u ON u.id = t.author
     WHERE f.follower = $1 ORDER BY t.score DESC, t.id LIMIT 2 OFFSET 1";
@@ -24,7 +24,7 @@ async fn full() -> Stage {
         INSERT INTO follows SELECT u, a FROM generate_series(1, 500) u, generate_series(1, 2) a";
     stage.run(&format!("{rows}; CREATE CACHE c AS {FEED}")).await;
     for user in (1..=200).flat_map(|user| [user; 3]) {
-        stage.expect(&feed(user), "2,,0 3,ANN,0").await;
+        stage.expect(&feed(user), "2,null,0 3,ANN,0").await;
         sleep(Duration::from_millis(4)).await;
     }
     stage
@@ -33,25 +33,28 @@ async fn full() -> Stage {
 #[tokio::test(start_paused = true)]
 async fn cold_keys_ask_no_other_node_and_show_the_last_write() {
     let stage = full().await;
-    let [direct, forwards] = [DIRECT, FORWARDS].map(|it| stage.total(it));
+    let (direct, forwards) = (stage.total(DIRECT), calls(&stage, "view.read"));
     assert!(forwards > 0);
     for votes in 1..=40 {
         stage.run(&format!("INSERT INTO votes VALUES (3, {votes})")).await;
-        assert_eq!(stage.on(votes % 3, &feed(400 + votes)).await, format!("2,,0 3,ANN,{votes}"));
+        assert_eq!(
+            stage.on(votes % 3, &feed(400 + votes)).await,
+            format!("2,null,0 3,ANN,{votes}")
+        );
     }
     assert!(stage.total(DIRECT) >= direct + 36);
-    assert_eq!(stage.total(FORWARDS), forwards);
+    assert_eq!(calls(&stage, "view.read"), forwards);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_key_that_is_read_often_still_becomes_resident() {
     let stage = full().await;
     for _ in 0..70 {
-        stage.expect(&feed(500), "2,,0 3,ANN,0").await;
+        stage.expect(&feed(500), "2,null,0 3,ANN,0").await;
         sleep(Duration::from_millis(4)).await;
     }
     let misses = stage.total(MISSES);
     stage.run("UPDATE users SET name = 'bo'").await;
-    stage.expect_resident(&feed(500), "2,,0 3,BO,0").await;
+    stage.expect_resident(&feed(500), "2,null,0 3,BO,0").await;
     assert_eq!(stage.total(MISSES), misses);
 }

@@ -61,7 +61,7 @@ async fn until_mirrored(stage: &Stage) {
     panic!("the mirrors are never complete");
 }
 
-fn calls(stage: &Stage, name: &str) -> u64 {
+pub fn calls(stage: &Stage, name: &str) -> u64 {
     let line = format!("tributary_peer_received_total{{type=\"{name}\"}} ");
     let count =
         |text: String| text.lines().find_map(|it| it.strip_prefix(&line)?.parse::<u64>().ok());

@@ -100,7 +100,7 @@ impl Direct {
             return None;
         }
         let served = self.fill(request, request.earliest_shared(floor, residents), out)?;
-        cache.wagers.count(policy.record(key.hash));
+        policy.record(key.hash);
         Some(served)
     }
 
