@@ -135,8 +135,8 @@ impl Replica<'_> {
         self.store.scan(&range.start, &range.end, Order::Forward, &mut |key, stored| {
             result = self.record(converter, key, stored).map(|converted| match converted {
                 Some(converted) if converted == stored => {}
-                Some(converted) => batch.put(key.to_vec(), converted),
-                None => batch.delete(key.to_vec()),
+                Some(converted) => batch.put(key, converted),
+                None => batch.delete(key),
             });
             if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;

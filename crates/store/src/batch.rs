@@ -4,28 +4,42 @@
 //! drops the single keys in it, so that this equals the order of the calls.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::ops::{Bound, ControlFlow};
 
 use bytes::Bytes;
+use indexmap::IndexMap;
+use indexmap::map::Entry::{Occupied, Vacant};
+use parking_lot::{RwLock, RwLockReadGuard};
+use rustc_hash::FxBuildHasher;
+use smallvec::SmallVec;
 
+use crate::block::Entry;
 use crate::{Cursor, KeyRange, Order, Reader, Result, Visitor};
 
+/// Room for this many keys is made at the first, which is enough for a few small writes.
+const USUAL_KEYS: usize = 28;
+
+/// Most keys and values are held inline, and so allocate nothing.
+type Key = SmallVec<[u8; 40]>;
+type Value = SmallVec<[u8; 88]>;
+
 /// An atomic set of writes. Only the last write to each key reaches the store.
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct Batch {
     pub(crate) ranges: Vec<KeyRange>,
-    pub(crate) keys: BTreeMap<Bytes, Write>,
+    keys: IndexMap<Key, Write, FxBuildHasher>,
+    /// The first so many of `keys` in order, each with its index there. Only a scan adds to it.
+    sorted: RwLock<BTreeMap<Key, usize>>,
 }
 
-/// What a batch does to one key.
-#[derive(Clone, Debug)]
-pub struct Write {
-    /// `None` deletes it.
-    pub value: Option<Bytes>,
-    /// A promise that the key is absent until now. If it is deleted again soon, the disk need never
-    /// hear of it.
-    pub is_new: bool,
+#[derive(Debug)]
+struct Write {
+    value: Option<Value>,
+    is_new: bool,
+}
+
+fn entry<'a>((key, write): (&'a Key, &'a Write)) -> Entry<'a> {
+    Entry { key, value: write.value.as_deref(), is_new: write.is_new }
 }
 
 impl Batch {
@@ -35,30 +49,25 @@ impl Batch {
     }
 
     /// It replaces any earlier write of the key in this batch.
-    pub fn put(&mut self, key: impl Into<Bytes>, value: impl Into<Bytes>) {
-        self.set(key.into(), Write { value: Some(value.into()), is_new: false });
+    pub fn put(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
+        self.set(key.as_ref(), Some(value.as_ref()), false);
     }
 
     /// The key need not exist.
-    pub fn delete(&mut self, key: impl Into<Bytes>) {
-        self.set(key.into(), Write { value: None, is_new: false });
+    pub fn delete(&mut self, key: impl AsRef<[u8]>) {
+        self.set(key.as_ref(), None, false);
     }
 
-    fn set(&mut self, key: Bytes, write: Write) {
-        match self.keys.entry(key) {
-            Entry::Occupied(mut earlier) => earlier.get_mut().value = write.value,
-            Entry::Vacant(slot) => _ = slot.insert(write),
+    /// Puts or deletes. `is_new` promises that the key is absent until now. If it is then deleted
+    /// again soon, the disk need never hear of it.
+    pub fn set(&mut self, key: &[u8], value: Option<&[u8]>, is_new: bool) {
+        if self.keys.is_empty() {
+            self.keys.reserve(USUAL_KEYS);
         }
-    }
-
-    /// Puts or deletes many keys. That takes linear time if they are in order.
-    pub fn set_all(&mut self, writes: impl ExactSizeIterator<Item = (Bytes, Write)>) {
-        if writes.len() <= self.keys.len().max(16) {
-            return writes.for_each(|(key, write)| self.set(key, write));
-        }
-        for (key, earlier) in std::mem::replace(&mut self.keys, writes.collect()) {
-            let is_new = earlier.is_new;
-            self.keys.entry(key).or_insert(earlier).is_new = is_new;
+        let value = value.map(Value::from_slice);
+        match self.keys.entry(Key::from_slice(key)) {
+            Occupied(mut earlier) => earlier.get_mut().value = value,
+            Vacant(slot) => _ = slot.insert(Write { value, is_new }),
         }
     }
 
@@ -66,17 +75,31 @@ impl Batch {
     /// use it for bulk removal, not many times a second.
     pub fn delete_range(&mut self, range: KeyRange) {
         if range.start < range.end {
-            self.keys
-                .extract_if(range.start.clone()..range.end.clone(), |_, _| true)
-                .for_each(drop);
+            if self.sorted().range::<[u8], _>(bounds(&range.start, &range.end)).next().is_some() {
+                self.keys.retain(|key, _| !range.contains(key));
+                self.sorted.get_mut().clear();
+            }
             self.ranges.push(range);
         }
     }
 
     /// Adds the writes of `later`, as if they were made after this batch's own.
     pub fn extend(&mut self, later: Batch) {
-        later.ranges.into_iter().for_each(|range| self.delete_range(range));
-        self.set_all(later.keys.into_iter());
+        later.ranges.iter().for_each(|range| self.delete_range(range.clone()));
+        later.entries().for_each(|it| self.set(it.key, it.value, it.is_new));
+    }
+
+    /// Its single keys, in the order in which they were first written.
+    pub(crate) fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        self.keys.iter().map(entry)
+    }
+
+    fn sorted(&self) -> RwLockReadGuard<'_, BTreeMap<Key, usize>> {
+        let known = self.sorted.read().len();
+        if known < self.keys.len() {
+            self.sorted.write().extend(self.keys[known..].keys().cloned().zip(known..));
+        }
+        self.sorted.read()
     }
 
     /// Whether writing it would do nothing.
@@ -88,6 +111,7 @@ impl Batch {
     pub fn clear(&mut self) {
         self.ranges.clear();
         self.keys.clear();
+        self.sorted.get_mut().clear();
     }
 
     /// What `base` would hold after this batch.
@@ -100,6 +124,10 @@ impl Batch {
     }
 }
 
+pub(crate) fn bounds<'a>(start: &'a [u8], end: &'a [u8]) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
+    (Bound::Included(start), Bound::Excluded(end))
+}
+
 /// A reader under an unwritten batch.
 #[derive(Clone, Copy)]
 pub struct Overlay<'a> {
@@ -109,11 +137,20 @@ pub struct Overlay<'a> {
 
 impl Reader for Overlay<'_> {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        crate::copy_of(self, key)
+    }
+
+    fn peek(&self, key: &[u8], visit: &mut dyn FnMut(&[u8])) -> Result<()> {
         match self.batch.keys.get(key) {
-            Some(written) => Ok(written.value.clone()),
-            None if self.batch.erases(key) => Ok(None),
-            None => self.base.get(key),
+            Some(written) => written.value.iter().for_each(|value| visit(value)),
+            None if self.batch.erases(key) => {}
+            None => self.base.peek(key, visit)?,
         }
+        Ok(())
+    }
+
+    fn prefetch(&self, prefixes: &[u64]) {
+        self.base.prefetch(prefixes);
     }
 
     fn cursor(&self) -> Box<dyn Cursor + '_> {
@@ -131,9 +168,9 @@ impl Cursor for OverlayCursor<'_> {
         if start >= end {
             return Ok(());
         }
-        let batch = self.batch;
-        let written = batch.keys.range::<[u8], _>((Bound::Included(start), Bound::Excluded(end)));
-        let written = written.map(|(key, write)| (&key[..], write.value.as_deref()));
+        let (batch, sorted) = (self.batch, self.batch.sorted());
+        let written = sorted.range::<[u8], _>(bounds(start, end));
+        let written = written.map(|(key, at)| entry((key, &batch.keys[*at])));
         merge(written, order, visit, |visit| {
             self.base.scan(start, end, order, &mut |key, value| match batch.erases(key) {
                 true => ControlFlow::Continue(()),
@@ -145,7 +182,7 @@ impl Cursor for OverlayCursor<'_> {
 
 /// Visits what the scan `below` finds, as changed by `written`, which is in ascending order.
 pub(crate) fn merge<'a>(
-    mut written: impl DoubleEndedIterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    mut written: impl DoubleEndedIterator<Item = Entry<'a>>,
     order: Order,
     visit: &mut Visitor,
     below: impl FnOnce(&mut Visitor) -> Result<()>,
@@ -164,8 +201,8 @@ pub(crate) fn merge<'a>(
     };
     let mut advance = |stored: Option<(&[u8], &[u8])>| {
         let mut shadowed = false;
-        while let Some((key, value)) =
-            written.next_if(|(key, _)| stored.is_none_or(|(stored, _)| reached(key, stored)))
+        while let Some(Entry { key, value, .. }) =
+            written.next_if(|it| stored.is_none_or(|(stored, _)| reached(it.key, stored)))
         {
             shadowed = stored.is_some_and(|(stored, _)| stored == key);
             if let Some(value) = value {

@@ -9,6 +9,7 @@
 //! the cheapest kind.
 
 mod batch;
+mod block;
 mod buckets;
 pub mod corruption;
 pub mod durable;
@@ -22,7 +23,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-pub use batch::{Batch, Overlay, Write};
+pub use batch::{Batch, Overlay};
 pub use buckets::BucketCache;
 pub use memory::MemoryStore;
 pub use range::{KeyRange, successor};
@@ -81,6 +82,13 @@ pub trait Reader: Send + Sync {
     fn scan(&self, start: &[u8], end: &[u8], order: Order, visit: &mut Visitor) -> Result<()> {
         self.cursor().scan(start, end, order, visit)
     }
+}
+
+/// [`Reader::get`], for a reader that has its own [`Reader::peek`].
+fn copy_of(reader: &impl Reader, key: &[u8]) -> Result<Option<Bytes>> {
+    let mut value = None;
+    reader.peek(key, &mut |found| value = Some(Bytes::copy_from_slice(found)))?;
+    Ok(value)
 }
 
 /// For many scans in a row, which then share the cost of setting one up.

@@ -10,8 +10,9 @@ use bytes::Bytes;
 use imbl::OrdMap;
 use parking_lot::Mutex;
 
+use crate::block::Entry;
 use crate::waiting::need_disk;
-use crate::{Batch, Cursor, Error, KeyRange, Order, Reader, Result, Store, Visitor, Write};
+use crate::{Batch, Cursor, Error, KeyRange, Order, Reader, Result, Store, Visitor};
 
 /// A handle to an imaginary disk. Clones share it.
 #[derive(Clone, Default)]
@@ -91,9 +92,9 @@ impl Store for MemoryStore {
                 map.remove(key);
             }
         }
-        for (key, Write { value, is_new }) in &batch.keys {
+        for Entry { key, value, is_new } in batch.entries() {
             let old = match value {
-                Some(value) => map.insert(key.clone(), value.clone()),
+                Some(value) => map.insert(key.to_vec().into(), value.to_vec().into()),
                 None => map.remove(key),
             };
             assert!(!is_new || old.is_none(), "{key:?} was promised to be new");

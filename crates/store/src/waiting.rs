@@ -11,6 +11,9 @@
 //! RocksDB made of the refusal. So nothing that is short of a block is returned or cached.
 
 use std::cell::Cell;
+use std::fs::File;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
 
 use crate::{Error, Result};
 
@@ -74,6 +77,15 @@ pub(crate) fn unless_refused<T>(result: Result<T>) -> Result<T> {
         Mode::Refused => Err(Error::Io(String::new())),
         Mode::MayWait | Mode::MustNotWait => result,
     }
+}
+
+/// Reads a part of a file as RocksDB would. `None` if that fails, falls short or is refused.
+pub(crate) fn read_at(file: &File, part: Range<usize>) -> Option<Vec<u8>> {
+    let (mut bytes, offset) = (vec![0u8; part.len()], part.start.try_into().ok()?);
+    // SAFETY: it writes no more than the buffer's length. The standard library would not call our `pread`.
+    let read =
+        unsafe { libc::pread(file.as_raw_fd(), bytes.as_mut_ptr().cast(), bytes.len(), offset) };
+    (read == bytes.len() as isize).then_some(bytes)
 }
 
 #[cfg(all(target_os = "linux", target_env = "gnu", target_pointer_width = "64"))]

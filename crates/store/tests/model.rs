@@ -49,8 +49,7 @@ fn stage(writes: &[Write], model: &mut Model) -> Batch {
                 let is_new = model.insert(key.clone(), value.clone()).is_none();
                 // A writer need not say that a key is new.
                 let is_new = is_new && value[0] % 4 != 0;
-                let write = tributary_store::Write { value: Some(value.into()), is_new };
-                batch.set_all([(key.into(), write)].into_iter());
+                batch.set(&key, Some(&value), is_new);
             }
             Write::Delete(key) => {
                 model.remove(&key);

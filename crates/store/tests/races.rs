@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 use tributary_store::{
-    Batch, BucketCache, KeyRange, MemoryStore, Order, Reader, RocksStore, Store, Write,
+    Batch, BucketCache, KeyRange, MemoryStore, Order, Reader, RocksStore, Store,
 };
 
 const BUCKETS: u8 = 24;
@@ -27,7 +27,7 @@ fn write(store: &BucketCache, round: u64) {
         batch.delete_range(KeyRange::prefix(&[0, 0, 0, 1]));
     }
     for key in (0..BUCKETS).flat_map(|bucket| [key(bucket, 1), key(bucket, 2)]) {
-        batch.put(key, round.to_be_bytes().to_vec());
+        batch.put(key, round.to_be_bytes());
     }
     store.write(&batch).unwrap();
 }
@@ -102,10 +102,9 @@ fn writers_that_meet_lose_nothing_when_batches_also_delete_ranges() {
 fn advance(store: &RocksStore, writer: u8, round: u64) {
     let key = |suffix, round: u64| [&key(writer, suffix)[..], &round.to_be_bytes()].concat();
     let mut batch = Batch::default();
-    let value = Some(round.to_be_bytes().to_vec().into());
-    batch.set_all([(key(1, round).into(), Write { value, is_new: true })].into_iter());
+    batch.set(&key(1, round), Some(&round.to_be_bytes()), true);
     batch.delete(key(1, round.wrapping_sub(1)));
-    batch.put(self::key(writer, 0), round.to_be_bytes().to_vec());
+    batch.put(self::key(writer, 0), round.to_be_bytes());
     batch.put(key(2, round), vec![0; if round % 1000 > 990 { 70 << 10 } else { 500 }]);
     if round % 400 == 399 {
         batch.delete_range(KeyRange::new(key(2, 0), key(2, round - 100)));

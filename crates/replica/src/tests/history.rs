@@ -112,7 +112,7 @@ impl Machine for Recorder {
         for (place, command) in commands.iter().enumerate() {
             let key =
                 self.group.key(&[entry.index.to_be_bytes(), (place as u64).to_be_bytes()].concat());
-            batch.put(key, command.to_be_bytes().to_vec());
+            batch.put(key, command.to_be_bytes());
         }
         Ok(commands.into_iter().map(|command| (command, entry.index)).collect())
     }

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 
 use tributary_epoch::{ClusterTime, Position, TransactionId};
 use tributary_schema::{Map, SourceId, SourceKind};
-use tributary_store::{Batch, KeyRange, Order, Reader, Result, Write};
+use tributary_store::{Batch, KeyRange, Order, Reader, Result};
 use tributary_value::Rules;
 
 use super::allowance::{Allowance, Effort};
@@ -200,12 +200,10 @@ impl<'a> Applier<'a> {
                 changed().map(|(key, edit)| (&key[..], edit.old.as_deref())),
             );
         }
-        let mut writes = Vec::with_capacity(edits.len());
         for (key, Edit { old, new }) in edits.into_iter().filter(|(_, edit)| edit.is_change()) {
             self.state.hot.update(&key, &new);
-            writes.push((key, Write { value: new, is_new: old.is_none() }));
+            self.batch.set(&key, new.as_deref(), old.is_none());
         }
-        self.batch.set_all(writes.into_iter());
         true
     }
 
@@ -264,7 +262,8 @@ impl<'a> Applier<'a> {
     fn trim_votes(&mut self, floor: ClusterTime) {
         let status = &mut self.state.status;
         if floor > status.votes_floor && status.last_deadline >= Some(status.votes_floor) {
-            let first = |time| self.shared.layout.private(Private::Vote(time, TransactionId(0)));
+            let first =
+                |time| self.shared.layout.private(Private::Vote(time, TransactionId(0))).to_vec();
             self.batch.delete_range(KeyRange::new(first(status.votes_floor), first(floor)));
         }
         status.votes_floor = status.votes_floor.max(floor);

@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use smallvec::SmallVec;
 use tributary_epoch::{ClusterTime, Position, TransactionId};
 use tributary_replica::GroupId;
 use tributary_schema::{Source, SourceId, SourceKind, TableId};
@@ -97,29 +98,31 @@ impl Layout {
         self.home.store(home, Ordering::SeqCst);
     }
 
-    pub fn private(&self, piece: Private) -> Vec<u8> {
-        let suffix = match piece {
-            Private::Header => b"h".to_vec(),
-            Private::Catalog => b"c".to_vec(),
-            Private::Table(id) => [&b"t"[..], &id.0.to_be_bytes()].concat(),
-            Private::Source(id) => [&b"o"[..], &id.0.to_be_bytes()].concat(),
-            Private::Sources => b"s".to_vec(),
-            Private::Patch(id) => [&b"p"[..], &id.0.to_be_bytes()].concat(),
-            Private::Extent => b"e".to_vec(),
-            Private::Division => b"d".to_vec(),
-            Private::Loss => b"l".to_vec(),
-            Private::Mending => b"m".to_vec(),
-            Private::Register => b"k".to_vec(),
-            Private::Gateway(id) => [&b"g"[..], &id.to_be_bytes()].concat(),
-            Private::Vote(deadline, id) => {
-                [&b"v"[..], &deadline.0.to_be_bytes(), &id.0.to_be_bytes()].concat()
-            }
-            Private::Abort(deadline, id) => {
-                return [&self.private(Private::Vote(deadline, id))[..], b"a"].concat();
-            }
-            Private::Record(position) => [&b"r"[..], &position.0.to_be_bytes()].concat(),
+    pub fn private(&self, piece: Private) -> SmallVec<[u8; 40]> {
+        let key = |parts: &[&[u8]]| {
+            let mut key = SmallVec::from_slice(&BucketId::new(0, self.group.0).0.to_be_bytes());
+            parts.iter().for_each(|part| key.extend_from_slice(part));
+            key
         };
-        self.group.key(&suffix)
+        match piece {
+            Private::Header => key(&[b"h"]),
+            Private::Catalog => key(&[b"c"]),
+            Private::Table(id) => key(&[b"t", &id.0.to_be_bytes()]),
+            Private::Source(id) => key(&[b"o", &id.0.to_be_bytes()]),
+            Private::Sources => key(&[b"s"]),
+            Private::Patch(id) => key(&[b"p", &id.0.to_be_bytes()]),
+            Private::Extent => key(&[b"e"]),
+            Private::Division => key(&[b"d"]),
+            Private::Loss => key(&[b"l"]),
+            Private::Mending => key(&[b"m"]),
+            Private::Register => key(&[b"k"]),
+            Private::Gateway(id) => key(&[b"g", &id.to_be_bytes()]),
+            Private::Vote(time, id) => key(&[b"v", &time.0.to_be_bytes(), &id.0.to_be_bytes()]),
+            Private::Abort(time, id) => {
+                key(&[b"v", &time.0.to_be_bytes(), &id.0.to_be_bytes(), b"a"])
+            }
+            Private::Record(position) => key(&[b"r", &position.0.to_be_bytes()]),
+        }
     }
 
     pub fn load<T: DeserializeOwned>(

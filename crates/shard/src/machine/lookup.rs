@@ -108,33 +108,13 @@ impl<'a> AsOf<'a> {
             window.boundary = Some(range.after.clone().unwrap_or_default());
             return Ok(());
         }
-        let (bucket, definition, descending) = match shape {
-            Shape::Empty => return Ok(()),
-            Shape::Stored(source) => {
-                (self.shared.layout.bucket(source, &range.key), &source.definition, false)
-            }
-            Shape::Table(it) if it.definition.key.is_empty() => {
-                *window = self.whole_table(shape, it.is_descending(), range, limit)?;
-                return Ok(());
-            }
-            Shape::Table(it) => {
-                let bucket = BucketId::new(it.table.id.0, key::shard_hash_encoded(&range.key));
-                (bucket, it.definition, it.is_descending())
-            }
-        };
-        if !self.shared.layout.owns(bucket) {
-            // The caller has yet to hear of a split.
-            return Err(ReadFailure::TooOld);
-        }
-        let single = match shape {
-            Shape::Table(it) => definition.key.len() >= it.table.key.len(),
-            _ => definition.order.is_empty(),
-        };
         let (after, through) = (range.after.clone(), range.through.as_ref());
-        let mut prefix = Key::from_slice(&bucket.0.to_be_bytes());
-        prefix.extend_from_slice(&range.key);
-        let mut run = Run { prefix, single, descending, after, through };
-
+        let Some(mut run) = self.run_of(shape, &range.key, after, through)? else {
+            if let Shape::Table(it) = shape {
+                *window = self.whole_table(shape, it.is_descending(), range, limit)?;
+            }
+            return Ok(());
+        };
         self.read(shape, &run, limit, window, scratch)?;
         while window.entries.len() < limit && window.boundary.is_some() {
             run.after = window.boundary.take();
@@ -145,6 +125,52 @@ impl<'a> AsOf<'a> {
         }
         truncate(window, limit);
         Ok(())
+    }
+
+    /// Where a source key's entries are stored, if they lie together in order.
+    pub fn run_of<'r>(
+        &self,
+        shape: &Shape,
+        key: &[u8],
+        after: Option<Blob>,
+        through: Option<&'r Blob>,
+    ) -> Answer<Option<Run<'r>>> {
+        let (bucket, single, descending) = match shape {
+            Shape::Stored(source) => {
+                (self.shared.layout.bucket(source, key), source.definition.order.is_empty(), false)
+            }
+            Shape::Table(it) if !it.definition.key.is_empty() => {
+                let bucket = BucketId::new(it.table.id.0, key::shard_hash_encoded(key));
+                (bucket, it.definition.key.len() >= it.table.key.len(), it.is_descending())
+            }
+            Shape::Table(_) | Shape::Empty => return Ok(None),
+        };
+        if !self.shared.layout.owns(bucket) {
+            // The caller has yet to hear of a split.
+            return Err(ReadFailure::TooOld);
+        }
+        let mut prefix = Key::from_slice(&bucket.0.to_be_bytes());
+        prefix.extend_from_slice(key);
+        Ok(Some(Run { prefix, single, descending, after, through }))
+    }
+
+    /// The live store, which has a run as it was then if it [needs no correction](Self::needs_correction).
+    pub fn store(&self) -> &dyn tributary_store::Reader {
+        self.shared.store.for_lookups()
+    }
+
+    /// Whether what has been read of the run from the live store may differ from how it was.
+    pub fn needs_correction(&self, shape: &Shape, run: &Run) -> Answer<bool> {
+        let is_redone = |prepared: &PreparedRows| match shape {
+            Shape::Stored(source) => (prepared.changes.iter())
+                .any(|it| it.source == source.id && it.key[..] == run.prefix[PREFIX_LEN..]),
+            Shape::Table(it) => {
+                prepared.wiped.contains(&it.table.id) || rows_in(prepared, run).next().is_some()
+            }
+            Shape::Empty => false,
+        };
+        let undone = self.undo.images(&run.prefix, self.position, |key| run.holds(key, None))?;
+        Ok(undone.is_some_and(|images| !images.is_empty()) || self.prepared().any(is_redone))
     }
 
     /// A run of a whole table in stored order, in which a place is a shard hash and a primary key.
@@ -310,14 +336,20 @@ impl<'a> AsOf<'a> {
                 keys.for_each(|changes| redo_key(window, &source.definition, run, changes));
                 continue;
             }
-            let start = prepared.rows.partition_point(|(key, _)| key[..] < run.prefix[..]);
-            let rows = prepared.rows[start..].iter();
-            for (key, stored) in rows.take_while(|(key, _)| key.starts_with(&run.prefix)) {
+            for (key, stored) in rows_in(prepared, run) {
                 patch(window, shape, run, key, stored.as_ref(), scratch)?;
             }
         }
         Ok(())
     }
+}
+
+fn rows_in<'p>(
+    prepared: &'p PreparedRows,
+    run: &Run,
+) -> impl Iterator<Item = &'p (Bytes, Option<Bytes>)> {
+    let start = prepared.rows.partition_point(|(key, _)| key[..] < run.prefix[..]);
+    prepared.rows[start..].iter().take_while(|(key, _)| key.starts_with(&run.prefix))
 }
 
 /// Applies those of a key's changes that fall in the run, which is of one key or of a whole space.

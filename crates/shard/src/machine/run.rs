@@ -69,7 +69,7 @@ impl Run<'_> {
     }
 }
 
-fn complement(bytes: &[u8]) -> Key {
+pub fn complement(bytes: &[u8]) -> Key {
     let mut flipped = Key::from_slice(bytes);
     key::complement(&mut flipped);
     flipped

@@ -71,10 +71,22 @@ impl<'a> Shape<'a> {
         }
     }
 
+    /// [`Shape::row`] for a caller that does not keep it.
+    #[inline]
+    pub fn lend_row<'r>(
+        &self,
+        stored: &'r [u8],
+        scratch: &'r mut Scratch,
+    ) -> Answer<Option<&'r [u8]>> {
+        let Shape::Table(it) = self else { return Ok(Some(stored)) };
+        Ok(it.project(stored, scratch).map_err(ReadFailure::Error)?.then_some(&scratch.encoded))
+    }
+
     /// The entry's row for a stored value, unless it is filtered out.
     pub fn row(&self, stored: &[u8], scratch: &mut Scratch) -> Answer<Option<Blob>> {
         let row = match self {
-            Shape::Table(it) => it.project(stored, scratch).map_err(ReadFailure::Error)?,
+            Shape::Table(it) => (it.project(stored, scratch).map_err(ReadFailure::Error)?)
+                .then(|| scratch.arena.keep(&scratch.encoded)),
             _ => Some(scratch.arena.keep(stored)),
         };
         scratch.bytes += row.as_ref().map_or(0, |row| size_of::<Entry>() + row.len());
@@ -120,20 +132,29 @@ impl Arena {
 }
 
 impl Projection<'_> {
-    fn project(&self, stored: &[u8], scratch: &mut Scratch) -> SqlResult<Option<Blob>> {
+    /// Says whether the row passes the filter, and if so leaves its entry's row in `scratch.encoded`.
+    fn project(&self, stored: &[u8], scratch: &mut Scratch) -> SqlResult<bool> {
         scratch.values.clear();
         if let Some(filter) = &self.definition.filter
             && !self.passes(filter, stored, scratch)?
         {
-            return Ok(None);
+            return Ok(false);
         }
-        let Scratch { values, encoded, arena, .. } = scratch;
+        let Scratch { values, encoded, .. } = scratch;
         encoded.clear();
         encoded.reserve(stored.len());
+        // Columns mostly come in the table's order, so each search goes on from the last.
+        let (mut fields, mut passed) = (row::fields(stored), 0);
+        let mut field_at = |column: usize| {
+            if column < passed {
+                (fields, passed) = (row::fields(stored), 0);
+            }
+            fields.nth(column - std::mem::replace(&mut passed, column + 1))
+        };
         for expr in &self.definition.columns {
             // A bare column is copied without being decoded.
             if let Expr::Column(column) = expr
-                && let Some(field) = row::fields(stored).nth(*column)
+                && let Some(field) = field_at(*column)
             {
                 encoded.extend_from_slice(field?.encoded());
             } else {
@@ -143,7 +164,7 @@ impl Projection<'_> {
                 break;
             }
         }
-        Ok(Some(arena.keep(encoded)))
+        Ok(true)
     }
 
     fn passes(&self, filter: &Expr, stored: &[u8], scratch: &mut Scratch) -> SqlResult<bool> {

@@ -1,5 +1,6 @@
 //! Readers on other threads, while the replica applies, restarts and installs snapshots.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -38,6 +39,15 @@ fn every_answer_is_exact_at_its_moment() {
             _ => kept.map(|n| ints(&[7, n])).collect(),
         };
         assert_eq!(found, expected, "at {at}");
+        if let Target::Source(id) = target {
+            let (mut seen, moment) = (Vec::new(), moment(Position(at)));
+            let visited =
+                reader.visit(*id, &moment, &whole_key(&[7]).key, None, None, &mut |_, row| {
+                    seen.push(row::decode(row).unwrap());
+                    ControlFlow::Continue(())
+                });
+            assert!(visited.is_err() || seen == expected, "at {at}");
+        }
         answers.fetch_add(1, Ordering::Relaxed);
     };
     std::thread::scope(|scope| {

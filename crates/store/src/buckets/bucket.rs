@@ -1,189 +1,152 @@
-//! The bytes in which one bucket is kept: making, searching and patching them.
+//! What the cache keeps of one bucket: a byte of flags, and a [`Block`] of its keys without their prefix.
 //!
-//! Invariant: a bucket has every key from its start through its last entry, or else says that it
-//! knows of one key only. What lies beyond is the store's to answer.
+//! Invariant: it has every key from its first entry through its last. The flags say whether it also
+//! reaches either end of the bucket. What lies beyond is the store's to answer.
 
-use std::cmp::Ordering;
 use std::ops::ControlFlow;
 
 use smallvec::SmallVec;
 
+use super::table::Held;
+use crate::block::{Block, Builder, Entry};
 use crate::{Order, PREFIX_LEN, Visitor};
 
-/// The most that is kept of one bucket.
+/// The most that is loaded of one bucket. Writes may add or take half as much before it is loaded again.
 pub const BUCKET_BYTES: usize = 16 << 10;
+
+/// No key of the bucket comes before its first entry.
+const FROM_START: u8 = 1;
+/// None comes after its last.
+const TO_END: u8 = 2;
+/// It has one key, and the bucket has proved too large to load for the sake of single keys.
+const OF_MANY: u8 = 4;
 
 pub type Key = SmallVec<[u8; 64]>;
 
-/// A flags byte, then for each key in order: the lengths of its suffix and value, and both.
 #[derive(Clone, Copy)]
-pub struct Bucket<'a>(pub &'a [u8]);
-
-fn compare(order: Order, a: &[u8], b: &[u8]) -> Ordering {
-    if order == Order::Forward { a.cmp(b) } else { b.cmp(a) }
+pub struct Bucket<'a> {
+    flags: u8,
+    block: Block<'a>,
 }
 
-pub struct Builder {
-    bytes: Vec<u8>,
+fn encode(flags: u8, builder: &Builder) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(1 + builder.block().bytes());
+    bytes.push(flags);
+    builder.block().write(&mut bytes);
+    bytes
+}
+
+/// Keeps the start of a scan of a whole bucket.
+pub struct Loader {
+    builder: Builder,
+    order: Order,
     most_bytes: usize,
+    pub is_whole: bool,
 }
 
-impl Builder {
-    pub fn new(order: Order, is_cut_short: bool) -> Self {
-        let mut bytes = Vec::with_capacity(512);
-        bytes.push(
-            (u8::from(order == Order::Reverse) * Bucket::REVERSED)
-                | (u8::from(is_cut_short) * Bucket::CUT_SHORT),
-        );
-        Self { bytes, most_bytes: BUCKET_BYTES }
-    }
-
-    pub fn within(self, most_bytes: usize) -> Self {
-        Self { most_bytes, ..self }
-    }
-
-    pub fn finish(self) -> Vec<u8> {
-        self.bytes
+impl Loader {
+    pub fn new(order: Order, most_bytes: usize) -> Self {
+        Self { builder: Builder::default(), order, most_bytes, is_whole: true }
     }
 
     pub fn push(&mut self, suffix: &[u8], value: &[u8]) -> ControlFlow<()> {
-        if self.bytes.len() + 4 + suffix.len() + value.len() > self.most_bytes {
-            self.bytes[0] |= Bucket::CUT_SHORT;
+        let entry = Entry::new(suffix, Some(value));
+        if self.builder.block().bytes() + entry.bytes() > self.most_bytes {
+            self.is_whole = false;
             return ControlFlow::Break(());
         }
-        self.bytes.extend_from_slice(&(suffix.len() as u16).to_le_bytes());
-        self.bytes.extend_from_slice(&(value.len() as u16).to_le_bytes());
-        self.bytes.extend_from_slice(suffix);
-        self.bytes.extend_from_slice(value);
+        self.builder.push(entry);
         ControlFlow::Continue(())
+    }
+
+    pub fn finish(&self) -> Vec<u8> {
+        let (ends, pushed) =
+            (u8::from(self.is_whole) * (FROM_START | TO_END), self.builder.block());
+        match self.order {
+            Order::Forward => encode(ends | FROM_START, &self.builder),
+            Order::Reverse => {
+                encode(ends | TO_END, &pushed.entries(0..pushed.count()).rev().collect())
+            }
+        }
     }
 }
 
 impl<'a> Bucket<'a> {
-    /// A flag: its keys are in descending order.
-    const REVERSED: u8 = 1;
-    /// The store may have more keys after the last one here.
-    const CUT_SHORT: u8 = 2;
-    /// It knows of one key only, which was read by itself: that needs no seek.
-    const ONE_KEY: u8 = 4;
-    /// A flag: that one key has no value.
-    const ABSENT: u8 = 8;
-
-    pub fn of_one_key(suffix: &[u8], value: Option<&[u8]>) -> Option<Vec<u8>> {
-        let mut builder = Builder::new(Order::Forward, false);
-        builder.bytes[0] = Self::ONE_KEY | (u8::from(value.is_none()) * Self::ABSENT);
-        builder.push(suffix, value.unwrap_or_default()).is_continue().then_some(builder.bytes)
+    #[inline]
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { flags: bytes[0], block: Block::new(&bytes[1..]) }
     }
 
-    pub fn only_key(self) -> Option<(&'a [u8], Option<&'a [u8]>)> {
-        let (suffix, value) = (self.0[0] & Self::ONE_KEY != 0).then(|| self.entries().next())??;
-        Some((suffix, (self.0[0] & Self::ABSENT == 0).then_some(value)))
+    /// For a key that was read by itself.
+    pub fn of_one_key(suffix: &[u8], value: Option<&[u8]>, is_of_many: bool) -> Option<Vec<u8>> {
+        let entry = Some(Entry::new(suffix, value)).filter(|it| it.bytes() <= BUCKET_BYTES)?;
+        Some(encode(u8::from(is_of_many) * OF_MANY, &Builder::from_iter([entry])))
     }
 
-    fn order(self) -> Order {
-        if self.0[0] & Self::REVERSED == 0 { Order::Forward } else { Order::Reverse }
+    pub fn is_one_key(self) -> bool {
+        self.flags & (FROM_START | TO_END) == 0
     }
 
-    fn is_cut_short(self) -> bool {
-        self.0[0] & Self::CUT_SHORT != 0
+    /// Whether it has one key, and nobody has tried to load the others.
+    pub fn is_unexplored(self) -> bool {
+        self.flags == 0
     }
 
-    fn entries(self) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
-        let mut rest = &self.0[1..];
-        std::iter::from_fn(move || {
-            let (&[a, b, c, d], body) = rest.split_first_chunk()?;
-            let (suffix, body) = body.split_at(u16::from_le_bytes([a, b]).into());
-            let value;
-            (value, rest) = body.split_at(u16::from_le_bytes([c, d]).into());
-            Some((suffix, value))
-        })
-    }
-
-    /// A forward bucket as a reverse one, if it is whole.
-    pub fn reversed(self) -> Option<Vec<u8>> {
-        let entries: SmallVec<[_; 32]> = self.entries().collect();
-        let mut builder = Builder::new(Order::Reverse, false);
-        builder.bytes.reserve(self.0.len());
-        _ = entries.into_iter().rev().try_for_each(|(suffix, value)| builder.push(suffix, value));
-        (!self.is_cut_short()).then_some(builder.bytes)
+    /// Whether it would have any key that lay just before this entry.
+    fn covers_gap(self, at: usize) -> bool {
+        (at > 0 || self.flags & FROM_START != 0)
+            && (at < self.block.count() || self.flags & TO_END != 0)
     }
 
     /// `None` if the key lies beyond what is kept.
-    pub fn get(self, wanted: &[u8]) -> Option<Option<&'a [u8]>> {
-        if let Some((suffix, value)) = self.only_key() {
-            return (suffix == wanted).then_some(value);
-        }
-        let order = self.order();
-        match self.entries().find(|(suffix, _)| compare(order, suffix, wanted).is_ge()) {
-            Some((suffix, value)) => Some((suffix == wanted).then_some(value)),
-            None => (!self.is_cut_short()).then_some(None),
+    #[inline]
+    pub fn get(self, suffix: &[u8]) -> Option<Option<&'a [u8]>> {
+        match self.block.search(suffix) {
+            Ok(at) => Some(self.block.entry(at).value),
+            Err(at) => self.covers_gap(at).then_some(None),
         }
     }
 
-    /// With `writes`, which are in ascending order. `None` if too little would be left of a large one.
-    pub fn patched(self, writes: &[(&[u8], Option<&[u8]>)]) -> Option<Vec<u8>> {
-        if let Some((suffix, value)) = self.only_key() {
-            let write = writes.iter().find(|(written, _)| *written == suffix);
-            return Self::of_one_key(suffix, write.map_or(value, |(_, value)| *value));
+    /// Makes a write in place, and says whether the bucket is still worth keeping.
+    pub fn patch(held: &mut Held, suffix: &[u8], value: Option<&[u8]>) -> bool {
+        let bucket = Bucket::new(held.bytes());
+        let found = bucket.block.search(suffix);
+        if found.is_err_and(|at| !bucket.covers_gap(at)) {
+            return true;
         }
-        let order = self.order();
-        let mut writes = writes.to_vec();
-        if order == Order::Reverse {
-            writes.reverse();
+        let entry = (value.is_some() || bucket.is_one_key()).then(|| Entry::new(suffix, value));
+        let (before, edit) = (bucket.block.bytes(), bucket.block.edit(found, entry));
+        let is_cut_short = matches!(bucket.flags, FROM_START | TO_END);
+        let is_worn_down = is_cut_short && edit.bytes() < before.min(BUCKET_BYTES / 2);
+        if is_worn_down || edit.bytes() > BUCKET_BYTES * 3 / 2 {
+            return false;
         }
-        let mut writes = writes.into_iter().peekable();
-        let mut builder = Builder::new(order, self.is_cut_short());
-        let added = writes.clone().map(|(key, value)| 4 + key.len() + value.map_or(0, <[u8]>::len));
-        builder.bytes.reserve(BUCKET_BYTES.min(self.0.len() + added.sum::<usize>()));
-        let mut push = |(suffix, value): (&[u8], Option<&[u8]>)| {
-            value.map_or(ControlFlow::Continue(()), |value| builder.push(suffix, value))
-        };
-        let mut merge = || {
-            for (suffix, value) in self.entries() {
-                while let Some(write) =
-                    writes.next_if(|(written, _)| compare(order, written, suffix).is_lt())
-                {
-                    push(write)?;
-                }
-                push(
-                    writes
-                        .next_if(|(written, _)| *written == suffix)
-                        .unwrap_or((suffix, Some(value))),
-                )?;
-            }
-            writes.by_ref().filter(|_| !self.is_cut_short()).try_for_each(&mut push)
-        };
-        _ = merge();
-        let is_useful =
-            !Bucket(&builder.bytes).is_cut_short() || builder.bytes.len() >= BUCKET_BYTES / 2;
-        is_useful.then_some(builder.bytes)
+        held.rewrite(1 + edit.bytes(), |room| edit.make(&mut room[1..]));
+        true
     }
 
-    /// Visits what it has of `scan`, which is within it. `key` is left as the last one that it passed.
-    pub fn scan(self, scan: Scan, key: &mut Key, visit: &mut Visitor) -> Scanned {
-        key.clear();
-        if self.order() != scan.order {
-            return Scanned::Partly;
+    /// Visits what it has of `scan`, which is within the bucket and not empty.
+    pub fn scan(self, scan: Scan, visit: &mut Visitor) -> Scanned {
+        let ((prefix, low), block) = (scan.start.split_at(PREFIX_LEN), self.block);
+        let wanted = block.rank(low)..block.rank(&scan.end[PREFIX_LEN..]);
+        let (has_low, has_high) = (self.covers_gap(wanted.start), self.covers_gap(wanted.end));
+        let (has_first, has_last) =
+            if scan.order == Order::Forward { (has_low, has_high) } else { (has_high, has_low) };
+        if !has_first {
+            return Scanned::Nothing;
         }
-        let (low, high) =
-            (&scan.start[PREFIX_LEN..], scan.end.strip_prefix(&scan.start[..PREFIX_LEN]));
-        let Some(high) = high else { return Scanned::Wholly };
-        key.extend_from_slice(&scan.start[..PREFIX_LEN]);
-        let mut is_empty = true;
-        for (suffix, value) in self.entries() {
+        let mut key = Key::from_slice(prefix);
+        let show = |entry: Entry| {
             key.truncate(PREFIX_LEN);
-            key.extend_from_slice(suffix);
-            let (is_low, is_high) = (suffix < low, suffix >= high);
-            let is_past = if scan.order == Order::Forward { is_high } else { is_low };
-            if is_past || !is_low && !is_high && visit(key, value).is_break() {
-                return Scanned::Wholly;
-            }
-            is_empty = false;
-        }
-        if is_empty {
-            key.clear();
-        }
-        if self.is_cut_short() { Scanned::Partly } else { Scanned::Wholly }
+            key.extend_from_slice(entry.key);
+            entry.value.map_or(ControlFlow::Continue(()), |value| visit(&key, value))
+        };
+        let flow = match scan.order {
+            Order::Forward => block.entries(wanted).try_for_each(show),
+            Order::Reverse => block.entries(wanted).rev().try_for_each(show),
+        };
+        // It covers one gap and not the other, so some entry lay between them.
+        if flow.is_break() || has_last { Scanned::All } else { Scanned::Through(key) }
     }
 }
 
@@ -194,7 +157,9 @@ pub struct Scan<'a> {
     pub order: Order,
 }
 
+/// How much of a scan a bucket had.
 pub enum Scanned {
-    Wholly,
-    Partly,
+    Nothing,
+    Through(Key),
+    All,
 }

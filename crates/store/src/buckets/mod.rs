@@ -15,14 +15,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use self::bucket::{BUCKET_BYTES, Bucket, Builder, Key, Scan, Scanned};
-use self::table::Table;
+use self::bucket::{BUCKET_BYTES, Bucket, Loader, Scan, Scanned};
+use self::table::{Table, Version};
+use crate::block::Entry;
 use crate::{Batch, Cursor, KeyRange, Order, PREFIX_LEN, Reader, Result, Store, Visitor};
 
 type Prefix = u64;
 
-/// About one block of the store.
+/// About one page of RocksDB's files.
 const SMALL_BUCKET_BYTES: usize = 4 << 10;
+/// Any more would have left the processor's cache by the time that a batch is written.
+const PREFETCHED_SETS: usize = 256;
 
 /// A store whose [`Store::for_lookups`] is cached.
 pub struct BucketCache(Lookups);
@@ -54,39 +57,60 @@ impl BucketCache {
 
 impl Lookups {
     /// [`Bucket::scan`], loading the bucket if need be.
-    fn scan_bucket(
-        &self,
-        prefix: Prefix,
-        scan: Scan,
-        key: &mut Key,
-        visit: &mut Visitor,
-    ) -> Result<Scanned> {
+    fn scan_bucket(&self, prefix: Prefix, scan: Scan, visit: &mut Visitor) -> Result<Scanned> {
         let read = |bytes: &[u8]| {
-            Bucket(bytes).only_key().is_none().then(|| Bucket(bytes).scan(scan, key, visit))
+            Some(Bucket::new(bytes)).filter(|it| !it.is_one_key()).map(|it| it.scan(scan, visit))
         };
         self.buckets.get(prefix, read).or_else(|version| {
             let bucket = self.load(prefix, scan.order)?;
             self.buckets.insert(prefix, &bucket, version);
-            Ok(Bucket(&bucket).scan(scan, key, visit))
+            Ok(Bucket::new(&bucket).scan(scan, visit))
         })
     }
 
     /// A log-structured store reads backwards at twice the cost, and even opens files that it knows
-    /// to lack the prefix. So a bucket is read forwards and turned round, unless it proves large.
+    /// to lack the prefix. So a bucket is read forwards, unless it proves large.
     fn load(&self, prefix: Prefix, order: Order) -> Result<Vec<u8>> {
-        let read = |order, most_bytes| {
-            let (mut builder, end) =
-                (Builder::new(order, false).within(most_bytes), end_of(prefix));
-            let mut push = |key: &[u8], value: &[u8]| builder.push(&key[PREFIX_LEN..], value);
-            self.store.scan(&prefix.to_be_bytes(), &end, order, &mut push)?;
-            Ok(builder.finish())
-        };
         if order == Order::Reverse
-            && let Some(turned) = Bucket(&read(Order::Forward, SMALL_BUCKET_BYTES)?).reversed()
+            && let Some(whole) = self.load_if_small(prefix)?
         {
-            return Ok(turned);
+            return Ok(whole);
         }
-        read(order, BUCKET_BYTES)
+        Ok(self.read(prefix, order, BUCKET_BYTES)?.finish())
+    }
+
+    fn load_if_small(&self, prefix: Prefix) -> Result<Option<Vec<u8>>> {
+        let loader = self.read(prefix, Order::Forward, SMALL_BUCKET_BYTES)?;
+        Ok(loader.is_whole.then(|| loader.finish()))
+    }
+
+    fn read(&self, prefix: Prefix, order: Order, most_bytes: usize) -> Result<Loader> {
+        let mut loader = Loader::new(order, most_bytes);
+        let mut push = |key: &[u8], value: &[u8]| loader.push(&key[PREFIX_LEN..], value);
+        self.store.scan(&prefix.to_be_bytes(), &end_of(prefix), order, &mut push)?;
+        Ok(loader)
+    }
+
+    /// Reads a key that is not cached. The first of a bucket is kept by itself, which needs no scan.
+    /// If `is_second`, the bucket has several that are being read, so it is kept whole if it is small.
+    fn load_key(
+        &self,
+        prefix: Prefix,
+        key: &[u8],
+        (version, is_second): (Version, bool),
+        visit: &mut dyn FnMut(&[u8]),
+    ) -> Result<()> {
+        if is_second && let Some(whole) = self.load_if_small(prefix)? {
+            self.buckets.insert(prefix, &whole, version);
+            Bucket::new(&whole).get(&key[PREFIX_LEN..]).flatten().map(visit);
+            return Ok(());
+        }
+        let value = self.store.get(key)?;
+        if let Some(bucket) = Bucket::of_one_key(&key[PREFIX_LEN..], value.as_deref(), is_second) {
+            self.buckets.insert(prefix, &bucket, version);
+        }
+        value.as_deref().map(visit);
+        Ok(())
     }
 
     fn patch(&self, batch: &Batch) {
@@ -96,45 +120,34 @@ impl Lookups {
                 batch.ranges.iter().any(|it| start[..] < it.end[..] && it.start[..] < end[..])
             });
         }
-        let mut keys = batch
-            .keys
-            .iter()
-            .filter_map(|(key, write)| Some((prefix_of(key)?, key, &write.value)))
-            .peekable();
-        let mut writes = Vec::new();
-        while let Some(&(prefix, ..)) = keys.peek() {
-            writes.clear();
-            while let Some((_, key, value)) = keys.next_if(|(next, ..)| *next == prefix) {
-                writes.push((&key[PREFIX_LEN..], value.as_deref()));
-            }
-            self.buckets.update(prefix, |bytes| Bucket(bytes).patched(&writes));
+        for Entry { key, value, .. } in batch.entries() {
+            let Some(prefix) = prefix_of(key) else { continue };
+            self.buckets.update(prefix, |held| Bucket::patch(held, &key[PREFIX_LEN..], value));
         }
     }
 }
 
 impl Reader for Lookups {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        let mut value = None;
-        self.peek(key, &mut |found| value = Some(Bytes::copy_from_slice(found)))?;
-        Ok(value)
+        crate::copy_of(self, key)
     }
 
     fn peek(&self, key: &[u8], visit: &mut dyn FnMut(&[u8])) -> Result<()> {
         let Some(prefix) = prefix_of(key) else { return self.store.peek(key, visit) };
-        let suffix = &key[PREFIX_LEN..];
-        let read = |bytes: &[u8]| Some(Bucket(bytes).get(suffix).map(|it| it.map(&mut *visit)));
+        let mut is_second = false;
+        let read = |bytes: &[u8]| {
+            let bucket = Bucket::new(bytes);
+            let is_known = bucket.get(&key[PREFIX_LEN..]).map(|it| it.map(&mut *visit)).is_some();
+            is_second = !is_known && bucket.is_unexplored();
+            (!is_second).then_some(is_known)
+        };
         match self.buckets.get(prefix, read) {
-            Ok(Some(_)) => Ok(()),
-            Ok(None) => self.store.peek(key, visit),
-            Err(version) => {
-                let value = self.store.get(key)?;
-                if let Some(bucket) = Bucket::of_one_key(suffix, value.as_deref()) {
-                    self.buckets.insert(prefix, &bucket, version);
-                }
-                value.as_deref().map(visit);
-                Ok(())
-            }
+            Ok(true) => {}
+            // A copy, since a lookup's filter may be slow, and all writers would wait for it.
+            Ok(false) => _ = self.store.get(key)?.as_deref().map(visit),
+            Err(version) => self.load_key(prefix, key, (version, is_second), visit)?,
         }
+        Ok(())
     }
 
     fn prefetch(&self, prefixes: &[u64]) {
@@ -149,14 +162,16 @@ impl Reader for Lookups {
         let Some(prefix) = prefix_of(start).filter(|prefix| *end <= end_of(*prefix)[..]) else {
             return self.store.scan(start, end, order, visit);
         };
-        let mut key = Key::new();
-        match (self.scan_bucket(prefix, Scan { start, end, order }, &mut key, visit)?, order) {
-            (Scanned::Wholly, _) => Ok(()),
-            _ if key.is_empty() => self.store.scan(start, end, order, visit),
-            (_, Order::Reverse) => self.store.scan(start, end.min(&key), order, visit),
-            (_, Order::Forward) => {
+        if start >= end {
+            return Ok(());
+        }
+        match (self.scan_bucket(prefix, Scan { start, end, order }, visit)?, order) {
+            (Scanned::All, _) => Ok(()),
+            (Scanned::Nothing, _) => self.store.scan(start, end, order, visit),
+            (Scanned::Through(key), Order::Reverse) => self.store.scan(start, &key, order, visit),
+            (Scanned::Through(mut key), Order::Forward) => {
                 key.push(0);
-                self.store.scan(start.max(&key), end, order, visit)
+                self.store.scan(&key, end, order, visit)
             }
         }
     }
@@ -169,12 +184,16 @@ impl Cursor for &Lookups {
 }
 
 impl Reader for BucketCache {
-    /// Uses a bucket that happens to be cached, but loads none: most such reads are for a write.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        crate::copy_of(self, key)
+    }
+
+    /// Uses a bucket that happens to be cached, but loads none: most such reads are for a write.
+    fn peek(&self, key: &[u8], visit: &mut dyn FnMut(&[u8])) -> Result<()> {
         let read =
-            |bytes: &[u8]| Some(Bucket(bytes).get(&key[PREFIX_LEN..])?.map(Bytes::copy_from_slice));
+            |bytes: &[u8]| Some(Bucket::new(bytes).get(&key[PREFIX_LEN..])?.map(&mut *visit));
         let cached = prefix_of(key).and_then(|prefix| self.0.buckets.get(prefix, read).ok());
-        cached.map_or_else(|| self.0.store.get(key), Ok)
+        if cached.is_some() { Ok(()) } else { self.0.store.peek(key, visit) }
     }
 
     fn cursor(&self) -> Box<dyn Cursor + '_> {
@@ -184,6 +203,8 @@ impl Reader for BucketCache {
 
 impl Store for BucketCache {
     fn write(&self, batch: &Batch) -> Result<()> {
+        let prefixes = batch.entries().filter_map(|entry| prefix_of(entry.key));
+        self.0.buckets.prefetch_sets(prefixes.take(PREFETCHED_SETS));
         self.0.store.write(batch)?;
         self.0.patch(batch);
         Ok(())

@@ -55,6 +55,25 @@ struct Set {
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Version(u32);
 
+/// A value that is being [updated](Table::update).
+pub struct Held<'a>(&'a mut Box<[u8]>);
+
+impl Held<'_> {
+    pub fn bytes(&self) -> &[u8] {
+        &self.0[KEY_BYTES..]
+    }
+
+    /// Gives it a new length. `edit` finds the old bytes, and room for the new ones.
+    pub fn rewrite(&mut self, length: usize, edit: impl FnOnce(&mut [u8])) {
+        let (mut way, length) = (std::mem::take(self.0).into_vec(), KEY_BYTES + length);
+        way.reserve_exact(length.saturating_sub(way.len()));
+        way.resize(length.max(way.len()), 0);
+        edit(&mut way[KEY_BYTES..]);
+        way.truncate(length);
+        *self.0 = way.into();
+    }
+}
+
 fn mix(key: u64) -> u64 {
     (key ^ key >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
@@ -117,9 +136,14 @@ impl Table {
         &self.sets[self.index(key)].0
     }
 
+    /// Starts to bring the sets of `keys` into the processor's cache.
+    pub fn prefetch_sets(&self, keys: impl Iterator<Item = u64>) {
+        keys.for_each(|key| prefetch_index(&self.sets, self.index(key)));
+    }
+
     /// Starts to bring the values of `keys` into the processor's cache.
     pub fn prefetch(&self, keys: &[u64]) {
-        keys.iter().for_each(|key| prefetch_index(&self.sets, self.index(*key)));
+        self.prefetch_sets(keys.iter().copied());
         for key in keys {
             let set = self.set(*key).read();
             for way in set.tagged(*key).map(|way| &set.ways[way]) {
@@ -155,13 +179,16 @@ impl Table {
         self.make_room();
     }
 
-    /// Replaces or removes the key's value, if it is held.
-    pub fn update(&self, key: u64, change: impl FnOnce(&[u8]) -> Option<Vec<u8>>) {
+    /// Lets `change` edit the key's value if it is held, and say whether to keep it.
+    pub fn update(&self, key: u64, change: impl FnOnce(&mut Held) -> bool) {
         let mut set = self.set(key).write();
         set.version.0 = set.version.0.wrapping_add(1);
         let Some(way) = set.find(key) else { return };
-        let value = change(&set.ways[way][KEY_BYTES..]);
-        self.put(&mut set, way, key, value.as_deref());
+        let before = weight(&set.ways[way]);
+        if !change(&mut Held(&mut set.ways[way])) {
+            set.ways[way] = Box::default();
+        }
+        self.account(before, &set.ways[way]);
         drop(set);
         self.make_room();
     }
@@ -182,11 +209,15 @@ impl Table {
     fn put(&self, set: &mut Set, way: usize, key: u64, value: Option<&[u8]>) {
         let new: Box<[u8]> =
             value.map_or_else(Box::default, |value| [&key.to_le_bytes(), value].concat().into());
-        let growth = weight(&new).wrapping_sub(weight(&set.ways[way]));
+        self.account(weight(&set.ways[way]), &new);
+        (set.ways[way], set.tags[way]) = (new, tag(key));
+    }
+
+    fn account(&self, weight_before: usize, way: &[u8]) {
+        let growth = weight(way).wrapping_sub(weight_before);
         if growth != 0 {
             self.used.fetch_add(growth, Relaxed);
         }
-        (set.ways[way], set.tags[way]) = (new, tag(key));
     }
 
     /// It stops early rather than hold up its caller while every credit runs down.

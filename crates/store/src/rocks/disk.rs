@@ -8,19 +8,22 @@ use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 use rocksdb::perf::{PerfStatsLevel, set_perf_stats};
 use rocksdb::{
     BlockBasedOptions, BlockBasedTablePinningTier, BottommostLevelCompaction, Cache,
     CompactOptions, DB, DBCompressionType, DataBlockIndexType, Env, ErrorKind,
-    IngestExternalFileOptions, Options, ReadOptions, SliceTransform, Snapshot, SstFileWriter,
-    WriteBatch, WriteOptions, properties,
+    IngestExternalFileOptions, LiveFile, Options, ReadOptions, SliceTransform, Snapshot,
+    SstFileWriter, WriteBatch, WriteOptions, properties,
 };
 
 use super::buffer::Buffer;
 use super::cursors::{Borrowed, Bounded, Iterators};
 use super::pace::{self, Hurry, Pace};
+use crate::block::Entry;
 use crate::corruption::{self, Inspection, noting};
 use crate::{Cursor, Error, KeyRange, PREFIX_LEN, Result, durable};
 
@@ -60,6 +63,9 @@ pub struct Disk {
     cache_bytes: usize,
     for_files: Options,
     unlogged: WriteOptions,
+    /// How many writes the memtables have taken, and how many of those are known to be in files.
+    writes: AtomicU64,
+    flushed: AtomicU64,
 }
 
 impl Disk {
@@ -78,7 +84,15 @@ impl Disk {
         unlogged.disable_wal(true);
         // No insert hints: RocksDB shares one between a batch's keys and its ranges, and loses keys.
         let db = Arc::new(DB::open(&options, dir)?);
-        Ok(Self { db, cache, cache_bytes, for_files, unlogged })
+        Ok(Self {
+            db,
+            cache,
+            cache_bytes,
+            for_files,
+            unlogged,
+            writes: 0.into(),
+            flushed: 0.into(),
+        })
     }
 
     pub fn verify(&self, start: &[u8], mut inspection: Inspection) -> Result<Vec<u8>> {
@@ -148,19 +162,21 @@ impl Disk {
     pub fn write<'a>(
         &self,
         ranges: impl Iterator<Item = (&'a Bytes, &'a Bytes)>,
-        keys: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+        keys: impl Iterator<Item = Entry<'a>>,
         most_bytes: usize,
     ) -> Result<()> {
         stop_counting();
         let mut writes = WriteBatch::with_capacity_bytes(most_bytes);
         ranges.for_each(|(start, end)| writes.delete_range(start, end));
-        for (key, value) in keys {
+        for Entry { key, value, .. } in keys {
             match value {
                 Some(value) => writes.put(key, value),
                 None => writes.delete(key),
             }
         }
-        noting(self.db.path(), self.db.write_opt(writes, &self.unlogged))
+        let written = self.db.write_opt(writes, &self.unlogged);
+        self.writes.fetch_add(1, SeqCst);
+        noting(self.db.path(), written)
     }
 
     /// Adds a buffer as one file, atomically and durably. One thread at a time may call this.
@@ -174,7 +190,7 @@ impl Disk {
         file.open(&path)?;
         // A file's ranges do not delete its own keys.
         buffer.ranges().try_for_each(|(start, end)| file.delete_range(start, end))?;
-        for (key, value) in buffer.keys() {
+        for Entry { key, value, .. } in buffer.keys() {
             match value {
                 Some(value) => file.put(key, value)?,
                 None => file.delete(key)?,
@@ -190,7 +206,28 @@ impl Disk {
     }
 
     pub fn flush(&self) -> Result<()> {
-        noting(self.db.path(), self.db.flush())
+        let writes = self.writes.load(SeqCst);
+        noting(self.db.path(), self.db.flush())?;
+        self.flushed.fetch_max(writes, SeqCst);
+        Ok(())
+    }
+
+    /// A number that moves whenever the files change, if they have every write that has returned.
+    pub fn version_in_files(&self) -> Option<u64> {
+        let is_flushed = self.writes.load(SeqCst) <= self.flushed.load(SeqCst);
+        is_flushed
+            .then(|| self.db.property_int_value(properties::CURRENT_SUPER_VERSION_NUMBER))?
+            .ok()?
+    }
+
+    pub fn live_files(&self) -> Result<Vec<LiveFile>> {
+        Ok(self.db.live_files()?)
+    }
+
+    /// Otherwise it takes hundreds of megabytes to get a compressed file.
+    #[cfg(test)]
+    pub fn compress_every_level(&self) {
+        self.db.set_options(&[("compression_per_level", "kLZ4Compression")]).unwrap();
     }
 
     /// Blocks until what has been deleted in `range` is gone from the files.
@@ -211,10 +248,11 @@ impl Disk {
         self.db.get_approximate_sizes(&ranges).into_iter().sum()
     }
 
-    pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+    pub fn peek(&self, key: &[u8], visit: &mut dyn FnMut(&[u8])) -> Result<()> {
         stop_counting();
         let value = noting(self.db.path(), self.db.get_pinned(key))?;
-        Ok(value.map(|value| Bytes::copy_from_slice(&value)))
+        value.as_deref().map(visit);
+        Ok(())
     }
 
     /// For scans within `start..end`, of the disk as it is now.
@@ -344,9 +382,10 @@ self_cell::self_cell!(
 );
 
 impl DiskSnapshot {
-    pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+    pub fn peek(&self, key: &[u8], visit: &mut dyn FnMut(&[u8])) -> Result<()> {
         let value = noting(self.borrow_owner().path(), self.borrow_dependent().get_pinned(key))?;
-        Ok(value.map(|value| Bytes::copy_from_slice(&value)))
+        value.as_deref().map(visit);
+        Ok(())
     }
 
     /// For scans within `start..end`.

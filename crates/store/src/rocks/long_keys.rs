@@ -18,10 +18,10 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
 
-use bytes::Bytes;
 use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 
-use crate::{Batch, Cursor, Error, Order, Result, Visitor, Write, successor};
+use crate::block::Entry;
+use crate::{Batch, Cursor, Error, Order, Result, Visitor, successor};
 
 /// More than a key of PostgreSQL's can have, uncompressed. It is part of the disk format.
 pub const KEPT: usize = 4 << 10;
@@ -69,34 +69,35 @@ fn unpack(packed: &[u8]) -> Result<(&[u8], &[u8])> {
     parts.ok_or_else(|| Error::Corrupt("a long key is cut short".into()))
 }
 
-/// What the disk is to be given for `batch`, whose weight is at least that of its longest key.
-pub fn for_disk(batch: &Batch, weight: usize) -> Cow<'_, Batch> {
+/// What the disk is to be given in place of `batch`, if that has long keys.
+pub fn for_disk(batch: &Batch) -> Option<Batch> {
     let mut bounds = batch.ranges.iter().flat_map(|range| [&range.start, &range.end]);
     assert!(bounds.all(|it| it.len() <= KEPT), "ranges are deleted only by short prefixes");
-    if weight <= KEPT || batch.keys.keys().all(|key| key.len() <= KEPT) {
-        return Cow::Borrowed(batch);
-    }
-    let stored = |(key, write): (&Bytes, &Write)| {
-        if key.len() <= KEPT {
-            return (key.clone(), write.clone());
+    batch.entries().find(|it| it.key.len() > KEPT)?;
+    let mut stored = Batch::new();
+    stored.ranges.clone_from(&batch.ranges);
+    for Entry { key, value, is_new } in batch.entries() {
+        match key.len() <= KEPT {
+            true => stored.set(key, value, is_new),
+            false => stored.set(&abridge(key), value.map(|it| pack(key, it)).as_deref(), is_new),
         }
-        let value = write.value.as_ref().map(|value| pack(key, value).into());
-        (abridge(key).into(), Write { value, is_new: write.is_new })
-    };
-    Cow::Owned(Batch {
-        ranges: batch.ranges.clone(),
-        keys: batch.keys.iter().map(stored).collect(),
-    })
+    }
+    Some(stored)
 }
 
-/// The value of `key`, from something that reads stored keys.
+/// [`Reader::peek`](crate::Reader::peek), by something that reads stored keys.
 #[inline]
-pub fn get(key: &[u8], read: impl Fn(&[u8]) -> Result<Option<Bytes>>) -> Result<Option<Bytes>> {
+pub fn peek(
+    key: &[u8],
+    visit: &mut dyn FnMut(&[u8]),
+    read: impl Fn(&[u8], &mut dyn FnMut(&[u8])) -> Result<()>,
+) -> Result<()> {
     if key.len() <= KEPT {
-        return read(key);
+        return read(key, visit);
     }
-    let value = |packed: Bytes| Ok(Bytes::copy_from_slice(unpack(&packed)?.1));
-    read(&abridge(key))?.map(value).transpose()
+    let mut unpacked = Ok(());
+    read(&abridge(key), &mut |packed| unpacked = unpack(packed).map(|(_, value)| visit(value)))?;
+    unpacked
 }
 
 /// The stored keys that a scan of `start..end` may have to look at.
@@ -316,7 +317,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let store = RocksStore::open(dir.path(), 1 << 20).unwrap();
         let keys = [9, KEPT, KEPT + 1, KEPT + 1 + SHA256_OUTPUT_LEN, 3 * KEPT].map(|n| vec![7; n]);
-        let whole = keys.iter().map(|key| (&key[..], Some(&[0; 9][..])));
+        let whole = keys.iter().map(|key| Entry::new(key, Some(&[0; 9])));
         store.shared.disk.write(std::iter::empty(), whole, 0).unwrap();
         for _ in 0..2 {
             store.abridge_long_keys().unwrap();
@@ -328,7 +329,7 @@ mod tests {
             });
             assert!(scan.is_ok() && seen == keys);
             assert!(keys.iter().all(|key| store.get(key).unwrap().is_some()));
-            assert_eq!(store.shared.disk.get(&keys[4]), Ok(None));
+            store.shared.disk.peek(&keys[4], &mut |_| panic!("it is still stored whole")).unwrap();
         }
     }
 
@@ -347,16 +348,17 @@ mod tests {
             probes in vec((key(), key(), 1..80usize), 20),
         ) {
             let (store, mut batch) = (MemoryStore::new(), Batch::new());
-            model.iter().for_each(|(key, value)| batch.put(key.clone(), value.to_vec()));
-            let batch = for_disk(&batch, usize::MAX);
-            for (key, write) in &batch.keys {
+            model.iter().for_each(|(key, value)| batch.put(key, value));
+            let batch = for_disk(&batch).unwrap_or(batch);
+            for Entry { key, value, .. } in batch.entries() {
                 assert!(key.len() <= MIDDLES * (KEPT + 1 + SHA256_OUTPUT_LEN));
-                assert!(!is_whole(key, write.value.as_ref().unwrap()));
+                assert!(!is_whole(key, value.unwrap()));
             }
             store.write(&batch).unwrap();
             let stored = model.keys().map(|key| (key.clone(), vec![8], 3));
             for (start, other, limit) in probes.into_iter().chain(stored) {
-                let value = get(&start, |key| store.get(key)).unwrap();
+                let mut value = None;
+                peek(&start, &mut |it| value = Some(it.to_vec()), |key, visit| store.peek(key, visit)).unwrap();
                 assert_eq!(value.as_deref(), model.get(&start).map(|it| &it[..]));
                 let ends = [other, [&start[..], &[0xff]].concat(), successor(&[&start[..], &[0]].concat())];
                 for (end, order) in ends.iter().flat_map(|end| [(end, Order::Forward), (end, Order::Reverse)]) {

@@ -11,7 +11,9 @@
 
 mod buffer;
 mod cursors;
+mod direct;
 mod disk;
+mod leaves;
 mod long_keys;
 mod pace;
 mod reclaim;
@@ -30,17 +32,20 @@ use smallvec::SmallVec;
 
 use self::buffer::{Buffer, Buffered};
 use self::cursors::{Iterators, seeks_within_prefix};
+use self::direct::{Atlas, Files};
 use self::disk::{Disk, DiskSnapshot};
 use self::pace::Hurry;
 use self::reclaim::Deleted;
 use self::upkeep::Housekeeper;
+use crate::block::Entry;
 use crate::corruption::Inspection;
+use crate::waiting::unless_refused;
 use crate::{Batch, Cursor, Error, KeyRange, Order, Reader, Result, Store, Visitor};
 
 /// A batch this large is a bulk write, if enough of them come.
 const BULK_BYTES: usize = 64 << 10;
 /// What is only in the buffer has to be applied again from the log after a crash.
-const MAX_BUFFER_BYTES: usize = 64 << 20;
+const MAX_BUFFER_BYTES: usize = 32 << 20;
 /// The chores follow trends that take seconds.
 const CHORES_INTERVAL: Duration = Duration::from_secs(1);
 /// No space has this number.
@@ -59,6 +64,7 @@ pub struct RocksStore {
 
 struct Shared {
     disk: Disk,
+    atlas: Atlas,
     layers: RwLock<Layers>,
     /// Held from freezing a buffer until the disk has it.
     saving: Mutex<()>,
@@ -75,21 +81,31 @@ struct Layers {
     active: Buffer,
     frozen: Option<Arc<Buffer>>,
     /// Replaced whenever the disk has been written.
-    iterators: Arc<Iterators>,
+    access: Arc<Access>,
     /// The weight of recent large batches, which the saver wears down.
     bulk: usize,
 }
 
+/// The ways to read the disk as it was at some time since this was made.
+#[derive(Default)]
+struct Access {
+    iterators: Arc<Iterators>,
+    /// Not set while RocksDB has writes that are in no file.
+    files: OnceLock<Arc<Files>>,
+}
+
 impl RocksStore {
-    /// Opens or creates a store. `memory` caps the write buffer together with the block cache, which
+    /// Opens or creates a store. `memory` caps the write buffer, the charts and RocksDB's cache, which
     /// also holds indexes and filters. During bulk writes, memtables take up to 128 MiB more.
     pub fn open(dir: &Path, memory: usize) -> Result<Self> {
-        let (hurry, buffer_bytes) = (Hurry::default(), (memory / 4).min(MAX_BUFFER_BYTES));
-        let disk = Disk::open(dir, memory - buffer_bytes, &hurry)?;
+        let (hurry, buffer_bytes) = (Hurry::default(), (memory / 8).min(MAX_BUFFER_BYTES));
+        let chart_bytes = memory / 8;
+        let disk = Disk::open(dir, memory - buffer_bytes - chart_bytes, &hurry)?;
         let unverified = disk.verify(&[], Inspection::at_opening())?;
         let (is_verified, unverified) = (unverified.is_empty().into(), Mutex::new(unverified));
         let shared = Arc::new(Shared {
             disk,
+            atlas: Atlas::new(chart_bytes),
             layers: RwLock::default(),
             saving: Mutex::default(),
             buffer_bytes,
@@ -98,6 +114,7 @@ impl RocksStore {
             failure: OnceLock::new(),
             closing: AtomicBool::new(false),
         });
+        shared.renew_access();
         let start = |name: &str, run: fn(&Shared)| {
             let (thread, shared) = (std::thread::Builder::new().name(name.into()), shared.clone());
             thread.spawn(move || run(&shared)).map(Some).map_err(disk::io)
@@ -105,6 +122,10 @@ impl RocksStore {
         let saver = start("saver", Shared::run_saver)?;
         let reclaimer = start("reclaimer", Shared::run_reclaimer)?;
         Ok(Self { shared, saver, reclaimer, unverified, is_verified })
+    }
+
+    fn wake_saver(&self) {
+        self.saver.iter().for_each(|saver| saver.thread().unpark());
     }
 
     /// Reads on for about `time`, only to check checksums. After the last key it starts again.
@@ -124,13 +145,12 @@ impl RocksStore {
         };
         while let Some((key, value)) = next(&start)? {
             let mut batch = Batch::new();
-            batch.put(key.clone(), value);
-            let batch = long_keys::for_disk(&batch, key.len());
-            let abridged = batch.keys.iter().map(|(key, write)| (&key[..], write.value.as_deref()));
-            disk.write(std::iter::empty(), abridged.chain([(&key[..], None)]), 0)?;
+            batch.put(&key, value);
+            let batch = long_keys::for_disk(&batch).unwrap_or(batch);
+            disk.write(std::iter::empty(), batch.entries().chain([Entry::new(&key, None)]), 0)?;
             start = key;
         }
-        self.shared.renew_iterators();
+        self.shared.renew_access();
         disk.flush()
     }
 }
@@ -162,19 +182,27 @@ impl Shared {
                 _ = self.failure.set(error);
                 return;
             }
-            std::thread::park_timeout(CHORES_INTERVAL);
+            if self.hurry.is_set() || !self.atlas.draw_next(&mut self.hurry.pace()) {
+                std::thread::park_timeout(CHORES_INTERVAL);
+            }
         }
     }
 
     fn do_chores(&self, upkeep: &mut Housekeeper) -> Result<()> {
         let mut layers = self.layers.write();
-        layers.bulk = layers.bulk.saturating_sub(self.buffer_bytes / 2);
+        layers.bulk = layers.bulk.saturating_sub(self.buffer_bytes);
         let is_bulk = self.is_bulk(&layers);
         drop(layers);
         upkeep.round(&self.disk, is_bulk, &self.hurry)?;
-        // Idle iterators would pin files that have been compacted away.
-        self.renew_iterators();
+        // Idle iterators and charts would pin files that have been compacted away.
+        self.atlas.prune(&self.disk);
+        self.renew_access();
         Ok(())
+    }
+
+    /// For taking buffers and a way to read the disk that belong together.
+    fn at_once<T>(&self, take: impl FnOnce(&Layers) -> T) -> T {
+        take(&self.layers.read())
     }
 
     fn is_closing(&self) -> bool {
@@ -186,12 +214,16 @@ impl Shared {
     }
 
     fn is_bulk(&self, layers: &Layers) -> bool {
-        layers.bulk >= self.buffer_bytes / 2
+        layers.bulk >= self.buffer_bytes
     }
 
-    fn renew_iterators(&self) {
-        let fresh = Arc::default();
-        let stale = std::mem::replace(&mut self.layers.write().iterators, fresh);
+    fn renew_access(&self) {
+        let fresh = Arc::<Access>::default();
+        let stale = std::mem::replace(&mut self.layers.write().access, fresh.clone());
+        // Listed only now, so that any write that the list lacks has yet to replace it.
+        if let Some(files) = self.atlas.list(&self.disk) {
+            _ = fresh.files.set(files);
+        }
         drop(stale);
     }
 
@@ -214,7 +246,7 @@ impl Shared {
             false => self.disk.ingest(&frozen, &mut pace),
         };
         saved.inspect_err(|error| _ = self.failure.set(error.clone()))?;
-        self.renew_iterators();
+        self.renew_access();
         self.layers.write().frozen = None;
         drop(saving);
 
@@ -230,9 +262,11 @@ impl Shared {
         self.hurry.set(true);
         self.save()?;
         let ranges = batch.ranges.iter().map(|range| (&range.start, &range.end));
-        let keys = batch.keys.iter().map(|(key, write)| (&key[..], write.value.as_deref()));
-        self.disk.write(ranges, keys, bytes)?;
-        self.renew_iterators();
+        // A memtable takes them much faster in order, which they mostly are already.
+        let mut keys = Vec::from_iter(batch.entries());
+        keys.sort_by_key(|entry| entry.key);
+        self.disk.write(ranges, keys.into_iter(), bytes)?;
+        self.renew_access();
         self.deleted.add(&batch.ranges);
         Ok(())
     }
@@ -247,9 +281,20 @@ impl Layers {
 
 impl Reader for RocksStore {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        long_keys::get(key, |key| {
-            let buffered = self.shared.layers.read().buffers().find_map(|buffer| buffer.get(key));
-            buffered.map_or_else(|| self.shared.disk.get(key), Ok)
+        crate::copy_of(self, key)
+    }
+
+    fn peek(&self, key: &[u8], visit: &mut dyn FnMut(&[u8])) -> Result<()> {
+        long_keys::peek(key, visit, |key, visit| {
+            let layers = self.shared.layers.read();
+            if let Some(buffered) = layers.buffers().find_map(|buffer| buffer.get(key)) {
+                buffered.map(visit);
+                return Ok(());
+            }
+            let files = layers.access.files.get().cloned();
+            drop(layers);
+            let direct = unless_refused(Ok(files.and_then(|files| files.peek(key, visit))))?;
+            direct.map_or_else(|| self.shared.disk.peek(key, visit), Ok)
         })
     }
 
@@ -265,20 +310,27 @@ impl Cursor for &Shared {
         }
         let (first, past) = long_keys::widen(start, end);
         let is_narrow = seeks_within_prefix(first, &past, order);
-        let matters = |buffer: &Buffer| !is_narrow || buffer.may_affect(first, &past);
-        let layers = self.layers.read();
-        let active = matters(&layers.active).then(|| layers.active.clone());
-        let frozen = layers.frozen.as_ref().filter(|it| matters(it)).cloned();
-        let buffers: SmallVec<[_; 2]> = active.iter().chain(frozen.as_deref()).collect();
-        if is_narrow {
-            let mut cursor = self.disk.borrow_cursor(&layers.iterators);
-            drop(layers);
-            long_keys::scan(&mut Buffered(&buffers, &mut cursor), start, end, order, visit)
-        } else {
-            let mut cursor = self.disk.cursor(first, &past);
-            drop(layers);
-            long_keys::scan(&mut Buffered(&buffers, &mut cursor), start, end, order, visit)
+        let mut scan_over = |buffers: &[Buffer], disk: &mut dyn Cursor| {
+            long_keys::scan(&mut Buffered(buffers, disk), start, end, order, visit)
+        };
+        let buffers = |layers: &Layers| -> SmallVec<[Buffer; 2]> {
+            let matters = |buffer: &&Buffer| !is_narrow || buffer.may_affect(first, &past);
+            layers.buffers().filter(matters).cloned().collect()
+        };
+        if !is_narrow {
+            let (buffers, mut cursor) =
+                self.at_once(|it| (buffers(it), self.disk.cursor(first, &past)));
+            return scan_over(&buffers, &mut cursor);
         }
+        let listed = self.at_once(|it| Some((it.access.files.get()?.clone(), buffers(it))));
+        if let Some((files, buffers)) = &listed
+            && let Some(mut cursor) = unless_refused(Ok(files.cursor(first)))?
+        {
+            return scan_over(buffers, &mut cursor);
+        }
+        let (buffers, mut cursor) =
+            self.at_once(|it| (buffers(it), self.disk.borrow_cursor(&it.access.iterators)));
+        scan_over(&buffers, &mut cursor)
     }
 }
 
@@ -287,10 +339,11 @@ impl Store for RocksStore {
         let shared = &*self.shared;
         shared.check()?;
         let (weight, limit) = (buffer::weigh(batch), shared.buffer_bytes);
-        let batch = &*long_keys::for_disk(batch, weight);
+        let abridged = long_keys::for_disk(batch);
+        let batch = abridged.as_ref().unwrap_or(batch);
         let mut layers = shared.layers.write();
         if weight >= BULK_BYTES {
-            layers.bulk = (layers.bulk + weight).min(limit * 3 / 2);
+            layers.bulk = (layers.bulk + weight).min(limit * 3);
             if shared.is_bulk(&layers) {
                 drop(layers);
                 return shared.write_in_bulk(batch, weight);
@@ -304,7 +357,7 @@ impl Store for RocksStore {
             shared.hurry.set(true);
             return shared.save();
         } else if buffered >= limit {
-            self.saver.iter().for_each(|saver| saver.thread().unpark());
+            self.wake_saver();
         }
         Ok(())
     }
@@ -329,6 +382,8 @@ impl Store for RocksStore {
 
     fn flush(&self) -> Result<()> {
         pace::at_low_priority(|| self.shared.save())?;
+        // No read is direct until the new file has a chart.
+        self.wake_saver();
         self.shared.disk.flush()
     }
 }
@@ -341,9 +396,15 @@ struct Snapshot {
 
 impl Reader for Snapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        long_keys::get(key, |key| {
+        crate::copy_of(self, key)
+    }
+
+    fn peek(&self, key: &[u8], visit: &mut dyn FnMut(&[u8])) -> Result<()> {
+        long_keys::peek(key, visit, |key, visit| {
             let buffered = self.buffers.iter().find_map(|buffer| buffer.get(key));
-            buffered.map_or_else(|| self.disk.get(key), Ok)
+            let Some(buffered) = buffered else { return self.disk.peek(key, visit) };
+            buffered.map(visit);
+            Ok(())
         })
     }
 
@@ -357,9 +418,8 @@ impl Cursor for &Snapshot {
         if start >= end {
             return Ok(());
         }
-        let buffers: Vec<_> = self.buffers.iter().collect();
         let (first, past) = long_keys::widen(start, end);
         let mut cursor = self.disk.cursor(first, &past);
-        long_keys::scan(&mut Buffered(&buffers, &mut cursor), start, end, order, visit)
+        long_keys::scan(&mut Buffered(&self.buffers, &mut cursor), start, end, order, visit)
     }
 }

@@ -109,10 +109,17 @@ impl Housekeeper {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::block::Entry;
+
+    fn has(disk: &Disk, key: u64) -> bool {
+        let mut has = false;
+        disk.peek(&key.to_be_bytes(), &mut |_| has = true).unwrap();
+        has
+    }
 
     fn add_file(disk: &Disk, number: u64) {
         let keys: Vec<_> = (0..20_000).map(|key| (key * 16 + number).to_be_bytes()).collect();
-        disk.write(std::iter::empty(), keys.iter().map(|key| (&key[..], Some(&[][..]))), 0)
+        disk.write(std::iter::empty(), keys.iter().map(|key| Entry::new(key, Some(&[]))), 0)
             .unwrap();
         disk.flush().unwrap();
     }
@@ -140,7 +147,7 @@ mod tests {
         add_file(&disk, 1);
         let lean = disk.pinned_share() - exact;
         assert!(lean > exact / 5.0 && lean < exact / 2.0, "{exact} and then {lean}");
-        assert!((0..2u64).all(|key| disk.get(&key.to_be_bytes()).unwrap().is_some()));
+        assert!((0..2u64).all(|key| has(&disk, key)));
     }
 
     #[test]
@@ -153,6 +160,6 @@ mod tests {
         add_file(&disk, 1);
         let both = disk.pinned_share();
         assert!(whole > PAGED_ABOVE && both < whole * 1.2, "{whole} and then {both}");
-        assert!((0..2u64).all(|key| disk.get(&key.to_be_bytes()).unwrap().is_some()));
+        assert!((0..2u64).all(|key| has(&disk, key)));
     }
 }
