@@ -169,8 +169,11 @@ impl<'a> AsOf<'a> {
             }
             Shape::Empty => false,
         };
+        if self.prepared().any(is_redone) {
+            return Ok(true);
+        }
         let undone = self.undo.images(&run.prefix, self.position, |key| run.holds(key, None))?;
-        Ok(undone.is_some_and(|images| !images.is_empty()) || self.prepared().any(is_redone))
+        Ok(undone.is_some_and(|images| !images.is_empty()))
     }
 
     /// A run of a whole table in stored order, in which a place is a shard hash and a primary key.
