@@ -7,30 +7,34 @@
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
-use tributary_epoch::{Cluster, Epoch};
+use tributary_epoch::Epoch;
+use tributary_host::{Counter, Metrics};
 use tributary_schema::{
-    BEING_MENDED, Catalog, Definition, Index, Input, SortKey, SourceId, SourceKind, Window,
+    BEING_MENDED, Catalog, Definition, Entry, Input, Ordering, SortKey, SourceId, SourceKind,
+    Table, Window,
 };
-use tributary_shard::{KeyRange, ReadClass, ReadError, Shards};
-use tributary_value::{
-    Direction, Expr, Row, Scope, SqlError, SqlResult, SqlState, Value, meter, panics, row,
-};
+use tributary_shard::{KeyRange, ReadClass, ReadError};
+use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value, meter, panics, row};
 
-use super::{Batches, Frozen, KeyOrder, Page, Pages, Selection, Tables};
+use super::{Batches, Frozen, KeyOrder, Listed, Page, Pages, Selection, Tables};
+use crate::Engine;
+use crate::plan::IndexOrder;
 
 /// A larger filter is not sent to the shards.
 const MOST_FILTER_BYTES: usize = 256 << 10;
 /// How long a shard may take to find that it cannot catch an index up, and to ask for a spare.
 const SPARE_PATIENCE: Duration = Duration::from_secs(1);
+/// That of a scan.
+const ORDER: KeyOrder = KeyOrder { prefix: 0, descending: false };
 
 pub(crate) struct Stored<'a> {
-    pub cluster: &'a Cluster,
-    pub shards: &'a Shards,
+    pub engine: &'a Engine,
     pub catalog: &'a Catalog,
     pub epoch: Epoch,
     /// Whether a scan reads each page at the newest epoch instead, so that it never grows too old.
@@ -49,15 +53,47 @@ pub(crate) struct Later(AtomicU64);
 
 impl Later {
     pub fn or(&self, first: Epoch) -> Epoch {
-        first.max(Epoch(self.0.load(Ordering::Relaxed)))
+        first.max(Epoch(self.0.load(Relaxed)))
     }
 
     pub fn raise(&self, epoch: Epoch) {
-        self.0.fetch_max(epoch.0, Ordering::Relaxed);
+        self.0.fetch_max(epoch.0, Relaxed);
+    }
+}
+
+pub(crate) struct ReadCounters {
+    scans: Counter,
+    rows: Counter,
+}
+
+impl ReadCounters {
+    pub fn new(metrics: &Metrics) -> Self {
+        Self {
+            scans: metrics.counter(
+                "tributary_uncached_scans_total",
+                "Scans of a whole table that this node began.",
+            ),
+            rows: metrics.counter(
+                "tributary_uncached_rows_total",
+                "Rows and index entries that this node's statements got by key.",
+            ),
+        }
     }
 }
 
 impl Stored<'_> {
+    /// Whether its scans may take any time, which a walk through an index may not.
+    fn outlasts_epochs(&self) -> bool {
+        self.drifting || self.frozen.is_some()
+    }
+
+    fn count(&self, windows: &[Window]) {
+        self.engine
+            .read_counters()
+            .rows
+            .add(windows.iter().map(|it| it.entries.len() as u64).sum());
+    }
+
     fn current(&self) -> Epoch {
         self.later.map_or(self.epoch, |later| later.or(self.epoch))
     }
@@ -68,27 +104,27 @@ impl Stored<'_> {
         ranges: &[KeyRange],
     ) -> Result<Vec<Window>, ReadError> {
         let epoch = self.current();
-        let answer = self.shards.lookup_table(definition, epoch, ranges).await;
+        let answer = self.engine.shards().lookup_table(definition, epoch, ranges).await;
         let (Err(ReadError::TooOld), Some(later)) = (&answer, self.later) else { return answer };
-        let newest = self.cluster.newest();
-        if newest <= epoch || !self.cluster.describes(self.catalog.version, newest) {
+        let newest = self.engine.cluster().newest();
+        if newest <= epoch || !self.engine.cluster().describes(self.catalog.version, newest) {
             return answer;
         }
         later.raise(newest);
-        Box::pin(self.shards.lookup_table(definition, newest, ranges)).await
+        Box::pin(self.engine.shards().lookup_table(definition, newest, ranges)).await
     }
 }
 
 impl Selection {
     fn definition(&self, order: KeyOrder) -> Arc<Definition> {
-        let (key, rest) = self.table.key.split_at(order.prefix);
-        let direction = if order.descending { Direction::DESCENDING } else { Direction::ASCENDING };
+        let key = &self.table.key[..order.prefix];
+        let sort_key = |(column, direction)| SortKey { expr: Expr::Column(column), direction };
         Arc::new(Definition {
             base: Input::Table { table: self.table.id, width: self.width },
             attachments: Vec::new(),
             filter: self.filter.clone(),
             key: key.iter().copied().map(Expr::Column).collect(),
-            order: rest.iter().map(|&c| SortKey { expr: Expr::Column(c), direction }).collect(),
+            order: order.columns(&self.table).into_iter().map(sort_key).collect(),
             columns: self.columns.iter().copied().map(Expr::Column).collect(),
             tally: None,
             kind: SourceKind::Table,
@@ -134,9 +170,12 @@ async fn passing(rows: Vec<Row>, filter: Option<&Expr>) -> SqlResult<Vec<Row>> {
 
 /// A row can be dozens of times larger than its entry, and slow to make. So the statement's memory and time
 /// are looked at for each, and this must not be [`exposed`].
-fn pages(windows: Vec<Window>, decode: impl Fn(&[u8]) -> SqlResult<Row>) -> SqlResult<Vec<Page>> {
+fn pages<T>(
+    windows: Vec<Window>,
+    decode: impl Fn(&Entry) -> SqlResult<T>,
+) -> SqlResult<Vec<Page<T>>> {
     let page = |Window { entries, boundary }| {
-        let rows = entries.iter().map(|entry| meter::spend(0).and_then(|()| decode(&entry.row)));
+        let rows = entries.iter().map(|entry| meter::spend(0).and_then(|()| decode(entry)));
         Ok(Page { rows: rows.collect::<SqlResult<_>>()?, boundary })
     };
     windows.into_iter().map(page).collect()
@@ -153,7 +192,7 @@ fn exposed_stream(mut batches: Batches<'_>) -> Batches<'_> {
 
 impl Tables for Stored<'_> {
     fn scan(&self, mut selection: Selection) -> Batches<'_> {
-        const ORDER: KeyOrder = KeyOrder { prefix: 0, descending: false };
+        self.engine.read_counters().scans.increment();
         if let Some(frozen) = self.frozen.filter(|frozen| frozen.has(selection.table.id)) {
             let filter = Arc::new(selection.take_filter());
             let pass = move |rows| {
@@ -165,12 +204,15 @@ impl Tables for Stored<'_> {
             );
         }
         let kept = if selection.is_fit_to_send() { None } else { selection.take_filter() };
-        let state =
-            (self.shards.scan(selection.definition(ORDER), self.current()), selection, kept);
+        let state = (
+            self.engine.shards().scan(selection.definition(ORDER), self.current()),
+            selection,
+            kept,
+        );
         let batches =
             stream::try_unfold(state, move |(mut scan, mut selection, mut kept)| async move {
                 if self.drifting {
-                    scan.continue_at(self.epoch.max(self.cluster.newest()));
+                    scan.continue_at(self.epoch.max(self.engine.cluster().newest()));
                 }
                 let mut page = scan.next_page().await;
                 if selection.was_too_costly(&page) {
@@ -198,17 +240,20 @@ impl Tables for Stored<'_> {
             }
             let ask = async |selection: &Selection| {
                 let definition = selection.definition(order);
-                exposed(pin!(self.lookup_table(&definition, ranges))).await
+                exposed(pin!(self.lookup_table(&definition, ranges)))
+                    .await
+                    .inspect(|windows| self.count(windows))
             };
             if selection.is_fit_to_send() {
                 let windows = ask(selection).await;
                 if !selection.was_too_costly(&windows) {
-                    return pages(windows?, |entry| selection.decode(entry));
+                    return pages(windows?, |entry| selection.decode(&entry.row));
                 }
             }
             let mut selection = selection.clone();
             let kept = selection.take_filter();
-            let mut pages = pages(Box::pin(ask(&selection)).await?, |it| selection.decode(it))?;
+            let mut pages =
+                pages(Box::pin(ask(&selection)).await?, |it| selection.decode(&it.row))?;
             for page in &mut pages {
                 page.rows = passing(std::mem::take(&mut page.rows), kept.as_ref()).await?;
             }
@@ -218,24 +263,55 @@ impl Tables for Stored<'_> {
     }
 
     fn has_index(&self, source: SourceId) -> bool {
-        self.cluster.schema().published(&[source]).is_some_and(|from| from <= self.epoch)
+        let is_keyed =
+            self.catalog.sources.get(&source).is_none_or(|it| !it.definition.key.is_empty());
+        (is_keyed || !self.outlasts_epochs())
+            && self
+                .engine
+                .cluster()
+                .schema()
+                .published(&[source])
+                .is_some_and(|from| from <= self.epoch)
     }
 
-    fn search<'a>(&'a self, _: &Selection, index: &'a Index, ranges: &'a [KeyRange]) -> Pages<'a> {
+    fn lacks(&self, ordering: &IndexOrder) {
+        if !self.outlasts_epochs() {
+            panics::expose(|| self.engine.request(ordering));
+        }
+    }
+
+    fn size<'a>(&'a self, table: &'a Arc<Table>) -> BoxFuture<'a, SqlResult<usize>> {
+        let selection = Selection { columns: [].into(), ..Selection::whole(table) };
+        let scan = self.engine.shards().scan(selection.definition(ORDER), self.current());
+        async move { Ok(exposed(pin!(scan.estimate())).await?) }.boxed()
+    }
+
+    fn search<'a>(
+        &'a self,
+        _: &Selection,
+        index: (SourceId, &'a Ordering),
+        ranges: &'a [KeyRange],
+    ) -> Pages<'a, Listed> {
         let pages = async move {
-            let source = self.catalog.sources.get(&index.source).ok_or(ReadError::Gone)?;
+            let source = self.catalog.sources.get(&index.0).ok_or(ReadError::Gone)?;
             let windows = pin!(async {
-                self.shards.lookup(source, self.current(), ranges, ReadClass::Uncached).await
+                let (shards, epoch) = (self.engine.shards(), self.current());
+                match (index.1.key, ranges) {
+                    (None, [range]) => {
+                        Box::pin(shards.first_of(source, epoch, range)).await.map(|it| vec![it])
+                    }
+                    _ => shards.lookup(source, epoch, ranges, ReadClass::Uncached).await,
+                }
             });
-            let windows = exposed(windows).await;
+            let windows = exposed(windows).await.inspect(|windows| self.count(windows));
             if matches!(windows, Err(ReadError::Untold)) {
                 // It was only a cache's when a write was too much for it. The table is about to get
                 // another, and with a new catalog the statement starts again.
-                let mut schema = self.cluster.watch_schema();
+                let mut schema = self.engine.cluster().watch_schema();
                 let changed = schema.wait_for(|it| it.catalog.version != self.catalog.version);
                 _ = Box::pin(timeout(SPARE_PATIENCE, changed)).await;
             }
-            pages(windows?, row::decode)
+            pages(windows?, |entry| Ok((entry.place.clone(), row::decode(&entry.row)?)))
         };
         pages.boxed()
     }
