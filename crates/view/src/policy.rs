@@ -358,6 +358,11 @@ impl Wagers {
         }
     }
 
+    /// Whether new keys come faster than the allowance pays for.
+    pub fn are_spent(&self) -> bool {
+        self.is_losing.load(Relaxed)
+    }
+
     /// Notes a key's first read, and says whether to keep it.
     fn place(&self, Saving(fill): Saving) -> bool {
         // Letting it in takes about as long as the smallest fill, and building state a third more.
@@ -643,7 +648,7 @@ impl Policy {
         let Published { wagers, fill_cost, .. } = cache;
         let is_allowed = || wagers.place(fill_cost.usual_saving());
         if self.bar(Rank::Own) == 0.0 {
-            return reads >= 2 || !wagers.is_losing.load(Relaxed) || is_allowed();
+            return reads >= 2 || !wagers.are_spent() || is_allowed();
         }
         let is_paid_for =
             || reads > 2 * MOST_DIRECT_READS || reads.is_multiple_of(fill_cost.reads_to_repay());

@@ -168,15 +168,6 @@ impl List<'_> {
         let (mut union, filler) = (Union::default(), &misses.filler);
         let mut missing =
             self.read_parts_here(&misses.keeping.residents, request, epoch, &mut union, out);
-        let parts = missing.len();
-        missing.retain(|(args, key)| {
-            let served =
-                misses.direct.read_part(&Request { args, ..*request }, (key, parts), epoch, out);
-            let Some(Served { rows, .. }) = served else { return true };
-            (union.rows, union.has_missed) = (union.rows + rows, true);
-            union.cost = union.cost + request.cache.fill_cost.saving_of_part();
-            false
-        });
         let is_alone = |(_, key): &mut (Row, Key)| {
             self.is_owed || request.cache.fill_cost.has_costly_parts() || filler.has(key)
         };
@@ -186,6 +177,15 @@ impl List<'_> {
         if latest > epoch {
             return Ok(Err(latest));
         }
+        let parts = missing.len();
+        missing.retain(|(args, key)| {
+            let served =
+                misses.direct.read_part(&Request { args, ..*request }, (key, parts), epoch, out);
+            let Some(Served { rows, .. }) = served else { return true };
+            (union.rows, union.has_missed) = (union.rows + rows, true);
+            union.cost = union.cost + request.cache.fill_cost.saving_of_part();
+            false
+        });
         let mut left = Vec::new();
         let filled = filler.read_parts(request, whole, &missing, epoch).await;
         for ((args, _), filled) in missing.into_iter().zip(filled) {
