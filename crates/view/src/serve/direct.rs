@@ -104,18 +104,17 @@ impl Direct {
         Some(served)
     }
 
-    /// Appends one of so many `parts` of a list at exactly `epoch`, unless it has been read enough to be kept.
+    /// Appends a part of a list at exactly `epoch`, unless it has been read enough to be kept.
     pub fn read_part(
         &self,
         request: &Request,
-        (key, parts): (&Key, usize),
+        key: &Key,
         epoch: Epoch,
         out: &mut BytesMut,
     ) -> Option<Served> {
         let (Keeping { residents, policy, .. }, cost) = (&*self.keeping, &request.cache.fill_cost);
         let reads = policy.estimate(key.hash).saturating_add(1);
-        let is_due = cost.usual_saving().shared_by(parts).repays_keeping(reads)
-            && policy.is_due(request.cache, reads);
+        let is_due = reads >= 2 && policy.is_due(request.cache, reads);
         if is_due || !cost.has_only_local_parts() || residents.contains(key) {
             return None;
         }

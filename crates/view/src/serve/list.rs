@@ -177,10 +177,8 @@ impl List<'_> {
         if latest > epoch {
             return Ok(Err(latest));
         }
-        let parts = missing.len();
         missing.retain(|(args, key)| {
-            let served =
-                misses.direct.read_part(&Request { args, ..*request }, (key, parts), epoch, out);
+            let served = misses.direct.read_part(&Request { args, ..*request }, key, epoch, out);
             let Some(Served { rows, .. }) = served else { return true };
             (union.rows, union.has_missed) = (union.rows + rows, true);
             union.cost = union.cost + request.cache.fill_cost.saving_of_part();
