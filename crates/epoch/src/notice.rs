@@ -17,7 +17,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
-use tributary_schema::{KeyChanges, KeyHash, SourceId, Unpacked, pack};
+use tributary_schema::{ChangeList, KeyChanges, KeyChangesRef, KeyHash, SourceId, Unpacked, pack};
 
 /// If any notice of an advance that may name a key is not `Inline`, the key's changes must be
 /// pulled, and the answer replaces that advance's inline changes for the key.
@@ -128,12 +128,14 @@ pub struct Notices {
 impl Notices {
     /// Each of `riders` gets an inline notice. None of the `bare` ones may be.
     pub fn new(riders: &[KeyChanges], bare: Vec<Notice>) -> Notices {
+        Notices::of_list(&riders.into(), bare)
+    }
+
+    /// The same, as a shard has them.
+    pub fn of_list(riders: &ChangeList, bare: Vec<Notice>) -> Notices {
         assert!(!bare.iter().any(Notice::is_inline), "an inline notice needs a rider");
         assert!(!bare.iter().any(|it| matches!(it, Notice::Many { .. })), "it needs a roster");
-        let notice = |KeyChanges { source, key, .. }: &KeyChanges| Notice::Inline {
-            source: *source,
-            hash: KeyHash::of(*source, key),
-        };
+        let notice = |KeyChangesRef { source, key, .. }| Notice::Inline { source, hash: KeyHash::of(source, key) };
         let packs = SmallVec::from_iter((!riders.is_empty()).then(|| (pack(riders), riders.len())));
         let list = riders.iter().map(notice).chain(bare).collect();
         Notices { list, packs, rosters: Vec::new() }

@@ -3,13 +3,12 @@
 //! Invariant: a tally's changes are amounts, so they commute, and at any epoch its entry exists
 //! exactly if it counts a row. Any other change replaces the entry, so those must apply in order.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
+use smallvec::SmallVec;
 use tributary_value::{Value, key, row};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Blob, Change, Definition, Entry, KeyHash, SourceId, Window};
+use crate::{Blob, Change, ChangeRef, Definition, Entry, KeyHash, SourceId, Window};
 
 #[cfg(feature = "narrow-hashes")]
 thread_local!(static KEPT_BITS: std::cell::Cell<u32> = const { std::cell::Cell::new(u32::MAX) });
@@ -48,30 +47,32 @@ impl Definition {
         if self.tally.is_none() {
             return change.new.clone();
         }
+        self.total(current, change.into()).map(|total| total.to_bytes())
+    }
+
+    /// A tally's row after a change, given the one that was there.
+    pub fn total(&self, current: Option<&[u8]>, change: ChangeRef) -> Option<Amount> {
         let mut total = Amount::default();
         total.add_encoded(self, current, 1);
         total.add_change(self, change);
         // Out of order, the count may pass through zero while the sums do not.
-        (!total.is_nothing()).then(|| total.encode(1))
+        (!total.is_nothing()).then_some(total)
     }
 
-    /// One key's changes, as at most one for each place, in order of place.
-    pub fn coalesce<'a>(&self, changes: impl IntoIterator<Item = &'a Change>) -> Vec<Change> {
-        if self.tally.is_some() {
-            let mut totals = BTreeMap::<&Bytes, Amount>::new();
-            for change in changes {
-                totals.entry(&change.place).or_default().add_change(self, change);
+    /// Hands `found` one key's changes, as at most one for each place, in order of place.
+    pub fn coalesce(&self, changes: &mut [ChangeRef], mut found: impl FnMut(ChangeRef)) {
+        changes.sort_by_key(|change| change.place);
+        let mut scratch = Vec::new();
+        for run in changes.chunk_by(|a, b| a.place == b.place) {
+            let net = ChangeRef { new: run[run.len() - 1].new, ..run[0] };
+            if self.tally.is_some() {
+                let mut total = Amount::default();
+                run.iter().for_each(|change| total.add_change(self, *change));
+                total.change(net.place, &mut scratch).map(&mut found);
+            } else if net.old != net.new {
+                found(net);
             }
-            let totals = totals.into_iter();
-            return totals.filter_map(|(place, total)| total.change(place.clone())).collect();
         }
-        let mut net = BTreeMap::<&Bytes, Change>::new();
-        for change in changes {
-            net.entry(&change.place)
-                .and_modify(|earlier| earlier.new = change.new.clone())
-                .or_insert_with(|| change.clone());
-        }
-        net.into_values().filter(|change| change.old != change.new).collect()
     }
 }
 
@@ -111,31 +112,38 @@ impl Window {
 #[derive(Clone, Debug, Default)]
 pub struct Amount {
     /// The encoded `columns`.
-    columns: Vec<u8>,
+    columns: SmallVec<[u8; 24]>,
     /// The number of rows, then each sum. Empty until something is added.
-    numbers: Vec<i128>,
+    numbers: SmallVec<[i128; 3]>,
 }
 
 impl Amount {
-    /// Counts one more row, or one fewer if `sign` is -1. `columns` is only called for the first.
-    pub fn add_row(
-        &mut self,
-        columns: impl FnOnce() -> Vec<u8>,
-        sums: impl Iterator<Item = Value>,
-        sign: i128,
-    ) {
+    /// Counts one more row, or one fewer if `sign` is -1. The first row's encoded `columns` are kept.
+    pub fn add_row(&mut self, columns: &[u8], sums: &[Value], sign: i128) {
         if self.numbers.is_empty() {
-            self.columns = columns();
+            self.columns = SmallVec::from_slice(columns);
         }
-        self.add_numbers(std::iter::once(1).chain(sums.map(|sum| integer(&sum))), sign);
+        self.add_numbers(std::iter::once(1).chain(sums.iter().map(integer)), sign);
     }
 
     /// This amount as a change, unless it is nothing. Its count is never negative.
-    pub fn change(&self, place: Bytes) -> Option<Change> {
-        if self.count() < 0 {
-            return Some(Change { place, old: Some(self.encode(-1)), new: None });
-        }
-        (!self.is_nothing()).then(|| Change { place, old: None, new: Some(self.encode(1)) })
+    pub fn change<'a>(&self, place: &'a [u8], scratch: &'a mut Vec<u8>) -> Option<ChangeRef<'a>> {
+        let is_negative = self.count() < 0;
+        scratch.clear();
+        self.write_times(if is_negative { -1 } else { 1 }, scratch);
+        let (old, new) = if is_negative { (Some(&scratch[..]), None) } else { (None, Some(&scratch[..])) };
+        (!self.is_nothing()).then_some(ChangeRef { place, old, new })
+    }
+
+    /// Appends it as a row.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        self.write_times(1, out);
+    }
+
+    fn to_bytes(&self) -> Bytes {
+        let mut out = Vec::with_capacity(self.columns.len() + 4 * self.numbers.len());
+        self.write(&mut out);
+        out.into()
     }
 
     fn is_nothing(&self) -> bool {
@@ -146,9 +154,9 @@ impl Amount {
         self.numbers.first().copied().unwrap_or(0)
     }
 
-    fn add_change(&mut self, definition: &Definition, change: &Change) {
-        self.add_encoded(definition, change.new.as_deref(), 1);
-        self.add_encoded(definition, change.old.as_deref(), -1);
+    fn add_change(&mut self, definition: &Definition, change: ChangeRef) {
+        self.add_encoded(definition, change.new, 1);
+        self.add_encoded(definition, change.old, -1);
     }
 
     fn add_encoded(&mut self, definition: &Definition, amount: Option<&[u8]>, sign: i128) {
@@ -157,7 +165,7 @@ impl Amount {
         let columns = fields.by_ref().take(definition.columns.len());
         let length = columns.map(|field| field.encoded().len()).sum();
         if self.numbers.is_empty() {
-            self.columns = amount[..length].to_vec();
+            self.columns = SmallVec::from_slice(&amount[..length]);
         }
         self.add_numbers(fields.map(|field| field.to_value().map_or(0, |n| integer(&n))), sign);
     }
@@ -171,16 +179,14 @@ impl Amount {
         }
     }
 
-    fn encode(&self, sign: i128) -> Bytes {
-        let mut out = Vec::with_capacity(self.columns.len() + 4 * self.numbers.len());
+    fn write_times(&self, sign: i128, out: &mut Vec<u8>) {
         out.extend_from_slice(&self.columns);
         for number in self.numbers.iter().map(|number| number.wrapping_mul(sign)) {
             let value = i64::try_from(number).map(Value::Int).unwrap_or_else(|_| {
                 Value::Numeric(number.to_string().parse().expect("an integer is a numeric"))
             });
-            row::write(&mut out, &value);
+            row::write(out, &value);
         }
-        out.into()
     }
 }
 

@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tributary_value::{Direction, Value, key, row};
 
-use crate::{Change, KeyChanges, KeyHash, SourceId};
+use crate::{Change, ChangeList, ChangeRef, KeyChanges, KeyHash, SourceId};
 
 /// A value opens with a byte of shape: its [`Form`] in the top two bits, and one of these.
 const NEW: u8 = 1;
@@ -94,13 +94,13 @@ fn split_row(row: &[u8]) -> Option<First<'_>> {
 type Split = fn(&[u8]) -> Option<First<'_>>;
 
 /// The changes as one string of bytes, for [`Unpacked::new`].
-pub fn pack(keys: &[KeyChanges]) -> Bytes {
+pub fn pack(keys: &ChangeList) -> Bytes {
     let mut packer = Packer::default();
-    for KeyChanges { source, key, changes } in keys {
-        put_number(&mut packer.shape, source.0.into());
-        put_number(&mut packer.shape, changes.len() as u64);
-        packer.tuple(key, split_key);
-        changes.iter().for_each(|change| packer.change(change));
+    for it in keys.iter() {
+        put_number(&mut packer.shape, it.source.0.into());
+        put_number(&mut packer.shape, it.changes().len() as u64);
+        packer.tuple(it.key, split_key);
+        it.changes().for_each(|change| packer.change(change));
     }
     let Packer { shape, data, .. } = packer;
     let mut packed = Vec::with_capacity(shape.len() + data.len() + 2);
@@ -119,14 +119,14 @@ struct Packer<'a> {
     /// Where each long one last is among those.
     known_atoms: FxHashMap<Atom<'a>, usize>,
     /// Numbered in the order in which they first came.
-    known_changes: FxHashMap<&'a Change, usize>,
+    known_changes: FxHashMap<ChangeRef<'a>, usize>,
     /// The last change that was repeated. The next is usually the one after it.
     repeated: usize,
     scratch: Vec<u8>,
 }
 
 impl<'a> Packer<'a> {
-    fn change(&mut self, change: &'a Change) {
+    fn change(&mut self, change: ChangeRef<'a>) {
         let fresh = self.known_changes.len();
         let number = *self.known_changes.entry(change).or_insert(fresh);
         if number < fresh {
@@ -135,10 +135,10 @@ impl<'a> Packer<'a> {
             self.repeated = number;
             return;
         }
-        let Change { place, old, new } = change;
+        let ChangeRef { place, old, new } = change;
         self.shape.push(u8::from(old.is_some()) * HAS_OLD + u8::from(new.is_some()) * HAS_NEW);
         self.tuple(place, split_key);
-        old.iter().chain(new).for_each(|row| self.tuple(row, split_row));
+        old.into_iter().chain(new).for_each(|row| self.tuple(row, split_row));
     }
 
     fn tuple(&mut self, mut rest: &'a [u8], split: Split) {
@@ -464,12 +464,12 @@ mod tests {
     proptest! {
         #[test]
         fn what_is_packed_comes_back(keys in keys()) {
-            prop_assert_eq!(unpack(&pack(&keys)), Some(keys));
+            prop_assert_eq!(unpack(&pack(&keys[..].into())), Some(keys));
         }
 
         #[test]
         fn a_damaged_pack_does_not_panic(keys in keys(), at: prop::sample::Index, byte: u8) {
-            let mut packed = pack(&keys).to_vec();
+            let mut packed = pack(&keys[..].into()).to_vec();
             *at.get_mut(&mut packed) = byte;
             unpack(&packed);
         }
@@ -490,6 +490,6 @@ mod tests {
             Change { place: from, old: Some(old), new: None },
         ];
         let ranking = |source| KeyChanges { source, key: Bytes::new(), changes: changes.clone() };
-        assert!(pack(&[SourceId(1), SourceId(2)].map(ranking)).len() < 100);
+        assert!(pack(&[SourceId(1), SourceId(2)].map(ranking)[..].into()).len() < 100);
     }
 }

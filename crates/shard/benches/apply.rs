@@ -10,7 +10,7 @@ use tributary_epoch::{Epoch, Moment, Position};
 use tributary_replica::{EntryId, GroupId, Machine};
 use tributary_schema::*;
 use tributary_shard::*;
-use tributary_store::{Batch, RocksStore, Store};
+use tributary_store::{Batch, BucketCache, RocksStore, Store};
 use tributary_value::{Direction, Expr, Row, Type, Value, key};
 
 #[global_allocator]
@@ -21,7 +21,7 @@ const BOARDS: i64 = 1000;
 const TALLY: SourceId = SourceId(3);
 
 struct Bench {
-    store: Arc<RocksStore>,
+    store: Arc<BucketCache>,
     machine: ShardMachine,
     catalog: Catalog,
     last: EntryId,
@@ -31,7 +31,8 @@ struct Bench {
 
 fn main() {
     let dir = tempfile::tempdir().expect("a directory for the store");
-    let store = Arc::new(RocksStore::open(dir.path(), 256 << 20).expect("a new store"));
+    let store = Arc::new(RocksStore::open(dir.path(), 128 << 20).expect("a new store"));
+    let store = Arc::new(BucketCache::new(store, 128 << 20));
     let mut machine = ShardMachine::new(GroupId(1), 0..=u32::MAX, store.clone());
     machine.load(EntryId::default()).expect("an empty shard");
     let (threads, votes) = (table(1, 1, 3), table(2, 2, 2));
@@ -57,6 +58,8 @@ fn main() {
     bench.insert("cached: load votes", &votes, 500_000, 2000, vote);
     bench.insert("cached: votes, 16 an entry", &votes, 200_000, 16, vote);
     bench.insert("cached: votes, 1 an entry", &votes, 100_000, 1, vote);
+    let hot_vote = |rng: &mut StdRng| vec![1.into(), rng.random_range(0..1 << 40).into()];
+    bench.insert("cached: one thread, 64 an entry", &votes, 400_000, 64, hot_vote);
     bench.look_up("a count", TALLY, 200_000, |rng| vec![popular(rng).into()]);
     bench.look_up("a board's top 50", SourceId(4), 2000, |rng| {
         vec![rng.random_range(0..BOARDS).into()]
@@ -84,7 +87,7 @@ impl Bench {
 
     fn report(&mut self, what: &str, count: i64) {
         let each = std::mem::take(&mut self.busy).as_secs_f64() / count as f64;
-        println!("{what:<28} {:>9.2} µs {:>9.0}/s", each * 1e6, 1.0 / each);
+        println!("{what:<32} {:>9.2} µs {:>9.0}/s", each * 1e6, 1.0 / each);
     }
 
     fn add_sources(&mut self, definitions: impl IntoIterator<Item = Definition>) {

@@ -232,6 +232,16 @@ impl<'a> Field<'a> {
         Some((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
     }
 
+    /// The [weight](Value::weight) of its value.
+    #[inline]
+    pub fn weight(self) -> SqlResult<usize> {
+        match self.0[0] {
+            TEXT | PADDED | BYTES | SHORT_TEXT.. => Ok(self.body().len()),
+            NUMERIC | ARRAY | SHORT_NUMERIC.. => self.to_value().map(|value| value.weight()),
+            _ => Ok(0),
+        }
+    }
+
     /// The text format, for strings and numerics, which are stored in it.
     #[inline]
     pub(crate) fn printed(self) -> Option<&'a [u8]> {

@@ -242,7 +242,7 @@ fn record(mut record: old::Record) -> Result<Record> {
     let prepared = prepared.map(|mut prepared| {
         let (rows, all) =
             (std::mem::take(&mut prepared.rows), std::mem::take(&mut prepared.changes));
-        by_name(&prepared).map(|rest| PreparedRows { rows, changes: changes(all), ..rest })
+        by_name(&prepared).map(|rest| PreparedRows { rows, changes: changes(all).into(), ..rest })
     });
-    Ok(Record { changes: changes(all), prepared: prepared.transpose()?, ..by_name(&record)? })
+    Ok(Record { changes: changes(all).into(), prepared: prepared.transpose()?, ..by_name(&record)? })
 }

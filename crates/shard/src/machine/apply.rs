@@ -8,17 +8,17 @@ use std::sync::atomic::Ordering;
 
 use tributary_epoch::{ClusterTime, Position, TransactionId};
 use tributary_schema::{Map, SourceId, SourceKind};
-use tributary_store::{Batch, KeyRange, Order, Reader, Result, Write};
+use tributary_store::{Batch, KeyRange, Order, Reader, Result};
 use tributary_value::Rules;
 
 use super::allowance::{Allowance, Effort};
-use super::derive;
-use super::edits::{Edit, Edited, Edits, HotRows};
-use super::lapse::{Following, Missed};
+use super::derive::{self, Deriver};
+use super::edits::{Edit, Edited, Edits};
+use super::lapse::Following;
 use super::layout::{Private, decode, encode};
 use super::log::Record;
 use super::reader::Shared;
-use super::status::Progress;
+use super::status::{Progress, Stage};
 use super::transaction::Rehearsal;
 use super::undo::Undo;
 use super::{State, ops};
@@ -39,6 +39,7 @@ pub(super) struct Applier<'a> {
     pub record: Record,
     pub allowance: Allowance,
     pub effort: Effort,
+    pub has_planted_bug: bool,
     changed_sources: Vec<SourceId>,
 }
 
@@ -59,6 +60,7 @@ impl<'a> Applier<'a> {
             record,
             allowance,
             effort,
+            has_planted_bug: false,
             changed_sources: Vec::new(),
         }
     }
@@ -143,27 +145,19 @@ impl<'a> Applier<'a> {
 
     /// The writes of one entry become visible together, so sources are derived once for them all.
     fn write(&mut self, commands: &[Vec<Request>]) -> Result<Vec<Applied>> {
-        let State { status, requests, derivers, halves, hot, .. } = &mut *self.state;
+        let State { status, requests, derivers, halves, .. } = &mut *self.state;
         let layout = &self.shared.layout;
-        let mut edits = Edits::new(self.batch.over(&*self.shared.store), hot);
+        let mut edits = Edits::new(self.batch, &*self.shared.store);
         let mut run =
             |it: &[Op]| ops::run(it, &[], status, self.shared, &mut edits, &mut self.allowance);
         let mut answer = |request| requests.answer(request, self.position, &mut run);
         let results = commands.iter().map(|command| command.iter().map(&mut answer).collect());
         let results: Vec<Vec<_>> = results.collect::<Result<_>>()?;
-        let (effort, naming, missed) = (&mut self.effort, self.shared.naming, Missed::default());
-        let mut following = Following { status, edits: &mut edits, effort, naming, missed };
-        following.follow_all(
-            derivers,
-            layout,
-            |_| true,
-            |deriver, stage, changes| {
-                // Nobody reads a source that is filling, except that an index is filled from the log.
-                if deriver.is_index() || !stage.is_filling() {
-                    self.record.changes.extend(changes);
-                }
-            },
-        )?;
+        let mut following = Following::new(status, &mut edits, &mut self.effort, self.shared.naming);
+        following.derivation.net.has_planted_bug = self.has_planted_bug;
+        // Nobody reads a source that is filling, except that an index is filled from the log.
+        let told = |it: &Deriver, stage: &Stage| it.is_index() || !stage.is_filling();
+        self.record.changes.append(following.follow_all(derivers, layout, |_| true, told)?);
         halves.follow(&mut following)?;
         let mut missed = following.missed;
         self.record.untold.append(&mut missed.untold);
@@ -184,25 +178,17 @@ impl<'a> Applier<'a> {
 
     /// Moves edits into the batch, and says whether they changed anything.
     pub fn keep(&mut self, edited: Edited, undo: Option<&Undo>) -> bool {
-        let Edited { wiped, rows: edits } = edited;
-        for wipe in &wiped {
+        for wipe in &edited.wiped {
             self.shared.undo.wipe(wipe.table.0, self.position);
             self.batch.delete_range(wipe.range.clone());
-            self.state.hot = HotRows::default();
         }
-        let changed = || edits.iter().filter(|(_, edit)| edit.is_change());
-        if changed().next().is_none() {
-            return !wiped.is_empty();
+        if edited.changes().next().is_none() {
+            return !edited.wiped.is_empty();
         }
         if let Some(undo) = undo {
-            undo.record(self.position, changed().map(|(key, edit)| (key, edit.old.as_ref())));
+            undo.record(self.position, edited.changes().map(|(key, edit)| (key, edit.old)));
         }
-        let mut writes = Vec::with_capacity(edits.len());
-        for (key, Edit { old, new }) in edits.into_iter().filter(|(_, edit)| edit.is_change()) {
-            self.state.hot.update(&key, &new);
-            writes.push((key, Write { value: new, is_new: old.is_none() }));
-        }
-        self.batch.set_all(writes.into_iter());
+        edited.changes().for_each(|(key, Edit { old, new })| self.batch.set(key, new, old.is_none()));
         true
     }
 
@@ -228,9 +214,10 @@ impl<'a> Applier<'a> {
             return Ok(());
         }
         if !ingest.changes.is_empty() {
-            let mut edits = Edits::new(self.batch.over(&*self.shared.store), &mut self.state.hot);
-            for changes in ingest.changes.iter().filter(|it| it.source == source.id) {
-                derive::store(source, changes, &self.shared.layout, &mut edits)?;
+            let mut edits = Edits::new(self.batch, &*self.shared.store);
+            for it in ingest.changes.iter().filter(|it| it.source == source.id) {
+                let changes = it.changes.iter().map(Into::into);
+                derive::store(source, &it.key, changes, &self.shared.layout, &mut edits)?;
             }
             let edits = edits.finish();
             self.repeat_for_mending(ingest.source, &edits)?;

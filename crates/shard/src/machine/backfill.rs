@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tributary_epoch::Position;
-use tributary_schema::{SourceId, SourceKind};
+use tributary_schema::{ChangeList, SourceId, SourceKind, Strip};
 use tributary_store::{KeyRange, Order, Reader, Result};
 
 use super::State;
@@ -18,7 +18,6 @@ use super::derive::{Deriver, Filled, tallies};
 use super::edits::Edits;
 use super::layout::{Layout, just_after};
 use super::status::Stage;
-use crate::KeyChanges;
 
 /// A chunk of wide rows ends early.
 const CHUNK_BYTES: usize = 512 << 10;
@@ -39,7 +38,7 @@ impl Applier<'_> {
     }
 
     pub(super) fn backfill(&mut self, most: usize) -> Result<()> {
-        let State { status, derivers, hot, .. } = &mut *self.state;
+        let State { status, derivers, .. } = &mut *self.state;
         let unready = derivers.in_order(status.unready.iter());
         let next = unready.iter().find_map(|it| match &status.sources[&it.source.id].stage {
             Stage::Filling { through } => Some((it, through, false)),
@@ -48,7 +47,7 @@ impl Applier<'_> {
         });
         let Some((deriver, through, is_again)) = next else { return self.fill_half(most) };
 
-        let mut edits = Edits::new(self.batch.over(&*self.shared.store), hot);
+        let mut edits = Edits::new(self.batch, &*self.shared.store);
         let steps = if is_again { self.shared.naming.derived } else { u64::MAX };
         let (id, step) = (deriver.source.id, Stride { through, most, steps, at: self.position });
         let (changes, stage) = match step.take(deriver, &self.shared.layout, &mut edits)? {
@@ -63,7 +62,7 @@ impl Applier<'_> {
             }
         };
         if deriver.is_index() {
-            self.record.changes.extend(changes);
+            self.record.changes.append(changes);
             self.record.bulk.push(id);
         }
         // No moment from before the source is ready may read it, so these need no undo.
@@ -130,24 +129,24 @@ impl Stride<'_> {
         deriver: &Deriver,
         layout: &Layout,
         edits: &mut Edits,
-    ) -> Result<Filled<(Vec<KeyChanges>, Stage)>> {
+    ) -> Result<Filled<(ChangeList, Stage)>> {
         let mut range = deriver.base.range.clone();
         if let Some(through) = self.through {
             range.start = just_after(through).into();
         }
-        let (mut rows, mut bytes, mut full) = (Vec::new(), 0, false);
+        let (mut strip, mut rows, mut full) = (Strip::default(), Vec::new(), false);
         edits.scan_unedited(&range, |key, row| {
-            bytes += key.len() + row.len();
-            rows.push((key, row));
-            full = rows.len() >= self.most || bytes >= CHUNK_BYTES;
+            rows.push((strip.copy(key), strip.copy(row)));
+            full = rows.len() >= self.most || strip.bytes() >= CHUNK_BYTES;
             if full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
-        let (filled, changes) = match deriver.fill(&rows, self.steps, layout, edits)? {
+        let chunk = rows.iter().map(|&(key, row)| (&strip[key], &strip[row]));
+        let (filled, changes) = match deriver.fill(chunk, self.steps, layout, edits)? {
             Ok(filled) => filled,
             Err(row) => return Ok(Err(row)),
         };
         let stage = match rows[..filled].last().filter(|_| full || filled < rows.len()) {
-            Some((last, _)) => Stage::Filling { through: Some(last.clone()) },
+            Some((last, _)) => Stage::Filling { through: Some(Bytes::copy_from_slice(&strip[*last])) },
             None => Stage::Filled { at: self.at },
         };
         Ok(Ok((changes, stage)))

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use tributary_schema::{Catalog, Definition, Input, Source, SourceId};
 
 use super::derive::{Deriver, inputs, tallies};
@@ -18,6 +19,8 @@ pub(super) struct Derivers {
     by_id: BTreeMap<SourceId, (Rank, Arc<Deriver>)>,
     /// For each table, the sources that read it, directly or through a tally.
     readers: BTreeMap<u32, BTreeMap<Rank, Arc<Deriver>>>,
+    /// Each tally, with each source that reads it.
+    tallies: BTreeSet<(SourceId, SourceId)>,
 }
 
 /// Adds the tables that `definition` reads, and returns the first part of its rank.
@@ -44,12 +47,14 @@ impl Derivers {
         for table in tables {
             self.readers.entry(table).or_default().insert(rank, deriver.clone());
         }
+        self.tallies.extend(tallies(&source.definition).map(|tally| (tally, source.id)));
         self.by_id.insert(source.id, (rank, deriver));
     }
 
     /// `catalog` is one that still has the source.
     pub fn remove(&mut self, source: SourceId, catalog: &Catalog) {
         let Some((rank, deriver)) = self.by_id.remove(&source) else { return };
+        tallies(&deriver.source.definition).for_each(|tally| _ = self.tallies.remove(&(tally, source)));
         let mut tables = BTreeSet::new();
         trace(&deriver.source.definition, catalog, &mut tables);
         for table in tables {
@@ -72,9 +77,14 @@ impl Derivers {
         self.in_order(self.by_id.keys())
     }
 
+    /// Whether another source reads this one.
+    pub fn is_read(&self, source: SourceId) -> bool {
+        self.tallies.range((source, SourceId(0))..).next().is_some_and(|(tally, _)| *tally == source)
+    }
+
     /// Those that read any of `tables`, each after the tallies that it reads.
-    pub fn reading(&self, tables: Vec<u32>) -> impl Iterator<Item = &Deriver> {
-        let mut found: Vec<_> =
+    pub fn reading(&self, tables: impl IntoIterator<Item = u32>) -> impl Iterator<Item = &Deriver> {
+        let mut found: SmallVec<[_; 8]> =
             tables.into_iter().filter_map(|id| self.readers.get(&id)).flatten().collect();
         found.sort_unstable_by_key(|(rank, _)| **rank);
         found.dedup_by_key(|(rank, _)| **rank);

@@ -1,35 +1,74 @@
 //! The rows that a command is changing, each with what it was before.
 //!
 //! Nothing reaches the store until the machine takes the edits, so a prepare can compute its effect
-//! and drop it, and a key that is written many times costs one write.
+//! and drop it, and a key that is written many times costs one write. Keys and rows are [`Stretch`]es of one buffer.
+//!
+//! Invariant: a stretch that a write has made is valid until that write is confirmed or rolled back. From
+//! then on, only those in the edits are.
 
-use std::collections::{BTreeMap, btree_map};
-use std::ops::{Bound, ControlFlow};
+use std::collections::BTreeMap;
+use std::ops::{Bound, ControlFlow, Index};
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
-use tributary_schema::TableId;
-use tributary_store::{KeyRange, Order, Overlay, PREFIX_LEN, Reader, Result, successor};
+use smallvec::SmallVec;
+use tributary_schema::{Blob, Stretch, Strip, TableId};
+use tributary_store::{Batch, KeyRange, Order, Overlay, PREFIX_LEN, Reader, Result, Store, successor};
 
 use super::layout::space_of;
+use super::pad::Pad;
 
-/// The most that one generation of [`HotRows`] holds.
-const HOT_BYTES: usize = 1 << 20;
+/// Past this, the rows that were only read are forgotten.
+const READ_BYTES: usize = 1 << 20;
 
-#[derive(PartialEq)]
-pub(super) struct Edit {
-    pub old: Option<Bytes>,
-    pub new: Option<Bytes>,
+/// A row before and after.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Edit<'a> {
+    pub old: Option<&'a [u8]>,
+    pub new: Option<&'a [u8]>,
 }
 
-impl Edit {
-    pub fn is_change(&self) -> bool {
-        self.old != self.new
+#[derive(Clone, Copy)]
+pub(super) enum Version {
+    Old,
+    New,
+}
+
+impl<'a> Edit<'a> {
+    pub fn at(&self, version: Version) -> Option<&'a [u8]> {
+        [self.old, self.new][version as usize]
     }
 
     pub fn bytes(&self) -> usize {
-        length(&self.old) + length(&self.new)
+        length(self.old) + length(self.new)
     }
+}
+
+#[derive(Default)]
+struct Slot {
+    old: Option<Stretch>,
+    new: Option<Stretch>,
+    /// The one before it in the same table or source.
+    previous: Option<usize>,
+}
+
+impl Pad<Slot> {
+    #[inline]
+    fn edit(&self, slot: usize) -> (&[u8], Edit<'_>) {
+        let (key, Slot { old, new, .. }) = self.get(slot);
+        let row = |row| &self.strip[row];
+        (key, Edit { old: old.map(row), new: new.map(row) })
+    }
+
+    fn changes(&self, slots: impl Iterator<Item = usize>) -> impl Iterator<Item = (&[u8], Edit<'_>)> {
+        slots.map(|slot| self.edit(slot)).filter(|(_, edit)| edit.old != edit.new)
+    }
+}
+
+/// A row that has been [fetched](Edits::fetch).
+#[derive(Clone, Copy)]
+pub(super) enum Fetched {
+    Edited(usize),
+    Read(usize),
 }
 
 /// A key in the store, and its row.
@@ -43,21 +82,35 @@ pub(super) struct Wipe {
 /// What [`Edits`] come to: the wipes, and then the rows.
 pub(super) struct Edited {
     pub wiped: Vec<Wipe>,
-    pub rows: BTreeMap<Bytes, Edit>,
+    rows: Pad<Slot>,
 }
 
 impl Edited {
-    pub fn changes(&self) -> impl Iterator<Item = (&Bytes, &Edit)> {
-        self.rows.iter().filter(|(_, edit)| edit.is_change())
+    /// In no useful order.
+    pub fn changes(&self) -> impl Iterator<Item = (&[u8], Edit<'_>)> {
+        self.rows.changes(0..self.rows.len())
+    }
+
+    pub fn has_same_changes(&self, other: &Edited) -> bool {
+        BTreeMap::from_iter(self.changes()) == BTreeMap::from_iter(other.changes())
     }
 }
 
 pub(super) struct Edits<'a> {
     below: Overlay<'a>,
-    hot: &'a mut HotRows,
-    edits: BTreeMap<Bytes, Edit>,
-    /// What to put back if the current write fails: a key's new row, or `None` if it had no edit.
-    trail: Vec<(Bytes, Option<Option<Bytes>>)>,
+    /// The same, for rows that are likely to be wanted again.
+    cached: Overlay<'a>,
+    edits: Pad<Slot>,
+    /// Each table and source that has edits, in order, with the last of them.
+    spaces: SmallVec<[(u32, usize); 8]>,
+    /// The first so many edits by key. Few writes scan, so only a scan brings it up to date.
+    ordered: BTreeMap<Blob, usize>,
+    /// Rows that sources have read, since several often read the same.
+    read: Pad<Slot>,
+    /// What to put back if the current write fails: a slot's new row, or `None` if the write added the slot.
+    trail: SmallVec<[(usize, Option<Option<Stretch>>); 2]>,
+    /// How much of the buffer the earlier writes need.
+    confirmed_bytes: usize,
     /// The tables whose stored rows are all deleted, under the edits. No op reads those rows.
     wiped: Vec<Wipe>,
     /// How many of those the current write cannot take back.
@@ -66,75 +119,140 @@ pub(super) struct Edits<'a> {
     vacant: Option<KeyRange>,
 }
 
+impl Index<Stretch> for Edits<'_> {
+    type Output = [u8];
+
+    fn index(&self, stretch: Stretch) -> &[u8] {
+        &self.edits.strip[stretch]
+    }
+}
+
 impl<'a> Edits<'a> {
-    pub fn new(below: Overlay<'a>, hot: &'a mut HotRows) -> Self {
-        let (edits, trail, wiped) = Default::default();
-        Self { below, hot, edits, trail, wiped, confirmed_wipes: 0, vacant: None }
-    }
-
-    pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        match self.edits.get(key) {
-            Some(edit) => Ok(edit.new.clone()),
-            None if self.vacant.as_ref().is_some_and(|vacant| vacant.contains(key)) => Ok(None),
-            None if self.wiped.iter().any(|wipe| wipe.range.contains(key)) => Ok(None),
-            None => self.below.get(key),
+    pub fn new(batch: &'a Batch, store: &'a dyn Store) -> Self {
+        Self {
+            below: batch.over(store),
+            cached: batch.over(store.for_lookups()),
+            edits: Pad::default(),
+            spaces: SmallVec::new(),
+            ordered: BTreeMap::new(),
+            read: Pad::default(),
+            trail: SmallVec::new(),
+            confirmed_bytes: 0,
+            wiped: Vec::new(),
+            confirmed_wipes: 0,
+            vacant: None,
         }
     }
 
-    /// Finds how far from `key` on its bucket has no rows, so that a run of inserts in order of key
-    /// costs one seek, rather than a search of every level for each row.
-    pub fn look_ahead(&mut self, key: &Bytes) -> Result<()> {
-        let mut vacant = KeyRange::new(key.clone(), successor(&key[..PREFIX_LEN]));
-        let end = vacant.end.clone();
-        self.below.scan(key, &end, Order::Forward, &mut |stored, _| {
-            vacant.end = Bytes::copy_from_slice(stored);
-            ControlFlow::Break(())
-        })?;
-        self.vacant = Some(vacant);
-        Ok(())
+    /// Where keys and rows are made.
+    pub fn strip(&mut self) -> &mut Strip {
+        &mut self.edits.strip
     }
 
-    /// A row before and after the edits. It is likely to be wanted again.
-    pub fn versions(&mut self, key: &[u8]) -> Result<Edit> {
-        if let Some(Edit { old, new }) = self.edits.get(key) {
-            return Ok(Edit { old: old.clone(), new: new.clone() });
+    pub fn get(&mut self, key: Stretch) -> Result<Option<Stretch>> {
+        self.get_from(self.below, key)
+    }
+
+    /// The same for a row that is likely to be wanted again.
+    pub fn get_hot(&mut self, key: Stretch) -> Result<Option<Stretch>> {
+        self.get_from(self.cached, key)
+    }
+
+    fn get_from(&mut self, store: Overlay, key: Stretch) -> Result<Option<Stretch>> {
+        let key = &self[key];
+        let mut empty = self.vacant.iter().chain(self.wiped.iter().map(|wipe| &wipe.range));
+        match self.edits.find(key) {
+            Some(slot) => Ok(self.edits.get(slot).1.new),
+            None if empty.any(|range| range.contains(key)) => Ok(None),
+            None => read(store, &SmallVec::<[u8; 64]>::from_slice(key), self.strip()),
         }
-        let row = self.hot.get_or_read(key, &self.below)?;
-        Ok(Edit { old: row.clone(), new: row })
+    }
+
+    /// Makes a row's [versions](Edits::versions) available, until [`Edits::make_room`].
+    pub fn fetch(&mut self, key: &[u8]) -> Result<Fetched> {
+        if let Some(slot) = self.edits.find(key) {
+            return Ok(Fetched::Edited(slot));
+        } else if let Some(slot) = self.read.find(key) {
+            return Ok(Fetched::Read(slot));
+        }
+        let (row, key) = (read(self.cached, key, &mut self.read.strip)?, self.read.strip.copy(key));
+        Ok(Fetched::Read(self.read.push(key, Slot { old: row, new: row, previous: None })))
+    }
+
+    /// A row before and after the edits.
+    pub fn versions(&self, row: Fetched) -> Edit<'_> {
+        match row {
+            Fetched::Edited(slot) => self.edits.edit(slot).1,
+            Fetched::Read(slot) => self.read.edit(slot).1,
+        }
+    }
+
+    /// May forget the rows that have been fetched.
+    pub fn make_room(&mut self) {
+        if self.read.strip.bytes() > READ_BYTES {
+            self.read.clear();
+        }
     }
 
     /// `current` is what [`Edits::get`] would return.
-    pub fn set(&mut self, key: Bytes, current: Option<Bytes>, new: Option<Bytes>) {
-        match self.edits.entry(key) {
-            btree_map::Entry::Occupied(mut edit) => edit.get_mut().new = new,
-            btree_map::Entry::Vacant(slot) => drop(slot.insert(Edit { old: current, new })),
-        }
+    pub fn set(&mut self, key: Stretch, current: Option<Stretch>, new: Option<Stretch>) {
+        self.replace(key, current, new);
+    }
+
+    /// The same, for a row that has not been read.
+    pub fn put(&mut self, key: &[u8], new: Option<&[u8]>) -> Result<()> {
+        let (key, new) = (self.strip().copy(key), new.map(|row| self.strip().copy(row)));
+        self.get(key).map(|current| self.set(key, current, new))
     }
 
     /// A [`Edits::set`] that [`Edits::roll_back`] undoes.
-    pub fn set_tentatively(&mut self, key: Bytes, current: Option<Bytes>, new: Option<Bytes>) {
-        let earlier = match self.edits.entry(key.clone()) {
-            btree_map::Entry::Occupied(edit) => {
-                Some(std::mem::replace(&mut edit.into_mut().new, new))
-            }
-            btree_map::Entry::Vacant(slot) => {
-                slot.insert(Edit { old: current, new });
-                None
-            }
-        };
-        self.trail.push((key, earlier));
+    pub fn set_tentatively(&mut self, key: Stretch, current: Option<Stretch>, new: Option<Stretch>) {
+        let earlier = self.replace(key, current, new);
+        self.trail.push(earlier);
+    }
+
+    fn replace(&mut self, key: Stretch, old: Option<Stretch>, new: Option<Stretch>) -> (usize, Option<Option<Stretch>>) {
+        if let Some(slot) = self.edits.find(&self[key]) {
+            return (slot, Some(std::mem::replace(&mut self.edits.get_mut(slot).new, new)));
+        }
+        let (space, slot, mut previous) = (space_of(&self[key]), self.edits.len(), None);
+        match self.find_space(space) {
+            Ok(at) => previous = Some(std::mem::replace(&mut self.spaces[at].1, slot)),
+            Err(at) => self.spaces.insert(at, (space, slot)),
+        }
+        (self.edits.push(key, Slot { old, new, previous }), None)
+    }
+
+    fn find_space(&self, space: u32) -> std::result::Result<usize, usize> {
+        self.spaces.binary_search_by_key(&space, |(space, _)| *space)
+    }
+
+    fn slots_in(&self, space: u32) -> impl Iterator<Item = usize> {
+        let last = self.find_space(space).ok().map(|at| self.spaces[at].1);
+        std::iter::successors(last, |slot| self.edits.get(*slot).1.previous)
+    }
+
+    fn remove_last(&mut self) {
+        let (key, Slot { previous, .. }) = self.edits.get(self.edits.len() - 1);
+        let at = self.find_space(space_of(key)).expect("every edit's space is listed");
+        match previous {
+            Some(previous) => self.spaces[at].1 = *previous,
+            None => _ = self.spaces.remove(at),
+        }
+        self.ordered.remove(key);
+        self.edits.pop();
     }
 
     /// Deletes every row of a table, in a time that does not depend on how many are stored. Returns
     /// how many edits it went through.
     pub fn wipe_tentatively(&mut self, wipe: Wipe) -> usize {
-        let mut edited = 0;
-        for (key, edit) in self.edits.range_mut::<[u8], _>(bounds(&wipe.range)) {
-            self.trail.extend(edit.new.take().map(|row| (key.clone(), Some(Some(row)))));
-            edited += 1;
+        let slots = Vec::from_iter(self.slots_in(wipe.table.0));
+        for &slot in &slots {
+            let row = self.edits.get_mut(slot).new.take();
+            self.trail.extend(row.is_some().then_some((slot, Some(row))));
         }
         self.wiped.push(wipe);
-        edited
+        slots.len()
     }
 
     /// Whether `range` lies in a table that was wiped.
@@ -147,41 +265,58 @@ impl<'a> Edits<'a> {
     }
 
     pub fn confirm(&mut self) {
+        if !self.trail.is_empty() {
+            self.confirmed_bytes = self.edits.strip.bytes();
+        }
+        self.edits.strip.cut(self.confirmed_bytes);
         self.trail.clear();
         // A row that was put back as it had been is a change all the same.
         for wipe in &self.wiped[self.confirmed_wipes..] {
-            let edits = self.edits.range_mut::<[u8], _>(bounds(&wipe.range));
-            edits.for_each(|(_, edit)| edit.old = None);
+            let slots = Vec::from_iter(self.slots_in(wipe.table.0));
+            slots.into_iter().for_each(|slot| self.edits.get_mut(slot).old = None);
         }
         self.confirmed_wipes = self.wiped.len();
     }
 
     pub fn roll_back(&mut self) {
         self.wiped.truncate(self.confirmed_wipes);
-        while let Some((key, earlier)) = self.trail.pop() {
+        while let Some((slot, earlier)) = self.trail.pop() {
             match earlier {
-                Some(row) => self.edits.get_mut(&key).expect("the trail names edits").new = row,
-                None => drop(self.edits.remove(&key)),
+                Some(row) => self.edits.get_mut(slot).new = row,
+                None => self.remove_last(),
             }
         }
+        self.edits.strip.cut(self.confirmed_bytes);
+    }
+
+    /// Finds how far from `key` on its bucket has no rows, so that a run of inserts in order of key
+    /// costs one seek, rather than a search of every level for each row.
+    pub fn look_ahead(&mut self, key: Stretch) -> Result<()> {
+        let key = Bytes::copy_from_slice(&self[key]);
+        let mut vacant = KeyRange::new(key.clone(), successor(&key[..PREFIX_LEN]));
+        let end = vacant.end.clone();
+        self.below.scan(&key, &end, Order::Forward, &mut |stored, _| {
+            vacant.end = Bytes::copy_from_slice(stored);
+            ControlFlow::Break(())
+        })?;
+        self.vacant = Some(vacant);
+        Ok(())
     }
 
     /// The rows in `range` as they were before the edits, in order, until `visit` breaks.
     pub fn scan_unedited(
         &self,
         range: &KeyRange,
-        mut visit: impl FnMut(Bytes, Bytes) -> ControlFlow<()>,
+        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<()> {
         if self.has_wiped(range) {
             return Ok(());
         }
-        self.below.scan(&range.start, &range.end, Order::Forward, &mut |key, row| {
-            visit(Bytes::copy_from_slice(key), Bytes::copy_from_slice(row))
-        })
+        self.below.scan(&range.start, &range.end, Order::Forward, &mut visit)
     }
 
-    /// The rows that a wipe of `range` deletes, unless `admit` turns one down. It is told the size of each.
-    pub fn wiped_rows(
+    /// The rows that the store has in `range`, wiped or not, unless `admit` turns one down. It is told the size of each.
+    pub fn stored_rows(
         &self,
         range: &KeyRange,
         mut admit: impl FnMut(usize) -> bool,
@@ -197,46 +332,49 @@ impl<'a> Edits<'a> {
 
     /// The rows in `range`, unless `admit` turns one down. It is told the size of each that is read.
     pub fn scan(
-        &self,
+        &mut self,
         range: &KeyRange,
         mut admit: impl FnMut(usize) -> bool,
     ) -> Result<Option<BTreeMap<Bytes, Bytes>>> {
-        let (mut rows, mut is_whole) = (BTreeMap::new(), true);
-        self.scan_unedited(range, |key, row| {
-            is_whole = admit(key.len() + row.len());
-            rows.insert(key, row);
-            if is_whole { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        })?;
-        for (key, Edit { new, .. }) in self.edits.range::<[u8], _>(bounds(range)) {
-            if !(is_whole && admit(key.len() + length(new))) {
+        let stored = if self.has_wiped(range) { Some(Vec::new()) } else { self.stored_rows(range, &mut admit)? };
+        let Some(mut rows) = stored.map(BTreeMap::from_iter) else { return Ok(None) };
+        for slot in self.ordered.len()..self.edits.len() {
+            self.ordered.insert(Blob::copy(self.edits.get(slot).0), slot);
+        }
+        let bounds = (Bound::Included(&range.start[..]), Bound::Excluded(&range.end[..]));
+        for (_, slot) in self.ordered.range::<[u8], _>(bounds) {
+            let (key, Edit { new, .. }) = self.edits.edit(*slot);
+            if !admit(key.len() + length(new)) {
                 return Ok(None);
             }
             match new {
-                Some(row) => rows.insert(key.clone(), row.clone()),
+                Some(row) => rows.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(row)),
                 None => rows.remove(key),
             };
         }
-        Ok(is_whole.then_some(rows))
+        Ok(Some(rows))
     }
 
     /// The tables and sources that have an edit or are wiped.
-    pub fn spaces(&self) -> Vec<u32> {
-        let first_from = |space: u32| {
-            let range = (Bound::Included(&space.to_be_bytes()[..]), Bound::Unbounded);
-            self.edits.range::<[u8], _>(range).next().map(|(key, _)| space_of(key))
-        };
-        let edited = std::iter::successors(first_from(0), |last| first_from(last.checked_add(1)?));
+    pub fn spaces(&self) -> SmallVec<[u32; 8]> {
+        let edited = self.spaces.iter().map(|(space, _)| *space);
         edited.chain(self.wiped.iter().map(|wipe| wipe.table.0)).collect()
     }
 
-    pub fn changed_in(&self, range: &KeyRange) -> impl Iterator<Item = (&Bytes, &Edit)> {
-        self.edits.range::<[u8], _>(bounds(range)).filter(|(_, edit)| edit.is_change())
+    /// The keys that have changed in a table or source, in no useful order.
+    pub fn changed_in(&self, space: u32) -> impl Iterator<Item = &[u8]> {
+        self.edits.changes(self.slots_in(space)).map(|(key, _)| key)
     }
 
-    /// The new value of each changed key, in order.
+    /// The new value of each changed key, in order. They share one allocation.
     pub fn images(&self) -> Vec<(Bytes, Option<Bytes>)> {
-        let changed = self.edits.iter().filter(|(_, edit)| edit.is_change());
-        changed.map(|(key, edit)| (key.clone(), edit.new.clone())).collect()
+        let changed = self.edits.changes(0..self.edits.len());
+        let mut changed = Vec::from_iter(changed.map(|(key, edit)| (key, edit.new)));
+        changed.sort_unstable_by_key(|(key, _)| *key);
+        let parts = changed.iter().flat_map(|&(key, row)| [key, row.unwrap_or_default()]);
+        let mut all = Bytes::from(Vec::from_iter(parts).concat());
+        let mut next = |part: &[u8]| all.split_to(part.len());
+        changed.into_iter().map(|(key, row)| (next(key), row.map(&mut next))).collect()
     }
 
     pub fn finish(self) -> Edited {
@@ -244,55 +382,11 @@ impl<'a> Edits<'a> {
     }
 }
 
-fn bounds(range: &KeyRange) -> (Bound<&[u8]>, Bound<&[u8]>) {
-    (Bound::Included(&range.start), Bound::Excluded(&range.end))
+fn read(store: Overlay, key: &[u8], into: &mut Strip) -> Result<Option<Stretch>> {
+    let mut found = None;
+    store.peek(key, &mut |row| found = Some(into.copy(row))).map(|()| found)
 }
 
-/// Rows that maintenance has read lately, such as a popular thread and its count.
-///
-/// Invariant: it agrees with the store under the turn's batch. When the young generation is full it
-/// becomes the old one, and a row that is read again moves back.
-#[derive(Default)]
-pub(super) struct HotRows {
-    young: FxHashMap<Box<[u8]>, Option<Bytes>>,
-    old: FxHashMap<Box<[u8]>, Option<Bytes>>,
-    young_bytes: usize,
-}
-
-impl HotRows {
-    pub fn has(&self, key: &[u8]) -> bool {
-        self.young.contains_key(key) || self.old.contains_key(key)
-    }
-
-    fn get_or_read(&mut self, key: &[u8], from: &dyn Reader) -> Result<Option<Bytes>> {
-        if let Some(row) = self.young.get(key) {
-            return Ok(row.clone());
-        }
-        let (key, row) = match self.old.remove_entry(key) {
-            Some(found) => found,
-            None => (key.into(), from.get(key)?),
-        };
-        if self.young_bytes > HOT_BYTES {
-            std::mem::swap(&mut self.young, &mut self.old);
-            self.young.clear();
-            self.young_bytes = 0;
-        }
-        self.young_bytes += 64 + key.len() + length(&row);
-        self.young.insert(key, row.clone());
-        Ok(row)
-    }
-
-    /// To be told of every write to a table or source.
-    pub fn update(&mut self, key: &[u8], new: &Option<Bytes>) {
-        if let Some(row) = self.young.get_mut(key) {
-            self.young_bytes += length(new).saturating_sub(length(row));
-            row.clone_from(new);
-        } else if !self.old.is_empty() {
-            self.old.remove(key);
-        }
-    }
-}
-
-fn length(row: &Option<Bytes>) -> usize {
-    row.as_ref().map_or(0, Bytes::len)
+fn length(row: Option<&[u8]>) -> usize {
+    row.map_or(0, <[u8]>::len)
 }

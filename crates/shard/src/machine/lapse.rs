@@ -9,20 +9,20 @@
 //! for all of its keys, and both a pull of that span and a lookup wait until the source is dropped,
 //! and then fail. So it does not matter that later writes leave it alone and send no notices.
 
+use smallvec::SmallVec;
 use tributary_epoch::Naming;
-use tributary_schema::SourceId;
+use tributary_schema::{ChangeList, SourceId};
 use tributary_store::Result;
 
 use super::allowance::Effort;
 use super::apply::Applier;
-use super::derive::{Deriver, tallies};
+use super::derive::{Derivation, Deriver, tallies};
 use super::derivers::Derivers;
 use super::edits::Edits;
 use super::layout::Layout;
 use super::log::Untold;
 use super::status::{Stage, Status};
-use super::untold::{WipedRows, may_go_untold, tallies_of};
-use crate::KeyChanges;
+use super::untold::{WipedRows, may_go_untold};
 
 /// One pass of the sources over some edits.
 pub(super) struct Following<'f, 'a> {
@@ -31,6 +31,7 @@ pub(super) struct Following<'f, 'a> {
     pub effort: &'f mut Effort,
     pub naming: Naming,
     pub missed: Missed,
+    pub derivation: Derivation,
 }
 
 /// The sources that could not follow.
@@ -42,7 +43,11 @@ pub(super) struct Missed {
     pub emptied: Vec<SourceId>,
 }
 
-impl Following<'_, '_> {
+impl<'f, 'a> Following<'f, 'a> {
+    pub fn new(status: &'f Status, edits: &'f mut Edits<'a>, effort: &'f mut Effort, naming: Naming) -> Self {
+        Self { status, edits, effort, naming, missed: Missed::default(), derivation: Derivation::default() }
+    }
+
     /// Whether nothing is known of how one of its attachments or tallies has changed.
     pub fn has_lost_input(&self, deriver: &Deriver) -> bool {
         deriver.inputs().skip(1).any(|input| self.edits.has_wiped(&input.range))
@@ -55,50 +60,50 @@ impl Following<'_, '_> {
         deriver: &Deriver,
         stage: &Stage,
         layout: &Layout,
-    ) -> Result<Vec<KeyChanges>> {
+    ) -> Result<()> {
         let source = &deriver.source;
         let is_idle = matches!(stage, Stage::Lapsed | Stage::Filling { through: None });
         if is_idle || self.missed.lapsed.contains(&source.id) {
-            return Ok(Vec::new());
+            return Ok(());
         }
         let is_wiped = self.edits.has_wiped(&deriver.base.range);
-        let changes = match is_wiped || stage.is_hollow() || self.has_lost_input(deriver) {
-            true => None,
-            false => self
-                .effort
-                .run(u64::MAX, |fan_out| deriver.follow(stage, layout, self.edits, fan_out))?,
-        };
-        self.missed.lapsed.extend(changes.is_none().then_some(source.id));
-        Ok(changes.unwrap_or_default())
+        let has_followed = !(is_wiped || stage.is_hollow() || self.has_lost_input(deriver))
+            && self.effort.run(u64::MAX, |fan_out| {
+                deriver.follow(stage, layout, self.edits, &mut self.derivation, fan_out)
+            })?;
+        self.missed.lapsed.extend((!has_followed).then_some(source.id));
+        Ok(())
     }
 
-    /// Takes each source in turn whose stage is `wanted`, and hands its changes to `found`. Those that
+    /// Takes each source in turn whose stage is `wanted`, and returns the changes of those that are `told`. Those that
     /// would lapse go first, so that the others do not use up the effort. None of them reads those.
     pub fn follow_all(
         &mut self,
         derivers: &Derivers,
         layout: &Layout,
         wanted: impl Fn(&Stage) -> bool,
-        mut found: impl FnMut(&Deriver, &Stage, Vec<KeyChanges>),
-    ) -> Result<()> {
-        let readers = Vec::from_iter(derivers.reading(self.edits.spaces()));
-        let (read, mut later) = (tallies_of(readers.iter().copied()), Vec::new());
-        for deriver in readers {
-            let stage = &self.status.sources[&deriver.source.id].stage;
-            if !wanted(stage) {
-                continue;
-            } else if may_go_untold(&deriver.source, self.status, &read) {
-                later.push((deriver, stage));
+        told: impl Fn(&Deriver, &Stage) -> bool,
+    ) -> Result<ChangeList> {
+        let status = self.status;
+        let readers = derivers.reading(self.edits.spaces()).filter_map(|deriver| {
+            let stage = &status.sources[&deriver.source.id].stage;
+            wanted(stage).then(|| (may_go_untold(&deriver.source, status, derivers), deriver, stage))
+        });
+        let (mut readers, mut wiped) = (SmallVec::<[_; 8]>::from_iter(readers), WipedRows::default());
+        readers.sort_by_key(|(is_optional, ..)| *is_optional);
+        for (is_optional, deriver, stage) in readers {
+            let before = self.derivation.changes.len();
+            if is_optional {
+                self.follow_or_list(deriver, stage, layout, &mut wiped)?;
             } else {
                 debug_assert!(!stage.is_hollow(), "a hollow source lapses as soon as it is needed");
-                found(deriver, stage, self.follow(deriver, stage, layout)?);
+                self.follow(deriver, stage, layout)?;
+            }
+            if !told(deriver, stage) {
+                self.derivation.changes.truncate(before);
             }
         }
-        let mut wiped = WipedRows::default();
-        for (deriver, stage) in later {
-            found(deriver, stage, self.follow_or_list(deriver, stage, layout, &mut wiped)?);
-        }
-        Ok(())
+        Ok(std::mem::take(&mut self.derivation.changes))
     }
 }
 

@@ -11,10 +11,9 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tributary_epoch::{Birth, Position, Roster, Transaction, TransactionId};
-use tributary_schema::{SourceId, TableId};
+use tributary_schema::{ChangeList, SourceId, TableId};
 
 use super::status::Locks;
-use crate::KeyChanges;
 
 /// The most that is kept decoded, counted by its encoded size, which is several times less.
 const TAIL_BYTES: usize = 128 << 10;
@@ -26,7 +25,7 @@ pub struct Record {
     pub offset: u64,
     pub position: Position,
     /// Visible once the cut covers `position`.
-    pub changes: Vec<KeyChanges>,
+    pub changes: ChangeList,
     /// The sources for which one notice is to stand for all of `changes`.
     pub bulk: Vec<SourceId>,
     /// Whether `changes` are mostly a bulk load's.
@@ -53,7 +52,7 @@ pub struct PreparedRows {
     /// The new table rows, in order of key.
     pub rows: Vec<(Bytes, Option<Bytes>)>,
     /// For the sources that were filled at the time.
-    pub changes: Vec<KeyChanges>,
+    pub changes: ChangeList,
     /// The tables that lose all their rows before `rows` are stored.
     pub wiped: Vec<TableId>,
     /// The sources for which `changes` would have been too many.

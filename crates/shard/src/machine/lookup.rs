@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tributary_epoch::Position;
-use tributary_schema::{Blob, Change, Definition, Entry, SourceId, TableId, Window};
+use tributary_schema::{Blob, Change, Definition, Entry, KeyChangesRef, SourceId, TableId, Window};
 use tributary_store::{Order, PREFIX_LEN, read_each};
 use tributary_value::key;
 
@@ -321,15 +321,14 @@ impl<'a> AsOf<'a> {
 }
 
 /// Applies those of a key's changes that fall in the run, which is of one key or of a whole space.
-fn redo_key(window: &mut Window, definition: &Definition, run: &Run, changed: &KeyChanges) {
+fn redo_key(window: &mut Window, definition: &Definition, run: &Run, changed: KeyChangesRef) {
     let start = match run.prefix.get(PREFIX_LEN..) {
         Some(key) if changed.key == key => Vec::new(),
         Some(_) => return,
-        None => [&key::shard_hash_encoded(&changed.key).to_be_bytes(), &changed.key[..]].concat(),
+        None => [&key::shard_hash_encoded(changed.key).to_be_bytes(), changed.key].concat(),
     };
-    for change in &changed.changes {
-        let change =
-            Change { place: [&start, &change.place[..]].concat().into(), ..change.clone() };
+    for change in KeyChanges::from(changed).changes {
+        let change = Change { place: [&start, &change.place[..]].concat().into(), ..change };
         if run.includes(&(&change.place).into()) {
             window.apply(definition, &change);
         }

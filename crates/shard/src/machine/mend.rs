@@ -21,7 +21,7 @@ use tributary_schema::{SourceId, SourceKind};
 use tributary_store::{PREFIX_LEN, Result};
 
 use super::apply::Applier;
-use super::edits::{Edited, Edits, HotRows};
+use super::edits::{Edited, Edits};
 use super::layout::{BucketId, Private, encode, just_after};
 use crate::{Debt, Mend};
 
@@ -52,7 +52,7 @@ impl Applier<'_> {
             return Ok(());
         };
         let (entries, is_last) = self.entries_after(spare, through.as_ref())?;
-        self.copy(&entries, index)?;
+        self.copy(entries.iter().map(|(key, row)| (&key[..], row.as_deref())), index)?;
         let through = entries.last().map(|(key, _)| key.clone()).or(through);
         self.edit_mending(|all| _ = all.insert(index, Mending { spare, through }));
         if is_last {
@@ -73,7 +73,6 @@ impl Applier<'_> {
     fn empty(&mut self, index: SourceId, spare: SourceId) {
         self.shared.close();
         self.batch.delete_range(self.shared.layout.space(index.0));
-        self.state.hot = HotRows::default();
         let progress = self.sources_mut(index).get_mut(&index).expect("it is in the catalog");
         progress.debts = vec![Debt::unpayable()];
         self.stop_mending(index);
@@ -95,10 +94,10 @@ impl Applier<'_> {
             return Ok((Vec::new(), true));
         }
         let (mut entries, mut bytes, mut is_full) = (Vec::new(), 0, false);
-        let stored = Edits::new(self.batch.over(&*self.shared.store), &mut self.state.hot);
+        let stored = Edits::new(self.batch, &*self.shared.store);
         stored.scan_unedited(&range, |key, row| {
             bytes += key.len() + row.len();
-            entries.push((key, Some(row)));
+            entries.push((Bytes::copy_from_slice(key), Some(Bytes::copy_from_slice(row))));
             is_full = entries.len() >= STEP_ENTRIES || bytes >= STEP_BYTES;
             if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
@@ -106,12 +105,11 @@ impl Applier<'_> {
     }
 
     /// Nobody reads the index before it is whole, so this needs no undo.
-    fn copy(&mut self, entries: &Entries, index: SourceId) -> Result<()> {
-        let mut edits = Edits::new(self.batch.over(&*self.shared.store), &mut self.state.hot);
+    fn copy<'e>(&mut self, entries: impl Iterator<Item = (&'e [u8], Option<&'e [u8]>)>, index: SourceId) -> Result<()> {
+        let mut edits = Edits::new(self.batch, &*self.shared.store);
         for (key, row) in entries {
             let key = BucketId::new(index.0, BucketId::of(key).hash()).key(&key[PREFIX_LEN..], &[]);
-            let current = edits.get(&key)?;
-            edits.set(key.into(), current, row.clone());
+            edits.put(&key, row)?;
         }
         let edits = edits.finish();
         self.keep(edits, None);
@@ -135,8 +133,7 @@ impl Applier<'_> {
     pub(super) fn repeat_for_mending(&mut self, spare: SourceId, edited: &Edited) -> Result<()> {
         let mending = self.state.status.mending.clone();
         for (index, _) in mending.iter().filter(|(_, it)| it.spare == spare) {
-            let entries = edited.changes().map(|(key, edit)| (key.clone(), edit.new.clone()));
-            self.copy(&entries.collect(), *index)?;
+            self.copy(edited.changes().map(|(key, edit)| (key, edit.new)), *index)?;
         }
         Ok(())
     }

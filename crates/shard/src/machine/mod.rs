@@ -18,6 +18,7 @@ mod derive;
 mod derivers;
 mod edits;
 mod extract;
+mod formula;
 mod frozen;
 mod install;
 mod lapse;
@@ -26,7 +27,9 @@ mod log;
 mod lookup;
 mod loss;
 mod mend;
+mod net;
 mod ops;
+mod pad;
 mod progress;
 mod read_ahead;
 mod reader;
@@ -48,14 +51,13 @@ use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
 use tributary_epoch::{ClusterTime, Epoch, Naming, Position};
-use tributary_host::Address;
+use tributary_host::{Address, Bug, Host};
 use tributary_replica::{EntryId, GroupId, Haste, Machine};
 use tributary_store::{Batch, KeyRange, Result, Store};
 use tributary_value::panics;
 
 use self::apply::Applier;
 use self::derivers::Derivers;
-use self::edits::HotRows;
 pub use self::frozen::Frozen;
 pub(crate) use self::layout::BucketId;
 use self::layout::{Layout, Private, corrupt, encode};
@@ -85,6 +87,7 @@ pub mod stored {
 pub struct ShardMachine {
     shared: Arc<Shared>,
     state: State,
+    has_planted_bug: bool,
 }
 
 /// All that the machine holds in memory, as of the last entry applied.
@@ -97,7 +100,6 @@ struct State {
     derivers: Derivers,
     patches: Patches,
     halves: Halves,
-    hot: HotRows,
     rehearsal: Option<Rehearsal>,
     voters: Vec<Address>,
     /// The group that the last entry gave birth to.
@@ -135,7 +137,12 @@ impl ShardMachine {
     ) -> Self {
         let home = *hashes.start();
         let shared = Shared::new(store, Layout::new(group, hashes, home), naming);
-        Self { shared: Arc::new(shared), state: State::default() }
+        Self { shared: Arc::new(shared), state: State::default(), has_planted_bug: false }
+    }
+
+    /// With the bug that `host` has, if that is one of a machine's.
+    pub(crate) fn with_bug_of(self, host: &Host) -> Self {
+        Self { has_planted_bug: host.has_bug(Bug::NettedRowCountedTwice), ..self }
     }
 
     /// For other threads to read it while it applies.
@@ -197,7 +204,8 @@ impl Machine for ShardMachine {
             return Ok(Vec::new());
         }
         let position = Position(entry.index);
-        let applier = Applier::new(&self.shared, &mut self.state, batch, position);
+        let mut applier = Applier::new(&self.shared, &mut self.state, batch, position);
+        applier.has_planted_bug = self.has_planted_bug;
         let replies = panics::never_contain(|| applier.run(commands))?;
         self.state.save(&self.shared.layout, batch);
         Ok(replies)

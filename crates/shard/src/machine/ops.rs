@@ -3,9 +3,9 @@
 //! Invariant: a write that fails leaves the edits as it found them, and no stored row breaks a
 //! `NOT NULL` or `CHECK` that its table had when it was written.
 
-use bytes::Bytes;
+use smallvec::SmallVec;
 use tributary_epoch::{Naming, ShardId};
-use tributary_schema::{Catalog, Table, Upsert};
+use tributary_schema::{Catalog, Stretch, Table, Upsert};
 use tributary_store::{self as store, KeyRange, PREFIX_LEN};
 use tributary_value::{Expr, Row, Rules, Scope, SqlError, SqlState, Value, key, meter, row, wire};
 
@@ -151,8 +151,8 @@ struct Run<'r, 'a> {
 
 /// A row that an op has found.
 struct Found {
-    key: Bytes,
-    stored: Bytes,
+    key: Stretch,
+    stored: Stretch,
     row: Row,
 }
 
@@ -200,7 +200,7 @@ impl Run<'_, '_> {
         }
     }
 
-    fn is_small(&self) -> OpResult<bool> {
+    fn is_small(&mut self) -> OpResult<bool> {
         let mut work = 0;
         let rows = self.edits.scan(&self.layout.space(self.table.id.0), |bytes| {
             work += ROW + bytes;
@@ -225,16 +225,16 @@ impl Run<'_, '_> {
             _ => self.check(row)?,
         };
         if self.starts_run {
-            self.edits.look_ahead(&key)?;
+            self.edits.look_ahead(key)?;
         }
-        let Some(stored) = self.edits.get(&key)? else {
+        let Some(stored) = self.edits.get(key)? else {
             return self.put(key, None, row);
         };
-        read_row(stored.len())?;
+        read_row(self.edits[stored].len())?;
         match on_duplicate {
             OnDuplicate::Fail => Err(duplicate(self.catalog, self.table, row).into()),
             OnDuplicate::Nothing => Ok(()),
-            OnDuplicate::Update(upsert) => self.upsert(self.found(key, stored)?, row, upsert),
+            OnDuplicate::Update(upsert) => self.upsert(Found { key, stored, row: self.decode(&self.edits[stored])? }, row, upsert),
         }
     }
 
@@ -260,7 +260,7 @@ impl Run<'_, '_> {
             (Some(found), None) => self.delete(found),
             (None, Some(new)) => {
                 let key = self.stored_key(key)?;
-                self.check_at(&key, new)?;
+                self.check_at(key, new)?;
                 self.put(key, None, new)?;
             }
             (None, None) => {}
@@ -270,8 +270,7 @@ impl Run<'_, '_> {
 
     fn overwrite(&mut self, key: &Row, row: Option<&Row>) -> OpResult<()> {
         let key = self.stored_key(key)?;
-        let current = self.edits.get(&key)?;
-        read_row(current.as_ref().map_or(0, Bytes::len))?;
+        let current = self.read(key)?;
         match row {
             Some(row) => self.put(key, current, row)?,
             None => self.edits.set_tentatively(key, current, None),
@@ -279,59 +278,74 @@ impl Run<'_, '_> {
         Ok(())
     }
 
-    fn find(&self, prefix: &Row, filter: Option<&Expr>) -> OpResult<Vec<Found>> {
-        let rows: Vec<(Bytes, Bytes)> = if prefix.len() >= self.table.key.len() {
-            let key = self.stored_key(prefix)?;
-            let stored = self.edits.get(&key)?;
-            read_row(stored.as_ref().map_or(0, Bytes::len))?;
-            stored.map(|stored| (key, stored)).into_iter().collect()
-        } else {
-            let range = match prefix.is_empty() {
-                true => self.layout.space(self.table.id.0),
-                false => KeyRange::prefix(&self.stored_key(prefix)?),
-            };
-            let rows = self.edits.scan(&range, |bytes| read_row(bytes).is_ok())?;
-            // This fails if the scan was cut short.
-            meter::spend(0)?;
-            rows.into_iter().flatten().collect()
+    fn read(&mut self, key: Stretch) -> OpResult<Option<Stretch>> {
+        let stored = self.edits.get(key)?;
+        read_row(stored.map_or(0, |row| self.edits[row].len()))?;
+        Ok(stored)
+    }
+
+    fn find(&mut self, prefix: &Row, filter: Option<&Expr>) -> OpResult<SmallVec<[Found; 1]>> {
+        if prefix.len() < self.table.key.len() {
+            return self.search(prefix, filter).map(SmallVec::from_vec);
+        }
+        let key = self.stored_key(prefix)?;
+        let Some(stored) = self.read(key)? else { return Ok(SmallVec::new()) };
+        let row = self.matching(&self.edits[stored], filter, self.shows_rows())?;
+        Ok(row.into_iter().map(|row| Found { key, stored, row }).collect())
+    }
+
+    fn search(&mut self, prefix: &Row, filter: Option<&Expr>) -> OpResult<Vec<Found>> {
+        let range = match prefix.is_empty() {
+            true => self.layout.space(self.table.id.0),
+            false => self.stored_key(prefix).map(|key| KeyRange::prefix(&self.edits[key]))?,
         };
+        let rows = self.edits.scan(&range, |bytes| read_row(bytes).is_ok())?.unwrap_or_default();
+        // This fails if the scan was cut short.
+        meter::spend(0)?;
         let (mut matches, is_held) = (Vec::new(), rows.len() > 1 || self.shows_rows());
         for (key, stored) in rows {
-            let found = self.found(key, stored)?;
-            if passes(filter, &found.row)? {
-                if is_held {
-                    hold_row(&found.row, found.stored.len())?;
-                }
-                matches.push(found);
+            if let Some(row) = self.matching(&stored, filter, is_held)? {
+                let [key, stored] = [key, stored].map(|bytes| self.edits.strip().copy(&bytes));
+                matches.push(Found { key, stored, row });
             }
         }
         if prefix.is_empty() {
-            matches.sort_by(|a, b| a.key[PREFIX_LEN..].cmp(&b.key[PREFIX_LEN..]));
+            matches.sort_by_key(|found| &self.edits[found.key][PREFIX_LEN..]);
         }
         Ok(matches)
     }
 
-    fn found(&self, key: Bytes, stored: Bytes) -> OpResult<Found> {
+    fn matching(&self, stored: &[u8], filter: Option<&Expr>, is_held: bool) -> OpResult<Option<Row>> {
+        let row = self.decode(stored)?;
+        if !passes(filter, &row)? {
+            return Ok(None);
+        } else if is_held {
+            hold_row(&row, stored.len())?;
+        }
+        Ok(Some(row))
+    }
+
+    fn decode(&self, stored: &[u8]) -> OpResult<Row> {
         let mut row = Vec::with_capacity(self.table.columns.len());
-        row::decode_into(&stored, &mut row).map_err(corrupt)?;
+        row::decode_into(stored, &mut row).map_err(corrupt)?;
         let added = self.table.columns.iter().skip(row.len());
         // These count as if they were stored, since a reply holds a copy for each row.
         meter::make(added.clone().map(|column| column.missing.weight()).sum())?;
         row.extend(added.map(|column| column.missing.clone()));
         decode_row(&row, stored.len())?;
-        Ok(Found { key, stored, row })
+        Ok(row)
     }
 
     fn replace(&mut self, found: Found, new: &Row) -> OpResult<()> {
-        self.check_at(&found.key, new)?;
+        self.check_at(found.key, new)?;
         self.put(found.key, Some(found.stored), new)
     }
 
-    fn put(&mut self, key: Bytes, current: Option<Bytes>, row: &Row) -> OpResult<()> {
+    fn put(&mut self, key: Stretch, current: Option<Stretch>, row: &Row) -> OpResult<()> {
         // Before it is encoded, which copies a value as often as the row holds it.
         meter::make(row::check_size(row)?)?;
-        let stored = row::encode(row);
-        self.edits.set_tentatively(key, current, Some(stored.into()));
+        let stored = self.edits.strip().write(|out| row::write_all(out, row));
+        self.edits.set_tentatively(key, current, Some(stored));
         self.count(row);
         Ok(())
     }
@@ -352,33 +366,39 @@ impl Run<'_, '_> {
         self.op.returning || matches!(self.op.expect, Some(Expect::Rows(_)))
     }
 
-    fn stored_key<'v>(&self, values: impl IntoIterator<Item = &'v Value>) -> OpResult<Bytes> {
-        let mut key = Vec::with_capacity(32);
-        key.resize(PREFIX_LEN, 0);
-        key::write_all(&mut key, values);
-        let bucket = BucketId::new(self.table.id.0, key::shard_hash_encoded(&key[PREFIX_LEN..]));
-        if !self.layout.owns(bucket) {
+    fn stored_key<'v>(&mut self, values: impl IntoIterator<Item = &'v Value>) -> OpResult<Stretch> {
+        let key = self.edits.strip().write(|out| write_row_key(out, self.table, values));
+        if !self.layout.owns(BucketId::of(&self.edits[key])) {
             return Err(SqlError::internal("a write reached a shard that lacks its key").into());
         }
-        key[..PREFIX_LEN].copy_from_slice(&bucket.0.to_be_bytes());
-        Ok(key.into())
+        Ok(key)
     }
 
     /// The key under which `row` may be stored.
-    fn check(&self, row: &Row) -> OpResult<Bytes> {
+    fn check(&mut self, row: &Row) -> OpResult<Stretch> {
         check_constraints(self.table, row)?;
         self.stored_key(self.table.key.iter().map(|&column| &row[column]))
     }
 
-    fn check_at(&self, key: &Bytes, row: &Row) -> OpResult<()> {
-        if self.check(row)? != key {
+    fn check_at(&mut self, key: Stretch, row: &Row) -> OpResult<()> {
+        let own = self.check(row)?;
+        if self.edits[own] != self.edits[key] {
             return Err(SqlError::unsupported("changing a primary key in place").into());
         }
         Ok(())
     }
 }
 
-pub(super) fn passes(filter: Option<&Expr>, row: &[Value]) -> Result<bool, SqlError> {
+/// Appends the key in the store of the rows whose primary keys start with these values.
+pub(super) fn write_row_key<'v>(out: &mut Vec<u8>, table: &Table, values: impl IntoIterator<Item = &'v Value>) {
+    let start = out.len();
+    out.extend_from_slice(&[0; PREFIX_LEN]);
+    key::write_all(out, values);
+    let (prefix, key) = out[start..].split_at_mut(PREFIX_LEN);
+    prefix.copy_from_slice(&BucketId::new(table.id.0, key::shard_hash_encoded(key)).0.to_be_bytes());
+}
+
+fn passes(filter: Option<&Expr>, row: &[Value]) -> Result<bool, SqlError> {
     filter.map_or(Ok(true), |filter| filter.holds(row, &Scope::default()))
 }
 

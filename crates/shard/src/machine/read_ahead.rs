@@ -8,11 +8,10 @@
 use std::collections::BTreeSet;
 
 use tributary_schema::Table;
-use tributary_store::{PREFIX_LEN, Reader, without_waiting};
-use tributary_value::key;
+use tributary_store::{Reader, without_waiting};
 
 use super::State;
-use super::layout::BucketId;
+use super::ops::write_row_key;
 use crate::{Command, Op, Verb};
 
 /// A few times what a disk serves at once. It bounds the work for a table that many sources read.
@@ -24,10 +23,10 @@ pub(super) fn for_commands(commands: &[Command], state: &State, store: &dyn Read
     for op in commands.iter().flat_map(ops).take(MOST_KEYS).filter(|op| !op.loading) {
         let table = state.status.catalog.tables.get(&op.table);
         let Some(key) = table.and_then(|table| row_key(op, table)) else { continue };
-        let derivers = state.derivers.reading(vec![op.table.0]);
+        let derivers = state.derivers.reading([op.table.0]);
         let related = derivers.flat_map(|deriver| deriver.related(&key));
-        keys.extend(related.take(MOST_KEYS - keys.len()).filter(|key| !state.hot.has(key)));
-        keys.insert(key);
+        keys.extend(related.take(MOST_KEYS - keys.len()));
+        keys.insert(key.into());
         if keys.len() >= MOST_KEYS {
             break;
         }
@@ -56,9 +55,7 @@ fn row_key(op: &Op, table: &Table) -> Option<Vec<u8>> {
         | Verb::Read { key, .. } => key.get(at),
     };
     let values: Vec<_> = table.key.iter().enumerate().map(value).collect::<Option<_>>()?;
-    let mut key = vec![0; PREFIX_LEN];
-    key::write_all(&mut key, values);
-    let bucket = BucketId::new(table.id.0, key::shard_hash_encoded(&key[PREFIX_LEN..]));
-    key[..PREFIX_LEN].copy_from_slice(&bucket.0.to_be_bytes());
+    let mut key = Vec::new();
+    write_row_key(&mut key, table, values);
     Some(key)
 }

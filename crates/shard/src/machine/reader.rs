@@ -4,7 +4,6 @@
 //! corrects what it found from the undo log. Deleting a whole range leaves no undo, so it moves a
 //! generation counter instead, and a read that straddles it is thrown away.
 
-use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -15,7 +14,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 use tributary_epoch::{Epoch, Moment, Naming, Position, Report, Span, Transaction, TransactionId};
-use tributary_schema::{Blob, Change, Definition, KeyHash, Source, SourceId, SourceKind, Window};
+use tributary_schema::{Blob, ChangeList, Definition, KeyHash, Source, SourceId, SourceKind, Window};
 use tributary_store::{self as store, Order, Store};
 use tributary_value::{SqlError, SqlState, key};
 
@@ -23,7 +22,7 @@ use super::layout::{Layout, Private, decode};
 use super::log::{Record, Tail, Untold};
 use super::lookup::{AsOf, Sheet};
 use super::loss::KnownLosses;
-use super::report::ReportMaker;
+use super::report::{self, ReportMaker};
 use super::shape::Shape;
 use super::status::{Stage, Status};
 use super::undo::Undo;
@@ -265,19 +264,9 @@ impl Reader {
                 return Err(ReadFailure::Untold);
             }
             let selected = matcher(selection);
-            let mut keys = BTreeMap::<_, Vec<&Change>>::new();
-            for it in entries.iter().copied().flatten().filter(|it| selected(it.source, &it.key)) {
-                keys.entry((it.source, &it.key)).or_default().extend(&it.changes);
-            }
-            let mut net = Vec::with_capacity(keys.len());
-            for ((source, key), changes) in keys {
-                let known = status.catalog.sources.get(&source).ok_or(ReadFailure::Gone)?;
-                let changes = known.definition.coalesce(changes);
-                if !changes.is_empty() {
-                    net.push(KeyChanges { source, key: key.clone(), changes });
-                }
-            }
-            Ok(net)
+            let keys = entries.iter().flat_map(|it| it.iter());
+            report::net(keys.filter(|it| selected(it.source, it.key)), &status.catalog)
+                .ok_or(ReadFailure::Gone)
         })
     }
 
@@ -291,9 +280,9 @@ impl Reader {
     ) -> Answer<Vec<KeyHash>> {
         let all = Selection::Named { hashes: Vec::new(), sources: vec![source] };
         self.read_span(span, &all, |status, entries, untold| {
-            let changed = entries.iter().copied().flatten().filter(|it| it.source == source);
+            let changed = entries.iter().flat_map(|it| it.iter()).filter(|it| it.source == source);
             let untold = untold.iter().filter(|it| it.0 == source).flat_map(|it| it.1.hashes());
-            let changed = changed.map(|it| KeyHash::of(source, &it.key));
+            let changed = changed.map(|it| KeyHash::of(source, it.key));
             let mut hashes: Vec<_> = changed.chain(untold.copied()).collect();
             let is_gone = !hashes.is_empty() && !status.catalog.sources.contains_key(&source);
             hashes.retain(|hash| among.passes(*hash));
@@ -307,7 +296,7 @@ impl Reader {
         &self,
         span: &Span,
         selection: &Selection,
-        read: impl FnOnce(&Status, &[&[KeyChanges]], &[&Untold]) -> Answer<T>,
+        read: impl FnOnce(&Status, &[&ChangeList], &[&Untold]) -> Answer<T>,
     ) -> Answer<T> {
         let needed = span.prepares.iter().fold(span.through, |last, prepare| last.max(*prepare));
         self.serve(needed, |status| {
@@ -330,7 +319,7 @@ impl Reader {
             let mut entries: Vec<_> =
                 plain.iter().map(|it| (it.position, &it.changes)).chain(prepared).collect();
             entries.sort_by_key(|(position, _)| *position);
-            let entries = Vec::from_iter(entries.into_iter().map(|(_, changes)| &changes[..]));
+            let entries = Vec::from_iter(entries.into_iter().map(|(_, changes)| changes));
             let untold = plain.iter().flat_map(|it| it.plainly_untold());
             let untold = untold.chain(prepares.iter().flat_map(|it| &it.untold));
             read(status, &entries, &Vec::from_iter(untold))

@@ -8,10 +8,9 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use tributary_epoch::{Naming, Notice, Notices, Position, Prepare, Report, Roster, Vote};
-use tributary_schema::{Catalog, Change, KeyHash, Source, SourceId, SourceKind};
+use tributary_schema::{Catalog, ChangeList, ChangeRef, KeyChangesRef, KeyHash, Source, SourceId, SourceKind};
 
 use super::log::{Record, Untold};
 use crate::KeyChanges;
@@ -34,12 +33,18 @@ const REPEAT_BYTES: usize = 2;
 /// What one entry of the log changed.
 #[derive(Clone, Copy)]
 struct Entry<'a> {
-    changes: &'a [KeyChanges],
+    changes: &'a ChangeList,
     loading: bool,
 }
 
-/// Each changed key of a source, with its changes and whether a bulk load made any of them.
-type Keys<'a> = BTreeMap<&'a Bytes, (Vec<&'a Change>, bool)>;
+/// What one entry did to one key.
+#[derive(Clone, Copy)]
+struct Changed<'a> {
+    changes: KeyChangesRef<'a>,
+    loading: bool,
+    /// Whether the entry is neither a load nor has more keys than get notices.
+    is_small: bool,
+}
 
 /// How much notices tell.
 #[derive(Clone, Copy)]
@@ -70,7 +75,7 @@ impl ReportMaker {
     }
 
     pub fn add(&mut self, record: Arc<Record>) -> ControlFlow<()> {
-        self.changes += 1 + record.changes.iter().map(|it| it.changes.len()).sum::<usize>();
+        self.changes += 1 + record.changes.change_count();
         self.changes += record.untold.iter().map(|(_, keys)| keys.hashes().len()).sum::<usize>();
         let (position, splits) = (record.position, record.birth.is_some());
         self.records.push(record);
@@ -114,37 +119,112 @@ fn votes(record: &Record, mut telling: Telling) -> impl Iterator<Item = Vote> {
     refusals.map(|transaction| Vote { transaction, prepare: None }).chain(prepare)
 }
 
-/// By source. It stops at one more of a source's keys than `most`.
-fn by_key<'a>(
-    entries: impl Iterator<Item = Entry<'a>>,
-    most: usize,
-) -> BTreeMap<SourceId, Keys<'a>> {
-    let mut sources = BTreeMap::<SourceId, Keys>::new();
-    for Entry { changes, loading } in entries {
-        for it in changes {
-            let keys = sources.entry(it.source).or_default();
-            if keys.len() <= most {
-                let key = keys.entry(&it.key).or_default();
-                key.0.extend(&it.changes);
-                key.1 |= loading;
-            }
+/// Adds the net of what some entries, in order, did to one key, unless that is nothing.
+fn push_net<'a>(
+    mut entries: impl ExactSizeIterator<Item = KeyChangesRef<'a>>,
+    source: &Source,
+    into: &mut ChangeList,
+) {
+    let Some(first) = entries.next() else { return };
+    if entries.len() == 0 {
+        // They were netted as they were derived.
+        return into.extend([first]);
+    }
+    let mut changes = Vec::from_iter(first.changes().chain(entries.flat_map(|it| it.changes())));
+    let before = into.len();
+    source.definition.coalesce(&mut changes, |change| {
+        if into.len() == before {
+            into.open(source.id, first.key);
+        }
+        into.push(change);
+    });
+}
+
+/// Each of these keys once, with at most one change for each place. `None` if a source is gone.
+pub(super) fn net<'a>(
+    keys: impl Iterator<Item = KeyChangesRef<'a>>,
+    catalog: &Catalog,
+) -> Option<Vec<KeyChanges>> {
+    let (mut keys, mut net, mut one) = (Vec::from_iter(keys), Vec::new(), ChangeList::default());
+    keys.sort_by_key(|it| (it.source, it.key));
+    for run in keys.chunk_by(|a, b| (a.source, a.key) == (b.source, b.key)) {
+        push_net(run.iter().copied(), catalog.sources.get(&run[0].source)?, &mut one);
+        net.extend(one.iter().map(KeyChanges::from));
+        one.truncate(0);
+    }
+    Some(net)
+}
+
+fn has_more_keys(changed: &[Changed], most: usize) -> bool {
+    let mut keys = FxHashSet::default();
+    changed.len() > most && changed.iter().any(|it| keys.insert(it.changes.key) && keys.len() > most)
+}
+
+/// Of a source with more than `most` changed keys: keeps those that only small writes changed, unless
+/// even they are too many, and returns a roster of the others.
+fn set_apart(changed: &mut Vec<Changed>, most: usize) -> Roster {
+    let hash = |it: &Changed| KeyHash::of(it.changes.source, it.changes.key);
+    let mut listed = Vec::from_iter(changed.extract_if(.., |it| !it.is_small).map(|it| hash(&it)));
+    if has_more_keys(changed, most) {
+        listed.extend(changed.drain(..).map(|it| hash(&it)));
+    }
+    let roster = Roster::new(listed);
+    changed.retain(|it| !roster.contains(hash(it)));
+    roster
+}
+
+fn by_source<'a>(entries: &[Entry<'a>], most: usize) -> BTreeMap<SourceId, Vec<Changed<'a>>> {
+    let mut sources = BTreeMap::<_, Vec<_>>::new();
+    for &Entry { changes, loading } in entries {
+        let is_small = !loading && changes.len() <= most;
+        for changes in changes.iter() {
+            sources.entry(changes.source).or_default().push(Changed { changes, loading, is_small });
         }
     }
     sources
 }
 
-/// Of a source with more than `most` changed keys: those that only small writes changed, unless
-/// even they are too many, and a roster of the others.
-fn set_apart<'a>(entries: &[Entry<'a>], source: SourceId, most: usize) -> (Keys<'a>, Roster) {
-    let is_small = |entry: &Entry| !entry.loading && entry.changes.len() <= most;
-    let mut small = by_key(entries.iter().copied().filter(is_small), most);
-    let small = small.remove(&source).filter(|keys| keys.len() <= most);
-    let listed = entries.iter().filter(|entry| small.is_none() || !is_small(entry));
-    let listed = listed.flat_map(|entry| entry.changes).filter(|it| it.source == source);
-    let roster = Roster::new(listed.map(|it| KeyHash::of(source, &it.key)).collect());
-    let mut small = small.unwrap_or_default();
-    small.retain(|key, _| !roster.contains(KeyHash::of(source, key)));
-    (small, roster)
+/// The keys that get a notice each.
+#[derive(Default)]
+struct Noticed {
+    riders: ChangeList,
+    /// Those that are over their limits, and those limits.
+    large: ChangeList,
+    limits: Vec<usize>,
+}
+
+impl Noticed {
+    fn add(&mut self, source: &Source, mut changed: Vec<Changed>, telling: Telling) {
+        changed.sort_by_key(|it| it.changes.key);
+        let runs = || changed.chunk_by(|a, b| a.changes.key == b.changes.key);
+        let count = runs().count();
+        for run in runs() {
+            let before = self.riders.len();
+            push_net(run.iter().map(|it| it.changes), source, &mut self.riders);
+            let Some(net) = self.riders.iter_from(before).next() else { continue };
+            let limit = telling.limit(source, count, run.iter().any(|it| it.loading))
+                * (net.changes().len() / CHANGES_TO_A_LIMIT).clamp(1, MOST_LIMITS);
+            if net.key.len() + net.changes().map(ChangeRef::bytes).sum::<usize>() > limit {
+                self.large.extend([net]);
+                self.limits.push(limit);
+                self.riders.truncate(before);
+            }
+        }
+    }
+
+    /// The riders, and a notice for each other key. One that is over its limit may fit after all, if the riders
+    /// already have most of its changes: the moves in one ranking of everything repeat those in the rankings by group.
+    fn finish(self) -> (ChangeList, Vec<Notice>) {
+        let Self { mut riders, large, limits } = self;
+        let riding = riders.iter().filter(|_| !large.is_empty());
+        let riding: FxHashSet<ChangeRef> = riding.flat_map(|it| it.changes()).collect();
+        let cost = |it: ChangeRef| if riding.contains(&it) { REPEAT_BYTES } else { it.bytes() };
+        let (fitting, bare): (Vec<_>, Vec<_>) = (large.iter().zip(limits))
+            .partition(|(it, limit)| it.key.len() + it.changes().map(cost).sum::<usize>() <= *limit);
+        riders.extend(fitting.into_iter().map(|(it, _)| it));
+        let notice = |(KeyChangesRef { source, key, .. }, _)| Notice::Key { source, hash: KeyHash::of(source, key) };
+        (riders, bare.into_iter().map(notice).collect())
+    }
 }
 
 fn notices<'a>(
@@ -154,47 +234,30 @@ fn notices<'a>(
     untold: impl Iterator<Item = &'a Untold>,
     telling: Telling,
 ) -> Notices {
-    let Naming { noticed, listed: mut room, .. } = telling.naming;
-    let (mut notices, mut riders, mut large, mut rosters) =
-        <(Vec<_>, Vec<_>, Vec<_>, Vec<_>)>::default();
-    for (source, mut keys) in by_key(entries.iter().copied(), noticed) {
+    let Naming { noticed: most, listed: mut room, .. } = telling.naming;
+    let (mut notices, mut rosters) = (Vec::new(), Vec::new());
+    let changes = entries.iter().map(|it| it.changes.change_count()).sum();
+    let riders = ChangeList::with_capacity(most.min(changes));
+    let mut noticed = Noticed { riders, ..Noticed::default() };
+    for (source, mut changed) in by_source(entries, most) {
         let Some(known) = telling.catalog.sources.get(&source) else { continue };
         if bulk.contains(&source) {
             notices.push(Notice::All { source });
             continue;
         }
-        if keys.len() > noticed {
-            let (small, roster) = set_apart(entries, source, noticed);
+        if has_more_keys(&changed, most) {
+            let roster = set_apart(&mut changed, most);
             let Some(left) = room.checked_sub(roster.hashes().len()) else {
                 notices.push(Notice::All { source });
                 continue;
             };
-            (keys, room) = (small, left);
+            room = left;
             rosters.push((source, roster));
         }
-        let count = keys.len();
-        for (key, (changes, loading)) in keys {
-            let changes = known.definition.coalesce(changes);
-            if changes.is_empty() {
-                continue;
-            }
-            let inline = telling.limit(known, count, loading)
-                * (changes.len() / CHANGES_TO_A_LIMIT).clamp(1, MOST_LIMITS);
-            let changes = KeyChanges { source, key: key.clone(), changes };
-            if key.len() + changes.changes.iter().map(size).sum::<usize>() <= inline {
-                riders.push(changes);
-            } else {
-                large.push((changes, inline));
-            }
-        }
+        noticed.add(known, changed, telling);
     }
-    for (changes, rides) in repeats(large, &riders) {
-        let KeyChanges { source, key, .. } = &changes;
-        match rides {
-            true => riders.push(changes),
-            false => notices.push(Notice::Key { source: *source, hash: KeyHash::of(*source, key) }),
-        }
-    }
+    let (riders, bare) = noticed.finish();
+    notices.extend(bare);
     for &(source, ref keys) in untold {
         let hashes = keys.hashes();
         if hashes.len() <= noticed {
@@ -207,24 +270,7 @@ fn notices<'a>(
         }
     }
     notices.extend(lapsed.map(|&source| Notice::All { source }));
-    let mut notices = Notices::new(&riders, notices);
+    let mut notices = Notices::of_list(&riders, notices);
     rosters.into_iter().for_each(|(source, roster)| notices.list(source, roster));
     notices
-}
-
-/// Says of each key that is over its limit whether it fits after all, because `riders` already have
-/// most of its changes. The moves in one ranking of everything repeat those in the rankings by group.
-fn repeats(large: Vec<(KeyChanges, usize)>, riders: &[KeyChanges]) -> Vec<(KeyChanges, bool)> {
-    let riders = riders.iter().filter(|_| !large.is_empty());
-    let riding: FxHashSet<&Change> = riders.flat_map(|it| &it.changes).collect();
-    let cost = |change: &Change| if riding.contains(change) { REPEAT_BYTES } else { size(change) };
-    let fits = |(it, limit): &(KeyChanges, usize)| {
-        it.key.len() + it.changes.iter().map(cost).sum::<usize>() <= *limit
-    };
-    let verdicts: Vec<bool> = large.iter().map(fits).collect();
-    large.into_iter().map(|(changes, _)| changes).zip(verdicts).collect()
-}
-
-fn size(change: &Change) -> usize {
-    change.place.len() + change.old.iter().chain(&change.new).map(|row| row.len()).sum::<usize>()
 }

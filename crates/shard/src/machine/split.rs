@@ -19,7 +19,7 @@ use super::apply::Applier;
 use super::backfill::Stride;
 use super::derive::Deriver;
 use super::derivers::Derivers;
-use super::edits::{Edits, HotRows};
+use super::edits::{Edits};
 use super::lapse::Following;
 use super::layout::{BucketId, Layout, Private, encode};
 use super::status::{Division, Extent, Stage, Status};
@@ -66,7 +66,7 @@ impl Halves {
     pub fn follow(&self, following: &mut Following) -> Result<()> {
         let (mut halves, status) = (self.0.iter(), following.status);
         halves.try_for_each(|it| {
-            following.follow(&it.deriver, it.stage(status), &it.layout).map(drop)
+            following.follow(&it.deriver, it.stage(status), &it.layout)
         })
     }
 }
@@ -114,13 +114,13 @@ impl Applier<'_> {
 
     /// Takes the first unfinished copy further. No source is filling, so its tallies are full.
     pub(super) fn fill_half(&mut self, most: usize) -> Result<()> {
-        let State { status, halves, hot, .. } = &mut *self.state;
+        let State { status, halves, .. } = &mut *self.state;
         let next = halves.0.iter().find_map(|half| match half.stage(status) {
             Stage::Filling { through } => Some((half, through)),
             _ => None,
         });
         let Some((Half { side, layout, deriver }, through)) = next else { return Ok(()) };
-        let mut edits = Edits::new(self.batch.over(&*self.shared.store), hot);
+        let mut edits = Edits::new(self.batch, &*self.shared.store);
         let (id, step) =
             (deriver.source.id, Stride { through, most, steps: u64::MAX, at: self.position });
         let Ok((_, stage)) = step.take(deriver, layout, &mut edits)? else {
@@ -181,7 +181,7 @@ impl Applier<'_> {
         self.batch.delete(whole.private(Private::Division));
         whole.set(status.extent.last, status.extent.home);
         state.derivers = Derivers::new(&status.catalog, whole);
-        (state.halves, state.hot) = (Halves::default(), HotRows::default());
+        state.halves = Halves::default();
     }
 }
 

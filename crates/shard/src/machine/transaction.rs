@@ -15,6 +15,7 @@ use tributary_store::Result;
 
 use super::allowance::Effort;
 use super::apply::Applier;
+use super::derive::Deriver;
 use super::edits::{Edited, Edits, Wipe};
 use super::lapse::{Following, Missed};
 use super::layout::{Private, corrupt, encode, space_of};
@@ -52,9 +53,9 @@ impl Applier<'_> {
         } else if let Some(vote) = self.earlier_vote(&transaction)? {
             return Ok(vote);
         }
-        let State { status, derivers, hot, rehearsal, .. } = &mut *self.state;
+        let State { status, derivers, rehearsal, .. } = &mut *self.state;
         let layout = &self.shared.layout;
-        let mut edits = Edits::new(self.batch.over(&*self.shared.store), hot);
+        let mut edits = Edits::new(self.batch, &*self.shared.store);
         let (shards, allowance) = (&transaction.participants, &mut self.allowance);
         let result = ops::run(&ops, shards, status, self.shared, &mut edits, allowance)?;
         if matches!(result, Err(Failure::Locked { .. })) && !last_try {
@@ -63,11 +64,9 @@ impl Applier<'_> {
             return Ok(self.vote(transaction, result));
         }
 
-        let (rows, wiped, mut changes) = (edits.images(), edits.wiped_tables(), Vec::new());
-        let (effort, naming, missed) = (&mut self.effort, self.shared.naming, Missed::default());
-        let mut following = Following { status, edits: &mut edits, effort, naming, missed };
-        let is_filled = |stage: &Stage| !stage.is_filling();
-        following.follow_all(derivers, layout, is_filled, |_, _, found| changes.extend(found))?;
+        let (rows, wiped) = (edits.images(), edits.wiped_tables());
+        let mut following = Following::new(status, &mut edits, &mut self.effort, self.shared.naming);
+        let changes = following.follow_all(derivers, layout, |it| !it.is_filling(), |_, _| true)?;
         let Missed { lapsed, untold, emptied } = following.missed;
         // Otherwise the outcome has more to do than this did.
         let is_whole = lapsed.is_empty()
@@ -146,7 +145,7 @@ impl Applier<'_> {
         }
         let (edited, missed) = match rehearsal {
             Some(Rehearsal { edited, .. }) => {
-                debug_assert!(self.derive(prepare)?.0.changes().eq(edited.changes()));
+                debug_assert!(self.derive(prepare)?.0.has_same_changes(&edited));
                 (edited, Missed::default())
             }
             None => self.derive(prepare)?,
@@ -163,8 +162,8 @@ impl Applier<'_> {
         let prepared = record.as_ref().and_then(|record| record.prepared.as_ref());
         let prepared = prepared.ok_or_else(|| corrupt("a pending prepare is missing"))?;
 
-        let State { status, derivers, halves, hot, .. } = &mut *self.state;
-        let mut edits = Edits::new(self.batch.over(&*self.shared.store), hot);
+        let State { status, derivers, halves, .. } = &mut *self.state;
+        let mut edits = Edits::new(self.batch, &*self.shared.store);
         let layout = &self.shared.layout;
         for &table in &prepared.wiped {
             edits.wipe_tentatively(Wipe { table, range: layout.space(table.0) });
@@ -172,25 +171,17 @@ impl Applier<'_> {
         edits.confirm();
         for (key, row) in &prepared.rows {
             if status.catalog.tables.contains_key(&TableId(space_of(key))) {
-                edits.set(key.clone(), edits.get(key)?, row.clone());
+                edits.put(key, row.as_deref())?;
             }
         }
         // It has an effort of its own, as the prepare had, however many outcomes share the entry.
-        let (effort, naming) = (&mut Effort::default(), self.shared.naming);
-        let missed = Missed { lapsed: prepared.lapsed.clone(), untold, emptied: Vec::new() };
-        let mut following = Following { status, edits: &mut edits, effort, naming, missed };
-        following.follow_all(
-            derivers,
-            layout,
-            |_| true,
-            |deriver, stage, changes| {
-                // The prepare has no changes for a source that was filled after it. That source is not
-                // ready before this entry, so only an index, which is filled from the log, needs them.
-                if deriver.is_index() && !stage.was_filled_by(prepare) {
-                    self.record.changes.extend(changes);
-                }
-            },
-        )?;
+        let effort = &mut Effort::default();
+        let mut following = Following::new(status, &mut edits, effort, self.shared.naming);
+        following.missed = Missed { lapsed: prepared.lapsed.clone(), untold, emptied: Vec::new() };
+        // The prepare has no changes for a source that was filled after it. That source is not
+        // ready before this entry, so only an index, which is filled from the log, needs them.
+        let told = |it: &Deriver, stage: &Stage| it.is_index() && !stage.was_filled_by(prepare);
+        self.record.changes.append(following.follow_all(derivers, layout, |_| true, told)?);
         halves.follow(&mut following)?;
         // Whatever goes untold only now was told by the prepare.
         let missed = following.missed;

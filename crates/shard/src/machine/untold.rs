@@ -14,7 +14,7 @@
 //! Invariants: every key whose entries differ across an entry has its changes in the record, or is
 //! untold there. A hollow source is never read, and stores exactly the rows that its stage covers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tributary_epoch::{Position, Roster};
@@ -23,12 +23,12 @@ use tributary_store::{KeyRange, Result};
 use tributary_value::Rules;
 
 use super::apply::Applier;
-use super::derive::{Deriver, tallies};
-use super::edits::{HotRows, Stored};
+use super::derive::{Derivation, Deriver};
+use super::derivers::Derivers;
+use super::edits::{Stored};
 use super::lapse::Following;
 use super::layout::Layout;
 use super::status::{Stage, Status};
-use crate::KeyChanges;
 
 /// The stage that covers every row.
 const WHOLE: &Stage = &Stage::Ready { at: Position(0) };
@@ -47,13 +47,8 @@ fn share_of_wiped(bytes: usize, layout: &Layout) -> usize {
     (bytes as u128 * u128::from(weight) / u128::from(HASHES)) as usize
 }
 
-/// The tallies that these read.
-pub(super) fn tallies_of<'a>(derivers: impl Iterator<Item = &'a Deriver>) -> BTreeSet<SourceId> {
-    derivers.flat_map(|it| tallies(&it.source.definition)).collect()
-}
-
-/// Whether only caches need a source, and may be reading it. `read` has it if another source does.
-pub(super) fn may_go_untold(source: &Source, status: &Status, read: &BTreeSet<SourceId>) -> bool {
+/// Whether only caches need a source, and may be reading it.
+pub(super) fn may_go_untold(source: &Source, status: &Status, derivers: &Derivers) -> bool {
     let stage = &status.sources[&source.id].stage;
     let table = match source.definition.base {
         Input::Table { table, .. } => status.catalog.tables.get(&table),
@@ -66,7 +61,7 @@ pub(super) fn may_go_untold(source: &Source, status: &Status, read: &BTreeSet<So
             || matches!(stage, Stage::Stuck { .. }));
     Rules::V7.hold()
         && (matches!(stage, Stage::Ready { .. }) || stage.is_hollow())
-        && !(is_index || is_split || read.contains(&source.id))
+        && !(is_index || is_split || derivers.is_read(source.id))
 }
 
 /// The rows of the tables that some edits empty, by the start of each. `None` if they were too many.
@@ -82,7 +77,7 @@ impl WipedRows {
     ) -> Result<Option<&[Stored]>> {
         if !self.0.contains_key(&table.start) {
             let read = &mut following.effort.wiped;
-            let rows = following.edits.wiped_rows(table, |bytes| {
+            let rows = following.edits.stored_rows(table, |bytes| {
                 *read += WIPED_ROW + bytes;
                 *read <= most
             })?;
@@ -100,31 +95,31 @@ impl Following<'_, '_> {
         stage: &Stage,
         layout: &Layout,
         wiped: &mut WipedRows,
-    ) -> Result<Vec<KeyChanges>> {
+    ) -> Result<()> {
         let id = deriver.source.id;
         if self.missed.lapsed.contains(&id) {
-            return Ok(Vec::new());
+            return Ok(());
         } else if self.has_lost_input(deriver) {
             self.missed.lapsed.push(id);
-            return Ok(Vec::new());
+            return Ok(());
         }
         // An outcome does not try again what was too much for its prepare.
         if self.missed.untold.iter().all(|(source, _)| *source != id) {
             let keys = if self.edits.has_wiped(&deriver.base.range) {
                 self.try_to_list_wiped(deriver, layout, wiped)?
-            } else if let Some(changes) = self.try_to_derive(deriver, stage, layout)? {
-                return Ok(changes);
+            } else if self.try_to_derive(deriver, stage, layout)? {
+                return Ok(());
             } else {
                 self.try_to_list(deriver)?
             };
             let Some(keys) = keys else {
                 self.missed.lapsed.push(id);
-                return Ok(Vec::new());
+                return Ok(());
             };
             self.missed.untold.push((id, keys));
         }
         self.missed.emptied.extend(deriver.is_stored_here().then_some(id));
-        Ok(Vec::new())
+        Ok(())
     }
 
     /// The filter may be what is costly, and it does no harm to name more keys than have changed.
@@ -158,23 +153,25 @@ impl Following<'_, '_> {
         deriver: &Deriver,
         stage: &Stage,
         layout: &Layout,
-    ) -> Result<Option<Vec<KeyChanges>>> {
+    ) -> Result<bool> {
         // A simulation learns what happened from such sources.
         let Definition { key, attachments, tally, .. } = &deriver.source.definition;
         let is_whole_table = key.is_empty() && attachments.is_empty() && tally.is_none();
         let most = if is_whole_table { u64::MAX } else { self.naming.derived };
         self.effort.run(most, |fan_out| {
             if !stage.is_hollow() {
-                return deriver.follow(stage, layout, self.edits, fan_out);
+                return deriver.follow(stage, layout, self.edits, &mut self.derivation, fan_out);
             }
-            let Some(rows) = deriver.affected(WHOLE, self.edits, fan_out)? else { return Ok(None) };
-            let Some(changes) = deriver.changes(&rows, self.edits)? else { return Ok(None) };
+            let Some(rows) = deriver.affected(WHOLE, self.edits, fan_out)? else { return Ok(false) };
+            if !deriver.derive(&rows, self.edits, &mut self.derivation)? {
+                return Ok(false);
+            }
             let starts_again = match stage {
-                Stage::Stuck { row } => rows.contains(row),
-                _ => deriver.follow(stage, layout, self.edits, fan_out)?.is_none(),
+                Stage::Stuck { row } => rows.contains(&row.into()),
+                _ => !deriver.follow(stage, layout, self.edits, &mut Derivation::default(), fan_out)?,
             };
             self.missed.emptied.extend(starts_again.then_some(deriver.source.id));
-            Ok(Some(changes))
+            Ok(true)
         })
     }
 }
@@ -184,7 +181,6 @@ impl Applier<'_> {
     pub(super) fn hollow(&mut self, source: SourceId, stage: Stage) {
         self.shared.close();
         self.batch.delete_range(self.shared.layout.space(source.0));
-        self.state.hot = HotRows::default();
         self.set_stage(source, stage);
         self.lapse_needed_hollows();
     }
@@ -205,8 +201,7 @@ impl Applier<'_> {
         let hollow = status.unready.iter().filter(|id| status.sources[*id].stage.is_hollow());
         let mut needed: Vec<SourceId> = hollow.copied().collect();
         if !needed.is_empty() {
-            let read = tallies_of(self.state.derivers.all().iter().map(|it| &**it));
-            needed.retain(|id| !may_go_untold(&status.catalog.sources[id], status, &read));
+            needed.retain(|id| !may_go_untold(&status.catalog.sources[id], status, &self.state.derivers));
             self.lapse(&needed);
         }
     }
