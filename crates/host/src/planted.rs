@@ -17,6 +17,8 @@ pub enum Bug {
     ParkedChangesLost,
     /// Views add each rise of a count twice.
     DeltaAppliedTwice,
+    /// Of the rows that one entry adds to one count, a shard counts all but the first twice.
+    NettedRowCountedTwice,
     /// A single-shard write that has no answer after 100 ms is acknowledged anyway.
     AckBeforeMajority,
     /// A write that spans shards goes to one shard after another.
@@ -41,6 +43,8 @@ pub enum Bug {
     LockOutlivesLease,
     /// A mirror passes over the changes of some epochs.
     MirrorGoesStale,
+    /// Writes pass by the store's cached blocks.
+    BlockGoesStale,
     /// A node answers by itself whether or not it has a lease.
     LeaseNeverRunsOut,
     /// A lease runs from when it was granted, and not from when the node asked.
@@ -65,10 +69,11 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 25] = [
+    pub const ALL: [Bug; 27] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
+        Bug::NettedRowCountedTwice,
         Bug::AckBeforeMajority,
         Bug::HalfWriteVisible,
         Bug::SessionIgnored,
@@ -81,6 +86,7 @@ impl Bug {
         Bug::LostLockCommits,
         Bug::LockOutlivesLease,
         Bug::MirrorGoesStale,
+        Bug::BlockGoesStale,
         Bug::LeaseNeverRunsOut,
         Bug::LeaseRunsFromAnswer,
         Bug::LeaseFromMinority,
@@ -100,6 +106,7 @@ impl fmt::Display for Bug {
             Bug::FillNotRolledForward => "fill-not-rolled-forward",
             Bug::ParkedChangesLost => "parked-changes-lost",
             Bug::DeltaAppliedTwice => "delta-applied-twice",
+            Bug::NettedRowCountedTwice => "netted-row-counted-twice",
             Bug::AckBeforeMajority => "ack-before-majority",
             Bug::HalfWriteVisible => "half-write-visible",
             Bug::SessionIgnored => "session-ignored",
@@ -112,6 +119,7 @@ impl fmt::Display for Bug {
             Bug::LostLockCommits => "lost-lock-commits",
             Bug::LockOutlivesLease => "lock-outlives-lease",
             Bug::MirrorGoesStale => "mirror-goes-stale",
+            Bug::BlockGoesStale => "block-goes-stale",
             Bug::LeaseNeverRunsOut => "lease-never-runs-out",
             Bug::LeaseRunsFromAnswer => "lease-runs-from-answer",
             Bug::LeaseFromMinority => "lease-from-minority",

@@ -6,9 +6,10 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use bytes::Bytes;
 use tributary_epoch::{ClusterTime, Position, TransactionId};
 use tributary_schema::{Map, SourceId, SourceKind};
-use tributary_store::{Batch, KeyRange, Order, Reader, Result};
+use tributary_store::{Batch, KeyRange, Order, Reader, Result, Write};
 use tributary_value::Rules;
 
 use super::allowance::{Allowance, Effort};
@@ -188,7 +189,10 @@ impl<'a> Applier<'a> {
         if let Some(undo) = undo {
             undo.record(self.position, edited.changes().map(|(key, edit)| (key, edit.old)));
         }
-        edited.changes().for_each(|(key, Edit { old, new })| self.batch.set(key, new, old.is_none()));
+        for (key, Edit { old, new }) in edited.changes() {
+            let write = Write { value: new.map(Bytes::copy_from_slice), is_new: old.is_none() };
+            self.batch.set_all(std::iter::once((Bytes::copy_from_slice(key), write)));
+        }
         true
     }
 
