@@ -135,7 +135,10 @@ impl Notices {
     pub fn of_list(riders: &ChangeList, bare: Vec<Notice>) -> Notices {
         assert!(!bare.iter().any(Notice::is_inline), "an inline notice needs a rider");
         assert!(!bare.iter().any(|it| matches!(it, Notice::Many { .. })), "it needs a roster");
-        let notice = |KeyChangesRef { source, key, .. }| Notice::Inline { source, hash: KeyHash::of(source, key) };
+        let notice = |KeyChangesRef { source, key, .. }| Notice::Inline {
+            source,
+            hash: KeyHash::of(source, key),
+        };
         let packs = SmallVec::from_iter((!riders.is_empty()).then(|| (pack(riders), riders.len())));
         let list = riders.iter().map(notice).chain(bare).collect();
         Notices { list, packs, rosters: Vec::new() }

@@ -131,7 +131,8 @@ impl Amount {
         let is_negative = self.count() < 0;
         scratch.clear();
         self.write_times(if is_negative { -1 } else { 1 }, scratch);
-        let (old, new) = if is_negative { (Some(&scratch[..]), None) } else { (None, Some(&scratch[..])) };
+        let (old, new) =
+            if is_negative { (Some(&scratch[..]), None) } else { (None, Some(&scratch[..])) };
         (!self.is_nothing()).then_some(ChangeRef { place, old, new })
     }
 

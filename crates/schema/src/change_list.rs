@@ -104,7 +104,10 @@ impl ChangeList {
         self.iter_from(0)
     }
 
-    pub fn iter_from(&self, first: usize) -> impl ExactSizeIterator<Item = KeyChangesRef<'_>> + Clone {
+    pub fn iter_from(
+        &self,
+        first: usize,
+    ) -> impl ExactSizeIterator<Item = KeyChangesRef<'_>> + Clone {
         (first..self.len()).map(|position| self.get(position))
     }
 }

@@ -244,5 +244,9 @@ fn record(mut record: old::Record) -> Result<Record> {
             (std::mem::take(&mut prepared.rows), std::mem::take(&mut prepared.changes));
         by_name(&prepared).map(|rest| PreparedRows { rows, changes: changes(all).into(), ..rest })
     });
-    Ok(Record { changes: changes(all).into(), prepared: prepared.transpose()?, ..by_name(&record)? })
+    Ok(Record {
+        changes: changes(all).into(),
+        prepared: prepared.transpose()?,
+        ..by_name(&record)?
+    })
 }

@@ -154,7 +154,8 @@ impl<'a> Applier<'a> {
         let mut answer = |request| requests.answer(request, self.position, &mut run);
         let results = commands.iter().map(|command| command.iter().map(&mut answer).collect());
         let results: Vec<Vec<_>> = results.collect::<Result<_>>()?;
-        let mut following = Following::new(status, &mut edits, &mut self.effort, self.shared.naming);
+        let mut following =
+            Following::new(status, &mut edits, &mut self.effort, self.shared.naming);
         following.derivation.net.has_planted_bug = self.has_planted_bug;
         // Nobody reads a source that is filling, except that an index is filled from the log.
         let told = |it: &Deriver, stage: &Stage| it.is_index() || !stage.is_filling();

@@ -146,7 +146,9 @@ impl Stride<'_> {
             Err(row) => return Ok(Err(row)),
         };
         let stage = match rows[..filled].last().filter(|_| full || filled < rows.len()) {
-            Some((last, _)) => Stage::Filling { through: Some(Bytes::copy_from_slice(&strip[*last])) },
+            Some((last, _)) => {
+                Stage::Filling { through: Some(Bytes::copy_from_slice(&strip[*last])) }
+            }
             None => Stage::Filled { at: self.at },
         };
         Ok(Ok((changes, stage)))

@@ -11,14 +11,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tributary_epoch::Roster;
-use tributary_schema::{Blob, Catalog, ChangeList, ChangeRef, Definition, Input, KeyHash, Source, SourceKind};
+use tributary_schema::{
+    Blob, Catalog, ChangeList, ChangeRef, Definition, Input, KeyHash, Source, SourceKind,
+};
 use tributary_store::{KeyRange, PREFIX_LEN, Result};
 use tributary_value::{Meter, Row, Value, key, meter};
 
 use super::allowance::{DERIVING, FAN_OUT_OF_ROW, FILLING_STEPS};
 use super::edits::{Edit, Edits, Fetched, Stored};
 use super::formula::{Formula, Scratch};
-use super::layout::{BucketId, Layout};
+use super::layout::Layout;
 use super::net::Net;
 use super::run::Key;
 use super::status::Stage;
@@ -49,7 +51,11 @@ pub(super) struct Derivation {
 
 impl Default for Derivation {
     fn default() -> Self {
-        Self { changes: ChangeList::with_capacity(USUAL_CHANGES), net: Net::default(), scratch: Scratch::default() }
+        Self {
+            changes: ChangeList::with_capacity(USUAL_CHANGES),
+            net: Net::default(),
+            scratch: Scratch::default(),
+        }
     }
 }
 
@@ -154,7 +160,12 @@ impl Deriver {
     }
 
     /// Adds what the edits do to the entries of some base rows, and says so, unless that is too much for the meter.
-    pub fn derive(&self, affected: &[Blob], edits: &mut Edits, into: &mut Derivation) -> Result<bool> {
+    pub fn derive(
+        &self,
+        affected: &[Blob],
+        edits: &mut Edits,
+        into: &mut Derivation,
+    ) -> Result<bool> {
         let Derivation { changes, net, scratch } = into;
         for key in affected {
             if self.formula.revise(&self.join(key, None, edits)?, scratch, net)?.is_err() {
@@ -176,7 +187,8 @@ impl Deriver {
         edits: &mut Edits,
     ) -> Result<Option<Roster>> {
         let (mut scratch, mut hashes) = (Scratch::default(), Vec::new());
-        let wiped = wiped.iter().map(|(key, row)| (&key[..], Some(Edit { old: Some(row), new: None })));
+        let wiped =
+            wiped.iter().map(|(key, row)| (&key[..], Some(Edit { old: Some(row), new: None })));
         for (key, gone) in affected.iter().map(|key| (&key[..], None)).chain(wiped) {
             let found = |key: &[u8]| hashes.push(KeyHash::of(self.source.id, key));
             let rows = self.join(key, gone, edits)?;
@@ -212,7 +224,12 @@ impl Deriver {
     }
 
     /// The keys of the covered base rows whose entries may have changed, in order, unless they are too many.
-    pub fn affected(&self, stage: &Stage, edits: &Edits, fan_out: &mut usize) -> Result<Option<Keys>> {
+    pub fn affected(
+        &self,
+        stage: &Stage,
+        edits: &Edits,
+        fan_out: &mut usize,
+    ) -> Result<Option<Keys>> {
         let mut keys: Keys = edits.changed_in(self.base.space).map(Blob::copy).collect();
         for relation in &self.attachments {
             let prefix = |key| Blob::copy(&self.base.matching(key, relation.key_length));
@@ -230,7 +247,12 @@ impl Deriver {
     }
 
     /// The row of each input for the base row at `key`, which is read unless it is given.
-    fn join<'a>(&self, key: &[u8], base: Option<Edit<'a>>, edits: &'a mut Edits) -> Result<SmallVec<[Edit<'a>; 4]>> {
+    fn join<'a>(
+        &self,
+        key: &[u8],
+        base: Option<Edit<'a>>,
+        edits: &'a mut Edits,
+    ) -> Result<SmallVec<[Edit<'a>; 4]>> {
         edits.make_room();
         let mut fetched = SmallVec::<[Fetched; 4]>::new();
         if base.is_none() {
@@ -242,14 +264,26 @@ impl Deriver {
         Ok(base.into_iter().chain(fetched.iter().map(|row| edits.versions(*row))).collect())
     }
 
-    fn store(&self, changes: &ChangeList, first: usize, layout: &Layout, edits: &mut Edits) -> Result<()> {
+    fn store(
+        &self,
+        changes: &ChangeList,
+        first: usize,
+        layout: &Layout,
+        edits: &mut Edits,
+    ) -> Result<()> {
         let mut keys = changes.iter_from(first).take_while(|_| self.is_stored_here());
         keys.try_for_each(|it| store(&self.source, it.key, it.changes(), layout, edits))
     }
 }
 
 /// Adds the `keys` of the base rows that have these prefixes, and says so, unless they are too many.
-fn fan(mut prefixes: Keys, stage: &Stage, edits: &Edits, fan_out: &mut usize, keys: &mut Keys) -> Result<bool> {
+fn fan(
+    mut prefixes: Keys,
+    stage: &Stage,
+    edits: &Edits,
+    fan_out: &mut usize,
+    keys: &mut Keys,
+) -> Result<bool> {
     // Each adds to what the later ones may have, so the order decides.
     prefixes.sort_unstable();
     for prefix in prefixes {
@@ -283,7 +317,8 @@ pub(super) fn store<'a>(
     }
     for change in changes {
         let parts = [&bucket.0.to_be_bytes()[..], key, change.place];
-        let stored = edits.strip().write(|out| parts.iter().for_each(|it| out.extend_from_slice(it)));
+        let stored =
+            edits.strip().write(|out| parts.iter().for_each(|it| out.extend_from_slice(it)));
         let [current, new] = if source.definition.tally.is_some() {
             let current = edits.get_hot(stored)?;
             let total = source.definition.total(current.map(|row| &edits[row]), change);

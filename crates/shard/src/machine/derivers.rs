@@ -54,7 +54,8 @@ impl Derivers {
     /// `catalog` is one that still has the source.
     pub fn remove(&mut self, source: SourceId, catalog: &Catalog) {
         let Some((rank, deriver)) = self.by_id.remove(&source) else { return };
-        tallies(&deriver.source.definition).for_each(|tally| _ = self.tallies.remove(&(tally, source)));
+        tallies(&deriver.source.definition)
+            .for_each(|tally| _ = self.tallies.remove(&(tally, source)));
         let mut tables = BTreeSet::new();
         trace(&deriver.source.definition, catalog, &mut tables);
         for table in tables {
@@ -79,7 +80,10 @@ impl Derivers {
 
     /// Whether another source reads this one.
     pub fn is_read(&self, source: SourceId) -> bool {
-        self.tallies.range((source, SourceId(0))..).next().is_some_and(|(tally, _)| *tally == source)
+        self.tallies
+            .range((source, SourceId(0))..)
+            .next()
+            .is_some_and(|(tally, _)| *tally == source)
     }
 
     /// Those that read any of `tables`, each after the tallies that it reads.

@@ -12,7 +12,9 @@ use std::ops::{Bound, ControlFlow, Index};
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tributary_schema::{Blob, Stretch, Strip, TableId};
-use tributary_store::{Batch, KeyRange, Order, Overlay, PREFIX_LEN, Reader, Result, Store, successor};
+use tributary_store::{
+    Batch, KeyRange, Order, Overlay, PREFIX_LEN, Reader, Result, Store, successor,
+};
 
 use super::layout::space_of;
 use super::pad::Pad;
@@ -59,7 +61,10 @@ impl Pad<Slot> {
         (key, Edit { old: old.map(row), new: new.map(row) })
     }
 
-    fn changes(&self, slots: impl Iterator<Item = usize>) -> impl Iterator<Item = (&[u8], Edit<'_>)> {
+    fn changes(
+        &self,
+        slots: impl Iterator<Item = usize>,
+    ) -> impl Iterator<Item = (&[u8], Edit<'_>)> {
         slots.map(|slot| self.edit(slot)).filter(|(_, edit)| edit.old != edit.new)
     }
 }
@@ -206,12 +211,22 @@ impl<'a> Edits<'a> {
     }
 
     /// A [`Edits::set`] that [`Edits::roll_back`] undoes.
-    pub fn set_tentatively(&mut self, key: Stretch, current: Option<Stretch>, new: Option<Stretch>) {
+    pub fn set_tentatively(
+        &mut self,
+        key: Stretch,
+        current: Option<Stretch>,
+        new: Option<Stretch>,
+    ) {
         let earlier = self.replace(key, current, new);
         self.trail.push(earlier);
     }
 
-    fn replace(&mut self, key: Stretch, old: Option<Stretch>, new: Option<Stretch>) -> (usize, Option<Option<Stretch>>) {
+    fn replace(
+        &mut self,
+        key: Stretch,
+        old: Option<Stretch>,
+        new: Option<Stretch>,
+    ) -> (usize, Option<Option<Stretch>>) {
         if let Some(slot) = self.edits.find(&self[key]) {
             return (slot, Some(std::mem::replace(&mut self.edits.get_mut(slot).new, new)));
         }
@@ -336,7 +351,11 @@ impl<'a> Edits<'a> {
         range: &KeyRange,
         mut admit: impl FnMut(usize) -> bool,
     ) -> Result<Option<BTreeMap<Bytes, Bytes>>> {
-        let stored = if self.has_wiped(range) { Some(Vec::new()) } else { self.stored_rows(range, &mut admit)? };
+        let stored = if self.has_wiped(range) {
+            Some(Vec::new())
+        } else {
+            self.stored_rows(range, &mut admit)?
+        };
         let Some(mut rows) = stored.map(BTreeMap::from_iter) else { return Ok(None) };
         for slot in self.ordered.len()..self.edits.len() {
             self.ordered.insert(Blob::copy(self.edits.get(slot).0), slot);

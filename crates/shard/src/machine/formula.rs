@@ -92,7 +92,9 @@ impl Formula {
         let read = Vec::from_iter(BTreeSet::from_iter(read));
 
         let term = |expr: &Expr| match expr {
-            Expr::Column(it) if *it < width => Term::Picked(read.partition_point(|other| other < it)),
+            Expr::Column(it) if *it < width => {
+                Term::Picked(read.partition_point(|other| other < it))
+            }
             _ => Term::Computed(expr.clone()),
         };
         let required = std::iter::once(true).chain(attachments.iter().map(|it| it.required));
@@ -101,7 +103,11 @@ impl Formula {
             let (mut picks, mut gap) = (Vec::new(), 0);
             for (missing, at) in missing.into_iter().zip(&mut positions) {
                 if read.binary_search(&at).is_ok() {
-                    picks.push(Pick { gap: std::mem::take(&mut gap), missing, decoded: decoded.get(&at).copied() });
+                    picks.push(Pick {
+                        gap: std::mem::take(&mut gap),
+                        missing,
+                        decoded: decoded.get(&at).copied(),
+                    });
                 } else {
                     gap += 1;
                 }
@@ -122,7 +128,12 @@ impl Formula {
     /// Takes away one base row's entry as it was, and adds it as it is. `rows` has one for each input.
     ///
     /// The inner error is the meter's. Nothing may stand in for a value then, so `net` is of no use.
-    pub fn revise(&self, rows: &[Edit], scratch: &mut Scratch, net: &mut Net) -> Result<SqlResult<()>> {
+    pub fn revise(
+        &self,
+        rows: &[Edit],
+        scratch: &mut Scratch,
+        net: &mut Net,
+    ) -> Result<SqlResult<()>> {
         self.each_version(ROW, rows, scratch, |row, version, bytes| {
             if !self.write_key(row, true, bytes)? {
                 return Ok(());
@@ -175,7 +186,9 @@ impl Formula {
             let mut inputs = self.inputs.iter().zip(rows).map(|(it, edit)| (it, edit.at(version)));
             if fits.is_ok() && inputs.clone().all(|(it, row)| !it.is_required || row.is_some()) {
                 picked.clear();
-                inputs.try_for_each(|(it, row)| it.pick(row, &mut picked, values)).map_err(corrupt)?;
+                inputs
+                    .try_for_each(|(it, row)| it.pick(row, &mut picked, values))
+                    .map_err(corrupt)?;
                 bytes.clear();
                 bytes.reserve(ROW);
                 fits = visit(&Extended { picked: &picked, values }, version, bytes);
@@ -192,7 +205,9 @@ impl Formula {
             return Ok(false);
         }
         for term in &self.key {
-            if row.eval(term, |it| it.write_key(out, Direction::default()).map(|()| it.is_null()))?? {
+            if row
+                .eval(term, |it| it.write_key(out, Direction::default()).map(|()| it.is_null()))??
+            {
                 return Ok(false);
             }
         }
@@ -202,7 +217,12 @@ impl Formula {
 
 impl Reading {
     /// An input that has no `row` gives nulls.
-    fn pick<'a>(&'a self, row: Option<&'a [u8]>, picked: &mut Picked<'a>, values: &mut [Value]) -> SqlResult<()> {
+    fn pick<'a>(
+        &'a self,
+        row: Option<&'a [u8]>,
+        picked: &mut Picked<'a>,
+        values: &mut [Value],
+    ) -> SqlResult<()> {
         let mut fields = row::fields(row.unwrap_or_default());
         for Pick { gap, missing, decoded } in &self.picks {
             fields.by_ref().take(*gap).try_for_each(|field| field.map(drop))?;

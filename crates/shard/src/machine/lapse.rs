@@ -44,8 +44,20 @@ pub(super) struct Missed {
 }
 
 impl<'f, 'a> Following<'f, 'a> {
-    pub fn new(status: &'f Status, edits: &'f mut Edits<'a>, effort: &'f mut Effort, naming: Naming) -> Self {
-        Self { status, edits, effort, naming, missed: Missed::default(), derivation: Derivation::default() }
+    pub fn new(
+        status: &'f Status,
+        edits: &'f mut Edits<'a>,
+        effort: &'f mut Effort,
+        naming: Naming,
+    ) -> Self {
+        Self {
+            status,
+            edits,
+            effort,
+            naming,
+            missed: Missed::default(),
+            derivation: Derivation::default(),
+        }
     }
 
     /// Whether nothing is known of how one of its attachments or tallies has changed.
@@ -55,12 +67,7 @@ impl<'f, 'a> Following<'f, 'a> {
     }
 
     /// Brings a source, or a copy of it, up to date as far as `stage` covers the edits.
-    pub fn follow(
-        &mut self,
-        deriver: &Deriver,
-        stage: &Stage,
-        layout: &Layout,
-    ) -> Result<()> {
+    pub fn follow(&mut self, deriver: &Deriver, stage: &Stage, layout: &Layout) -> Result<()> {
         let source = &deriver.source;
         let is_idle = matches!(stage, Stage::Lapsed | Stage::Filling { through: None });
         if is_idle || self.missed.lapsed.contains(&source.id) {
@@ -87,9 +94,11 @@ impl<'f, 'a> Following<'f, 'a> {
         let status = self.status;
         let readers = derivers.reading(self.edits.spaces()).filter_map(|deriver| {
             let stage = &status.sources[&deriver.source.id].stage;
-            wanted(stage).then(|| (may_go_untold(&deriver.source, status, derivers), deriver, stage))
+            wanted(stage)
+                .then(|| (may_go_untold(&deriver.source, status, derivers), deriver, stage))
         });
-        let (mut readers, mut wiped) = (SmallVec::<[_; 8]>::from_iter(readers), WipedRows::default());
+        let (mut readers, mut wiped) =
+            (SmallVec::<[_; 8]>::from_iter(readers), WipedRows::default());
         readers.sort_by_key(|(is_optional, ..)| *is_optional);
         for (is_optional, deriver, stage) in readers {
             let before = self.derivation.changes.len();

@@ -105,7 +105,11 @@ impl Applier<'_> {
     }
 
     /// Nobody reads the index before it is whole, so this needs no undo.
-    fn copy<'e>(&mut self, entries: impl Iterator<Item = (&'e [u8], Option<&'e [u8]>)>, index: SourceId) -> Result<()> {
+    fn copy<'e>(
+        &mut self,
+        entries: impl Iterator<Item = (&'e [u8], Option<&'e [u8]>)>,
+        index: SourceId,
+    ) -> Result<()> {
         let mut edits = Edits::new(self.batch, &*self.shared.store);
         for (key, row) in entries {
             let key = BucketId::new(index.0, BucketId::of(key).hash()).key(&key[PREFIX_LEN..], &[]);

@@ -234,7 +234,11 @@ impl Run<'_, '_> {
         match on_duplicate {
             OnDuplicate::Fail => Err(duplicate(self.catalog, self.table, row).into()),
             OnDuplicate::Nothing => Ok(()),
-            OnDuplicate::Update(upsert) => self.upsert(Found { key, stored, row: self.decode(&self.edits[stored])? }, row, upsert),
+            OnDuplicate::Update(upsert) => self.upsert(
+                Found { key, stored, row: self.decode(&self.edits[stored])? },
+                row,
+                upsert,
+            ),
         }
     }
 
@@ -315,7 +319,12 @@ impl Run<'_, '_> {
         Ok(matches)
     }
 
-    fn matching(&self, stored: &[u8], filter: Option<&Expr>, is_held: bool) -> OpResult<Option<Row>> {
+    fn matching(
+        &self,
+        stored: &[u8],
+        filter: Option<&Expr>,
+        is_held: bool,
+    ) -> OpResult<Option<Row>> {
         let row = self.decode(stored)?;
         if !passes(filter, &row)? {
             return Ok(None);
@@ -390,12 +399,17 @@ impl Run<'_, '_> {
 }
 
 /// Appends the key in the store of the rows whose primary keys start with these values.
-pub(super) fn write_row_key<'v>(out: &mut Vec<u8>, table: &Table, values: impl IntoIterator<Item = &'v Value>) {
+pub(super) fn write_row_key<'v>(
+    out: &mut Vec<u8>,
+    table: &Table,
+    values: impl IntoIterator<Item = &'v Value>,
+) {
     let start = out.len();
     out.extend_from_slice(&[0; PREFIX_LEN]);
     key::write_all(out, values);
     let (prefix, key) = out[start..].split_at_mut(PREFIX_LEN);
-    prefix.copy_from_slice(&BucketId::new(table.id.0, key::shard_hash_encoded(key)).0.to_be_bytes());
+    prefix
+        .copy_from_slice(&BucketId::new(table.id.0, key::shard_hash_encoded(key)).0.to_be_bytes());
 }
 
 fn passes(filter: Option<&Expr>, row: &[Value]) -> Result<bool, SqlError> {

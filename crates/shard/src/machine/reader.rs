@@ -14,7 +14,9 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 use tributary_epoch::{Epoch, Moment, Naming, Position, Report, Span, Transaction, TransactionId};
-use tributary_schema::{Blob, ChangeList, Definition, KeyHash, Source, SourceId, SourceKind, Window};
+use tributary_schema::{
+    Blob, ChangeList, Definition, KeyHash, Source, SourceId, SourceKind, Window,
+};
 use tributary_store::{self as store, Order, Store};
 use tributary_value::{SqlError, SqlState, key};
 

@@ -10,7 +10,9 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
 use tributary_epoch::{Naming, Notice, Notices, Position, Prepare, Report, Roster, Vote};
-use tributary_schema::{Catalog, ChangeList, ChangeRef, KeyChangesRef, KeyHash, Source, SourceId, SourceKind};
+use tributary_schema::{
+    Catalog, ChangeList, ChangeRef, KeyChangesRef, KeyHash, Source, SourceId, SourceKind,
+};
 
 use super::log::{Record, Untold};
 use crate::KeyChanges;
@@ -157,7 +159,8 @@ pub(super) fn net<'a>(
 
 fn has_more_keys(changed: &[Changed], most: usize) -> bool {
     let mut keys = FxHashSet::default();
-    changed.len() > most && changed.iter().any(|it| keys.insert(it.changes.key) && keys.len() > most)
+    changed.len() > most
+        && changed.iter().any(|it| keys.insert(it.changes.key) && keys.len() > most)
 }
 
 /// Of a source with more than `most` changed keys: keeps those that only small writes changed, unless
@@ -219,10 +222,15 @@ impl Noticed {
         let riding = riders.iter().filter(|_| !large.is_empty());
         let riding: FxHashSet<ChangeRef> = riding.flat_map(|it| it.changes()).collect();
         let cost = |it: ChangeRef| if riding.contains(&it) { REPEAT_BYTES } else { it.bytes() };
-        let (fitting, bare): (Vec<_>, Vec<_>) = (large.iter().zip(limits))
-            .partition(|(it, limit)| it.key.len() + it.changes().map(cost).sum::<usize>() <= *limit);
+        let (fitting, bare): (Vec<_>, Vec<_>) =
+            (large.iter().zip(limits)).partition(|(it, limit)| {
+                it.key.len() + it.changes().map(cost).sum::<usize>() <= *limit
+            });
         riders.extend(fitting.into_iter().map(|(it, _)| it));
-        let notice = |(KeyChangesRef { source, key, .. }, _)| Notice::Key { source, hash: KeyHash::of(source, key) };
+        let notice = |(KeyChangesRef { source, key, .. }, _)| Notice::Key {
+            source,
+            hash: KeyHash::of(source, key),
+        };
         (riders, bare.into_iter().map(notice).collect())
     }
 }
@@ -260,7 +268,7 @@ fn notices<'a>(
     notices.extend(bare);
     for &(source, ref keys) in untold {
         let hashes = keys.hashes();
-        if hashes.len() <= noticed {
+        if hashes.len() <= most {
             notices.extend(hashes.iter().map(|&hash| Notice::Key { source, hash }));
         } else if let Some(left) = room.checked_sub(hashes.len()) {
             room = left;

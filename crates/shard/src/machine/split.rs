@@ -19,7 +19,7 @@ use super::apply::Applier;
 use super::backfill::Stride;
 use super::derive::Deriver;
 use super::derivers::Derivers;
-use super::edits::{Edits};
+use super::edits::Edits;
 use super::lapse::Following;
 use super::layout::{BucketId, Layout, Private, encode};
 use super::status::{Division, Extent, Stage, Status};
@@ -65,9 +65,7 @@ impl Halves {
     /// Brings the copies up to date with edits that every source has followed.
     pub fn follow(&self, following: &mut Following) -> Result<()> {
         let (mut halves, status) = (self.0.iter(), following.status);
-        halves.try_for_each(|it| {
-            following.follow(&it.deriver, it.stage(status), &it.layout)
-        })
+        halves.try_for_each(|it| following.follow(&it.deriver, it.stage(status), &it.layout))
     }
 }
 

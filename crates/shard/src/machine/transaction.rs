@@ -65,7 +65,8 @@ impl Applier<'_> {
         }
 
         let (rows, wiped) = (edits.images(), edits.wiped_tables());
-        let mut following = Following::new(status, &mut edits, &mut self.effort, self.shared.naming);
+        let mut following =
+            Following::new(status, &mut edits, &mut self.effort, self.shared.naming);
         let changes = following.follow_all(derivers, layout, |it| !it.is_filling(), |_, _| true)?;
         let Missed { lapsed, untold, emptied } = following.missed;
         // Otherwise the outcome has more to do than this did.

@@ -25,7 +25,7 @@ use tributary_value::Rules;
 use super::apply::Applier;
 use super::derive::{Derivation, Deriver};
 use super::derivers::Derivers;
-use super::edits::{Stored};
+use super::edits::Stored;
 use super::lapse::Following;
 use super::layout::Layout;
 use super::status::{Stage, Status};
@@ -148,12 +148,7 @@ impl Following<'_, '_> {
         })
     }
 
-    fn try_to_derive(
-        &mut self,
-        deriver: &Deriver,
-        stage: &Stage,
-        layout: &Layout,
-    ) -> Result<bool> {
+    fn try_to_derive(&mut self, deriver: &Deriver, stage: &Stage, layout: &Layout) -> Result<bool> {
         // A simulation learns what happened from such sources.
         let Definition { key, attachments, tally, .. } = &deriver.source.definition;
         let is_whole_table = key.is_empty() && attachments.is_empty() && tally.is_none();
@@ -162,13 +157,21 @@ impl Following<'_, '_> {
             if !stage.is_hollow() {
                 return deriver.follow(stage, layout, self.edits, &mut self.derivation, fan_out);
             }
-            let Some(rows) = deriver.affected(WHOLE, self.edits, fan_out)? else { return Ok(false) };
+            let Some(rows) = deriver.affected(WHOLE, self.edits, fan_out)? else {
+                return Ok(false);
+            };
             if !deriver.derive(&rows, self.edits, &mut self.derivation)? {
                 return Ok(false);
             }
             let starts_again = match stage {
                 Stage::Stuck { row } => rows.contains(&row.into()),
-                _ => !deriver.follow(stage, layout, self.edits, &mut Derivation::default(), fan_out)?,
+                _ => !deriver.follow(
+                    stage,
+                    layout,
+                    self.edits,
+                    &mut Derivation::default(),
+                    fan_out,
+                )?,
             };
             self.missed.emptied.extend(starts_again.then_some(deriver.source.id));
             Ok(true)
@@ -201,7 +204,9 @@ impl Applier<'_> {
         let hollow = status.unready.iter().filter(|id| status.sources[*id].stage.is_hollow());
         let mut needed: Vec<SourceId> = hollow.copied().collect();
         if !needed.is_empty() {
-            needed.retain(|id| !may_go_untold(&status.catalog.sources[id], status, &self.state.derivers));
+            needed.retain(|id| {
+                !may_go_untold(&status.catalog.sources[id], status, &self.state.derivers)
+            });
             self.lapse(&needed);
         }
     }

@@ -215,7 +215,8 @@ impl ShardHost for Hosting {
         let Service { host, cluster, .. } = &*self.service;
         let hashes = *shard.hashes.start()..=how.last_hash;
         let (store, naming) = (self.store.clone(), cluster.naming());
-        let machine = ShardMachine::with_naming(shard.id.group(), hashes, store, naming).with_bug_of(host);
+        let machine =
+            ShardMachine::with_naming(shard.id.group(), hashes, store, naming).with_bug_of(host);
         let reader = machine.reader();
         if self.replicas.accepts_loss() {
             let cut = cluster.steering().reached(shard.id).unwrap_or_default();

@@ -52,9 +52,8 @@ impl Twin<'_> {
             inputs.iter().zip(self.missing).zip([true].into_iter().chain(required))
         {
             match &rows[version] {
-                Some(row) => {
-                    joined.extend(row.iter().chain(missing.iter().skip(row.len())).take(WIDTH).cloned())
-                }
+                Some(row) => joined
+                    .extend(row.iter().chain(missing.iter().skip(row.len())).take(WIDTH).cloned()),
                 None if required => return None,
                 None => joined.extend(vec![Value::Null; WIDTH]),
             }
@@ -100,7 +99,8 @@ impl Twin<'_> {
                     Ok(int) => Value::Int(int),
                     Err(_) => Value::Numeric((number * sign).to_string().parse().unwrap()),
                 };
-                let row: Row = columns.unwrap().into_iter().chain(numbers.values().map(value)).collect();
+                let row: Row =
+                    columns.unwrap().into_iter().chain(numbers.values().map(value)).collect();
                 let row = numbers.values().any(|it| *it != 0).then(|| row::encode(&row).into());
                 rows = if sign < 0 { [row, None] } else { [None, row] };
             }
@@ -190,19 +190,26 @@ fn a_formula_gives_the_same_bytes_in_as_many_steps_as_its_expressions() {
         let missing: Vec<Row> = missing.chunks(WIDTH).map(Vec::from).collect();
         let (definition, limit) = (definition(&kinds, rng), rng.random_range(0..60_000));
         let mut edit = |kinds| [stored_row(kinds, rng), stored_row(kinds, rng)];
-        let edits: Vec<Edited> = (0..8).map(|_| kinds.chunks(WIDTH).map(&mut edit).collect()).collect();
+        let edits: Vec<Edited> =
+            (0..8).map(|_| kinds.chunks(WIDTH).map(&mut edit).collect()).collect();
 
         let slow = metered(limit, || {
-            let mut twin = Twin { definition: &definition, missing: &missing, places: BTreeMap::new() };
+            let mut twin =
+                Twin { definition: &definition, missing: &missing, places: BTreeMap::new() };
             edits.iter().try_for_each(|it| twin.revise(it)).map(|()| twin.finish())
         });
         let (list, steps) = metered(limit, || {
             let (formula, mut net) = (Formula::new(&definition, missing.clone()), Net::default());
             for inputs in &edits {
-                let encode = |rows: &[Option<Row>; 2]| rows.each_ref().map(|it| it.as_ref().map(row::encode));
+                let encode = |rows: &[Option<Row>; 2]| {
+                    rows.each_ref().map(|it| it.as_ref().map(row::encode))
+                };
                 let rows: Vec<_> = inputs.iter().map(encode).collect();
-                let rows = rows.iter().map(|[old, new]| Edit { old: old.as_deref(), new: new.as_deref() });
-                formula.revise(&Vec::from_iter(rows), &mut Scratch::default(), &mut net).unwrap()?;
+                let rows =
+                    rows.iter().map(|[old, new]| Edit { old: old.as_deref(), new: new.as_deref() });
+                formula
+                    .revise(&Vec::from_iter(rows), &mut Scratch::default(), &mut net)
+                    .unwrap()?;
             }
             let mut list = ChangeList::default();
             net.drain_into(SOURCE, &mut list);
