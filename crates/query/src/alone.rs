@@ -197,7 +197,7 @@ impl Engine {
         }
         drop(ambience);
         let Written { result, commit } = match self.holdings().resize(&mut hold, size.footprint()) {
-            Ok(()) => Box::pin(self.send_alone(catalog, ops, context)).await,
+            Ok(()) => Box::pin(self.send_batch(catalog, ops, context)).await,
             Err(why) => WriteError::Refused(why).into(),
         };
         let failed = result.as_ref().err().and_then(failed_op);
@@ -275,8 +275,23 @@ impl Engine {
         }
     }
 
-    /// The same, unless a lock is in the way.
-    async fn try_alone(
+    /// The same, in a [convoy](crate::convoy) if that saves waiting.
+    async fn send_batch(
+        &self,
+        catalog: &Catalog,
+        ops: Vec<Op>,
+        context: &mut Context<'_>,
+    ) -> Written {
+        if !self.locks_of(context.session).locker.holds_any()
+            && let Some(written) = self.convoys().send(catalog, &ops, context.deadline).await
+        {
+            return written;
+        }
+        self.send_alone(catalog, ops, context).await
+    }
+
+    /// [`Engine::send_alone`], unless a lock is in the way.
+    pub(crate) async fn try_alone(
         &self,
         catalog: &Catalog,
         ops: Vec<Op>,

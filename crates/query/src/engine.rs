@@ -11,6 +11,7 @@ use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value};
 
 use crate::ambient::{Ambience, Tape, clock};
 use crate::budget::{Budget, Holdings, NODE_BYTES};
+use crate::convoy::Convoys;
 use crate::digest::Digester;
 use crate::exec::Shortlists;
 use crate::locks::Locks;
@@ -28,6 +29,7 @@ struct EngineParts {
     shards: Shards,
     budget: Budget<'static>,
     holdings: Holdings,
+    convoys: Convoys,
     shortlists: Shortlists,
     digester: OnceLock<Digester>,
     retries: Counter,
@@ -93,6 +95,7 @@ impl Engine {
         let retries = host.metrics().counter("tributary_write_retries_total", help);
         let budget = Budget::new(NODE_BYTES, None);
         Self(Arc::new(EngineParts {
+            convoys: Convoys::new(host.clone(), cluster.clone(), shards.clone()),
             host,
             cluster,
             shards,
@@ -176,6 +179,10 @@ impl Engine {
             Ok(_) => Ok(Vec::new()),
         };
         Some(Written { result, commit: None })
+    }
+
+    pub(crate) fn convoys(&self) -> &Convoys {
+        &self.0.convoys
     }
 
     pub(crate) fn locks_of(&self, session: &mut SessionState) -> Locks {

@@ -15,6 +15,7 @@ mod alone;
 mod ambient;
 mod backfill;
 mod budget;
+mod convoy;
 mod copy;
 mod cut;
 mod digest;

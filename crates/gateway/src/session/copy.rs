@@ -62,7 +62,8 @@ impl Copier<'_> {
 
     pub async fn start_copy(&mut self, copy: &CopyFrom, catalog: &Arc<Catalog>) -> SqlResult<Done> {
         self.caller.settings().check_writable("COPY FROM")?;
-        if self.blocks.open.is_none() {
+        let is_first = self.blocks.open.is_none();
+        if is_first {
             let is_locked = |catalog: &Catalog| {
                 let keys = catalog.foreign_keys().filter(|key| key.child == copy.table);
                 keys.map(|key| key.parent)
@@ -78,6 +79,9 @@ impl Copier<'_> {
         let mut started = self.shared.engine.copy_in(copy.clone(), catalog.clone())?;
         let limit = self.caller.begin_long_statement();
         started.end_by(limit);
+        if is_first {
+            started.note_first();
+        }
         self.out.start_copy(b'G', copy.fields.len(), copy.options.format == CopyFormat::Binary);
         Ok(Done::CopyIn(Box::new(Copying { copy: started, catalog: catalog.clone(), limit })))
     }
@@ -104,12 +108,16 @@ impl Copier<'_> {
             .await
     }
 
-    /// `failure` is why the client gave up, if it did.
+    /// `failure` is why the client gave up, if it did. It `is_last` if an implicit transaction ends with it.
     pub async fn end_copy(
         &mut self,
         mut copying: Copying,
         failure: Option<&str>,
+        is_last: bool,
     ) -> SqlResult<Tag> {
+        if is_last && self.caller.settings().check_login().is_ok() {
+            copying.copy.note_last();
+        }
         self.heed_interrupts(&mut copying);
         let epoch = self.caller.read_epoch();
         let transaction = self.blocks.open.as_mut().map(|block| &mut block.transaction);

@@ -517,7 +517,6 @@ impl Protocol {
             COPY_FAIL => Some(Body(body).text().unwrap_or_default().to_owned()),
             _ => Some(format!("unexpected message type 0x{tag:02X}")),
         };
-        let tag = self.session.copier().end_copy(*copying, failure.as_deref()).await?;
         // Drivers take the tag for success and read no further, so a `COPY` with which its implicit
         // transaction ends commits first. One that began it does not wait to see what comes next.
         let began_it = self.session.blocks.open.as_ref().is_some_and(|block| block.is_for_copy);
@@ -525,6 +524,7 @@ impl Protocol {
             Some(script) => script.is_empty(),
             None => syncs_next(later) || later.is_empty() && began_it,
         };
+        let tag = self.session.copier().end_copy(*copying, failure.as_deref(), is_last).await?;
         if is_last {
             self.session.commit_implicit().await?;
         }

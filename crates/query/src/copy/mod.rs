@@ -1,10 +1,11 @@
 //! `COPY`. Without a transaction its rows commit in batches, which a session has to ask for. In one
-//! they are buffered.
+//! they are buffered. One that may turn out to be its whole transaction [keeps them back](lone), and then needs no locks.
 //!
 //! Invariant: once rows have been loaded, no error says `40001`, which would invite a retry.
 
 mod checked;
 mod load;
+mod lone;
 mod out;
 mod split;
 
@@ -12,10 +13,12 @@ use std::sync::Arc;
 
 use checked::CheckedLoader;
 use load::Loader;
+use lone::Lone;
 pub use out::{CopyOut, Outlet};
 use split::{Record, Splitter, malformed};
 use tokio::time::{Duration, Instant};
 use tributary_schema::{Action, Catalog, CopyFormat, CopyFrom, Mutation, Rel};
+use tributary_shard::Commit;
 use tributary_value::heap::{Account, Claim};
 use tributary_value::wire::Format;
 use tributary_value::{Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Value, panics};
@@ -47,7 +50,12 @@ pub struct CopyIn {
     loader: Loader,
     /// It takes the rows instead, if they need parents.
     checked: Option<CheckedLoader>,
-    /// How many rows a transaction has taken.
+    /// It takes them instead of the transaction.
+    lone: Option<Lone>,
+    /// Whether no statement follows in that transaction.
+    is_last: bool,
+    commit: Option<Commit>,
+    /// How many rows either of those has taken.
     buffered: u64,
     fault: Option<Fault>,
     /// For what it holds between two messages.
@@ -82,6 +90,9 @@ impl Engine {
             loader: Loader::new(self.clone(), catalog.clone(), target),
             copy,
             catalog,
+            lone: None,
+            is_last: false,
+            commit: None,
             buffered: 0,
             fault: None,
             claim: Claim::default(),
@@ -93,6 +104,16 @@ impl CopyIn {
     /// No read, and no wait for a sequence, goes on past this. Batches that have been sent do.
     pub fn end_by(&mut self, limit: Instant) {
         self.limit = Some(limit);
+    }
+
+    /// Says that nothing has come before it in its transaction.
+    pub fn note_first(&mut self) {
+        self.lone = self.checked.is_none().then(Lone::default);
+    }
+
+    /// Says that its transaction commits as soon as it has finished. If it was also the first, it may commit by itself.
+    pub fn note_last(&mut self) {
+        self.is_last = true;
     }
 
     /// Makes it fail, unless it already has.
@@ -137,10 +158,37 @@ impl CopyIn {
         context: &mut Context<'_>,
     ) -> Outcome<u64> {
         self.splitter.close();
-        if self.feed(&[], transaction.as_deref_mut(), context).await {
+        self.feed(&[], transaction.as_deref_mut(), context).await;
+        // One of these rows may be at fault before a later line that does not parse.
+        if let (Some(lone), Some(transaction)) = (self.lone.take(), transaction.as_deref_mut())
+            && self.fault.as_ref().is_none_or(|fault| fault.line.is_some())
+            && let Err(fault) = self.release(lone, transaction, context).await
+        {
+            self.fault = Some(fault);
+        }
+        if self.fault.is_none() {
             self.fault = self.end(transaction, context).await.err();
         }
         self.conclude(context).await
+    }
+
+    /// Writes the rows that were kept back, or hands them to the transaction.
+    async fn release(
+        &mut self,
+        lone: Lone,
+        transaction: &mut Transaction,
+        context: &mut Context<'_>,
+    ) -> Result<(), Fault> {
+        context.deadline = self.next_deadline();
+        if self.is_last && self.fault.is_none() {
+            self.commit = lone.try_to_write(&self.engine, self.copy.table, context).await?;
+        }
+        for rows in lone.into_runs().take_while(|_| self.commit.is_none()) {
+            context.epoch = context.epoch.max(self.engine.cluster().settled());
+            context.deadline = self.next_deadline();
+            buffer(&self.copy, &rows, transaction, context).await?;
+        }
+        Ok(())
     }
 
     async fn end(
@@ -182,13 +230,11 @@ impl CopyIn {
         let rank = |fault: &Fault| {
             (fault.error.state != SqlState::OUTCOME_UNKNOWN, fault.line.unwrap_or(u64::MAX))
         };
-        Outcome::at(
-            epoch,
-            match faults.into_iter().min_by_key(rank) {
-                Some(fault) => Err(self.report(fault)),
-                None => Ok(self.buffered + self.loaded()),
-            },
-        )
+        let result = match faults.into_iter().min_by_key(rank) {
+            Some(fault) => Err(self.report(fault)),
+            None => Ok(self.buffered + self.loaded()),
+        };
+        Outcome { result, epoch, commit: self.commit }
     }
 
     fn report(&self, Fault { mut error, line, column }: Fault) -> SqlError {
@@ -217,7 +263,8 @@ impl CopyIn {
         let catalog = self.catalog.clone();
         let now = transaction.as_ref().map_or(self.started.clone(), |t| t.started());
         loop {
-            self.claim.resize(self.splitter.bytes() + self.loader.bytes())?;
+            let kept = self.lone.as_ref().map_or(0, Lone::bytes);
+            self.claim.resize(self.splitter.bytes() + self.loader.bytes() + kept)?;
             let parse = || Meter::new(u64::MAX).watch(&|_| Ok(()), || self.parse());
             let (mut rows, more) = Account::default().run(parse)??;
             let deadline = self.next_deadline();
@@ -233,8 +280,11 @@ impl CopyIn {
             }
             match (transaction.as_deref_mut(), &mut self.checked) {
                 (Some(transaction), _) => {
-                    buffer(&self.copy, &rows, transaction, &mut context).await?;
                     self.buffered += rows.len() as u64;
+                    match &mut self.lone {
+                        Some(lone) => lone.add(rows)?,
+                        None => buffer(&self.copy, &rows, transaction, &mut context).await?,
+                    }
                 }
                 (None, Some(checked)) => {
                     if checked.add(rows) {

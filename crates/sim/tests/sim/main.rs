@@ -6,6 +6,7 @@ mod burdens;
 mod cells;
 mod collisions;
 mod contests;
+mod convoys;
 mod costs;
 mod crowds;
 mod cutoffs;

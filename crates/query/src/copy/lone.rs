@@ -1,0 +1,77 @@
+//! Keeps back the rows of a `COPY` that may be the only statement of its transaction.
+//!
+//! Such a `COPY` is a lone `INSERT` of many rows: the shards find any duplicate, so nothing need be locked or read.
+//! If a lock or a constraint is in the way, the transaction takes the rows after all, and waits or finds the line to blame.
+//!
+//! Invariant: rows go to the transaction only if they have certainly not been written.
+
+use tributary_schema::TableId;
+use tributary_shard::{Commit, Held, OnDuplicate, WriteError, Written};
+use tributary_value::{Row, SqlResult};
+
+use super::{RUN_BYTES, RUN_ROWS};
+use crate::scalar::row_size;
+use crate::write::{Size, Target};
+use crate::{Context, Engine};
+
+/// Rows, each with its line.
+type Run = Vec<(u64, Row)>;
+
+#[derive(Default)]
+pub(super) struct Lone {
+    /// Each with its bytes.
+    runs: Vec<(Run, usize)>,
+    size: Size,
+}
+
+impl Lone {
+    /// Fails as soon as they are too many for one write.
+    pub fn add(&mut self, mut rows: Run) -> SqlResult<()> {
+        let bytes = rows.iter().map(|(_, row)| row_size(row)).sum();
+        self.size = self.size.plus(Size::new(rows.len(), bytes))?;
+        match self.runs.last_mut() {
+            Some((run, total))
+                if run.len() + rows.len() <= RUN_ROWS && *total + bytes <= RUN_BYTES =>
+            {
+                run.append(&mut rows);
+                *total += bytes;
+            }
+            _ => self.runs.push((rows, bytes)),
+        }
+        Ok(())
+    }
+
+    /// Its ops will have a second copy of each row.
+    pub fn bytes(&self) -> usize {
+        2 * self.size.footprint()
+    }
+
+    /// `None` if it has had no effect, and the transaction might do better or say more.
+    pub async fn try_to_write(
+        &self,
+        engine: &Engine,
+        table: TableId,
+        context: &mut Context<'_>,
+    ) -> SqlResult<Option<Commit>> {
+        let (target, mut ops) = (Target::new(table, context.catalog)?, Vec::new());
+        for (run, _) in &self.runs {
+            let insert = |(_, row): &(u64, Row)| {
+                target.insert(row.clone(), OnDuplicate::Fail, false, &mut ops)
+            };
+            if run.iter().try_for_each(insert).is_err() {
+                return Ok(None);
+            }
+            tokio::task::yield_now().await;
+        }
+        match engine.try_alone(context.catalog, ops, context).await {
+            Ok(Written { result: Ok(_), commit }) => Ok(commit),
+            Ok(Written { result: Err(WriteError::Failed { .. } | WriteError::Stale), .. })
+            | Err(Held(_)) => Ok(None),
+            Ok(Written { result: Err(error), .. }) => Err(error.into()),
+        }
+    }
+
+    pub fn into_runs(self) -> impl Iterator<Item = Run> {
+        self.runs.into_iter().map(|(run, _)| run)
+    }
+}
