@@ -9,14 +9,14 @@ use crate::stage::Stage;
 
 async fn stage() -> Stage {
     let stage = Stage::spread_out().await;
-    stage.run("INSERT INTO threads VALUES (1, 1, 0)").await;
+    stage.run("INSERT INTO threads VALUES (1, 1, 7000)").await;
     stage
 }
 
-/// Returns the score that the batch was told, or `None` if its user was a duplicate.
+/// Returns how far the batch was told that the score had risen, or `None` if its user was a duplicate.
 async fn batch(stage: &Stage, user: usize) -> Option<usize> {
     let sql = format!(
-        "UPDATE threads SET score = score + 1 WHERE id = 1 RETURNING 7000 + score; \
+        "UPDATE threads SET score = score + 1 WHERE id = 1 RETURNING score; \
          INSERT INTO users VALUES ({user}, 'a')"
     );
     let said = stage.converse(&[&sql]).await;
@@ -60,7 +60,7 @@ async fn a_batch_that_fails_or_meets_a_lock_takes_no_other_with_it() {
         holder.execute("COMMIT", &[]).await.unwrap()
     });
     assert!(scores.iter().all(|score| *score > Some(130)), "{scores:?}");
-    stage.expect("SELECT score, (SELECT count(*) FROM users) FROM threads", "150,50").await;
+    stage.expect("SELECT score, (SELECT count(*) FROM users) FROM threads", "7150,50").await;
 }
 
 #[tokio::test(start_paused = true)]
