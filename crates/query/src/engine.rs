@@ -15,7 +15,8 @@ use crate::convoy::Convoys;
 use crate::digest::Digester;
 use crate::exec::Shortlists;
 use crate::locks::Locks;
-use crate::tables::{Overlaid, Overlay, Stored, Tables};
+use crate::orderings::Requested;
+use crate::tables::{Overlaid, Overlay, ReadCounters, Stored, Tables};
 use crate::write::{Assurance, Draft, Enforcer, Schedule, Size, Views};
 use crate::{Environment, Isolation, Outlet, PreparedWrite, SessionState, plan};
 
@@ -31,6 +32,8 @@ struct EngineParts {
     holdings: Holdings,
     convoys: Convoys,
     shortlists: Shortlists,
+    requested: Requested,
+    read_counters: ReadCounters,
     digester: OnceLock<Digester>,
     retries: Counter,
 }
@@ -96,6 +99,8 @@ impl Engine {
         let budget = Budget::new(NODE_BYTES, None);
         Self(Arc::new(EngineParts {
             convoys: Convoys::new(host.clone(), cluster.clone(), shards.clone()),
+            read_counters: ReadCounters::new(host.metrics()),
+            requested: Requested::default(),
             host,
             cluster,
             shards,
@@ -204,15 +209,7 @@ impl Engine {
     }
 
     pub(crate) fn stored<'a>(&'a self, catalog: &'a Catalog, epoch: Epoch) -> Stored<'a> {
-        Stored {
-            cluster: self.cluster(),
-            shards: self.shards(),
-            catalog,
-            epoch,
-            drifting: false,
-            frozen: None,
-            later: None,
-        }
+        Stored { engine: self, catalog, epoch, drifting: false, frozen: None, later: None }
     }
 
     pub(crate) fn host(&self) -> &Host {
@@ -225,6 +222,14 @@ impl Engine {
 
     pub(crate) fn shards(&self) -> &Shards {
         &self.0.shards
+    }
+
+    pub(crate) fn requested(&self) -> &Requested {
+        &self.0.requested
+    }
+
+    pub(crate) fn read_counters(&self) -> &ReadCounters {
+        &self.0.read_counters
     }
 
     pub(crate) fn holdings(&self) -> &Holdings {

@@ -1,4 +1,4 @@
-//! Reading a whole table at one epoch, a page at a time.
+//! Reading a whole table, or a range of a scattered source, at one epoch, a page at a time.
 //!
 //! A page says where the next one starts, so any replica can carry on from another.
 
@@ -7,10 +7,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tributary_epoch::{Epoch, Membership, ShardId};
-use tributary_schema::Definition;
+use tributary_host::Bug;
+use tributary_schema::{Definition, Source, Window};
 
 use super::epochs::{moment, reach};
+use super::lookup::Lookups;
 use super::{Fetcher, ReadClass, ReadError};
+use crate::KeyRange;
 use crate::messages::{Answer, Question};
 
 /// How many shards are asked at once.
@@ -57,6 +60,21 @@ impl Scan {
         Ok(None)
     }
 
+    /// About how many rows it has. They are stored by hash, so the first pages are a fair sample.
+    pub async fn estimate(mut self) -> Result<usize, ReadError> {
+        const HASHES: u64 = 1 << 32;
+        let rows = self.next_page().await?.map_or(0, |page| page.len()) as u64;
+        let unread = |(hashes, from): &(RangeInclusive<u32>, Option<Bytes>)| {
+            let reached = from
+                .as_ref()
+                .and_then(|it| it.first_chunk())
+                .map_or(0, |it| u32::from_be_bytes(*it));
+            (u64::from(*hashes.end()) + 1).saturating_sub(reached.max(*hashes.start()).into())
+        };
+        let read = HASHES - self.remaining.iter().map(unread).sum::<u64>();
+        Ok((rows * HASHES / read.max(1)) as usize)
+    }
+
     async fn read(&mut self) -> Result<Vec<Bytes>, ReadError> {
         let cluster = &self.fetcher.cluster;
         reach(cluster, self.epoch).await?;
@@ -77,6 +95,26 @@ impl Scan {
         }
         Ok(rows)
     }
+}
+
+/// See [`Shards::first_of`](super::Shards::first_of).
+pub(super) async fn first_of(
+    lookups: &Lookups,
+    source: &Source,
+    epoch: Epoch,
+    range: &KeyRange,
+) -> Result<Window, ReadError> {
+    let cluster = &lookups.fetcher.cluster;
+    reach(cluster, epoch).await?;
+    // Rows are spread by hash, so a shard seldom has two standard deviations more than its share.
+    let share = range.limit.div_ceil(cluster.membership().shards().len());
+    let each = KeyRange { limit: range.limit.min(share + 2 * share.isqrt() + 2), ..range.clone() };
+    let mut window =
+        lookups.scatter(source, epoch, (each, range.limit), ReadClass::Uncached).await?;
+    if lookups.fetcher.host.has_bug(Bug::WalkEndsEarly) && window.entries.len() < range.limit {
+        window.boundary = None;
+    }
+    Ok(window)
 }
 
 /// Cuts the last few ranges down to one shard each, and returns those shards. Since that is done
