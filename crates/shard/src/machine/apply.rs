@@ -6,10 +6,9 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use bytes::Bytes;
 use tributary_epoch::{ClusterTime, Position, TransactionId};
 use tributary_schema::{Map, SourceId, SourceKind};
-use tributary_store::{Batch, KeyRange, Order, Reader, Result, Write};
+use tributary_store::{Batch, KeyRange, Order, Reader, Result};
 use tributary_value::Rules;
 
 use super::allowance::{Allowance, Effort};
@@ -191,8 +190,7 @@ impl<'a> Applier<'a> {
             undo.record(self.position, edited.changes().map(|(key, edit)| (key, edit.old)));
         }
         for (key, Edit { old, new }) in edited.changes() {
-            let write = Write { value: new.map(Bytes::copy_from_slice), is_new: old.is_none() };
-            self.batch.set_all(std::iter::once((Bytes::copy_from_slice(key), write)));
+            self.batch.set(key, new, old.is_none());
         }
         true
     }
@@ -253,7 +251,8 @@ impl<'a> Applier<'a> {
     fn trim_votes(&mut self, floor: ClusterTime) {
         let status = &mut self.state.status;
         if floor > status.votes_floor && status.last_deadline >= Some(status.votes_floor) {
-            let first = |time| self.shared.layout.private(Private::Vote(time, TransactionId(0)));
+            let first =
+                |time| self.shared.layout.private(Private::Vote(time, TransactionId(0))).to_vec();
             self.batch.delete_range(KeyRange::new(first(status.votes_floor), first(floor)));
         }
         status.votes_floor = status.votes_floor.max(floor);
