@@ -230,10 +230,10 @@ impl Deriver {
         edits: &Edits,
         fan_out: &mut usize,
     ) -> Result<Option<Keys>> {
-        let mut keys: Keys = edits.changed_in(self.base.space).map(Blob::copy).collect();
+        let mut keys: Keys = edits.changed_in(&self.base.range).map(Blob::copy).collect();
         for relation in &self.attachments {
             let prefix = |key| Blob::copy(&self.base.matching(key, relation.key_length));
-            let prefixes = edits.changed_in(relation.space).map(prefix);
+            let prefixes = edits.changed_in(&relation.range).map(prefix);
             if relation.key_length == self.base.key_length {
                 keys.extend(prefixes);
             } else if !fan(prefixes.collect(), stage, edits, fan_out, &mut keys)? {

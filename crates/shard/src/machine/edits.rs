@@ -380,9 +380,10 @@ impl<'a> Edits<'a> {
         edited.chain(self.wiped.iter().map(|wipe| wipe.table.0)).collect()
     }
 
-    /// The keys that have changed in a table or source, in no useful order.
-    pub fn changed_in(&self, space: u32) -> impl Iterator<Item = &[u8]> {
-        self.edits.changes(self.slots_in(space)).map(|(key, _)| key)
+    /// The keys that have changed in a range of one table or source, in no useful order.
+    pub fn changed_in(&self, range: &KeyRange) -> impl Iterator<Item = &[u8]> {
+        let changed = self.edits.changes(self.slots_in(space_of(&range.start)));
+        changed.map(|(key, _)| key).filter(|key| range.contains(key))
     }
 
     /// The new value of each changed key, in order. They share one allocation.
