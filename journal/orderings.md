@@ -29,6 +29,32 @@ Edges are compared as encoded bytes when the read starts, so outer rows need not
 ## No statistics
 
 `created > x` may be ten rows or all. A row through an index costs many times a scanned one, so always taking the index would make wide ranges slower than they were.
-A walk that passes 1,024 entries samples the table's size, and hands over to a scan once it has read a sixteenth of that. The sixteenth is a guess.
+A walk that passes 1,024 entries samples the table's size, and hands over to a scan once it has read a sixteenth of that. The sixteenth was a guess, which held: on ten million rows an entry took 20 µs, and a scanned row 1 to 2.
+So a range that is nearly the whole table now takes up to twice as long as a scan: 31 s against 15 to 20 s.
 
 A scattered lookup asked every shard for the whole limit, and threw most of it away. A walk asks each for its share and two standard deviations more, and takes what is complete.
+
+## Figures
+
+Milliseconds for one prepared statement at a random place, from one `pgbench` client, with PostgreSQL 15's in brackets. One node had four shards, two cores and its default 256 MiB of storage cache,
+and PostgreSQL 512 MB of buffers. The build had no profile, the machine was heavily loaded, and each figure is one run of two seconds.
+
+| 20 rows | 10,000 rows | ten million |
+| --- | --- | --- |
+| `id > $1 ORDER BY id` | 0.22 (0.04) | 1.04 (0.13) |
+| `board = 1 AND created > $1 ORDER BY created` | 0.15 (0.05) | 0.63 (0.14) |
+| `board = 1 AND (created, id) < …`, backwards | 0.22 (0.05) | 0.73 (0.10) |
+| `created BETWEEN`, which looks up each integer, as it did before | 0.14 (0.10) | 1.26 (0.13) |
+| the first, joined by key | 0.32 (0.10) | 1.79 (0.26) |
+| `min(created)`, one row | 0.06 (0.04) | 0.07 (0.06) |
+
+**The aim of three times PostgreSQL's is missed:** a page takes three to six times as long on the small table, and four to eight on the large. On the small one, about a third of the first query's time was a linear search
+within a cached bucket. On the large one, 20 rows at 20 µs are about half of it.
+
+Building an ordering took 0.1 s for 10,000 rows, and 34 to 52 s for ten million. The statement that asked for it took 17 to 34 s there, and one failed with `40001` because its epoch grew too old.
+
+## Not done
+
+- An `ORDER BY` that goes on past the index's columns and the key's still sorts every row, and so does one under `IN (…)` on the first column.
+- A `LIMIT` of most of a large table walks the index, although a scan and a sort would be quicker.
+- A shard filters before a statement counts its rows. So a selective range under a prefix of the primary key may never ask for the ordering that would serve it better.
