@@ -905,6 +905,8 @@ Writes resumed within 1.4 s of the loss of a node. Both failures are open, and e
   PostgreSQL, the nodes and a debug build of the check shared three cores with other tests.
   The seed then ran twice more, side by side, to find the cause. On six cores it kept every promise, through that fault and three more. On the same three cores it took 125 s to reach its first fault, and was ended
   about 100 s later with no verdict. So the cause is probably a want of CPU, but that is not proven, and `bbb366f` was not tried on those cores.
+  Its history agrees: even uncached reads took 22 ms, against 4 before the fault. One thing of ours could have kept it so. A node's entry in the register of leases lasted only for what was left of its lease, so slow barriers left gaps.
+  After each, the lease needed another barrier, and commits were not held, so nothing slowed the writers. An entry now lasts a second from when its barrier passed. That this was the cause is not proven either.
 
 ### The original scripts
 

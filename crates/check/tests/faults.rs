@@ -192,6 +192,8 @@ catches! {
     catches_an_old_disk_that_votes: "recovery-skipped" under "old-disk-lagging" breaks "Durable",
     catches_a_forgotten_session: "session-ignored" under "none" breaks "OwnWrites",
     catches_a_node_that_needs_no_lease: "lease-never-runs-out" under "isolate" breaks "Pools",
+    catches_untold_tables: "pending-tables-untold" under "none --follow" breaks "Forward",
+    catches_an_old_announcement: "snapshot-ignored" under "none --follow" breaks "Forward",
     catches_stale_caches: "maintenance-delayed" under "none" breaks "Fresh",
     catches_blocked_hits: "hit-waits-for-eviction" under "none" breaks "Resident",
     catches_a_holder_with_no_lease: "holder-ignores-lease" under "isolate" breaks "Sequences",

@@ -41,8 +41,8 @@ pub use admin::{follow, status, unfollow};
 pub use caches::{Candidate, tables_of};
 pub use exact::{Admitted, Origin, admit, check_names, is_array_of_enum};
 pub use extensions::{LIBRARIES, objection as objection_to_extensions};
-pub use freshness::{Freshness, LocalTime};
-pub use messages::{Progress, Status, TableStatus};
+pub use freshness::{Floor, Freshness, LocalTime, Reading};
+pub use messages::{Need, Progress, Status, TableStatus};
 
 /// When there is no follower, it falls to the node that owns this key.
 const FOLLOWER_KEY: u64 = 0x666f_6c6c_6f77_6572;

@@ -7,10 +7,12 @@ use serde::{Deserialize, Serialize};
 use tributary_epoch::{Epoch, NodeId};
 use tributary_host::requests;
 use tributary_schema::Server;
+use tributary_upstream::Snapshot;
 use tributary_value::SqlResult;
 
 requests! {
     Barrier("follow.barrier", Data) -> Epoch;
+    Glance("follow.glance", Control) -> Announcement;
     AskReport("follow.report", Data) -> Report;
     Start("follow.start", Data) -> SqlResult<Vec<String>>;
     Stop("follow.stop", Data) -> SqlResult<()>;
@@ -23,8 +25,34 @@ requests! {
 /// is not following drops it.
 #[derive(Serialize, Deserialize)]
 pub struct Barrier {
-    /// Otherwise it waits for the follower's next round, so that any number cost PostgreSQL the same.
-    pub is_urgent: bool,
+    pub need: Need,
+}
+
+/// What a barrier has to show, and how soon.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Need {
+    /// Everything, at the follower's next probe, so that any number cost PostgreSQL the same.
+    Renewal,
+    /// At once, the rows and definitions of the followed tables, and who may read them. It gives no lease.
+    Tables,
+    /// At once, and whatever else in PostgreSQL's catalogs could change an answer.
+    Everything,
+}
+
+/// Asks which tables have commits that are yet to be applied. It is dropped if that cannot be told cheaply.
+#[derive(Serialize, Deserialize)]
+pub struct Glance;
+
+/// At `epoch`, which has settled, each table of that `version` of the catalog has the rows and the
+/// definition that `snapshot` shows, unless it is `pending`.
+#[derive(Serialize, Deserialize)]
+pub struct Announcement {
+    /// Taken after the question arrived.
+    pub snapshot: Snapshot,
+    pub version: u64,
+    pub epoch: Epoch,
+    /// By oid.
+    pub pending: Vec<u32>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! What PostgreSQL's catalogs say.
 //!
-//! The stream carries no DDL and no grants, so the follower takes a [`Probe`] before each write. It is
-//! cheap, and changes whenever a [`Survey`] would, or a role's right to read a table might.
+//! The stream carries no DDL and no grants, so the follower takes a [`Probe`] ten times a second. It is
+//! cheaper, and changes whenever a [`Survey`] would, or a role's right to read a table might.
 //!
 //! Invariant: each is one statement, and so of one snapshot.
 

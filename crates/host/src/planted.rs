@@ -63,11 +63,15 @@ pub enum Bug {
     FloorFromAnyRoot,
     /// The holder of a sequence gives out numbers without a lease.
     HolderIgnoresLease,
+    /// The follower announces that no table has commits that are yet to be applied.
+    PendingTablesUntold,
+    /// A node takes any announcement to cover the snapshot that a session has seen.
+    SnapshotIgnored,
 }
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 26] = [
+    pub const ALL: [Bug; 28] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -94,6 +98,8 @@ impl Bug {
         Bug::NewRootIgnoresLeases,
         Bug::FloorFromAnyRoot,
         Bug::HolderIgnoresLease,
+        Bug::PendingTablesUntold,
+        Bug::SnapshotIgnored,
     ];
 }
 
@@ -126,6 +132,8 @@ impl fmt::Display for Bug {
             Bug::NewRootIgnoresLeases => "new-root-ignores-leases",
             Bug::FloorFromAnyRoot => "floor-from-any-root",
             Bug::HolderIgnoresLease => "holder-ignores-lease",
+            Bug::PendingTablesUntold => "pending-tables-untold",
+            Bug::SnapshotIgnored => "snapshot-ignored",
         })
     }
 }

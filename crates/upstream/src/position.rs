@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use serde::{Deserialize, Serialize};
 use tributary_value::SqlError;
 
 use crate::wire::garbled;
@@ -28,7 +29,7 @@ impl fmt::Display for Lsn {
 }
 
 /// Which transactions had ended at some moment, as `pg_current_snapshot()` prints it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
     /// The first id of those that had not begun.
     end: u64,
@@ -41,6 +42,12 @@ impl Snapshot {
     pub fn shows(&self, xid: u32) -> bool {
         let distance = xid.wrapping_sub(self.end as u32) as i32;
         distance < 0 && !self.running.contains(&self.end.wrapping_add_signed(distance.into()))
+    }
+
+    /// Whether it shows all that `other` does, which must be of the same server.
+    pub fn covers(&self, other: &Snapshot) -> bool {
+        let is_open_there = |xid: &u64| *xid >= other.end || other.running.contains(xid);
+        other.end <= self.end && self.running.iter().all(is_open_there)
     }
 }
 
@@ -59,6 +66,15 @@ impl FromStr for Snapshot {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_later_snapshot_covers_another() {
+        let rising =
+            ["5:7:5", "5:9:5,7", "5:9:5", "9:9:"].map(|it| it.parse::<Snapshot>().unwrap());
+        for (a, b) in (0..16).map(|pair| (pair / 4, pair % 4)) {
+            assert_eq!(rising[a].covers(&rising[b]), a >= b);
+        }
+    }
 
     #[test]
     fn a_snapshot_is_right_across_the_wrap_of_ids() {

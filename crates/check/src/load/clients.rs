@@ -37,6 +37,24 @@ pub async fn reader(mut client: Client) {
     }
 }
 
+/// Reads a query without its cache, and at once with it. In front of a PostgreSQL, that leaves the cache
+/// no time to catch up by itself.
+pub async fn switcher(mut client: Client) {
+    while client.load.is_running() {
+        let settings = client.some_settings();
+        let Some(mut session) = client.connect(None, settings).await else { continue };
+        while client.load.is_running() && client.stays(&session) {
+            let query = some_query(&mut client);
+            if !session.read(query, Route::Uncached).await.succeeded()
+                || !session.read(query, Route::Cached).await.succeeded()
+            {
+                break;
+            }
+            client.rest(3).await;
+        }
+    }
+}
+
 async fn adopt_newest(client: &Client, session: &mut Session) {
     let newest = client.load.newest_token.lock().clone();
     if let Some(token) = newest {

@@ -214,6 +214,7 @@ impl Load {
         tasks.spawn(registry::alterer(client()));
         if self.upstream.is_some() {
             tasks.spawn(upstream::bulk_reader(client()));
+            (0..3).for_each(|_| _ = tasks.spawn(clients::switcher(client())));
         }
         if self.target(0).login.is_some() {
             tasks.spawn(trespass::trespasser(client()));

@@ -29,7 +29,7 @@ const GRACE: Duration = Duration::from_millis(100);
 /// Beyond this many, every other cut is forgotten.
 const MAX_CUTS: usize = 1024;
 /// How long PostgreSQL is given to flush its log by itself.
-const FLUSHING: Duration = Duration::from_millis(1);
+pub const FLUSHING: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Default)]
 struct Size {

@@ -2,7 +2,7 @@
 //!
 //! Each waits for a cut that was asked for after it arrived. The sooner that is, the fewer later
 //! commits it has to wait for. So cuts are also taken while a write is under way, where leaving them
-//! to the next probe would nearly always cost one more write.
+//! to the next round would nearly always cost one more write.
 //!
 //! Invariant: a barrier is answered only once such a cut has been reached.
 
@@ -14,13 +14,13 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 use tributary_epoch::Epoch;
 use tributary_host::Responder;
-use tributary_upstream::{Connection, Lsn};
+use tributary_upstream::Connection;
 use tributary_value::SqlResult;
 
 use super::backlog::Cut;
-use super::start::promptly;
+use super::watch::bare_cut;
 use super::{Asked, Desk};
-use crate::messages::Barrier;
+use crate::messages::{Barrier, Need};
 
 /// Beyond this many, the oldest have long since given up.
 const MAX_WAITING: usize = 1 << 16;
@@ -29,25 +29,25 @@ const CUT_PERIOD: Duration = Duration::from_millis(50);
 
 pub struct Barriers {
     inbox: mpsc::Receiver<Asked>,
-    /// Each with the time when it arrived.
-    waiting: VecDeque<(Instant, Responder<Barrier>)>,
-    is_urgent: bool,
+    /// Each with the time when it arrived: those for which a check will do, and those that need a probe.
+    waiting: [VecDeque<(Instant, Responder<Barrier>)>; 2],
+    /// The most that any has that arrived since the last round.
+    need: Need,
 }
 
 impl Barriers {
     pub fn open(desk: &Desk) -> Barriers {
         let (sender, inbox) = mpsc::channel(MAX_WAITING);
         *desk.barriers.lock() = Some(sender);
-        Barriers { inbox, waiting: VecDeque::new(), is_urgent: false }
+        Barriers { inbox, waiting: Default::default(), need: Need::Renewal }
     }
 
-    /// Whether one that has arrived since the last probe should not wait for the next round.
-    pub fn is_urgent(&self) -> bool {
-        self.is_urgent
+    pub fn need(&self) -> Need {
+        self.need
     }
 
     pub fn is_waiting(&self) -> bool {
-        !self.waiting.is_empty()
+        !self.waiting.iter().all(VecDeque::is_empty)
     }
 
     /// Waits for one. It may be dropped at any point.
@@ -65,9 +65,10 @@ impl Barriers {
     }
 
     fn admit(&mut self, (barrier, responder): Asked) {
-        self.is_urgent |= barrier.is_urgent;
-        self.waiting.drain(..self.waiting.len().saturating_sub(MAX_WAITING));
-        self.waiting.push_back((Instant::now(), responder));
+        self.need = self.need.max(barrier.need);
+        let waiting = &mut self.waiting[usize::from(barrier.need != Need::Tables)];
+        waiting.drain(..waiting.len().saturating_sub(MAX_WAITING));
+        waiting.push_back((Instant::now(), responder));
     }
 
     /// Runs `work`, and takes cuts meanwhile: now and then, and for the barriers that arrive.
@@ -85,7 +86,7 @@ impl Barriers {
                 () = self.arrival() => self.admit_all(),
                 () = sleep(CUT_PERIOD) => {}
             }
-            let mut cut = pin!(promptly(take_cut(connection)));
+            let mut cut = pin!(bare_cut(connection));
             cuts.push(tokio::select! {
                 biased;
                 () = &mut work => cut.await?,
@@ -94,25 +95,18 @@ impl Barriers {
         }
     }
 
-    /// For a probe that began after the last one was admitted.
-    pub fn note_probe(&mut self) {
-        self.is_urgent = false;
+    /// For a round that began after the last one was admitted.
+    pub fn note_round(&mut self) {
+        self.need = Need::Renewal;
     }
 
-    /// `epoch` shows all that PostgreSQL did by `reached`, definitions included.
-    pub fn answer(&mut self, reached: Instant, epoch: Epoch) {
-        while let Some((_, barrier)) = self.waiting.pop_front_if(|(arrived, _)| *arrived < reached)
-        {
-            barrier.reply(epoch);
+    /// `epoch` shows all that PostgreSQL did to the followed tables by `reached`, and to its other
+    /// definitions by `probed`.
+    pub fn answer(&mut self, reached: Instant, probed: Instant, epoch: Epoch) {
+        for (waiting, shown) in self.waiting.iter_mut().zip([reached, reached.min(probed)]) {
+            while let Some((_, barrier)) = waiting.pop_front_if(|(arrived, _)| *arrived < shown) {
+                barrier.reply(epoch);
+            }
         }
     }
-}
-
-async fn take_cut(connection: &mut Connection) -> SqlResult<Cut> {
-    let asked = Instant::now();
-    let sql =
-        "SELECT pg_current_snapshot(), pg_current_wal_insert_lsn(), pg_current_wal_flush_lsn()";
-    let [snapshot, end, flushed] = connection.query_one(sql).await?;
-    let (end, flushed): (Lsn, Lsn) = (end.parse()?, flushed.parse()?);
-    Ok(Cut { snapshot: snapshot.parse()?, end, is_flushed: flushed >= end, asked })
 }

@@ -4,6 +4,7 @@
 //! theirs. That is safe, since each write also swaps the row that holds the position and the *term*,
 //! and each change of the catalog checks the term there.
 
+mod announcer;
 mod backlog;
 mod barriers;
 mod copy;
@@ -19,6 +20,7 @@ mod spool;
 mod start;
 mod stream;
 mod tables;
+mod watch;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
@@ -34,7 +36,7 @@ use tributary_upstream::Connection;
 use tributary_value::{SqlError, SqlState};
 
 pub(crate) use self::start::drop_slot;
-use crate::messages::{AskReport, Barrier, Report};
+use crate::messages::{AskReport, Barrier, Glance, Report};
 use crate::{Node, catalog, follower_of, until_following, upstream_mut};
 
 /// How often a node looks whether following has fallen to it. That reads only memory.
@@ -48,6 +50,7 @@ const RETRY: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub struct Desk {
     barriers: Mutex<Option<mpsc::Sender<Asked>>>,
+    glances: Mutex<Option<mpsc::Sender<Responder<Glance>>>>,
     report: Mutex<Report>,
     /// How often PostgreSQL has failed to send the stream since the position last moved.
     stream_failures: AtomicU32,
@@ -74,6 +77,12 @@ pub fn answer_peers(node: &Arc<Node>) {
         // One that is dropped is asked again.
         if let Some(barriers) = &*follower.desk.barriers.lock() {
             _ = barriers.try_send((barrier, responder));
+        }
+    });
+    let follower = node.clone();
+    node.host.on_request(move |_, Glance, responder| {
+        if let Some(glances) = &*follower.desk.glances.lock() {
+            _ = glances.try_send(responder);
         }
     });
     let follower = node.clone();

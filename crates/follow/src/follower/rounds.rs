@@ -1,7 +1,7 @@
 //! The follower's loop.
 //!
-//! A round probes PostgreSQL and brings the catalog into line with its definitions. The probe's
-//! snapshot is a [cut](super::backlog), whose transactions are applied once they have all arrived.
+//! A round [checks](super::watch) or probes PostgreSQL, and brings the catalog into line with its definitions.
+//! Its snapshot is a [cut](super::backlog), whose transactions are applied once they have all arrived.
 //!
 //! Invariant: the catalog has every change of definition that the cut of an applied transaction shows.
 
@@ -18,6 +18,7 @@ use tributary_schema::{Catalog, Followed, TableId, Upstream};
 use tributary_shard::{Op, WriteError};
 use tributary_value::{SqlError, SqlResult};
 
+use super::announcer::{Applied, announce};
 use super::backlog::{Backlog, Batch, Cut, Mark};
 use super::barriers::Barriers;
 use super::copy::CopyResult;
@@ -26,14 +27,16 @@ use super::slot::Slot;
 use super::start::{Bookmark, WRITE_PATIENCE, mark_lineage, promptly, slot_bytes};
 use super::stream::{Stream, Transaction};
 use super::tables::Tables;
-use super::{flush, superseded};
+use super::watch::Watch;
+use super::{Task, flush, superseded};
 use crate::catalog;
+use crate::messages::Need;
 use crate::survey::{Probe, Survey, Surveyor};
 use crate::{Node, slot_name, upstream_mut, upstream_of};
 
 /// The longest time between probes.
 const TICK: Duration = Duration::from_millis(100);
-/// The shortest, while no barrier waits. A round costs PostgreSQL and every shard much the same
+/// The shortest between rounds, while no barrier waits. A round costs PostgreSQL and every shard much the same
 /// however little it holds, and a barrier that finds none under way is answered sooner.
 const UNHURRIED: Duration = Duration::from_millis(10);
 /// For what is not urgent: storing a position that only keepalives have moved, and trying again.
@@ -67,8 +70,13 @@ pub struct Follower {
     reconciled: Option<u64>,
     must_unpublish: bool,
     last_probe: Option<Probe>,
-    /// When the last probe began, and the catalog that agrees with it.
-    probed: (Instant, Arc<Catalog>),
+    /// When the last round began, and the catalog that agrees with it.
+    checked: (Instant, Arc<Catalog>),
+    /// When the last began that was a probe.
+    probed: Instant,
+    watch: Watch,
+    /// Of a check that a probe has since found the catalog to agree with.
+    stamp: Option<String>,
     /// Whether the last step applied something, so that there may be more.
     is_busy: bool,
     /// Whether the copies may now be taken in pieces to the next cut. See [`Self::recall_readers`].
@@ -98,7 +106,10 @@ impl Follower {
             reconciled: None,
             must_unpublish: false,
             last_probe: None,
-            probed: (now, catalog),
+            checked: (now, catalog),
+            probed: now,
+            watch: Watch::default(),
+            stamp: None,
             is_busy: false,
             are_readers_recalled: false,
             next_chores: now,
@@ -114,13 +125,15 @@ impl Follower {
 
     pub async fn run(mut self) -> SqlResult<Infallible> {
         let flush = flush::prepare(&mut self.surveyor.connection).await?;
+        let _announcer =
+            Task(self.node.host.spawn(announce(self.node.clone(), self.stream.ledger.clone())));
         loop {
             self.gather().await?;
             if self.is_round_due() {
                 self.round().await?;
             }
             self.is_busy = self.reconciled.is_some() && self.apply().await?;
-            self.barriers.answer(self.backlog.reached(), self.epoch);
+            self.tell();
             self.nudge(flush).await?;
             if Instant::now() >= self.next_chores {
                 self.do_chores().await?;
@@ -128,15 +141,25 @@ impl Follower {
         }
     }
 
+    fn tell(&mut self) {
+        self.barriers.answer(self.backlog.reached(), self.probed, self.epoch);
+        let ((checked, catalog), through) = (self.checked.clone(), self.backlog.applied().needed());
+        if self.reconciled == Some(catalog.version) {
+            let applied = Applied { epoch: self.epoch, through, catalog, checked };
+            self.stream.ledger.note_applied(applied, self.node.cluster.settled());
+        }
+    }
+
     /// When a round is due, unless something hurries it.
     fn next_round(&self) -> Instant {
-        self.probed.0 + if self.backlog.is_empty() { TICK } else { UNHURRIED }
+        let probe = self.probed + TICK;
+        if self.backlog.is_empty() { probe } else { probe.min(self.checked.0 + UNHURRIED) }
     }
 
     fn is_round_due(&self) -> bool {
-        self.barriers.is_urgent()
+        self.barriers.need() != Need::Renewal
             || self.reconciled != Some(self.node.cluster.catalog_version())
-            || self.tables.is_loaded_since(self.probed.0)
+            || self.tables.is_loaded_since(self.checked.0)
             || self.tables.caught_up(self.backlog.reached()).next().is_some()
             || Instant::now() >= self.next_round()
     }
@@ -169,10 +192,21 @@ impl Follower {
 
     async fn round(&mut self) -> SqlResult<()> {
         self.finish_copies().await?;
-        let asked = Instant::now();
+        let (asked, catalog) = (Instant::now(), self.node.cluster.catalog());
+        let must_probe = self.barriers.need() == Need::Everything || asked >= self.probed + TICK;
+        self.barriers.note_round();
+        if !must_probe && self.reconciled == Some(catalog.version) {
+            let (cut, stamp) = self.watch.check(&mut self.surveyor.connection, &catalog).await?;
+            if self.stamp.as_ref() == Some(&stamp) {
+                self.checked = (cut.asked, catalog);
+                self.backlog.add_cut(cut);
+                return Ok(());
+            }
+            // It is forgotten unless the probe finds nothing new.
+            self.stamp = Some(stamp);
+        }
         let (probe, catalog) = self.look().await?;
-        self.probed = (asked, catalog);
-        self.barriers.note_probe();
+        (self.checked, self.probed) = ((asked, catalog), asked);
         // While transactions are coming, it would seldom still hold.
         self.last_probe = self.backlog.is_empty().then(|| probe.clone());
         let Probe { snapshot, inserted: end, flushed, .. } = probe;
@@ -249,6 +283,7 @@ impl Follower {
                     return Ok((probe, catalog));
                 }
             }
+            self.stamp = None;
             let (probe, survey) = promptly(self.surveyor.survey(&names)).await?;
             if probe.publication != self.publication {
                 return Err(SqlError::refused("the publication was altered or dropped"));
@@ -365,8 +400,8 @@ impl Follower {
     /// Returns whether it applied a batch. Whatever goes wrong leaves that pending, for a round with
     /// another catalog.
     async fn apply(&mut self) -> SqlResult<bool> {
-        let (probed, catalog) = self.probed.clone();
-        let Some(batch) = self.backlog.next(probed, self.stream.is_full(), Instant::now()) else {
+        let (checked, catalog) = self.checked.clone();
+        let Some(batch) = self.backlog.next(checked, self.stream.is_full(), Instant::now()) else {
             return Ok(false);
         };
         if !batch.is_whole && !self.are_readers_recalled {

@@ -74,7 +74,7 @@ impl Slot {
         let replication = promptly(Replication::start(replication, &name, mark.lsn)).await?;
         self.advanced = position;
         self.next_stop = Instant::now() + PERIOD.max(began.elapsed() * RUN_PER_STOP);
-        Ok(Some(Stream::start(node, replication, Lsn(0))))
+        Ok(Some(Stream::start(node, replication, Lsn(0), stream.ledger.clone())))
     }
 
     /// A commit that waits counts as open. So does a long transaction, but PostgreSQL keeps its log

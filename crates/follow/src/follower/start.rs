@@ -189,7 +189,7 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
         }
     };
     let replication = promptly(Replication::start(replication, &name, from)).await?;
-    let mut stream = Stream::start(node, replication, end);
+    let mut stream = Stream::start(node, replication, end, Arc::default());
     let pending = verify_history(node, &mut stream, from, &position).await?;
     tracing::info!(slot = name, from = %position.mark.lsn, "following PostgreSQL");
     node.desk.report.lock().trouble = None;

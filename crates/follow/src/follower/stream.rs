@@ -15,6 +15,7 @@ use tributary_upstream::{Change, Commit, Connection, Deed, Event, Lsn, Replicati
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::Task;
+use super::announcer::Ledger;
 use super::backlog::Mark;
 use super::parts::Parts;
 use super::start::promptly;
@@ -74,6 +75,7 @@ impl Transaction {
 
 pub struct Stream {
     pub transactions: mpsc::UnboundedReceiver<SqlResult<Transaction>>,
+    pub ledger: Arc<Ledger>,
     released: watch::Sender<Lsn>,
     room: Arc<Semaphore>,
     task: Task,
@@ -81,7 +83,12 @@ pub struct Stream {
 
 impl Stream {
     /// `backlog_end` is where PostgreSQL's log ended beforehand.
-    pub fn start(node: &Arc<Node>, replication: Replication, backlog_end: Lsn) -> Stream {
+    pub fn start(
+        node: &Arc<Node>,
+        replication: Replication,
+        backlog_end: Lsn,
+        ledger: Arc<Ledger>,
+    ) -> Stream {
         let (sender, transactions) = mpsc::unbounded_channel();
         let released = watch::Sender::new(Lsn(0));
         let room = Arc::new(Semaphore::new(QUEUE_BYTES));
@@ -90,6 +97,7 @@ impl Stream {
             node: node.clone(),
             replication,
             parts: Parts::default(),
+            ledger: ledger.clone(),
             backlog_end: Some(backlog_end),
             released: released.subscribe(),
             sender: sender.clone(),
@@ -98,7 +106,7 @@ impl Stream {
             let Err(error) = reader.run().await;
             _ = sender.send(Err(error));
         });
-        Stream { transactions, released, room, task: Task(task) }
+        Stream { transactions, ledger, released, room, task: Task(task) }
     }
 
     /// Whether a transaction waits for room. It takes whatever there is meanwhile.
@@ -145,6 +153,7 @@ struct Reader {
     node: Arc<Node>,
     replication: Replication,
     parts: Parts,
+    ledger: Arc<Ledger>,
     /// Until it has been reached.
     backlog_end: Option<Lsn>,
     released: watch::Receiver<Lsn>,
@@ -180,6 +189,7 @@ impl Reader {
                 tokio::task::coop::consume_budget().await;
                 continue;
             };
+            self.ledger.note_arrival(&whole);
             self.backlog_end.take_if(|end| *end <= whole.end);
             let size = (whole.bytes + size_of::<Transaction>()) as u32;
             whole._room = loop {

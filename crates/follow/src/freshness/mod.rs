@@ -1,6 +1,6 @@
 //! How far behind PostgreSQL this node's caches may be.
 //!
-//! Each barrier that passes is a lease: the caches may be read for one second from when it was
+//! Each barrier for everything is a lease: the caches may be read for one second from when it was
 //! *asked*. So whatever PostgreSQL commits, be it a row or a `REVOKE`, binds every node a second
 //! later, even if the follower is dead. A node that is late sends its reads upstream, but for those
 //! of a session that has asked for older answers.
@@ -11,6 +11,7 @@
 //!
 //! Invariant: all that was committed upstream before `covered` is visible at `epoch`, which is settled.
 
+mod floor;
 mod register;
 
 use std::sync::Arc;
@@ -22,12 +23,14 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tributary_epoch::{Cluster, Epoch};
-use tributary_host::Host;
+use tributary_host::{Host, Request};
 use tributary_upstream::Connection;
 use tributary_value::SqlState;
 
+use self::floor::Announcements;
+pub use self::floor::{Floor, Reading};
 use self::register::Register;
-use crate::messages::Barrier;
+use crate::messages::{Barrier, Need};
 
 /// The most that a cached answer may lag PostgreSQL. It is the second that is promised.
 pub(crate) const LEASE: Duration = Duration::from_secs(1);
@@ -63,14 +66,26 @@ struct Inner {
     started: Instant,
     /// A [`LocalTime`].
     covered: AtomicU64,
+    /// The same for what was done to the followed tables.
+    caught_up: AtomicU64,
     epoch: AtomicU64,
+    announcements: Announcements,
     register: Register,
 }
 
 impl Freshness {
     pub(crate) fn new(host: Host, cluster: Cluster) -> Freshness {
-        let (covered, epoch, register) = Default::default();
-        let inner = Inner { host, cluster, started: Instant::now(), covered, epoch, register };
+        let (covered, caught_up, epoch, announcements, register) = Default::default();
+        let inner = Inner {
+            host,
+            cluster,
+            started: Instant::now(),
+            covered,
+            caught_up,
+            epoch,
+            announcements,
+            register,
+        };
         Freshness(Arc::new(inner))
     }
 
@@ -118,15 +133,15 @@ impl Freshness {
         }
     }
 
-    /// An epoch that shows all that was committed by `moment`, if one is known.
+    /// An epoch that shows all that was committed to the followed tables by `moment`, if one is known.
     pub fn epoch_after(&self, moment: LocalTime) -> Option<Epoch> {
-        (self.covered() > moment).then(|| Epoch(self.0.epoch.load(Acquire)))
+        (self.0.caught_up.load(Acquire) > moment.0).then(|| Epoch(self.0.epoch.load(Acquire)))
     }
 
     /// The same, with a short wait for a barrier if need be.
     pub async fn catch_up(&self, moment: LocalTime) -> Option<Epoch> {
         if self.epoch_after(moment).is_none() && self.is_leased() {
-            _ = timeout(SHORT_WAIT, self.barrier()).await;
+            _ = timeout(SHORT_WAIT, self.barrier(Need::Tables)).await;
         }
         self.epoch_after(moment)
     }
@@ -149,11 +164,7 @@ impl Freshness {
 
     /// Returns once no node can hide what has been committed: because its caches show it, because its
     /// lease has ended, or because there is no cache.
-    pub async fn await_everywhere(&self) {
-        let shown_by_all = async {
-            self.barrier().await;
-            self.0.cluster.wait_settled(Epoch(self.0.epoch.load(Acquire))).await;
-        };
+    pub async fn await_everywhere(&self, need: Need) {
         let cacheless = async {
             while self.may_hide_commits() {
                 sleep(RETRY).await;
@@ -161,43 +172,56 @@ impl Freshness {
         };
         tokio::select! {
             biased;
-            _ = timeout(LEASE, shown_by_all) => {}
+            _ = timeout(LEASE, self.barrier(need)) => {}
             () = self.until_no_lease_is_held() => {}
             () = cacheless => {}
         }
     }
 
-    /// Returns once the caches show all that has been committed by now, which may be never.
-    pub async fn barrier(&self) {
-        while !self.pass(true).await {
-            sleep(RETRY).await;
+    /// Returns a settled epoch that shows what has been committed by now, which may be never.
+    pub async fn barrier(&self, need: Need) -> Epoch {
+        loop {
+            match self.pass(need).await {
+                Some(epoch) => return epoch,
+                None => sleep(RETRY).await,
+            }
         }
     }
 
     /// Whether a barrier passes in time, which shows that PostgreSQL is running.
     pub async fn is_flowing(&self, patience: Duration) -> bool {
-        timeout(patience, self.barrier()).await.is_ok()
+        timeout(patience, self.barrier(Need::Everything)).await.is_ok()
     }
 
-    /// Asks for one barrier, and returns whether it passed.
-    async fn pass(&self, is_urgent: bool) -> bool {
+    /// Asks for one barrier.
+    async fn pass(&self, need: Need) -> Option<Epoch> {
+        let asked = self.now();
+        let epoch = self.ask_follower(Barrier { need }, LEASE).await?;
+        self.0.cluster.wait_settled(epoch).await;
+        self.0.epoch.fetch_max(epoch.0, Release);
+        self.0.caught_up.fetch_max(asked.0, Release);
+        if need != Need::Tables {
+            self.0.covered.fetch_max(asked.0, Release);
+            self.extend_lease();
+        }
+        Some(epoch)
+    }
+
+    async fn ask_follower<R: Request>(
+        &self,
+        request: R,
+        patience: Duration,
+    ) -> Option<R::Response> {
         let Inner { host, cluster, .. } = &*self.0;
-        let (asked, follower) = (self.now(), crate::follower_of(cluster));
-        let address = follower.and_then(|id| cluster.membership().address(id).cloned());
-        let ask = async { host.call(&address?, Barrier { is_urgent }, LEASE).await.ok() };
+        let follower = crate::follower_of(cluster);
+        let address = cluster.membership().address(follower?)?.clone();
         // A follower that is paused neither answers nor hangs up.
         let mut membership = cluster.watch_membership();
-        let answer = tokio::select! {
+        tokio::select! {
             biased;
-            answer = ask => answer,
+            answer = host.call(&address, request, patience) => answer.ok(),
             _ = membership.wait_for(|_| crate::follower_of(cluster) != follower) => None,
-        };
-        let Some(epoch) = answer else { return false };
-        cluster.wait_settled(epoch).await;
-        self.0.epoch.fetch_max(epoch.0, Release);
-        self.0.covered.fetch_max(asked.0, Release);
-        self.extend_lease();
-        true
+        }
     }
 
     pub(crate) fn answer_peers(&self) {
@@ -217,7 +241,7 @@ impl Freshness {
                 }
             }
         };
-        tokio::join!(renew, self.gauge_lag());
+        tokio::join!(renew, self.gauge_lag(), self.fetch_announcements());
     }
 
     async fn gauge_lag(&self) {
@@ -233,8 +257,8 @@ impl Freshness {
     async fn renew(&self) {
         // Until there is a cache, an entry holds up no commit. Made ahead, it spares the first a wait.
         if self.0.cluster.catalog().upstream.iter().all(|it| it.caches.is_empty()) {
-            tokio::join!(self.enter(self.now().plus(LEASE)), self.pass(false));
-        } else if self.pass(false).await {
+            tokio::join!(self.enter(self.now().plus(LEASE)), self.pass(Need::Renewal));
+        } else if self.pass(Need::Renewal).await.is_some() {
             // Not only for what is left of this lease. Slow barriers would then leave gaps between
             // entries, in which commits are not held, and so keep the follower behind.
             self.enter(self.now().plus(LEASE)).await;
@@ -262,7 +286,8 @@ mod tests {
         let (sql, tables, problem) = Default::default();
         let upstream = Arc::make_mut(catalog.upstream.as_mut().unwrap());
         upstream.caches.insert("c".into(), Wanted { sql, tables, problem });
-        catalog
+        let query = crate::catalog::bind_cache("SELECT 1", &catalog).unwrap();
+        tributary_plan::create_cache(&catalog, "c", "SELECT 1", query).unwrap()
     }
 
     /// Renews its lease, and plays a follower that passes barriers while it `is_flowing`.
@@ -294,7 +319,7 @@ mod tests {
         sleep(5 * LEASE).await;
 
         let began = Instant::now();
-        nodes[0].await_everywhere().await;
+        nodes[0].await_everywhere(Need::Tables).await;
         assert!(began.elapsed().as_millis() < 900, "{:?}", began.elapsed());
     }
 
@@ -303,11 +328,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn commits_are_held_while_any_node_could_read_the_last_cache() {
         let cluster = TestCluster::start(Setup::default()).await;
-        let without = crate::catalog::begin(&cluster.node(0).await.cluster.catalog(), nowhere());
-        let query = crate::catalog::bind_cache("SELECT 1", &without).unwrap();
-        cluster
-            .define(tributary_plan::create_cache(&without, "c", "SELECT 1", query).unwrap())
-            .await;
+        let with = cluster.define(with_a_cache(&cluster.node(0).await.cluster.catalog())).await;
+        let without = tributary_plan::drop_cache(&with, with.cache_named("c").unwrap().id);
         let mut nodes = Vec::new();
         for node in 0..3 {
             nodes.push((cluster.node(node).await, TestCluster::address(node)));

@@ -11,9 +11,10 @@ INCARNATION || '/' || md5(concat_ws('|',
         (SELECT sum(xmin::text::int8) FROM pg_seclabel WHERE objoid = c.oid),
         (SELECT sum(xmin::text::int8) FROM pg_index
          WHERE indrelid = c.oid AND (indisprimary OR indisreplident))), ',' ORDER BY c.oid)
-     FROM pg_class c WHERE (relname = ANY($1) OR oid = ANY(ARRAY(
-         SELECT prrelid FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = $2))))
-         AND relpersistence <> 't'),
+     FROM pg_class c WHERE (relname = ANY($1) AND relnamespace = to_regnamespace('public') OR oid = ANY(ARRAY(
+         SELECT prrelid FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = $2))))),
+    (SELECT concat(count(*), '.', sum(hashoidextended(oid, relnamespace::int8) # hashname(relname))) FROM pg_class
+     WHERE relname = ANY($1) AND relpersistence <> 't'),
     (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_namespace WHERE nspname NOT LIKE 'pg\_%'),
     (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_auth_members),
     (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_enum),

@@ -36,7 +36,7 @@ use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::Epoch;
-use tributary_follow::{Follow, Freshness, LocalTime};
+use tributary_follow::{Floor, Follow, Freshness, LocalTime, Need};
 use tributary_host::workers::HangUp;
 use tributary_host::{Counter, Host, MetricName};
 use tributary_schema::{Server, TableId, Upstream};
@@ -189,10 +189,10 @@ async fn admit(
         upstream: login.wire.stream,
         unread: 0,
         reader: local::Reader::default(),
-        seen: LocalTime::default(),
+        seen: Floor::default(),
         epoch: Epoch::default(),
         script: VecDeque::new(),
-        is_owed: false,
+        owed: None,
         spill: None,
         put_off: Vec::new(),
         last_put_off: 0,
@@ -241,13 +241,13 @@ struct RelayedSession<'a, C> {
     unread: usize,
     talk: Conversation,
     reader: local::Reader,
-    /// The client may have seen anything that was committed by then, or is in that epoch.
-    seen: LocalTime,
+    /// The client may have seen all that is under this floor, or in that epoch.
+    seen: Floor,
     epoch: Epoch,
     /// The pieces of a simple query that have yet to run, each as a message.
     script: VecDeque<Bytes>,
-    /// Whether the output acknowledges a commit.
-    is_owed: bool,
+    /// What every node has to show first, if the output acknowledges a commit.
+    owed: Option<Need>,
     /// Held while PostgreSQL answers a read that a cache should have.
     spill: Option<Spill<'a>>,
     put_off: caches::PutOff,
@@ -280,8 +280,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     async fn run(&mut self) -> Result<std::convert::Infallible, Ended> {
         loop {
             let taken = self.take_replies();
-            if std::mem::take(&mut self.is_owed) {
-                Box::pin(self.freshness().await_everywhere()).await;
+            if let Some(need) = self.owed.take() {
+                Box::pin(self.freshness().await_everywhere(need)).await;
             }
             taken?;
             if let Some(has_failed) = self.committing.take() {
@@ -413,13 +413,18 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             && let Some(message) = self.replies.take()?
         {
             let tag = message[0];
-            if tag == b'E' && self.talk.is_idle() && self.replies.passing == 0 && is_fatal(&message)
+            if tag == b'E'
+                && (self.talk.is_idle() || self.talk.is_rechecking())
+                && self.replies.passing == 0
+                && is_fatal(&message)
             {
                 self.last_words = Some(message);
                 continue;
             }
-            if tag == b'A' {
-                self.seen = self.freshness().now();
+            match tag {
+                b'A' => self.seen = self.freshness().floor(),
+                b'S' => self.reader.distrust(false),
+                _ => {}
             }
             if let Some(line) = self.footnote.take_if(|_| *message == *b"C\0\0\0\x0cEXPLAIN\0") {
                 write_data_row(&mut self.out.0, [(&line, Type::Text, Format::Text)]);
@@ -429,6 +434,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 Reply::Show => self.completion.show(&message, query, &mut self.out.0),
                 Reply::Hide => {}
                 Reply::Ready(finished) => self.finish(finished),
+                Reply::Rechecked(answer) => self.take_recheck(answer),
                 Reply::Outdated => {
                     let message = "cached plan must not change result type";
                     self.out.fatal(&SqlError::new(SqlState::NOT_SUPPORTED, message));
@@ -440,6 +446,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 }
             }
         }
+        if self.talk.is_idle() && std::mem::take(&mut self.unread) > SURELY_RECEIVED {
+            self.upstream.mind_silence(true);
+        }
         if let Some(committed) = self.talk.take_early_commit() {
             self.owe(committed);
         }
@@ -450,10 +459,18 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     fn owe(&mut self, committed: Effects) {
         // Roles are shared by all databases.
         let matters = committed.defines || (committed.writes && self.is_in_database);
-        self.is_owed |= matters && self.freshness().may_hide_commits();
+        if matters && self.freshness().may_hide_commits() {
+            self.owed = self.owed.max(Some(if committed.defines {
+                Need::Everything
+            } else {
+                Need::Tables
+            }));
+        }
     }
 
     fn finish(&mut self, finished: Finished) {
+        let is_monotonic = self.reader.is_monotonic();
+        self.reader.note(&finished);
         let Finished { effects, committed, has_failed, has_said_commit, timed, .. } = finished;
         let (shared, freshness) = (self.shared(), self.freshness());
         self.completion.release(&mut self.out.0);
@@ -461,15 +478,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             shared.relaying.witness_refused.fetch_max(self.last_sent_under, Relaxed);
         }
         (self.spill, self.footnote) = (None, None);
-        if self.talk.is_idle() && std::mem::take(&mut self.unread) > SURELY_RECEIVED {
-            self.upstream.mind_silence(true);
+        if effects.writes || committed.writes || (effects.reads && is_monotonic) {
+            self.seen = freshness.floor();
         }
-        if effects.writes || committed.writes || (effects.reads && self.reader.is_monotonic()) {
-            self.seen = freshness.now();
-        }
-        self.reader.distrust(effects.alters_session);
-        self.reader.may_have_freed |= finished.has_run_code;
-        self.reader.may_have_loaded |= effects.defines;
         self.owe(committed);
         if let Some(Timed { route, sent, arguments, bytes }) =
             timed.filter(|_| effects.reads && !effects.writes && !has_failed)
@@ -608,6 +619,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             let arguments = BuildHasherDefault::<DefaultHasher>::new().hash_one(batch);
             self.talk.time_last_batch(Timed { route, sent: Instant::now(), arguments, bytes: 0 });
         }
+        self.recheck_ahead();
         Ok(())
     }
 
@@ -627,11 +639,14 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         let (tag, mut body) = (message[0], Body(&message[5..]));
         let mut agreed = None;
         if tag == b'P' && is_whole {
-            let is_query = body.name().is_ok()
-                && Body(body.0).name().is_ok_and(|it| Traits::of(it).kind == Kind::Select);
-            if is_query {
+            let text = body.name().and_then(|_| Body(body.0).name());
+            if let Ok(Traits { kind: Kind::Select, effects, .. }) = text.map(Traits::of) {
+                agreed = self.route(body.0);
                 // The client may be told of columns that the caches do not have yet.
-                (self.seen, agreed) = (self.freshness().now(), self.route(body.0));
+                let has_cache = agreed.as_ref().is_some_and(|route| route.cached.is_some());
+                if has_cache || (effects.reads && self.reader.is_monotonic()) {
+                    self.seen = self.freshness().floor();
+                }
             }
         } else if tag == b'B'
             && let Ok(name) = body.name().and(body.name())
@@ -650,7 +665,11 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         if self.talk.send(message, is_whole, agreed) == Kind::Select {
             self.shared().relaying.relayed_reads.increment();
         }
-        if tag == b'X' && self.talk.is_idle() { Err(Ended) } else { Ok(()) }
+        if tag == b'X' && (self.talk.is_idle() || self.talk.is_rechecking()) {
+            Err(Ended)
+        } else {
+            Ok(())
+        }
     }
 
     fn note_sent(&mut self, bytes: usize) {
@@ -733,7 +752,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 (_, Ok(found)) if message.tag == tag => found.push(message),
                 (b'E', _) => (found, self.last_words) = (Err(message.error()), Some(whole)),
                 (b'A' | b'S', _) => {
-                    self.seen = self.freshness().now();
+                    self.seen = self.freshness().floor();
                     if message.tag == b'S' {
                         self.talk.note_setting(&message.body);
                     }

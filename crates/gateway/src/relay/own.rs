@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytes::BytesMut;
-use tributary_follow::{Candidate, Follow};
+use tributary_follow::{Candidate, Follow, Need};
 use tributary_schema::{Catalog, Field, Upstream};
 use tributary_sql::Statement;
 use tributary_upstream::Rows;
@@ -245,7 +245,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     }
 
     async fn token(&mut self) -> String {
-        let shown = self.freshness().catch_up(self.seen).await;
+        let shown = self.freshness().catch_up(self.seen.moment).await;
         let cluster = &self.shared().cluster;
         let mut token =
             cluster.print_token(cluster.issue(self.epoch.max(shown.unwrap_or_default())));
@@ -267,7 +267,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             self.epoch = self.epoch.max(token.epoch);
         }
         if plain.is_some() || !is_here {
-            self.seen = self.freshness().now();
+            self.seen = self.freshness().floor();
         }
         Ok(())
     }
@@ -282,7 +282,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         let mut plan = Vec::new();
         if !has_params {
             self.reader.distrust(false);
-            self.reader.may_have_freed = true;
+            self.talk.may_have_freed = true;
             plan = self.lines_of(text).await?;
             self.account_for_planning().await?;
         }
@@ -314,8 +314,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 _ => self.talk.note_write(),
             }
         } else if self.freshness().may_hide_commits() {
-            self.seen = self.freshness().now();
-            self.freshness().await_everywhere().await;
+            self.seen = self.freshness().floor();
+            self.freshness().await_everywhere(Need::Everything).await;
         }
         Ok(())
     }

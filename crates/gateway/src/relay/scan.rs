@@ -381,6 +381,8 @@ struct Words<'a> {
     has_params: bool,
     has_strings: bool,
     asks_tributary: bool,
+    /// A superuser can change definitions by writing to one.
+    names_catalog: bool,
     /// It would see its own portal there, unless it is a simple query.
     lists_portals: bool,
 }
@@ -406,7 +408,10 @@ impl<'a> Words<'a> {
             }
             // A name, an operator or a cast may be the database's own, and do anything.
             words.reads |= words.count > 0
-                && !matches!(token, Token::Value | Token::Number | Token::Mark(b','));
+                && !matches!(
+                    token,
+                    Token::Value | Token::Number | Token::Param | Token::Mark(b',')
+                );
             words.count += 1;
             match (before[3], token) {
                 (Token::Word(_) | Token::Quoted(_), Token::Mark(b'(')) if !is_target(before) => {
@@ -416,7 +421,13 @@ impl<'a> Words<'a> {
                     let name = String::from_utf8_lossy(name).to_ascii_lowercase();
                     words.asks_tributary |= SystemRelation::named("tributary", &name).is_some();
                 }
-                (_, Token::Word(_)) => words.note(token.lower(&mut buffer)),
+                (last, Token::Word(_)) => {
+                    let word = token.lower(&mut buffer);
+                    let is_table =
+                        || ["update", "into", "from", "only"].iter().any(|it| last.is(it));
+                    words.names_catalog |= word.starts_with(b"pg_") && is_table();
+                    words.note(word);
+                }
                 (_, Token::Param) => words.has_params = true,
                 (_, Token::Value) => words.has_strings = true,
                 _ => {}
@@ -463,7 +474,13 @@ impl<'a> Words<'a> {
             b"explain" | b"declare" => of(Kind::Other, self.of_query()),
             b"insert" | b"update" | b"delete" | b"merge" | b"copy" => of(
                 Kind::Other,
-                Effects { reads: true, writes: true, alters_session: self.calls_unknown, ..none },
+                Effects {
+                    reads: true,
+                    writes: true,
+                    defines: self.names_catalog,
+                    alters_session: self.calls_unknown,
+                    ..none
+                },
             ),
             b"begin" | b"start" => of(self.opening(), Effects { isolates: self.isolates, ..none }),
             b"commit" if second.is("prepared") => Traits::UNKNOWN,
@@ -509,7 +526,7 @@ impl<'a> Words<'a> {
         Effects {
             reads: self.reads,
             writes: self.writes || self.calls_unknown || creates,
-            defines: creates,
+            defines: creates || self.writes && self.names_catalog,
             alters_session: self.calls_unknown || self.into,
             isolates: self.isolates,
             commits: false,
@@ -593,6 +610,7 @@ mod tests {
     fn only_words_outside_strings_and_comments_count() {
         for (text, expected) in [
             ("SELECT 1", "Select "),
+            ("SELECT $1", "Select "),
             ("SELECT 1 ### 2", "Select r"),
             (
                 "/* a /* drop */ b; */ select count(*) from t where a in (1) -- ; delete\n;",

@@ -1,19 +1,21 @@
 //! Asking PostgreSQL what a session may read, and how it would be answered.
 //!
 //! The question is put on the session's own connection, so its role, `search_path` and temporary
-//! tables all count, and none of PostgreSQL's rules is repeated here. It is put again after anything
-//! that may have changed the answer: any batch that was relayed, or a new catalog. An answer also
-//! lapses after a second, since a right can come and go, or a setting be reloaded, unseen by the follower.
+//! tables all count, and none of PostgreSQL's rules is repeated here. It is put again under a new catalog,
+//! and lapses after a second, since a right can come and go, or a setting be reloaded, unseen by the follower.
+//! In between, whatever is relayed can change the session itself. A far shorter [question](RECHECK) shows
+//! that it has not.
 //!
-//! Invariant: the query names no operator, and nothing outside `pg_catalog`, so that a user cannot
+//! Invariant: a question names no operator, and nothing outside `pg_catalog`, so that a user cannot
 //! forge its answer.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use tributary_follow::{LocalTime, objection_to_extensions};
 use tributary_schema::{Catalog, Upstream};
-use tributary_upstream::{INCARNATION, Rows, identifier, literal};
+use tributary_upstream::{INCARNATION, Rows, Snapshot, identifier, literal};
 use tributary_value::Zone;
 
 use super::routes::Cached;
@@ -37,6 +39,8 @@ const TIMEOUT: &str = "statement_timeout";
 const QUOTE: &str = "backslash_quote";
 const MONOTONIC: &str = "tributary.monotonic_reads";
 const SERVER: &str = "server";
+const SESSION: &str = "session";
+const SNAPSHOT: &str = "snapshot";
 const ENUM: &str = "enum ";
 /// Inside a transaction, PostgreSQL takes in other sessions' changes of rights and names only when it
 /// gets a lock that it did not have. This takes and frees one, on a table that does not exist.
@@ -64,6 +68,8 @@ pub struct Vetted {
     pub hook: Option<String>,
     /// Whether PostgreSQL has our rules, for each zone that the session has needed.
     pub zones: Vec<(Zone, bool)>,
+    /// Its schemas, its role and its settings.
+    session: String,
     /// Why no cache can answer.
     unfit: Option<String>,
     has_plain_intervals: bool,
@@ -75,32 +81,56 @@ pub struct Vetted {
     hidden_enums: BTreeSet<u32>,
 }
 
+fn settings() -> impl Iterator<Item = (&'static str, String)> {
+    let names =
+        REQUIRED.iter().map(|it| it.0).chain([ZONE, TIMEOUT, QUOTE, MONOTONIC, staleness::SETTING]);
+    names.map(|name| (name, format!("pg_catalog.current_setting('{name}', true)")))
+}
+
+/// Asks for all of the session that a vetting rests on, and for a snapshot.
+pub static RECHECK: LazyLock<String> = LazyLock::new(|| {
+    let settings = Vec::from_iter(settings().map(|it| it.1)).join(", ");
+    format!(
+        "VALUES ('{SNAPSHOT}', pg_catalog.pg_current_snapshot()::pg_catalog.text),
+         ('{SESSION}', ROW(pg_catalog.current_schemas(true), CURRENT_USER, {settings})::pg_catalog.text)"
+    )
+});
+
 pub fn question(catalog: &Catalog, upstream: &Upstream) -> String {
-    let names = REQUIRED.iter().map(|(name, _)| *name).chain([
-        ZONE,
-        TIMEOUT,
-        QUOTE,
-        MONOTONIC,
-        staleness::SETTING,
-    ]);
-    let settings =
-        names.map(|name| format!("('{name}', pg_catalog.current_setting('{name}', true))"));
-    let tables = upstream.tables.iter().map(|(name, followed)| {
-        let (name, oid) = (literal(&identifier(name)), followed.relation.oid);
-        format!(
-            "('{oid}', CASE WHEN pg_catalog.has_table_privilege({oid}::pg_catalog.oid, 'SELECT')
-             THEN pg_catalog.to_regclass({name})::pg_catalog.oid::pg_catalog.text END)"
-        )
-    });
+    let settings = settings().map(|(name, value)| format!("('{name}', {value})"));
+    // As arrays they are parsed many times faster than as a row for each.
+    let oids = Vec::from_iter(upstream.tables.values().map(|it| it.relation.oid));
+    let names =
+        Vec::from_iter(upstream.tables.keys().map(|it| literal(&identifier(it)))).join(", ");
+    let tables = format!(
+        "SELECT o::pg_catalog.text, CASE WHEN pg_catalog.has_table_privilege(o, 'SELECT')
+            THEN pg_catalog.to_regclass(n)::pg_catalog.oid::pg_catalog.text END
+         FROM ROWS FROM (pg_catalog.unnest(ARRAY{oids:?}::pg_catalog.oid[]),
+            pg_catalog.unnest(ARRAY[{names}]::pg_catalog.text[])) AS t (o, n)"
+    );
     let enums = catalog.enums.values().map(|it| {
         let name = literal(&identifier(&it.name));
         let found = format!("pg_catalog.to_regtype({name})::pg_catalog.oid::pg_catalog.text");
         format!("('{ENUM}{}', COALESCE({found}, ''))", it.oid)
     });
     format!(
-        "VALUES (NULL, {REFRESH}), ('{SERVER}', {INCARNATION}), {}",
-        settings.chain(tables).chain(enums).collect::<Vec<_>>().join(", ")
+        "VALUES (NULL, {REFRESH}), ('{SERVER}', {INCARNATION}), {} UNION ALL {} UNION ALL {tables}",
+        settings.chain(enums).collect::<Vec<_>>().join(", "),
+        *RECHECK
     )
+}
+
+fn labelled<'a>(answer: &'a Rows, label: &str) -> Option<&'a str> {
+    answer
+        .iter()
+        .find(|row| row.first().is_some_and(|it| it.as_deref() == Some(label)))?
+        .get(1)?
+        .as_deref()
+}
+
+/// From an answer to either question.
+pub fn snapshot(answer: &Rows) -> Option<Snapshot> {
+    labelled(answer, SNAPSHOT)?.parse().ok()
 }
 
 /// Their names, from an answer to [`STATEMENTS`].
@@ -128,6 +158,7 @@ impl Vetted {
             asked,
             zone: zone.unwrap_or_default(),
             server: get(SERVER).into(),
+            session: get(SESSION).into(),
             zones: Vec::new(),
             is_monotonic: !matches!(get(MONOTONIC), "off" | "false"),
             max_staleness: staleness::parse(get(staleness::SETTING)).unwrap_or_default(),
@@ -147,6 +178,19 @@ impl Vetted {
                 .filter_map(|(a, b)| a.strip_prefix(ENUM).filter(|oid| oid != b)?.parse().ok())
                 .collect(),
         }
+    }
+
+    /// Whether an answer to [`RECHECK`] shows the session as it was.
+    pub fn still_holds(&self, answer: &Rows) -> bool {
+        labelled(answer, SESSION) == Some(&self.session)
+    }
+
+    /// Whether a new table, such as a temporary one, could hide one of the schema `public`.
+    pub fn can_be_shadowed(&self) -> bool {
+        !self
+            .session
+            .strip_prefix("(\"{pg_catalog,public")
+            .is_some_and(|it| it.starts_with([',', '}']))
     }
 
     /// Why this session cannot be served a query.

@@ -67,7 +67,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let is_flushed = || messages(batch).last().is_some_and(|last| last[0] == b'H');
         require(!(self.has_open_portal(draft) && is_flushed()))?;
         // Only now, so that a batch which is relayed anyway is not vetted first.
-        if draft.has_named_control && !draft.has_own && self.reader.may_have_freed {
+        if draft.has_named_control && !draft.has_own && self.talk.may_have_freed {
             require(!self.talk.has_other_encoding)?;
             return Err(Stop::Unvetted);
         }

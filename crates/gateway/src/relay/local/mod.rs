@@ -9,6 +9,7 @@
 mod messages;
 mod read;
 mod readiness;
+mod recheck;
 mod routing;
 
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use tributary_value::{SqlError, Value, Zone};
 
 use self::messages::Portal;
 use self::readiness::Efforts;
-use super::conversation::Statement;
+use super::conversation::{Finished, Statement};
 use super::routes::Route;
 use super::vet::Vetted;
 use super::{Client, Ended, RelayedSession};
@@ -39,8 +40,10 @@ pub struct Reader {
     has_lapsed: bool,
     /// Whether a statement since has looked as if it changed the session.
     is_altered: bool,
-    /// Whether code of the database's own may have run, and freed a statement, since they were listed.
-    pub may_have_freed: bool,
+    /// Whether its rights or names may have changed, though the session itself has not.
+    must_vet: bool,
+    /// How many more relayed batches have a recheck sent behind them.
+    foresight: u8,
     /// Whether a statement since the libraries were listed could have been a `LOAD`.
     pub may_have_loaded: bool,
     portal: Option<Portal>,
@@ -60,6 +63,18 @@ impl Reader {
     pub fn distrust(&mut self, is_altered: bool) {
         self.is_distrusted = true;
         self.is_altered |= is_altered;
+    }
+
+    /// For a batch that PostgreSQL has answered.
+    pub fn note(&mut self, finished: &Finished) {
+        if !finished.is_inert {
+            self.distrust(finished.effects.alters_session);
+        }
+        self.may_have_loaded |= finished.effects.defines;
+        // An error may have told the client of a right that it has lost.
+        self.must_vet |= finished.has_failed
+            || finished.committed.writes
+                && self.vetted.as_ref().is_some_and(Vetted::can_be_shadowed);
     }
 
     pub fn is_monotonic(&self) -> bool {
@@ -222,6 +237,9 @@ impl<C: Client> RelayedSession<'_, C> {
             self.talk.withhold(&name, statement);
         }
         self.talk.withheld_begin = draft.begin;
+        if draft.reads > 0 {
+            self.reader.foresight = recheck::FORESIGHT;
+        }
         self.shared().relaying.cached_reads.add(draft.reads);
         if let Some(error) = &error {
             self.out.error(error);

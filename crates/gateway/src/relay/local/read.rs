@@ -7,6 +7,8 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
+use tributary_epoch::Epoch;
+use tributary_follow::{Need, Reading};
 use tributary_value::wire::{Format, write_data_row};
 use tributary_value::{Scope, SqlResult, Type, Value};
 use tributary_view::{At, Formats, Request};
@@ -25,6 +27,18 @@ const BARRIER_PATIENCE: Duration = Duration::from_millis(100);
 const OWN_FORMATS: usize = 63;
 
 impl<C: Client> RelayedSession<'_, C> {
+    async fn catch_up(&mut self, reading: Reading<'_>) -> Attempt<Epoch> {
+        let (freshness, seen, staleness) = (self.freshness(), self.seen.clone(), self.staleness());
+        let risen = async {
+            match staleness {
+                Duration::ZERO => freshness.rise_above(&seen, reading).await,
+                // An announcement would be of no use to it once the lease has ended.
+                _ => freshness.barrier(Need::Tables).await,
+            }
+        };
+        self.await_caches(risen, BARRIER_PATIENCE, Instant::now()).await
+    }
+
     /// Appends the rows of a route that was permitted, and returns how many there are.
     pub(super) async fn read(
         &mut self,
@@ -33,7 +47,7 @@ impl<C: Client> RelayedSession<'_, C> {
         formats: &[Format],
     ) -> Attempt<u64> {
         let (shared, freshness) = (self.shared(), self.freshness());
-        let Cached { prepared, admitted, .. } = route.cached.as_ref().or_relay()?;
+        let Cached { prepared, admitted, tables, .. } = route.cached.as_ref().or_relay()?;
         let is_binary = formats.iter().map(|format| *format == Format::Binary);
         let is_text_only = admitted.origins.iter().map(|it| it.is_some_and(|it| it.is_text_only));
         require(!is_binary.clone().zip(is_text_only).any(|(a, b)| a && b))?;
@@ -46,12 +60,12 @@ impl<C: Client> RelayedSession<'_, C> {
                 Cow::Owned(values.collect::<Result<_, _>>().or_relay()?)
             }
         };
-        let floor = match freshness.epoch_after(self.seen) {
+        let reading = Reading { version: route.version, tables };
+        let announced =
+            || freshness.epoch_above(&self.seen, reading).filter(|_| self.staleness().is_zero());
+        let floor = match freshness.epoch_after(self.seen.moment).or_else(announced) {
             Some(epoch) => epoch,
-            None => {
-                Box::pin(self.await_caches(BARRIER_PATIENCE, Instant::now())).await?;
-                freshness.epoch_after(self.seen).or_relay()?
-            }
+            None => Box::pin(self.catch_up(reading)).await?,
         };
         // Commits have not been waiting for a node without the sequencer's lease, whatever is left of this one.
         if !shared.cluster.holds_lease() && !self.allows_lag() {

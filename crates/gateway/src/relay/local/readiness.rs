@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use tokio::time::{Instant, sleep, sleep_until};
-use tributary_follow::LIBRARIES;
+use tributary_epoch::Epoch;
+use tributary_follow::{Floor, LIBRARIES, Need};
 
 use super::{Attempt, Stop, require};
 use crate::relay::routes::{Cached, Route};
@@ -124,6 +125,9 @@ impl<C: Client> RelayedSession<'_, C> {
         match stop {
             Stop::Unvetted if efforts.vettings < ATTEMPTS => {
                 efforts.vettings += 1;
+                if self.recheck().await? {
+                    return Ok(());
+                }
                 let is_renewal = self.must_renew_vetting();
                 require(if is_renewal { self.renew_vetting().await? } else { self.vet().await? })
             }
@@ -135,15 +139,21 @@ impl<C: Client> RelayedSession<'_, C> {
             },
             Stop::Unready => {
                 let since = *efforts.waiting_since.get_or_insert_with(Instant::now);
-                self.await_caches(Duration::ZERO, since).await
+                let barrier = self.freshness().barrier(Need::Everything);
+                self.await_caches(barrier, Duration::ZERO, since).await.map(drop)
             }
             stop => Err(stop),
         }
     }
 
-    /// Succeeds if a barrier passes before a read that has waited `since` should go upstream instead.
+    /// Succeeds if the caches are `ready` before a read that has waited `since` should go upstream instead.
     /// It takes no turn there for the first `patience`.
-    pub(super) async fn await_caches(&mut self, patience: Duration, since: Instant) -> Attempt<()> {
+    pub(super) async fn await_caches(
+        &mut self,
+        ready: impl Future<Output = Epoch>,
+        patience: Duration,
+        since: Instant,
+    ) -> Attempt<Epoch> {
         let (freshness, spillway) = (self.freshness(), &self.shared().relaying.spillway);
         let mut limit = SPILL_PATIENCE.saturating_sub(freshness.lag());
         if self.talk.status() != b'I' || self.reader.may_have_timeout() {
@@ -159,7 +169,7 @@ impl<C: Client> RelayedSession<'_, C> {
         tokio::select! {
             biased;
             spill = turn => self.spill = Some(spill),
-            () = freshness.barrier() => return Ok(()),
+            epoch = ready => return Ok(epoch),
             cancelled = self.canceller.next() => return Err(Stop::Cancelled(cancelled)),
             () = sleep_until(since + limit) => {}
         }
@@ -174,7 +184,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let (mut aside, asked) = (BytesMut::new(), self.freshness().now());
         let mut question = vet::question(&catalog, upstream);
         // PostgreSQL copies the text of every statement to list them, so it is asked only when in doubt.
-        let is_in_doubt = self.reader.may_have_freed && self.talk.has_answerable_names();
+        let is_in_doubt = self.talk.may_have_freed && self.talk.has_answerable_names();
         let lists_statements = is_in_doubt && !self.talk.has_other_encoding;
         question.extend(lists_statements.then_some(vet::STATEMENTS));
         // Listing these takes about a millisecond. A new catalog may be for one that has been vouched for.
@@ -202,12 +212,14 @@ impl<C: Client> RelayedSession<'_, C> {
         if before.is_none_or(|before| {
             before.version != vetted.version || (vetted.is_monotonic && !before.is_monotonic)
         }) {
-            self.seen = self.freshness().now();
+            self.seen = Floor { moment: asked.max(self.seen.moment), snapshot: None };
         }
+        self.note_snapshot(&answer, asked);
+        self.reader.must_vet = false;
         self.reader.vetted = Some(vetted);
         (self.reader.is_distrusted, self.reader.is_altered) = (false, false);
         (self.reader.has_lapsed, self.reader.may_have_loaded) = (false, false);
-        self.reader.may_have_freed = is_in_doubt && !lists_statements;
+        self.talk.may_have_freed = is_in_doubt && !lists_statements;
         Ok(true)
     }
 }

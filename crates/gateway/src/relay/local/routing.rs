@@ -95,14 +95,15 @@ impl<C: Client> RelayedSession<'_, C> {
     /// Whether a batch should wait for those before it, rather than follow them upstream. It notes a
     /// query that has no cache.
     pub(in crate::relay) fn may_be_answered(&mut self, batch: &[u8]) -> bool {
-        let mut has_cache = false;
+        let (mut has_cache, mut has_parsed) = (false, false);
         for message in messages(batch) {
             let (tag, mut body) = (message[0], Body(&message[5..]));
             let name = if tag == b'Q' { Ok(&b""[..]) } else { body.name() };
             let text = Body(body.0).name().unwrap_or_default();
+            has_parsed |= tag == b'P';
             let kind = match tag {
                 b'Q' | b'P' => Traits::of(text).kind,
-                b'B' if !text.is_empty() => {
+                b'B' if !text.is_empty() || !has_parsed => {
                     self.talk.statement(text).map_or(Kind::Other, |it| it.traits.kind)
                 }
                 _ => continue,
@@ -110,6 +111,10 @@ impl<C: Client> RelayedSession<'_, C> {
             let route = match (kind, tag) {
                 (Kind::Own | Kind::Script | Kind::Explain { .. }, _) => {
                     return self.following.is_some();
+                }
+                (Kind::Begin(_), _) if self.talk.is_rechecking() => {
+                    has_cache = true;
+                    continue;
                 }
                 (Kind::Begin(_) | Kind::End(_), _) => continue,
                 (Kind::Select, b'Q') => {

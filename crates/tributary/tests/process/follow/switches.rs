@@ -1,7 +1,10 @@
 //! Going from PostgreSQL to a cache: what that must notice, and what it must not cost.
 
+use std::time::Instant;
+
 use super::operations::{READ, TABLE};
 use super::{Pair, answer, run};
+use crate::cluster::succeed;
 
 const OTHER: &str =
     "CREATE TABLE other (id int PRIMARY KEY, n int); INSERT INTO other VALUES (1, 0)";
@@ -103,4 +106,38 @@ async fn a_session_that_alternates_is_still_seen_to_change() {
             run(&client, sql).await;
         }
     }
+}
+
+/// Both are also repeated as time passes, which is allowed for.
+#[tokio::test]
+async fn neither_a_switch_nor_a_commit_costs_a_vetting_or_a_scan_of_the_catalogs() {
+    let pair = Pair::prepare(1, "").await;
+    run(&pair.direct("postgres").await, "ALTER DATABASE app SET log_statement = 'all'").await;
+    succeed(pair.cluster.up_command().args(["--follow", &pair.upstream_url("follower")]));
+    let client = pair.through(0, "app").await;
+    run(&client, &format!("{OTHER}; {TABLE}")).await;
+    let ping =
+        client.prepare_typed("SELECT $1", &[tokio_postgres::types::Type::INT4]).await.unwrap();
+    pair.expect_cached(&client, READ, "0").await;
+    let counts = || {
+        let log = pair.postgres.log();
+        ["pg_relation_size", "EXECUTE probe", "current_schemas(true)"]
+            .map(|it| log.matches(it).count())
+    };
+    let (began, before) = (Instant::now(), counts());
+    for _ in 0..100 {
+        client.query(&ping, &[&1]).await.unwrap();
+        assert_eq!(answer(&client, READ).await, "0");
+    }
+    let questions = counts()[2] - before[2];
+    assert!(questions <= 4 + 2 * began.elapsed().as_secs() as usize, "{questions}");
+    for n in 1..=100 {
+        for sql in ["UPDATE t SET n = n + 1", RELAYED] {
+            run(&client, sql).await;
+            assert_eq!(answer(&client, READ).await, n.to_string());
+        }
+    }
+    let (after, tenths) = (counts(), began.elapsed().as_millis() as usize / 100);
+    assert!(after[0] - before[0] <= 4 + tenths / 10, "{before:?} {after:?} in {tenths}");
+    assert!(after[1] - before[1] <= 10 + 2 * tenths, "{before:?} {after:?} in {tenths}");
 }

@@ -13,13 +13,15 @@
 //! as soon as PostgreSQL may have freed it. One that is not known is relayed, and may do anything.
 //! A batch that reads, or has a literal parsed, is taken to have written, unless its witness says otherwise.
 
+mod recheck;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
-use tributary_upstream::put_message;
+use tributary_upstream::{Rows, put_message};
 
 use super::completion::Simple;
 use super::routes::Route;
@@ -54,7 +56,11 @@ pub struct Statement {
 
 impl Statement {
     pub fn new(definition: &[u8]) -> Statement {
-        let traits = Body(definition).name().map_or(Traits::UNKNOWN, Traits::of);
+        let mut body = Body(definition);
+        let mut traits = body.name().map_or(Traits::UNKNOWN, Traits::of);
+        // A parameter may be of a domain, whose check can do anything.
+        traits.effects.reads =
+            traits.effects.reads || traits.kind == Kind::Select && body.declared_types().is_err();
         let is_needed = !matches!(traits.kind, Kind::Other | Kind::Script);
         let definition = if is_needed { Bytes::copy_from_slice(definition) } else { Bytes::new() };
         Statement { definition, traits, route: None, agreed: None, predates_settings: false }
@@ -131,6 +137,10 @@ pub struct Batch {
     /// These have the parameters that they should. If it succeeds, they have the columns too.
     agreements: Vec<Agreement>,
     timed: Option<Timed>,
+    /// Whether it may run anything but a query, such as a `BEGIN` or a `COPY`.
+    has_more_than_queries: bool,
+    /// The rows so far, if it is a recheck and so none of the client's.
+    recheck: Option<Rows>,
 }
 
 /// That PostgreSQL understands the statement of this name as this route does.
@@ -218,8 +228,8 @@ pub struct Finished {
     pub has_said_commit: bool,
     /// Whether it failed only because the witness may not be called.
     pub is_witness_refused: bool,
-    /// Whether code of the database's own may have run, in it or at a commit.
-    pub has_run_code: bool,
+    /// Whether it cannot have changed the session, as with a pool's `SELECT 1`.
+    pub is_inert: bool,
     pub timed: Option<Timed>,
 }
 
@@ -227,6 +237,8 @@ pub enum Reply {
     Show,
     Hide,
     Ready(Finished),
+    /// A recheck has ended, with an answer unless it failed or a notification came meanwhile.
+    Rechecked(Option<Rows>),
     /// PostgreSQL refused a `BEGIN` that the client was told had succeeded.
     Broken,
     /// It is about to send other columns than the client was told of.
@@ -238,6 +250,10 @@ pub struct Conversation {
     pub to_send: BytesMut,
     /// Whether there is a cache that could hide a write, so that a witness is worth its cost.
     pub calls_witnesses: bool,
+    /// Whether code of the database's own may have run, and freed a statement, since they were listed.
+    pub may_have_freed: bool,
+    /// If PostgreSQL has the recheck prepared, whether that lists them.
+    prepared_recheck: Option<bool>,
     statements: FxHashMap<Name, Statement>,
     statement_bytes: usize,
     /// Whether PostgreSQL lacks the unnamed statement.
@@ -413,6 +429,7 @@ impl Conversation {
             Frees::None => {}
             Frees::One(name) => self.forget(name),
             Frees::All => {
+                self.prepared_recheck = None;
                 self.statements.retain(|name, _| name.is_empty());
                 self.statement_bytes = self.statements.values().map(Statement::bytes).sum();
                 self.pending_parses()
@@ -449,6 +466,13 @@ impl Conversation {
         put_message(&mut self.to_send, b'D', &[b"S", name, b"\0"]);
     }
 
+    /// Whether a function may have put another statement in the place of one that is known by name.
+    fn may_have_replaced(&self) -> bool {
+        let is_active =
+            |it: &Batch| it.runs_code() || it.has_bound_name || it.effects != Effects::default();
+        self.may_have_freed || self.batches.iter().any(is_active)
+    }
+
     pub fn time_last_batch(&mut self, timed: Timed) {
         if let Some(batch) = self.batches.back_mut() {
             batch.timed = Some(timed);
@@ -478,9 +502,13 @@ impl Conversation {
                 let portal = body.name().ok().map(Name::from);
                 let is_named = !body.0.starts_with(&[0]);
                 traits = body.name().map_or(Traits::UNKNOWN, |name| self.uses(name));
+                // Statements are listed only for the sake of those that could be answered here.
+                let is_doubtful =
+                    is_named && (traits.kind != Kind::Select || self.may_have_replaced());
                 let batch = self.open_batch();
-                batch.has_bound_name |= is_named;
-                batch.may_have_run_replacement |= is_named && traits.kind == Kind::Select;
+                batch.has_more_than_queries |= traits.kind != Kind::Select;
+                batch.has_bound_name |= is_doubtful;
+                batch.may_have_run_replacement |= is_doubtful && traits.kind == Kind::Select;
                 batch.has_bound_query = matches!(traits.kind, Kind::Select | Kind::Explain { .. });
                 (batch.portal, batch.ends_in_query) = (portal, batch.has_bound_query);
             }
@@ -615,11 +643,14 @@ impl Conversation {
             self.hidden_replies -= 1;
             return if is_answer { Reply::Hide } else { Reply::Broken };
         }
-        if tag == b'Z' {
-            return Reply::Ready(self.finish(message.get(5).copied().unwrap_or(b'I')));
-        }
         if tag == b'S' {
             self.note_setting(&message[5..]);
+        }
+        if let Some(reply) = self.receive_recheck(message) {
+            return reply;
+        }
+        if tag == b'Z' {
+            return Reply::Ready(self.finish(message.get(5).copied().unwrap_or(b'I')));
         }
         self.has_rolled_back |= tag == b'C' && message[5..] == *b"ROLLBACK\0";
         let Some(batch) = self.batches.front_mut() else { return Reply::Show };
@@ -688,6 +719,7 @@ impl Conversation {
         let first = &mut self.batches[0];
         first.effects |= next.effects;
         first.has_parsed_literal |= next.has_parsed_literal;
+        first.has_more_than_queries = true;
         first.has_bound_name |= next.has_bound_name;
         first.parses.extend(next.parses);
         first.describes.extend(next.describes);
@@ -715,6 +747,8 @@ impl Conversation {
                 statement.agreed = Some(route);
             }
         }
+        let is_outside = !self.in_block && status == b'I';
+        let is_inert = is_outside && !runs_code && !has_failed && effects == Effects::default();
         self.set_status(status);
         self.is_portal_unfinished &= self.in_block || !self.is_idle();
         self.block |= Effects { writes: effects.writes || may_have_written, ..effects };
@@ -723,14 +757,14 @@ impl Conversation {
             true if effects.commits || has_said_commit => self.block,
             true => Effects::default(),
         };
-        let has_run_code = runs_code || committed.reads || committed.writes;
+        self.may_have_freed |= runs_code || committed.reads || committed.writes;
         Finished {
             effects,
             committed,
             has_failed,
             has_said_commit,
             is_witness_refused,
-            has_run_code,
+            is_inert,
             timed,
         }
     }

@@ -1,0 +1,115 @@
+//! Finding an epoch at which a read shows all that its session has seen of PostgreSQL.
+//!
+//! A barrier gives one for every table, but has to wait for a write whenever any table has a new commit.
+//! An [announcement](Announcement) gives one for the tables that have none, as soon as the stream has
+//! been read. A node asks for one at a time, on behalf of all its sessions.
+//!
+//! Invariant: an announcement is used only if it was asked for after the floor's moment, or its snapshot
+//! covers the floor's.
+
+use tokio::sync::watch;
+use tributary_epoch::Epoch;
+use tributary_host::Bug;
+use tributary_upstream::Snapshot;
+
+use super::{Freshness, LocalTime, SHORT_WAIT};
+use crate::messages::{Announcement, Glance, Need};
+
+/// The most that a session can have seen of PostgreSQL.
+#[derive(Clone, Default)]
+pub struct Floor {
+    /// Nothing that was committed after this.
+    pub moment: LocalTime,
+    /// Nothing that this does not show.
+    pub snapshot: Option<Snapshot>,
+}
+
+/// What a query reads: tables of one version of the catalog, by oid.
+#[derive(Clone, Copy)]
+pub struct Reading<'a> {
+    pub version: u64,
+    pub tables: &'a [u32],
+}
+
+#[derive(Default)]
+pub struct Announcements {
+    /// One is wanted that is asked for after this.
+    wanted: watch::Sender<LocalTime>,
+    /// When the last was asked for, and what came of that.
+    last: watch::Sender<(LocalTime, Option<Announcement>)>,
+}
+
+impl Reading<'_> {
+    fn is_pending(self, announcement: &Announcement) -> bool {
+        self.tables.iter().any(|table| announcement.pending.contains(table))
+    }
+}
+
+impl Freshness {
+    /// For a session that may have seen all that has been committed.
+    pub fn floor(&self) -> Floor {
+        Floor { moment: self.now(), snapshot: None }
+    }
+
+    /// An epoch from which on `reading` lacks nothing of `floor`, if one is known.
+    #[inline]
+    pub fn epoch_above(&self, floor: &Floor, reading: Reading) -> Option<Epoch> {
+        self.epoch_after(floor.moment).or_else(|| {
+            let vouches =
+                |it: &Announcement| it.version == reading.version && !reading.is_pending(it);
+            // Without a lease, later epochs may be pieces of the way to a cut.
+            self.announced(floor, |it| (vouches(it) && self.is_leased()).then_some(it.epoch))?
+        })
+    }
+
+    fn announced<T>(&self, floor: &Floor, read: impl FnOnce(&Announcement) -> T) -> Option<T> {
+        let (asked, announcement) = &*self.0.announcements.last.borrow();
+        let announcement = announcement.as_ref()?;
+        let covers =
+            |seen| announcement.snapshot.covers(seen) || self.0.host.has_bug(Bug::SnapshotIgnored);
+        (*asked > floor.moment || floor.snapshot.as_ref().is_some_and(covers))
+            .then(|| read(announcement))
+    }
+
+    /// For a session that is likely to read a cache next.
+    pub fn look_ahead(&self, floor: &Floor) {
+        if self.epoch_after(floor.moment).is_none() && self.announced(floor, |_| ()).is_none() {
+            self.0.announcements.wanted.send_modify(|after| *after = floor.moment.max(*after));
+        }
+    }
+
+    /// Returns an epoch as [`Self::epoch_above`] does, which may be never.
+    pub async fn rise_above(&self, floor: &Floor, reading: Reading<'_>) -> Epoch {
+        let mut last = self.0.announcements.last.subscribe();
+        // A table that had new commits is likely to have more.
+        let is_busy = last.borrow().1.as_ref().is_some_and(|it| reading.is_pending(it));
+        let announced = async {
+            self.look_ahead(floor);
+            while self.epoch_after(floor.moment).is_none()
+                && self.announced(floor, |_| ()).is_none()
+                && last.borrow().0 <= floor.moment
+            {
+                _ = last.changed().await;
+            }
+            self.epoch_above(floor, reading)
+        };
+        let barrier = self.barrier(Need::Tables);
+        if is_busy {
+            return tokio::select! { biased; Some(epoch) = announced => epoch, epoch = barrier => epoch };
+        }
+        match announced.await {
+            Some(epoch) => epoch,
+            None => barrier.await,
+        }
+    }
+
+    /// It never ends.
+    pub(super) async fn fetch_announcements(&self) {
+        let Announcements { wanted, last } = &self.0.announcements;
+        let (mut wanted, mut asked) = (wanted.subscribe(), self.now());
+        while wanted.wait_for(|after| *after >= asked).await.is_ok() {
+            asked = self.now();
+            last.send_replace((asked, self.ask_follower(Glance, SHORT_WAIT).await));
+        }
+    }
+}
