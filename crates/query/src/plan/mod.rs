@@ -8,14 +8,17 @@
 //! the plan says which wishes it granted.
 
 mod access;
+mod bounds;
 mod copies;
 mod explain;
 mod join;
+mod orderings;
 mod seed;
 
 use std::collections::BTreeSet;
 
-pub(crate) use access::{Access, Part, Path, fixed_value};
+pub(crate) use access::{Access, IndexOrder, Part, Path};
+pub(crate) use bounds::{Bounds, fixed_value};
 pub use explain::scans_a_table;
 pub(crate) use explain::{explain, may_stop_among_ties};
 use tributary_schema::{
@@ -107,8 +110,7 @@ pub(crate) enum PlanNode {
 /// Locks rows as they are asked for. See [`Rel::Lock`].
 pub(crate) struct Lock {
     pub input: Plan,
-    /// The same for only so many of its first rows, which are nearly always enough. It may follow the order
-    /// of an index, in which a transaction's own rows have no place.
+    /// The same for only so many of its first rows, which are nearly always enough. There is none if they need no sort.
     pub head: Option<(Plan, usize)>,
     pub locks: Vec<RowLock>,
     /// What `input` was planned from, to make a row again from one that has changed.
@@ -184,6 +186,8 @@ struct Demand {
     order: Vec<(usize, Direction)>,
     /// About how many rows will be taken.
     rows: Option<usize>,
+    /// Whether only the first rows in that order will be taken, though it may not be known how many.
+    stops_early: bool,
     /// A join will supply tuples, and only wants rows that equal one: this is the column that each
     /// component is compared with.
     probe: Vec<Option<usize>>,
@@ -236,6 +240,16 @@ impl Plan {
         Self { node: node(Box::new(self)), traits }
     }
 
+    fn union(inputs: Vec<Plan>) -> Self {
+        let traits = Traits {
+            ordered: false,
+            probed: inputs.iter().any(|input| input.traits.probed),
+            narrow: inputs.iter().all(|input| input.traits.narrow),
+            correlated: inputs.iter().any(|input| input.traits.correlated),
+        };
+        Self { node: PlanNode::Union { inputs }, traits }
+    }
+
     fn unordered(mut self) -> Self {
         self.traits.ordered = false;
         self
@@ -246,11 +260,29 @@ pub(crate) struct Planned {
     pub plan: Plan,
     /// How many [`Shared`] and [`Once`] nodes there may be.
     pub slots: usize,
+    /// The orderings that would have made for a better plan.
+    pub lacking: Vec<IndexOrder>,
 }
 
 impl Planned {
     /// `published` says which indexes may be read.
     pub fn new(
+        rel: &Rel,
+        catalog: &Catalog,
+        published: &dyn Fn(SourceId) -> bool,
+    ) -> SqlResult<Self> {
+        let best = Self::supposing(true, rel, catalog, published)?;
+        let reads = best.plan.reads().into_iter();
+        let lacking = Vec::from_iter(reads.filter_map(|access| access.path.lacking().cloned()));
+        if lacking.is_empty() {
+            return Ok(best);
+        }
+        drop(best);
+        Ok(Self { lacking, ..Self::supposing(false, rel, catalog, published)? })
+    }
+
+    fn supposing(
+        supposes: bool,
         rel: &Rel,
         catalog: &Catalog,
         published: &dyn Fn(SourceId) -> bool,
@@ -261,9 +293,9 @@ impl Planned {
                 let mut planner = Planner {
                     catalog,
                     published,
+                    supposes,
                     copies,
                     is_steady,
-                    is_head: false,
                     depth,
                     slots,
                     alternatives: 64,
@@ -272,7 +304,7 @@ impl Planned {
                 let plan = planner.plan(rel, Demand::all(rel))?;
                 match planner.copies.for_another_pass() {
                     Some(wider) => copies = wider,
-                    None => return Ok(Self { plan, slots: planner.slots }),
+                    None => return Ok(Self { plan, slots: planner.slots, lacking: Vec::new() }),
                 }
             }
         })
@@ -282,11 +314,11 @@ impl Planned {
 struct Planner<'a> {
     catalog: &'a Catalog,
     published: &'a dyn Fn(SourceId) -> bool,
+    /// Whether it plans as if every index were stored in whatever order suits.
+    supposes: bool,
     copies: Copies,
     /// Whether each run must give its rows in the same order. See [`Planner::alike`].
     is_steady: bool,
-    /// Whether it plans a [`Lock::head`].
-    is_head: bool,
     /// How many subqueries enclose the operator being planned.
     depth: usize,
     slots: usize,
@@ -543,7 +575,10 @@ impl Planner<'_> {
         let filters =
             demand.filters.iter().map(|f| f.clone().replace_columns(|c| groups[c].clone()));
         let below = Demand { filters: filters.collect(), probe: demand.probe, ..Demand::default() };
-        let input = self.plan(input, below.reading(rel.expressions()))?;
+        let below = below.reading(rel.expressions());
+        let extremes =
+            if groups.is_empty() { self.extremes(input, aggregates, &below)? } else { None };
+        let input = extremes.map_or_else(|| self.plan(input, below), Ok)?;
         let (single, groups, aggregates) =
             (groups.is_empty(), groups.to_vec(), aggregates.to_vec());
         let mut plan = input.under(rel, |input| PlanNode::Aggregate { input, groups, aggregates });
@@ -585,6 +620,11 @@ impl Planner<'_> {
         let has_head = sorts(&source) && !source.is_volatile() && !input.traits.probed;
         let head =
             rows.filter(|_| has_head).map(|rows| self.head(&source, rows, below)).transpose()?;
+        // Only a sort drops the rows that were not asked for.
+        let (input, head) = match head {
+            Some((head, _)) if !head.sorts() => (head, None),
+            head => (input, head),
+        };
         let traits = Traits { ordered: false, ..input.traits };
         let node =
             PlanNode::Lock(Box::new(Lock { input, head, locks: locks.to_vec(), source, rows }));
@@ -594,24 +634,14 @@ impl Planner<'_> {
     fn head(&mut self, source: &Rel, rows: usize, demand: Demand) -> SqlResult<(Plan, usize)> {
         /// For the rows that other workers have, or have just finished with.
         const SPARE_ROWS: usize = 32;
-        let (rows, before) =
-            (rows.saturating_add(SPARE_ROWS), std::mem::replace(&mut self.is_head, true));
-        let plan = self.plan(source, Demand { rows: Some(rows), ..demand });
-        self.is_head = before;
-        Ok((plan?, rows))
+        let rows = rows.saturating_add(SPARE_ROWS);
+        Ok((self.plan(source, Demand { rows: Some(rows), ..demand })?, rows))
     }
 
     fn union(&mut self, inputs: &[Rel], mut demand: Demand) -> SqlResult<Plan> {
         demand.order.clear();
         let inputs = inputs.iter().map(|input| self.plan(input, demand.clone()));
-        let inputs = inputs.collect::<SqlResult<Vec<Plan>>>()?;
-        let traits = Traits {
-            ordered: false,
-            probed: inputs.iter().any(|input| input.traits.probed),
-            narrow: inputs.iter().all(|input| input.traits.narrow),
-            correlated: inputs.iter().any(|input| input.traits.correlated),
-        };
-        Ok(Plan { node: PlanNode::Union { inputs }, traits })
+        Ok(Plan::union(inputs.collect::<SqlResult<_>>()?))
     }
 
     /// A demand's `rows` is exact here: every operator that may drop rows clears it on the way.
@@ -625,6 +655,7 @@ impl Planner<'_> {
         let (keep, exact) = (demand.rows, std::mem::take(&mut demand.exact));
         let order = by.iter().map(|key| Some((bare_column(&key.expr)?, key.direction)));
         demand.order = order.collect::<Option<_>>().unwrap_or_default();
+        demand.stops_early = keep.is_some();
         // Below, it only sizes the first page of an ordered read.
         demand.rows = keep.filter(|_| !demand.order.is_empty() && !sorts(input));
         let input = self.plan(input, demand.reading(rel.expressions()))?;
