@@ -65,11 +65,15 @@ pub enum Bug {
     FloorFromAnyRoot,
     /// The holder of a sequence gives out numbers without a lease.
     HolderIgnoresLease,
+    /// The follower announces that no table has commits that are yet to be applied.
+    PendingTablesUntold,
+    /// A node takes any announcement to cover the snapshot that a session has seen.
+    SnapshotIgnored,
 }
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 27] = [
+    pub const ALL: [Bug; 29] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -97,6 +101,8 @@ impl Bug {
         Bug::NewRootIgnoresLeases,
         Bug::FloorFromAnyRoot,
         Bug::HolderIgnoresLease,
+        Bug::PendingTablesUntold,
+        Bug::SnapshotIgnored,
     ];
 }
 
@@ -130,6 +136,8 @@ impl fmt::Display for Bug {
             Bug::NewRootIgnoresLeases => "new-root-ignores-leases",
             Bug::FloorFromAnyRoot => "floor-from-any-root",
             Bug::HolderIgnoresLease => "holder-ignores-lease",
+            Bug::PendingTablesUntold => "pending-tables-untold",
+            Bug::SnapshotIgnored => "snapshot-ignored",
         })
     }
 }
