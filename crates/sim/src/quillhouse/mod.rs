@@ -53,6 +53,9 @@ pub struct Setting {
     /// In milliseconds
     #[arg(long)]
     pub epoch_spacing: Option<u64>,
+    /// How many milliseconds a message takes
+    #[arg(long, default_value_t = 1)]
+    pub delay: u64,
     /// Requests a second from each client, which sends one at a time
     #[arg(long, default_value_t = 25)]
     pub client_rate: usize,
@@ -64,7 +67,8 @@ pub struct Setting {
 pub struct Costs {
     nodes: usize,
     requests: f64,
-    writes: f64,
+    /// How long each took, in order.
+    writes: Vec<Duration>,
     counters: BTreeMap<String, f64>,
 }
 
@@ -76,18 +80,19 @@ impl Setting {
         let model = model.map_err(|error| error.to_string())?;
         let fleet = Fleet::start(self.seed, self.layout(&model)).await?;
         load::load(&fleet, &model.data).await?;
-        let delay = Duration::from_millis(1);
+        let delay = Duration::from_millis(self.delay);
         fleet.network.set_conditions(Conditions { delay, ..Conditions::default() });
 
         let traffic = Traffic::new(self, &fleet, &model);
         traffic.run().await?;
         let before = counters(&fleet);
-        let (requests, writes) = traffic.run().await?;
+        let (requests, mut writes) = traffic.run().await?;
+        writes.sort_unstable();
         let mut counters = counters(&fleet);
         counters.iter_mut().for_each(|(name, count)| *count -= before.get(name).unwrap_or(&0.0));
         traffic.check_answers().await?;
         fleet.check_alive()?;
-        Ok(Costs { nodes: self.nodes, requests: requests as f64, writes: writes as f64, counters })
+        Ok(Costs { nodes: self.nodes, requests: requests as f64, writes, counters })
     }
 
     fn layout(&self, model: &Model) -> Layout {
@@ -112,7 +117,7 @@ fn counters(fleet: &Fleet) -> BTreeMap<String, f64> {
         let text = node.host.metrics().render();
         let lines = text.lines().filter_map(|line| line.strip_prefix("tributary_"));
         for (name, count) in lines.filter_map(|line| line.rsplit_once(' ')) {
-            if name.contains("_total") {
+            if name.contains("_total") || name.ends_with("_count") {
                 *sums.entry(name.to_owned()).or_default() += count.parse().unwrap_or(0.0);
             }
         }
@@ -140,7 +145,22 @@ impl Costs {
     /// Bytes of frames into one node, for each write.
     pub fn frame_bytes(&self) -> f64 {
         let bytes = self.sum("peer_received_bytes_total{type=\"epoch.down");
-        bytes / self.nodes as f64 / self.writes
+        bytes / self.nodes as f64 / self.writes.len() as f64
+    }
+
+    /// Messages and calls between nodes, other than those for reads, for each write.
+    pub fn messages(&self) -> f64 {
+        (self.sum("peer_received_total") - self.calls() * self.requests) / self.writes.len() as f64
+    }
+
+    /// Syncs of a log, for each write.
+    pub fn syncs(&self) -> f64 {
+        self.sum("raft_sync_seconds_count") / self.writes.len() as f64
+    }
+
+    /// The time within which so many percent of the writes were acknowledged.
+    pub fn write_time(&self, percent: usize) -> Duration {
+        self.writes.get(self.writes.len() * percent / 100).copied().unwrap_or_default()
     }
 
     pub fn hit_rate(&self) -> f64 {
@@ -157,13 +177,18 @@ impl fmt::Display for Costs {
         write!(
             f,
             "{} nodes, {} requests, {:.1}% hits. For each request: {:.3} calls for reads, {:.0} \
-             bytes from peers. For each write: {:.0} bytes of frames into a node.",
+             bytes from peers. For each write: {:.0} bytes of frames into a node, {:.1} messages \
+             and {:.2} syncs. A write took {:?} at the median, and {:?} at p99.",
             self.nodes,
             self.requests,
             100.0 * self.hit_rate(),
             self.calls(),
             self.bytes(),
             self.frame_bytes(),
+            self.messages(),
+            self.syncs(),
+            self.write_time(50),
+            self.write_time(99),
         )
     }
 }

@@ -71,25 +71,26 @@ impl<'a> Traffic<'a> {
         }
     }
 
-    /// Returns how many requests it made, and how many of them were writes.
-    pub async fn run(&self) -> Verdict<(usize, usize)> {
+    /// Returns how many requests it made, and how long each write among them took.
+    pub async fn run(&self) -> Verdict<(usize, Vec<Duration>)> {
         let Setting { nodes, rate_each, seconds, client_rate, .. } = *self.setting;
         let (clients, each) = (nodes * rate_each / client_rate, seconds as usize * client_rate);
         let writes = try_join_all((0..clients).map(|client| self.client(client % nodes, each)));
-        Ok((clients * each, writes.await?.into_iter().sum()))
+        Ok((clients * each, writes.await?.concat()))
     }
 
-    async fn client(&self, machine: usize, requests: usize) -> Verdict<usize> {
+    async fn client(&self, machine: usize, requests: usize) -> Verdict<Vec<Duration>> {
         let mut connection = self.fleet.connect(machine).ok_or("a node is not serving")?;
         let gap = Duration::from_secs(1) / self.setting.client_rate as u32;
         let first = Instant::now() + gap.mul_f64(self.rng.borrow_mut().random());
-        let mut writes = 0;
+        let mut writes = Vec::new();
         for request in 0..requests {
             sleep_until(first + gap * request as u32).await;
             let is_write = self.rng.borrow_mut().random_bool(self.setting.write_share);
-            writes += usize::from(is_write);
             let (sql, params) = if is_write { self.write() } else { self.read() };
+            let sent = Instant::now();
             execute(&mut connection, sql, &params).await?;
+            writes.extend(is_write.then(|| sent.elapsed()));
         }
         Ok(writes)
     }

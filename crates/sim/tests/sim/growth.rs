@@ -15,6 +15,7 @@ async fn a_request_on_forty_nodes_costs_no_more_calls_and_bytes_than_it_did() {
         view_memory: None,
         shards: None,
         epoch_spacing: None,
+        delay: 1,
         client_rate: 25,
         seed: 1,
     };
