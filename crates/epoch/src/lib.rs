@@ -33,6 +33,7 @@ mod grid;
 mod history;
 mod keepers;
 mod lease;
+mod line;
 mod membership;
 mod node;
 mod notice;

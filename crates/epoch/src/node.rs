@@ -28,9 +28,9 @@ use crate::lease::floor::{self, HowFar};
 use crate::lease::holders::{self, Holders};
 use crate::lease::register::{Note, Roll};
 use crate::lease::{Lease, renewal};
+use crate::line::Line;
 use crate::relay::messages::{Down, NodeSet, Parcel, Pulse, Up};
 use crate::relay::{Bundle, CUT_OFF, HEARTBEAT, Output, Relay};
-use crate::reporter::Line;
 use crate::revocations::Revocations;
 use crate::sequencer::service::Sequencer;
 use crate::state::State;
@@ -426,7 +426,10 @@ impl Node {
         let Core { lines, relay, .. } = core;
         lines.retain(|_, line| line.strong_count() > 0);
         for line in lines.values().filter_map(Weak::upgrade) {
-            line.repeats(self, rerouted, now).into_iter().for_each(|it| relay.send(it, now));
+            let slack =
+                2 * self.config.added_spacing(self.membership.current.load().live_nodes().len());
+            let repeats = line.repeats(self.timeline.read().state(), slack, rerouted, now);
+            repeats.into_iter().for_each(|it| relay.send(it, now));
         }
     }
 

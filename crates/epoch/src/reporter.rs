@@ -1,159 +1,16 @@
-//! A shard leader's line to the sequencer.
+//! What a shard's leader tells the sequencer, and hears back from it.
 //!
-//! Reports are pipelined: each starts where the last ended, without waiting for a cut. The
-//! sequencer takes only those that continue the cut, so a lost one holds up the rest until it is
-//! repeated, and one from another leader that gets in first voids them all.
-//!
-//! Invariant: after [`Outbox::follow`], the reports in flight are a chain that starts at the cut.
+//! Invariant: a report is sent only once its [`Line`] has it, so one that is lost is repeated.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
-use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::line::Line;
 use crate::node::Node;
-use crate::relay::CUT_OFF;
 use crate::relay::messages::Parcel;
 use crate::sequencer::command::ShardReport;
 use crate::{Ingestion, Load, Position, Report, ShardId, Unresolved};
-
-/// Many epochs' worth, so that only a sequencer that has stopped makes a shard wait.
-const MAX_IN_FLIGHT: usize = 64;
-/// The same in bytes. All that is in flight may have to be sent again.
-const MAX_WEIGHT_IN_FLIGHT: usize = 4 << 20;
-/// A healthy cluster covers a report well within this, so one that it has not was probably lost.
-const REPEAT_AFTER: Duration = Duration::from_millis(100);
-/// Repeats slow down to this, so that they do not bury a sequencer that is only busy.
-const LONGEST_REPEAT: Duration = Duration::from_millis(800);
-/// Each this many bytes in flight put a repeat off by as long again, since they may be on their way still.
-const WEIGHT_TO_A_REPEAT: usize = 64 << 10;
-/// How soon a new label is passed on, and how soon an old one again, when nobody waits for it.
-const LABEL_INTERVAL: Duration = Duration::from_secs(1);
-/// Only a new leader of the sequencer needs to hear an unchanged label.
-const LABEL_REPEAT: Duration = Duration::from_secs(10);
-
-struct Outbox {
-    cut: Position,
-    in_flight: VecDeque<Arc<ShardReport>>,
-    weight: usize,
-    /// Since when the first report in flight has been the first.
-    waiting_since: Instant,
-    next_repeat: Instant,
-    indexes: Vec<Ingestion>,
-    indexes_sent: (Vec<Ingestion>, Instant),
-    awaited_sent: (Vec<Ingestion>, Instant),
-}
-
-impl Outbox {
-    fn new(now: Instant) -> Outbox {
-        Outbox {
-            cut: Position(0),
-            in_flight: VecDeque::new(),
-            weight: 0,
-            waiting_since: now,
-            next_repeat: now,
-            indexes: Vec::new(),
-            indexes_sent: (Vec::new(), now),
-            awaited_sent: (Vec::new(), now),
-        }
-    }
-
-    /// Returns whether reports were voided.
-    fn follow(&mut self, cut: Position, now: Instant) -> bool {
-        if cut > self.cut {
-            self.cut = cut;
-            self.start_waiting(now);
-        }
-        while let Some(covered) = self.in_flight.pop_front_if(|it| it.report.through <= self.cut) {
-            self.weight -= covered.report.weight();
-        }
-        let void = self.in_flight.front().is_some_and(|first| first.report.after != self.cut);
-        if void {
-            (self.in_flight, self.weight) = (VecDeque::new(), 0);
-        }
-        void
-    }
-
-    fn start_waiting(&mut self, now: Instant) {
-        (self.waiting_since, self.next_repeat) = (now, now + REPEAT_AFTER);
-    }
-
-    /// Other writes share the link, and would queue behind every copy of a large write's rosters.
-    fn repeat_at(&self) -> Instant {
-        let passage = REPEAT_AFTER * (self.weight / WEIGHT_TO_A_REPEAT) as u32;
-        self.next_repeat + passage.min(LONGEST_REPEAT)
-    }
-
-    fn end(&self) -> Position {
-        self.in_flight.back().map_or(self.cut, |last| last.report.through)
-    }
-}
-
-pub(crate) struct Line {
-    shard: ShardId,
-    outbox: Mutex<Outbox>,
-    changed: Notify,
-}
-
-impl Line {
-    pub fn wake(&self) {
-        self.changed.notify_one();
-    }
-
-    fn outbox(&self, node: &Node, now: Instant) -> MutexGuard<'_, Outbox> {
-        let cut = node.timeline.read().state().position(self.shard);
-        let mut outbox = self.outbox.lock();
-        if outbox.follow(cut, now) {
-            self.wake();
-        }
-        outbox
-    }
-
-    /// What is due to be sent again.
-    pub fn repeats(&self, node: &Node, rerouted: bool, now: Instant) -> Vec<Parcel> {
-        let mut outbox = self.outbox(node, now);
-        let mut parcels = Vec::from_iter(self.labels(node, &mut outbox, rerouted, now));
-        let nodes = node.membership.current.load().live_nodes().len();
-        if rerouted || now >= outbox.repeat_at() + 2 * node.config.added_spacing(nodes) {
-            let backoff = (now - outbox.waiting_since) / 2;
-            outbox.next_repeat = now + backoff.clamp(REPEAT_AFTER, LONGEST_REPEAT);
-            parcels.extend(outbox.in_flight.iter().cloned().map(Parcel::Report));
-        }
-        parcels
-    }
-
-    fn labels(
-        &self,
-        node: &Node,
-        outbox: &mut Outbox,
-        force: bool,
-        now: Instant,
-    ) -> Option<Parcel> {
-        let all = &outbox.indexes;
-        let interval = if *all == outbox.indexes_sent.0 { LABEL_REPEAT } else { LABEL_INTERVAL };
-        if !all.is_empty() && (force || now >= outbox.indexes_sent.1 + interval) {
-            outbox.indexes_sent = (all.clone(), now);
-            return Some(Parcel::Ingested(self.shard, all.clone()));
-        }
-        // Those that are ready to be published go sooner, and without the others.
-        let schema = node.schema.current.load();
-        let unpublished = schema.sources.iter().filter(|(_, state)| state.published.is_none());
-        let ready = unpublished.filter_map(|(source, state)| {
-            let index = all.iter().rfind(|index| index.source == *source)?;
-            (state.backfilled? <= index.label).then_some(*index)
-        });
-        let (ready, (sent, at)): (Vec<_>, _) = (ready.collect(), &outbox.awaited_sent);
-        let interval = if ready == *sent { REPEAT_AFTER } else { REPEAT_AFTER / 10 };
-        if ready.is_empty() || now < *at + interval {
-            return None;
-        }
-        outbox.awaited_sent = (ready.clone(), now);
-        Some(Parcel::Ingested(self.shard, ready))
-    }
-}
 
 /// A shard leader's line to the sequencer. It pipelines reports, and repeats them until a cut
 /// covers them.
@@ -165,46 +22,34 @@ pub struct Reporter {
 
 impl Reporter {
     pub(crate) fn new(node: Arc<Node>, shard: ShardId, term: u64) -> Reporter {
-        let outbox = Outbox::new(Instant::now());
-        let line = Arc::new(Line { shard, outbox: Mutex::new(outbox), changed: Notify::new() });
+        let line = Arc::new(Line::new(shard, Instant::now()));
         node.add_line(shard, &line);
         Reporter { node, term, line }
+    }
+
+    fn cut(&self) -> Position {
+        self.node.timeline.read().state().position(self.line.shard)
     }
 
     /// Where the next report must start: the end of the last one, or the shard's place in the cut
     /// if another leader's report got in first. `None` while too many are in flight.
     pub fn next_after(&mut self) -> Option<Position> {
-        let outbox = self.line.outbox(&self.node, Instant::now());
-        let has_room =
-            outbox.in_flight.len() < MAX_IN_FLIGHT && outbox.weight < MAX_WEIGHT_IN_FLIGHT;
-        has_room.then(|| outbox.end())
+        self.line.next_after(self.cut(), Instant::now())
     }
 
     /// `report.after` must be what [`next_after`](Self::next_after) just returned. If that has
     /// changed meanwhile, the report is dropped, and [`changed`](Self::changed) returns.
     pub fn send(&mut self, report: Report) {
         assert!(report.after < report.through, "a report covers at least one entry");
-        let now = Instant::now();
-        let mut outbox = self.line.outbox(&self.node, now);
-        if report.after != outbox.end() {
-            return self.line.wake();
-        }
-        if outbox.in_flight.is_empty() {
-            outbox.start_waiting(now);
-        }
-        outbox.weight += report.weight();
         let report = Arc::new(ShardReport { shard: self.line.shard, term: self.term, report });
-        outbox.in_flight.push_back(report.clone());
-        drop(outbox);
-        self.node.send(Parcel::Report(report));
+        if self.line.extend(self.cut(), &report, Instant::now()) {
+            self.node.send(Parcel::Report(report));
+        }
     }
 
     /// Says how far each index has got here. Costs no epoch, and may be called as often as liked.
     pub fn ingested(&mut self, indexes: Vec<Ingestion>) {
-        let mut outbox = self.line.outbox.lock();
-        outbox.indexes = indexes;
-        let parcel = self.line.labels(&self.node, &mut outbox, false, Instant::now());
-        drop(outbox);
+        let parcel = self.line.ingested(indexes, &self.node.schema.current.load());
         parcel.into_iter().for_each(|parcel| self.node.send(parcel));
     }
 
@@ -224,32 +69,11 @@ impl Reporter {
     /// Waits until the shard's place in the cut or its unresolved outcomes have changed since this
     /// last returned.
     pub async fn changed(&mut self) {
-        self.line.changed.notified().await;
+        self.line.changed().await;
     }
 
     /// Whether the shard has not been sequenced for a couple of seconds, and should refuse writes.
     pub fn is_stalled(&self) -> bool {
-        let now = Instant::now();
-        let outbox = self.line.outbox(&self.node, now);
-        self.node.is_cut_off()
-            || (!outbox.in_flight.is_empty() && now >= outbox.waiting_since + CUT_OFF)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_large_report_is_repeated_later_but_before_its_shard_stalls() {
-        let now = Instant::now();
-        let wait = |weight| {
-            let mut outbox = Outbox { weight, ..Outbox::new(now) };
-            outbox.start_waiting(now);
-            outbox.repeat_at() - now
-        };
-        assert_eq!(wait(10_000), REPEAT_AFTER);
-        assert!(wait(1 << 20) >= LONGEST_REPEAT);
-        assert!(wait(12 << 20) < CUT_OFF / 2);
+        self.line.is_stalled(self.cut(), Instant::now()) || self.node.is_cut_off()
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tributary_host::{Lane, Message};
 
-use super::Bundle;
+use super::compressed::Bundle;
 use super::heavy::are_heavy;
 use super::pace::Standard;
 use crate::sequencer::command::ShardReport;
