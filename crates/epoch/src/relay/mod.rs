@@ -70,6 +70,26 @@ struct Parent {
     heard: Option<Instant>,
     /// Of the last that was heard, until it has been echoed.
     stamp: Option<Stamp>,
+    /// When to try the first choice again, if this is not it.
+    next_probe: Instant,
+}
+
+impl Parent {
+    fn new(id: NodeId, address: Address, rank: usize, now: Instant) -> Parent {
+        let next_probe = now + PROBE_INTERVAL;
+        Parent { id, address, rank, chosen: now, heard: None, stamp: None, next_probe }
+    }
+}
+
+/// What was last passed on of the subtree.
+#[derive(Default)]
+struct Told {
+    done: Epoch,
+    /// How many nodes that covered.
+    covered: u32,
+    schema: Option<Epoch>,
+    /// How many nodes were in its attendance when that was last looked at.
+    enrolled: u32,
 }
 
 pub(crate) struct Relay {
@@ -95,14 +115,8 @@ pub(crate) struct Relay {
     is_excused: bool,
     parcels: Vec<(Hops, Parcel)>,
     hold_parcels_until: Option<Instant>,
-    /// The subtree's *done* and schema epoch, as last passed on.
-    told: (Epoch, Option<Epoch>),
-    /// How many nodes that *done* covered.
-    covered: u32,
-    /// How many nodes were in its attendance when that was last looked at.
-    enrolled: u32,
+    told: Told,
     next_heartbeat: Instant,
-    next_probe: Instant,
     outputs: Vec<Output>,
 }
 
@@ -128,11 +142,8 @@ impl Relay {
             is_excused: false,
             parcels: Vec::new(),
             hold_parcels_until: None,
-            told: (Epoch(0), None),
-            covered: 0,
-            enrolled: 0,
+            told: Told::default(),
             next_heartbeat: now,
-            next_probe: now,
             outputs: Vec::new(),
         };
         relay.start_over(now);
@@ -193,7 +204,7 @@ impl Relay {
     /// When [`Relay::tick`] is next due.
     pub fn next_tick(&self) -> Instant {
         let held = self.hold_parcels_until.filter(|_| !self.parcels.is_empty());
-        let deadline = self.children.awaited_since(self.told.0).map(|it| it + self.patience());
+        let deadline = self.children.awaited_since(self.told.done).map(|it| it + self.patience());
         let due = [held, deadline, self.pace.next_due(self.grace())];
         due.into_iter().flatten().fold(self.next_heartbeat, Instant::min)
     }
@@ -381,15 +392,15 @@ impl Relay {
         if self.leading {
             return;
         }
-        let Some(parent) = &self.parent else { return self.choose_parent(0, now) };
         let silence = self.longest_silence();
+        let Some(parent) = &mut self.parent else { return self.choose_parent(0, now) };
         let alive = parent.heard.is_some_and(|heard| now < heard + silence);
         let waited = now - self.pulsed.max(parent.chosen);
         let deaf = !alive && now >= parent.chosen + silence;
         if deaf || waited >= if parent.rank == 0 { PATIENCE.max(2 * silence) } else { silence } {
             self.choose_parent(parent.rank + 1, now);
-        } else if parent.rank > 0 && now >= self.next_probe {
-            self.next_probe = now + PROBE_INTERVAL;
+        } else if parent.rank > 0 && now >= parent.next_probe {
+            parent.next_probe = now + PROBE_INTERVAL;
             let first = self.choices.first().and_then(|id| self.membership.address(*id));
             self.outputs.extend(first.map(|address| Output::Up(address.clone(), Up::Probe)));
         }
@@ -414,8 +425,7 @@ impl Relay {
         if self.parent.as_ref().is_some_and(|parent| parent.id != id) {
             self.leave_parent();
         }
-        self.parent = Some(Parent { id, address, rank, chosen: now, heard: None, stamp: None });
-        self.next_probe = now + PROBE_INTERVAL;
+        self.parent = Some(Parent::new(id, address, rank, now));
         self.pass_up(true, now);
     }
 
@@ -530,11 +540,11 @@ impl Relay {
     /// A node that is back in touch is close to being marked down, and cannot wait for a heartbeat
     /// at each level. Each node counts once, so this ends even while the tree holds a cycle.
     fn has_roll_grown(&mut self, now: Instant) -> bool {
-        if !self.children.take_has_new_roll() && self.in_touch(now) == (self.enrolled > 0) {
+        if !self.children.take_has_new_roll() && self.in_touch(now) == (self.told.enrolled > 0) {
             return false;
         }
         let enrolled = self.attendance(now).count();
-        std::mem::replace(&mut self.enrolled, enrolled) < enrolled
+        std::mem::replace(&mut self.told.enrolled, enrolled) < enrolled
     }
 
     /// Passes on what has changed, or with `heartbeat` everything.
@@ -543,11 +553,14 @@ impl Relay {
         let schema =
             self.children.rolls().map(|attendance| attendance.schema).fold(self.schema, Epoch::min);
         // A fall can wait for a heartbeat. If it did not, two values could chase each other round a cycle.
-        let call_roll = self.has_roll_grown(now) || heartbeat || self.told.1 < Some(schema);
+        let call_roll = self.has_roll_grown(now) || heartbeat || self.told.schema < Some(schema);
         let attendance = call_roll.then(|| self.attendance(now));
-        let (reached, told) = ((account.done, account.covers.count()), (self.told.0, self.covered));
-        let progressed = reached > told;
-        ((self.told.0, self.covered), self.told.1) = (reached.max(told), Some(schema));
+        let reached = (account.done, account.covers.count());
+        let progressed = reached > (self.told.done, self.told.covered);
+        if progressed {
+            (self.told.done, self.told.covered) = reached;
+        }
+        self.told.schema = Some(schema);
         if self.leading {
             self.outputs.extend(self.parcels.drain(..).map(|(_, parcel)| Output::Parcel(parcel)));
             if let Some(attendance) = attendance {
@@ -606,7 +619,7 @@ mod tests {
             let mut relay = Relay::new(NodeId(me), &config, &state, pulse, now);
             let (id, address) = (NodeId(other), address.clone());
             relay.parent =
-                Some(Parent { id, address, rank: 1, chosen: now, heard: None, stamp: None });
+                Some(Parent::new(id, address, 1, now));
             relay.schema = Epoch(9);
             relay
         });
