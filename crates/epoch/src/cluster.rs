@@ -141,9 +141,9 @@ impl Cluster {
         self.node().config.naming
     }
 
-    /// How much further apart epochs are than in a small cluster.
-    pub fn added_spacing(&self) -> Duration {
-        self.node().config.added_spacing(self.membership().live_nodes().len())
+    /// How much longer a write may take than in a small cluster.
+    pub fn added_delay(&self) -> Duration {
+        self.node().config.added_delay(self.membership().live_nodes().len())
     }
 
     /// How much longer than otherwise to wait before taking a delay for a failure, because the whole

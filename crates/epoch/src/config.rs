@@ -5,10 +5,11 @@ use std::time::Duration;
 /// How often epochs come, how long they are waited for, and how long they are kept.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The least time between epochs under load. Every epoch costs CPU on every node, and every
-    /// write waits for one. A lone write does not wait for this. From nine nodes on,
-    /// it is multiplied by half the square root of their number.
-    pub epoch_spacing: Duration,
+    /// The period of a busy cluster's [tick](tributary_host::Tick), which is longer in a large one. Each
+    /// tick costs CPU on every node, and a write waits for the next. With zero, nothing waits.
+    pub tick: Duration,
+    /// Up to this many nodes, all are children of the root. A simulation lowers it, to have relays among few.
+    pub flat_nodes: usize,
     /// The longest that a parent waits for a node that lags or has fallen silent. That node's views get three
     /// quarters of it. Beyond eight nodes both are shorter, if the others are quick.
     pub settle_deadline: Duration,
@@ -66,17 +67,28 @@ impl Config {
     /// Enough for a change to a count, which is always worth sending to every node.
     pub const INLINE_COUNT_BYTES: usize = 48;
 
-    /// What a cluster of this size adds to `epoch_spacing`. An epoch costs messages on every node
-    /// however little it says, so their number must fall as the nodes multiply.
-    pub(crate) fn added_spacing(&self, nodes: usize) -> Duration {
-        self.epoch_spacing * (nodes as u32).isqrt().saturating_sub(2) / 2
+    /// The tick's period in a cluster of this size. An epoch costs messages on every node however
+    /// little it says, so a large cluster has fewer.
+    pub(crate) fn period(&self, nodes: usize) -> Duration {
+        match nodes {
+            ..=16 => self.tick,
+            17..=64 => self.tick * 5 / 4,
+            _ => self.tick * 5 / 2,
+        }
+    }
+
+    /// How much longer than in a small cluster a write may take: it can just miss a tick at its
+    /// leader, at a relay and at the root.
+    pub(crate) fn added_delay(&self, nodes: usize) -> Duration {
+        3 * (self.period(nodes) - self.tick)
     }
 }
 
 impl Default for Config {
     fn default() -> Config {
         Config {
-            epoch_spacing: Duration::from_millis(4),
+            tick: Duration::from_millis(8),
+            flat_nodes: 16,
             settle_deadline: Duration::from_millis(150),
             retention: Duration::from_secs(10),
             retained_bytes: 1 << 30,

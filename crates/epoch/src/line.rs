@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::relay::CUT_OFF;
-use crate::relay::messages::Parcel;
+use crate::relay::messages::{Demand, Parcel};
 use crate::sequencer::command::ShardReport;
 use crate::state::State;
 use crate::{Ingestion, Position, Schema, ShardId};
@@ -168,7 +168,9 @@ impl Line {
         if rerouted || now >= outbox.repeat_at() + slack {
             let backoff = (now - outbox.waiting_since) / 2;
             outbox.next_repeat = now + backoff.clamp(REPEAT_AFTER, LONGEST_REPEAT);
-            parcels.extend(outbox.in_flight.iter().cloned().map(Parcel::Report));
+            parcels.extend(
+                outbox.in_flight.iter().cloned().map(|it| Parcel::Report(it, Demand::default())),
+            );
         }
         parcels
     }

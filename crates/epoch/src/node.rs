@@ -16,8 +16,9 @@ use arc_swap::ArcSwap;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until};
 use tributary_host::watch;
+use tributary_host::workers::wake_at;
 use tributary_host::{Address, Bug, Counter, Histogram, Host, Responder};
 use tributary_replica::Postmark;
 
@@ -331,12 +332,13 @@ impl Node {
         if relay.shown().0 > self.shown.load(Ordering::Relaxed) {
             self.shown.store(relay.shown().0, Ordering::Release);
         }
+        self.host.set_tick(relay.cluster_tick());
         let mut rerouted = false;
         for output in relay.outputs() {
             match output {
                 Output::Up(to, up) => self.host.send(&to, up),
                 Output::Down(to, down) => self.host.broadcast(&to, &down),
-                Output::Parcel(parcel) => self.sequencer.take_parcel(parcel, now),
+                Output::Parcels(parcels) => self.sequencer.take_parcels(parcels, now),
                 Output::Attendance(attendance) => self.sequencer.take_attendance(attendance, now),
                 Output::Account(account) => {
                     let membership = self.membership.current.load();
@@ -357,7 +359,11 @@ impl Node {
                 core.alarm = core.relay.next_tick();
                 core.alarm
             });
-            _ = timeout_at(alarm, self.tick_sooner.notified()).await;
+            tokio::select! {
+                biased;
+                () = self.tick_sooner.notified() => {}
+                () = wake_at(Some(alarm)) => {}
+            }
         }
     }
 
@@ -427,7 +433,7 @@ impl Node {
         lines.retain(|_, line| line.strong_count() > 0);
         for line in lines.values().filter_map(Weak::upgrade) {
             let slack =
-                2 * self.config.added_spacing(self.membership.current.load().live_nodes().len());
+                2 * self.config.added_delay(self.membership.current.load().live_nodes().len());
             let repeats = line.repeats(self.timeline.read().state(), slack, rerouted, now);
             repeats.into_iter().for_each(|it| relay.send(it, now));
         }
@@ -611,7 +617,7 @@ impl Node {
 
     pub fn send(&self, parcel: Parcel) {
         self.act(|core, now| {
-            if let Parcel::Report(it) = &parcel {
+            if let Parcel::Report(it, _) = &parcel {
                 core.timed.get_or_insert((it.shard, it.report.through, now));
             }
             core.relay.send(parcel, now);

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use crate::line::Line;
 use crate::node::Node;
-use crate::relay::messages::Parcel;
+use crate::relay::messages::{Demand, Parcel};
 use crate::sequencer::command::ShardReport;
 use crate::{Ingestion, Load, Position, Report, ShardId, Unresolved};
 
@@ -18,13 +18,15 @@ pub struct Reporter {
     node: Arc<Node>,
     term: u64,
     line: Arc<Line>,
+    /// For the next report.
+    demand: Demand,
 }
 
 impl Reporter {
     pub(crate) fn new(node: Arc<Node>, shard: ShardId, term: u64) -> Reporter {
         let line = Arc::new(Line::new(shard, Instant::now()));
         node.add_line(shard, &line);
-        Reporter { node, term, line }
+        Reporter { node, term, line, demand: Demand::default() }
     }
 
     fn cut(&self) -> Position {
@@ -37,13 +39,26 @@ impl Reporter {
         self.line.next_after(self.cut(), Instant::now())
     }
 
+    /// Says that so many more writes are waiting for the next report, from which the root judges whether
+    /// the cluster is busy. One that `is_contested` holds up others, and need not wait for the tick.
+    pub fn note_demand(&mut self, writes: usize, is_contested: bool) {
+        self.demand.writes =
+            self.demand.writes.saturating_add(writes.try_into().unwrap_or(u8::MAX));
+        self.demand.is_contested |= is_contested;
+    }
+
+    /// Those writes changed nothing, so they need no report.
+    pub fn forget_demand(&mut self) {
+        self.demand = Demand::default();
+    }
+
     /// `report.after` must be what [`next_after`](Self::next_after) just returned. If that has
     /// changed meanwhile, the report is dropped, and [`changed`](Self::changed) returns.
     pub fn send(&mut self, report: Report) {
         assert!(report.after < report.through, "a report covers at least one entry");
         let report = Arc::new(ShardReport { shard: self.line.shard, term: self.term, report });
         if self.line.extend(self.cut(), &report, Instant::now()) {
-            self.node.send(Parcel::Report(report));
+            self.node.send(Parcel::Report(report, std::mem::take(&mut self.demand)));
         }
     }
 

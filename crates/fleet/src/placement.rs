@@ -64,9 +64,9 @@ pub(crate) fn found(
     let mut load = vec![0_usize; order.len()];
     (0..shards).for_each(|shard| load[shard % order.len()] += 1);
     let boundary = |shard: usize| ((shard as u64) << 32) / shards as u64;
-    // With a shard for each node, neighbours hold each other's. A lookup of many keys then needs
-    // one node of each such clique, and a node has the fewest peers to replicate with.
-    let cliques = if shards == order.len() { (shards / factor).max(1) } else { 1 };
+    // If each node leads as many shards, neighbours hold each other's. A lookup of many keys then needs
+    // one node of each such clique, and a tick's writes to all of its shards share packets and syncs.
+    let cliques = if shards.is_multiple_of(order.len()) { (order.len() / factor).max(1) } else { 1 };
     let clique = |at: usize| (at / factor).min(cliques - 1);
     for shard in 0..shards {
         let mut chosen = vec![shard % order.len()];

@@ -163,7 +163,7 @@ impl Steward {
             self.measure_lag(epoch, &mut notes);
             self.correct(&membership, &mut notes);
             // A write waits this long anyway, and every node has to hear of each change of leader.
-            self.replicas.tolerate_pauses(self.cluster.added_spacing() + self.cluster.leeway());
+            self.replicas.tolerate_pauses(self.cluster.added_delay() + self.cluster.leeway());
             if Instant::now() >= next_call {
                 next_call = Instant::now() + 2 * HEARTBEAT;
                 self.call_on_absentees(&mut notes);

@@ -38,6 +38,7 @@ mod planted;
 pub mod recycling;
 pub mod shared_bytes;
 pub mod tcp;
+mod tick;
 pub mod watch;
 pub mod workers;
 
@@ -54,6 +55,7 @@ pub use message::{Address, CallError, Lane, Message, Request};
 pub use metrics::{Buckets, Counter, Gauge, Histogram, MetricName, Metrics};
 pub use peers::{Call, Responder};
 pub use planted::Bug;
+pub use tick::Tick;
 
 /// The part of a host that differs between production and simulation.
 trait Transport: Send + Sync + 'static {
@@ -84,6 +86,7 @@ struct Inner {
     boots: boots::Boots,
     metrics: Metrics,
     bug: OnceLock<Bug>,
+    tick: parking_lot::Mutex<Option<Tick>>,
     started: tokio::time::Instant,
 }
 
@@ -98,6 +101,7 @@ impl Host {
             peers,
             metrics,
             bug: OnceLock::new(),
+            tick: Default::default(),
             started: tokio::time::Instant::now(),
         }));
         host.spawn(deliver_to_self);

@@ -25,6 +25,8 @@ pub enum Bug {
     SessionIgnored,
     /// Each step of maintenance starts three seconds late.
     MaintenanceDelayed,
+    /// Writes that a node has held for the tick are not sent when it comes.
+    HeldWritesForgotten,
     /// `EVICT CACHE` holds up reads of all other resident keys for three seconds.
     HitWaitsForEviction,
     /// A node that is cut off acknowledges single-shard writes.
@@ -65,7 +67,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 25] = [
+    pub const ALL: [Bug; 26] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -73,6 +75,7 @@ impl Bug {
         Bug::HalfWriteVisible,
         Bug::SessionIgnored,
         Bug::MaintenanceDelayed,
+        Bug::HeldWritesForgotten,
         Bug::HitWaitsForEviction,
         Bug::MinorityAcceptsWrites,
         Bug::RecoverySkipped,
@@ -104,6 +107,7 @@ impl fmt::Display for Bug {
             Bug::HalfWriteVisible => "half-write-visible",
             Bug::SessionIgnored => "session-ignored",
             Bug::MaintenanceDelayed => "maintenance-delayed",
+            Bug::HeldWritesForgotten => "held-writes-forgotten",
             Bug::HitWaitsForEviction => "hit-waits-for-eviction",
             Bug::MinorityAcceptsWrites => "minority-accepts-writes",
             Bug::RecoverySkipped => "recovery-skipped",

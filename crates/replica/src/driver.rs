@@ -12,6 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until};
+use tributary_host::workers::wake_at;
 use tributary_host::{Address, Host, Responder};
 use tributary_store::{Result, Store};
 
@@ -114,7 +115,6 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
         metrics: Metrics::new(&host),
         groups: Mutex::default(),
         leaving: false.into(),
-        company: Arc::default(),
         stalling: false.into(),
         narrow: false.into(),
         kept_waiting,
@@ -136,7 +136,7 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
             number: 0,
             writes: Vec::new(),
             cuts: Vec::new(),
-            rounds: Rounds::new(&node.options),
+            rounds: Rounds::new(node.options.round, Instant::now()),
             unflushed_bytes: 0,
             fed: Vec::new(),
             bundles: BTreeMap::new(),
@@ -210,7 +210,8 @@ impl Driver {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut stalls = Stalls::new(TICK);
         loop {
-            let (mut ticked, gathering, glance) = (false, self.gathering, stalls.next_glance());
+            let (mut ticked, glance) = (false, stalls.next_glance());
+            let due = self.gathering.into_iter().chain(self.turn.rounds.due()).min();
             tokio::select! {
                 biased;
                 _ = ticks.tick() => ticked = true,
@@ -219,8 +220,7 @@ impl Driver {
                 }
                 Some(event) = events.recv() => self.handle(event),
                 Some((from, bundle)) = bundles.recv() => self.receive(&from, bundle),
-                () = self.turn.rounds.due() => {}
-                Some(()) = async { sleep_until(gathering?).await; Some(()) } => {}
+                () = wake_at(due) => {}
                 () = tokio::task::yield_now(), if !self.touched.is_empty() => {}
             }
             for _ in 0..events.len() {
@@ -350,15 +350,14 @@ impl Driver {
     }
 
     fn finish_turn(&mut self) -> Result<()> {
-        self.turn.rounds.set_overloaded(self.node.company.is_overloaded.load(Relaxed));
-        self.touched.append(&mut self.turn.rounds.begin_turn());
+        let tick = self.node.host.tick();
+        self.touched.append(&mut self.turn.rounds.begin_turn(tick, Instant::now()));
         let touched = std::mem::take(&mut self.touched);
         self.act(touched)?;
         let latecomers = self.turn.rounds.latecomers();
         self.act(latecomers)?;
         let Turn { number, writes, cuts, bundles, rounds, .. } = &mut self.turn;
-        let may_gather = !writes.is_empty() && self.node.company.is_thick();
-        self.gathering = rounds.end_turn().filter(|_| may_gather);
+        self.gathering = rounds.gathering().filter(|_| !writes.is_empty());
         if !writes.is_empty() && self.gathering.is_none() {
             self.syncing.extend(writes.iter().map(|write| (*number, write.group)));
             _ = self.writer.send((*number, std::mem::take(writes), std::mem::take(cuts)));

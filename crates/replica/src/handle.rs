@@ -14,7 +14,6 @@ use tributary_store::{KeyRange, Store};
 
 use crate::apply::own_keys::OwnKeys;
 use crate::apply::{self, Applier, Job};
-use crate::rounds::{Company, Presence};
 use crate::shared::{Departure, Node, ProposalResult, Proposed, Shared};
 use crate::snapshot::Chunk;
 use crate::storage::LogState;
@@ -87,9 +86,6 @@ pub struct Options {
     /// A busy node proposes what its groups have queued once in this long, so that they share
     /// packets, syncs and wake-ups. A quiet node, and an urgent machine, never wait for that.
     pub round: Duration,
-    /// The same for commands that can wait, once several clients are writing at a time. Peers fall
-    /// into step, so a longer beat saves CPU everywhere, and adds half of itself to a write.
-    pub beat: Duration,
     /// The store is flushed, so that logs can be truncated, whenever the node has applied this much.
     pub flush_bytes: usize,
     /// How much flushed log the node keeps for replicas that are away. They need a snapshot after
@@ -111,7 +107,6 @@ impl Default for Options {
         Self {
             apply_threads: 2,
             round: Duration::from_millis(2),
-            beat: Duration::from_millis(7),
             flush_bytes: 32 << 20,
             retained_bytes: 128 << 20,
             snapshot_chunk_bytes: 512 << 10,
@@ -178,7 +173,7 @@ impl Replicas {
         let mut groups = self.node.groups.lock();
         assert!(groups.insert(id, shared.clone()).is_none(), "{id:?} is already open");
         applier.open(shared.clone(), founders.to_vec(), Box::new(machine));
-        Group { shared, company: self.node.company.clone(), machine: PhantomData }
+        Group { shared, machine: PhantomData }
     }
 
     /// The groups of which the store holds a state, open or not. One that another gave birth to is
@@ -349,13 +344,12 @@ impl Replicas {
 /// This node's replica of one group. Cheap to clone; dropping it does not stop the replica.
 pub struct Group<M> {
     shared: Arc<Shared>,
-    company: Arc<Company>,
     machine: PhantomData<fn(M)>,
 }
 
 impl<M> Clone for Group<M> {
     fn clone(&self) -> Self {
-        Self { shared: self.shared.clone(), company: self.company.clone(), machine: PhantomData }
+        Self { shared: self.shared.clone(), machine: PhantomData }
     }
 }
 
@@ -371,12 +365,6 @@ impl<M: Machine> Group<M> {
         self.submit(Some(term), command, M::haste(command))
     }
 
-    /// Says whether the node has more reads than it can serve, so that writes should save it CPU
-    /// rather than be quick. It holds for all the node's groups, until one says otherwise.
-    pub fn set_overloaded(&self, is_overloaded: bool) {
-        self.company.is_overloaded.store(is_overloaded, std::sync::atomic::Ordering::Relaxed);
-    }
-
     /// The same, when others are held up until this one is applied, whatever its kind.
     pub fn propose_promptly(&self, term: u64, command: &M::Command) -> Proposal<M::Reply> {
         self.submit(Some(term), command, Haste::Prompt)
@@ -389,7 +377,6 @@ impl<M: Machine> Group<M> {
         haste: Haste,
     ) -> Proposal<M::Reply> {
         let (waiter, outcome) = oneshot::channel();
-        let _presence = (haste == Haste::Patient).then(|| self.company.enter());
         self.shared.propose(Proposed {
             command: postcard::to_extend(command, Vec::with_capacity(128))
                 .expect("commands can be encoded"),
@@ -398,7 +385,7 @@ impl<M: Machine> Group<M> {
             only_in_term,
             waiter,
         });
-        Proposal { outcome, _presence, reply: PhantomData }
+        Proposal { outcome, reply: PhantomData }
     }
 
     /// As it is now.
@@ -458,7 +445,6 @@ impl<M: Machine> Group<M> {
 /// The machine's reply, once the command is committed and applied here.
 pub struct Proposal<R> {
     outcome: oneshot::Receiver<ProposalResult>,
-    _presence: Option<Presence>,
     reply: PhantomData<fn() -> R>,
 }
 

@@ -48,3 +48,4 @@ pub use notes::Postmark;
 pub use pairing::find_gap;
 pub use recovery::{Evidence, Obstacle};
 pub use salvage::Remains;
+pub use shared::AMPLE_BYTES;

@@ -17,15 +17,13 @@ pub struct EntryId {
     pub index: u64,
 }
 
-/// How soon a command is proposed on a busy node. See [`crate::Options::beat`].
+/// How soon a command is proposed in a busy cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Haste {
     /// In the next round, since other work is held up meanwhile.
     Prompt,
-    /// A client's command. While these overlap, they wait for the beat.
+    /// At the next [tick](tributary_host::Tick).
     Patient,
-    /// It waits whenever patient commands do, but is no reason for them to.
-    Background,
 }
 
 /// Any error is taken for a failed disk, and stops the node. A command that every replica would

@@ -14,14 +14,13 @@ use tributary_store::Store;
 use crate::apply::{Applier, Job};
 use crate::driver::Event;
 use crate::leaps::Leap;
-use crate::rounds::Company;
 use crate::soundings::Followers;
 use crate::{EntryId, Goal, GroupId, Haste, Log, Obstacle, Options, ProposeError, Status};
 
 /// Past this, a group's proposals are refused.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
-/// This much is a batch already, and gains little by waiting for the beat.
-const AMPLE_BYTES: usize = 32 << 10;
+/// This much is a batch already, and gains little by waiting for the cluster's tick.
+pub const AMPLE_BYTES: usize = 32 << 10;
 /// What a command or an entry is charged beyond its bytes, so that limits also bound their number.
 pub const OVERHEAD_BYTES: usize = 128;
 
@@ -37,7 +36,6 @@ pub struct Node {
     pub snapshot_permits: Semaphore,
     pub metrics: Metrics,
     pub leaving: AtomicBool,
-    pub company: Arc<Company>,
     pub stalling: AtomicBool,
     /// Whether [soundings](crate::soundings) have found its link far narrower than others'.
     pub narrow: AtomicBool,
@@ -312,7 +310,7 @@ impl Shared {
         !self.queue.lock().proposals.is_empty()
     }
 
-    /// Whether what is queued should not wait for the beat.
+    /// Whether what is queued should not wait for the cluster's tick.
     pub fn is_pressing(&self) -> bool {
         self.queue.lock().is_pressing()
     }

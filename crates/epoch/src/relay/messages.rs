@@ -9,6 +9,7 @@ use tributary_host::{Lane, Message};
 use super::compressed::Bundle;
 use super::heavy::are_heavy;
 use super::pace::Standard;
+use super::tick::Phase;
 use crate::sequencer::command::ShardReport;
 use crate::{ClusterTime, Epoch, Group, Ingestion, Load, NodeId, NodeState, ShardId, Transaction};
 
@@ -59,6 +60,8 @@ pub(crate) struct Down {
     /// That epoch's [mark](crate::history).
     pub history: u64,
     pub sent: Stamp,
+    /// `None` while the cluster is quiet.
+    pub tick: Option<Phase>,
     /// Frames that may still be on [their way](super::heavy), so that to lack one is no gap.
     pub in_transit: Vec<Epoch>,
     pub frames: Bundle,
@@ -103,7 +106,7 @@ pub(crate) type Hops = u8;
 /// Something for the sequencer's leader. Its sender repeats it until a frame shows the effect.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Parcel {
-    Report(Arc<ShardReport>),
+    Report(Arc<ShardReport>, Demand),
     Abort(Transaction),
     Ingested(ShardId, Vec<Ingestion>),
     /// With the last hash that the shard then owned.
@@ -113,6 +116,15 @@ pub(crate) enum Parcel {
     Correction(Correction),
     /// This node, or its link, has been slow for a while beside its peers.
     Slow(NodeId),
+}
+
+/// Who is waiting for a report. A repeat has nobody, so that no write is counted twice.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Demand {
+    /// Up to the most that fit.
+    pub writes: u8,
+    /// Others are queueing for the locks of a prepare in it.
+    pub is_contested: bool,
 }
 
 /// A group's leader says that the membership has its group wrong.

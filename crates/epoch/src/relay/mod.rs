@@ -4,31 +4,35 @@
 //! hears no new [`Pulse`] tries its next choice. So the tree mends itself without agreement, and
 //! round a cut link as well as a dead node. Nothing here can make an answer wrong: frames are
 //! numbered, and the root holds each *done* against the [leases](crate::lease). `pace` says how long a
-//! parent waits.
+//! parent waits, `tick` when the nodes of a busy cluster act together, and `hold` when parcels go on.
 //!
 //! Invariant: `pulse.settled` and `pulse.everywhere` never fall.
 
 mod children;
 mod compressed;
 mod heavy;
+mod hold;
 pub(crate) mod messages;
 mod pace;
 mod steady;
+mod tick;
 mod tree;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use tributary_host::Address;
+use tributary_host::{Address, Tick};
 
 use self::children::Children;
 pub(crate) use self::compressed::Bundle;
 use self::heavy::{HEAVY_BYTES, InTransit};
+use self::hold::Hold;
 use self::messages::{Account, Attendance, Down, Hops, News, NodeSet, Parcel, Pulse, Stamp, Up};
 use self::pace::Pace;
 pub(crate) use self::pace::{LONGEST_RESPITE, leeway};
 use self::steady::SteadyClock;
+use self::tick::{Metronome, Phase};
 use self::tree::Tree;
 use crate::state::State;
 use crate::{ClusterTime, Config, Epoch, Membership, NodeId};
@@ -46,15 +50,13 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// After this long without a pulse, a node is cut off, and stops guessing at the sequencer's clock.
 pub(crate) const CUT_OFF: Duration = Duration::from_secs(2);
 const MAX_HOPS: Hops = 12;
-/// This many parcels are sent on at once, however recently others were.
-const MAX_HELD: usize = 256;
 
 #[derive(Debug)]
 pub(crate) enum Output {
     Up(Address, Up),
     Down(Vec<Address>, Down),
     /// For the sequencer's leader, which is this node.
-    Parcel(Parcel),
+    Parcels(Vec<Parcel>),
     Attendance(Attendance),
     Account(Account),
     /// There is a new path to the sequencer, and what was sent along the old one may be lost.
@@ -113,8 +115,8 @@ pub(crate) struct Relay {
     pace: Pace,
     /// It is called slow, and its lease has run out.
     is_excused: bool,
-    parcels: Vec<(Hops, Parcel)>,
-    hold_parcels_until: Option<Instant>,
+    metronome: Metronome,
+    hold: Hold,
     told: Told,
     next_heartbeat: Instant,
     outputs: Vec<Output>,
@@ -134,14 +136,14 @@ impl Relay {
             steady: SteadyClock::new(pulse.term, pulse.now, now),
             leading: false,
             parent: None,
-            tree: Tree::of(&state.membership),
+            tree: Tree::of(&state.membership, config.flat_nodes),
             choices: Vec::new(),
             children: Children::new(state.epoch, now),
             in_transit: InTransit::default(),
             pace: Pace::default(),
             is_excused: false,
-            parcels: Vec::new(),
-            hold_parcels_until: None,
+            metronome: Metronome::default(),
+            hold: Hold::default(),
             told: Told::default(),
             next_heartbeat: now,
             outputs: Vec::new(),
@@ -152,6 +154,11 @@ impl Relay {
 
     pub fn pulse(&self) -> &Pulse {
         &self.pulse
+    }
+
+    /// The cluster's, while that is busy.
+    pub fn cluster_tick(&self) -> Option<Tick> {
+        self.metronome.tick()
     }
 
     pub fn done(&self) -> Epoch {
@@ -203,9 +210,8 @@ impl Relay {
 
     /// When [`Relay::tick`] is next due.
     pub fn next_tick(&self) -> Instant {
-        let held = self.hold_parcels_until.filter(|_| !self.parcels.is_empty());
         let deadline = self.children.awaited_since(self.told.done).map(|it| it + self.patience());
-        let due = [held, deadline, self.pace.next_due(self.grace())];
+        let due = [self.hold.due(), deadline, self.pace.next_due(self.grace())];
         due.into_iter().flatten().fold(self.next_heartbeat, Instant::min)
     }
 
@@ -263,6 +269,12 @@ impl Relay {
             self.pulsed = now;
             self.steady.hear(down.pulse.term, down.pulse.now, now);
         }
+        if down.pulse.term > old.term {
+            self.metronome = Metronome::default();
+        }
+        if fresh {
+            self.metronome.follow(down.tick, now);
+        }
         let astray = !self.leading
             && self.parent.as_ref().is_none_or(|it| it.rank > 0 && it.id != down.from);
         if down.pulse.term > old.term {
@@ -295,7 +307,9 @@ impl Relay {
             }
             (self.newest, self.schema) = (state.epoch, state.schema.epoch);
             self.history = state.postmark().history;
-            self.hold_parcels_until = None;
+            if self.leading {
+                self.metronome.conduct(self.period(), now);
+            }
         }
         if !Arc::ptr_eq(&self.membership, &state.membership) {
             self.follow_membership(&state.membership, now);
@@ -308,7 +322,7 @@ impl Relay {
         let first = self.choices.first().copied();
         let old = std::mem::replace(&mut self.membership, membership.clone());
         if !old.shares_members(membership) || old.sequencer() != membership.sequencer() {
-            self.tree = Tree::of(membership);
+            self.tree = Tree::of(membership, self.config.flat_nodes);
         }
         self.choices = self.tree.parents(self.me, self.pulse.root, membership);
         if !self.leading && self.choices.first().copied() != first {
@@ -366,6 +380,9 @@ impl Relay {
         if heartbeat {
             self.next_heartbeat = now + HEARTBEAT;
             self.children.drop_silent(self.longest_silence(), now);
+            if self.leading {
+                self.metronome.heartbeat();
+            }
             // A relay that is in touch speaks when its parent does.
             if self.leading || !self.in_touch(now) || self.silence(now) > 2 * HEARTBEAT {
                 self.send_down(Bundle::default(), now);
@@ -376,10 +393,11 @@ impl Relay {
         heartbeat
     }
 
-    /// The least time between two messages with others' parcels, within one epoch.
-    fn parcel_gap(&self) -> Duration {
-        let added = self.config.added_spacing(self.membership.live_nodes().len());
-        self.config.epoch_spacing / 2 + added / 4
+    /// Of the tick, if the cluster were busy. The lateness of a healthy machine does not stretch it.
+    fn period(&self) -> Duration {
+        let usual = Duration::from_micros(self.pulse.lateness.into());
+        let period = self.config.period(self.membership.live_nodes().len());
+        if usual > pace::NOISE { tick::stretch(period, usual) } else { period }
     }
 
     /// Finds its place under a new root.
@@ -398,7 +416,8 @@ impl Relay {
         let waited = now - self.pulsed.max(parent.chosen);
         let deaf = !alive && now >= parent.chosen + silence;
         if deaf || waited >= if parent.rank == 0 { PATIENCE.max(2 * silence) } else { silence } {
-            self.choose_parent(parent.rank + 1, now);
+            let next = parent.rank + 1;
+            self.choose_parent(next, now);
         } else if parent.rank > 0 && now >= parent.next_probe {
             parent.next_probe = now + PROBE_INTERVAL;
             let first = self.choices.first().and_then(|id| self.membership.address(*id));
@@ -453,6 +472,7 @@ impl Relay {
             newest,
             history: self.history,
             sent: self.children.stamp(now),
+            tick: self.metronome.tick().map(|tick| Phase::of(tick, now)),
             in_transit: self.in_transit.epochs(now),
             frames,
         }
@@ -476,19 +496,31 @@ impl Relay {
     }
 
     fn carry(&mut self, hops: Hops, parcel: Parcel, now: Instant) {
-        if self.leading {
-            self.outputs.push(Output::Parcel(parcel));
-        } else if let Some(parent) = &self.parent
-            && hops < MAX_HOPS
-            && self.in_touch(now)
-        {
-            match &parcel {
-                Parcel::Report(it) if it.report.weight() >= HEAVY_BYTES => {
-                    self.outputs.push(Output::Up(parent.address.clone(), Up::Heavy(hops, parcel)));
-                }
-                _ => self.parcels.push((hops, parcel)),
+        if !self.leading {
+            let parent = self.parent.as_ref().filter(|_| hops < MAX_HOPS && self.in_touch(now));
+            let Some(parent) = parent else { return };
+            if matches!(&parcel, Parcel::Report(it, _) if it.report.weight() >= HEAVY_BYTES) {
+                return self
+                    .outputs
+                    .push(Output::Up(parent.address.clone(), Up::Heavy(hops, parcel)));
             }
         }
+        if let Parcel::Report(_, demand) = parcel {
+            if self.leading {
+                self.metronome.count(demand.writes);
+            }
+            // In a flat tree an extra epoch costs less than making writes wait for the next tick.
+            let is_deep = self.membership.nodes().len() > self.config.flat_nodes;
+            let gathers = self.leading || !self.children.is_empty();
+            if let Some(tick) = self.metronome.tick()
+                && gathers
+                && (is_deep || !demand.is_contested)
+            {
+                return self.hold.add_report((hops, parcel), tick, is_deep, now);
+            }
+        }
+        let gap = if self.leading || hops == 0 { Duration::ZERO } else { self.period() / 4 };
+        self.hold.add_loose((hops, parcel), gap, now);
     }
 
     /// See [`leeway`].
@@ -562,30 +594,24 @@ impl Relay {
         }
         self.told.schema = Some(schema);
         if self.leading {
-            self.outputs.extend(self.parcels.drain(..).map(|(_, parcel)| Output::Parcel(parcel)));
+            let parcels = Vec::from_iter(self.hold.take(now).into_iter().map(|(_, parcel)| parcel));
+            self.outputs.extend((!parcels.is_empty()).then_some(Output::Parcels(parcels)));
             if let Some(attendance) = attendance {
                 self.pulse.lateness = attendance.standard.usual().as_micros() as u32;
                 self.outputs.push(Output::Attendance(attendance));
             }
             return self.outputs.push(Output::Account(account));
         }
-        let held = self.hold_parcels_until.is_some_and(|until| now < until);
-        // This node's own come in bursts, which the sequencer is waiting to see the end of.
-        let own = self.parcels.last().is_some_and(|(hops, _)| *hops == 0);
-        let parcels_due = own || self.parcels.len() > if held { MAX_HELD } else { 0 };
-        if progressed || call_roll || parcels_due {
+        if progressed || call_roll || self.hold.due().is_some_and(|due| due <= now) {
             self.send_up(account, attendance, now);
         }
     }
 
     fn send_up(&mut self, account: Account, attendance: Option<Attendance>, now: Instant) {
-        let (is_excused, gap) = (self.is_excused && self.children.is_empty(), self.parcel_gap());
+        let (is_excused, parcels) =
+            (self.is_excused && self.children.is_empty(), self.hold.take(now));
         let Some(parent) = &mut self.parent else { return };
-        if !self.parcels.is_empty() {
-            self.hold_parcels_until = Some(now + gap);
-        }
         let echo = parent.stamp.take().zip(parent.heard).map(|(it, heard)| it.plus(now - heard));
-        let parcels = std::mem::take(&mut self.parcels);
         let (from, height) = (self.me, self.children.height());
         let news = News { from, account, height, is_excused, echo, attendance, parcels };
         self.outputs.push(Output::Up(parent.address.clone(), Up::News(news)));
@@ -618,8 +644,7 @@ mod tests {
             let (config, state) = (Config::default(), State::default());
             let mut relay = Relay::new(NodeId(me), &config, &state, pulse, now);
             let (id, address) = (NodeId(other), address.clone());
-            relay.parent =
-                Some(Parent::new(id, address, 1, now));
+            relay.parent = Some(Parent::new(id, address, 1, now));
             relay.schema = Epoch(9);
             relay
         });

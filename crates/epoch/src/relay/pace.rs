@@ -36,7 +36,7 @@ const FEW_NODES: usize = 8;
 /// The divisor of that share. A shorter grace would leave healthy nodes behind.
 const LEAST_SHARE: usize = 5;
 /// Less than this is what a healthy machine's scheduler and network do.
-const NOISE: Duration = Duration::from_millis(10);
+pub(super) const NOISE: Duration = Duration::from_millis(10);
 /// A slow delay is a strike, and a usual one takes a strike back. So no single stall comes to this
 /// many.
 const STRIKES_TO_COMPLAIN: u8 = 20;

@@ -1,8 +1,8 @@
 //! The shape of the relay tree.
 //!
-//! A frame crosses to each zone a few times, to each host once, and is then passed round that host.
-//! Each level's children are dealt out evenly over the level above. The sequencer's voters have
-//! work enough, so they come last and are leaves. The top hangs from a vacant slot, which the
+//! Each level adds four hops to every write. So a small cluster's tree is flat, and a larger one's has two
+//! levels: the nodes form about √N *families* of neighbours, each under one of its own as its relay. The
+//! sequencer's voters have work enough, so they are leaves. The top hangs from a vacant slot, which the
 //! sequencer's leader fills.
 //!
 //! Invariant: the shape does not depend on who leads, or who is down or slow. So one failure moves
@@ -12,9 +12,6 @@ use std::collections::BTreeMap;
 
 use crate::{Member, Membership, NodeId, NodeState};
 
-/// A relay sends each frame to about this many. More would load it, and fewer would add hops to
-/// every write: a thousand nodes need four levels.
-const FAN_OUT: usize = 8;
 /// No node has this id.
 const VACANT: NodeId = NodeId(0);
 
@@ -22,29 +19,16 @@ const VACANT: NodeId = NodeId(0);
 pub(super) struct Tree(Vec<(NodeId, NodeId)>);
 
 impl Tree {
-    pub fn of(membership: &Membership) -> Tree {
-        let mut tree = Tree(Vec::with_capacity(membership.nodes().len()));
-        let zones = hosts_by_zone(membership);
-        let (entries, mut top) = ((FAN_OUT / zones.len().max(1)).max(1), Vec::new());
-        for hosts in &zones {
-            let heads: Vec<_> = hosts.iter().map(|nodes| nodes[0]).collect();
-            let (first, others) = heads.split_at(entries.min(heads.len()));
-            top.extend(first);
-            tree.hang(first, others);
-            hosts.iter().for_each(|nodes| tree.hang(&nodes[..1], &nodes[1..]));
+    pub fn of(membership: &Membership, flat_nodes: usize) -> Tree {
+        if membership.nodes().len() <= flat_nodes {
+            return Tree(membership.nodes().map(|member| (member.id, VACANT)).collect());
         }
-        top.sort_by_key(|node| membership.sequencer().replicas.contains(node));
-        tree.hang(&[VACANT], &top);
-        tree
-    }
-
-    /// Puts `rest` under `level`, in as few further levels as will hold them.
-    fn hang<'a>(&mut self, mut level: &'a [NodeId], mut rest: &'a [NodeId]) {
-        while !rest.is_empty() {
-            let (next, deeper) = rest.split_at(rest.len().min(FAN_OUT * level.len()));
-            self.0.extend(next.iter().copied().zip(level.iter().copied().cycle()));
-            (level, rest) = (next, deeper);
-        }
+        let is_voter = |node: &NodeId| membership.sequencer().replicas.contains(node);
+        let hang = |family: Vec<NodeId>| {
+            let relay = family.iter().copied().find(|node| !is_voter(node)).unwrap_or(VACANT);
+            family.into_iter().map(move |node| (node, if node == relay { VACANT } else { relay }))
+        };
+        Tree(families(membership).into_iter().flat_map(hang).collect())
     }
 
     fn above(&self, node: NodeId) -> NodeId {
@@ -98,24 +82,20 @@ impl Tree {
     }
 }
 
-/// For each zone its hosts, and for each host its nodes, those that should relay first.
-fn hosts_by_zone(membership: &Membership) -> Vec<Vec<Vec<NodeId>>> {
+/// A family keeps to one host, or else to one zone, unless that would make far more families.
+fn families(membership: &Membership) -> Vec<Vec<NodeId>> {
     let mut members: Vec<_> = membership.nodes().collect();
-    if members.len() <= FAN_OUT {
-        return vec![members.iter().map(|member| vec![member.id]).collect()];
-    }
-    members.sort_by_key(|member| membership.sequencer().replicas.contains(&member.id));
-    // On a single host there is no crossing to save, and one head would only add a level.
-    let has_one_host = members.iter().all(|it| it.host() == members[0].host());
-    let (mut zones, mut places) = (BTreeMap::<_, Vec<Vec<_>>>::new(), BTreeMap::new());
-    for member @ Member { id, address, zone, .. } in members {
-        let hosts = zones.entry(zone).or_default();
-        let host = if has_one_host { address.as_str() } else { member.host() };
-        let place = *places.entry((zone, host)).or_insert(hosts.len());
-        hosts.resize_with(hosts.len().max(place + 1), Vec::new);
-        hosts[place].push(*id);
-    }
-    zones.into_values().collect()
+    let size = members.len().saturating_sub(1).isqrt() + 1;
+    // Hosts are in the order in which they joined, so that a new one moves few others.
+    let mut seniority = BTreeMap::new();
+    members.iter().for_each(|member| _ = seniority.entry(member.host()).or_insert(member.id));
+    members.sort_by_cached_key(|member| (&member.zone, seniority[member.host()]));
+    let kinships: [fn(&&Member, &&Member) -> bool; 2] =
+        [|a, b| (&a.zone, a.host()) == (&b.zone, b.host()), |a, b| a.zone == b.zone];
+    let kinship = kinships.into_iter().find(|it| members.chunk_by(it).count() <= size);
+    let places = members.chunk_by(kinship.unwrap_or(|_, _| true));
+    let families = places.flat_map(|place| place.chunks(size));
+    families.map(|family| family.iter().map(|member| member.id).collect()).collect()
 }
 
 #[cfg(test)]
@@ -145,35 +125,34 @@ mod tests {
             let members =
                 (1..).zip(states).map(|(id, &state)| Member { state, ..member(id, 1, 1) });
             let membership = membership(members);
-            Tree::of(&membership).parents(NodeId(2), NodeId(1), &membership)
+            Tree::of(&membership, 16).parents(NodeId(2), NodeId(1), &membership)
         };
         assert_eq!(parents(&[Up, Up, Down]), [NodeId(1), NodeId(3)]);
         assert_eq!(parents(&[Up, Up, Down, Up]), [NodeId(1), NodeId(4)]);
     }
 
     #[test]
-    fn a_frame_reaches_each_host_once_and_no_node_sends_it_many_times() {
+    fn a_frame_takes_two_hops_at_most_and_only_the_first_leaves_a_zone() {
         for (nodes, per_host, zones, most_children, most_hops) in [
+            (16, 1, 3, 15, 1),
             (40, 1, 1, 8, 2),
             (40, 5, 4, 8, 2),
-            (200, 200, 1, 8, 3),
-            (400, 1, 3, 8, 4),
-            (400, 1, 400, 8, 3),
-            (1000, 100, 1, 9, 5),
-            (1000, 4, 3, 11, 4),
+            (200, 200, 1, 15, 2),
+            (400, 1, 3, 21, 2),
+            (400, 1, 400, 20, 2),
+            (1000, 100, 1, 40, 2),
+            (1000, 4, 3, 33, 2),
         ] {
             let membership = membership((1..=nodes).map(|id| member(id, per_host, zones)));
-            let (tree, root) = (Tree::of(&membership), NodeId(1));
+            let (tree, root) = (Tree::of(&membership, 16), NodeId(1));
             let others = || membership.nodes().filter(|it| it.id != root);
             let parents: BTreeMap<_, _> =
                 others().map(|it| (it.id, tree.parents(it.id, root, &membership)[0])).collect();
             let parent = |it: &Member| membership.node(parents[&it.id]).unwrap();
-            // The root is spared the children of its own place, so they hang from other hosts.
-            let usual = || others().filter(|it| tree.above(it.id) != root);
-            let crossings = usual().filter(|it| parent(it).host() != it.host()).count();
-            assert!(crossings <= (nodes / per_host) as usize);
-            let between_zones = usual().filter(|it| parent(it).zone != it.zone).count();
-            assert!(between_zones <= FAN_OUT.max(zones as usize));
+            for leaf in others().filter(|it| parent(it).id != root) {
+                assert!(parent(leaf).zone == leaf.zone || zones == nodes);
+                assert!(parent(leaf).host() == leaf.host() || per_host < 100);
+            }
             for Member { id, .. } in membership.nodes() {
                 let children = parents.values().filter(|parent| *parent == id).count();
                 let hops = std::iter::successors(parents.get(id), |it| parents.get(it)).count();
@@ -181,7 +160,7 @@ mod tests {
                     children <= most_children && hops <= most_hops,
                     "{nodes} {per_host} {zones}"
                 );
-                assert!(children == 0 || id.0 > 5 || *id == root || per_host > 1);
+                assert!(children == 0 || id.0 > 5 || *id == root);
             }
         }
     }

@@ -26,14 +26,9 @@ use crate::{
 const DOWN_AFTER: Duration = Duration::from_millis(800);
 /// The clock is logged at least this often, even when there is nothing else to say.
 pub(super) const CLOCK_LEASE: Duration = Duration::from_secs(5);
-/// An epoch with this many more reports than one is followed by the full spacing.
-const BUSY_REPORTS: u32 = 4;
 /// Twice as often as shards report their indexes' labels. An audit visits every index on every
 /// shard.
 const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
-/// Shards report in bursts, one for each beat of their replicas. While epochs have had several
-/// reports each, the first of a burst waits this share of the spacing for the rest.
-const GATHERING_SHARE: u32 = 4;
 /// Several times what one leader has in flight. One that is dropped is sent again.
 const MAX_REPORTS_PER_SHARD: usize = 256;
 /// Bounds the requests, and the aborts, that wait for an epoch. Those turned away are repeated.
@@ -66,8 +61,6 @@ pub(super) struct Leader<Caller> {
     placer: Box<dyn Placer>,
     next_review: Instant,
     next_epoch: Instant,
-    /// A moving average of the reports without votes in an epoch that has any.
-    crowd: f32,
 }
 
 /// A node's word on its state, and the epoch that its replicas have reached.
@@ -180,7 +173,6 @@ impl<Caller> Leader<Caller> {
             placer,
             next_review: now,
             next_epoch: now,
-            crowd: 1.0,
         }
     }
 
@@ -231,11 +223,7 @@ impl<Caller> Leader<Caller> {
 
     pub fn take_parcel(&mut self, parcel: Parcel, now: Instant) {
         match parcel {
-            Parcel::Report(report) => {
-                if self.reports.is_empty() && self.crowd > 1.5 && report.report.votes.is_empty() {
-                    let gathered = now + self.config.epoch_spacing / GATHERING_SHARE;
-                    self.next_epoch = self.next_epoch.max(gathered);
-                }
+            Parcel::Report(report, _) => {
                 let waiting = self.reports.entry(report.shard).or_default();
                 waiting.insert(report.report.after, report);
                 if waiting.len() > MAX_REPORTS_PER_SHARD {
@@ -300,14 +288,11 @@ impl<Caller> Leader<Caller> {
         if reports.is_empty() && !ordered && !asked && !overdue {
             return None;
         }
-        let Config { retention, retained_bytes, epoch_spacing, .. } = self.config;
+        let Config { retention, retained_bytes, flat_nodes, .. } = self.config;
         orders.horizon = ledger.next_horizon(self.needed, retention, retained_bytes);
-        let crowd = reports.len().saturating_sub(1).min(BUSY_REPORTS as usize) as u32;
-        self.next_epoch = now + epoch_spacing * crowd / BUSY_REPORTS;
-        self.next_epoch += self.config.added_spacing(state.membership.live_nodes().len());
-        let plain = reports.iter().filter(|it| it.report.votes.is_empty()).count();
-        if plain > 0 {
-            self.crowd += (plain.min(BUSY_REPORTS as usize) as f32 - self.crowd) / 8.0;
+        // A tick's reports come together. This bounds what all else can cost a large cluster in epochs.
+        if state.membership.nodes().len() > flat_nodes {
+            self.next_epoch = now + self.config.period(state.membership.live_nodes().len()) / 2;
         }
         let aborts = std::mem::take(&mut self.aborts).into_values().collect();
         let (requests, callers) = requests.into_iter().unzip();

@@ -323,9 +323,9 @@ impl Sequencer {
         (!page.is_empty()).then_some(page)
     }
 
-    pub(crate) fn take_parcel(&self, parcel: Parcel, now: Instant) {
+    pub(crate) fn take_parcels(&self, parcels: Vec<Parcel>, now: Instant) {
         if let Some(leader) = &mut *self.leader.lock() {
-            leader.take_parcel(parcel, now);
+            parcels.into_iter().for_each(|parcel| leader.take_parcel(parcel, now));
         }
         self.wake.notify_one();
     }

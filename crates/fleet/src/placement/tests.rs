@@ -106,6 +106,15 @@ fn a_node_is_not_retired_while_a_split_may_have_seated_it() {
     assert!(!retires(&membership));
 }
 
+#[test]
+fn nodes_that_lead_as_many_shards_each_replicate_with_only_two_others() {
+    for (nodes, zones, each) in [(6, 1, 4), (12, 3, 4), (24, 1, 2), (48, 3, 1)] {
+        let membership = founded(nodes, zones, each * nodes as usize);
+        let cliques = BTreeSet::from_iter(membership.shards().map(|it| &it.replication.replicas));
+        assert_eq!(cliques.len(), nodes as usize / 3);
+    }
+}
+
 proptest! {
     #[test]
     fn a_new_cluster_is_spread_evenly(nodes in 1..30_u32, zones in 1..5_u32, shards in 1..99_usize) {

@@ -34,7 +34,7 @@ async fn a_settled_write_has_reached_every_node() {
 #[tokio::test(start_paused = true)]
 async fn an_idle_cluster_makes_no_epochs_and_a_busy_one_spaces_them() {
     let config = Config {
-        epochs: tributary_epoch::Config { epoch_spacing: millis(20), ..Default::default() },
+        epochs: tributary_epoch::Config { tick: millis(20), ..Default::default() },
         ..Config::default()
     };
     let harness = &Harness::up(1, 3, config).await;

@@ -184,6 +184,7 @@ async fn lead(cluster: &Cluster, (shard, term): (ShardId, u64), group: &Group<Li
     let (mut reporter, mut logged) = (cluster.reporter(shard, term), BTreeSet::new());
     loop {
         if let Some(report) = reporter.next_after().and_then(|after| log.report(after)) {
+            reporter.note_demand((report.through.0 - report.after.0) as usize, false);
             reporter.send(report);
         }
         for Unresolved { transaction, .. } in reporter.unresolved() {

@@ -18,6 +18,7 @@ mod cores;
 mod queue;
 mod relief;
 mod socket;
+mod timers;
 mod worker;
 
 use std::cell::Cell;
@@ -70,6 +71,18 @@ thread_local! {
 pub async fn go_last() {
     GOES_LAST.set(true);
     tokio::task::yield_now().await;
+}
+
+/// For a wait that is short and frequent. A worker [times it itself](timers), and on other threads
+/// tokio does. `None` waits for ever.
+pub async fn wake_at(due: Option<tokio::time::Instant>) {
+    match (due, DOING.get()) {
+        (None, _) => std::future::pending().await,
+        (Some(due), Doing::Running { thread, .. }) => {
+            thread.timers.sleep_until(due.into_std(), || _ = thread.rouse()).await;
+        }
+        (Some(due), _) => tokio::time::sleep_until(due).await,
+    }
 }
 
 /// They last as long as the process.

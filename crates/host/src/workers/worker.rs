@@ -18,6 +18,7 @@ use super::cores::Confinement;
 use super::queue::{Cause, Queue};
 use super::relief::Duty;
 use super::socket::Sockets;
+use super::timers::Timers;
 use super::{DOING, Doing, GOES_LAST, Task, Workers};
 
 /// A round gives the line at least this long, and one part in so many of what the work in progress
@@ -46,6 +47,7 @@ const REST: u64 = 50_000_000;
 pub struct Worker {
     queue: Mutex<Queue>,
     pub sockets: Sockets,
+    pub timers: Timers,
     pub clients: AtomicUsize,
     /// How long its thread has polled in vain.
     pub idle: AtomicU64,
@@ -65,8 +67,8 @@ struct Signs {
 
 impl Worker {
     pub fn new() -> io::Result<Worker> {
-        let (queue, clients, idle, signs) = Default::default();
-        Ok(Worker { queue, sockets: Sockets::new()?, clients, idle, signs })
+        let (queue, timers, clients, idle, signs) = Default::default();
+        Ok(Worker { queue, sockets: Sockets::new()?, timers, clients, idle, signs })
     }
 
     pub fn push(&self, task: Task, cause: Cause) {
@@ -75,7 +77,7 @@ impl Worker {
     }
 
     /// Returns whether it was asleep.
-    fn rouse(&self) -> bool {
+    pub fn rouse(&self) -> bool {
         let was_asleep = self.is_asleep() && self.signs.is_asleep.swap(false, Relaxed);
         if was_asleep {
             self.sockets.interrupt();
@@ -100,7 +102,7 @@ impl Worker {
         // If another thread is looking, it will queue what there is.
         let Some(mut watch) = self.sockets.watch() else { return };
         let may_sleep = sleep != Some(Duration::ZERO) && self.fall_asleep();
-        watch.wait(if may_sleep { sleep } else { Some(Duration::ZERO) });
+        watch.wait(if may_sleep { self.timers.shorten(sleep) } else { Some(Duration::ZERO) });
         let now = workers.nanos();
         if may_sleep {
             self.signs.oldest.store(now, Relaxed);
@@ -109,6 +111,7 @@ impl Worker {
         self.queue.lock().looked = now;
         DOING.set(Doing::Looking);
         watch.wake_ready();
+        self.timers.fire(workers.started + Duration::from_nanos(now));
     }
 
     fn fall_asleep(&self) -> bool {

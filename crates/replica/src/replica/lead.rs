@@ -55,9 +55,8 @@ impl Replica {
     pub(super) fn propose_queued(&mut self, turn: &mut Turn) {
         let term = self.raft.raft.term;
         while self.group.has_proposals() && (!self.is_leader() || self.has_room()) {
-            let awaits_beat = self.node.company.is_thick() && !self.group.is_pressing();
             let paced = self.is_leader() && !self.group.urgent;
-            if paced && !turn.rounds.admit(self.group.id, awaits_beat) {
+            if paced && !turn.rounds.admit(self.group.id, self.group.is_pressing()) {
                 return;
             }
             let mut batch = self.group.take_proposals(MAX_MESSAGE_BYTES);

@@ -1,8 +1,9 @@
 //! Writes that stay on one shard, batched on their way to its leader.
 //!
 //! A write goes out at once unless two requests to its shard are waiting for their first answers.
-//! Then it joins the next. A request is repeated, under the same id, until each of its writes has a
-//! final result.
+//! Then it joins the next. In a busy cluster the leader proposes only at each [`Tick`], so writes that
+//! find even one such request are *held*, and go together just before the tick. A request is repeated,
+//! under the same id, until each of its writes has a final result.
 //!
 //! Invariant: a write is refused only if no call that carried it can have reached a log, or if the
 //! log says that it failed.
@@ -16,6 +17,9 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 use tributary_epoch::{ClusterTime, Revocations, ShardId};
+use tributary_host::workers::wake_at;
+use tributary_host::{Bug, Tick};
+use tributary_replica::AMPLE_BYTES;
 
 use super::route::{Leaders, Miss, Route};
 use super::write::{LOST, REVOKED, Returned, Routed};
@@ -26,6 +30,8 @@ use crate::{Failure, Op, Request, RequestId};
 
 /// One request can travel while another is being logged. More would only make each smaller.
 const MAX_LEADING_FLIGHTS: usize = 2;
+/// Held writes leave one part in this many of the period before the tick, to reach the leader in time.
+const HEAD_START: u32 = 4;
 /// A request is one entry of the log, which holds up the shard while it is applied.
 const MAX_OPS_PER_FLIGHT: usize = 4096;
 /// A write that is larger than this goes alone.
@@ -58,6 +64,8 @@ struct Outbox {
     flying: usize,
     /// Flights that have had no answer yet.
     leading: usize,
+    /// While the queue waits for the tick: its bytes.
+    held: Option<usize>,
     next_sequence: u64,
     open_sequences: BTreeSet<u64>,
 }
@@ -100,6 +108,9 @@ impl Outboxes {
             if state.is_full(now) {
                 return Ok(WriteError::Refused("too many writes are waiting for a shard").into());
             }
+            if let Some(due) = state.hold(bytes, self.leaders.host.tick(), now) {
+                self.leaders.host.spawn(self.clone().release(due, shard, outbox.clone()));
+            }
             state.queue.push_back(Queued {
                 ops,
                 pass,
@@ -124,6 +135,14 @@ impl Outboxes {
         written.try_recv().unwrap_or(Ok(WriteError::Unknown.into()))
     }
 
+    async fn release(self: Arc<Self>, due: Instant, shard: ShardId, outbox: Arc<Mutex<Outbox>>) {
+        wake_at(Some(due)).await;
+        outbox.lock().held = None;
+        if !self.leaders.host.has_bug(Bug::HeldWritesForgotten) {
+            self.launch(shard, &outbox);
+        }
+    }
+
     /// Sends what is queued, if there is room.
     fn launch(self: &Arc<Self>, shard: ShardId, outbox: &Arc<Mutex<Outbox>>) {
         let revocations = self.leaders.cluster.revocations();
@@ -143,9 +162,29 @@ impl Outbox {
             || self.queue.len() >= length && now > self.queue[0].arrived + age
     }
 
+    /// Before a write is queued. If the queue is held from now on, says when to release it.
+    fn hold(&mut self, bytes: usize, tick: Option<Tick>, now: Instant) -> Option<Instant> {
+        if let Some(held) = self.held {
+            self.held = Some(held + bytes).filter(|held| *held < AMPLE_BYTES);
+            return None;
+        }
+        // Whatever is queued and not held is overdue, and leaves with the next answer.
+        let tick =
+            tick.filter(|_| self.leading > 0 && self.queue.is_empty() && bytes < AMPLE_BYTES)?;
+        let head_start = tick.period / HEAD_START;
+        let due = tick.next(now + head_start) - head_start;
+        // While writes are so few that each travels alone, none need miss a tick for company.
+        if due > tick.next(now) && self.flying <= self.leading {
+            return None;
+        }
+        self.held = Some(bytes);
+        Some(due)
+    }
+
     fn take_batch(&mut self, revocations: &Revocations) -> Option<(u64, Vec<Queued>)> {
         let (mut batch, mut ops, mut bytes) = (Vec::new(), 0, 0);
-        while self.leading < MAX_LEADING_FLIGHTS && ops < MAX_OPS_PER_FLIGHT {
+        while self.held.is_none() && self.leading < MAX_LEADING_FLIGHTS && ops < MAX_OPS_PER_FLIGHT
+        {
             let fits =
                 |it: &mut Queued| batch.is_empty() || bytes + it.bytes <= MAX_BYTES_PER_FLIGHT;
             let Some(write) = self.queue.pop_front_if(fits) else { break };

@@ -178,11 +178,9 @@ impl Machine for ShardMachine {
 
     fn haste(command: &Command) -> Haste {
         match command {
-            Command::Write(_) => Haste::Patient,
-            // One transaction's prepares overlap, and must not make its client look like many. Whoever
-            // waits for its locks is proposed after its outcome, and takes that along.
-            Command::Prepare(_) | Command::Resolve(_) => Haste::Background,
-            Command::Ingest(_) | Command::Trim { .. } => Haste::Background,
+            Command::Write(_) | Command::Ingest(_) | Command::Trim { .. } => Haste::Patient,
+            // Whoever waits for a prepare's locks is proposed after its outcome, and takes that along.
+            Command::Prepare(_) | Command::Resolve(_) => Haste::Patient,
             _ => Haste::Prompt,
         }
     }

@@ -146,7 +146,7 @@ impl Ingester {
                 false => None,
             };
             self.report(&self.indexes(is_round), is_round);
-            let slack = QUIET_EPOCHS * cluster.added_spacing();
+            let slack = QUIET_EPOCHS * cluster.added_delay();
             let after = |pause| Instant::now() + pause + slack * u32::from(pause == QUIET_PAUSE);
             let mut due = next_round;
             if let Some(Pauses { published, awaited }) = pause {

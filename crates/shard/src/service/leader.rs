@@ -53,7 +53,10 @@ const VOTE_MEMORY_MILLIS: u64 = 30_000;
 /// Why a command was proposed.
 #[expect(clippy::large_enum_variant, reason = "nearly every proposal is of a job")]
 enum Purpose {
-    Job(Job),
+    Job {
+        job: Job,
+        is_contested: bool,
+    },
     Resolve(Vec<Position>),
     /// With the version that it leads to.
     Catalog(u64),
@@ -85,7 +88,6 @@ pub(super) struct Leader<'a> {
     /// Whether a job has come since the last step of a backfill.
     in_demand: bool,
     next_trim: Instant,
-    next_report: Instant,
     /// The split that the shard has been told to make.
     order: Option<Split>,
     /// Whether a step of it is proposed.
@@ -121,7 +123,6 @@ impl<'a> Leader<'a> {
             next_backfill: Some(now),
             in_demand: false,
             next_trim: now + TRIM_INTERVAL,
-            next_report: now,
             order: None,
             splitting: false,
             searches: BTreeMap::new(),
@@ -230,8 +231,6 @@ impl<'a> Leader<'a> {
         } else if job.watch().reading.is_none() {
             job.decline(Declined::OtherClock(Clock::Leader(self.term), self.own_time()));
         } else {
-            let Context { group, fetcher, .. } = self.context;
-            group.set_overloaded(fetcher.service.admission.is_overloaded());
             self.in_demand = true;
             self.ops += job.ops() as u64;
             self.propose_job(job, false);
@@ -250,7 +249,7 @@ impl<'a> Leader<'a> {
         ClusterTime(0) + self.started.elapsed()
     }
 
-    /// A prepare shares the beat with other writes, unless its rows are fought over: locks pass from
+    /// A prepare shares the tick with other writes, unless its rows are fought over: locks pass from
     /// one transaction to the next only as fast as each is prepared.
     fn propose_job(&mut self, job: Job, has_waited: bool) {
         let is_contested = matches!(job, Job::Vote(_)) && (has_waited || self.queue.len() > 0);
@@ -278,7 +277,7 @@ impl<'a> Leader<'a> {
             true => self.context.group.propose_promptly(self.term, command),
             false => self.context.group.propose_in_term(self.term, command),
         };
-        self.proposals.push_back((proposal, Purpose::Job(job)));
+        self.proposals.push_back((proposal, Purpose::Job { job, is_contested }));
     }
 
     /// Whether a prepare could only hold its locks until it is aborted.
@@ -294,7 +293,10 @@ impl<'a> Leader<'a> {
 
     fn on_reply(&mut self, reply: Result<Applied, ProposeError>, purpose: Purpose) {
         match purpose {
-            Purpose::Job(job) => return self.on_job_reply(reply, job),
+            Purpose::Job { job, is_contested } => {
+                self.reporter.note_demand(job.writes(self.context.shard.id), is_contested);
+                return self.on_job_reply(reply, job);
+            }
             Purpose::Resolve(prepares) => {
                 prepares.iter().for_each(|prepare| _ = self.resolving.remove(prepare));
                 self.queue.prune(&self.context.reader.status());
@@ -306,6 +308,7 @@ impl<'a> Leader<'a> {
                 }
             }
             Purpose::Backfill { started } => {
+                self.reporter.note_demand(1, false);
                 let pause = if reply.is_ok() { self.pause_after(started.elapsed()) } else { TICK };
                 self.next_backfill = Some(Instant::now() + pause);
             }
@@ -516,10 +519,8 @@ impl<'a> Leader<'a> {
         if let Some(command) = self.locking.follow_up(&self.resolving, &self.rewrites) {
             self.propose(&command, Purpose::Register);
         }
-        let is_held = Instant::now() < self.next_report;
-        let reported = !is_held && self.report();
-        let mut due = if is_held { self.next_trim.min(self.next_report) } else { self.next_trim };
-        due = self.locking.next_tick().map_or(due, |tick| tick.min(due));
+        let reported = self.report();
+        let mut due = self.locking.next_tick().map_or(self.next_trim, |it| it.min(self.next_trim));
         if self.remiss || self.queue.len() > 0 {
             due = due.min(Instant::now() + TICK);
         }
@@ -538,17 +539,16 @@ impl<'a> Leader<'a> {
         due
     }
 
-    /// Says whether everything has been reported. Where epochs are far apart, so are reports: every
-    /// node hears of them, and one report nets all the changes to a hot key.
+    /// Says whether everything has been reported.
     fn report(&mut self) -> bool {
         while let Some(after) = self.reporter.next_after() {
             let Context { reader, cluster, .. } = self.context;
             match reader.report(after, cluster.inline_bytes(), cluster.naming()) {
-                Ok(Some(report)) => {
-                    self.reporter.send(report);
-                    self.next_report = Instant::now() + self.context.cluster.added_spacing();
+                Ok(Some(report)) => self.reporter.send(report),
+                Ok(None) => {
+                    self.reporter.forget_demand();
+                    return true;
                 }
-                Ok(None) => return true,
                 Err(ReadFailure::Error(error)) => {
                     self.context.host.fail(error.message);
                     break;

@@ -150,6 +150,14 @@ impl Job {
         }
     }
 
+    /// How many clients' writes it has. One that spans shards counts only at the first of them.
+    pub fn writes(&self, shard: ShardId) -> usize {
+        match self {
+            Job::Write(write) => write.cutoffs.len(),
+            Job::Vote(it) => (it.transaction.participants.first() == Some(&shard)).into(),
+        }
+    }
+
     /// How many ops it has.
     pub fn ops(&self) -> usize {
         let (Job::Write(Write { command, .. }) | Job::Vote(Candidate { command, .. })) = self;

@@ -50,9 +50,9 @@ pub struct Setting {
     /// [default: one for each node]
     #[arg(long)]
     pub shards: Option<usize>,
-    /// In milliseconds
+    /// As for a node, in milliseconds
     #[arg(long)]
-    pub epoch_spacing: Option<u64>,
+    pub write_beat: Option<u64>,
     /// How many milliseconds a message takes
     #[arg(long, default_value_t = 1)]
     pub delay: u64,
@@ -101,8 +101,8 @@ impl Setting {
         let mut layout = Layout { nodes: self.nodes, shards, ..Layout::default() };
         let share = (results as f64 * VIEW_SHARE) as usize / self.nodes;
         layout.config.cache_memory = self.view_memory.unwrap_or(share);
-        if let Some(spacing) = self.epoch_spacing {
-            layout.config.cluster.epochs.epoch_spacing = Duration::from_millis(spacing);
+        if let Some(beat) = self.write_beat {
+            layout.config.cluster.epochs.tick = Duration::from_millis(beat);
         }
         layout.config.lookup_memory = self.storage_cache;
         layout.config.cluster.epochs.inline_bytes = 2048;

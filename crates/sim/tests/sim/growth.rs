@@ -14,7 +14,7 @@ async fn a_request_on_forty_nodes_costs_no_more_calls_and_bytes_than_it_did() {
         storage_cache: 16 << 20,
         view_memory: None,
         shards: None,
-        epoch_spacing: None,
+        write_beat: None,
         delay: 1,
         client_rate: 25,
         seed: 1,

@@ -45,6 +45,7 @@ mod stage;
 mod stragglers;
 mod sweeps;
 mod tenancies;
+mod ticks;
 mod ties;
 mod untold;
 mod upgrades;

@@ -69,15 +69,15 @@ pub struct Options {
         env = "TRIBUTARY_SKIP_ENTRY"
     )]
     skip_entry: Vec<EntryName>,
-    /// The least time between epochs under load. More saves CPU, and makes writes wait longer
-    #[arg(long, value_name = "MILLISECONDS", default_value_t = Config::default().cluster.epochs.epoch_spacing.as_millis() as u16, env = "TRIBUTARY_EPOCH_SPACING")]
+    /// The least time between epochs under load. It lengthens --write-beat, if that is shorter
+    #[arg(long, value_name = "MILLISECONDS", default_value_t = 0, env = "TRIBUTARY_EPOCH_SPACING")]
     epoch_spacing: u16,
     /// The longest that a write's reply waits for a node whose caches are late. Less makes writes
     /// quicker, and sends more of that node's reads elsewhere
     #[arg(long, value_name = "MILLISECONDS", default_value_t = Config::default().cluster.epochs.settle_deadline.as_millis() as u16, value_parser = clap::value_parser!(u16).range(10..), env = "TRIBUTARY_SETTLE_DEADLINE")]
     settle_deadline: u16,
-    /// How long writes are gathered while several clients are writing. More saves CPU too
-    #[arg(long, value_name = "MILLISECONDS", default_value_t = Config::default().replicas.beat.as_millis() as u16, env = "TRIBUTARY_WRITE_BEAT")]
+    /// How long writes are gathered while several clients are writing. More saves CPU, and makes writes wait longer
+    #[arg(long, value_name = "MILLISECONDS", default_value_t = Config::default().cluster.epochs.tick.as_millis() as u16, env = "TRIBUTARY_WRITE_BEAT")]
     write_beat: u16,
     /// Changes to a key of up to this size go to every node, and larger ones only to those that ask
     #[arg(long, value_name = "SIZE", default_value = "2KiB", env = "TRIBUTARY_INLINE_SIZE")]
@@ -163,9 +163,9 @@ impl Options {
         config.cluster.join = self.join.clone();
         config.cluster.zone = self.zone.clone().unwrap_or_default();
         config.cluster.rebuild_after = Duration::from_secs(self.rebuild_after);
-        config.cluster.epochs.epoch_spacing = Duration::from_millis(self.epoch_spacing.into());
+        config.cluster.epochs.tick =
+            Duration::from_millis(self.write_beat.max(self.epoch_spacing).into());
         config.cluster.epochs.settle_deadline = Duration::from_millis(self.settle_deadline.into());
-        config.replicas.beat = Duration::from_millis(self.write_beat.into());
         config.replicas.accepts_loss = self.accept_data_loss;
         config.replicas.skipped.clone_from(&self.skip_entry);
         config.replicas.apply_threads = self.threads().get().min(MAX_APPLY_THREADS);

@@ -1,0 +1,124 @@
+//! How writes share syncs and epochs in a busy cluster, and how long they take for that.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use tokio::time::{Instant, sleep};
+use tributary_host::Bug;
+use tributary_host::memory::Conditions;
+use tributary_sim::Layout;
+
+use crate::stage::Stage;
+
+const SYNCS: &str = "tributary_raft_sync_seconds_count";
+const REQUESTS: &str = "tributary_peer_received_total{type=\"shard.submit\"}";
+const MS: Duration = Duration::from_millis(1);
+
+fn period() -> Duration {
+    Layout::default().config.cluster.epochs.tick
+}
+
+/// Each message takes a millisecond.
+async fn stage(nodes: usize, shards: usize, bug: Option<Bug>) -> Stage {
+    let stage = Stage::with(Layout { nodes, shards, bug, ..Layout::default() }).await;
+    stage.fleet.network.set_conditions(Conditions { delay: MS, ..Conditions::default() });
+    sleep(Duration::from_secs(3)).await;
+    stage
+}
+
+fn count(stage: &Stage, name: &str) -> u32 {
+    let text: String = stage.fleet.nodes().iter().map(|it| it.host.metrics().render()).collect();
+    text.lines().filter_map(|line| line.strip_prefix(name)?.trim().parse::<u32>().ok()).sum()
+}
+
+/// How long it took, or for ever if it failed.
+async fn vote(stage: &Stage, node: usize, thread: u32, voter: u32) -> Duration {
+    let (mut connection, began) = (stage.fleet.connect(node).unwrap(), Instant::now());
+    let sql = format!("INSERT INTO votes VALUES ({thread}, {voter})");
+    connection.execute(&sql, &[]).await.map_or(Duration::MAX, |_| began.elapsed())
+}
+
+/// Votes for a second, `each` of them in every millisecond, through these nodes in turn. Returns
+/// their times, in the order in which they were sent.
+async fn crowd(stage: &Stage, nodes: &[usize], each: u32, threads: u32) -> Vec<Duration> {
+    let first: u32 = stage.on(nodes[0], "SELECT count(*) FROM votes").await.parse().unwrap();
+    let votes = (0..1000 * each).map(async |at| {
+        sleep(MS * (at / each)).await;
+        vote(stage, nodes[at as usize % nodes.len()], at % threads, first + at).await
+    });
+    join_all(votes).await
+}
+
+/// Leaves out the first tenth, during which the tick starts.
+fn slowest(times: &[Duration]) -> Duration {
+    *times[times.len() / 10..].iter().max().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tick_takes_one_epoch_and_a_sync_on_each_node_and_each_voter() {
+    for (nodes, voters, period, hops) in
+        [(3, 3, period(), 11), (12, 5, period(), 11), (66, 5, period() * 5 / 2, 17)]
+    {
+        let stage = stage(nodes, nodes * if nodes < 16 { 4 } else { 1 }, None).await;
+        let (all, cluster) = (Vec::from_iter(0..nodes), stage.fleet.node(0).unwrap().cluster);
+        let measure = async {
+            sleep(200 * MS).await;
+            let (epoch, syncs) = (cluster.newest(), count(&stage, SYNCS));
+            sleep(30 * period).await;
+            (cluster.newest().0 - epoch.0, count(&stage, SYNCS) - syncs)
+        };
+        let (times, (epochs, syncs)) = join(crowd(&stage, &all, 3, 10_000), measure).await;
+        assert!(epochs <= 33, "{epochs} epochs on {nodes} nodes");
+        assert!(syncs <= 33 * (nodes as u32 + voters), "{syncs} syncs on {nodes} nodes");
+        assert!(slowest(&times) <= period * 5 / 4 + hops * MS, "{:?} on {nodes}", slowest(&times));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_writer_waits_for_no_tick_even_just_after_a_crowd() {
+    let stage = stage(3, 12, None).await;
+    crowd(&stage, &[0, 1, 2], 2, 10_000).await;
+    for voter in 0..200 {
+        let time = vote(&stage, 1, 20_000 + voter, 0).await;
+        // To the leader, a round of Raft, the report, another round, the frame, done and settled.
+        assert!(voter < 50 || time <= 9 * MS, "vote {voter} took {time:?}");
+    }
+}
+
+/// Whether every vote on one thread is acknowledged in time, and how many requests carried them.
+async fn hot_shard(bug: Option<Bug>) -> (bool, u32) {
+    let stage = stage(3, 3, bug).await;
+    let before = count(&stage, REQUESTS);
+    let times = crowd(&stage, &[0, 1, 2], 9, 1).await;
+    (slowest(&times) <= period() * 5 / 4 + 11 * MS, count(&stage, REQUESTS) - before)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hot_shard_gets_one_request_from_each_node_in_a_tick() {
+    let (is_in_time, requests) = hot_shard(None).await;
+    let ticks = 1000 / period().as_millis() as u32;
+    assert!(is_in_time && requests <= 2 * (ticks + 10), "{is_in_time}, {requests} requests");
+    assert!(!hot_shard(Some(Bug::HeldWritesForgotten)).await.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_root_takes_up_the_tick_and_no_write_is_lost_meanwhile() {
+    let stage = stage(6, 6, None).await;
+    stage.run("CREATE CACHE c AS SELECT count(*) FROM votes WHERE thread = $1").await;
+    let leads = |node: &usize| stage.fleet.node(*node).unwrap().cluster.relay_parent().is_none();
+    let (root, others): (Vec<_>, Vec<_>) = (0..6).partition(leads);
+    let kill = async {
+        sleep(300 * MS).await;
+        stage.fleet.kill(root[0]);
+    };
+    let (times, ()) = join(crowd(&stage, &others, 2, 20), kill).await;
+    assert!(times.iter().all(|time| *time < Duration::from_secs(2)));
+    stage.expect("SELECT count(*) FROM votes WHERE thread = 7", "100").await;
+
+    sleep(Duration::from_secs(2)).await;
+    let cluster = stage.fleet.node(others[0]).unwrap().cluster;
+    let before = cluster.newest();
+    crowd(&stage, &others, 2, 20).await;
+    assert!(u128::from(cluster.newest().0 - before.0) <= 1200 / period().as_millis());
+    stage.expect("SELECT count(*) FROM votes WHERE thread = 7", "200").await;
+}
