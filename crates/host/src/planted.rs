@@ -43,6 +43,8 @@ pub enum Bug {
     LockOutlivesLease,
     /// A mirror passes over the changes of some epochs.
     MirrorGoesStale,
+    /// Writes pass by the store's cached blocks.
+    BlockGoesStale,
     /// A node answers by itself whether or not it has a lease.
     LeaseNeverRunsOut,
     /// A lease runs from when it was granted, and not from when the node asked.
@@ -84,6 +86,7 @@ impl Bug {
         Bug::LostLockCommits,
         Bug::LockOutlivesLease,
         Bug::MirrorGoesStale,
+        Bug::BlockGoesStale,
         Bug::LeaseNeverRunsOut,
         Bug::LeaseRunsFromAnswer,
         Bug::LeaseFromMinority,
@@ -116,6 +119,7 @@ impl fmt::Display for Bug {
             Bug::LostLockCommits => "lost-lock-commits",
             Bug::LockOutlivesLease => "lock-outlives-lease",
             Bug::MirrorGoesStale => "mirror-goes-stale",
+            Bug::BlockGoesStale => "block-goes-stale",
             Bug::LeaseNeverRunsOut => "lease-never-runs-out",
             Bug::LeaseRunsFromAnswer => "lease-runs-from-answer",
             Bug::LeaseFromMinority => "lease-from-minority",
