@@ -8,6 +8,7 @@
 //! or draining replica, adds a missing one, drops a spare voter of the sequencer, spreads a group over more zones or evens out the load,
 //! so planning comes to an end.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tributary_epoch::steering::mix;
@@ -66,7 +67,8 @@ pub(crate) fn found(
     let boundary = |shard: usize| ((shard as u64) << 32) / shards as u64;
     // If each node leads as many shards, neighbours hold each other's. A lookup of many keys then needs
     // one node of each such clique, and a tick's writes to all of its shards share packets and syncs.
-    let cliques = if shards.is_multiple_of(order.len()) { (order.len() / factor).max(1) } else { 1 };
+    let cliques =
+        if shards.is_multiple_of(order.len()) { (order.len() / factor).max(1) } else { 1 };
     let clique = |at: usize| (at / factor).min(cliques - 1);
     for shard in 0..shards {
         let mut chosen = vec![shard % order.len()];
@@ -104,6 +106,7 @@ pub(crate) fn plan(
 ) -> Vec<Amendment> {
     let mut planner = Planner::new(membership, lost, weights);
     let mut groups: Vec<_> = membership.groups().map(|(group, it)| (group, it.clone())).collect();
+    groups.sort_by_key(|(group, _)| (*group != Group::Sequencer, Reverse(weigh(weights, *group))));
     for step in [Planner::repair, Planner::balance, Planner::choose_leader] {
         groups.iter_mut().for_each(|(group, replication)| step(&mut planner, *group, replication));
     }
@@ -140,6 +143,8 @@ struct Planner<'a> {
     leading: BTreeMap<NodeId, usize>,
     /// By zone, the nodes that may receive a replica now, least loaded first.
     free: BTreeMap<&'a str, Vec<NodeId>>,
+    /// For each node, the weight of the heaviest of its groups that is moving.
+    unsettled: BTreeMap<NodeId, usize>,
     moves_left: usize,
     /// How many nodes there are to hold replicas.
     holders: usize,
@@ -175,7 +180,8 @@ impl<'a> Planner<'a> {
         free.values_mut().for_each(|nodes| nodes.sort_by_key(|node| load[node]));
         let holders = membership.nodes().filter(|m| !m.draining && !lost.contains(&m.id)).count();
         let moves_left = (holders / 4).max(2).saturating_sub(receiving.len());
-        Planner { membership, lost, weights, load, leading, free, moves_left, holders }
+        let unsettled = BTreeMap::new();
+        Planner { membership, lost, weights, load, leading, free, unsettled, moves_left, holders }
     }
 
     fn is_leaving(&self, node: NodeId) -> bool {
@@ -268,17 +274,32 @@ impl<'a> Planner<'a> {
         })
     }
 
-    /// Moves a replica of a healthy group to an emptier zone, or to an emptier node.
+    /// A heavy group leaves a clique one replica at a time. Lighter ones stay meanwhile, or they would
+    /// fill the nodes that it is making for.
     fn balance(&mut self, group: Group, it: &mut Replication) {
-        if !self.may_move(group, it) || !it.replicas.iter().all(|node| self.is_up(*node)) {
+        if !it.replicas.iter().all(|node| self.is_up(*node)) {
+            return;
+        }
+        self.even_out(group, it);
+        for node in it.replicas.iter().filter(|_| it.is_moving()) {
+            let heaviest = self.unsettled.entry(*node).or_default();
+            *heaviest = weigh(self.weights, group).max(*heaviest);
+        }
+    }
+
+    /// Moves a replica of a healthy group to an emptier zone, or to an emptier node.
+    fn even_out(&mut self, group: Group, it: &mut Replication) {
+        if !self.may_move(group, it) {
             return;
         }
         let gain = |&from: &NodeId| {
             let (crowding, load, to) = self.target(&it.replicas, Some(from))?;
             let spread =
                 self.crowding(&it.replicas, Some(from), self.zone(from)).checked_sub(crowding)?;
-            let evened = self.load[&from].saturating_sub(load + margin(weigh(self.weights, group)));
-            let worthwhile = spread > 0 || (evened > 0 && group != Group::Sequencer);
+            let margin = margin(weigh(self.weights, group));
+            let evened = self.load[&from].saturating_sub(load + margin);
+            let stays = self.unsettled.get(&from).is_some_and(|heaviest| *heaviest > margin);
+            let worthwhile = spread > 0 || (evened > 0 && group != Group::Sequencer && !stays);
             worthwhile.then_some((spread, evened, from, to))
         };
         if let Some((_, _, from, to)) = it.replicas.iter().filter_map(gain).max() {

@@ -20,8 +20,8 @@ use crate::GroupId;
 
 /// How far ahead of their pace rounds may run, so that a short burst does not wait.
 const EARLY_ROUNDS: u32 = 8;
-/// The longest that the log waits for peers after a tick.
-const GATHERING: Duration = Duration::from_millis(1);
+/// The longest that the log waits for peers after a tick. An idle one may wake a millisecond late.
+const GATHERING: Duration = Duration::from_micros(1200);
 /// It waits for those that have sent entries within so many ticks. A second sync costs more than a vain wait.
 const REMEMBERED_TICKS: u32 = 4;
 

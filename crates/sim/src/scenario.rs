@@ -278,6 +278,7 @@ fn draw_layout(dice: &mut Dice) -> Layout {
         config.replicas.snapshot_chunk_bytes = dice.pick(&[1 << 10, 64 << 10]);
     }
     config.cluster.rebuild_after = Duration::from_millis(dice.pick(&[500, 2000, 60_000]));
+    config.cluster.epochs.flat_nodes = 9;
     config.cluster.epochs.retention = Duration::from_secs(dice.pick(&[3, 10]));
     config.cluster.epochs.retained_bytes = dice.pick(&[64 << 10, 1 << 30, 1 << 30]);
     config.cluster.epochs.timeline_bytes = dice.pick(&[32 << 10, 16 << 20, 16 << 20]);

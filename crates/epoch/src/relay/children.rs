@@ -118,6 +118,13 @@ impl Children {
         self.awaited().map(|child| child.round_trip.get()).max().unwrap_or_default()
     }
 
+    /// How long a message usually takes to the median child.
+    pub fn usual_delay(&self) -> Duration {
+        let mut trips = Vec::from_iter(self.awaited().map(|child| child.round_trip.get()));
+        trips.sort_unstable();
+        trips.get(trips.len().saturating_sub(1) / 2).map_or(Duration::ZERO, |trip| *trip / 2)
+    }
+
     /// How many levels are waited for below this node. A cycle would count up for ever.
     pub fn height(&self) -> u8 {
         self.awaited().map(|child| child.height.min(MAX_HEIGHT - 1) + 1).max().unwrap_or(0)

@@ -19,6 +19,11 @@ const STEP: u32 = 8;
 /// One that ends in time brings it forward by one part in this many of a step. So about as rarely is one late.
 const RARELY: u32 = 8;
 
+/// However late reports come, the closing stays clear of the next tick.
+fn latest_end(tick: Tick) -> Duration {
+    tick.period - 2 * tick.period / STEP
+}
+
 #[derive(Default)]
 struct Batch {
     parcels: Vec<(Hops, Parcel)>,
@@ -46,18 +51,28 @@ pub(super) struct Hold {
     usual_end: Duration,
     /// The latest tick that has had reports, and when its last one came.
     burst: Option<(Instant, Instant)>,
+    /// When a report was last given a second closing.
+    spared: Option<Instant>,
     /// When parcels last left.
     sent: Option<Instant>,
 }
 
 impl Hold {
-    /// Keeps a report until the closing. One that has missed it goes at once, unless it `may_wait` for the next.
+    /// Keeps a report until the closing. Those that miss it get a second one shortly, unless they `may_wait`
+    /// for the next tick's, or reports are coming at all times.
     pub fn add_report(&mut self, report: (Hops, Parcel), tick: Tick, may_wait: bool, now: Instant) {
         self.time_burst(tick, now);
         // A little later, so that reports which come at the same moment are not parted.
         let closing = tick.last(now) + self.usual_end + tick.period / STEP / RARELY;
-        let is_put_off = now > closing && may_wait;
-        self.reports.add(report, if is_put_off { closing + tick.period } else { closing });
+        let is_spared = !may_wait
+            && self.usual_end < latest_end(tick)
+            && self.spared.is_none_or(|spared| spared < tick.last(now));
+        let due = self.reports.due.unwrap_or_else(|| match now <= closing {
+            true => closing,
+            false if is_spared => *self.spared.insert(now) + tick.period / STEP / 2,
+            false => closing + tick.period,
+        });
+        self.reports.add(report, due);
     }
 
     fn time_burst(&mut self, tick: Tick, now: Instant) {
@@ -68,8 +83,7 @@ impl Hold {
                 (self.usual_end.saturating_sub(step / RARELY), self.usual_end + step);
             self.usual_end = (ended - began).clamp(least, most);
         }
-        // Reports that come at all times are no burst, and the closing stays clear of the next tick.
-        self.usual_end = self.usual_end.min(tick.period - 2 * step);
+        self.usual_end = self.usual_end.min(latest_end(tick));
         self.burst = Some((began, now));
     }
 

@@ -472,7 +472,7 @@ impl Relay {
             newest,
             history: self.history,
             sent: self.children.stamp(now),
-            tick: self.metronome.tick().map(|tick| Phase::of(tick, now)),
+            tick: self.metronome.tick().map(|it| Phase::of(it, now + self.children.usual_delay())),
             in_transit: self.in_transit.epochs(now),
             frames,
         }

@@ -4,7 +4,7 @@
 //! quick client, whom a tick would only slow down, from many. Only the root sees all the writes: in a large
 //! cluster each node's own share may look like a lone client's.
 //!
-//! Invariant: a node's tick is its parent's, later by about the delay of the link. No clocks are compared.
+//! Invariant: a node's tick is its parent's, as far as the parent has guessed the link's delay. No clocks are compared.
 
 use std::time::Duration;
 
@@ -28,14 +28,14 @@ const STEPS: (u32, u32) = (32, 128);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Phase {
     period: u32,
-    /// From the sender's last tick until it sent this.
+    /// From the sender's last tick until this should arrive.
     since: u32,
 }
 
 impl Phase {
-    pub(super) fn of(tick: Tick, now: Instant) -> Phase {
+    pub(super) fn of(tick: Tick, arrival: Instant) -> Phase {
         let micros = |time: Duration| time.as_micros() as u32;
-        Phase { period: micros(tick.period), since: micros(now - tick.last(now)) }
+        Phase { period: micros(tick.period), since: micros(arrival - tick.last(arrival)) }
     }
 }
 

@@ -1,7 +1,7 @@
 //! The shape of the relay tree.
 //!
 //! Each level adds four hops to every write. So a small cluster's tree is flat, and a larger one's has two
-//! levels: the nodes form about √N *families* of neighbours, each under one of its own as its relay. The
+//! levels: about √N relays, over which the other nodes of their host or zone are dealt out evenly. The
 //! sequencer's voters have work enough, so they are leaves. The top hangs from a vacant slot, which the
 //! sequencer's leader fills.
 //!
@@ -23,12 +23,13 @@ impl Tree {
         if membership.nodes().len() <= flat_nodes {
             return Tree(membership.nodes().map(|member| (member.id, VACANT)).collect());
         }
-        let is_voter = |node: &NodeId| membership.sequencer().replicas.contains(node);
-        let hang = |family: Vec<NodeId>| {
-            let relay = family.iter().copied().find(|node| !is_voter(node)).unwrap_or(VACANT);
-            family.into_iter().map(move |node| (node, if node == relay { VACANT } else { relay }))
+        let size = membership.nodes().len().saturating_sub(1).isqrt() + 1;
+        let hang = |place: Vec<NodeId>| {
+            let (relays, leaves) = place.split_at(place.len().div_ceil(size));
+            let leaves = leaves.iter().copied().zip(relays.iter().copied().cycle());
+            Vec::from_iter(relays.iter().map(|relay| (*relay, VACANT)).chain(leaves))
         };
-        Tree(families(membership).into_iter().flat_map(hang).collect())
+        Tree(places(membership, size).into_iter().flat_map(hang).collect())
     }
 
     fn above(&self, node: NodeId) -> NodeId {
@@ -82,20 +83,21 @@ impl Tree {
     }
 }
 
-/// A family keeps to one host, or else to one zone, unless that would make far more families.
-fn families(membership: &Membership) -> Vec<Vec<NodeId>> {
-    let mut members: Vec<_> = membership.nodes().collect();
-    let size = members.len().saturating_sub(1).isqrt() + 1;
-    // Hosts are in the order in which they joined, so that a new one moves few others.
-    let mut seniority = BTreeMap::new();
-    members.iter().for_each(|member| _ = seniority.entry(member.host()).or_insert(member.id));
-    members.sort_by_cached_key(|member| (&member.zone, seniority[member.host()]));
-    let kinships: [fn(&&Member, &&Member) -> bool; 2] =
-        [|a, b| (&a.zone, a.host()) == (&b.zone, b.host()), |a, b| a.zone == b.zone];
-    let kinship = kinships.into_iter().find(|it| members.chunk_by(it).count() <= size);
-    let places = members.chunk_by(kinship.unwrap_or(|_, _| true));
-    let families = places.flat_map(|place| place.chunks(size));
-    families.map(|family| family.iter().map(|member| member.id).collect()).collect()
+/// The nodes of each host, or else of each zone, or else all of them: whichever first makes no more than
+/// `most` places. Those that should relay come first, and are on different hosts if they can be.
+fn places(membership: &Membership, most: usize) -> Vec<Vec<NodeId>> {
+    let (mut seen, mut members) = (BTreeMap::<_, usize>::new(), Vec::from_iter(membership.nodes()));
+    members.sort_by_cached_key(|member| {
+        let on_host = *seen.entry(member.host()).and_modify(|count| *count += 1).or_default();
+        (membership.sequencer().replicas.contains(&member.id), on_host)
+    });
+    let group = |place: fn(&Member) -> (&str, &str)| {
+        let mut places = BTreeMap::<_, Vec<_>>::new();
+        members.iter().for_each(|member| places.entry(place(member)).or_default().push(member.id));
+        Vec::from_iter(places.into_values())
+    };
+    let finest = [group(|it| (&it.zone, it.host())), group(|it| (&it.zone, ""))];
+    finest.into_iter().find(|it| it.len() <= most).unwrap_or_else(|| group(|_| ("", "")))
 }
 
 #[cfg(test)]
