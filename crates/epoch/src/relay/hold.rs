@@ -14,15 +14,13 @@ use super::messages::{Hops, Parcel};
 
 /// This many parcels are sent on at once, however recently others were. A tick's reports are not counted.
 const MOST_LOOSE: usize = 256;
-/// A burst that ends late puts the closing back by at most one part in this many of the period.
-const STEP: u32 = 8;
-/// One that ends in time brings it forward by one part in this many of a step. So about as rarely is one late.
-const RARELY: u32 = 8;
-
+/// A burst that ends late puts the closing back by at most this share of the period.
+const STEP: f64 = 1.0 / 8.0;
+/// One that ends in time brings it forward by this share of a step, so about as rarely is one late: where
+/// that costs a second closing, and where it costs writes a whole period.
+const RARELY: (f64, f64) = (1.0 / 16.0, 1.0 / 64.0);
 /// However late reports come, the closing stays clear of the next tick.
-fn latest_end(tick: Tick) -> Duration {
-    tick.period - 2 * tick.period / STEP
-}
+const LATEST_END: f64 = 1.0 - 2.0 * STEP;
 
 #[derive(Default)]
 struct Batch {
@@ -41,14 +39,13 @@ impl Batch {
     }
 }
 
-#[derive(Default)]
 pub(super) struct Hold {
     /// They wait for the closing.
     reports: Batch,
     /// They go with any message.
     loose: Batch,
-    /// How long after a tick its burst has usually ended.
-    usual_end: Duration,
+    /// How long after a tick its burst has usually ended, as a share of the period.
+    usual_end: f64,
     /// The latest tick that has had reports, and when its last one came.
     burst: Option<(Instant, Instant)>,
     /// When a report was last given a second closing.
@@ -58,32 +55,36 @@ pub(super) struct Hold {
 }
 
 impl Hold {
+    pub fn new() -> Hold {
+        let (reports, loose) = Default::default();
+        Hold { reports, loose, usual_end: 2.0 * STEP, burst: None, spared: None, sent: None }
+    }
+
     /// Keeps a report until the closing. Those that miss it get a second one shortly, unless they `may_wait`
     /// for the next tick's, or reports are coming at all times.
     pub fn add_report(&mut self, report: (Hops, Parcel), tick: Tick, may_wait: bool, now: Instant) {
-        self.time_burst(tick, now);
+        self.time_burst(tick, if may_wait { RARELY.1 } else { RARELY.0 }, now);
         // A little later, so that reports which come at the same moment are not parted.
-        let closing = tick.last(now) + self.usual_end + tick.period / STEP / RARELY;
+        let closing = tick.last(now) + tick.period.mul_f64(self.usual_end + STEP / 8.0);
         let is_spared = !may_wait
-            && self.usual_end < latest_end(tick)
+            && self.usual_end < LATEST_END
             && self.spared.is_none_or(|spared| spared < tick.last(now));
         let due = self.reports.due.unwrap_or_else(|| match now <= closing {
             true => closing,
-            false if is_spared => *self.spared.insert(now) + tick.period / STEP / 2,
+            false if is_spared => *self.spared.insert(now) + tick.period.mul_f64(STEP / 2.0),
             false => closing + tick.period,
         });
         self.reports.add(report, due);
     }
 
-    fn time_burst(&mut self, tick: Tick, now: Instant) {
-        let (began, step) = (tick.last(now), tick.period / STEP);
+    fn time_burst(&mut self, tick: Tick, rarely: f64, now: Instant) {
+        let began = tick.last(now);
         if let Some((began, ended)) = self.burst.take_if(|(old, _)| *old + tick.period / 2 < began)
         {
-            let (least, most) =
-                (self.usual_end.saturating_sub(step / RARELY), self.usual_end + step);
-            self.usual_end = (ended - began).clamp(least, most);
+            let (least, most) = (self.usual_end - STEP * rarely, self.usual_end + STEP);
+            let end = (ended - began).div_duration_f64(tick.period);
+            self.usual_end = end.clamp(least, most).min(LATEST_END);
         }
-        self.usual_end = self.usual_end.min(latest_end(tick));
         self.burst = Some((began, now));
     }
 
