@@ -143,7 +143,7 @@ impl Relay {
             pace: Pace::default(),
             is_excused: false,
             metronome: Metronome::default(),
-            hold: Hold::default(),
+            hold: Hold::new(),
             told: Told::default(),
             next_heartbeat: now,
             outputs: Vec::new(),
