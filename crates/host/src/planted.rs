@@ -71,7 +71,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 27] = [
+    pub const ALL: [Bug; 28] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
