@@ -14,11 +14,13 @@ use super::messages::{Hops, Parcel};
 
 /// This many parcels are sent on at once, however recently others were. A tick's reports are not counted.
 const MOST_LOOSE: usize = 256;
-/// A burst that ends late puts the closing back by at most this share of the period.
+/// A burst that ends late puts the closing back by one to two steps, each of this share of the period.
 const STEP: f64 = 1.0 / 8.0;
 /// One that ends in time brings it forward by this share of a step, so about as rarely is one late: where
 /// that costs a second closing, and where it costs writes a whole period.
 const RARELY: (f64, f64) = (1.0 / 16.0, 1.0 / 64.0);
+/// The closing is this much after the usual end, so that reports which come together are not parted.
+const MARGIN: f64 = STEP / 8.0;
 /// However late reports come, the closing stays clear of the next tick.
 const LATEST_END: f64 = 1.0 - 2.0 * STEP;
 
@@ -64,8 +66,7 @@ impl Hold {
     /// for the next tick's, or reports are coming at all times.
     pub fn add_report(&mut self, report: (Hops, Parcel), tick: Tick, may_wait: bool, now: Instant) {
         self.time_burst(tick, if may_wait { RARELY.1 } else { RARELY.0 }, now);
-        // A little later, so that reports which come at the same moment are not parted.
-        let closing = tick.last(now) + tick.period.mul_f64(self.usual_end + STEP / 8.0);
+        let closing = tick.last(now) + tick.period.mul_f64(self.usual_end + MARGIN);
         let is_spared = !may_wait
             && self.usual_end < LATEST_END
             && self.spared.is_none_or(|spared| spared < tick.last(now));
@@ -81,9 +82,12 @@ impl Hold {
         let began = tick.last(now);
         if let Some((began, ended)) = self.burst.take_if(|(old, _)| *old + tick.period / 2 < began)
         {
-            let (least, most) = (self.usual_end - STEP * rarely, self.usual_end + STEP);
             let end = (ended - began).div_duration_f64(tick.period);
-            self.usual_end = end.clamp(least, most).min(LATEST_END);
+            let change = match end - self.usual_end {
+                late if late > MARGIN => late.clamp(STEP, 2.0 * STEP),
+                early => early.max(-STEP * rarely),
+            };
+            self.usual_end = LATEST_END.min(self.usual_end + change);
         }
         self.burst = Some((began, now));
     }
