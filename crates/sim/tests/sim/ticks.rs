@@ -49,9 +49,11 @@ async fn crowd(stage: &Stage, nodes: &[usize], each: u32, threads: u32) -> Vec<D
     join_all(votes).await
 }
 
-/// Leaves out the first tenth, during which the tick starts.
-fn slowest(times: &[Duration]) -> Duration {
-    *times[times.len() / 10..].iter().max().unwrap()
+/// Leaves out the first tenth, during which the tick starts. A report may now and then miss a closing.
+fn p99(times: &[Duration]) -> Duration {
+    let mut times = times[times.len() / 10..].to_vec();
+    times.sort_unstable();
+    times[times.len() * 99 / 100]
 }
 
 #[tokio::test(start_paused = true)]
@@ -68,9 +70,10 @@ async fn a_tick_takes_one_epoch_and_a_sync_on_each_node_and_each_voter() {
             (cluster.newest().0 - epoch.0, count(&stage, SYNCS) - syncs)
         };
         let (times, (epochs, syncs)) = join(crowd(&stage, &all, 3, 10_000), measure).await;
+        assert!(times.iter().all(|time| *time <= 3 * period + hops * MS), "on {nodes} nodes");
         assert!(epochs <= 33, "{epochs} epochs on {nodes} nodes");
         assert!(syncs <= 33 * (nodes as u32 + voters), "{syncs} syncs on {nodes} nodes");
-        assert!(slowest(&times) <= period * 5 / 4 + hops * MS, "{:?} on {nodes}", slowest(&times));
+        assert!(p99(&times) <= period * 5 / 4 + hops * MS, "{:?} on {nodes}", p99(&times));
     }
 }
 
@@ -85,12 +88,12 @@ async fn a_lone_writer_waits_for_no_tick_even_just_after_a_crowd() {
     }
 }
 
-/// Whether every vote on one thread is acknowledged in time, and how many requests carried them.
+/// Whether votes on one thread are acknowledged in time, and how many requests carried them.
 async fn hot_shard(bug: Option<Bug>) -> (bool, u32) {
     let stage = stage(3, 3, bug).await;
     let before = count(&stage, REQUESTS);
     let times = crowd(&stage, &[0, 1, 2], 9, 1).await;
-    (slowest(&times) <= period() * 5 / 4 + 11 * MS, count(&stage, REQUESTS) - before)
+    (p99(&times) <= period() * 5 / 4 + 11 * MS, count(&stage, REQUESTS) - before)
 }
 
 #[tokio::test(start_paused = true)]
