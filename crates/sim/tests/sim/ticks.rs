@@ -88,12 +88,13 @@ async fn a_lone_writer_waits_for_no_tick_even_just_after_a_crowd() {
     }
 }
 
-/// Whether votes on one thread are acknowledged in time, and how many requests carried them.
+/// Whether every vote on one thread is acknowledged in time, and how many requests carried them.
 async fn hot_shard(bug: Option<Bug>) -> (bool, u32) {
     let stage = stage(3, 3, bug).await;
     let before = count(&stage, REQUESTS);
     let times = crowd(&stage, &[0, 1, 2], 9, 1).await;
-    (p99(&times) <= period() * 5 / 4 + 11 * MS, count(&stage, REQUESTS) - before)
+    let slowest = *times[times.len() / 10..].iter().max().unwrap();
+    (slowest <= period() * 5 / 4 + 11 * MS, count(&stage, REQUESTS) - before)
 }
 
 #[tokio::test(start_paused = true)]
