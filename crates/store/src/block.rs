@@ -110,35 +110,44 @@ impl<'a> Block<'a> {
         range.map(move |at| self.entry(at))
     }
 
-    /// Where `key` is, or else where it would go.
+    pub fn all(self) -> impl DoubleEndedIterator<Item = Entry<'a>> {
+        self.entries(0..self.count())
+    }
+
+    /// The one entry that has `key`, or else none, where it would go.
     #[inline]
-    pub fn search(self, key: &[u8]) -> Result<usize, usize> {
+    pub fn search(self, key: &[u8]) -> Range<usize> {
         let (mut low, mut high) = (0, self.count());
         while low < high {
             let middle = low.midpoint(high);
             match self.entry(middle).key.cmp(key) {
                 Ordering::Less => low = middle + 1,
-                Ordering::Equal => return Ok(middle),
+                Ordering::Equal => return middle..middle + 1,
                 Ordering::Greater => high = middle,
             }
         }
-        Err(low)
+        low..low
+    }
+
+    /// The entries in `start..end`.
+    #[inline]
+    pub fn between(self, start: &[u8], end: &[u8]) -> Range<usize> {
+        self.rank(start)..self.rank(end)
     }
 
     /// How many keys are below `bound`. Most scans want all of a block, so its ends are tried first.
     #[inline]
-    pub fn rank(self, bound: &[u8]) -> usize {
+    fn rank(self, bound: &[u8]) -> usize {
         match self.count() {
             0 => 0,
             _ if bound <= self.entry(0).key => 0,
             count if self.entry(count - 1).key < bound => count,
-            _ => self.search(bound).unwrap_or_else(|at| at),
+            _ => self.search(bound).start,
         }
     }
 
-    /// The edit that puts `entry`, or nothing, where a [search](Self::search) for its key ended.
-    pub fn edit<'e>(self, found: Result<usize, usize>, entry: Option<Entry<'e>>) -> Edit<'e> {
-        let replaced = found.map_or_else(|at| at..at, |at| at..at + 1);
+    /// The edit that puts `entry`, or nothing, in place of some entries.
+    pub fn edit<'e>(self, replaced: Range<usize>, entry: Option<Entry<'e>>) -> Edit<'e> {
         let gap = self.start(replaced.start)..self.start(replaced.end);
         Edit { count: self.count(), before: self.bytes(), replaced, gap, entry }
     }
@@ -156,12 +165,12 @@ fn count_bytes(count: usize) -> [u8; COUNT] {
     u16::try_from(count).expect("a block is some kilobytes").to_le_bytes()
 }
 
-/// A change to one entry of one block, whose owner can see what room it takes before it is made.
+/// A change to one block, whose owner can see what room it takes before it is made.
 pub struct Edit<'e> {
     count: usize,
     before: usize,
     replaced: Range<usize>,
-    /// The bytes of the entry that is replaced, among those of all entries.
+    /// The bytes of the entries that are replaced, among those of all entries.
     gap: Range<usize>,
     entry: Option<Entry<'e>>,
 }
@@ -271,7 +280,7 @@ mod tests {
                 model.extend(entry.map(|entry| (key, entry)));
 
                 let (block, mut built) = (Block::new(&bytes), Vec::new());
-                assert!(block.entries(0..block.count()).eq(model.values().copied()));
+                assert!(block.all().eq(model.values().copied()));
                 Builder::from_iter(model.values().copied()).block().write(&mut built);
                 assert_eq!(bytes, built);
             }

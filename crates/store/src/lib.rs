@@ -84,6 +84,24 @@ pub trait Reader: Send + Sync {
     }
 }
 
+/// Starts to bring all of `items` into the processor's cache.
+#[inline]
+fn prefetch_all<T>(items: &[T]) {
+    const LINE: usize = 64;
+    let lines = (0..items.len()).step_by(LINE / size_of::<T>()).chain(items.len().checked_sub(1));
+    lines.for_each(|at| prefetch_index::prefetch_index(items, at));
+}
+
+/// The first bytes of a key, with zeros for those that it lacks.
+#[inline]
+fn padded<const N: usize>(key: &[u8]) -> [u8; N] {
+    key.first_chunk().copied().unwrap_or_else(|| {
+        let mut bytes = [0; N];
+        bytes[..key.len()].copy_from_slice(key);
+        bytes
+    })
+}
+
 /// [`Reader::get`], for a reader that has its own [`Reader::peek`].
 fn copy_of(reader: &impl Reader, key: &[u8]) -> Result<Option<Bytes>> {
     let mut value = None;

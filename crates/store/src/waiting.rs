@@ -81,11 +81,14 @@ pub(crate) fn unless_refused<T>(result: Result<T>) -> Result<T> {
 
 /// Reads a part of a file as RocksDB would. `None` if that fails, falls short or is refused.
 pub(crate) fn read_at(file: &File, part: Range<usize>) -> Option<Vec<u8>> {
-    let (mut bytes, offset) = (vec![0u8; part.len()], part.start.try_into().ok()?);
-    // SAFETY: it writes no more than the buffer's length. The standard library would not call our `pread`.
-    let read =
-        unsafe { libc::pread(file.as_raw_fd(), bytes.as_mut_ptr().cast(), bytes.len(), offset) };
-    (read == bytes.len() as isize).then_some(bytes)
+    let (mut bytes, mut done) = (vec![0u8; part.len()], 0);
+    while let rest @ [_, ..] = &mut bytes[done..] {
+        let (into, offset) = (rest.as_mut_ptr().cast(), (part.start + done).try_into().ok()?);
+        // SAFETY: it writes no more than `rest` holds. The standard library would not call our `pread`.
+        let read = unsafe { libc::pread(file.as_raw_fd(), into, rest.len(), offset) };
+        done += usize::try_from(read).ok().filter(|read| *read > 0)?;
+    }
+    Some(bytes)
 }
 
 #[cfg(all(target_os = "linux", target_env = "gnu", target_pointer_width = "64"))]

@@ -64,9 +64,7 @@ impl Loader {
             (u8::from(self.is_whole) * (FROM_START | TO_END), self.builder.block());
         match self.order {
             Order::Forward => encode(ends | FROM_START, &self.builder),
-            Order::Reverse => {
-                encode(ends | TO_END, &pushed.entries(0..pushed.count()).rev().collect())
-            }
+            Order::Reverse => encode(ends | TO_END, &pushed.all().rev().collect()),
         }
     }
 }
@@ -102,8 +100,8 @@ impl<'a> Bucket<'a> {
     #[inline]
     pub fn get(self, suffix: &[u8]) -> Option<Option<&'a [u8]>> {
         match self.block.search(suffix) {
-            Ok(at) => Some(self.block.entry(at).value),
-            Err(at) => self.covers_gap(at).then_some(None),
+            found if found.is_empty() => self.covers_gap(found.start).then_some(None),
+            found => Some(self.block.entry(found.start).value),
         }
     }
 
@@ -111,7 +109,7 @@ impl<'a> Bucket<'a> {
     pub fn patch(held: &mut Held, suffix: &[u8], value: Option<&[u8]>) -> bool {
         let bucket = Bucket::new(held.bytes());
         let found = bucket.block.search(suffix);
-        if found.is_err_and(|at| !bucket.covers_gap(at)) {
+        if found.is_empty() && !bucket.covers_gap(found.start) {
             return true;
         }
         let entry = (value.is_some() || bucket.is_one_key()).then(|| Entry::new(suffix, value));
@@ -128,7 +126,7 @@ impl<'a> Bucket<'a> {
     /// Visits what it has of `scan`, which is within the bucket and not empty.
     pub fn scan(self, scan: Scan, visit: &mut Visitor) -> Scanned {
         let ((prefix, low), block) = (scan.start.split_at(PREFIX_LEN), self.block);
-        let wanted = block.rank(low)..block.rank(&scan.end[PREFIX_LEN..]);
+        let wanted = block.between(low, &scan.end[PREFIX_LEN..]);
         let (has_low, has_high) = (self.covers_gap(wanted.start), self.covers_gap(wanted.end));
         let (has_first, has_last) =
             if scan.order == Order::Forward { (has_low, has_high) } else { (has_high, has_low) };

@@ -147,9 +147,7 @@ impl Table {
         for key in keys {
             let set = self.set(*key).read();
             for way in set.tagged(*key).map(|way| &set.ways[way]) {
-                let end = way.len().min(PREFETCHED_BYTES);
-                let lines = (0..end).step_by(LINE).chain(end.checked_sub(1));
-                lines.for_each(|offset| prefetch_index(way, offset));
+                crate::prefetch_all(&way[..way.len().min(PREFETCHED_BYTES)]);
             }
         }
     }

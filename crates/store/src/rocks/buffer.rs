@@ -65,7 +65,7 @@ impl Buffer {
         self.keys.all()
     }
 
-    /// Frees it block by block, calling `step` in between.
+    /// Frees it a few blocks at a time, calling `step` in between.
     pub fn dismantle(self, step: impl FnMut()) {
         self.keys.dismantle(step);
     }

@@ -1,45 +1,25 @@
-//! The keys of a write buffer: a persistent tree whose *leaves* are blocks.
+//! The keys of a write buffer: a [`Tree`] whose *leaves* are blocks.
 //!
 //! A leaf has dozens of keys, so the tree is small enough to stay in the processor's cache, and a write
 //! allocates only when it splits a leaf.
 //!
-//! Invariant: a leaf has the keys from its fence up to the next leaf's, and at least one. It is
+//! Invariant: a leaf has the keys that it stands for in the tree, and at least one. It is
 //! [`LEAF_BYTES`] long, or else has one key and is just long enough for that.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use imbl::OrdMap;
-use prefetch_index::prefetch_index;
-use smallvec::SmallVec;
-
-use crate::block::{self, Block, Builder, Entry};
+use super::tree::Tree;
+use crate::block::{self, Block, Entry};
+use crate::prefetch_all;
 
 /// An edit moves half of a leaf, and a larger tree is slower to search.
 const LEAF_BYTES: usize = 2048 - 2 * size_of::<usize>();
+/// A full leaf is split where an entry this wide goes, and not in the middle. The records of a log,
+/// which come in order, then fill one leaf after another.
+const WIDE_BYTES: usize = LEAF_BYTES / 12;
 /// A leaf's share of the tree, whose nodes are not full.
 const NODE_BYTES: usize = 128;
-/// The size of a processor's cache line.
-const LINE: usize = 64;
-
-/// A key in a form that sorts alike, and that nearly always compares as two numbers.
-#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Fence {
-    /// Its first bytes, padded with zeros, and how many of those are its own.
-    head: (u64, u64, u8),
-    tail: SmallVec<[u8; 16]>,
-}
-
-impl Fence {
-    fn new(key: &[u8]) -> Self {
-        let mut padded = [0; 16];
-        let (head, tail) = key.split_at(key.len().min(padded.len()));
-        padded[..head.len()].copy_from_slice(head);
-        let number = u128::from_be_bytes(padded);
-        let head = ((number >> 64) as u64, number as u64, head.len() as u8);
-        Self { head, tail: SmallVec::from_slice(tail) }
-    }
-}
 
 #[derive(Clone)]
 struct Leaf {
@@ -49,44 +29,53 @@ struct Leaf {
 }
 
 impl Leaf {
-    fn of<'a>(entries: impl Iterator<Item = Entry<'a>>) -> Self {
-        let mut bytes = Vec::with_capacity(LEAF_BYTES);
-        Builder::from_iter(entries).block().write(&mut bytes);
-        let used = bytes.len();
-        bytes.resize(used.max(LEAF_BYTES), 0);
-        Self { room: bytes.into(), used }
+    fn new(used: usize, write: impl FnOnce(&mut [u8])) -> Self {
+        let mut room = std::iter::repeat_n(0, used.max(LEAF_BYTES)).collect();
+        write(Arc::make_mut(&mut room));
+        Self { room, used }
     }
 
-    /// The same for one entry, which may be too large to copy several times.
     fn of_one(entry: Entry) -> Self {
-        let edit = Block::new(block::EMPTY).edit(Err(0), Some(entry));
-        let mut room = std::iter::repeat_n(0, edit.bytes().max(LEAF_BYTES)).collect();
-        edit.make(Arc::make_mut(&mut room));
-        Self { room, used: edit.bytes() }
+        let edit = Block::new(block::EMPTY).edit(0..0, Some(entry));
+        Self::new(edit.bytes(), |room| edit.make(room))
+    }
+
+    fn bytes(&self) -> usize {
+        NODE_BYTES + self.room.len()
     }
 
     fn block(&self) -> Block<'_> {
         Block::new(&self.room[..self.used])
     }
 
-    fn entries(&self) -> impl DoubleEndedIterator<Item = Entry<'_>> {
-        self.block().entries(0..self.block().count())
-    }
-
     /// Each step of the search would otherwise wait for memory in turn.
-    fn search(&self, key: &[u8]) -> Result<usize, usize> {
-        (0..self.used.min(LEAF_BYTES)).step_by(LINE).for_each(|at| prefetch_index(&self.room, at));
+    fn search(&self, key: &[u8]) -> Range<usize> {
+        prefetch_all(&self.room[..self.used.min(LEAF_BYTES)]);
         self.block().search(key)
     }
 
-    fn ranks(&self, start: &[u8], end: &[u8]) -> Range<usize> {
-        self.block().rank(start)..self.block().rank(end)
+    /// The result must fit.
+    fn replace(&mut self, gone: Range<usize>, entry: Option<Entry>) {
+        if gone.is_empty() && entry.is_none() {
+            return;
+        }
+        let edit = self.block().edit(gone, entry);
+        edit.make(Arc::make_mut(&mut self.room));
+        self.used = edit.bytes();
+    }
+
+    /// Takes away the entries from `at` on.
+    fn split_off(&mut self, at: usize) -> Self {
+        let mut upper = self.clone();
+        upper.replace(0..at, None);
+        self.replace(at..self.block().count(), None);
+        upper
     }
 }
 
 #[derive(Clone, Default)]
 pub struct Leaves {
-    tree: OrdMap<Fence, Leaf>,
+    tree: Tree<Leaf>,
     bytes: usize,
 }
 
@@ -97,101 +86,126 @@ impl Leaves {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Entry<'_>> {
-        let (_, leaf) = self.tree.get_prev(&Fence::new(key))?;
-        leaf.search(key).ok().map(|at| leaf.block().entry(at))
+        let leaf = self.tree.get(key)?;
+        let found = leaf.search(key);
+        leaf.block().entries(found).next()
     }
 
     pub fn all(&self) -> impl Iterator<Item = Entry<'_>> {
-        self.tree.values().flat_map(Leaf::entries)
+        self.tree.all().flat_map(|leaf| leaf.block().all())
     }
 
     /// The entries in `start..end`.
     pub fn range(&self, start: &[u8], end: &[u8]) -> impl DoubleEndedIterator<Item = Entry<'_>> {
-        self.around(start, end).flat_map(|(_, leaf)| leaf.block().entries(leaf.ranks(start, end)))
+        let blocks = self.tree.around(start, end).map(Leaf::block);
+        blocks.flat_map(|block| block.entries(block.between(start, end)))
     }
 
-    /// The leaves that may have keys in `start..end`.
-    fn around(&self, start: &[u8], end: &[u8]) -> impl DoubleEndedIterator<Item = (&Fence, &Leaf)> {
-        let start = Fence::new(start);
-        let first = self.tree.get_prev(&start).map_or(&start, |(fence, _)| fence).clone();
-        self.tree.range(first..Fence::new(end))
-    }
-
-    pub fn dismantle(self, mut step: impl FnMut()) {
-        self.tree.into_iter().for_each(|_| step());
+    pub fn dismantle(self, step: impl FnMut()) {
+        self.tree.dismantle(step);
     }
 
     /// Nets `entry` with any earlier write of its key.
     pub fn write(&mut self, mut entry: Entry) {
         let is_kept = |entry: &Entry| entry.value.is_some() || !entry.is_new;
-        let Some((fence, leaf)) = self.tree.get_prev_mut(&Fence::new(entry.key)) else {
-            if is_kept(&entry) {
-                self.insert(Fence::default(), Leaf::of_one(entry));
-            }
-            return;
+        let Some(leaf) = self.tree.get_mut(entry.key) else {
+            return Some(entry)
+                .filter(is_kept)
+                .into_iter()
+                .for_each(|it| self.add(Leaf::of_one(it)));
         };
         let (found, block) = (leaf.search(entry.key), leaf.block());
-        entry.is_new = found.map_or(entry.is_new, |at| block.entry(at).is_new);
-        let entry = Some(entry).filter(is_kept);
-        let edit = block.edit(found, entry);
-        if found.is_err() && entry.is_none() {
-            return;
-        } else if edit.bytes().max(LEAF_BYTES) == leaf.room.len()
-            && edit.bytes() > block::EMPTY.len()
-        {
-            edit.make(Arc::make_mut(&mut leaf.room));
-            leaf.used = edit.bytes();
-            return;
-        }
-        let fence = fence.clone();
-        self.replace(fence, found.map_or_else(|at| at..at, |at| at..at + 1), entry);
-    }
-
-    /// Takes some entries out of a leaf and adds `entry`, where that cannot be done in place.
-    fn replace(&mut self, fence: Fence, gone: Range<usize>, entry: Option<Entry>) {
-        let leaf = self.remove(&fence);
-        let (block, count) = (leaf.block(), leaf.block().count());
-        match entry {
-            None if gone.len() == count => {}
-            None => {
-                let kept = block.entries(0..gone.start).chain(block.entries(gone.end..count));
-                self.insert(fence, Leaf::of(kept));
+        entry.is_new = block.entries(found.clone()).next().unwrap_or(entry).is_new;
+        let (kept, count) = (Some(entry).filter(is_kept), block.count());
+        if kept.is_none() && found.len() == count {
+            self.bytes -= leaf.bytes();
+            self.tree.remove(entry.key);
+        } else if block.edit(found.clone(), kept).bytes().max(LEAF_BYTES) == leaf.room.len() {
+            leaf.replace(found, kept);
+        } else if count == 1 && found.start == 0 {
+            let old = std::mem::replace(leaf, Leaf::of_one(entry));
+            self.bytes = self.bytes + leaf.bytes() - old.bytes();
+            if found.is_empty() {
+                self.add(old);
             }
-            Some(entry) if gone.len() == count => self.insert(fence, Leaf::of_one(entry)),
-            Some(entry) if count == 1 => {
-                let mut pair = [Leaf::of_one(entry), leaf];
-                pair.rotate_left(gone.start);
-                self.insert_pair(fence, pair);
-            }
-            Some(entry) => {
-                let halves = [0..count / 2, count / 2..count];
-                self.insert_pair(fence, halves.map(|half| Leaf::of(block.entries(half))));
-                self.write(entry);
-            }
+        } else if found.start == count && (count == 1 || entry.bytes() > WIDE_BYTES) {
+            self.add(Leaf::of_one(entry));
+        } else {
+            let at = if entry.bytes() > WIDE_BYTES { found.start.max(1) } else { count / 2 };
+            let upper = leaf.split_off(at);
+            self.add(upper);
+            self.write(entry);
         }
     }
 
     pub fn remove_range(&mut self, start: &[u8], end: &[u8]) {
-        let ranks = |(fence, leaf): (&Fence, &Leaf)| (fence.clone(), leaf.ranks(start, end));
-        let doomed: Vec<_> = self.around(start, end).map(ranks).collect();
-        for (fence, gone) in doomed.into_iter().filter(|(_, gone)| !gone.is_empty()) {
-            self.replace(fence, gone, None);
+        for block in self.tree.clone().around(start, end).map(Leaf::block) {
+            let (gone, key) = (block.between(start, end), block.entry(0).key);
+            let leaf = self.tree.get_mut(key).expect("its copy was just found");
+            if gone.len() == block.count() {
+                self.bytes -= leaf.bytes();
+                self.tree.remove(key);
+            } else {
+                leaf.replace(gone, None);
+            }
         }
     }
 
-    fn insert_pair(&mut self, fence: Fence, [lower, upper]: [Leaf; 2]) {
-        self.insert(fence, lower);
-        self.insert(Fence::new(upper.block().entry(0).key), upper);
+    /// Its keys must follow those that are left in the leaf that has stood for them.
+    fn add(&mut self, leaf: Leaf) {
+        self.bytes += leaf.bytes();
+        self.tree.insert(leaf.block().entry(0).key, leaf.clone());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::rngs::SmallRng;
+    use rand::seq::IndexedRandom;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    type Model = BTreeMap<Vec<u8>, Vec<u8>>;
+
+    fn assert_holds(leaves: &Leaves, model: &Model, [start, end]: &[Vec<u8>; 2]) {
+        fn entry<'a>((key, value): (&'a Vec<u8>, &'a Vec<u8>)) -> Entry<'a> {
+            Entry { key, value: Some(value), is_new: true }
+        }
+        assert!(leaves.all().eq(model.iter().map(entry)));
+        assert!(leaves.range(start, end).eq(model.range(start.clone()..end.clone()).map(entry)));
+        assert!(model.iter().all(|pair| leaves.get(pair.0) == Some(entry(pair))));
+        assert_eq!(leaves.bytes(), leaves.tree.all().map(Leaf::bytes).sum::<usize>());
     }
 
-    fn insert(&mut self, fence: Fence, leaf: Leaf) {
-        self.bytes += NODE_BYTES + leaf.room.len();
-        assert!(self.tree.insert(fence, leaf).is_none(), "two leaves never share a fence");
-    }
-
-    fn remove(&mut self, fence: &Fence) -> Leaf {
-        let leaf = self.tree.remove(fence).expect("only a leaf that was found is removed");
-        self.bytes -= NODE_BYTES + leaf.room.len();
-        leaf
+    #[test]
+    fn many_leaves_and_their_copies_agree_with_a_map() {
+        // With a long stem, all fences have one head.
+        for (seed, stem) in (0..).zip([0, 13, 15, 40]) {
+            let rng = &mut SmallRng::seed_from_u64(seed);
+            let key = |number: u16| [&vec![1; stem][..], &number.to_be_bytes()].concat();
+            let (mut leaves, mut model) = (Leaves::default(), Model::new());
+            for _ in 0..30 {
+                let earlier = (leaves.clone(), model.clone());
+                for _ in 0..1000 {
+                    let key = key(rng.random_range(0..4000));
+                    let length = *[0, 9, 9, 9, 300, 1500, 5000].choose(rng).unwrap();
+                    let value = rng.random_ratio(2, 3).then(|| vec![rng.random(); length]);
+                    let is_new = model.remove(&key).is_none();
+                    leaves.write(Entry { key: &key, value: value.as_deref(), is_new });
+                    model.extend(value.map(|value| (key, value)));
+                }
+                let first = rng.random_range(0..4000u16).saturating_sub(500);
+                let range = [key(first), key(first + rng.random_range(1..2000))];
+                assert_holds(&leaves, &model, &range);
+                leaves.remove_range(&range[0], &range[1]);
+                model.retain(|key, _| *key < range[0] || *key >= range[1]);
+                assert_holds(&earlier.0, &earlier.1, &range);
+            }
+            leaves.remove_range(&[], &[0xff]);
+            assert_eq!(leaves.bytes(), 0);
+        }
     }
 }

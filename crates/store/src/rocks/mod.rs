@@ -17,6 +17,7 @@ mod leaves;
 mod long_keys;
 mod pace;
 mod reclaim;
+mod tree;
 mod upkeep;
 
 use std::path::Path;
@@ -254,7 +255,7 @@ impl Shared {
         if !self.hurry.is_set() && Arc::strong_count(&frozen) > 1 {
             std::thread::sleep(Duration::from_millis(10));
         }
-        Arc::into_inner(frozen).into_iter().for_each(|it| it.dismantle(|| pace.step()));
+        Arc::into_inner(frozen).into_iter().for_each(|it| it.dismantle(|| pace.stride()));
         Ok(())
     }
 

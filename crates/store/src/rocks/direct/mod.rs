@@ -37,8 +37,7 @@ const BYTES_PER_READ: usize = 1 << 20;
 
 /// The first bytes of any key as a number, which rises or stays as keys do.
 fn prefix_of(key: &[u8]) -> u64 {
-    let padded = || std::array::from_fn(|at| key.get(at).copied().unwrap_or(0));
-    u64::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
+    u64::from_be_bytes(crate::padded(key))
 }
 
 /// The latest list of files, whose charts outlive it in the next.
@@ -72,6 +71,14 @@ struct File {
     chart: OnceLock<Option<Chart>>,
 }
 
+impl File {
+    /// How much reads want a chart of it, for its size.
+    fn demand(&self) -> usize {
+        let wanted = if self.chart.get().is_none() { self.wanted.load(Relaxed) } else { 0 };
+        wanted / (1 + self.bytes / BYTES_PER_READ)
+    }
+}
+
 impl Atlas {
     pub fn new(most_bytes: usize) -> Self {
         Self { latest: Mutex::default(), most_bytes }
@@ -95,17 +102,19 @@ impl Atlas {
         }
     }
 
-    /// Charts the file that reads want most for its size, and says whether there was one.
+    /// Charts the file that is most in demand, and says whether there was one.
     pub fn draw_next(&self, pace: &mut Pace) -> bool {
         let files = self.latest.lock().1.clone();
         let charts = files.each().filter_map(|file| file.chart.get()?.as_ref());
-        if charts.map(Chart::bytes).sum::<usize>() >= self.most_bytes {
+        let used: usize = charts.map(Chart::bytes).sum();
+        // A read needs the charts of all the runs, and the upper ones keep being replaced. So the
+        // last run, which is most of the store, leaves room for them.
+        let Some((last, upper)) = files.runs.split_last().filter(|_| used < self.most_bytes) else {
             return false;
-        }
-        let worth =
-            |file: &&Arc<File>| file.wanted.load(Relaxed) / (1 + file.bytes / BYTES_PER_READ);
-        let due = files.each().filter(|file| file.chart.get().is_none() && worth(file) > 0);
-        let next = due.max_by_key(worth);
+        };
+        let runs = upper.iter().chain((used < self.most_bytes / 3 * 2).then_some(last));
+        let due = runs.flatten().map(|listed| &listed.file).filter(|file| file.demand() > 0);
+        let next = due.max_by_key(|file| file.demand());
         next.inspect(|it| _ = it.chart.set(Chart::draw(&it.path, it.bytes, pace))).is_some()
     }
 }
@@ -219,6 +228,5 @@ fn scan(
         builder.push(Entry::new(key, value));
         ControlFlow::Continue(())
     });
-    let written = builder.block().entries(0..builder.block().count());
-    merge(written, order, visit, |visit| scan(older, start, end, order, visit))
+    merge(builder.block().all(), order, visit, |visit| scan(older, start, end, order, visit))
 }
