@@ -57,6 +57,14 @@ pub enum Filters {
     Paged,
 }
 
+/// Tells one set of files from the next.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Version {
+    writes: u64,
+    /// RocksDB's, which moves with each compaction and each file that it is given.
+    own: u64,
+}
+
 pub struct Disk {
     db: Arc<DB>,
     cache: Cache,
@@ -212,12 +220,12 @@ impl Disk {
         Ok(())
     }
 
-    /// A number that moves whenever the files change, if they have every write that has returned.
-    pub fn version_in_files(&self) -> Option<u64> {
-        let is_flushed = self.writes.load(SeqCst) <= self.flushed.load(SeqCst);
-        is_flushed
-            .then(|| self.db.property_int_value(properties::CURRENT_SUPER_VERSION_NUMBER))?
-            .ok()?
+    /// What changes whenever the files do, if they have every write that has returned.
+    pub fn version_in_files(&self) -> Option<Version> {
+        let writes =
+            Some(self.writes.load(SeqCst)).filter(|it| *it <= self.flushed.load(SeqCst))?;
+        let own = self.db.property_int_value(properties::CURRENT_SUPER_VERSION_NUMBER).ok()??;
+        Some(Version { writes, own })
     }
 
     pub fn live_files(&self) -> Result<Vec<LiveFile>> {

@@ -25,7 +25,7 @@ use rocksdb::LiveFile;
 use smallvec::SmallVec;
 
 use self::chart::{Chart, Pages, Whereabouts};
-use super::disk::Disk;
+use super::disk::{Disk, Version};
 use super::pace::Pace;
 use crate::batch::merge;
 use crate::block::{Builder, Entry};
@@ -42,8 +42,7 @@ fn prefix_of(key: &[u8]) -> u64 {
 
 /// The latest list of files, whose charts outlive it in the next.
 pub struct Atlas {
-    /// With the [version](Disk::version_in_files) that it is of.
-    latest: Mutex<(Option<u64>, Arc<Files>)>,
+    latest: Mutex<(Option<Version>, Arc<Files>)>,
     /// No further chart is drawn while they take this much memory.
     most_bytes: usize,
 }
