@@ -27,6 +27,8 @@ pub enum Bug {
     SessionIgnored,
     /// Each step of maintenance starts three seconds late.
     MaintenanceDelayed,
+    /// Writes that a node has held for the tick are not sent when it comes.
+    HeldWritesForgotten,
     /// `EVICT CACHE` holds up reads of all other resident keys for three seconds.
     HitWaitsForEviction,
     /// A node that is cut off acknowledges single-shard writes.
@@ -84,6 +86,7 @@ impl Bug {
         Bug::HalfWriteVisible,
         Bug::SessionIgnored,
         Bug::MaintenanceDelayed,
+        Bug::HeldWritesForgotten,
         Bug::HitWaitsForEviction,
         Bug::MinorityAcceptsWrites,
         Bug::RecoverySkipped,
@@ -120,6 +123,7 @@ impl fmt::Display for Bug {
             Bug::HalfWriteVisible => "half-write-visible",
             Bug::SessionIgnored => "session-ignored",
             Bug::MaintenanceDelayed => "maintenance-delayed",
+            Bug::HeldWritesForgotten => "held-writes-forgotten",
             Bug::HitWaitsForEviction => "hit-waits-for-eviction",
             Bug::MinorityAcceptsWrites => "minority-accepts-writes",
             Bug::RecoverySkipped => "recovery-skipped",

@@ -47,6 +47,7 @@ mod stage;
 mod stragglers;
 mod sweeps;
 mod tenancies;
+mod ticks;
 mod ties;
 mod untold;
 mod upgrades;

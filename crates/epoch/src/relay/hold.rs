@@ -1,0 +1,117 @@
+//! The parcels that a relay keeps back, so that a tick's reports go up in one message and make one epoch.
+//!
+//! Leaders all propose at the tick, so their reports come in a burst. A relay learns how long after the
+//! tick that usually ends, and *closes* then. The root's closing is the cut.
+//!
+//! Invariant: no parcel is kept for longer than one period.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+use tributary_host::Tick;
+
+use super::messages::{Hops, Parcel};
+
+/// This many parcels are sent on at once, however recently others were. A tick's reports are not counted.
+const MOST_LOOSE: usize = 256;
+/// A burst that ends late puts the closing back by one to two steps, each of this share of the period.
+const STEP: f64 = 1.0 / 8.0;
+/// One that ends in time brings it forward by this share of a step, so about as rarely is one late: where
+/// that costs a second closing, and where it costs writes a whole period.
+const RARELY: (f64, f64) = (1.0 / 16.0, 1.0 / 64.0);
+/// The closing is this much after the usual end, so that reports which come together are not parted.
+const MARGIN: f64 = STEP / 8.0;
+/// However late reports come, the closing stays clear of the next tick.
+const LATEST_END: f64 = 1.0 - 2.0 * STEP;
+
+#[derive(Default)]
+struct Batch {
+    parcels: Vec<(Hops, Parcel)>,
+    due: Option<Instant>,
+}
+
+impl Batch {
+    fn add(&mut self, parcel: (Hops, Parcel), due: Instant) {
+        self.parcels.push(parcel);
+        self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));
+    }
+
+    fn is_due(&self, now: Instant) -> bool {
+        self.due.is_some_and(|due| due <= now)
+    }
+}
+
+pub(super) struct Hold {
+    /// They wait for the closing.
+    reports: Batch,
+    /// They go with any message.
+    loose: Batch,
+    /// How long after a tick its burst has usually ended, as a share of the period.
+    usual_end: f64,
+    /// The latest tick that has had reports, and when its last one came.
+    burst: Option<(Instant, Instant)>,
+    /// When a report was last given a second closing.
+    spared: Option<Instant>,
+    /// When parcels last left.
+    sent: Option<Instant>,
+}
+
+impl Hold {
+    pub fn new() -> Hold {
+        let (reports, loose) = Default::default();
+        Hold { reports, loose, usual_end: 2.0 * STEP, burst: None, spared: None, sent: None }
+    }
+
+    /// Keeps a report until the closing. Those that miss it get a second one shortly, unless they `may_wait`
+    /// for the next tick's, or reports are coming at all times.
+    pub fn add_report(&mut self, report: (Hops, Parcel), tick: Tick, may_wait: bool, now: Instant) {
+        self.time_burst(tick, if may_wait { RARELY.1 } else { RARELY.0 }, now);
+        let closing = tick.last(now) + tick.period.mul_f64(self.usual_end + MARGIN);
+        let is_spared = !may_wait
+            && self.usual_end < LATEST_END
+            && self.spared.is_none_or(|spared| spared < tick.last(now));
+        let due = self.reports.due.unwrap_or_else(|| match now <= closing {
+            true => closing,
+            false if is_spared => *self.spared.insert(now) + tick.period.mul_f64(STEP / 2.0),
+            false => closing + tick.period,
+        });
+        self.reports.add(report, due);
+    }
+
+    fn time_burst(&mut self, tick: Tick, rarely: f64, now: Instant) {
+        let began = tick.last(now);
+        if let Some((began, ended)) = self.burst.take_if(|(old, _)| *old + tick.period / 2 < began)
+        {
+            let end = (ended - began).div_duration_f64(tick.period);
+            let change = match end - self.usual_end {
+                late if late > MARGIN => late.clamp(STEP, 2.0 * STEP),
+                early => early.max(-STEP * rarely),
+            };
+            self.usual_end = LATEST_END.min(self.usual_end + change);
+        }
+        self.burst = Some((began, now));
+    }
+
+    /// Keeps a parcel only until `gap` has passed since the last ones left.
+    pub fn add_loose(&mut self, parcel: (Hops, Parcel), gap: Duration, now: Instant) {
+        let sent = self.sent.filter(|_| self.loose.parcels.len() < MOST_LOOSE);
+        self.loose.add(parcel, sent.map_or(now, |sent| sent + gap));
+    }
+
+    /// When some have to leave.
+    pub fn due(&self) -> Option<Instant> {
+        self.reports.due.into_iter().chain(self.loose.due).min()
+    }
+
+    /// Those for a message that leaves now.
+    pub fn take(&mut self, now: Instant) -> Vec<(Hops, Parcel)> {
+        let mut parcels = std::mem::take(&mut self.loose).parcels;
+        if self.reports.is_due(now) {
+            parcels.append(&mut std::mem::take(&mut self.reports).parcels);
+        }
+        if !parcels.is_empty() {
+            self.sent = Some(now);
+        }
+        parcels
+    }
+}
