@@ -126,6 +126,11 @@ fn a_delta_that_is_applied_twice_is_caught() {
 }
 
 #[test]
+fn a_row_that_is_netted_twice_is_caught() {
+    assert_caught(Bug::NettedRowCountedTwice, &["a wrong answer"]);
+}
+
+#[test]
 fn an_acknowledgement_before_a_majority_is_caught() {
     assert_caught(Bug::AckBeforeMajority, &["an acknowledged write is lost"]);
 }
