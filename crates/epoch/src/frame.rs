@@ -136,6 +136,8 @@ pub enum Event {
     Drawn(SequenceId, u64),
     /// The sequence has a new holder.
     Appointed(SequenceId, Tenure),
+    /// The pledges that this node's replicas gave before may no longer bind them.
+    Withdrawn(NodeId),
 }
 
 /// One node's time as the holder of a sequence.

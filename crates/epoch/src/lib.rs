@@ -51,6 +51,7 @@ pub mod steering;
 mod timeline;
 mod token;
 mod touched;
+mod withdrawals;
 mod witness;
 
 pub use cluster::Cluster;

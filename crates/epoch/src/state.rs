@@ -168,7 +168,7 @@ impl State {
                     Arc::make_mut(&mut self.holders).remove(dropped);
                 }
             }
-            Event::Extends(_) => {}
+            Event::Extends(_) | Event::Withdrawn(_) => {}
             Event::Mark(mark) => Arc::make_mut(&mut self.lineage).begin(epoch, *mark),
             Event::Drawn(sequence, next) => self.draw(*sequence, *next),
             Event::Appointed(sequence, tenure) => {

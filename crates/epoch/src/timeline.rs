@@ -12,6 +12,7 @@ use tributary_schema::{KeyHash, SourceId};
 
 use crate::membership::mix;
 use crate::state::State;
+use crate::withdrawals::Withdrawals;
 use crate::{Advance, Epoch, Frame, Gone, Moment, ShardId};
 
 /// Views that fall behind by more than so many timelines' worth of frames start again.
@@ -86,6 +87,7 @@ pub(crate) struct Timeline {
     /// Dropped frames that the views have yet to take, and what those weigh.
     spared: BTreeMap<Epoch, (Arc<Frame>, usize)>,
     spared_weight: usize,
+    pub withdrawals: Withdrawals,
 }
 
 impl Timeline {
@@ -99,6 +101,7 @@ impl Timeline {
             moments: BTreeMap::new(),
             spared: BTreeMap::new(),
             spared_weight: 0,
+            withdrawals: Withdrawals::after(oldest),
         };
         shards.into_iter().for_each(|shard| timeline.record_moment(shard));
         timeline
@@ -119,6 +122,7 @@ impl Timeline {
 
     pub fn push(&mut self, indexed: Indexed) {
         self.state.apply(&indexed.frame);
+        self.withdrawals.note(&indexed.frame);
         indexed.frame.shards().for_each(|shard| self.record_moment(shard));
         self.weight += indexed.weight;
         self.frames.push_back(indexed);

@@ -18,6 +18,7 @@
 //! | `balancer` | asking those two, at the sequencer's leader |
 //! | `hosting`, `steward` | opening, steering and removing this node's replicas, and reporting on them |
 //! | `lag` | whether those keep up with their groups; no I/O |
+//! | `notary` | asking the sequencer about the pledges by which a shard outlasts a crash beside a dead node |
 //! | `salvage` | restarting the shards that an accepted loss has left without a leader |
 //! | `admin`, `resume`, `seats` | an operator's commands |
 //!
@@ -32,6 +33,7 @@ mod growth;
 mod hosting;
 mod join;
 mod lag;
+mod notary;
 mod placement;
 mod resume;
 mod salvage;

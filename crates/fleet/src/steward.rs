@@ -89,6 +89,8 @@ impl Steward {
             statuses: Mutex::default(),
             status_changed: Notify::new(),
         });
+        let Steward { host, cluster, replicas, .. } = &*steward;
+        host.spawn(crate::notary::run(host.clone(), cluster.clone(), replicas.clone()));
         steward.host.spawn(steward.clone().follow_sequencer());
         steward.host.spawn(steward.clone().report());
         steward

@@ -35,6 +35,12 @@ pub enum Bug {
     MinorityAcceptsWrites,
     /// A restarted replica trusts its disk, however old or empty.
     RecoverySkipped,
+    /// A replica that is pledged to one voter deals with the other, and tells nobody.
+    PledgeNotKept,
+    /// The holder of a pledge vouches without asking whether it was withdrawn.
+    NotaryNotAsked,
+    /// The holder of a pledge vouches for every later boot of its giver.
+    PledgeOutlivesHeir,
     /// A lock is granted before the last write to its row shows.
     GrantBeforePublished,
     /// A shard's new leader grants locks without waiting for their holders to claim them.
@@ -79,7 +85,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 32] = [
+    pub const ALL: [Bug; 35] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -92,6 +98,9 @@ impl Bug {
         Bug::HitWaitsForEviction,
         Bug::MinorityAcceptsWrites,
         Bug::RecoverySkipped,
+        Bug::PledgeNotKept,
+        Bug::NotaryNotAsked,
+        Bug::PledgeOutlivesHeir,
         Bug::GrantBeforePublished,
         Bug::ClaimsNotAwaited,
         Bug::LostLockCommits,
@@ -130,6 +139,9 @@ impl fmt::Display for Bug {
             Bug::HitWaitsForEviction => "hit-waits-for-eviction",
             Bug::MinorityAcceptsWrites => "minority-accepts-writes",
             Bug::RecoverySkipped => "recovery-skipped",
+            Bug::PledgeNotKept => "pledge-not-kept",
+            Bug::NotaryNotAsked => "notary-not-asked",
+            Bug::PledgeOutlivesHeir => "pledge-outlives-heir",
             Bug::GrantBeforePublished => "grant-before-published",
             Bug::ClaimsNotAwaited => "claims-not-awaited",
             Bug::LostLockCommits => "lost-lock-commits",

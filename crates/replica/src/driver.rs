@@ -121,6 +121,7 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
         leeway: Mutex::default(),
         has_lost_log: notes.is_refilling().into(),
         notes,
+        notary: Default::default(),
         newborn: Mutex::default(),
         snapshot_permits: Semaphore::new(CONCURRENT_TRANSFERS),
         host,

@@ -16,8 +16,9 @@
 //! highest, and any entry that we helped to commit is in the best log. We adopt that term, never
 //! vote in it, and support only logs as good as that one. New groups start in the same way.
 //!
-//! **Fewer reports will do in two cases.** A leader may vouch for a boot whose predecessor took its
-//! leave (`replica/farewell.rs`). Or an operator may say that our disk is [current](Disk), and we then
+//! **Fewer reports will do in two cases.** A member may vouch for a boot whose predecessor took its
+//! leave (`replica/farewell.rs`) or was pledged to it (`replica/pact.rs`).
+//! Or an operator may say that our disk is [current](Disk), and we then
 //! have forgotten nothing, as in plain Raft. (`replica/fork.rs` is for when that was not true.)
 //!
 //! A group that another gives birth to needs neither, on a node that had recovered in the parent

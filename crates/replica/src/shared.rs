@@ -47,6 +47,7 @@ pub struct Node {
     /// at an earlier one that never caught up.
     pub has_lost_log: AtomicBool,
     pub notes: crate::notes::Notes,
+    pub notary: crate::notary::Notary,
 }
 
 impl Node {

@@ -84,6 +84,30 @@ pub enum Body {
     Echo(Option<u64>),
     /// Comes before a release, if the group has accepted a loss since the entry that was named.
     Leap(Leap),
+    Pact(Parley),
+}
+
+/// See `replica/pact.rs`.
+#[derive(Serialize, Deserialize)]
+pub enum Parley {
+    Pledge(Terms),
+    /// The meeting that a pledge must name.
+    Meeting(u64),
+    /// With a random number, which the answer repeats.
+    Withdraw(u64),
+    Withdrawn(u64),
+}
+
+/// Beyond this term and the entry `last`, the sender promises nothing that the receiver has no part in.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Terms {
+    /// The entry of the seats under which that holds.
+    pub seating: EntryId,
+    pub term: u64,
+    pub last: EntryId,
+    pub meeting: u64,
+    /// The [notary](crate::notary) records a withdrawal later than this.
+    pub time: u64,
 }
 
 /// The kinds that cross the network. A kind's number on the wire is its place here.

@@ -101,6 +101,8 @@ pub enum Request {
         count: u64,
         tenure: Tenure,
     },
+    /// See [`Event::Withdrawn`](crate::Event::Withdrawn).
+    Withdraw(NodeId),
 }
 
 impl Request {

@@ -359,6 +359,10 @@ impl Ledger {
                 draft.frame.events.push(Event::Announcement(message));
                 true
             }
+            Request::Withdraw(node) => {
+                draft.frame.events.push(Event::Withdrawn(node));
+                true
+            }
             Request::Allocate { sequence, count } => {
                 return Answer::Allocated(self.allocate(sequence, count, draft));
             }

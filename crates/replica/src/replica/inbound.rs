@@ -52,10 +52,12 @@ impl Replica {
         if self.meet(from, envelope.from_boot, envelope.standing) && self.recovery.is_surveying() {
             self.send(id, Body::Survey(self.recovery.newest.clone()), turn);
         }
+        self.heed_pact(id, turn);
         let for_this_boot = envelope.to_boot == self.boot;
         match envelope.body {
             Body::Raft(message) => {
                 let message = message.unpack(id, self.raft.raft.id);
+                let message = message.filter(|it| !self.is_pledged_against(id, it.msg_type));
                 if let Some(message) =
                     message.and_then(|message| self.admit(message, for_this_boot))
                 {
@@ -83,6 +85,8 @@ impl Replica {
                 self.take_farewell(id, term, meeting, turn);
             }
             Body::Echo(meeting) if for_this_boot => self.take_echo(id, meeting, turn),
+            Body::Pact(parley) if for_this_boot => self.take_parley(id, parley, turn),
+            Body::Pact(_) => {}
             Body::Report(_) | Body::Barrier(_) | Body::Farewell { .. } | Body::Echo(_) => {}
             Body::Spare(_) | Body::Fork(_) | Body::Leap(_) | Body::Release(..) => {}
         }
@@ -109,6 +113,7 @@ impl Replica {
                 return;
             }
             self.farewells.forget();
+            self.pact.follow(message.from);
         }
         // Raft then answers an append by asking for a snapshot, and takes none of its entries.
         let refusing = message.msg_type == MessageType::MsgAppend
@@ -224,7 +229,8 @@ impl Replica {
         };
         for id in std::mem::take(&mut self.surveyors) {
             let vouches =
-                self.peers.get(&id).is_some_and(|it| self.farewells.vouch_for(id, it.boot));
+                self.peers.get(&id).is_some_and(|it| self.farewells.vouch_for(id, it.boot))
+                    || self.vouches_by_pact(id);
             self.send(id, Body::Report(Report { vouches, ..report.clone() }), turn);
         }
         let lone = self.recovery.newest.seats.len() == 1 && report.term > 0;
@@ -296,10 +302,13 @@ impl Replica {
         let is_too_old = self.group.needs_snapshot(self.applied.entry)
             && applied.entry.index < self.group.floor.load(Relaxed);
         let births = self.group.births.lock().clone();
-        if is_too_old || self.released || self.has_departed || self.owes_a_birth(&births) {
+        let is_barred =
+            is_too_old || self.is_pledged_against(raft_id(from), MessageType::MsgSnapshot);
+        if is_barred || self.released || self.has_departed || self.owes_a_birth(&births) {
             return self.group.enqueue(Job::Settle { install: false });
         }
         self.farewells.forget();
+        self.pact.follow(raft_id(from));
         let raft = &self.raft.raft;
         let (msg_type, from, to) = (MessageType::MsgSnapshot, raft_id(from), raft.id);
         let mut message = Message { msg_type, from, to, term, ..Message::default() };

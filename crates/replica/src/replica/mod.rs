@@ -13,6 +13,7 @@ mod freight;
 mod inbound;
 mod lead;
 mod outbound;
+mod pact;
 mod release;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -68,6 +69,7 @@ pub struct Replica {
     /// It has met a [`fork`], and must not be erased.
     has_stopped: bool,
     farewells: farewell::Farewells,
+    pact: pact::Pact,
     /// How many times a peer's boot has been news.
     meetings: u64,
     /// The last entry handed to the applier, and the membership as of then.
@@ -206,6 +208,7 @@ impl Replica {
             has_departed: false,
             has_stopped: false,
             farewells: Default::default(),
+            pact: Default::default(),
             meetings: 0,
             applied: Applied { entry, membership },
             true_seating: None,
@@ -255,6 +258,7 @@ impl Replica {
             let seated = |membership: &Seating| membership.seats.contains_key(&peer.address);
             peer.in_touch(now, SILENCE_TICKS) || seated(newest) || seated(applied)
         });
+        self.tick_pact(turn);
         if self.is_leader() {
             self.last_led = now;
             return self.tick_leader(turn);

@@ -33,6 +33,7 @@ mod operations;
 mod orderings;
 mod orphans;
 mod outages;
+mod pacts;
 mod panics;
 mod parking;
 mod pools;
