@@ -101,6 +101,8 @@ impl Options {
         let mixes = |kind: &Kind| match kind {
             _ if kind.needs_postgres() => self.follow && has_firewall(kind),
             Kind::None | Kind::Mixed | Kind::Grow | Kind::OldDisks | Kind::EmptyDisks => false,
+            // Amid other faults, the two that are left may have had no time to pledge.
+            Kind::CrashBesideDead => false,
             Kind::Delay => has_nodes(kind) && self.seed % 2 == 1,
             _ => has_nodes(kind) && has_firewall(kind),
         };

@@ -19,7 +19,7 @@ use crate::relay::messages::Pulse;
 use crate::sequencer::command::{Answer, Request};
 use crate::sequencer::service::Sequencer;
 use crate::steering::Policy;
-use crate::{Amendment, Cluster, Config, NodeId, ceiling, keepers, witness};
+use crate::{Amendment, Cluster, Config, NodeId, NodeRole, ceiling, keepers, witness};
 
 /// Nodes fall behind together, and each read of old frames takes a thread and megabytes.
 const ARCHIVE_READERS: usize = 2;
@@ -91,7 +91,7 @@ impl Entrance {
     pub async fn ask_to_join(
         &self,
         (cluster, voters): (u64, &[Address]),
-        zone: &str,
+        (zone, role): (&str, NodeRole),
         on_reply: impl FnOnce(Option<Rebuff>),
     ) -> Option<Cluster> {
         let (host, address) = (&self.host, self.host.address());
@@ -101,8 +101,8 @@ impl Entrance {
         let zone = zone.to_owned();
         let forgotten = self.config.has_lost_disk.then_some(NodeId(0));
         let request = match self.sequencer.witness.former_id(address).or(forgotten) {
-            Some(former) => Request::Return { address: address.clone(), zone, former },
-            None => Request::Join { address: address.clone(), zone },
+            Some(former) => Request::Return { address: address.clone(), zone, former, role },
+            None => Request::Join { address: address.clone(), zone, role },
         };
         let reply = self.sequencer.ask(&peers, &request).await?;
         on_reply(match reply.answer {

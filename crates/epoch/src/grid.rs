@@ -116,7 +116,14 @@ mod tests {
         let mut membership = Membership::default();
         for id in (1..=nodes).map(NodeId) {
             let (address, zone) = (format!("h{}:{}", id.0 % hosts, id.0).into(), String::new());
-            let member = Member { id, address, zone, state: NodeState::Up, draining: false };
+            let member = Member {
+                id,
+                address,
+                zone,
+                state: NodeState::Up,
+                draining: false,
+                role: Default::default(),
+            };
             membership.amend(&Amendment::Member(member));
         }
         membership

@@ -42,6 +42,33 @@ impl fmt::Display for NodeState {
     }
 }
 
+/// What a node is for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeRole {
+    #[default]
+    Store,
+    /// It may have a replica of the sequencer, but is given none of a shard, and owns no cache keys.
+    Voter,
+}
+
+impl fmt::Display for NodeRole {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            NodeRole::Store => "store",
+            NodeRole::Voter => "voter",
+        })
+    }
+}
+
+impl std::str::FromStr for NodeRole {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<NodeRole, Self::Err> {
+        let mut roles = [NodeRole::Store, NodeRole::Voter].into_iter();
+        roles.find(|role| role.to_string() == name).ok_or("expected store or voter")
+    }
+}
+
 /// One node, as all the others know it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
@@ -51,9 +78,16 @@ pub struct Member {
     pub state: NodeState,
     /// Its replicas are moving away, and it gets no new ones.
     pub draining: bool,
+    #[serde(default)]
+    pub role: NodeRole,
 }
 
 impl Member {
+    /// Whether its role allows it a replica of this group.
+    pub fn may_hold(&self, group: Group) -> bool {
+        self.role == NodeRole::Store || group == Group::Sequencer
+    }
+
     /// Its address without the port. Nodes that share one are taken to share a machine.
     pub fn host(&self) -> &str {
         self.address.as_str().rsplit_once(':').map_or(self.address.as_str(), |(host, _)| host)
@@ -246,9 +280,10 @@ impl Membership {
         self.slow.iter().copied()
     }
 
-    /// The live node that owns a cache key with this hash, by rendezvous hashing.
+    /// The live store that owns a cache key with this hash, by rendezvous hashing.
     pub fn owner(&self, hash: u64) -> Option<NodeId> {
-        self.owners.get(hash, &self.live)
+        let is_store = |id| self.node(id).is_some_and(|it| it.role == NodeRole::Store);
+        self.owners.get(hash, &self.live, is_store)
     }
 
     /// In order of id.
@@ -325,7 +360,10 @@ impl Membership {
         match amendment {
             Amendment::Member(member) => {
                 self.last_node = self.last_node.max(member.id.0);
-                Arc::make_mut(&mut self.nodes).insert(member.id, member.clone());
+                let former = Arc::make_mut(&mut self.nodes).insert(member.id, member.clone());
+                if former.is_some_and(|former| former.role != member.role) {
+                    self.owners = Owners::default();
+                }
                 self.relist(member.id);
             }
             Amendment::State(id, state) => {

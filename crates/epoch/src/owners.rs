@@ -19,9 +19,19 @@ const FEW_NODES: usize = 8;
 pub(crate) struct Owners(Arc<OnceLock<Box<[AtomicU32]>>>);
 
 impl Owners {
-    pub fn get(&self, hash: u64, live: &[NodeId]) -> Option<NodeId> {
+    /// A node that is no store wins only if none is.
+    pub fn get(
+        &self,
+        hash: u64,
+        live: &[NodeId],
+        is_store: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
         let slot = mix(hash) % SLOTS as u64;
-        let elect = || live.iter().copied().max_by_key(|node| mix(slot << 32 | u64::from(node.0)));
+        let score = |node: &NodeId| mix(slot << 32 | u64::from(node.0));
+        let elect = || {
+            let first = live.iter().copied().max_by_key(score).filter(|it| is_store(*it));
+            first.or_else(|| live.iter().copied().max_by_key(|it| (is_store(*it), score(it))))
+        };
         if live.len() <= FEW_NODES {
             return elect();
         }

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use tributary_epoch::steering::HEARTBEAT;
 use tributary_epoch::{
-    Cluster, Epoch, Member, Membership, NodeId, NodeState, Refusal, Replication, ShardId, Status,
+    Cluster, Epoch, Member, Membership, NodeId, NodeRole, NodeState, Refusal, Replication, ShardId,
+    Status,
 };
 use tributary_host::{Address, Host, Lane, Message, Request};
 
@@ -313,6 +314,9 @@ async fn init_step(boot: &Boot, init: Init) -> Verdict {
             init.nodes
         )));
     }
+    if fresh && members.iter().all(|it| it.role != NodeRole::Store) {
+        return Err(Unfinished::Waiting("found no node with --role store".into()));
+    }
     if boot.registry.charter().is_none() {
         if let Some(peer) = doubtful {
             return Err(Unfinished::Waiting(format!(
@@ -375,15 +379,19 @@ async fn canvass(boot: &Boot) -> (Vec<Member>, Option<Address>) {
             doubtful = doubtful.or(greeting.charter.map(|_| peer));
             next.extend(greeting.acquaintances.into_iter().filter(|it| asked.insert(it.clone())));
             // Shorter first, so that node9 comes before node10.
-            found.insert((greeting.address.as_str().len(), greeting.address), greeting.zone);
+            found.insert(
+                (greeting.address.as_str().len(), greeting.address),
+                (greeting.zone, greeting.role),
+            );
         }
     }
-    let members = found.into_iter().zip(1..).map(|(((_, address), zone), id)| Member {
+    let members = found.into_iter().zip(1..).map(|(((_, address), (zone, role)), id)| Member {
         id: NodeId(id),
         address,
         zone,
         state: NodeState::Recovering,
         draining: false,
+        role,
     });
     (members.collect(), doubtful)
 }

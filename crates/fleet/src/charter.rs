@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tributary_epoch::steering::HEARTBEAT;
 use tributary_epoch::steering::SEQUENCER_REQUEST;
-use tributary_epoch::{Epoch, Refusal};
+use tributary_epoch::{Epoch, NodeRole, Refusal};
 use tributary_host::{Address, Host, Lane, Message, Request};
 use tributary_replica::{GroupId, Replicas};
 use tributary_store::{Batch, Store};
@@ -71,6 +71,7 @@ pub(crate) struct Greeting {
     /// Its identity, which need not be the name that it was called by.
     pub address: Address,
     pub zone: String,
+    pub role: NodeRole,
     pub charter: Option<Charter>,
     pub standing: Standing,
     /// Its `--join` list, and those that greeted it before it had a cluster.
@@ -115,6 +116,7 @@ pub(crate) struct Registry {
     store: Arc<dyn Store>,
     replicas: Replicas,
     zone: String,
+    role: NodeRole,
     seeds: Vec<Address>,
     known: Mutex<Known>,
     saved: tokio::sync::Mutex<Option<Charter>>,
@@ -125,7 +127,7 @@ impl Registry {
     pub fn start(
         host: Host,
         store: Arc<dyn Store>,
-        zone: String,
+        (zone, role): (String, NodeRole),
         seeds: Vec<Address>,
         replicas: Replicas,
     ) -> Result<Arc<Registry>, Refusal> {
@@ -159,6 +161,7 @@ impl Registry {
             store,
             replicas,
             zone,
+            role,
             seeds,
             saved: tokio::sync::Mutex::new(known.charter.clone()),
             known: Mutex::new(known),
@@ -244,6 +247,7 @@ impl Registry {
         Greeting {
             address: self.host.address().clone(),
             zone: self.zone.clone(),
+            role: self.role,
             charter: known.charter.clone(),
             standing: known.standing,
             acquaintances: acquaintances.cloned().collect(),

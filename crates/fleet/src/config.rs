@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tributary_epoch::NodeRole;
 use tributary_host::Address;
 
 /// Where a node finds its cluster, and when replicas are moved or split.
@@ -11,6 +12,7 @@ pub struct Config {
     pub join: Vec<Address>,
     /// A group's replicas are placed in different zones if there are enough of them.
     pub zone: String,
+    pub role: NodeRole,
     /// How long a node may be down before its replicas are rebuilt elsewhere.
     pub rebuild_after: Duration,
     /// When shards split by themselves. With `None`, only when an operator says so.
@@ -34,6 +36,7 @@ impl Default for Config {
         Config {
             join: Vec::new(),
             zone: String::new(),
+            role: NodeRole::Store,
             rebuild_after: Duration::from_secs(60),
             splitting: None,
             epochs: tributary_epoch::Config::default(),

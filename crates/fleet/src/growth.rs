@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tributary_epoch::{Amendment, Load, Membership, NodeState, ShardId, ShardInfo};
+use tributary_epoch::{Amendment, Load, Membership, NodeRole, NodeState, ShardId, ShardInfo};
 
 use crate::Splitting;
 
@@ -102,13 +102,15 @@ impl Growth {
 
     /// Only a few shards split at once, and only healthy ones.
     pub fn next_split(&self, membership: &Membership, limits: Splitting) -> Option<Amendment> {
-        let nodes = membership.nodes().filter(|it| !it.draining).count().max(1);
+        let staying = membership.nodes().filter(|it| !it.draining);
+        let nodes = staying.clone().filter(|it| it.role == NodeRole::Store).count().max(1);
         let splitting = membership.shards().filter(|it| it.splitting.is_some()).count();
         if splitting >= nodes.div_ceil(NODES_PER_SPLIT) {
             return None;
         }
         let count = membership.shards().len() + splitting;
-        let too_few = nodes > membership.founders() && count < MIN_SHARDS_PER_NODE * nodes;
+        let too_few =
+            staying.count() > membership.founders() && count < MIN_SHARDS_PER_NODE * nodes;
         let widest = membership.shards().map(width).max()?;
         // Once every node has a shard, splitting those that are equally busy relieves none. Shards
         // that have just split have no reading, and are taken to be like the others.

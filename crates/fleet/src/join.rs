@@ -85,8 +85,9 @@ impl Fleet {
         replicas: Replicas,
         config: Config,
     ) -> Result<Joining, Refusal> {
-        let (zone, seeds) = (config.zone.clone(), config.join.clone());
-        let registry = Registry::start(host.clone(), store.clone(), zone, seeds, replicas.clone())?;
+        let (station, seeds) = ((config.zone.clone(), config.role), config.join.clone());
+        let registry =
+            Registry::start(host.clone(), store.clone(), station, seeds, replicas.clone())?;
         let rules = Rules { registry: registry.clone(), config: config.clone() };
         let entrance =
             Entrance::start(host.clone(), store, replicas.clone(), rules, config.epochs.clone());
@@ -134,7 +135,9 @@ impl Boot {
                     sequencer.open(charter.founders()).steer(goal);
                 }
                 let (to, zone) = ((charter.cluster, &charter.voters[..]), &self.config.zone);
-                let asked = self.entrance.ask_to_join(to, zone, |it| self.note_rebuff(it));
+                let asked = self
+                    .entrance
+                    .ask_to_join(to, (zone, self.config.role), |it| self.note_rebuff(it));
                 if let Some(cluster) = asked.await {
                     self.require_witness(&cluster)?;
                     return Ok(self.serve(cluster));

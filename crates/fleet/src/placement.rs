@@ -13,8 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tributary_epoch::steering::mix;
 use tributary_epoch::{
-    Amendment, Group, Member, Membership, NodeId, NodeState, Position, Replication, ShardId,
-    ShardInfo,
+    Amendment, Group, Member, Membership, NodeId, NodeRole, NodeState, Position, Replication,
+    ShardId, ShardInfo,
 };
 
 use crate::growth::{UNIT, Weights};
@@ -61,7 +61,8 @@ pub(crate) fn found(
     let mut amendments: Vec<_> = members.iter().cloned().map(Amendment::Member).collect();
     amendments.push(Amendment::ReplicationFactor(factor));
     amendments.push(Amendment::Replication(Group::Sequencer, settled_on(voters, None)));
-    let order = interleave_zones(members);
+    let mut order = interleave_zones(members);
+    order.retain(|member| member.role == NodeRole::Store);
     let mut load = vec![0_usize; order.len()];
     (0..shards).for_each(|shard| load[shard % order.len()] += 1);
     let boundary = |shard: usize| ((shard as u64) << 32) / shards as u64;
@@ -188,6 +189,10 @@ impl<'a> Planner<'a> {
         self.lost.contains(&node) || self.membership.node(node).is_none_or(|it| it.draining)
     }
 
+    fn may_hold(&self, node: NodeId, group: Group) -> bool {
+        self.membership.node(node).is_some_and(|member| member.may_hold(group))
+    }
+
     fn is_up(&self, node: NodeId) -> bool {
         self.membership.node(node).is_some_and(|member| member.state == NodeState::Up)
     }
@@ -213,11 +218,13 @@ impl<'a> Planner<'a> {
     /// The best node to join a group in place of `without`, after its crowding and its load.
     fn target(
         &self,
+        group: Group,
         replicas: &[NodeId],
         without: Option<NodeId>,
     ) -> Option<(usize, usize, NodeId)> {
         let best_in_zone = |(zone, nodes): (&&str, &Vec<NodeId>)| {
-            let node = *nodes.iter().find(|node| !replicas.contains(node))?;
+            let node =
+                *nodes.iter().find(|it| !replicas.contains(it) && self.may_hold(**it, group))?;
             Some((self.crowding(replicas, without, zone), self.load[&node], node))
         };
         self.free.iter().filter_map(best_in_zone).min()
@@ -252,7 +259,11 @@ impl<'a> Planner<'a> {
             Group::Shard(_) => factor,
         };
         let usual_size = if group == Group::Sequencer { size.max(3) } else { size };
-        let leaving = it.replicas.iter().copied().filter(|node| self.is_leaving(*node));
+        let leaving = it
+            .replicas
+            .iter()
+            .copied()
+            .filter(|it| self.is_leaving(*it) || !self.may_hold(*it, group));
         let from = leaving.min_by_key(|node| self.membership.is_live(*node));
         let has_spare = group == Group::Sequencer && it.replicas.len() > usual_size;
         let from = from.or_else(|| self.least_needed(it).filter(|_| has_spare));
@@ -261,7 +272,7 @@ impl<'a> Planner<'a> {
         }
         if it.replicas.len() > usual_size {
             it.wanted.retain(|node| Some(*node) != from);
-        } else if let Some((_, _, to)) = self.target(&it.replicas, from) {
+        } else if let Some((_, _, to)) = self.target(group, &it.replicas, from) {
             self.start_move(group, it, from, to);
         }
     }
@@ -293,7 +304,7 @@ impl<'a> Planner<'a> {
             return;
         }
         let gain = |&from: &NodeId| {
-            let (crowding, load, to) = self.target(&it.replicas, Some(from))?;
+            let (crowding, load, to) = self.target(group, &it.replicas, Some(from))?;
             let spread =
                 self.crowding(&it.replicas, Some(from), self.zone(from)).checked_sub(crowding)?;
             let margin = margin(weigh(self.weights, group));

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use tributary_epoch::{Membership, NodeId, NodeState};
+use tributary_epoch::{Membership, NodeId, NodeRole, NodeState};
 use tributary_fleet::{Init, Inquiry};
 use tributary_host::{Address, Host};
 use tributary_host::{Bug, memory::Network};
@@ -29,6 +29,8 @@ const POLL: Duration = Duration::from_millis(20);
 #[derive(Clone, Debug)]
 pub struct Layout {
     pub nodes: usize,
+    /// How many of them, the last, have only that role.
+    pub voters: usize,
     pub shards: usize,
     pub replicas: usize,
     pub zones: usize,
@@ -44,7 +46,16 @@ impl Default for Layout {
         let mut config = Config::default();
         // A session still has to ask.
         config.gateway.max_staleness = Duration::MAX;
-        Layout { nodes: 3, shards: 4, replicas: 3, zones: 1, per_host: 1, config, bug: None }
+        Layout {
+            nodes: 3,
+            voters: 0,
+            shards: 4,
+            replicas: 3,
+            zones: 1,
+            per_host: 1,
+            config,
+            bug: None,
+        }
     }
 }
 
@@ -178,6 +189,9 @@ impl Fleet {
         let known = self.members().into_iter().chain(0..self.layout.nodes).take(3);
         config.cluster.join = known.map(|index| self.layout.address(index)).collect();
         config.cluster.zone = format!("zone{}", index / self.layout.per_host % self.layout.zones);
+        if (self.layout.nodes - self.layout.voters..self.layout.nodes).contains(&index) {
+            config.cluster.role = NodeRole::Voter;
+        }
         let (host, slot) = (self.network.start(machine.address.clone()), Arc::new(OnceLock::new()));
         self.layout.bug.into_iter().for_each(|bug| host.plant(bug));
         machine.node.replace(slot.clone());

@@ -88,7 +88,7 @@ impl Scenario {
     /// gathers a scattered lookup for the others, and that a slow node is left behind.
     fn into_large(mut self, dice: &mut Dice) -> Scenario {
         self.duration = self.duration.min(Duration::from_secs(6));
-        let Layout { nodes, shards, zones, per_host, config, .. } = &mut self.layout;
+        let Layout { nodes, voters: 0, shards, zones, per_host, config, .. } = &mut self.layout;
         (*nodes, *shards) = (17 + dice.below(16), 9 + dice.below(12));
         (*zones, *per_host) = (dice.pick(&[1, 3]), dice.pick(&[1, 1, 2, 4]));
         config.cluster.epochs.fully_connected =

@@ -234,7 +234,7 @@ fn as_json(status: &tributary_epoch::Status) -> serde_json::Value {
     let (members, safe) = (&status.membership, status.safe_to_stop());
     let nodes = members.nodes().map(|node| {
         let state = node.state.to_string();
-        json!({"id": node.id, "peer": node.address, "zone": node.zone, "state": state, "draining": node.draining,
+        json!({"id": node.id, "peer": node.address, "zone": node.zone, "role": node.role.to_string(), "state": state, "draining": node.draining,
             "slow": members.is_slow(node.id),
             "safe_to_stop": safe.contains(&node.id)})
     });
@@ -271,6 +271,7 @@ fn as_tables(status: &tributary_epoch::Status) -> Result<String> {
         let groups = members.groups().map(|(_, replication)| replication);
         let held = groups.clone().filter(|group| group.replicas.contains(&node.id)).count();
         let led = groups.filter(|group| group.leader == Some(node.id)).count();
+        let role = if node.role == tributary_epoch::NodeRole::Voter { " (voter)" } else { "" };
         let draining = if node.draining { " (draining)" } else { "" };
         let slow = if members.is_slow(node.id) { " (slow)" } else { "" };
         let (id, peer, state, zone) = (node.id.0, &node.address, node.state, &node.zone);
@@ -283,7 +284,7 @@ fn as_tables(status: &tributary_epoch::Status) -> Result<String> {
         };
         writeln!(
             text,
-            "{id:<6}{peer:<23} {state:<12}{held:<10}{led:<7}{stop:<14}{zone}{draining}{slow}"
+            "{id:<6}{peer:<23} {state:<12}{held:<10}{led:<7}{stop:<14}{zone}{role}{draining}{slow}"
         )?;
     }
     writeln!(text, "\n{:<11}{:<8}replicas", "shard", "leader")?;

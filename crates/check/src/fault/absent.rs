@@ -10,13 +10,18 @@ use rand::seq::IndexedRandom;
 use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
 
-use super::{HEALING, POLL, Saboteur, both_ways, swap_disk};
+use super::{HEALING, Kind, POLL, Saboteur, both_ways, swap_disk};
 use crate::cluster::{Status, network};
 use crate::history::Effect;
 
 impl Saboteur<'_> {
-    /// Kills a node, and then cleanly restarts one that shares a shard with it, on any disk.
-    pub(super) async fn restart_beside_dead(&mut self, dead: usize, status: &Status) -> Result<()> {
+    /// Kills a node, and then restarts one that shares a shard with it, on any disk.
+    pub(super) async fn restart_beside_dead(
+        &mut self,
+        kind: Kind,
+        dead: usize,
+        status: &Status,
+    ) -> Result<()> {
         let shared = status.shards.iter().filter(|shard| shard.replicas.contains(&dead));
         let mut others: Vec<_> = shared.flat_map(|shard| shard.replicas.clone()).collect();
         if others.is_empty() {
@@ -29,7 +34,10 @@ impl Saboteur<'_> {
         self.kill(dead, |_, _| Ok(())).await?;
         eprintln!("            node {node} restarts on {disk} disk");
         let start = self.now();
-        self.cluster.terminate(node).await?;
+        match kind {
+            Kind::CrashBesideDead => self.cluster.kill(&[node]).await?,
+            _ => self.cluster.terminate(node).await?,
+        }
         if disk != "its own" {
             swap_disk(&self.cluster.node(node).data, copy.as_deref())?;
         }

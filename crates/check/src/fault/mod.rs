@@ -94,6 +94,8 @@ pub enum Kind {
     SplitKill,
     /// kill -9 one node, and SIGTERM another, which comes back with its own disk, an old or an empty one
     RestartBesideDead,
+    /// The same with kill -9 of both
+    CrashBesideDead,
     /// kill -9 every node, start all but one, and run `tributary resume`
     Resume,
     /// Pause one node for 20 to 300 ms, again and again
@@ -125,7 +127,7 @@ impl Kind {
         match self {
             Self::None | Self::Mixed | Self::RestartAll | Self::Clock | Self::SlowDisk => 1,
             Self::StayDown => 4,
-            Self::Minority | Self::LostShard => 5,
+            Self::Minority | Self::LostShard | Self::CrashBesideDead => 5,
             _ => 3,
         }
     }
@@ -317,7 +319,9 @@ impl<'a> Saboteur<'a> {
             Kind::Replace => self.replace(node).await,
             Kind::Split => self.split(node, &status).await,
             Kind::SplitKill => self.kill_while_splitting(node, &status).await,
-            Kind::RestartBesideDead => self.restart_beside_dead(node, &status).await,
+            Kind::RestartBesideDead | Kind::CrashBesideDead => {
+                self.restart_beside_dead(kind, node, &status).await
+            }
             Kind::Resume => self.resume_without(node).await,
             Kind::Stutter => self.stutter(node).await,
             Kind::Grow => self.grow(node).await,

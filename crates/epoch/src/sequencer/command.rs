@@ -10,7 +10,9 @@ use tributary_host::Address;
 use tributary_schema::{Delta, SequenceId, SourceId};
 
 use super::rebuild::Rebuilt;
-use crate::{Amendment, ClusterTime, Epoch, Frame, NodeId, Report, ShardId, Tenure, Transaction};
+use crate::{
+    Amendment, ClusterTime, Epoch, Frame, NodeId, NodeRole, Report, ShardId, Tenure, Transaction,
+};
 
 /// Makes at most one epoch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -51,6 +53,8 @@ pub enum Request {
     Join {
         address: Address,
         zone: String,
+        #[serde(default)]
+        role: NodeRole,
     },
     Drain(NodeId),
     /// Halves a shard, unless its last hash is no longer `end`.
@@ -87,6 +91,8 @@ pub enum Request {
         address: Address,
         zone: String,
         former: NodeId,
+        #[serde(default)]
+        role: NodeRole,
     },
     /// Makes `node` the holder of a sequence, with a block of `count`, if the last holder is `former`.
     Appoint {

@@ -23,7 +23,7 @@ use crate::state::State;
 use crate::timeline::Frames;
 use crate::{
     Advance, Amendment, Birth, ClusterTime, Epoch, Event, Frame, Member, Membership, NodeId,
-    NodeState, Notices, Position, ShardId, Span, Tenure, Transaction,
+    NodeRole, NodeState, Notices, Position, ShardId, Span, Tenure, Transaction,
 };
 
 /// Old frames are trimmed from one mark to another, so retention is kept to within this.
@@ -341,8 +341,10 @@ impl Ledger {
                 }
                 true
             }
-            Request::Join { address, zone } => join(address, zone, None, draft),
-            Request::Return { address, zone, former } => join(address, zone, Some(former), draft),
+            Request::Join { address, zone, role } => join(address, (zone, role), None, draft),
+            Request::Return { address, zone, former, role } => {
+                join(address, (zone, role), Some(former), draft)
+            }
             Request::Drain(node) => drain(node, draft),
             Request::Split { shard, end } => split(shard, end, draft),
             Request::SwapCatalog { nonce, expected, delta } => {
@@ -506,7 +508,12 @@ impl Ledger {
 
 /// A node that starts is recovering until it says otherwise, however briefly it was away. Only a drained
 /// node is ever forgotten, and it may be switched off at any moment, so it stays drained with its disk.
-fn join(address: Address, zone: String, former: Option<NodeId>, draft: &mut Draft) -> bool {
+fn join(
+    address: Address,
+    (zone, role): (String, NodeRole),
+    former: Option<NodeId>,
+    draft: &mut Draft,
+) -> bool {
     if draft.membership.shards().len() == 0 {
         return false;
     }
@@ -514,7 +521,7 @@ fn join(address: Address, zone: String, former: Option<NodeId>, draft: &mut Draf
     let id = known.map_or(draft.membership.next_node_id(), |member| member.id);
     let draining = known.map_or(former.is_some_and(|former| former < id), |it| it.draining);
     let state = NodeState::Recovering;
-    draft.amend(Amendment::Member(Member { id, address, zone, state, draining }));
+    draft.amend(Amendment::Member(Member { id, address, zone, state, draining, role }));
     true
 }
 
@@ -544,9 +551,10 @@ fn add_child(parent: ShardId, birth: &Birth, position: Position, draft: &mut Dra
 fn drain(node: NodeId, draft: &mut Draft) -> bool {
     let membership = &draft.membership;
     let Some(member) = membership.node(node).cloned() else { return false };
-    let others = membership.nodes().filter(|other| !other.draining && other.id != node).count();
+    let others = || membership.nodes().filter(|other| !other.draining && other.id != node);
     let enough = membership.groups().all(|(group, replication)| {
         let size = replication.wanted.len();
+        let others = others().filter(|other| other.may_hold(group)).count();
         others >= if group == crate::Group::Sequencer { size.min(3) } else { size }
     });
     if enough && !member.draining {

@@ -123,6 +123,7 @@ mod tests {
                 zone,
                 state,
                 draining: false,
+                role: Default::default(),
             }));
         }
         for id in 0..NODES {

@@ -103,6 +103,31 @@ async fn writes_resume_after_each_crash_beside_a_dead_node_whatever_the_disk() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn three_stores_do_the_same_beside_two_voters_which_are_never_given_a_shard() {
+    let stage = Stage::with(Layout { nodes: 5, voters: 2, ..Layout::default() }).await;
+    let old_disk = stage.fleet.copy_disk(1);
+    let mut play =
+        Play { stage, survivor: 0, crasher: 1, absentee: 2, client: 0, old_disk, rows: 0 };
+    play.stage.fleet.kill(play.absentee);
+    // The second time, the dead node has been given up.
+    for pause in [2 * SECOND, 90 * SECOND] {
+        sleep(pause).await;
+        play.write_within(SECOND).await;
+        play.stage.fleet.swap_disk(play.crasher, play.old_disk.image());
+        play.stage.fleet.boot(play.crasher);
+        play.write_within(3 * SECOND).await;
+    }
+    play.expect_every_row().await;
+    let (fleet, membership) = (&play.stage.fleet, play.stage.fleet.membership().unwrap());
+    let holders = membership.shards().flat_map(|it| it.replication.wanted.clone());
+    let owners = (0..100).map(|hash| membership.owner(hash).unwrap());
+    assert!(holders.chain(owners).all(|node| fleet.machine_of(node).unwrap() < 3));
+    let (operator, store) =
+        (fleet.network.start("drainer"), fleet.node(1).unwrap().cluster.node_id());
+    assert!(tributary_fleet::drain(&operator, &fleet.address(0), store).await.is_err());
+}
+
 async fn waits_after_a_withdrawal(order: [usize; 3], bug: Option<Bug>) -> bool {
     let play = Play::new(order, bug).await;
     let fleet = &play.stage.fleet;

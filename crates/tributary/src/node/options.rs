@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use tributary_epoch::NodeRole;
 use tributary_fleet::Splitting;
 use tributary_host::{Address, Bug};
 use tributary_node::Config;
@@ -55,6 +56,9 @@ pub struct Options {
     /// Replicas are placed in different zones where possible
     #[arg(long, value_name = "NAME", env = "TRIBUTARY_ZONE")]
     zone: Option<String>,
+    /// A store holds shards. A voter holds none, and only helps the sequencer keep its majority
+    #[arg(long, value_name = "store|voter", default_value_t, env = "TRIBUTARY_ROLE")]
+    role: NodeRole,
     /// How long a node may be down before its replicas are rebuilt elsewhere
     #[arg(long, value_name = "SECONDS", default_value_t = Config::default().cluster.rebuild_after.as_secs(), env = "TRIBUTARY_REBUILD_AFTER")]
     rebuild_after: u64,
@@ -161,6 +165,7 @@ impl Options {
         let mut config =
             Config { cache_memory: self.cache_memory.0, lookup_memory, ..Config::default() };
         config.cluster.join = self.join.clone();
+        config.cluster.role = self.role;
         config.cluster.zone = self.zone.clone().unwrap_or_default();
         config.cluster.rebuild_after = Duration::from_secs(self.rebuild_after);
         config.cluster.epochs.tick =

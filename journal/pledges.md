@@ -1,0 +1,35 @@
+# A crash while another node is down
+
+A restarted replica [asks every member](recovery.md), since a boot that its disk has forgotten may have committed entries with any of them. So one dead node and one crash
+stopped their shards until an operator came, although the third replica nearly always had everything. It only could not prove that.
+
+## Options
+
+**Three machines alone cannot prove it.** In one run A is cut off, B and C acknowledge a write, C dies, and B returns on an old disk. In another, nothing was written. A and B see the same in both.
+So either B and C may not go on without A, or disks are trusted, or someone else must know.
+
+| option | heals | price |
+| --- | --- | --- |
+| Unseat the silent voter, so that every majority has both of the others | a later crash | If the silent one returns as another fails, two healthy nodes of three are stuck. |
+| *Reseating*: go on from the best log that reaches the sequencer's cut, above a fence | also two faults at once | It gives up committed entries that were not published. Replies, lookups, refusals, tenancies, splits and changes of seats must each be made safe against that. |
+| **Pledges**: the two promise to deal only with each other, and the sequencer records a withdrawal | a later crash | If the silent one returns as another fails, the shard waits for one more tick and one epoch. |
+| A mark in memory, with the kernel's boot id | a crash of only the process, on three nodes too | A snapshot of a whole virtual machine brings the mark along. |
+
+Pledges were chosen because no committed entry is ever given up, so nothing above Raft has to change. The rules are in `replica/src/replica/pact.rs`. Reseating and the mark are not built.
+A pledge is for one set of seats. A split's child starts with none, and its leader gives one at its first tick.
+
+Two nodes with `--role voter` give three stores a sequencer that outlasts both faults. A cluster of three gives no pledges, since nobody would be left to ask about them.
+
+## What still needs `resume`
+
+- A crash beside a dead node in a cluster of three or four, and a restart of all with one missing.
+- A crash before the pledge is given, which takes up to three ticks after the first fault, or before the last restart has caught up.
+- A crash while a shard has four voters, for the moment in which a replica is replaced.
+
+## Checks
+
+An abstract model has three boots, two pledges, a change of seats, and messages that are lost, late or repeated. It holds in all 469,484 states, and fails without any one of nine rules.
+Its first version failed with all of them. It had left out that a pledge names the end of its giver's log, which is what covers the promises made *before* it.
+
+[The simulator](../crates/sim/tests/sim/pacts.rs) crashes each of a shard's replicas on its own disk, an old one and an empty one, and catches three planted bugs. None of those lost a write,
+since a survey is still held against the cut. The tests see them by the reason that the shard gives for waiting.
