@@ -26,6 +26,8 @@ Two nodes with `--role voter` give three stores a sequencer that outlasts both f
 - A crash before the pledge is given, which takes up to three ticks after the first fault, or before the last restart has caught up.
 - A crash while a shard has four voters, for the moment in which a replica is replaced.
 
+A pledge cannot be withdrawn while its holder is missing and the sequencer is being rebuilt, so that rebuild waits for the holder.
+
 ## Checks
 
 An abstract model has three boots, two pledges, a change of seats, and messages that are lost, late or repeated. It holds in all 469,484 states, and fails without any one of nine rules.

@@ -104,11 +104,16 @@ impl Replica {
         (others.next().is_none() && seating.is_voter(self.address())).then_some(two)
     }
 
-    /// Only a boot that has recovered speaks for the earlier ones.
+    /// Only a boot that has recovered speaks for the earlier ones. The urgent group is the notary's own,
+    /// and could not record a withdrawal while it waited for that.
     fn give_pledge(&mut self, partner: u64) {
         let may_pledge =
             self.recovery.is_over() && !self.has_departed && self.node.notary.is_open();
-        if may_pledge && self.other_voters().is_some() && self.pledge().is_none() {
+        if may_pledge
+            && !self.group.urgent
+            && self.other_voters().is_some()
+            && self.pledge().is_none()
+        {
             let (seating, meeting) = (self.applied.membership.entry, (0, self.last_entry()));
             let (shared_at, withdrawal) = (self.now, None);
             self.pact.given = Some(Given { partner, seating, meeting, shared_at, withdrawal });

@@ -128,6 +128,19 @@ async fn three_stores_do_the_same_beside_two_voters_which_are_never_given_a_shar
     assert!(tributary_fleet::drain(&operator, &fleet.address(0), store).await.is_err());
 }
 
+/// Of four nodes, the sequencer has three voters too.
+#[tokio::test(start_paused = true)]
+async fn no_pledge_stops_writes_while_a_cut_moves_from_node_to_node() {
+    let stage = Stage::with(Layout { nodes: 4, ..Layout::default() }).await;
+    for (turn, node) in [0, 1, 2, 3, 0, 2, 1, 3, 1, 0, 3, 2, 0].into_iter().enumerate() {
+        stage.fleet.network.heal();
+        stage.fleet.network.isolate(&stage.fleet.address(node));
+        sleep(3 * SECOND).await;
+        let sql = format!("INSERT INTO votes SELECT i, {turn} FROM generate_series(1, 40) i");
+        stage.on((node + 1) % 4, &sql).await;
+    }
+}
+
 async fn waits_after_a_withdrawal(order: [usize; 3], bug: Option<Bug>) -> bool {
     let play = Play::new(order, bug).await;
     let fleet = &play.stage.fleet;
