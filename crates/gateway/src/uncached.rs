@@ -73,6 +73,10 @@ impl Costs {
         }
     }
 
+    pub fn mean_time(&self, shape: &str) -> Option<Duration> {
+        self.0.lock().get(shape).map(|it| it.cost.time.div_f64(it.cost.calls as f64))
+    }
+
     pub fn note_sender(&self, shape: &str, role: &str) {
         if let Some(Shape { senders, .. }) = self.0.lock().get_mut(shape)
             && senders.len() < Shape::MOST_SENDERS

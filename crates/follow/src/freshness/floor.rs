@@ -39,6 +39,12 @@ pub struct Announcements {
     last: watch::Sender<(LocalTime, Option<Announcement>)>,
 }
 
+impl Announcements {
+    fn want(&self, floor: &Floor) {
+        self.wanted.send_modify(|after| *after = floor.moment.max(*after));
+    }
+}
+
 impl Reading<'_> {
     fn is_pending(self, announcement: &Announcement) -> bool {
         self.tables.iter().any(|table| announcement.pending.contains(table))
@@ -74,25 +80,30 @@ impl Freshness {
     /// For a session that is likely to read a cache next.
     pub fn look_ahead(&self, floor: &Floor) {
         if self.epoch_after(floor.moment).is_none() && self.announced(floor, |_| ()).is_none() {
-            self.0.announcements.wanted.send_modify(|after| *after = floor.moment.max(*after));
+            self.0.announcements.want(floor);
         }
     }
 
-    /// Returns an epoch as [`Self::epoch_above`] does, which may be never.
-    pub async fn rise_above(&self, floor: &Floor, reading: Reading<'_>) -> Epoch {
+    /// As [`Self::epoch_above`], once it has an epoch, or an announcement has been asked for since the floor.
+    pub async fn ask_above(&self, floor: &Floor, reading: Reading<'_>) -> Option<Epoch> {
         let mut last = self.0.announcements.last.subscribe();
-        // A table that had new commits is likely to have more.
-        let is_busy = last.borrow().1.as_ref().is_some_and(|it| reading.is_pending(it));
-        let announced = async {
-            self.look_ahead(floor);
-            while self.epoch_after(floor.moment).is_none()
-                && self.announced(floor, |_| ()).is_none()
-                && last.borrow().0 <= floor.moment
-            {
-                _ = last.changed().await;
+        self.0.announcements.want(floor);
+        loop {
+            let is_final = last.borrow_and_update().0 > floor.moment;
+            let epoch = self.epoch_above(floor, reading);
+            if is_final || epoch.is_some() {
+                return epoch;
             }
-            self.epoch_above(floor, reading)
-        };
+            _ = last.changed().await;
+        }
+    }
+
+    /// The same, with a barrier if need be. It may never return.
+    pub async fn rise_above(&self, floor: &Floor, reading: Reading<'_>) -> Epoch {
+        // A table that had new commits is likely to have more.
+        let is_busy =
+            self.0.announcements.last.borrow().1.as_ref().is_some_and(|it| reading.is_pending(it));
+        let announced = self.ask_above(floor, reading);
         let barrier = self.barrier(Need::Tables);
         if is_busy {
             return tokio::select! { biased; Some(epoch) = announced => epoch, epoch = barrier => epoch };

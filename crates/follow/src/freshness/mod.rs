@@ -69,13 +69,15 @@ struct Inner {
     /// The same for what was done to the followed tables.
     caught_up: AtomicU64,
     epoch: AtomicU64,
+    /// In nanoseconds, a moving mean over those that somebody waited for.
+    barrier_time: AtomicU64,
     announcements: Announcements,
     register: Register,
 }
 
 impl Freshness {
     pub(crate) fn new(host: Host, cluster: Cluster) -> Freshness {
-        let (covered, caught_up, epoch, announcements, register) = Default::default();
+        let (covered, caught_up, epoch, barrier_time, announcements, register) = Default::default();
         let inner = Inner {
             host,
             cluster,
@@ -83,6 +85,7 @@ impl Freshness {
             covered,
             caught_up,
             epoch,
+            barrier_time,
             announcements,
             register,
         };
@@ -188,6 +191,11 @@ impl Freshness {
         }
     }
 
+    /// How long one for [`Need::Tables`] has lately taken.
+    pub fn barrier_time(&self) -> Duration {
+        Duration::from_nanos(self.0.barrier_time.load(Acquire))
+    }
+
     /// Whether a barrier passes in time, which shows that PostgreSQL is running.
     pub async fn is_flowing(&self, patience: Duration) -> bool {
         timeout(patience, self.barrier(Need::Everything)).await.is_ok()
@@ -200,7 +208,10 @@ impl Freshness {
         self.0.cluster.wait_settled(epoch).await;
         self.0.epoch.fetch_max(epoch.0, Release);
         self.0.caught_up.fetch_max(asked.0, Release);
-        if need != Need::Tables {
+        if need == Need::Tables {
+            let mean = (7 * self.barrier_time() + self.now().since(asked)) / 8;
+            self.0.barrier_time.store(mean.as_nanos() as u64, Release);
+        } else {
             self.0.covered.fetch_max(asked.0, Release);
             self.extend_lease();
         }

@@ -50,6 +50,8 @@ pub struct Cached {
     pub prepared: Prepared,
     pub admitted: Admitted,
     pub tables: Vec<u32>,
+    /// Whether it needs no index but their primary keys.
+    pub goes_by_key: bool,
     /// Those whose names are in its text, and that it may therefore cast to.
     pub named_enums: Vec<u32>,
     /// Whether `IntervalStyle`, or the order of `DateStyle`, could change its answer.
@@ -171,6 +173,7 @@ impl Cached {
         let zones = zones(&prepared).ok_or("it names a time zone that Tributary lacks")?;
         let named_enums = named_enums(text, &prepared.catalog);
         Ok(Cached {
+            goes_by_key: !tributary_query::scans_a_table(&query.rel, &prepared.catalog),
             prepared,
             admitted,
             tables,

@@ -41,6 +41,7 @@ impl<C: Client> RelayedSession<'_, C> {
         if self.reader.is_skipping {
             return Ok(());
         }
+        self.reader.is_lone_read = messages(batch).filter(|it| it[0] == b'E').nth(1).is_none();
         for message in messages(batch) {
             let (tag, mut body) = (message[0], Body(&message[5..]));
             match tag {

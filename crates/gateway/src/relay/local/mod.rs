@@ -6,6 +6,7 @@
 //! Invariant: an answer is given only if, under one version of the catalog, the session was vetted,
 //! the query was routed and the cache was read.
 
+mod behind;
 mod messages;
 mod read;
 mod readiness;
@@ -13,6 +14,7 @@ mod recheck;
 mod routing;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -46,6 +48,10 @@ pub struct Reader {
     foresight: u8,
     /// Whether a statement since the libraries were listed could have been a `LOAD`.
     pub may_have_loaded: bool,
+    /// How long PostgreSQL has taken over an unbroken run of reads that have caches.
+    detour: Duration,
+    /// Whether this batch runs nothing but the read at hand.
+    is_lone_read: bool,
     portal: Option<Portal>,
     /// After an error in a statement of ours, until `Sync`.
     is_skipping: bool,
@@ -67,9 +73,12 @@ impl Reader {
 
     /// For a batch that PostgreSQL has answered.
     pub fn note(&mut self, finished: &Finished) {
-        if !finished.is_inert {
-            self.distrust(finished.effects.alters_session);
+        if finished.is_inert {
+            return;
         }
+        self.distrust(finished.effects.alters_session);
+        let has_cache = finished.timed.as_ref().filter(|it| it.route.cached.is_some());
+        self.detour = has_cache.map_or(Duration::ZERO, |it| self.detour + it.sent.elapsed());
         self.may_have_loaded |= finished.effects.defines;
         // An error may have told the client of a right that it has lost.
         self.must_vet |= finished.has_failed
@@ -238,7 +247,7 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         self.talk.withheld_begin = draft.begin;
         if draft.reads > 0 {
-            self.reader.foresight = recheck::FORESIGHT;
+            (self.reader.foresight, self.reader.detour) = (recheck::FORESIGHT, Duration::ZERO);
         }
         self.shared().relaying.cached_reads.add(draft.reads);
         if let Some(error) = &error {

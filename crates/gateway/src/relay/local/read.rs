@@ -4,11 +4,11 @@
 //! catalog describes.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
-use tributary_epoch::Epoch;
-use tributary_follow::{Need, Reading};
+use tributary_follow::Reading;
 use tributary_value::wire::{Format, write_data_row};
 use tributary_value::{Scope, SqlResult, Type, Value};
 use tributary_view::{At, Formats, Request};
@@ -22,27 +22,15 @@ use crate::relay::{Client, RelayedSession};
 /// A miss that takes longer is left to PostgreSQL.
 const MISS_PATIENCE: Duration = Duration::from_secs(2);
 /// A read would rather go upstream than wait longer for a barrier, if there is room there.
-const BARRIER_PATIENCE: Duration = Duration::from_millis(100);
+pub(super) const BARRIER_PATIENCE: Duration = Duration::from_millis(100);
 /// A cache gives this many columns a format of their own, and one format to all the rest.
 const OWN_FORMATS: usize = 63;
 
 impl<C: Client> RelayedSession<'_, C> {
-    async fn catch_up(&mut self, reading: Reading<'_>) -> Attempt<Epoch> {
-        let (freshness, seen, staleness) = (self.freshness(), self.seen.clone(), self.staleness());
-        let risen = async {
-            match staleness {
-                Duration::ZERO => freshness.rise_above(&seen, reading).await,
-                // An announcement would be of no use to it once the lease has ended.
-                _ => freshness.barrier(Need::Tables).await,
-            }
-        };
-        self.await_caches(risen, BARRIER_PATIENCE, Instant::now()).await
-    }
-
     /// Appends the rows of a route that was permitted, and returns how many there are.
     pub(super) async fn read(
         &mut self,
-        route: &Route,
+        route: &Arc<Route>,
         params: &[Value],
         formats: &[Format],
     ) -> Attempt<u64> {
@@ -65,7 +53,7 @@ impl<C: Client> RelayedSession<'_, C> {
             || freshness.epoch_above(&self.seen, reading).filter(|_| self.staleness().is_zero());
         let floor = match freshness.epoch_after(self.seen.moment).or_else(announced) {
             Some(epoch) => epoch,
-            None => Box::pin(self.catch_up(reading)).await?,
+            None => Box::pin(self.catch_up(route, reading)).await?,
         };
         // Commits have not been waiting for a node without the sequencer's lease, whatever is left of this one.
         if !shared.cluster.holds_lease() && !self.allows_lag() {

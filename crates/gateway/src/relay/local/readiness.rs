@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use tokio::time::{Instant, sleep, sleep_until};
-use tributary_epoch::Epoch;
 use tributary_follow::{Floor, LIBRARIES, Need};
 
 use super::{Attempt, Stop, require};
@@ -148,12 +147,12 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// Succeeds if the caches are `ready` before a read that has waited `since` should go upstream instead.
     /// It takes no turn there for the first `patience`.
-    pub(super) async fn await_caches(
+    pub(super) async fn await_caches<T>(
         &mut self,
-        ready: impl Future<Output = Epoch>,
+        ready: impl Future<Output = T>,
         patience: Duration,
         since: Instant,
-    ) -> Attempt<Epoch> {
+    ) -> Attempt<T> {
         let (freshness, spillway) = (self.freshness(), &self.shared().relaying.spillway);
         let mut limit = SPILL_PATIENCE.saturating_sub(freshness.lag());
         if self.talk.status() != b'I' || self.reader.may_have_timeout() {
@@ -169,7 +168,7 @@ impl<C: Client> RelayedSession<'_, C> {
         tokio::select! {
             biased;
             spill = turn => self.spill = Some(spill),
-            epoch = ready => return Ok(epoch),
+            outcome = ready => return Ok(outcome),
             cancelled = self.canceller.next() => return Err(Stop::Cancelled(cancelled)),
             () = sleep_until(since + limit) => {}
         }

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use super::operations::{READ, TABLE};
-use super::{Pair, answer, run};
+use super::{Pair, answer, run, until};
 use crate::cluster::succeed;
 
 const OTHER: &str =
@@ -140,4 +140,31 @@ async fn neither_a_switch_nor_a_commit_costs_a_vetting_or_a_scan_of_the_catalogs
     let (after, tenths) = (counts(), began.elapsed().as_millis() as usize / 100);
     assert!(after[0] - before[0] <= 4 + tenths / 10, "{before:?} {after:?} in {tenths}");
     assert!(after[1] - before[1] <= 10 + 2 * tenths, "{before:?} {after:?} in {tenths}");
+}
+
+#[tokio::test]
+async fn a_session_gets_back_to_the_cache_of_a_busy_table_and_never_goes_back() {
+    let pair = Pair::start(1).await;
+    let (client, direct) = (pair.through(0, "app").await, pair.direct("app").await);
+    run(&client, TABLE).await;
+    let write = "DO $$ BEGIN LOOP UPDATE t SET n = n + 1; COMMIT; PERFORM pg_sleep(0.001); END LOOP; END $$";
+    let read = async {
+        for _ in 0..20 {
+            let mut last: u64 = answer(&client, "SELECT max(n) FROM t").await.parse().unwrap();
+            let before = pair.cached_reads(0);
+            until("a cache to answer", async || {
+                for _ in 0..10 {
+                    let earlier =
+                        std::mem::replace(&mut last, answer(&client, READ).await.parse().unwrap());
+                    assert!(earlier <= last);
+                }
+                pair.cached_reads(0) > before
+            })
+            .await;
+        }
+    };
+    tokio::select! {
+        () = read => {}
+        () = run(&direct, write) => unreachable!("it has no end"),
+    }
 }

@@ -1,0 +1,63 @@
+//! A read whose session has seen commits to its tables that the caches may lack: it waits, or is relayed.
+//!
+//! PostgreSQL answers a cheap query sooner than a barrier passes. But the session has then seen more
+//! again, and on a busy table would never get back to the caches. So it is relayed only until that has
+//! taken as long as one barrier does.
+//!
+//! Invariant: a run of cached reads loses at most about twice the time that the better choice would have.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::time::Instant;
+use tributary_epoch::Epoch;
+use tributary_follow::{Need, Reading};
+
+use super::read::BARRIER_PATIENCE;
+use super::{Attempt, Stop};
+use crate::relay::routes::Route;
+use crate::relay::{Client, RelayedSession};
+
+impl<C: Client> RelayedSession<'_, C> {
+    /// Returns an epoch at which `reading` lacks nothing that the session has seen.
+    pub(super) async fn catch_up(
+        &mut self,
+        route: &Arc<Route>,
+        reading: Reading<'_>,
+    ) -> Attempt<Epoch> {
+        let (freshness, seen) = (self.freshness(), self.seen.clone());
+        let (spillway, allows_lag) =
+            (&self.shared().relaying.spillway, !self.staleness().is_zero());
+        let may_relay = self.is_sooner_upstream(route);
+        let risen = async {
+            // An announcement would be of no use to such a session once the lease has ended.
+            if allows_lag {
+                return Ok(freshness.barrier(Need::Tables).await);
+            } else if !may_relay {
+                return Ok(freshness.rise_above(&seen, reading).await);
+            } else if let Some(epoch) = freshness.ask_above(&seen, reading).await {
+                return Ok(epoch);
+            }
+            match spillway.enter().now_or_never() {
+                Some(spill) => Err(spill),
+                None => Ok(freshness.barrier(Need::Tables).await),
+            }
+        };
+        self.await_caches(risen, BARRIER_PATIENCE, Instant::now()).await?.map_err(|spill| {
+            (self.spill, self.reader.missed) = (Some(spill), Some(route.clone()));
+            self.reader.foresight = super::recheck::FORESIGHT;
+            Stop::RelayedSession
+        })
+    }
+
+    /// A query that has never been timed is tried only if primary keys lead to all its rows.
+    fn is_sooner_upstream(&self, route: &Route) -> bool {
+        let untried = route.cached.as_ref().filter(|it| it.goes_by_key).map(|_| Duration::ZERO);
+        let usual = self.shared().uncached.mean_time(&route.shape).or(untried);
+        self.reader.is_lone_read
+            && self.talk.status() == b'I'
+            && usual
+                .is_some_and(|usual| self.reader.detour + usual < self.freshness().barrier_time())
+    }
+}
