@@ -32,6 +32,19 @@ The writes all go to one *busy* table. A hit took 0.15 to 0.2, and PostgreSQL al
 
 The parts were not timed apart. With no writes, the read's gain is the recheck's and the snapshot's, and the commit's is the check's. The gap between a quiet and a busy table is the announcement's.
 
+## A read of a busy table
+
+Those figures are for a read that always waits for its barrier. Relaying it is sooner if it is cheap, but costs PostgreSQL more than with no Tributary, and raises the floor again. So a run of reads is relayed only until that has taken
+as long as a barrier (`relay/local/behind.rs`). The last two rows are of a less optimised build.
+
+| after a relayed read | at 1,000 writes a second | hits | at 10,000 | hits |
+| --- | --- | --- | --- | --- |
+| always wait | 2.6/8.5 | 100% | 13/27 | 100% |
+| relay as soon as an announcement says that the table is behind (`99d0b813`) | 1.0/5.2 | 0% | 0.9/4.5 | 0% |
+| wait for a millisecond, and then relay | 3.0/7.3 | 8% | 4.1/9.9 | 0% |
+
+The last was chosen, but only while barriers take over 4 ms, since the timer's millisecond turned out to be two. The second is fastest, but gives up every hit even where a barrier takes only a millisecond. It also left so little wait that g9's script, which needs one to compare with, gave no steady verdict.
+
 ## Options that were reasoned about, and not built
 
 - **The session's state in the witness.** It would save a packet. But the witness runs before the commit, so it misses a `SET` under a `SET LOCAL`. It cannot be prepared, since a view may free it, and each function that it calls is one more whose revoking fails a client's read.

@@ -85,7 +85,7 @@ impl Freshness {
     }
 
     /// As [`Self::epoch_above`], once it has an epoch, or an announcement has been asked for since the floor.
-    pub async fn ask_above(&self, floor: &Floor, reading: Reading<'_>) -> Option<Epoch> {
+    async fn ask_above(&self, floor: &Floor, reading: Reading<'_>) -> Option<Epoch> {
         let mut last = self.0.announcements.last.subscribe();
         self.0.announcements.want(floor);
         loop {
@@ -98,7 +98,7 @@ impl Freshness {
         }
     }
 
-    /// The same, with a barrier if need be. It may never return.
+    /// As [`Self::epoch_above`], with an announcement or a barrier if need be. It may never return.
     pub async fn rise_above(&self, floor: &Floor, reading: Reading<'_>) -> Epoch {
         // A table that had new commits is likely to have more.
         let is_busy =

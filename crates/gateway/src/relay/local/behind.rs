@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tributary_epoch::Epoch;
 use tributary_follow::{Need, Reading};
 
@@ -18,6 +18,11 @@ use super::read::BARRIER_PATIENCE;
 use super::{Attempt, Stop};
 use crate::relay::routes::Route;
 use crate::relay::{Client, RelayedSession};
+
+/// Any read waits this long. A relayed one costs PostgreSQL its witness and a recheck too, and makes the next wait.
+const WORTH_A_HIT: Duration = Duration::from_millis(1);
+/// That wait takes up to twice as long on a timer of milliseconds, and relaying has to halve the time.
+const LEAST_BARRIER: Duration = Duration::from_millis(4);
 
 impl<C: Client> RelayedSession<'_, C> {
     /// Returns an epoch at which `reading` lacks nothing that the session has seen.
@@ -29,23 +34,24 @@ impl<C: Client> RelayedSession<'_, C> {
         let (freshness, seen) = (self.freshness(), self.seen.clone());
         let (spillway, allows_lag) =
             (&self.shared().relaying.spillway, !self.staleness().is_zero());
-        let may_relay = self.is_sooner_upstream(route);
+        let (began, may_relay) = (Instant::now(), self.is_sooner_upstream(route));
         let risen = async {
-            // An announcement would be of no use to such a session once the lease has ended.
-            if allows_lag {
-                return Ok(freshness.barrier(Need::Tables).await);
-            } else if !may_relay {
-                return Ok(freshness.rise_above(&seen, reading).await);
-            } else if let Some(epoch) = freshness.ask_above(&seen, reading).await {
-                return Ok(epoch);
-            }
-            match spillway.enter().now_or_never() {
-                Some(spill) => Err(spill),
-                None => Ok(freshness.barrier(Need::Tables).await),
+            match allows_lag {
+                // An announcement would be of no use to such a session once the lease has ended.
+                true => freshness.barrier(Need::Tables).await,
+                false => freshness.rise_above(&seen, reading).await,
             }
         };
-        self.await_caches(risen, BARRIER_PATIENCE, Instant::now()).await?.map_err(|spill| {
+        let risen = async {
+            tokio::select! {
+                biased;
+                epoch = risen => Ok(epoch),
+                spill = sleep(WORTH_A_HIT).then(|()| spillway.enter()), if may_relay && !allows_lag => Err(spill),
+            }
+        };
+        self.await_caches(risen, BARRIER_PATIENCE, began).await?.map_err(|spill| {
             (self.spill, self.reader.missed) = (Some(spill), Some(route.clone()));
+            self.reader.detour += began.elapsed();
             self.reader.foresight = super::recheck::FORESIGHT;
             Stop::RelayedSession
         })
@@ -57,7 +63,8 @@ impl<C: Client> RelayedSession<'_, C> {
         let usual = self.shared().uncached.mean_time(&route.shape).or(untried);
         self.reader.is_lone_read
             && self.talk.status() == b'I'
-            && usual
-                .is_some_and(|usual| self.reader.detour + usual < self.freshness().barrier_time())
+            && usual.is_some_and(|usual| {
+                self.reader.detour + LEAST_BARRIER + usual < self.freshness().barrier_time()
+            })
     }
 }
