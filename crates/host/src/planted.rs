@@ -17,6 +17,8 @@ pub enum Bug {
     ParkedChangesLost,
     /// Views add each rise of a count twice.
     DeltaAppliedTwice,
+    /// Of the rows that one entry adds to one count, a shard counts all but the first twice.
+    NettedRowCountedTwice,
     /// A single-shard write that has no answer after 100 ms is acknowledged anyway.
     AckBeforeMajority,
     /// A write that spans shards goes to one shard after another.
@@ -25,6 +27,8 @@ pub enum Bug {
     SessionIgnored,
     /// Each step of maintenance starts three seconds late.
     MaintenanceDelayed,
+    /// Writes that a node has held for the tick are not sent when it comes.
+    HeldWritesForgotten,
     /// `EVICT CACHE` holds up reads of all other resident keys for three seconds.
     HitWaitsForEviction,
     /// A node that is cut off acknowledges single-shard writes.
@@ -43,6 +47,8 @@ pub enum Bug {
     WalkEndsEarly,
     /// A mirror passes over the changes of some epochs.
     MirrorGoesStale,
+    /// A direct fill reads at the epoch before the one that it answers for.
+    DirectFillLags,
     /// Writes pass by the store's cached blocks.
     BlockGoesStale,
     /// A node answers by itself whether or not it has a lease.
@@ -73,14 +79,16 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 29] = [
+    pub const ALL: [Bug; 32] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
+        Bug::NettedRowCountedTwice,
         Bug::AckBeforeMajority,
         Bug::HalfWriteVisible,
         Bug::SessionIgnored,
         Bug::MaintenanceDelayed,
+        Bug::HeldWritesForgotten,
         Bug::HitWaitsForEviction,
         Bug::MinorityAcceptsWrites,
         Bug::RecoverySkipped,
@@ -90,6 +98,7 @@ impl Bug {
         Bug::LockOutlivesLease,
         Bug::WalkEndsEarly,
         Bug::MirrorGoesStale,
+        Bug::DirectFillLags,
         Bug::BlockGoesStale,
         Bug::LeaseNeverRunsOut,
         Bug::LeaseRunsFromAnswer,
@@ -112,10 +121,12 @@ impl fmt::Display for Bug {
             Bug::FillNotRolledForward => "fill-not-rolled-forward",
             Bug::ParkedChangesLost => "parked-changes-lost",
             Bug::DeltaAppliedTwice => "delta-applied-twice",
+            Bug::NettedRowCountedTwice => "netted-row-counted-twice",
             Bug::AckBeforeMajority => "ack-before-majority",
             Bug::HalfWriteVisible => "half-write-visible",
             Bug::SessionIgnored => "session-ignored",
             Bug::MaintenanceDelayed => "maintenance-delayed",
+            Bug::HeldWritesForgotten => "held-writes-forgotten",
             Bug::HitWaitsForEviction => "hit-waits-for-eviction",
             Bug::MinorityAcceptsWrites => "minority-accepts-writes",
             Bug::RecoverySkipped => "recovery-skipped",
@@ -125,6 +136,7 @@ impl fmt::Display for Bug {
             Bug::LockOutlivesLease => "lock-outlives-lease",
             Bug::WalkEndsEarly => "walk-ends-early",
             Bug::MirrorGoesStale => "mirror-goes-stale",
+            Bug::DirectFillLags => "direct-fill-lags",
             Bug::BlockGoesStale => "block-goes-stale",
             Bug::LeaseNeverRunsOut => "lease-never-runs-out",
             Bug::LeaseRunsFromAnswer => "lease-runs-from-answer",
