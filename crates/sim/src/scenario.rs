@@ -88,7 +88,7 @@ impl Scenario {
     /// gathers a scattered lookup for the others, and that a slow node is left behind.
     fn into_large(mut self, dice: &mut Dice) -> Scenario {
         self.duration = self.duration.min(Duration::from_secs(6));
-        let Layout { nodes, voters: 0, shards, zones, per_host, config, .. } = &mut self.layout;
+        let Layout { nodes, shards, zones, per_host, config, .. } = &mut self.layout;
         (*nodes, *shards) = (17 + dice.below(16), 9 + dice.below(12));
         (*zones, *per_host) = (dice.pick(&[1, 3]), dice.pick(&[1, 1, 2, 4]));
         config.cluster.epochs.fully_connected =
@@ -290,5 +290,14 @@ fn draw_layout(dice: &mut Dice) -> Layout {
     // From no room for mirrors, through slices of them and gaps, to all of them whole.
     config.lookup_memory = [256 << 10, 0, 256 << 10, 2 << 10, 6 << 10][(nodes + 2 * shards) % 5];
     config.survey_every = Duration::from_millis(100);
-    Layout { nodes, shards, replicas, zones: dice.pick(&[1, 1, 3]), per_host: 1, config, bug: None }
+    Layout {
+        nodes,
+        voters: 0,
+        shards,
+        replicas,
+        zones: dice.pick(&[1, 1, 3]),
+        per_host: 1,
+        config,
+        bug: None,
+    }
 }
