@@ -21,7 +21,7 @@ pub(crate) async fn run(host: Host, cluster: Cluster, replicas: Replicas) {
             tokio::select! {
                 biased;
                 () = reply.closed() => {}
-                answer = pursue(&cluster, &errand) => _ = reply.send(answer),
+                answer = pursue(&cluster, &errand) => { _ = reply.send(answer) }
             }
         });
     }
