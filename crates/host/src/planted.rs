@@ -47,6 +47,8 @@ pub enum Bug {
     WalkEndsEarly,
     /// A mirror passes over the changes of some epochs.
     MirrorGoesStale,
+    /// A direct fill reads at the epoch before the one that it answers for.
+    DirectFillLags,
     /// Writes pass by the store's cached blocks.
     BlockGoesStale,
     /// A node answers by itself whether or not it has a lease.
@@ -77,7 +79,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: &[Bug] = &[
+    pub const ALL: [Bug; 32] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -96,6 +98,7 @@ impl Bug {
         Bug::LockOutlivesLease,
         Bug::WalkEndsEarly,
         Bug::MirrorGoesStale,
+        Bug::DirectFillLags,
         Bug::BlockGoesStale,
         Bug::LeaseNeverRunsOut,
         Bug::LeaseRunsFromAnswer,
@@ -133,6 +136,7 @@ impl fmt::Display for Bug {
             Bug::LockOutlivesLease => "lock-outlives-lease",
             Bug::WalkEndsEarly => "walk-ends-early",
             Bug::MirrorGoesStale => "mirror-goes-stale",
+            Bug::DirectFillLags => "direct-fill-lags",
             Bug::BlockGoesStale => "block-goes-stale",
             Bug::LeaseNeverRunsOut => "lease-never-runs-out",
             Bug::LeaseRunsFromAnswer => "lease-runs-from-answer",
@@ -158,8 +162,8 @@ impl FromStr for Bug {
         if !cfg!(feature = "planted-bugs") {
             return Err("this build has none; build with --features planted-bugs".into());
         }
-        let names = || Vec::from_iter(Bug::ALL.iter().map(Bug::to_string)).join(", ");
-        let bug = Bug::ALL.iter().copied().find(|bug| bug.to_string() == name);
+        let names = || Bug::ALL.map(|bug| bug.to_string()).join(", ");
+        let bug = Bug::ALL.into_iter().find(|bug| bug.to_string() == name);
         bug.ok_or_else(|| format!("expected one of {}", names()))
     }
 }

@@ -8,9 +8,9 @@
 //!                        dataflow::step
 //! ```
 //!
-//! [`Views`] answers hits itself. In `serve`, `Misses` decides where any other read goes: a `Forwarder`
-//! asks another node, whose `Owner` answers, or the `Filler` answers here. `Caches` knows which caches
-//! can be read, and the `Maintainer` is a task of its own.
+//! [`Views`] answers hits itself. In `serve`, `Misses` decides where any other read goes: `Direct` fills it
+//! on the spot, or a `Forwarder` asks another node, whose `Owner` answers, or the `Filler` answers here.
+//! `Caches` knows which caches can be read, and the `Maintainer` is a task of its own.
 //!
 //! Invariant: an answer is the cache's query at the epoch that it is labelled with. Anything that
 //! might not be is evicted or computed afresh, never repaired.
@@ -142,7 +142,7 @@ pub struct Published {
     width: usize,
     /// The argument that names the shard where its fills start.
     start: Option<usize>,
-    /// Whether it can be filled without building state.
+    /// Whether a fill that may have to call other nodes is better off without building state.
     is_flat: bool,
     fill_cost: FillCost,
     upkeep: Upkeep,
@@ -163,7 +163,7 @@ impl Published {
         Self {
             published,
             width: plan.body.width() + plan.decorations.iter().map(Scan::width).sum::<usize>(),
-            is_flat: dataflow::flat::is_flat(&plan.body),
+            is_flat: dataflow::flat::is_batched(&plan.body),
             start: serve::start_of(&definition),
             fill_cost: FillCost::default(),
             upkeep: Upkeep::default(),
@@ -176,6 +176,12 @@ impl Published {
             keys: AtomicUsize::new(0),
             bytes: AtomicUsize::new(0),
             definition,
+        }
+    }
+
+    fn count_upqueries(&self, source: SourceId, keys: usize) {
+        if let Some(at) = self.definition.sources.iter().position(|id| *id == source) {
+            self.upqueries[at].add(keys as u64);
         }
     }
 
@@ -296,11 +302,13 @@ impl Views {
         self.0.caches.handle_of(id)
     }
 
-    /// Appends the result if it is resident on this node. Otherwise, call [`Views::read`].
+    /// Appends the result if it is resident on this node, or can be filled on the spot. Otherwise, call [`Views::read`].
     pub fn hit(&self, request: &Request, out: &mut BytesMut) -> Option<Served> {
         let (key, epoch) =
             (Key::new(request.cache, request.args), request.earliest(&self.0.cluster));
-        let served = self.0.residents.read(request, &key, epoch, out)?;
+        let Some(served) = self.0.residents.read(request, &key, epoch, out) else {
+            return self.0.misses.read_at_once(request, &key, epoch, out);
+        };
         request.cache.hits.increment();
         Some(served)
     }

@@ -10,6 +10,7 @@ mod convoys;
 mod costs;
 mod crowds;
 mod cutoffs;
+mod direct;
 mod effects;
 mod foreign_keys;
 mod growth;
