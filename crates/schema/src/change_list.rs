@@ -5,13 +5,13 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
 use crate::{Change, KeyChanges, SourceId, Stretch, Strip};
 
 /// A sequence of [`KeyChanges`].
-#[derive(Clone, Default, Deserialize)]
-#[serde(from = "Vec<KeyChanges>")]
+#[derive(Clone, Default)]
 pub struct ChangeList {
     strip: Strip,
     keys: Vec<(SourceId, Stretch, Range<usize>)>,
@@ -35,10 +35,13 @@ pub struct KeyChangesRef<'a> {
 }
 
 /// A [`Change`] that borrows its bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Deserialize)]
+#[serde(rename = "Change")]
 pub struct ChangeRef<'a> {
     pub place: &'a [u8],
+    #[serde(borrow)]
     pub old: Option<&'a [u8]>,
+    #[serde(borrow)]
     pub new: Option<&'a [u8]>,
 }
 
@@ -185,6 +188,27 @@ impl From<&[KeyChanges]> for ChangeList {
 impl From<Vec<KeyChanges>> for ChangeList {
     fn from(keys: Vec<KeyChanges>) -> Self {
         keys[..].into()
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename = "KeyChanges")]
+struct Decoded<'a> {
+    source: SourceId,
+    key: &'a [u8],
+    #[serde(borrow)]
+    changes: SmallVec<[ChangeRef<'a>; 1]>,
+}
+
+impl<'de> Deserialize<'de> for ChangeList {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let keys = Vec::<Decoded>::deserialize(deserializer)?;
+        let mut list = Self::with_capacity(keys.len());
+        for Decoded { source, key, changes } in keys {
+            list.open(source, key);
+            changes.into_iter().for_each(|change| list.push(change));
+        }
+        Ok(list)
     }
 }
 

@@ -14,7 +14,7 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 use tributary_value::{Direction, Value, key, row};
 
@@ -95,7 +95,7 @@ type Split = fn(&[u8]) -> Option<First<'_>>;
 
 /// The changes as one string of bytes, for [`Unpacked::new`].
 pub fn pack(keys: &ChangeList) -> Bytes {
-    let mut packer = Packer::default();
+    let mut packer = Packer::with_capacity(keys.change_count());
     for it in keys.iter() {
         put_number(&mut packer.shape, it.source.0.into());
         put_number(&mut packer.shape, it.changes().len() as u64);
@@ -110,7 +110,6 @@ pub fn pack(keys: &ChangeList) -> Bytes {
     packed.into()
 }
 
-#[derive(Default)]
 struct Packer<'a> {
     shape: Vec<u8>,
     data: Vec<u8>,
@@ -126,6 +125,19 @@ struct Packer<'a> {
 }
 
 impl<'a> Packer<'a> {
+    /// With room for so many changes of ordinary rows.
+    fn with_capacity(changes: usize) -> Self {
+        Self {
+            shape: Vec::with_capacity(16 * changes),
+            data: Vec::with_capacity(32 * changes),
+            atoms: Vec::with_capacity(4 * changes),
+            known_atoms: FxHashMap::with_capacity_and_hasher(changes, FxBuildHasher),
+            known_changes: FxHashMap::with_capacity_and_hasher(changes, FxBuildHasher),
+            repeated: 0,
+            scratch: Vec::new(),
+        }
+    }
+
     fn change(&mut self, change: ChangeRef<'a>) {
         let fresh = self.known_changes.len();
         let number = *self.known_changes.entry(change).or_insert(fresh);
