@@ -13,8 +13,9 @@
 //! is cached, so every replica stops at the same point.
 
 use tributary_value::meter::{self, STEPS_PER_BYTE};
-use tributary_value::{Meter, Rules, SqlError, SqlResult, SqlState, Value};
+use tributary_value::{Meter, SqlError, SqlResult, SqlState, Value};
 
+use super::earlier;
 use crate::{Expect, Failure, Op, Verb, WriteResult};
 
 /// What finding and decoding a row costs apart from its bytes, as so many more bytes.
@@ -62,7 +63,7 @@ pub(super) fn hold_row(row: &[Value], bytes: usize) -> SqlResult<()> {
 /// [`read_row`] has paid for an ordinary row. But an array's element may be stored in one byte, and a
 /// column that was added later in none.
 fn spend_on_values(row: &[Value], bytes: usize, steps_each: u64) -> SqlResult<()> {
-    if !Rules::V8.hold() {
+    if earlier::decodes_for_free() {
         return Ok(());
     }
     let elements: usize = row.iter().filter_map(Value::as_array).map(<[Value]>::len).sum();

@@ -9,7 +9,6 @@ use std::sync::atomic::Ordering;
 use tributary_epoch::{ClusterTime, Position, TransactionId};
 use tributary_schema::{Map, SourceId, SourceKind};
 use tributary_store::{Batch, KeyRange, Order, Reader, Result};
-use tributary_value::Rules;
 
 use super::allowance::{Allowance, Effort};
 use super::derive::{self, Deriver};
@@ -21,7 +20,7 @@ use super::reader::Shared;
 use super::status::{Progress, Stage};
 use super::transaction::Rehearsal;
 use super::undo::Undo;
-use super::{State, ops};
+use super::{State, earlier, ops};
 use crate::{
     Applied, Command, Expect, Ingest, OnDuplicate, Op, Registration, Request, TenancyId, Verb,
     WriteResult,
@@ -135,8 +134,7 @@ impl<'a> Applier<'a> {
         }
         let stored = encode(&self.record);
         status.visible = self.position;
-        // Where it was applied before an upgrade, it had no `untold`, which takes a byte when empty.
-        let size = stored.len() as u64 - u64::from(!Rules::V7.hold());
+        let size = earlier::record_size(stored.len());
         status.log_bytes += size;
         self.state.log_end += size;
         self.shared.tail.push(self.record, stored.len());
@@ -284,14 +282,7 @@ impl<'a> Applier<'a> {
 
 fn disturbs_a_row((ops, result): (&Vec<Op>, &WriteResult)) -> bool {
     let mut replies = ops.iter().zip(result.iter().flatten());
-    replies.any(|(op, reply)| op.disturbance(reply.count > 0).is_some() || stood_for_a_lock(op))
-}
-
-/// Earlier rules had no row locks, and gave a position to each op that would have taken one.
-fn stood_for_a_lock(op: &Op) -> bool {
-    let is_lock = match op.verb {
-        Verb::Read { .. } => op.expect == Some(Expect::Locking),
-        _ => matches!(op.verb, Verb::Insert { on_duplicate: OnDuplicate::Update(_), .. }),
-    };
-    is_lock && !Rules::V9.hold()
+    replies.any(|(op, reply)| {
+        op.disturbance(reply.count > 0).is_some() || earlier::stands_for_a_lock(op)
+    })
 }

@@ -16,6 +16,7 @@ mod apply;
 mod backfill;
 mod derive;
 mod derivers;
+mod earlier;
 mod edits;
 mod extract;
 mod formula;

@@ -7,9 +7,10 @@ use smallvec::SmallVec;
 use tributary_epoch::{Naming, ShardId};
 use tributary_schema::{Catalog, Stretch, Table, Upsert};
 use tributary_store::{self as store, KeyRange, PREFIX_LEN};
-use tributary_value::{Expr, Row, Rules, Scope, SqlError, SqlState, Value, key, meter, row, wire};
+use tributary_value::{Expr, Row, Scope, SqlError, SqlState, Value, key, meter, row, wire};
 
 use super::allowance::{Allowance, ROW, decode_row, hold_row, read_row};
+use super::earlier;
 use super::edits::{Edits, Wipe};
 use super::layout::{BucketId, Layout, corrupt};
 use super::reader::Shared;
@@ -76,11 +77,7 @@ fn run_admitted(
                 replies.push(reply);
                 continue;
             }
-            Err(Stop::Sql(error)) if Rules::V9.hold() => Failure::Error { op: at, error },
-            // It is stored, and has to be as on a replica that stored it before an upgrade.
-            Err(Stop::Sql(error)) => {
-                Failure::Error { op: at, error: SqlError { subject: None, cause: None, ..error } }
-            }
+            Err(Stop::Sql(error)) => Failure::Error { op: at, error: earlier::stored_error(error) },
             Err(Stop::Conflict) => Failure::Conflict { op: at },
             Err(Stop::Disk(error)) => return Err(error),
         };
@@ -107,7 +104,7 @@ pub(super) fn locks(ops: &[Op], status: &Status) -> Locks {
 
 /// The children of one parent change nothing there, so they need not wait for each other.
 fn shares(op: &Op) -> bool {
-    op.is_referring() && tributary_value::Rules::V9.hold()
+    op.is_referring() && !earlier::locks_parents_alone()
 }
 
 fn admit(ops: &[Op], participants: &[ShardId], status: &Status) -> Result<(), Failure> {
@@ -483,8 +480,7 @@ fn show_key(table: &Table, row: &Row) -> String {
 /// Errors are remembered with their requests, so long values are cut short, as PostgreSQL does. Nothing
 /// can stop this, and the row may hold one huge value in every column. So only what is shown is printed.
 fn show(table: &Table, row: &Row, columns: impl Iterator<Item = usize>) -> String {
-    // What printing counts is taken from the reserve, and so may decide the entry's later writes.
-    let prints_all = !Rules::V8.hold();
+    let prints_all = earlier::prints_whole_values();
     let part = if prints_all { Value::clone } else { start };
     let text = |column: usize| match wire::to_text(&part(&row[column]), table.columns[column].ty) {
         Some(text) if text.len() > SHOWN_BYTES => {

@@ -20,11 +20,11 @@ use bytes::Bytes;
 use tributary_epoch::{Position, Roster};
 use tributary_schema::{Definition, Input, Source, SourceId, SourceKind};
 use tributary_store::{KeyRange, Result};
-use tributary_value::Rules;
 
 use super::apply::Applier;
 use super::derive::{Derivation, Deriver};
 use super::derivers::Derivers;
+use super::earlier;
 use super::edits::Stored;
 use super::lapse::Following;
 use super::layout::Layout;
@@ -59,7 +59,7 @@ pub(super) fn may_go_untold(source: &Source, status: &Status, derivers: &Deriver
     let is_split = status.division.is_some()
         && (source.definition.kind == SourceKind::Scattered
             || matches!(stage, Stage::Stuck { .. }));
-    Rules::V7.hold()
+    !earlier::tells_all()
         && (matches!(stage, Stage::Ready { .. }) || stage.is_hollow())
         && !(is_index || is_split || derivers.is_read(source.id))
 }
