@@ -21,10 +21,7 @@ use super::status::{Progress, Stage};
 use super::transaction::Rehearsal;
 use super::undo::Undo;
 use super::{State, earlier, ops};
-use crate::{
-    Applied, Command, Expect, Ingest, OnDuplicate, Op, Registration, Request, TenancyId, Verb,
-    WriteResult,
-};
+use crate::{Applied, Command, Ingest, Op, Registration, Request, TenancyId, WriteResult};
 
 /// An index that would owe more spans than this stops ingesting until it has repaid some.
 const MAX_DEBTS: usize = 4096;
