@@ -1,14 +1,15 @@
 //! A source's definition, compiled to make entries out of stored rows without decoding them.
 //!
-//! A bare column is copied as the bytes that it is. Only the columns that a longer expression reads become values.
+//! A column that an entry only shows is copied as the bytes that it is. Those that it is keyed, ordered or computed by become values.
 //!
 //! Invariant: it counts exactly the steps that evaluating each expression over the decoded row would, since
-//! an entry must cost the same under every release. Its `twin` holds it to that.
+//! an entry must cost the same under every release. Decoding a `numeric` counts, so each is decoded just once. Its `twin` holds it to that.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
-use tributary_schema::Definition;
+use tributary_schema::{Definition, SortKey};
 use tributary_store::Result;
 use tributary_value::row::Field;
 use tributary_value::{Direction, Expr, Row, Scope, SqlResult, Value, key, meter, row};
@@ -27,10 +28,10 @@ pub(super) struct Formula {
     /// The base, and then each attachment.
     inputs: Vec<Reading>,
     filter: Option<Expr>,
-    key: Vec<Term>,
-    order: Vec<(Term, Direction)>,
+    key: Vec<Expr>,
+    order: Vec<SortKey>,
     columns: Vec<Term>,
-    sums: Option<Vec<Term>>,
+    sums: Option<Vec<Expr>>,
     /// Of the extended row.
     width: usize,
 }
@@ -60,7 +61,8 @@ enum Term {
 /// One value of a row, in whatever form it was found.
 #[derive(Clone, Copy)]
 enum Datum<'a> {
-    Stored(Field<'a>),
+    /// With its weight.
+    Stored(Field<'a>, usize),
     Decoded(&'a Value),
 }
 
@@ -84,11 +86,11 @@ impl Formula {
     pub fn new(definition: &Definition, missing: Vec<Row>) -> Self {
         let Definition { filter, key, order, columns, tally, attachments, .. } = definition;
         let width: usize = missing.iter().map(Vec::len).sum();
-        let terms = key.iter().chain(order.iter().map(|sort| &sort.expr)).chain(columns);
-        let terms = terms.chain(tally.iter().flatten());
-        let computed = terms.clone().filter(|it| !matches!(it, Expr::Column(_))).chain(filter);
-        let decoded: BTreeSet<usize> = computed.flat_map(Expr::columns).collect();
-        let read = terms.chain(filter).flat_map(Expr::columns).filter(|it| *it < width);
+        let evaluated = (filter.iter().chain(key).chain(order.iter().map(|sort| &sort.expr)))
+            .chain(tally.iter().flatten())
+            .chain(columns.iter().filter(|it| !matches!(it, Expr::Column(_))));
+        let decoded: BTreeSet<usize> = evaluated.flat_map(Expr::columns).collect();
+        let read = columns.iter().flat_map(Expr::columns).chain(decoded.iter().copied());
         let read = Vec::from_iter(BTreeSet::from_iter(read));
 
         let term = |expr: &Expr| match expr {
@@ -117,10 +119,10 @@ impl Formula {
         Self {
             inputs: missing.into_iter().zip(required).map(reading).collect(),
             filter: filter.clone(),
-            key: key.iter().map(term).collect(),
-            order: order.iter().map(|sort| (term(&sort.expr), sort.direction)).collect(),
+            key: key.clone(),
+            order: order.clone(),
             columns: columns.iter().map(term).collect(),
-            sums: tally.as_ref().map(|sums| sums.iter().map(term).collect()),
+            sums: tally.clone(),
             width,
         }
     }
@@ -139,14 +141,14 @@ impl Formula {
                 return Ok(());
             }
             let key_length = bytes.len();
-            for (term, direction) in &self.order {
-                row.eval(term, |it| it.write_key(bytes, *direction))??;
+            for SortKey { expr, direction } in &self.order {
+                key::write(bytes, &*row.eval(expr)?, *direction);
             }
             let length = bytes.len();
-            self.columns.iter().try_for_each(|term| row.eval(term, |it| it.write_row(bytes)))?;
+            self.columns.iter().try_for_each(|term| row.write_column(term, bytes))?;
             let mut sums = SmallVec::<[Value; 4]>::new();
-            for term in self.sums.iter().flatten() {
-                sums.push(row.eval(term, |it| it.to_value())??);
+            for expr in self.sums.iter().flatten() {
+                sums.push(row.eval(expr)?.into_owned());
             }
             let (key_and_place, columns) = bytes.split_at(length);
             let sums = self.sums.is_some().then_some(&sums[..]);
@@ -183,10 +185,12 @@ impl Formula {
         let (mut fits, mut picked) = (meter::make(price + read / READ_DISCOUNT), Picked::new());
         values.resize(self.width, Value::Null);
         for version in [Version::Old, Version::New] {
-            let mut inputs = self.inputs.iter().zip(rows).map(|(it, edit)| (it, edit.at(version)));
+            let inputs = self.inputs.iter().zip(rows).map(|(it, edit)| (it, edit.at(version)));
             if fits.is_ok() && inputs.clone().all(|(it, row)| !it.is_required || row.is_some()) {
-                picked.clear();
+                let keeps_base = !picked.is_empty() && rows[0].old == rows[0].new;
+                picked.truncate(if keeps_base { self.inputs[0].picks.len() } else { 0 });
                 inputs
+                    .skip(keeps_base.into())
                     .try_for_each(|(it, row)| it.pick(row, &mut picked, values))
                     .map_err(corrupt)?;
                 bytes.clear();
@@ -204,12 +208,12 @@ impl Formula {
         {
             return Ok(false);
         }
-        for term in &self.key {
-            if row
-                .eval(term, |it| it.write_key(out, Direction::default()).map(|()| it.is_null()))??
-            {
+        for expr in &self.key {
+            let value = row.eval(expr)?;
+            if value.is_null() {
                 return Ok(false);
             }
+            key::write(out, &value, Direction::default());
         }
         Ok(true)
     }
@@ -226,62 +230,43 @@ impl Reading {
         let mut fields = row::fields(row.unwrap_or_default());
         for Pick { gap, missing, decoded } in &self.picks {
             fields.by_ref().take(*gap).try_for_each(|field| field.map(drop))?;
-            let datum = match fields.next() {
-                Some(field) => Datum::Stored(field?),
-                None => Datum::Decoded(if row.is_some() { missing } else { &Value::Null }),
-            };
+            let absent = if row.is_some() { missing } else { &Value::Null };
+            let field = fields.next().transpose()?;
             if let Some(at) = decoded {
-                values[*at] = datum.to_value()?;
+                values[*at] = field.map_or_else(|| Ok(absent.clone()), Field::to_value)?;
             }
-            picked.push(datum);
+            picked.push(match (field, decoded) {
+                (Some(field), Some(at)) => Datum::Stored(field, values[*at].weight()),
+                (Some(field), None) => Datum::Stored(field, field.weight()?),
+                (None, _) => Datum::Decoded(absent),
+            });
         }
         Ok(())
     }
 }
 
 impl Extended<'_> {
-    /// Hands `take` one value of an entry, and counts the cost of storing it.
+    /// One value of an entry, with the cost of storing it.
     #[inline]
-    fn eval<T>(&self, term: &Term, take: impl FnOnce(Datum) -> T) -> SqlResult<T> {
-        let computed;
-        let datum = match term {
-            Term::Picked(at) => self.picked[*at],
-            Term::Computed(expr) => {
-                computed = expr.eval(self.values, &Scope::default())?;
-                Datum::Decoded(&computed)
-            }
+    fn eval(&self, expr: &Expr) -> SqlResult<Cow<'_, Value>> {
+        let value = match expr {
+            Expr::Column(at) if *at < self.values.len() => Cow::Borrowed(&self.values[*at]),
+            _ => Cow::Owned(expr.eval(self.values, &Scope::default())?),
         };
-        meter::make(match datum {
-            Datum::Stored(field) => field.weight()?,
-            Datum::Decoded(value) => value.weight(),
-        })?;
-        Ok(take(datum))
-    }
-}
-
-impl Datum<'_> {
-    fn is_null(self) -> bool {
-        match self {
-            Datum::Stored(field) => field.is_null(),
-            Datum::Decoded(value) => value.is_null(),
-        }
+        meter::make(value.weight()).map(|()| value)
     }
 
-    fn to_value(self) -> SqlResult<Value> {
-        match self {
-            Datum::Stored(field) => field.to_value(),
-            Datum::Decoded(value) => Ok(value.clone()),
-        }
-    }
-
-    fn write_key(self, out: &mut Vec<u8>, direction: Direction) -> SqlResult<()> {
-        self.to_value().map(|value| key::write(out, &value, direction))
-    }
-
-    fn write_row(self, out: &mut Vec<u8>) {
-        match self {
-            Datum::Stored(field) => out.extend_from_slice(field.encoded()),
-            Datum::Decoded(value) => row::write(out, value),
+    #[inline]
+    fn write_column(&self, term: &Term, out: &mut Vec<u8>) -> SqlResult<()> {
+        let at = match term {
+            Term::Picked(at) => *at,
+            Term::Computed(expr) => return self.eval(expr).map(|value| row::write(out, &value)),
+        };
+        match self.picked[at] {
+            Datum::Stored(field, weight) => {
+                meter::make(weight).map(|()| out.extend_from_slice(field.encoded()))
+            }
+            Datum::Decoded(value) => meter::make(value.weight()).map(|()| row::write(out, value)),
         }
     }
 }

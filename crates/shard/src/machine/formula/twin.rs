@@ -1,4 +1,4 @@
-//! A slow twin of [`Formula`] and [`Net`], which decodes whole rows and evaluates every expression.
+//! A slow twin of [`Formula`] and [`Net`], which decodes every column that is read and evaluates every expression.
 //!
 //! It is how entries were applied before they were compiled. An entry costs the same under every release,
 //! so the two must agree on the steps that they count, as well as on the bytes.
@@ -42,23 +42,39 @@ impl Twin<'_> {
     fn revise(&mut self, inputs: &Edited) -> SqlResult<()> {
         let read: usize = inputs.iter().flatten().flatten().map(|it| row::encode(it).len()).sum();
         meter::make(128 + read / 8)?;
-        (0..2).try_for_each(|at| self.join(inputs, at).map_or(Ok(()), |row| self.add(&row, at)))
-    }
-
-    fn join(&self, inputs: &Edited, version: usize) -> Option<Row> {
-        let required = self.definition.attachments.iter().map(|it| it.required);
-        let mut joined = Row::new();
-        for ((rows, missing), required) in
-            inputs.iter().zip(self.missing).zip([true].into_iter().chain(required))
-        {
-            match &rows[version] {
-                Some(row) => joined
-                    .extend(row.iter().chain(missing.iter().skip(row.len())).take(WIDTH).cloned()),
-                None if required => return None,
-                None => joined.extend(vec![Value::Null; WIDTH]),
+        let mut row = Row::new();
+        for version in 0..2 {
+            row.truncate(if inputs[0][0] == inputs[0][1] { WIDTH } else { 0 });
+            if self.join(inputs, version, &mut row) {
+                self.add(&row, version)?;
             }
         }
-        Some(joined)
+        Ok(())
+    }
+
+    fn reads(&self, column: usize) -> bool {
+        let Definition { filter, key, order, columns, tally, .. } = self.definition;
+        let exprs = filter.iter().chain(key).chain(order.iter().map(|sort| &sort.expr));
+        exprs.chain(columns).chain(tally.iter().flatten()).any(|it| it.columns().contains(&column))
+    }
+
+    /// `row` is empty, or has the base already.
+    fn join(&self, inputs: &Edited, version: usize, row: &mut Row) -> bool {
+        let required =
+            [true].into_iter().chain(self.definition.attachments.iter().map(|it| it.required));
+        if required.zip(inputs).any(|(required, rows)| required && rows[version].is_none()) {
+            return false;
+        }
+        for (rows, missing) in inputs.iter().zip(self.missing).skip(row.len() / WIDTH) {
+            let start = row.len();
+            if let Some(stored) = &rows[version] {
+                let wanted = |column| column < WIDTH && self.reads(start + column);
+                row::decode_selected(&row::encode(stored), wanted, row).unwrap();
+                row.extend(missing.iter().skip(stored.len()).cloned());
+            }
+            row.resize(start + WIDTH, Value::Null);
+        }
+        true
     }
 
     fn add(&mut self, row: &[Value], version: usize) -> SqlResult<()> {
@@ -189,7 +205,10 @@ fn a_formula_gives_the_same_bytes_in_as_many_steps_as_its_expressions() {
         let missing = Vec::from_iter(kinds.iter().map(|kind| value(*kind, rng)));
         let missing: Vec<Row> = missing.chunks(WIDTH).map(Vec::from).collect();
         let (definition, limit) = (definition(&kinds, rng), rng.random_range(0..60_000));
-        let mut edit = |kinds| [stored_row(kinds, rng), stored_row(kinds, rng)];
+        let mut edit = |kinds| {
+            let old = stored_row(kinds, rng);
+            [old.clone(), if rng.random() { old } else { stored_row(kinds, rng) }]
+        };
         let edits: Vec<Edited> =
             (0..8).map(|_| kinds.chunks(WIDTH).map(&mut edit).collect()).collect();
 
