@@ -307,7 +307,8 @@ impl Cluster {
     async fn ask_with_term(&self, request: Request) -> Result<(Answer, u64), Unreachable> {
         let retrying = async {
             loop {
-                let reply = self.node().sequencer.ask(&self.node().voters(), &request).await;
+                let (node, voters) = (self.node(), self.node().voters());
+                let reply = node.of_this_root(node.sequencer.ask(&voters, &request)).await;
                 let is_heard = |it: &Answer| !matches!(it, Answer::Rebuilding | Answer::Forked);
                 if let Some(reply) = reply.filter(|reply| is_heard(&reply.answer)) {
                     // No number is used before a later sequencer is sure to learn that it is taken.
@@ -316,8 +317,9 @@ impl Cluster {
                         keepers::secure(self.node(), reply.epoch).await;
                     }
                     return (reply.answer, reply.term);
+                } else if node.voters() == voters {
+                    sleep(HEARTBEAT / 2).await;
                 }
-                sleep(HEARTBEAT / 2).await;
             }
         };
         timeout(ASK_PATIENCE, retrying).await.map_err(|_| Unreachable)
@@ -570,6 +572,12 @@ impl Cluster {
     /// How long samples of the writes to shards that this node leads took to show everywhere.
     pub fn freshness(&self) -> Buckets<u64> {
         self.node().freshness.counts()
+    }
+
+    /// For a node that is about to stop, and leads nothing any more. It returns once no write would wait for
+    /// the node, or that is not to be had. The caller bounds the wait.
+    pub async fn stand_aside(&self) {
+        crate::lease::aside::leave(self.node()).await
     }
 
     /// Whether this node has not heard from the sequencer for a couple of seconds. Takes no lock.

@@ -66,7 +66,7 @@ pub(crate) async fn run<T: Clone, F: Future<Output = Option<T>>>(
         callers.retain(|caller| !caller.is_closed() && !node.is_cut_off());
         if callers.is_empty() {
             is_wanted.notified().await;
-        } else if let Some(answer) = ask_any(node, &ask).await {
+        } else if let Some(answer) = node.of_this_root(ask_any(node, &ask)).await {
             callers.drain(..).for_each(|caller| _ = caller.send(answer.clone()));
         }
     }

@@ -399,7 +399,30 @@ impl Node {
     }
 
     pub fn take_note(&self, voter: Address, roll: &Roll, note: Note) {
-        self.act(|core, now| core.holders.as_mut().map(|it| it.take_note(voter, roll, note, now)));
+        self.act(|core, now| {
+            let Some(holders) = &mut core.holders else { return };
+            // Every voter hears every plea, so the root's own word will do.
+            if voter == *self.host.address() && holders.set_aside(&note.aside) {
+                self.sequencer.take_parcel(Parcel::Aside(note.aside.clone()), now);
+            }
+            holders.take_note(voter, roll, note, now);
+        });
+    }
+
+    /// What a question to the sequencer gives, unless a new root makes an epoch first. One that is paused or cut
+    /// off would keep the question until its timeout.
+    pub async fn of_this_root<T>(&self, answer: impl Future<Output = Option<T>>) -> Option<T> {
+        let term = self.pulse().term;
+        let replaced = async {
+            self.newest.until(|| (self.pulse().term > term).then_some(())).await;
+            // One that has handed over may have answered already.
+            tokio::time::sleep(HEARTBEAT / 10).await;
+        };
+        tokio::select! {
+            biased;
+            answer = answer => answer,
+            () = replaced => None,
+        }
     }
 
     pub fn avoid_failed_parent(&self, before: &NodeSet, present: &NodeSet) {

@@ -153,7 +153,7 @@ impl Steward {
     /// Tells the sequencer whatever the membership has wrong about this node, until it is right.
     async fn report(self: Arc<Self>) {
         let (mut notes, mut next_call) = (Notes::new(Instant::now()), Instant::now());
-        let mut membership = Arc::default();
+        let (mut membership, mut memberships) = (Arc::default(), self.cluster.watch_membership());
         loop {
             let (epoch, latest) = self.cluster.steering().dated_membership();
             if !Arc::ptr_eq(&membership, &latest) {
@@ -161,14 +161,20 @@ impl Steward {
                 notes.follow(&membership, self.cluster.node_id());
             }
             self.measure_lag(epoch, &mut notes);
-            self.correct(&membership, &mut notes);
+            let has_corrected = self.correct(&membership, &mut notes);
             // A write waits this long anyway, and every node has to hear of each change of leader.
             self.replicas.tolerate_pauses(self.cluster.added_spacing() + self.cluster.leeway());
             if Instant::now() >= next_call {
                 next_call = Instant::now() + 2 * HEARTBEAT;
                 self.call_on_absentees(&mut notes);
             }
-            _ = timeout(2 * HEARTBEAT, self.status_changed.notified()).await;
+            // What was sent to a root that has failed is lost, and writes wait to hear of new leaders.
+            let term = membership.sequencer().term;
+            tokio::select! {
+                biased;
+                _ = timeout(2 * HEARTBEAT, self.status_changed.notified()) => {}
+                _ = memberships.wait_for(|it| it.sequencer().term != term), if has_corrected => {}
+            }
         }
     }
 
@@ -212,7 +218,8 @@ impl Steward {
             && (notes.has_been_up || has_all())
     }
 
-    fn correct(&self, membership: &Membership, notes: &mut Notes) {
+    /// Returns whether the membership has a group wrong.
+    fn correct(&self, membership: &Membership, notes: &mut Notes) -> bool {
         let (steering, me) = (self.cluster.steering(), self.cluster.node_id());
         let up = self.is_up(membership, notes);
         if up {
@@ -234,7 +241,9 @@ impl Steward {
         if wrong {
             steering.report_state(state, notes.lag.reached);
         }
+        let has_corrected = !corrections.is_empty();
         corrections.into_iter().for_each(|correction| steering.report_group(correction));
+        has_corrected
     }
 
     /// A node that lost its disk may know of no other node, and must be told where it belongs.

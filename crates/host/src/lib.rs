@@ -38,6 +38,7 @@ mod planted;
 pub mod recycling;
 pub mod shared_bytes;
 pub mod tcp;
+mod vitals;
 pub mod watch;
 pub mod workers;
 
@@ -54,6 +55,7 @@ pub use message::{Address, CallError, Lane, Message, Request};
 pub use metrics::{Buckets, Counter, Gauge, Histogram, MetricName, Metrics};
 pub use peers::{Call, Responder};
 pub use planted::Bug;
+pub use vitals::Vitals;
 
 /// The part of a host that differs between production and simulation.
 trait Transport: Send + Sync + 'static {
@@ -84,6 +86,7 @@ struct Inner {
     boots: boots::Boots,
     metrics: Metrics,
     bug: OnceLock<Bug>,
+    hang_ups: OnceLock<tokio::sync::mpsc::Sender<Address>>,
     started: tokio::time::Instant,
 }
 
@@ -98,9 +101,11 @@ impl Host {
             peers,
             metrics,
             bug: OnceLock::new(),
+            hang_ups: OnceLock::new(),
             started: tokio::time::Instant::now(),
         }));
         host.spawn(deliver_to_self);
+        host.answer_knocks();
         host
     }
 

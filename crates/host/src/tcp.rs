@@ -510,12 +510,14 @@ async fn carry(
     reader: impl AsyncRead + Unpin,
     writer: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
-    tokio::select! {
+    let result = tokio::select! {
         biased;
         // In this order, a reply that a handler gave at once does not take a turn to be noticed.
         result = read_frames(host, link, hello, reader) => result,
         result = tokio::task::coop::unconstrained(write_frames(host, link, hello, writer)) => result,
-    }
+    };
+    host.note_hang_up(link);
+    result
 }
 
 async fn read_frames(

@@ -12,7 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until};
-use tributary_host::{Address, Host, Responder};
+use tributary_host::{Address, Host, Responder, Vitals};
 use tributary_store::{Result, Store};
 
 use crate::cuts::{self, Cut};
@@ -26,7 +26,7 @@ use crate::snapshot::{Applied, CONCURRENT_TRANSFERS, Chunk};
 use crate::stalls::Stalls;
 use crate::storage::LogState;
 use crate::wire::{Body, Bundle, Envelope, Standing};
-use crate::{EntryId, GroupId, Log, LogWrite, Options, soundings};
+use crate::{EntryId, GroupId, Log, LogWrite, Options, lookout, soundings, throttle};
 
 /// Leaders send a heartbeat on every tick.
 const TICK: Duration = Duration::from_millis(100);
@@ -59,6 +59,8 @@ pub enum Event {
     },
     /// The store no longer holds anything of a group that is being removed.
     Emptied(GroupId),
+    /// The next turn to succeed a leader that the [`lookout`] has given up.
+    Lost(Address, Vitals),
 }
 
 /// What the replicas have to say and to save in one turn.
@@ -106,6 +108,7 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
     let (writer, writes) = mpsc::unbounded_channel();
     let (kept_waiting, slow_groups) = mpsc::channel(1);
     host.on_message(move |from, bundle: Bundle| _ = bundles.try_send((from.clone(), bundle)));
+    let (doubts, doubted) = mpsc::channel(lookout::MOST_DOUBTS);
     let notes = Notes::load(&*log);
     let (help, aside) = ("Files of writes that may have been acknowledged and lost.", log.clone());
     let lost = move || cuts::count_lost(&*aside).map_or(f64::NAN, |count| count as f64);
@@ -117,7 +120,9 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
         company: Arc::default(),
         stalling: false.into(),
         narrow: false.into(),
+        throttled: false.into(),
         kept_waiting,
+        doubts,
         leeway: Mutex::default(),
         has_lost_log: notes.is_refilling().into(),
         notes,
@@ -149,6 +154,8 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
         flushing: false,
     };
     soundings::start(node.clone(), slow_groups);
+    lookout::start(node.clone(), doubted);
+    throttle::start(node.clone());
     let (driving, writing) = (node.clone(), node.clone());
     node.host
         .spawn(async move { driving.supervise(driver.run(event_receiver, packet_receiver)).await });
@@ -318,6 +325,11 @@ impl Driver {
             }
             Event::SnapshotSent { group, to, transfer, arrived } => {
                 self.with(group, |replica, _| replica.snapshot_sent(to, transfer, arrived));
+            }
+            Event::Lost(peer, vitals) => {
+                let heirs = self.replicas.iter_mut();
+                self.touched
+                    .extend(heirs.filter_map(|(id, it)| it.succeed(&peer, vitals).then_some(id)));
             }
             Event::Emptied(id) => {
                 let replica =

@@ -250,9 +250,17 @@ impl Replicas {
         }
     }
 
-    /// Whether this node's link has been found far narrower than others'.
-    pub fn is_narrow(&self) -> bool {
-        self.node.is_narrow()
+    /// Whether this node is stopped for most of its time, or its link is far narrower than others'.
+    pub fn is_hampered(&self) -> bool {
+        self.node.is_hampered()
+    }
+
+    /// For a node that keeps others waiting: finds out whether its link is narrower than these peers'.
+    pub fn sound(&self, peers: Vec<Address>) {
+        // Where all are overloaded some are always late, and echoes would only add to that.
+        if peers.len() >= 2 && self.node.leeway.lock().is_zero() {
+            _ = self.node.kept_waiting.try_send(peers);
+        }
     }
 
     /// Whether the log has lost writes that it had synced, and has not been [refilled](Self::set_refilled).

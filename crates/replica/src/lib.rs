@@ -21,6 +21,7 @@ mod format;
 mod handle;
 mod leaps;
 mod log;
+mod lookout;
 mod machine;
 mod membership;
 mod notes;
@@ -37,6 +38,7 @@ mod storage;
 pub mod stored;
 #[cfg(test)]
 mod tests;
+mod throttle;
 mod wire;
 
 pub use apply::replay::EntryName;

@@ -15,7 +15,6 @@ use crate::apply::{Applier, Job};
 use crate::driver::Event;
 use crate::leaps::Leap;
 use crate::rounds::Company;
-use crate::soundings::Followers;
 use crate::{EntryId, Goal, GroupId, Haste, Log, Obstacle, Options, ProposeError, Status};
 
 /// Past this, a group's proposals are refused.
@@ -41,8 +40,12 @@ pub struct Node {
     pub stalling: AtomicBool,
     /// Whether [soundings](crate::soundings) have found its link far narrower than others'.
     pub narrow: AtomicBool,
-    /// Asks for one, unless that has been done.
-    pub kept_waiting: mpsc::Sender<Followers>,
+    /// Asks for one, against these peers, unless that has been done.
+    pub kept_waiting: mpsc::Sender<Vec<Address>>,
+    /// See [`crate::throttle`].
+    pub throttled: AtomicBool,
+    /// Has the [lookout](crate::lookout) examine a leader.
+    pub doubts: mpsc::Sender<Address>,
     /// See [`Replicas::tolerate_pauses`](crate::Replicas::tolerate_pauses).
     pub leeway: Mutex<std::time::Duration>,
     /// Whether the log was blank or some group's part of it did not meet the store, at this boot or
@@ -62,7 +65,12 @@ impl Node {
 
     /// Whether what it leads would keep stalling, through its pauses or its link.
     pub fn is_stalling(&self) -> bool {
-        self.stalling.load(Ordering::Relaxed) || self.is_narrow()
+        self.stalling.load(Ordering::Relaxed) || self.is_hampered()
+    }
+
+    /// Whether it would hold up others' writes even if it led nothing.
+    pub fn is_hampered(&self) -> bool {
+        self.throttled.load(Ordering::Relaxed) || self.is_narrow()
     }
 
     /// Tells the driver of `event` once all that the store now holds is durable.

@@ -1,8 +1,9 @@
 //! Finding out that this node's link is far narrower than the others', so that it leads nothing meanwhile.
 //!
 //! A leader whose followers are slow to answer cannot tell from that whether another would do better:
-//! the write may be large, or the whole network narrow. So it takes a *sounding*. It has a follower echo
-//! more and more bytes until that takes long, and then has two followers time as many between themselves.
+//! the write may be large, or the whole network narrow. So it takes a *sounding*. It has a peer echo
+//! more and more bytes until that takes long, and then has that peer time as many with others. A node that
+//! holds up epochs does the same.
 //!
 //! A node that is found narrow goes on taking soundings, and gets nothing back until they differ less.
 //!
@@ -13,6 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -34,9 +36,8 @@ const STILL_NARROWER: u32 = 4;
 const PAUSE: Duration = Duration::from_secs(5);
 /// Between those of a narrow node, and the longest pause.
 const PROBATION: Duration = Duration::from_secs(30);
-
-/// Two other voters of a group that this node leads.
-pub type Followers = [Address; 2];
+/// Two of them are wide and running, even beside one that is narrow and one that is down.
+const MOST_PEERS: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 struct Echo(Bytes);
@@ -51,7 +52,7 @@ tributary_host::requests! {
 }
 
 /// `kept_waiting` asks for a sounding.
-pub fn start(node: Arc<Node>, mut kept_waiting: mpsc::Receiver<Followers>) {
+pub fn start(node: Arc<Node>, mut kept_waiting: mpsc::Receiver<Vec<Address>>) {
     let host = node.host.clone();
     node.host.on_request(|_, Echo(bytes), responder: Responder<_>| responder.reply(bytes));
     node.host.on_request(move |_, TimeEcho(peer, size), responder: Responder<_>| {
@@ -60,8 +61,8 @@ pub fn start(node: Arc<Node>, mut kept_waiting: mpsc::Receiver<Followers>) {
     });
     node.host.clone().spawn(async move {
         let mut pause = PAUSE;
-        while let Some(followers) = kept_waiting.recv().await {
-            sound(&node, &followers).await;
+        while let Some(peers) = kept_waiting.recv().await {
+            sound(&node, &widen(&node, peers)).await;
             _ = kept_waiting.try_recv();
             sleep(pause).await;
             let is_still_slow = kept_waiting.try_recv().is_ok();
@@ -71,10 +72,10 @@ pub fn start(node: Arc<Node>, mut kept_waiting: mpsc::Receiver<Followers>) {
 }
 
 /// Returns once the node is not narrow. It takes two soundings to change that, since one may meet a pause.
-async fn sound(node: &Node, followers: &Followers) {
+async fn sound(node: &Node, peers: &[Address]) {
     let host = &node.host;
-    let Some(sizes) = too_much(host, followers, &SIZES, NARROWER).await else { return };
-    if too_much(host, followers, sizes, NARROWER).await.is_none() {
+    let Some(sizes) = too_much(host, peers, &SIZES, NARROWER).await else { return };
+    if too_much(host, peers, sizes, NARROWER).await.is_none() {
         return;
     }
     tracing::warn!(
@@ -82,7 +83,7 @@ async fn sound(node: &Node, followers: &Followers) {
     );
     node.narrow.store(true, Relaxed);
     let is_still_narrow =
-        || async { too_much(host, followers, &SIZES, STILL_NARROWER).await.is_some() };
+        || async { too_much(host, peers, &SIZES, STILL_NARROWER).await.is_some() };
     sleep(PROBATION).await;
     while is_still_narrow().await || is_still_narrow().await {
         sleep(PROBATION).await;
@@ -90,33 +91,61 @@ async fn sound(node: &Node, followers: &Followers) {
     node.narrow.store(false, Relaxed);
 }
 
-/// The `sizes` from the first that takes this node long, if the followers are so many `times` as quick.
-async fn too_much<'a>(
-    host: &Host,
-    [a, b]: &Followers,
-    mut sizes: &'a [usize],
-    times: u32,
-) -> Option<&'a [usize]> {
-    let (quicker, mut own) = tokio::select! {
-        biased;
-        Some(time) = time_bytes(host, a, sizes[0]) => (a, time),
-        Some(time) = time_bytes(host, b, sizes[0]) => (b, time),
-        else => return None,
-    };
-    // The other may be the narrow one, and is not to be flooded.
-    while own < LONG {
-        sizes = &sizes[1..];
-        own = time_bytes(host, quicker, *sizes.first()?).await?;
-    }
-    // They keep that up for more bytes, since a narrow link that is idle may let a burst through.
-    for &size in sizes.iter().take(3) {
-        let theirs = host.call(a, TimeEcho(b.clone(), size), PATIENCE).await.ok()??;
-        tracing::debug!(size, ?theirs, own_size = sizes[0], ?own, "sounded the link");
-        if theirs.saturating_mul(times) >= own * (size / sizes[0]) as u32 {
-            return None;
+/// Those that were named, and then other voters of this node's groups.
+fn widen(node: &Node, mut peers: Vec<Address>) -> Vec<Address> {
+    for group in node.groups.lock().values() {
+        for voter in &group.status.borrow().voters {
+            if voter != node.host.address() && !peers.contains(voter) {
+                peers.push(voter.clone());
+            }
         }
     }
-    Some(sizes)
+    peers.truncate(MOST_PEERS);
+    peers
+}
+
+/// The `sizes` from the first that takes this node long, if two of the peers are so many `times` as quick.
+async fn too_much<'a>(
+    host: &Host,
+    peers: &[Address],
+    sizes: &'a [usize],
+    times: u32,
+) -> Option<&'a [usize]> {
+    let time = |peer| async move { Some((peer, time_bytes(host, peer, sizes[0]).await?)) };
+    let timed = FuturesUnordered::from_iter(peers.iter().map(time)).filter_map(std::future::ready);
+    // The slowest may be narrow, and are not to be flooded. But to a narrow node all look alike.
+    let quickest: Vec<_> = timed.take(if peers.len() > 2 { 2 } else { 1 }).collect().await;
+    for (peer, mut own) in quickest {
+        let mut sizes = sizes;
+        while own < LONG {
+            sizes = &sizes[1..];
+            own = time_bytes(host, peer, *sizes.first()?).await?;
+        }
+        // The pair includes the peer that was slow to echo, or the fault might be that one's.
+        let mut trials = FuturesUnordered::new();
+        for other in peers.iter().filter(|other| *other != peer) {
+            trials.push(are_quicker(host, [peer, other], sizes, own / times));
+        }
+        while let Some(is_quicker) = trials.next().await {
+            if is_quicker {
+                return Some(sizes);
+            }
+        }
+    }
+    None
+}
+
+/// Whether the two echo the first of `sizes` within `limit`. They have to keep that up for more bytes, since a
+/// narrow link that is idle may let a burst through.
+async fn are_quicker(host: &Host, [a, b]: [&Address; 2], sizes: &[usize], limit: Duration) -> bool {
+    for &size in sizes.iter().take(3) {
+        let theirs = host.call(a, TimeEcho(b.clone(), size), PATIENCE).await.ok().flatten();
+        tracing::debug!(size, ?theirs, own_size = sizes[0], ?limit, "sounded the link");
+        if theirs.is_none_or(|theirs| theirs >= limit * (size / sizes[0]) as u32) {
+            return false;
+        }
+    }
+    true
 }
 
 /// What an echo takes for its size alone. A long way is no narrow one, and its time varies, so it is taken off twice.

@@ -199,16 +199,20 @@ impl Fleet {
         self.network.kill(&self.address(index));
     }
 
-    /// As on `SIGTERM`: hands over what it leads, says farewell, and ends.
+    /// As on `SIGTERM`: hands over what it leads, stands aside, says farewell, and ends.
     pub async fn stop(&self, index: usize) {
         let admitted = self.machine(index).admitted.borrow().get().cloned();
         let is_running = self.network.is_running(&self.address(index));
         if let Some((host, replicas)) = admitted.filter(|_| is_running) {
+            let cluster = self.node(index).map(|node| node.cluster);
             let leave = host.run(async move {
-                _ = timeout(STOP_PATIENCE, replicas.resign()).await;
+                let has_resigned = timeout(STOP_PATIENCE, replicas.resign()).await.is_ok();
+                if let Some(cluster) = cluster.filter(|_| has_resigned) {
+                    _ = timeout(2 * STOP_PATIENCE, cluster.stand_aside()).await;
+                }
                 _ = timeout(STOP_PATIENCE, replicas.depart()).await;
             });
-            _ = timeout(2 * STOP_PATIENCE, leave).await;
+            _ = timeout(4 * STOP_PATIENCE, leave).await;
         }
         self.kill(index);
     }

@@ -74,6 +74,8 @@ pub(crate) struct Holders {
     notes: BTreeMap<Address, Noted>,
     /// When each node last outlasted a wait.
     outlasted: BTreeMap<NodeId, Instant>,
+    /// Those who [stand aside](super::aside), as the sequencer was last told.
+    aside: NodeSet,
 }
 
 impl Holders {
@@ -100,6 +102,7 @@ impl Holders {
             by_id: live.chain([(STRANGERS, holder(Standing::StruckOff(number, None)))]).collect(),
             notes: BTreeMap::new(),
             outlasted: BTreeMap::new(),
+            aside: NodeSet::default(),
         }
     }
 
@@ -161,6 +164,11 @@ impl Holders {
                 self.notes.values_mut().for_each(|noted| noted.lapsed.remove(node));
             }
         }
+    }
+
+    /// Returns whether that is news.
+    pub fn set_aside(&mut self, aside: &NodeSet) -> bool {
+        std::mem::replace(&mut self.aside, aside.clone()) != *aside
     }
 
     pub fn take_note(&mut self, voter: Address, roll: &Roll, note: Note, now: Instant) {

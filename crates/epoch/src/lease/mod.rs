@@ -10,6 +10,7 @@
 //! | [`renewal`] | each node | asks a majority of the voters to extend its own |
 //! | [`Lease`] | each node | what a read checks |
 //! | [`floor`] | a node without one | asks the root what has settled |
+//! | [`aside`] | a node that would hold writes up | asks to do without one |
 //!
 //! To settle an epoch without a node, the root has a majority note a roll that lacks it, and waits for as
 //! long as they say. Every lease was extended by one of that majority. If that was before the note, the
@@ -19,13 +20,14 @@
 //! Invariant: while clocks' rates differ by less than one part in [`DRIFT`], a node that holds a lease
 //! shows every epoch that has settled. Nothing but that freshness rests on a clock.
 
+pub(crate) mod aside;
 pub(crate) mod floor;
 pub(crate) mod holders;
 pub(crate) mod register;
 pub(crate) mod renewal;
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use tokio::sync::Notify;
@@ -67,6 +69,9 @@ pub(crate) struct Lease {
     assured: Time,
     /// For how long it has run with neither. A pause does not count, since it says nothing of the others.
     adrift: Time,
+    is_leaving: AtomicBool,
+    /// At how many renewals in a row an epoch was waiting for this node.
+    times_awaited: AtomicU32,
     changed: Notify,
     should_ask: Notify,
     questions: Questions<floor::Floor>,
@@ -83,6 +88,8 @@ impl Lease {
             until,
             assured,
             adrift,
+            is_leaving: false.into(),
+            times_awaited: 0.into(),
             changed,
             should_ask,
             questions: Questions::new(),

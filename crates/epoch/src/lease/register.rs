@@ -13,6 +13,7 @@ use tributary_host::{Address, Bug, Host, requests};
 use tributary_replica::Status;
 
 use super::{LEASE, RENEWAL};
+use crate::relay::CUT_OFF;
 use crate::relay::messages::NodeSet;
 use crate::{Epoch, NodeId};
 
@@ -37,6 +38,8 @@ pub(crate) struct Note {
     pub left: Duration,
     /// Those of the awaited that are worth a wait and whose leases are running, with the epoch that each shows.
     pub running: Vec<(NodeId, Epoch)>,
+    /// Those whose latest pleas say that they stand aside.
+    pub aside: NodeSet,
 }
 
 /// One node's wish for a lease.
@@ -46,6 +49,8 @@ pub(crate) struct Plea {
     pub shown: Epoch,
     /// It has one, and can keep up. A node that is heard but cannot hear goes on asking too.
     pub is_worth_a_wait: bool,
+    /// See [`aside`](super::aside).
+    pub stands_aside: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,6 +63,8 @@ pub(crate) struct Extension {
     pub granted: NodeSet,
     /// All whose leases it has just extended. A relay that drops out of these has failed.
     pub present: NodeSet,
+    /// See [`Roll::awaited`].
+    pub awaited: NodeSet,
 }
 
 requests! {
@@ -79,11 +86,13 @@ pub(crate) struct Register {
     /// an earlier boot or other voters extended.
     roll: Option<(Roll, Instant)>,
     entries: BTreeMap<NodeId, Entry>,
+    /// When each node last said that it stands aside, unless it has since said otherwise.
+    aside: BTreeMap<NodeId, Instant>,
 }
 
 impl Register {
     pub fn new(host: Host) -> Register {
-        Register { host, roll: None, entries: BTreeMap::new() }
+        Register { host, roll: None, entries: BTreeMap::new(), aside: BTreeMap::new() }
     }
 
     /// `replica` is this node's, of the sequencer. Until that has recovered its term, the voter cannot
@@ -100,7 +109,10 @@ impl Register {
             self.entries.entry(node).or_default().floor = roll.floor;
         }
         let since = old.filter(|(old, _)| old.voters == roll.voters).map_or(now, |it| it.1);
-        let note = Note { left: self.left(&roll, since, now), running: self.running(&roll, now) };
+        // One that has fallen silent is called down by then.
+        self.aside.retain(|_, said| now < *said + CUT_OFF);
+        let (left, aside) = (self.left(&roll, since, now), self.aside.keys().copied().collect());
+        let note = Note { left, running: self.running(&roll, now), aside };
         self.roll = Some((roll, since));
         Some(note).filter(|_| self.current(replica).is_some())
     }
@@ -127,9 +139,13 @@ impl Register {
     }
 
     pub fn extend(&mut self, pleas: &[Plea], replica: &Status, now: Instant) -> Option<Extension> {
-        let Roll { voters, holders, .. } = self.current(replica)?.clone();
+        let Roll { voters, holders, awaited, .. } = self.current(replica)?.clone();
         let mut granted = NodeSet::default();
         for plea in pleas {
+            match plea.stands_aside {
+                true => self.aside.insert(plea.node, now),
+                false => self.aside.remove(&plea.node),
+            };
             let Some(entry) = self.entries.get_mut(&plea.node) else { continue };
             let is_on_roll =
                 holders.contains(plea.node) || self.host.has_bug(Bug::EndedLeaseExtended);
@@ -142,6 +158,6 @@ impl Register {
         }
         let lately = self.entries.values().filter_map(|entry| entry.granted);
         let present = lately.filter(|(_, at)| now < *at + 2 * RENEWAL).map(|(plea, _)| plea.node);
-        Some(Extension { voters, granted, present: present.collect() })
+        Some(Extension { voters, granted, present: present.collect(), awaited })
     }
 }

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use tributary_host::{Address, Bug, Responder, requests, watch};
 
 use super::register::{Extend, Extension, Plea};
-use super::{LEASE, RENEWAL};
+use super::{LEASE, RENEWAL, aside};
 use crate::node::Node;
 use crate::relay::CUT_OFF;
 use crate::relay::messages::NodeSet;
@@ -35,6 +35,7 @@ pub(crate) struct Verdict {
     /// If they granted it: how long it had waited at the deputy before they were asked.
     granted_after: Option<Duration>,
     present: NodeSet,
+    is_awaited: bool,
 }
 
 requests! {
@@ -100,8 +101,10 @@ impl Renewer {
     }
 
     fn plea(&self) -> Plea {
-        let is_worth_a_wait = self.node.lease.is_held() && !self.node.sequencer.is_narrow();
-        Plea { node: self.node.id, shown: self.node.shown(), is_worth_a_wait }
+        let is_worth_a_wait =
+            self.node.lease.is_held() && !self.node.sequencer.replicas.is_hampered();
+        let stands_aside = aside::is_wanted(&self.node);
+        Plea { node: self.node.id, shown: self.node.shown(), is_worth_a_wait, stands_aside }
     }
 
     /// Returns whether it answered in time. It does so only when it next asks, which sets the pace.
@@ -113,7 +116,8 @@ impl Renewer {
         true
     }
 
-    fn take(&self, Verdict { granted_after, present }: Verdict, asked: Duration) {
+    fn take(&self, Verdict { granted_after, present, is_awaited }: Verdict, asked: Duration) {
+        aside::note_awaited(&self.node, is_awaited);
         if let Some(wait) = granted_after {
             self.node.lease.extend(asked + wait);
         }
@@ -144,9 +148,11 @@ impl Renewer {
                 let mut present = NodeSet::default();
                 answers.iter().for_each(|answer| present.merge(&answer.present));
                 let granted_after = (outcome(&plea) == Some(true)).then(|| asked - since);
+                let is_awaited = answers.iter().any(|answer| answer.awaited.contains(plea.node));
+                let verdict = Verdict { granted_after, present, is_awaited };
                 match caller {
-                    Some(caller) => caller.reply(Verdict { granted_after, present }),
-                    None => self.take(Verdict { granted_after, present }, since),
+                    Some(caller) => caller.reply(verdict),
+                    None => self.take(verdict, since),
                 }
             }
         }

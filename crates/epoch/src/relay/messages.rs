@@ -113,6 +113,8 @@ pub(crate) enum Parcel {
     Correction(Correction),
     /// This node, or its link, has been slow for a while beside its peers.
     Slow(NodeId),
+    /// From the root itself: all who [stand aside](crate::lease::aside).
+    Aside(NodeSet),
 }
 
 /// A group's leader says that the membership has its group wrong.

@@ -261,6 +261,10 @@ impl<Caller> Leader<Caller> {
                 self.review_soon(now);
             }
             Parcel::Slow(node) => self.stragglers.complain(node, now),
+            Parcel::Aside(nodes) => {
+                self.stragglers.set_aside(nodes);
+                self.review_soon(now);
+            }
             Parcel::Correction(correction) => {
                 let known =
                     self.corrections.get(&correction.group).map(|it| (it.term, it.revision));

@@ -150,7 +150,7 @@ impl Machine for SequencerMachine {
 pub struct Sequencer {
     host: Host,
     store: Arc<dyn Store>,
-    replicas: Replicas,
+    pub(crate) replicas: Replicas,
     policy: Box<dyn Policy>,
     config: Config,
     ledger: Arc<Mutex<Ledger>>,
@@ -226,11 +226,6 @@ impl Sequencer {
             responder.reply(this.extend_leases(&pleas));
         });
         sequencer
-    }
-
-    /// Whether this node's link is far narrower than the others'.
-    pub(crate) fn is_narrow(&self) -> bool {
-        self.replicas.is_narrow()
     }
 
     /// `None` unless this node is a voter, and knows who may hold one.

@@ -1,51 +1,84 @@
-//! Which nodes the sequencer calls slow, going by what they and their parents say.
+//! Which nodes the sequencer calls slow: those that [stand aside](crate::lease::aside), and those that are
+//! complained of.
 //!
-//! Invariant: only a small minority is ever called slow, since the rest take over their relaying
+//! Invariant: only a minority is ever called slow, since the rest take over their relaying
 //! and their leaders. Nothing here matters for safety.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::relay::messages::NodeSet;
 use crate::{Amendment, Membership, NodeId};
 
-/// With fewer, a node's peers are no standard, and its share of the work is too much to hand over.
+/// With fewer, a node's peers are no standard for a complaint.
 const FEWEST_NODES: usize = 5;
-/// At most one node in this many is called slow, so that the rest can take over its work.
+/// Complaints make at most one node in this many slow, so that the rest can take over its work.
 const NODES_FOR_EACH: usize = 8;
 /// A node may be quick again only because it was relieved, and each change moves leaders.
 const PROBATION: Duration = Duration::from_secs(30);
 /// Complaints are repeated every second.
 const CURRENT_FOR: Duration = Duration::from_secs(2);
 
-/// When each node was last complained of.
 #[derive(Default)]
-pub(super) struct Stragglers(BTreeMap<NodeId, Instant>);
+pub(super) struct Stragglers {
+    /// When each node was last complained of.
+    complaints: BTreeMap<NodeId, Instant>,
+    aside: NodeSet,
+    /// The slow nodes that have stood aside. They keep their own probation, and a new boot has none.
+    volunteers: BTreeSet<NodeId>,
+    first_review: Option<Instant>,
+}
 
 impl Stragglers {
     pub fn complain(&mut self, node: NodeId, now: Instant) {
-        self.0.insert(node, now);
+        self.complaints.insert(node, now);
+    }
+
+    pub fn set_aside(&mut self, nodes: NodeSet) {
+        self.aside = nodes;
     }
 
     pub fn review(&mut self, membership: &Membership, now: Instant) -> Vec<Amendment> {
-        let (live, mut amendments) = (membership.live_nodes().len(), Vec::new());
+        let first_review = *self.first_review.get_or_insert(now);
+        self.volunteers.extend(self.aside.iter());
+        self.volunteers.retain(|node| membership.is_slow(*node));
+        self.complaints.retain(|node, last| membership.is_slow(*node) || now - *last < CURRENT_FOR);
+        let mut amendments = Vec::new();
         for node in membership.slow_nodes() {
             // A new leader has heard no complaint yet.
-            let last = *self.0.entry(node).or_insert(now);
-            if now - last >= PROBATION || !membership.is_live(node) {
+            let inherited = (!self.volunteers.contains(&node)).then_some(first_review);
+            let last = self.complaints.get(&node).copied().or(inherited);
+            let stays =
+                self.aside.contains(node) || last.is_some_and(|last| now - last < PROBATION);
+            if !stays || !membership.is_live(node) {
                 tracing::info!(node = node.0, "no longer slow");
                 amendments.push(Amendment::Slow(node, false));
             }
         }
-        self.0.retain(|node, last| membership.is_slow(*node) || now - *last < CURRENT_FOR);
-        let most = if live < FEWEST_NODES { 0 } else { (live / NODES_FOR_EACH).max(1) };
-        let accused =
-            self.0.keys().filter(|it| membership.is_live(**it) && !membership.is_slow(**it));
-        for node in accused.take(most.saturating_sub(membership.slow_nodes().len())) {
-            tracing::warn!(node = node.0, "slow beside its peers; it will not relay or lead");
-            amendments.push(Amendment::Slow(*node, true));
+        for node in self.newly_slow(membership) {
+            match self.aside.contains(node) {
+                true => tracing::info!(node = node.0, "stands aside; writes will not wait for it"),
+                false => tracing::warn!(
+                    node = node.0,
+                    "slow beside its peers; it will not relay or lead"
+                ),
+            }
+            amendments.push(Amendment::Slow(node, true));
         }
         amendments
+    }
+
+    fn newly_slow(&self, membership: &Membership) -> Vec<NodeId> {
+        let (live, slow) = (membership.live_nodes().len(), membership.slow_nodes().len());
+        let is_new = |it: &NodeId| membership.is_live(*it) && !membership.is_slow(*it);
+        let volunteers = Vec::from_iter(self.aside.iter().filter(is_new));
+        // If most would stand aside, they share a starved machine or are all stopping, and none is better off.
+        if !volunteers.is_empty() && 2 * (slow + volunteers.len()) < live {
+            return volunteers;
+        }
+        let most = if live < FEWEST_NODES { 0 } else { (live / NODES_FOR_EACH).max(1) };
+        self.complaints.keys().copied().filter(is_new).take(most.saturating_sub(slow)).collect()
     }
 }

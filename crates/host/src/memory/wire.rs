@@ -89,6 +89,7 @@ impl End {
                 () = end.transmit() => {}
                 () = end.link.expire_calls() => {}
             }
+            end.host.note_hang_up(&end.link);
         });
         inbox
     }

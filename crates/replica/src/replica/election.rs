@@ -3,17 +3,27 @@
 //! The library's own timer draws from the thread's generator, so only leaders tick it. When a
 //! leader falls silent, its followers stand one tick apart, in an order that they all compute.
 //! That avoids the split vote that would take a failover past a second. Retries are random.
+//!
+//! Once the [lookout](crate::lookout) has found the leader lost, they go by the same order in its far shorter turns.
+
+use std::cmp::Reverse;
 
 use raft::StateRole;
+use tributary_host::{Address, Vitals};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{LEASE_TICKS, Replica};
+use crate::EntryId;
 use crate::membership::{Seat, raft_id};
 
 /// How soon a failed election is tried again. No leader is there to disturb, so it is short.
 const RETRY_TICKS: usize = 3;
 /// A [narrow](crate::soundings) node waits so much longer, and so leads only if no other can.
 const NARROW_TICKS: usize = 4 * LEASE_TICKS;
+/// By then two heartbeats are missing, whatever the phase of the leader's ticks.
+const DOUBT_TICKS: usize = 3;
+/// So many of the lookout's turns are left to a follower that would do better.
+const YIELDED_TURNS: usize = 3;
 
 #[derive(Default)]
 pub struct Timer {
@@ -25,13 +35,22 @@ pub struct Timer {
     jitter: u64,
     /// Whether to stand without waiting, having just regained our vote.
     eager: bool,
+    vacancy: Option<Vacancy>,
+}
+
+/// A leader that has been given up before its timeout.
+struct Vacancy {
+    leader: u64,
+    term: u64,
+    /// Until we stand.
+    turns: usize,
 }
 
 impl Replica {
     /// Called when the survey ends. If there is no leader, nobody's lease has to run out.
     pub(super) fn join_elections(&mut self) {
         let (settled_term, jitter) = (self.raft.raft.term, self.node.host.random());
-        self.election = Timer { settled_term, led_at: None, jitter, eager: true };
+        self.election = Timer { settled_term, led_at: None, jitter, eager: true, vacancy: None };
         if self.raft.raft.leader_id == raft::INVALID_ID {
             self.raft.raft.election_elapsed = 0;
         }
@@ -41,6 +60,48 @@ impl Replica {
         // Time spent saving a vote is not time for which others have failed to answer.
         if self.raft.raft.leader_id != raft::INVALID_ID || self.unsynced.is_empty() {
             self.raft.raft.election_elapsed += 1;
+        }
+        if let Some(leader) =
+            self.leader().filter(|_| self.raft.raft.election_elapsed == DOUBT_TICKS)
+        {
+            _ = self.node.doubts.try_send(leader.clone());
+        }
+    }
+
+    /// Takes one of the lookout's turns. Returns whether `lost` was this group's leader, and has no successor yet.
+    pub fn succeed(&mut self, lost: &Address, vitals: Vitals) -> bool {
+        let (leader, term) = (raft_id(lost), self.raft.raft.term);
+        let is_unheard = self.raft.raft.election_elapsed >= DOUBT_TICKS;
+        if self.raft.raft.leader_id == leader && (vitals == Vitals::Gone || is_unheard) {
+            // Nobody stands in the first turn, in which the others give the leader up.
+            let turns = 1 + self.rank() + if self.node.is_stalling() { YIELDED_TURNS } else { 0 };
+            self.election.vacancy = Some(Vacancy { leader, term, turns });
+            (self.raft.raft.leader_id, self.raft.raft.election_elapsed) = (raft::INVALID_ID, 0);
+        }
+        let is_vacant = self.raft.raft.leader_id == raft::INVALID_ID;
+        let vacancy =
+            self.election.vacancy.as_mut().filter(|it| (it.leader, it.term) == (leader, term));
+        let Some(vacancy) = vacancy.filter(|_| is_vacant) else { return false };
+        if vacancy.turns > 0 {
+            vacancy.turns -= 1;
+        } else if self.may_campaign() && self.is_idle() && !self.node.is_narrow() {
+            // In every turn, since a follower that still counts on the leader says nothing.
+            _ = self.raft.campaign();
+        }
+        true
+    }
+
+    /// Lets a rival with the log `theirs` go first. Two that stood at once would each grant the other's pre-vote,
+    /// and then split the vote. So the lesser of them withdraws.
+    pub(super) fn give_way_to(&mut self, rival: u64, theirs: EntryId) {
+        let (ours, raft) = (self.last_entry(), &self.raft.raft);
+        let vacancy = self.election.vacancy.as_mut().filter(|it| it.term == raft.term);
+        let Some(vacancy) = vacancy.filter(|_| theirs >= ours) else { return };
+        vacancy.turns = vacancy.turns.max(YIELDED_TURNS);
+        if raft.state == StateRole::PreCandidate
+            && (theirs, Reverse(rival)) > (ours, Reverse(raft.id))
+        {
+            self.step_down();
         }
     }
 

@@ -103,6 +103,12 @@ impl Replica {
             }
             self.farewells.forget();
         }
+        if message.msg_type == MessageType::MsgRequestPreVote {
+            self.give_way_to(
+                message.from,
+                EntryId { term: message.log_term, index: message.index },
+            );
+        }
         // Raft then answers an append by asking for a snapshot, and takes none of its entries.
         let refusing = message.msg_type == MessageType::MsgAppend
             && self.raft.raft.raft_log.last_index() == 0

@@ -204,8 +204,8 @@ impl Replica {
         if !followers.iter().copied().any(is_late) {
             self.awaited = (raft.raft_log.persisted, self.now);
         } else if self.now >= since + SLOW_ANSWER_TICKS {
-            if let Some(two) = followers.first_chunk() {
-                _ = self.node.kept_waiting.try_send(two.map(Address::clone));
+            if followers.len() >= 2 {
+                _ = self.node.kept_waiting.try_send(followers.iter().copied().cloned().collect());
             }
             // A hand-over needs a follower to catch up within a lease, which a full link may not allow.
             let electors = followers.iter().filter(|it| self.is_steady(it)).count();

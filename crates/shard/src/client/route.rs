@@ -24,7 +24,7 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(10);
 const TIME_PER_OP: Duration = Duration::from_micros(50);
 /// What one byte may add: it travels to the leader and on to each follower, and all of them save it.
 const TIME_PER_BYTE: Duration = Duration::from_nanos(80);
-/// Between calls that fail, and between looks at who leads.
+/// The most between calls that fail, and the time between looks at who leads.
 const PAUSE: Duration = Duration::from_millis(20);
 /// The probe is answered from memory, so missing this means that the link is at fault.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
@@ -224,7 +224,8 @@ impl<'a> Route<'a> {
 
     async fn next_target(&mut self) -> Option<Address> {
         if self.misses > 1 && self.news().is_none() {
-            sleep(PAUSE).await;
+            // A hand-over is done in a few milliseconds.
+            sleep(PAUSE.min(Duration::from_millis(self.misses as u64))).await;
         }
         if let Some(leader) = self.news() {
             self.believed = Some(leader.clone());

@@ -10,6 +10,7 @@ mod costs;
 mod crowds;
 mod cutoffs;
 mod effects;
+mod failovers;
 mod foreign_keys;
 mod growth;
 mod guests;

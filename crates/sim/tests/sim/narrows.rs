@@ -28,7 +28,7 @@ fn leaders(fleet: &Fleet) -> [usize; 2] {
     [membership.sequencer(), shard].map(|it| fleet.machine_of(it.leader.unwrap()).unwrap())
 }
 
-fn set_byte_time(fleet: &Fleet, node: usize, byte_time: Duration) {
+pub fn set_byte_time(fleet: &Fleet, node: usize, byte_time: Duration) {
     for other in fleet.members().into_iter().filter(|other| *other != node) {
         fleet.network.narrow_link(&fleet.address(node), &fleet.address(other), byte_time);
         fleet.network.narrow_link(&fleet.address(other), &fleet.address(node), byte_time);
@@ -145,9 +145,8 @@ async fn no_leader_makes_way_where_all_links_are_narrow() {
     assert_eq!(stage.total(ELECTIONS), before);
 }
 
-/// An open bug. Each may compare its link with the other's, and find no difference.
+/// Each may compare its link with the other's, and find no difference.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "writes still fail")]
 async fn writes_go_on_without_two_narrow_nodes_of_five() {
     for offset in 1..5 {
         let stage = stage(5, 3).await;

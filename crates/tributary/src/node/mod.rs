@@ -220,10 +220,12 @@ async fn join<E: Into<anyhow::Error>>(
 async fn stop(process: &Process, replicas: Option<&Replicas>, store: Arc<RocksStore>) {
     if let Some(replicas) = replicas {
         let statements = OptionFuture::from(process.node.get().map(|it| it.gateway.shut_down()));
-        _ = tokio::join!(
-            timeout(HAND_OVER_PATIENCE, replicas.resign()),
-            timeout(STATEMENT_PATIENCE, statements),
-        );
+        // In this order, since a new root would make writes wait out the lease that is running out.
+        let relieved = async {
+            timeout(HAND_OVER_PATIENCE, replicas.resign()).await.ok()?;
+            timeout(2 * HAND_OVER_PATIENCE, process.node.get()?.cluster.stand_aside()).await.ok()
+        };
+        _ = tokio::join!(relieved, timeout(STATEMENT_PATIENCE, statements),);
         _ = timeout(FAREWELL_PATIENCE, replicas.depart()).await;
     }
     // The log has everything. Flushing only spares the next start from replaying it.
