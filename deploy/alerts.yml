@@ -14,7 +14,14 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} shards have too few replicas up, and refuse writes."
+          summary: "{{ $value }} shards refuse writes, since their replicas are down or wait for one that is. Start the nodes that `tributary status` names, or run `tributary resume`."
+
+      - alert: TributarySequencerStopped
+        expr: min by (job) (tributary_cut_off) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node hears the sequencer, so all writes and reads are refused. Start the missing nodes, or run `tributary resume`."
 
       - alert: TributaryStale
         expr: tributary_lag_seconds > 1

@@ -4,6 +4,7 @@
 //! unusual value and never an average, so it hides no spike.
 
 use std::fmt::Write as _;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
@@ -16,16 +17,16 @@ const GAP: f64 = 32.0;
 
 #[derive(Debug, PartialEq, Serialize)]
 pub struct Series {
-    /// Seconds between values.
+    /// Milliseconds between values.
     step: usize,
     columns: Vec<(String, Vec<f64>)>,
-    /// What was done, after how many seconds.
+    /// What was done, after how many milliseconds.
     events: Vec<(usize, String)>,
 }
 
 impl Default for Series {
     fn default() -> Series {
-        Series { step: 1, columns: Vec::new(), events: Vec::new() }
+        Series::with_step(Duration::from_secs(1))
     }
 }
 
@@ -54,8 +55,24 @@ fn number(text: &str) -> Result<f64> {
     text.replace('k', "e3").parse().with_context(|| format!("{text:?} is not a number"))
 }
 
+fn seconds(millis: usize) -> f64 {
+    millis as f64 / 1000.0
+}
+
+fn millis(seconds: &str) -> Result<usize> {
+    Ok((number(seconds)? * 1000.0).round() as usize)
+}
+
 impl Series {
-    /// Adds one second. Every second must have the same names, in the same order.
+    pub fn with_step(step: Duration) -> Series {
+        Series { step: step.as_millis() as usize, columns: Vec::new(), events: Vec::new() }
+    }
+
+    pub fn step(&self) -> Duration {
+        Duration::from_millis(self.step as u64)
+    }
+
+    /// Adds one step. Every step must have the same names, in the same order.
     pub fn push(&mut self, values: &[(&str, f64)]) {
         if self.columns.is_empty() {
             self.columns.extend(values.iter().map(|(name, _)| (name.to_string(), Vec::new())));
@@ -63,9 +80,9 @@ impl Series {
         self.columns.iter_mut().zip(values).for_each(|((_, all), (_, value))| all.push(*value));
     }
 
-    /// Notes what is being done now, and returns the time.
+    /// Notes what is being done now, and returns the number of steps so far.
     pub fn mark(&mut self, event: &str) -> usize {
-        self.events.push((self.len(), event.into()));
+        self.events.push((self.len() * self.step, event.into()));
         self.len()
     }
 
@@ -79,10 +96,11 @@ impl Series {
 
     pub fn csv(&self) -> String {
         let names: String = self.columns.iter().map(|(name, _)| format!("{name},")).collect();
-        let row = |second| {
-            let values = self.columns.iter().map(|(_, values)| format!("{:.3},", values[second]));
-            let event = self.events.iter().find(|(at, _)| *at == second).map_or("", |it| &it.1);
-            format!("{second},{}{event}\n", values.collect::<String>())
+        let row = |index: usize| {
+            let values = self.columns.iter().map(|(_, values)| format!("{:.3},", values[index]));
+            let time = index * self.step;
+            let event = self.events.iter().find(|(at, _)| *at == time).map_or("", |it| &it.1);
+            format!("{},{}{event}\n", seconds(time), values.collect::<String>())
         };
         format!("second,{names}event\n{}", (0..self.len()).map(row).collect::<String>())
     }
@@ -94,8 +112,9 @@ impl Series {
     }
 
     fn every(&self, step: usize) -> String {
-        let events = self.events.iter().map(|(at, event)| format!(" {event}@{at}"));
-        let mut text = format!("~step {step}{}\n", events.collect::<String>());
+        let events = self.events.iter().map(|(at, event)| format!(" {event}@{}", seconds(*at)));
+        let mut text =
+            format!("~step {}{}\n", seconds(step * self.step), events.collect::<String>());
         for (name, values) in &self.columns {
             let usual = median(values);
             let further =
@@ -123,6 +142,9 @@ impl Series {
 
     fn parse_row(&mut self, names: &str, row: &str) -> Result<()> {
         let (values, event) = row.rsplit_once(',').context("a row is too short")?;
+        if self.len() == 1 {
+            self.step = millis(values.split(',').next().unwrap_or_default())?;
+        }
         if !event.is_empty() {
             self.mark(event);
         }
@@ -135,9 +157,9 @@ impl Series {
     fn parse_line(&mut self, line: &str) -> Result<()> {
         match line.split_whitespace().collect::<Vec<_>>()[..] {
             ["step", step, ref events @ ..] => {
-                self.step = step.parse()?;
+                self.step = millis(step)?;
                 for (event, at) in events.iter().filter_map(|event| event.split_once('@')) {
-                    self.events.push((at.parse()?, event.into()));
+                    self.events.push((millis(at)?, event.into()));
                 }
             }
             [name, ref values @ ..] => {
@@ -151,8 +173,8 @@ impl Series {
 
     /// A panel for each column, from zero to its highest value, over one axis of time.
     pub fn svg(&self, title: &str) -> String {
-        let seconds = self.len() * self.step;
-        let x = |second: usize| MARGIN + (WIDTH - 1.5 * MARGIN) * second as f64 / seconds as f64;
+        let end = self.len() * self.step;
+        let x = |time: usize| MARGIN + (WIDTH - 1.5 * MARGIN) * time as f64 / end as f64;
         let floor = |panel: usize| GAP + (GAP + PANEL) * (panel + 1) as f64;
         let bottom = floor(self.columns.len()) - GAP - PANEL;
         let mut svg = format!(
@@ -176,11 +198,16 @@ impl Series {
             svg += &label(MARGIN - 6.0, floor - PANEL + 8.0, "text-anchor='end'", &brief(top));
             svg += &label(MARGIN - 6.0, floor, "text-anchor='end'", "0");
         }
-        for second in (0..=seconds).step_by(seconds.div_ceil(50).max(1) * 5) {
-            svg += &label(x(second), bottom + 18.0, "text-anchor='middle'", &format!("{second} s"));
+        for second in (0..=end / 1000).step_by(end.div_ceil(50_000).max(1) * 5) {
+            svg += &label(
+                x(1000 * second),
+                bottom + 18.0,
+                "text-anchor='middle'",
+                &format!("{second} s"),
+            );
         }
-        for (second, event) in &self.events {
-            let x = x(*second);
+        for (time, event) in &self.events {
+            let x = x(*time);
             _ = writeln!(
                 svg,
                 "<path d='M{x:.1} {GAP}V{bottom}' stroke='#c0392b' stroke-dasharray='4'/>"
@@ -202,7 +229,11 @@ mod tests {
 
     #[test]
     fn both_texts_read_back_and_shortening_keeps_spikes_and_dips() {
-        let mut series = Series::default();
+        [1000, 100].into_iter().for_each(read_back);
+    }
+
+    fn read_back(step: usize) {
+        let mut series = Series::with_step(Duration::from_millis(step as u64));
         for second in 0..600 {
             if second == 300 {
                 series.mark("kill");
@@ -214,8 +245,8 @@ mod tests {
         let compact = series.compact(300);
         let short = Series::parse(&format!("other output\n{compact}")).unwrap();
         assert!(compact.len() <= 300 && short.events == series.events);
-        assert_eq!(short.column("p99_ms")[301 / short.step], 250.0);
-        assert_eq!(short.column("reads/s")[301 / short.step], 0.0);
+        assert_eq!(short.column("p99_ms")[301 * step / short.step], 250.0);
+        assert_eq!(short.column("reads/s")[301 * step / short.step], 0.0);
         assert_eq!(short.svg("a title").matches("<path").count(), 3);
     }
 }

@@ -30,14 +30,16 @@ pub fn describe(
             "vitals": reading.nodes.get(&node.id),
         })
     });
+    let stoppages = cluster.stoppages();
     let groups = membership.groups().map(|(group, replication)| {
         let name = match group {
             Group::Sequencer => "sequencer".into(),
             Group::Shard(shard) => format!("shard {}", shard.0),
         };
         let Replication { leader, replicas, .. } = replication;
-        let health = health(replication, &membership);
-        json!({"name": name, "leader": leader, "replicas": replicas, "health": health})
+        let advice = stoppages.iter().find(|it| it.group == group).map(ToString::to_string);
+        let health = if advice.is_some() { "unavailable" } else { health(replication, &membership) };
+        json!({"name": name, "leader": leader, "replicas": replicas, "health": health, "advice": advice})
     });
     let scratch = following.as_ref().and_then(|following| following.scratch.as_ref());
     let (caches, shards) = (schema.catalog.caches.values(), membership.shards().len());
@@ -58,10 +60,8 @@ pub fn describe(
 
 fn health(group: &Replication, membership: &Membership) -> &'static str {
     let states = group.replicas.iter().filter_map(|node| Some(membership.node(*node)?.state));
-    let live = states.clone().filter(|state| *state != NodeState::Down).count();
     let up = states.filter(|state| *state == NodeState::Up).count();
     match group.replicas.len() {
-        all if 2 * live <= all => "unavailable",
         all if up < all || group.leader.is_none() => "degraded",
         _ if group.is_moving() => "moving",
         _ => "healthy",

@@ -114,7 +114,7 @@ function drawShards({ groups }) {
   const label = (it) => it.name.split(" ")[1] ?? "S";
   const square = (it) => ({ state: it.health, label: label(it), title: `${it.name}: ${it.health}, ${place(it)}` });
   const unwell = groups.filter((it) => it.health !== "healthy").sort(bySeverity((it) => it.health));
-  const line = (it) => element("p.note", element(`span.state.${it.health}`, it.name), ` ${place(it)}`);
+  const line = (it) => element("p.note", element(`span.state.${it.health}`, it.name), ` ${place(it)}${it.advice ? `; ${it.advice}` : ""}`);
   const squares = grid(groups.map(square), 64_000);
   const lines = unwell.slice(0, GROUPS_LISTED).map(line);
   fill("shards", `${groups.length - 1}, and the sequencer`, squares, legend(groups.map((it) => it.health)), lines);

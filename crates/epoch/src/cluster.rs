@@ -185,7 +185,18 @@ impl Cluster {
             lag,
             membership: Membership::clone(&state.membership),
             cut: state.shards.iter().map(|(id, shard)| (*id, shard.position, shard.term)).collect(),
+            stoppages: self.stoppages(),
         }
+    }
+
+    /// Whether the shard takes no writes until a node returns or an operator acts. Takes no lock.
+    pub fn is_stopped(&self, shard: ShardId) -> bool {
+        self.node().standstills.hindrance(&self.membership(), crate::Group::Shard(shard)).is_some()
+    }
+
+    /// All that is stopped, as far as this node knows.
+    pub fn stoppages(&self) -> Vec<crate::Stoppage> {
+        self.node().standstills.stoppages(&self.membership(), self.is_cut_off())
     }
 }
 
@@ -572,6 +583,11 @@ impl Cluster {
     /// How long samples of the writes to shards that this node leads took to show everywhere.
     pub fn freshness(&self) -> Buckets<u64> {
         self.node().freshness.counts()
+    }
+
+    /// Whether a node has just renewed its lease. That is the first sign of a pause or a cut. Takes no lock.
+    pub fn is_present(&self, node: NodeId) -> bool {
+        node == self.node_id() || self.node().lease.is_present(node)
     }
 
     /// For a node that is about to stop, and leads nothing any more. It returns once no write would wait for

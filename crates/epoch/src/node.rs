@@ -34,6 +34,7 @@ use crate::reporter::Line;
 use crate::revocations::Revocations;
 use crate::sequencer::service::Sequencer;
 use crate::state::State;
+use crate::stoppage::Standstills;
 use crate::timeline::{Frames, Indexed, Timeline};
 use crate::touched::TouchTable;
 use crate::{
@@ -151,6 +152,7 @@ pub(crate) struct Node {
     /// See [`Cluster::shown`](crate::Cluster::shown).
     shown: AtomicU64,
     pub lease: Lease,
+    pub standstills: Standstills,
     /// This node leads, and has something new to tell the voters.
     pub roll_changed: Notify,
     /// Those who have asked it what has settled since it last did.
@@ -214,6 +216,7 @@ impl Node {
             floor: AtomicU64::new(epoch.0),
             shown: AtomicU64::new(epoch.0),
             lease: Lease::new(host.clone()),
+            standstills: Standstills::default(),
             roll_changed: Notify::new(),
             askers: Mutex::default(),
             confirmations: Questions::new(),
@@ -259,6 +262,10 @@ impl Node {
         });
         host.spawn(node.clone().tick());
         host.spawn(node.clone().sample_lateness());
+        let this = node.clone();
+        host.spawn(async move {
+            this.standstills.watch(id, || this.sequencer.replicas.obstacles()).await
+        });
         renewal::start(&node);
         floor::start(&node);
         host.spawn(holders::call_rolls(node.clone()));
@@ -409,12 +416,18 @@ impl Node {
         });
     }
 
+    /// Ends once a later root than the present one has made an epoch.
+    pub fn next_root(&self) -> impl Future<Output = ()> {
+        let term = self.pulse().term;
+        self.newest.until(move || (self.pulse().term > term).then_some(()))
+    }
+
     /// What a question to the sequencer gives, unless a new root makes an epoch first. One that is paused or cut
     /// off would keep the question until its timeout.
     pub async fn of_this_root<T>(&self, answer: impl Future<Output = Option<T>>) -> Option<T> {
-        let term = self.pulse().term;
+        let next_root = self.next_root();
         let replaced = async {
-            self.newest.until(|| (self.pulse().term > term).then_some(())).await;
+            next_root.await;
             // One that has handed over may have answered already.
             tokio::time::sleep(HEARTBEAT / 10).await;
         };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::relay::CUT_OFF;
-use crate::{Epoch, Membership, NodeId, NodeState, Position, ShardId};
+use crate::{Epoch, Membership, NodeId, NodeState, Position, ShardId, Stoppage};
 
 /// From [`Cluster::status`](crate::Cluster::status).
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +19,7 @@ pub struct Status {
     pub membership: Membership,
     /// Each shard's place in the newest cut, and that entry's term.
     pub cut: Vec<(ShardId, Position, u64)>,
+    pub stoppages: Vec<Stoppage>,
 }
 
 impl Status {

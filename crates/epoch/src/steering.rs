@@ -98,6 +98,11 @@ impl Steering<'_> {
         self.0.node().send(Parcel::Correction(correction));
     }
 
+    /// Ends once the sequencer has another leader, who has heard none of those reports.
+    pub async fn next_root(self) {
+        self.0.node().next_root().await
+    }
+
     /// Tells a node that is out of touch where the epochs come from.
     pub fn nudge(self, node: &Address) {
         self.0.node().nudge(node);

@@ -153,7 +153,7 @@ impl Steward {
     /// Tells the sequencer whatever the membership has wrong about this node, until it is right.
     async fn report(self: Arc<Self>) {
         let (mut notes, mut next_call) = (Notes::new(Instant::now()), Instant::now());
-        let (mut membership, mut memberships) = (Arc::default(), self.cluster.watch_membership());
+        let mut membership = Arc::default();
         loop {
             let (epoch, latest) = self.cluster.steering().dated_membership();
             if !Arc::ptr_eq(&membership, &latest) {
@@ -169,11 +169,10 @@ impl Steward {
                 self.call_on_absentees(&mut notes);
             }
             // What was sent to a root that has failed is lost, and writes wait to hear of new leaders.
-            let term = membership.sequencer().term;
             tokio::select! {
                 biased;
                 _ = timeout(2 * HEARTBEAT, self.status_changed.notified()) => {}
-                _ = memberships.wait_for(|it| it.sequencer().term != term), if has_corrected => {}
+                () = self.cluster.steering().next_root(), if has_corrected => {}
             }
         }
     }

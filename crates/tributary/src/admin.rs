@@ -242,7 +242,13 @@ fn as_json(status: &tributary_epoch::Status) -> serde_json::Value {
         let Replication { leader, replicas, wanted, .. } = &shard.replication;
         json!({"shard": shard.id, "leader": leader, "replicas": replicas, "wanted": wanted})
     });
+    let stopped = status.stoppages.iter().map(|it| {
+        let shard = if let tributary_epoch::Group::Shard(shard) = it.group { Some(shard) } else { None };
+        let awaited = Vec::from_iter(it.awaited.iter().map(|(id, _)| id));
+        json!({"shard": shard, "cause": it.hindrance, "waits_for": awaited, "advice": it.to_string()})
+    });
     json!({
+        "stopped": stopped.collect::<Vec<_>>(),
         "cluster": format!("{:016x}", status.cluster),
         "node": status.node,
         "epoch": status.newest,
@@ -303,6 +309,9 @@ fn as_tables(status: &tributary_epoch::Status) -> Result<String> {
             ids(group.leader.as_slice()),
             ids(&group.replicas)
         )?;
+    }
+    for stoppage in &status.stoppages {
+        writeln!(text, "\nSTOPPED: {stoppage}")?;
     }
     Ok(text)
 }

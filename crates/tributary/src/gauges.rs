@@ -27,8 +27,14 @@ pub fn of_cluster(node: &Node) {
     let cluster = node.cluster.clone();
     let count = move || {
         let members = cluster.membership();
-        members.shards().filter(|shard| !members.is_available(shard.id)).count() as f64
+        members.shards().filter(|shard| cluster.is_stopped(shard.id)).count() as f64
     };
-    let help = "Shards with too few replicas up to take writes, as this node last heard.";
+    let help =
+        "Shards with too few replicas that can vote to take writes, as this node last heard.";
     node.host.metrics().gauge_fn("tributary_shards_without_majority", help, count);
+    let cluster = node.cluster.clone();
+    let help = "1 while this node does not hear the sequencer, and so refuses all writes.";
+    node.host
+        .metrics()
+        .gauge_fn("tributary_cut_off", help, move || f64::from(cluster.is_cut_off()));
 }

@@ -140,8 +140,10 @@ async fn overview(State(process): State<Arc<Process>>) -> Result<impl IntoRespon
     Ok(([(header::CONTENT_TYPE, "application/json")], node.dashboard.overview().await))
 }
 
+/// A stopped shard is named, but leaves the node ready. All nodes see it alike, and a balancer that took them
+/// all away would stop the sound shards too.
 async fn ready(State(process): State<Arc<Process>>) -> impl IntoResponse {
-    match process.node.get() {
+    let (code, verdict) = match process.node.get() {
         _ if process.stopping.get().is_some() => (StatusCode::SERVICE_UNAVAILABLE, "stopping\n"),
         Some(node) if !node.gateway.may_answer() => {
             (StatusCode::SERVICE_UNAVAILABLE, "cut off from the sequencer\n")
@@ -151,7 +153,9 @@ async fn ready(State(process): State<Arc<Process>>) -> impl IntoResponse {
         }
         Some(_) => (StatusCode::OK, "ready\n"),
         None => (StatusCode::SERVICE_UNAVAILABLE, "waiting to join a cluster\n"),
-    }
+    };
+    let stoppages = process.node.get().into_iter().flat_map(|node| node.cluster.stoppages());
+    (code, stoppages.fold(verdict.to_owned(), |text, stoppage| format!("{text}{stoppage}\n")))
 }
 
 async fn metrics(State(process): State<Arc<Process>>) -> impl IntoResponse {

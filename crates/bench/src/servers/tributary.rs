@@ -25,6 +25,7 @@ struct Node {
     sql: String,
     http: String,
     data_dir: PathBuf,
+    command: Vec<String>,
 }
 
 /// A cluster on this machine.
@@ -109,8 +110,29 @@ impl Servers {
     }
 
     pub fn kill(&self, node: usize) -> Result<()> {
+        self.signal(node, Signal::KILL)
+    }
+
+    pub fn signal(&self, node: usize, signal: Signal) -> Result<()> {
         let pid = Pid::from_raw(self.nodes()?[node].pid as i32).context("a node has no process")?;
-        Ok(kill_process(pid, Signal::KILL)?)
+        Ok(kill_process(pid, signal)?)
+    }
+
+    pub fn data_dir(&self, node: usize) -> Result<PathBuf> {
+        Ok(self.nodes()?.swap_remove(node).data_dir)
+    }
+
+    /// Starts one node that is not running, and leaves the others as they are. It is killed once this is dropped.
+    pub fn start_node(&self, node: usize) -> Result<tokio::process::Child> {
+        let Node { command, data_dir, .. } = self.nodes()?.swap_remove(node);
+        let log = File::options().append(true).open(data_dir.with_extension("log"))?;
+        let mut process = tokio::process::Command::new(&command[0]);
+        Ok(process
+            .args(&command[1..])
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .kill_on_drop(true)
+            .spawn()?)
     }
 
     /// Starts the nodes that are not running, and ends once they serve.

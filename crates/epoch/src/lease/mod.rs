@@ -30,12 +30,14 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use tokio::sync::Notify;
 use tributary_host::{Bug, Counter, Host};
 
-use crate::Unreachable;
 use crate::confirm::Questions;
 use crate::relay::CUT_OFF;
+use crate::relay::messages::NodeSet;
+use crate::{NodeId, Unreachable};
 
 /// Writes wait this long for a node that has failed, and a node that stalls for less loses nothing.
 pub const LEASE: Duration = Duration::from_millis(250);
@@ -72,6 +74,8 @@ pub(crate) struct Lease {
     is_leaving: AtomicBool,
     /// At how many renewals in a row an epoch was waiting for this node.
     times_awaited: AtomicU32,
+    /// See [`register::Extension::present`].
+    present: ArcSwap<NodeSet>,
     changed: Notify,
     should_ask: Notify,
     questions: Questions<floor::Floor>,
@@ -90,6 +94,7 @@ impl Lease {
             adrift,
             is_leaving: false.into(),
             times_awaited: 0.into(),
+            present: ArcSwap::default(),
             changed,
             should_ask,
             questions: Questions::new(),
@@ -111,6 +116,11 @@ impl Lease {
     /// Whether it has tried for so long that a read need not.
     pub fn is_adrift(&self) -> bool {
         self.adrift.get() >= CUT_OFF - LEASE
+    }
+
+    /// See [`Cluster::is_present`](crate::Cluster::is_present).
+    pub fn is_present(&self, node: NodeId) -> bool {
+        self.present.load().contains(node)
     }
 
     /// A majority has extended it, none of them before `asked`.

@@ -15,6 +15,7 @@ use tributary_replica::Status;
 use super::{LEASE, RENEWAL};
 use crate::relay::CUT_OFF;
 use crate::relay::messages::NodeSet;
+use crate::stoppage::Stuck;
 use crate::{Epoch, NodeId};
 
 /// The root's word on who may hold a lease.
@@ -43,7 +44,7 @@ pub(crate) struct Note {
 }
 
 /// One node's wish for a lease.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Plea {
     pub node: NodeId,
     pub shown: Epoch,
@@ -51,6 +52,8 @@ pub(crate) struct Plea {
     pub is_worth_a_wait: bool,
     /// See [`aside`](super::aside).
     pub stands_aside: bool,
+    /// Its replicas that are.
+    pub stuck: Vec<Stuck>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,6 +68,8 @@ pub(crate) struct Extension {
     pub present: NodeSet,
     /// See [`Roll::awaited`].
     pub awaited: NodeSet,
+    /// By the latest pleas of all nodes.
+    pub stuck: Vec<Stuck>,
 }
 
 requests! {
@@ -86,13 +91,13 @@ pub(crate) struct Register {
     /// an earlier boot or other voters extended.
     roll: Option<(Roll, Instant)>,
     entries: BTreeMap<NodeId, Entry>,
-    /// When each node last said that it stands aside, unless it has since said otherwise.
-    aside: BTreeMap<NodeId, Instant>,
+    /// Each node's latest plea and when it came, if that stands aside or names stuck replicas.
+    troubled: BTreeMap<NodeId, (Plea, Instant)>,
 }
 
 impl Register {
     pub fn new(host: Host) -> Register {
-        Register { host, roll: None, entries: BTreeMap::new(), aside: BTreeMap::new() }
+        Register { host, roll: None, entries: BTreeMap::new(), troubled: BTreeMap::new() }
     }
 
     /// `replica` is this node's, of the sequencer. Until that has recovered its term, the voter cannot
@@ -110,8 +115,10 @@ impl Register {
         }
         let since = old.filter(|(old, _)| old.voters == roll.voters).map_or(now, |it| it.1);
         // One that has fallen silent is called down by then.
-        self.aside.retain(|_, said| now < *said + CUT_OFF);
-        let (left, aside) = (self.left(&roll, since, now), self.aside.keys().copied().collect());
+        self.troubled.retain(|_, (_, said)| now < *said + CUT_OFF);
+        let aside = self.troubled.values().filter(|(plea, _)| plea.stands_aside);
+        let (left, aside) =
+            (self.left(&roll, since, now), aside.map(|(plea, _)| plea.node).collect());
         let note = Note { left, running: self.running(&roll, now), aside };
         self.roll = Some((roll, since));
         Some(note).filter(|_| self.current(replica).is_some())
@@ -119,7 +126,7 @@ impl Register {
 
     fn left(&self, roll: &Roll, since: Instant, now: Instant) -> Duration {
         let others = self.entries.iter().filter(|(node, _)| !roll.holders.contains(**node));
-        let known = others.filter_map(|(_, entry)| Some(entry.granted?.1));
+        let known = others.filter_map(|(_, entry)| Some(entry.granted.as_ref()?.1));
         let unknown = Some(since).filter(|_| !self.host.has_bug(Bug::RestartedVoterForgetsLeases));
         let last =
             known.chain(unknown).max().filter(|_| !self.host.has_bug(Bug::LeaseNotWaitedOut));
@@ -127,7 +134,8 @@ impl Register {
     }
 
     fn running(&self, roll: &Roll, now: Instant) -> Vec<(NodeId, Epoch)> {
-        let granted = roll.awaited.iter().filter_map(|node| self.entries.get(&node)?.granted);
+        let granted =
+            roll.awaited.iter().filter_map(|node| self.entries.get(&node)?.granted.as_ref());
         let running = granted.filter(|(plea, at)| plea.is_worth_a_wait && now < *at + LEASE);
         running.map(|(plea, _)| (plea.node, plea.shown)).collect()
     }
@@ -142,9 +150,9 @@ impl Register {
         let Roll { voters, holders, awaited, .. } = self.current(replica)?.clone();
         let mut granted = NodeSet::default();
         for plea in pleas {
-            match plea.stands_aside {
-                true => self.aside.insert(plea.node, now),
-                false => self.aside.remove(&plea.node),
+            match plea.stands_aside || !plea.stuck.is_empty() {
+                true => self.troubled.insert(plea.node, (plea.clone(), now)),
+                false => self.troubled.remove(&plea.node),
             };
             let Some(entry) = self.entries.get_mut(&plea.node) else { continue };
             let is_on_roll =
@@ -152,12 +160,13 @@ impl Register {
             let is_current =
                 plea.shown >= entry.floor || self.host.has_bug(Bug::LeaseBeforeItsEpoch);
             if is_on_roll && is_current {
-                entry.granted = Some((*plea, now));
+                entry.granted = Some((plea.clone(), now));
                 granted.insert(plea.node);
             }
         }
-        let lately = self.entries.values().filter_map(|entry| entry.granted);
+        let lately = self.entries.values().filter_map(|entry| entry.granted.as_ref());
         let present = lately.filter(|(_, at)| now < *at + 2 * RENEWAL).map(|(plea, _)| plea.node);
-        Some(Extension { voters, granted, present: present.collect(), awaited })
+        let stuck = self.troubled.values().flat_map(|(plea, _)| &plea.stuck).copied().collect();
+        Some(Extension { voters, granted, present: present.collect(), awaited, stuck })
     }
 }

@@ -20,6 +20,7 @@ use super::{LEASE, RENEWAL, aside};
 use crate::node::Node;
 use crate::relay::CUT_OFF;
 use crate::relay::messages::NodeSet;
+use crate::stoppage::Stuck;
 use crate::{Membership, NodeId};
 
 /// So many neighbouring ids share a deputy. A cluster of no more nodes has none.
@@ -36,6 +37,7 @@ pub(crate) struct Verdict {
     granted_after: Option<Duration>,
     present: NodeSet,
     is_awaited: bool,
+    stuck: Vec<Stuck>,
 }
 
 requests! {
@@ -103,8 +105,9 @@ impl Renewer {
     fn plea(&self) -> Plea {
         let is_worth_a_wait =
             self.node.lease.is_held() && !self.node.sequencer.replicas.is_hampered();
-        let stands_aside = aside::is_wanted(&self.node);
-        Plea { node: self.node.id, shown: self.node.shown(), is_worth_a_wait, stands_aside }
+        let (stands_aside, stuck) =
+            (aside::is_wanted(&self.node), self.node.standstills.own.load().to_vec());
+        Plea { node: self.node.id, shown: self.node.shown(), is_worth_a_wait, stands_aside, stuck }
     }
 
     /// Returns whether it answered in time. It does so only when it next asks, which sets the pace.
@@ -116,12 +119,18 @@ impl Renewer {
         true
     }
 
-    fn take(&self, Verdict { granted_after, present, is_awaited }: Verdict, asked: Duration) {
+    fn take(
+        &self,
+        Verdict { granted_after, present, is_awaited, stuck }: Verdict,
+        asked: Duration,
+    ) {
+        self.node.standstills.hear(stuck);
         aside::note_awaited(&self.node, is_awaited);
         if let Some(wait) = granted_after {
             self.node.lease.extend(asked + wait);
         }
         if *self.present.borrow() != present {
+            self.node.lease.present.store(Arc::new(present.clone()));
             self.present.send_replace(present);
         }
     }
@@ -130,7 +139,7 @@ impl Renewer {
     async fn ask_voters(self: Arc<Self>, mut waiting: Vec<Waiting>) {
         let Node { host, sequencer, membership, .. } = &*self.node;
         let (asked, membership) = (host.boot_clock(), membership.current.load_full());
-        let pleas = Vec::from_iter(waiting.iter().map(|(plea, ..)| *plea));
+        let pleas = Vec::from_iter(waiting.iter().map(|(plea, ..)| plea.clone()));
         let voters =
             membership.sequencer().replicas.iter().filter_map(|it| membership.address(*it));
         let ask = |voter: &Address| match voter == host.address() {
@@ -149,7 +158,8 @@ impl Renewer {
                 answers.iter().for_each(|answer| present.merge(&answer.present));
                 let granted_after = (outcome(&plea) == Some(true)).then(|| asked - since);
                 let is_awaited = answers.iter().any(|answer| answer.awaited.contains(plea.node));
-                let verdict = Verdict { granted_after, present, is_awaited };
+                let verdict =
+                    Verdict { granted_after, present, is_awaited, stuck: answers[0].stuck.clone() };
                 match caller {
                     Some(caller) => caller.reply(verdict),
                     None => self.take(verdict, since),

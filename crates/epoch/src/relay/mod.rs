@@ -241,6 +241,10 @@ impl Relay {
     pub fn hear(&mut self, down: &Down, now: Instant) -> bool {
         if let Some(parent) = self.parent.as_mut().filter(|parent| parent.id == down.from) {
             (parent.heard, parent.stamp) = (Some(now), Some(down.sent));
+        } else if !down.frames.frames().is_empty() {
+            // It still takes this node for its child, and would hold up epochs for it.
+            let former = self.membership.address(down.from);
+            self.outputs.extend(former.map(|it| Output::Up(it.clone(), Up::Leave(self.me))));
         }
         self.in_transit.note_received(down.frames.frames());
         let (was_in_touch, old) = (self.in_touch(now), self.pulse);

@@ -14,7 +14,7 @@ use crate::{Amendment, Membership, NodeId};
 
 /// With fewer, a node's peers are no standard for a complaint.
 const FEWEST_NODES: usize = 5;
-/// Complaints make at most one node in this many slow, so that the rest can take over its work.
+/// Complaints make at most one node in this many slow, or two, so that the rest can take over its work.
 const NODES_FOR_EACH: usize = 8;
 /// A node may be quick again only because it was relieved, and each change moves leaders.
 const PROBATION: Duration = Duration::from_secs(30);
@@ -45,6 +45,7 @@ impl Stragglers {
         self.volunteers.extend(self.aside.iter());
         self.volunteers.retain(|node| membership.is_slow(*node));
         self.complaints.retain(|node, last| membership.is_slow(*node) || now - *last < CURRENT_FOR);
+        self.complaints.retain(|node, _| !self.volunteers.contains(node));
         let mut amendments = Vec::new();
         for node in membership.slow_nodes() {
             // A new leader has heard no complaint yet.
@@ -78,7 +79,7 @@ impl Stragglers {
         if !volunteers.is_empty() && 2 * (slow + volunteers.len()) < live {
             return volunteers;
         }
-        let most = if live < FEWEST_NODES { 0 } else { (live / NODES_FOR_EACH).max(1) };
+        let most = if live < FEWEST_NODES { 0 } else { (live / NODES_FOR_EACH).max(2) };
         self.complaints.keys().copied().filter(is_new).take(most.saturating_sub(slow)).collect()
     }
 }

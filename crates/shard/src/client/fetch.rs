@@ -143,6 +143,7 @@ impl Fetcher {
             let state = member.map(|member| member.state);
             let order = (node.0 ^ me.0).wrapping_mul(0x9e37_79b9);
             let suspect = membership.is_slow(node)
+                || !self.cluster.is_present(node)
                 || member.is_some_and(|member| self.health.is_suspect(&member.address));
             let health = (!membership.is_live(node), suspect, state != Some(NodeState::Up));
             (health, node != me, !cover.prefers(inquiry.shard, node), order)
@@ -248,7 +249,7 @@ impl Search<'_> {
                 continue;
             }
             // What is left of a shard without a majority is asked once, since it cannot catch up.
-            let is_lost = !membership.is_available(inquiry.shard);
+            let is_lost = fetcher.cluster.is_stopped(inquiry.shard);
             let node = fetcher.best_replica(&cover, inquiry);
             // Once the others have said why they cannot answer, one that is down is not worth a wait.
             let may_be_down = !is_lost && inquiry.verdict.is_none();

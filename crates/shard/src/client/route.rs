@@ -64,8 +64,10 @@ impl Leaders {
     pub fn check_reachable(&self, shard: ShardId) -> Result<(), WriteError> {
         if self.cluster.is_cut_off() {
             Err(WriteError::Refused("this node cannot reach the sequencer"))
-        } else if !self.cluster.membership().is_available(shard) {
-            Err(WriteError::Refused("most of a shard's replicas are down"))
+        } else if self.cluster.is_stopped(shard) {
+            Err(WriteError::Refused(
+                "most of a shard's replicas are down, or wait for one that is; `tributary status` names the way out",
+            ))
         } else {
             Ok(())
         }

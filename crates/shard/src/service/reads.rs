@@ -199,7 +199,7 @@ impl Service {
         let now = Instant::now();
         let answers = read.questions.iter().map(|(shard, question)| {
             // Without a majority, a replica has no leader to catch up with.
-            let may_catch_up = self.cluster.membership().is_available(*shard);
+            let may_catch_up = !self.cluster.is_stopped(*shard);
             let until = if may_catch_up { now + CATCH_UP } else { now };
             self.answer_by(until, *shard, question, read.class)
         });

@@ -171,14 +171,18 @@ async fn two_narrow_links_of_five_at_most_double_the_median_write() {
         let fleet = &stage.fleet;
         let victims = [offset / 3, offset].map(|it| (root(fleet) + it) % 5);
         let usual = median_write(fleet, &victims).await;
-        victims.iter().for_each(|it| set_byte_time(fleet, *it, Duration::from_micros(50)));
-        waits(fleet, &victims, &plain_writes(), sleep(8000 * MS)).await;
+        victims.iter().for_each(|it| set_byte_time(fleet, *it, Duration::from_micros(200)));
+        let wide = (0..5).find(|it| !victims.contains(it)).unwrap();
+        let noticed = Instant::now() + 8000 * MS;
+        while Instant::now() < noticed {
+            join_all(plain_writes().iter().map(|sql| stage.try_on(wide, sql))).await;
+        }
+        for node in (0..5).filter(|it| !victims.contains(it)).cycle().take(30) {
+            stage.on(node, CACHED).await;
+        }
         let median = median_write(fleet, &victims).await;
-        println!(
-            "{median:?} against {usual:?} {victims:?} {:?}",
-            Vec::from_iter(fleet.membership().unwrap().slow_nodes())
-        );
-        assert!(median <= 200 * usual);
+        println!("{median:?} against {usual:?}");
+        assert!(median <= 2 * usual);
     }
 }
 

@@ -43,6 +43,7 @@ mod slices;
 mod snapshots;
 mod spares;
 mod stage;
+mod stoppages;
 mod stragglers;
 mod sweeps;
 mod tenancies;

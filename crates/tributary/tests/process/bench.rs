@@ -214,6 +214,23 @@ fn writes_and_hits_go_on_without_the_sequencers_leader() {
 }
 
 #[test]
+fn writes_and_hits_go_on_through_each_kind_of_failover() {
+    let exact = ["writes acknowledged from 2 s on", "reads of resident keys refused"];
+    for fault in ["pause", "stop", "throttle"] {
+        play(
+            &format!("failover --fault {fault} --peak 2000 --warmup 1 --view-memory 256MiB"),
+            &exact,
+        );
+    }
+}
+
+#[test]
+fn a_second_failure_is_reported_and_loses_no_write() {
+    let exact = ["writes accepted without a majority", "stopped shards"];
+    play("reseat --disk old --peak 2000 --warmup 1", &exact);
+}
+
+#[test]
 fn a_flood_takes_no_more_than_the_budget() {
     play("overload --peak 2000 --flood 10 --warmup 1 --duration 4", &["most view state"]);
 }

@@ -103,7 +103,7 @@ impl Options {
 }
 
 /// The two nodes whose death takes the majority of the fewest shards, and those shards.
-async fn choose_victims(scene: &Scene<'_>) -> Result<([usize; 2], Vec<i64>)> {
+pub async fn choose_victims(scene: &Scene<'_>) -> Result<([usize; 2], Vec<i64>)> {
     ensure!(scene.facts.nodes >= 5, "with fewer than five nodes, the sequencer would be lost too");
     let shards = scene.servers.placement().await?.shards;
     let pairs = (0..scene.facts.nodes).flat_map(|a| (0..a).map(move |b| [a, b]));
@@ -115,7 +115,7 @@ async fn choose_victims(scene: &Scene<'_>) -> Result<([usize; 2], Vec<i64>)> {
     losses.min_by_key(|(_, lost)| lost.len()).context("no shard has two replicas")
 }
 
-async fn keys_by_shard(client: &Client) -> Result<BTreeMap<i64, Vec<i64>>> {
+pub async fn keys_by_shard(client: &Client) -> Result<BTreeMap<i64, Vec<i64>>> {
     let statement = client.prepare("SELECT tributary_shard_of($1::bigint)::bigint").await?;
     let mut keys = BTreeMap::<i64, Vec<i64>>::new();
     for key in 1.. {

@@ -7,11 +7,13 @@
 mod archive;
 mod costs;
 mod crash;
+mod failover;
 mod herd;
 mod lost_shard;
 mod memory;
 mod overload;
 mod race;
+mod reseat;
 mod residency;
 mod scene;
 mod watch;
@@ -37,6 +39,11 @@ pub enum Scenario {
     /// Kill the sequencer's leader
     #[command(mut_arg("duration", default("10")))]
     LostSequencer(crash::Options),
+    /// Kill, pause, stop or throttle one node, and time the others' writes
+    Failover(failover::Options),
+    /// Kill two nodes of five, time the refusals, and bring one of them back
+    #[command(mut_arg("nodes", default("5")), mut_arg("shards", default("5")))]
+    Reseat(reseat::Options),
     /// Offer far more misses and writes than the cluster can take
     Overload(overload::Options),
     /// Compare a vote on a thread that very many resident feeds show with one that few do
@@ -73,6 +80,8 @@ impl Scenario {
             Scenario::Crash(options) => options.crash().await,
             Scenario::LostShard(options) => options.run().await,
             Scenario::LostSequencer(options) => options.lose_sequencer().await,
+            Scenario::Failover(options) => options.run().await,
+            Scenario::Reseat(options) => options.run().await,
             Scenario::Overload(options) => options.run().await,
             Scenario::FanOut(options) => options.run().await,
             Scenario::MissCost(options) => options.run().await,

@@ -24,6 +24,8 @@ use crate::servers::Servers;
 use crate::verify::verify;
 
 const SECOND: Duration = Duration::from_secs(1);
+/// The step of the series in which a failover is to be seen.
+pub const TENTH: Duration = Duration::from_millis(100);
 const COLD_KEYS_CHECKED: u64 = 1000;
 /// The compact series and the bars together are no longer than this.
 const LAST_WORDS: usize = 1500;
@@ -167,6 +169,12 @@ impl Scene<'_> {
         sleep_until(self.tick).await;
     }
 
+    /// The same for a step of the series.
+    pub async fn step(&mut self) {
+        self.tick = (self.tick + self.series.step()).max(Instant::now() + self.series.step() / 2);
+        sleep_until(self.tick).await;
+    }
+
     pub fn take(&mut self, engine: &mut Engine) -> Sample {
         let sample = engine.take();
         self.total.add(&sample);
@@ -176,7 +184,8 @@ impl Scene<'_> {
     pub fn record(&mut self, values: &[(&str, f64)]) {
         self.series.push(values);
         let values = values.iter().map(|(name, value)| format!("  {name} {}", brief(*value)));
-        eprintln!("{:>4} s{}", self.series.len(), values.collect::<String>());
+        let time = self.series.step() * self.series.len() as u32;
+        eprintln!("{:>4} s{}", brief(time.as_secs_f64()), values.collect::<String>());
     }
 
     /// Returns what happened since the engine's last sample.
