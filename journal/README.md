@@ -52,6 +52,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 - [Small changes ride with their notices](riders.md), [cheaper frames](frames.md), and [a slower pace](idle-cost.md)
 - [Mirrors and pods](mirrors.md), [a fill that calls many nodes](wide-fills.md), and [one gatherer for a site-wide ranking](gatherer.md)
 - [The lease](lease.md), by which a pool sees its own writes
+- [Failing over in a third of a second](quick-failover.md)
 - [A slow machine slows only itself](slow-machines.md), and [connections and the balancer](connections.md)
 - [What hearing a write costs](hearing.md), and [a thousand nodes, cold or overloaded](cold-start.md)
 

@@ -51,7 +51,7 @@ Three processes were also run for 45 s, with 1 Mbit/s out of the sequencer's lea
 With 1 Mbit/s for all three, or 20 Mbit/s for all of five under large writes, no sounding found a node narrow.
 
 **Still open.** It takes longer than the 2 s in which writes resume after a death. A link that echoes 512 KiB in half a second beside its work is never narrow, however much is written. Nor is a node
-whose groups have fewer than three replicas. If one of the two followers that are compared is narrow as well, nothing is found: `writes_go_on_without_two_narrow_nodes_of_five` is the expected failure. In the simulator no node was found narrow under jitter of up to 600 ms or beside a follower
+whose groups have fewer than three replicas. Two narrow nodes are [now both found](../quick-failover.md#two-narrow-links), but a shard that has replicas on both still times out: `writes_go_on_without_two_narrow_nodes_of_five` is the expected failure. In the simulator no node was found narrow under jitter of up to 600 ms or beside a follower
 that kept pausing. One was, in one of six runs in which every node's tasks stalled for up to 900 ms, which cost some fifty elections in any case.
 
 **Cost.** There is a fifth lane, and two new messages. A node of an earlier version answers neither, and nothing then changes. A sounding sends up to 700 KB each way over two links, at first every 5 s and then every 30 s,

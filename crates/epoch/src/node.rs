@@ -27,7 +27,7 @@ use crate::grid::Grid;
 use crate::lease::floor::{self, HowFar};
 use crate::lease::holders::{self, Holders};
 use crate::lease::register::{Note, Roll};
-use crate::lease::{Lease, renewal};
+use crate::lease::{Lease, aside, renewal};
 use crate::relay::messages::{Down, NodeSet, Parcel, Pulse, Up};
 use crate::relay::{Bundle, CUT_OFF, HEARTBEAT, Output, Relay};
 use crate::reporter::Line;
@@ -268,6 +268,7 @@ impl Node {
         });
         renewal::start(&node);
         floor::start(&node);
+        host.spawn(aside::suspect_link(node.clone()));
         host.spawn(holders::call_rolls(node.clone()));
         host.spawn(confirm::confirm_epochs(node.clone()));
         node.sequencer.attach(&node);

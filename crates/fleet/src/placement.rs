@@ -288,10 +288,9 @@ impl<'a> Planner<'a> {
 
     fn choose_leader(&mut self, group: Group, it: &mut Replication) {
         let is_slow = |node: NodeId| self.membership.is_slow(node);
-        let fit =
-            |node: &NodeId| it.wanted.contains(node) && !self.is_leaving(*node) && !is_slow(*node);
+        let fit = |node: &NodeId| it.wanted.contains(node) && !self.is_leaving(*node);
         let candidates = it.replicas.iter().copied().filter(|node| fit(node) && self.is_up(*node));
-        let best = candidates.min_by_key(|node| self.leading[node]);
+        let best = candidates.filter(|node| !is_slow(*node)).min_by_key(|node| self.leading[node]);
         if group == Group::Sequencer {
             // Any voter will do, so it is only ever asked to get away from a slow one.
             it.wanted_leader = best.filter(|_| it.leader.is_some_and(is_slow));

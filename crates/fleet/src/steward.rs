@@ -300,7 +300,17 @@ pub(crate) fn addresses(membership: &Membership, nodes: &[NodeId]) -> Vec<Addres
 
 pub(crate) fn goal(membership: &Membership, replication: &Replication, evidence: Evidence) -> Goal {
     let up = |id: &NodeId| membership.node(*id).is_some_and(|it| it.state == NodeState::Up);
-    let leader = replication.wanted_leader.filter(up).and_then(|id| membership.address(id));
+    let fit = |id: &NodeId| up(id) && !membership.is_slow(*id);
+    // A slow node stays the wanted leader, so that it gets its groups back as one that was down does.
+    let stand_in = || {
+        let slow = replication.leader.filter(|id| membership.is_slow(*id))?;
+        replication.wanted.iter().copied().filter(fit).min_by_key(|id| id.0.wrapping_sub(slow.0))
+    };
+    let leader = replication
+        .wanted_leader
+        .filter(fit)
+        .or_else(stand_in)
+        .and_then(|id| membership.address(id));
     Goal {
         voters: addresses(membership, &replication.wanted),
         leader: leader.cloned(),

@@ -101,6 +101,9 @@ impl Engine {
         claims: TableId,
         catalog: &Catalog,
     ) -> SqlResult<Option<SqlError>> {
+        // A write from before the loss may be undecided, or in a log that the cut has yet to reach. What is left
+        // of it would show only after the claims had been gone through.
+        self.shards().fence(catalog).await;
         // No other may read the claims meanwhile.
         let mut catalog = catalog.clone();
         catalog.doubts.claims = None;

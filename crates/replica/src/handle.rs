@@ -255,10 +255,9 @@ impl Replicas {
         self.node.is_hampered()
     }
 
-    /// For a node that keeps others waiting: finds out whether its link is narrower than these peers'.
+    /// For a node that may be keeping others waiting: finds out whether its link is narrower than the first `peers`'.
     pub fn sound(&self, peers: Vec<Address>) {
-        // Where all are overloaded some are always late, and echoes would only add to that.
-        if peers.len() >= 2 && self.node.leeway.lock().is_zero() {
+        if peers.len() >= 2 {
             _ = self.node.kept_waiting.try_send(peers);
         }
     }

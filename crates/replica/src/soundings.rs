@@ -2,8 +2,8 @@
 //!
 //! A leader whose followers are slow to answer cannot tell from that whether another would do better:
 //! the write may be large, or the whole network narrow. So it takes a *sounding*. It has a peer echo
-//! more and more bytes until that takes long, and then has that peer time as many with others. A node that
-//! holds up epochs does the same.
+//! more and more bytes until that takes long, and then has that peer time as many with others. Every node does
+//! the same while epochs are slow to settle.
 //!
 //! A node that is found narrow goes on taking soundings, and gets nothing back until they differ less.
 //!

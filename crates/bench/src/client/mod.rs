@@ -10,12 +10,14 @@ mod lookaside;
 mod sql;
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use jiff::Timestamp;
+use parking_lot::Mutex;
 use tokio::time::timeout;
 use tokio_postgres::Row;
 use tokio_postgres::error::SqlState;
@@ -278,11 +280,26 @@ impl Attempts {
         if self.first_failure.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
             return Err(anyhow!("still failing after {PATIENCE:?}: {error:#}"));
         }
+        tell_of_retry(&error);
         if self.effort.retries > 0 {
             let pause = Duration::from_micros(500 << self.effort.retries.min(10));
             tokio::time::sleep(pause.min(LONGEST_BACKOFF)).await;
         }
         self.effort.retries += 1;
         Ok(())
+    }
+}
+
+/// Says on stderr why requests are sent again: at the first time for each reason, the tenth, and so on.
+fn tell_of_retry(error: &anyhow::Error) {
+    const MOST_REASONS: usize = 32;
+    static TIMES: Mutex<BTreeMap<String, u64>> = Mutex::new(BTreeMap::new());
+    let (reason, mut reasons) = (error.root_cause().to_string(), TIMES.lock());
+    if reasons.len() < MOST_REASONS {
+        let times = reasons.entry(reason).or_default();
+        *times += 1;
+        if *times == 10_u64.pow(times.ilog10()) {
+            eprintln!("retry {times} after: {}", error.root_cause());
+        }
     }
 }

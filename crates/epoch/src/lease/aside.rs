@@ -7,6 +7,7 @@
 //!
 //! Nothing here matters for safety: the lease ends as any other does.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -18,10 +19,11 @@ use crate::relay::HEARTBEAT;
 
 /// Enough for a plea, a roll and a review. The sequencer calls nobody slow if too many ask, as when all stop.
 const PATIENCE: Duration = Duration::from_millis(500);
-/// Awaited at so many renewals in a row, a node is not merely finding a new root.
-const LATE_RENEWALS: u32 = 4;
-/// With how many others a late node compares its link.
-const NEIGHBOURS: usize = 4;
+/// Several times what it takes in a small cluster.
+const SLOW_TO_SETTLE: Duration = Duration::from_millis(30);
+const STRIKES: u32 = 3;
+/// In a larger cluster all would measure their links for one's sake. Its parent complains of it in any case.
+const MOST_NODES: usize = 16;
 
 pub(super) fn is_wanted(node: &Node) -> bool {
     node.lease.is_leaving.load(Relaxed) || node.sequencer.replicas.is_hampered()
@@ -45,18 +47,22 @@ pub(crate) async fn leave(node: &Node) {
     sleep(HEARTBEAT * 5 / 2).await;
 }
 
-/// Takes the voters' word on whether epochs are waiting for this node. If they keep doing so, it may be its link.
-pub(super) fn note_awaited(node: &Node, is_awaited: bool) {
-    let times = &node.lease.times_awaited;
-    if !is_awaited {
-        times.store(0, Relaxed);
-    } else if times.fetch_add(1, Relaxed) + 1 >= LATE_RENEWALS {
-        let membership = node.membership.current.load();
+/// Has the node measure its link whenever epochs keep being slow to settle. It cannot tell whose fault that is.
+pub(crate) async fn suspect_link(node: Arc<Node>) {
+    let mut strikes = 0;
+    loop {
+        sleep(2 * HEARTBEAT).await;
+        let unsettled = node.timeline.read().arrival(node.settled.get().next());
+        let is_slow = unsettled.is_some_and(|since| since.elapsed() > SLOW_TO_SETTLE);
+        strikes = if is_slow { STRIKES.min(strikes + 1) } else { strikes.saturating_sub(1) };
+        let membership = node.membership.current.load_full();
         let live = membership.live_nodes();
-        let (before, after) = live.split_at(live.partition_point(|it| *it < node.id));
-        let others = after.iter().chain(before).filter(|it| **it != node.id).take(NEIGHBOURS);
-        node.sequencer
-            .replicas
-            .sound(others.filter_map(|it| membership.address(*it)).cloned().collect());
+        if strikes == STRIKES && live.len() <= MOST_NODES {
+            let (before, after) = live.split_at(live.partition_point(|it| *it < node.id));
+            let others = after.iter().chain(before).filter(|it| **it != node.id);
+            node.sequencer
+                .replicas
+                .sound(others.filter_map(|it| membership.address(*it)).cloned().collect());
+        }
     }
 }

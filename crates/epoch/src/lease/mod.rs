@@ -27,7 +27,7 @@ pub(crate) mod register;
 pub(crate) mod renewal;
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -72,8 +72,6 @@ pub(crate) struct Lease {
     /// For how long it has run with neither. A pause does not count, since it says nothing of the others.
     adrift: Time,
     is_leaving: AtomicBool,
-    /// At how many renewals in a row an epoch was waiting for this node.
-    times_awaited: AtomicU32,
     /// See [`register::Extension::present`].
     present: ArcSwap<NodeSet>,
     changed: Notify,
@@ -93,7 +91,6 @@ impl Lease {
             assured,
             adrift,
             is_leaving: false.into(),
-            times_awaited: 0.into(),
             present: ArcSwap::default(),
             changed,
             should_ask,

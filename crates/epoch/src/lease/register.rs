@@ -66,8 +66,6 @@ pub(crate) struct Extension {
     pub granted: NodeSet,
     /// All whose leases it has just extended. A relay that drops out of these has failed.
     pub present: NodeSet,
-    /// See [`Roll::awaited`].
-    pub awaited: NodeSet,
     /// By the latest pleas of all nodes.
     pub stuck: Vec<Stuck>,
 }
@@ -147,7 +145,7 @@ impl Register {
     }
 
     pub fn extend(&mut self, pleas: &[Plea], replica: &Status, now: Instant) -> Option<Extension> {
-        let Roll { voters, holders, awaited, .. } = self.current(replica)?.clone();
+        let Roll { voters, holders, .. } = self.current(replica)?.clone();
         let mut granted = NodeSet::default();
         for plea in pleas {
             match plea.stands_aside || !plea.stuck.is_empty() {
@@ -167,6 +165,6 @@ impl Register {
         let lately = self.entries.values().filter_map(|entry| entry.granted.as_ref());
         let present = lately.filter(|(_, at)| now < *at + 2 * RENEWAL).map(|(plea, _)| plea.node);
         let stuck = self.troubled.values().flat_map(|(plea, _)| &plea.stuck).copied().collect();
-        Some(Extension { voters, granted, present: present.collect(), awaited, stuck })
+        Some(Extension { voters, granted, present: present.collect(), stuck })
     }
 }

@@ -36,7 +36,6 @@ pub(crate) struct Verdict {
     /// If they granted it: how long it had waited at the deputy before they were asked.
     granted_after: Option<Duration>,
     present: NodeSet,
-    is_awaited: bool,
     stuck: Vec<Stuck>,
 }
 
@@ -119,13 +118,8 @@ impl Renewer {
         true
     }
 
-    fn take(
-        &self,
-        Verdict { granted_after, present, is_awaited, stuck }: Verdict,
-        asked: Duration,
-    ) {
+    fn take(&self, Verdict { granted_after, present, stuck }: Verdict, asked: Duration) {
         self.node.standstills.hear(stuck);
-        aside::note_awaited(&self.node, is_awaited);
         if let Some(wait) = granted_after {
             self.node.lease.extend(asked + wait);
         }
@@ -157,9 +151,7 @@ impl Renewer {
                 let mut present = NodeSet::default();
                 answers.iter().for_each(|answer| present.merge(&answer.present));
                 let granted_after = (outcome(&plea) == Some(true)).then(|| asked - since);
-                let is_awaited = answers.iter().any(|answer| answer.awaited.contains(plea.node));
-                let verdict =
-                    Verdict { granted_after, present, is_awaited, stuck: answers[0].stuck.clone() };
+                let verdict = Verdict { granted_after, present, stuck: answers[0].stuck.clone() };
                 match caller {
                     Some(caller) => caller.reply(verdict),
                     None => self.take(verdict, since),

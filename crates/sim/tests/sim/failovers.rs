@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
+use tributary_epoch::ShardId;
 use tributary_host::memory::Stalls;
 use tributary_sim::{Fleet, Layout};
 
@@ -119,6 +120,7 @@ async fn a_cut_stalls_writes_for_under_600_ms() {
         .await;
 }
 
+/// A write takes tens of milliseconds here in any case, so this counts what the stop adds.
 #[tokio::test(start_paused = true)]
 async fn a_clean_stop_stalls_writes_for_under_50_ms() {
     let stage = stage(12).await;
@@ -127,8 +129,8 @@ async fn a_clean_stop_stalls_writes_for_under_50_ms() {
     assert_stalls_less(usual.0 + 50 * MS, async |fleet, node| fleet.stop(node).await).await;
 }
 
-async fn median_write(fleet: &Fleet, victims: &[usize]) -> Duration {
-    let waits = waits(fleet, victims, &plain_writes(), sleep(2000 * MS)).await;
+async fn median_write(fleet: &Fleet, victims: &[usize], writes: &[String]) -> Duration {
+    let waits = waits(fleet, victims, writes, sleep(2000 * MS)).await;
     waits[waits.len() / 2].0
 }
 
@@ -137,7 +139,7 @@ async fn a_throttled_node_of_three_at_most_doubles_the_median_write() {
     for victim in 0..3 {
         let stage = stage(3).await;
         let (fleet, victims) = (&stage.fleet, [victim]);
-        let usual = median_write(fleet, &victims).await;
+        let usual = median_write(fleet, &victims, &plain_writes()).await;
         let throttle = async {
             loop {
                 fleet.pause(victim);
@@ -147,8 +149,8 @@ async fn a_throttled_node_of_three_at_most_doubles_the_median_write() {
             }
         };
         let throttled = async {
-            median_write(fleet, &victims).await;
-            let median = median_write(fleet, &victims).await;
+            median_write(fleet, &victims, &plain_writes()).await;
+            let median = median_write(fleet, &victims, &plain_writes()).await;
             let written = stage.on((victim + 1) % 3, WRITE).await;
             stage.forget_epoch();
             assert_eq!(stage.on(victim, CACHED).await, written);
@@ -164,29 +166,50 @@ async fn a_throttled_node_of_three_at_most_doubles_the_median_write() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn two_narrow_links_of_five_at_most_double_the_median_write() {
-    for offset in 1..5 {
-        let stage = stage(5).await;
-        let fleet = &stage.fleet;
-        let victims = [offset / 3, offset].map(|it| (root(fleet) + it) % 5);
-        let usual = median_write(fleet, &victims).await;
-        victims.iter().for_each(|it| set_byte_time(fleet, *it, Duration::from_micros(200)));
-        let wide = (0..5).find(|it| !victims.contains(it)).unwrap();
-        let noticed = Instant::now() + 8000 * MS;
-        while Instant::now() < noticed {
-            join_all(plain_writes().iter().map(|sql| stage.try_on(wide, sql))).await;
-        }
-        for node in (0..5).filter(|it| !victims.contains(it)).cycle().take(30) {
-            stage.on(node, CACHED).await;
-        }
-        let median = median_write(fleet, &victims).await;
-        println!("{median:?} against {usual:?}");
-        assert!(median <= 2 * usual);
-    }
+/// Whether most replicas of the shard that has this key are on other nodes than the `victims`.
+async fn is_spared(stage: &Stage, key: usize, victims: &[usize]) -> bool {
+    let shard = stage.run(&format!("SELECT tributary_shard_of({key})")).await.parse().unwrap();
+    let membership = stage.fleet.membership().unwrap();
+    let replicas = membership.shard(ShardId(shard)).unwrap().replication.replicas.iter();
+    replicas.filter(|id| victims.contains(&stage.fleet.machine_of(**id).unwrap())).count() < 2
 }
 
-/// The workers of all nodes keep their tasks waiting for longer than it takes to doubt a leader.
+/// A shard that is on both can only go at their pace.
+#[tokio::test(start_paused = true)]
+async fn two_narrow_links_of_five_at_most_double_the_median_write_to_other_shards() {
+    let mut trials = 0;
+    for offsets in [[0, 1], [0, 2], [1, 3], [1, 4]] {
+        let stage = stage(5).await;
+        let fleet = &stage.fleet;
+        let victims = offsets.map(|it| (root(fleet) + it) % 5);
+        // That is the row which the readers watch.
+        if !is_spared(&stage, 1, &victims).await {
+            continue;
+        }
+        let mut writes = Vec::new();
+        for (key, sql) in plain_writes().into_iter().enumerate() {
+            writes.extend(is_spared(&stage, key, &victims).await.then_some(sql));
+        }
+        let usual = median_write(fleet, &victims, &writes).await;
+        victims.iter().for_each(|it| set_byte_time(fleet, *it, Duration::from_micros(200)));
+        let wide = Vec::from_iter((0..5).filter(|it| !victims.contains(it)));
+        let noticed = Instant::now() + 8000 * MS;
+        while Instant::now() < noticed {
+            join_all(writes.iter().map(|sql| stage.try_on(wide[0], sql))).await;
+        }
+        for node in wide.iter().cycle().take(30) {
+            stage.on(*node, CACHED).await;
+        }
+        let median = median_write(fleet, &victims, &writes).await;
+        println!("{median:?} against {usual:?}");
+        assert!(median <= 2 * usual);
+        trials += 1;
+    }
+    assert!(trials >= 2);
+}
+
+/// First the leader's workers are silent for longer than it takes to give up one that has stopped. Then all
+/// nodes' workers are always late.
 #[tokio::test(start_paused = true)]
 async fn a_leader_that_is_only_busy_is_not_given_up() {
     let stage = stage(3).await;
