@@ -84,11 +84,18 @@ impl Replica {
         let Some(vacancy) = vacancy.filter(|_| is_vacant) else { return false };
         if vacancy.turns > 0 {
             vacancy.turns -= 1;
-        } else if self.may_campaign() && self.is_idle() && !self.node.is_narrow() {
+        } else {
             // In every turn, since a follower that still counts on the leader says nothing.
-            _ = self.raft.campaign();
+            self.stand_for_vacancy();
         }
         true
+    }
+
+    fn stand_for_vacancy(&mut self) {
+        let is_vacant = self.raft.raft.leader_id == raft::INVALID_ID;
+        if is_vacant && self.may_campaign() && self.is_idle() && !self.node.is_narrow() {
+            _ = self.raft.campaign();
+        }
     }
 
     /// Lets a rival with the log `theirs` go first. Two that stood at once would each grant the other's pre-vote,
@@ -96,7 +103,11 @@ impl Replica {
     pub(super) fn give_way_to(&mut self, rival: u64, theirs: EntryId) {
         let (ours, raft) = (self.last_entry(), &self.raft.raft);
         let vacancy = self.election.vacancy.as_mut().filter(|it| it.term == raft.term);
-        let Some(vacancy) = vacancy.filter(|_| theirs >= ours) else { return };
+        let Some(vacancy) = vacancy else { return };
+        if theirs < ours {
+            // It cannot win, but has given the leader up too, perhaps only after our turns were over.
+            return self.stand_for_vacancy();
+        }
         vacancy.turns = vacancy.turns.max(YIELDED_TURNS);
         if raft.state == StateRole::PreCandidate
             && (theirs, Reverse(rival)) > (ours, Reverse(raft.id))
