@@ -38,6 +38,7 @@ mod planted;
 pub mod recycling;
 pub mod shared_bytes;
 pub mod tcp;
+mod tick;
 mod vitals;
 pub mod watch;
 pub mod workers;
@@ -55,6 +56,7 @@ pub use message::{Address, CallError, Lane, Message, Request};
 pub use metrics::{Buckets, Counter, Gauge, Histogram, MetricName, Metrics};
 pub use peers::{Call, Responder};
 pub use planted::Bug;
+pub use tick::Tick;
 pub use vitals::Vitals;
 
 /// The part of a host that differs between production and simulation.
@@ -87,6 +89,7 @@ struct Inner {
     metrics: Metrics,
     bug: OnceLock<Bug>,
     hang_ups: OnceLock<tokio::sync::mpsc::Sender<Address>>,
+    tick: parking_lot::Mutex<Option<Tick>>,
     started: tokio::time::Instant,
 }
 
@@ -102,6 +105,7 @@ impl Host {
             metrics,
             bug: OnceLock::new(),
             hang_ups: OnceLock::new(),
+            tick: Default::default(),
             started: tokio::time::Instant::now(),
         }));
         host.spawn(deliver_to_self);

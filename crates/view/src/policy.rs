@@ -32,6 +32,11 @@ pub const POPULAR: u8 = 8;
 /// A key must be read this often here before it gets a second copy, however much room there is.
 const COPIED_FROM: u8 = 3;
 
+/// Of the meter's, for a direct fill: some thousands of rows, or two milliseconds of expressions.
+pub const MOST_DIRECT_STEPS: u64 = 1 << 21;
+/// However cheap its direct fills are, a key has a chance to be kept after so many.
+const MOST_DIRECT_READS: u8 = 32;
+
 /// Recent reads of one key. Racing increments may be lost, which does no harm.
 #[derive(Default)]
 pub struct Frequency(AtomicU8);
@@ -257,6 +262,15 @@ pub struct Took {
 }
 
 impl Took {
+    pub fn by<T>(work: impl FnOnce() -> T) -> (T, Self) {
+        let (started, taken) = (Instant::now(), meter::taken());
+        (work(), Self { time: started.elapsed(), steps: meter::taken() - taken })
+    }
+
+    pub fn time(self) -> Duration {
+        self.time
+    }
+
     /// None in a simulation, whose clock stands still while anything runs.
     fn measured(self) -> Option<Price> {
         (!self.time.is_zero()).then_some(Price(self.time.as_nanos() as f32 / 1000.0))
@@ -271,10 +285,8 @@ impl Took {
 pub async fn timed<T>(work: impl Future<Output = T>) -> (T, Took) {
     let (mut work, mut took) = (pin!(work), Took::default());
     let turn = |context: &mut Context| {
-        let (started, taken) = (Instant::now(), meter::taken());
-        let poll = work.as_mut().poll(context);
-        took.time += started.elapsed();
-        took.steps += meter::taken() - taken;
+        let (poll, turn) = Took::by(|| work.as_mut().poll(context));
+        took = Took { time: took.time + turn.time, steps: took.steps + turn.steps };
         poll
     };
     (poll_fn(turn).await, took)
@@ -329,6 +341,8 @@ pub struct Wagers {
     won: AtomicU32,
     /// The microseconds that have been lost, and as of when.
     account: Mutex<(f32, Option<Instant>)>,
+    /// Whether the last key was turned down.
+    is_losing: AtomicBool,
 }
 
 impl Wagers {
@@ -344,6 +358,11 @@ impl Wagers {
         }
     }
 
+    /// Whether new keys come faster than the allowance pays for.
+    pub fn are_spent(&self) -> bool {
+        self.is_losing.load(Relaxed)
+    }
+
     /// Notes a key's first read, and says whether to keep it.
     fn place(&self, Saving(fill): Saving) -> bool {
         // Letting it in takes about as long as the smallest fill, and building state a third more.
@@ -352,6 +371,7 @@ impl Wagers {
         let allowed = then.replace(now).map_or(0.0, |then| (now - then).as_secs_f32());
         let won = self.won.swap(0, Relaxed) as f32 * (fill + keeping);
         *lost = (*lost + keeping - won - allowed * Self::ALLOWANCE).clamp(0.0, 2.0 * Self::STAKE);
+        self.is_losing.store(*lost > Self::STAKE, Relaxed);
         *lost <= Self::STAKE
     }
 }
@@ -368,6 +388,10 @@ pub struct FillCost {
     part: Average,
     /// In microseconds. Unlike `work`, it knows at once of a join that makes a million pairs.
     time: Average,
+    /// The same for direct fills, their steps, and the share of them that succeed.
+    direct_time: Average,
+    direct_steps: Average,
+    direct_share: Average,
 }
 
 #[derive(Default)]
@@ -425,6 +449,18 @@ impl FillCost {
         self.part.get() > Saving::of_hop(0).0
     }
 
+    /// Whether a list's elements are cheap and need no call, so that filling them together would save nothing.
+    pub fn has_only_local_parts(&self) -> bool {
+        self.part.get() > 0.0
+            && !self.has_costly_parts()
+            && self.calls() < 0.01
+            && self.may_be_direct()
+    }
+
+    pub fn saving_of_part(&self) -> Saving {
+        Saving(self.part.get())
+    }
+
     /// What a fill takes, here and on the nodes that it calls.
     pub fn usual(&self) -> Duration {
         Duration::from_secs_f32(self.price_of(Saving::of_hop(0)).0 * self.in_hops() / 1e6)
@@ -433,6 +469,42 @@ impl FillCost {
     /// By the clock, with no allowance for bad luck, and whether or not the fill succeeded.
     pub fn record_time(&self, took: Took) {
         self.time.record(took.price().0);
+        // A direct fill would have taken no more, and nothing else can show that the keys are small again.
+        if !self.may_be_direct() {
+            self.direct_steps.record(took.steps.min(MOST_DIRECT_STEPS) as f32);
+        }
+    }
+
+    /// Notes an attempt at a direct fill.
+    pub fn record_direct(&self, has_succeeded: bool, took: Took) {
+        self.direct_share.record(f32::from(u8::from(has_succeeded)));
+        self.direct_steps.record(took.steps as f32);
+        if has_succeeded {
+            // One that has lost its core must not move the average far.
+            self.direct_time
+                .record(took.price().0.min(AROUND_A_FILL + 8.0 * self.direct_time.get()));
+        }
+    }
+
+    /// False if most attempts would use up their steps for nothing.
+    pub fn may_be_direct(&self) -> bool {
+        self.direct_steps.get() <= 0.75 * MOST_DIRECT_STEPS as f32
+    }
+
+    /// Whether most misses are filled directly, so that no other node has reason to keep a key for this one.
+    pub fn is_at_hand(&self) -> bool {
+        self.direct_share.get() > 0.5 && self.may_be_direct()
+    }
+
+    /// How many direct fills take as long as it does to fill a key with its state and let it in.
+    fn reads_to_repay(&self) -> u8 {
+        match self.direct_time.get() {
+            0.0 => 2,
+            direct => {
+                let keeping = self.time.get() + Saving::of_fill(1, 0).0;
+                ((keeping / direct) as u8).clamp(2, MOST_DIRECT_READS)
+            }
+        }
     }
 
     pub fn usual_time(&self) -> Duration {
@@ -558,10 +630,29 @@ impl Policy {
     /// Whether a key that has yet to be filled stands a chance, even if its result takes only half
     /// of what the cache's usually do. A popular one always does, so that its readers share a fill.
     pub fn may_admit(&self, rank: Rank, cache: &Published, hash: u64) -> bool {
-        let (reads, keys) = (self.estimate(hash), cache.keys.load(Relaxed));
-        let bytes = cache.bytes.load(Relaxed).checked_div(2 * keys).unwrap_or(RESULT_OVERHEAD);
-        let saving = cache.fill_cost.usual_saving();
-        reads >= POPULAR || self.admits(rank, saving, reads, bytes.max(RESULT_OVERHEAD))
+        let reads = self.estimate(hash);
+        reads >= POPULAR || self.admits_usual(rank, cache, reads)
+    }
+
+    fn admits_usual(&self, rank: Rank, cache: &Published, reads: u8) -> bool {
+        let bytes = cache.bytes.load(Relaxed).checked_div(2 * cache.keys.load(Relaxed));
+        let bytes = bytes.unwrap_or_default().max(RESULT_OVERHEAD);
+        self.admits(rank, cache.fill_cost.usual_saving(), reads, bytes)
+    }
+
+    /// Whether the read that brings a key to so many `reads` should try to keep it, where it could be filled directly.
+    ///
+    /// Once memory is full, and the cache has used up its [allowance](Wagers), each try has to be paid for by direct
+    /// fills that cost as much. So at most half of the time goes to keys that are turned away, or not read again.
+    pub fn is_due(&self, cache: &Published, reads: u8) -> bool {
+        let Published { wagers, fill_cost, .. } = cache;
+        let is_allowed = || wagers.place(fill_cost.usual_saving());
+        if self.bar(Rank::Own) == 0.0 {
+            return reads >= 2 || !wagers.are_spent() || is_allowed();
+        }
+        let is_paid_for =
+            || reads > 2 * MOST_DIRECT_READS || reads.is_multiple_of(fill_cost.reads_to_repay());
+        self.admits_usual(Rank::Own, cache, reads) && (is_paid_for() || is_allowed())
     }
 
     /// Whether a key that is about to be filled has to be read again first, although there is room.

@@ -198,8 +198,9 @@ async fn change_of_root(bug: Option<Bug>, after: Duration) -> usize {
 async fn a_node_gets_no_lease_before_it_has_what_settled_without_it() {
     let story = async |bug| {
         let mut missed = 0;
-        // It is soon struck off again, so one of its pleas has to come just then.
-        for millis in (400..480).step_by(6) {
+        // It is soon struck off again, so one of its pleas has to come just then. A root hands over only
+        // at a tick, so the later times try further ticks.
+        for millis in (400..480).step_by(6).chain((500..1000).step_by(100)) {
             missed += change_of_root(bug, millis * MS).await;
         }
         missed

@@ -177,6 +177,13 @@ impl List<'_> {
         if latest > epoch {
             return Ok(Err(latest));
         }
+        missing.retain(|(args, key)| {
+            let served = misses.direct.read_part(&Request { args, ..*request }, key, epoch, out);
+            let Some(Served { rows, .. }) = served else { return true };
+            (union.rows, union.has_missed) = (union.rows + rows, true);
+            union.cost = union.cost + request.cache.fill_cost.saving_of_part();
+            false
+        });
         let mut left = Vec::new();
         let filled = filler.read_parts(request, whole, &missing, epoch).await;
         for ((args, _), filled) in missing.into_iter().zip(filled) {
