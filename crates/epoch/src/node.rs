@@ -417,7 +417,7 @@ impl Node {
             let Some(holders) = &mut core.holders else { return };
             // Every voter hears every plea, so the root's own word will do.
             if voter == *self.host.address() && holders.set_aside(&note.aside) {
-                self.sequencer.take_parcel(Parcel::Aside(note.aside.clone()), now);
+                self.sequencer.take_parcels(vec![Parcel::Aside(note.aside.clone())], now);
             }
             holders.take_note(voter, roll, note, now);
         });

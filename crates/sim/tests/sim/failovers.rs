@@ -193,7 +193,8 @@ async fn two_narrow_links_of_five_at_most_double_the_median_write_to_other_shard
         let usual = median_write(fleet, &victims, &writes).await;
         victims.iter().for_each(|it| set_byte_time(fleet, *it, Duration::from_micros(200)));
         let wide = Vec::from_iter((0..5).filter(|it| !victims.contains(it)));
-        let noticed = Instant::now() + 8000 * MS;
+        // The first that is found may have hidden the second.
+        let noticed = Instant::now() + 15_000 * MS;
         while Instant::now() < noticed {
             join_all(writes.iter().map(|sql| stage.try_on(wide[0], sql))).await;
         }

@@ -167,16 +167,18 @@ async fn an_extension_that_was_long_on_its_way_is_worth_nothing() {
 /// It hears no frame, so nobody tells the new root of it, but it renews its lease through the election.
 #[tokio::test(start_paused = true)]
 async fn a_new_root_waits_out_the_leases_of_the_last() {
-    let story = async |bug| {
+    let trial = async |bug, fail: fn(&Fleet, usize)| {
         let stage = stage(9, bug).await;
         let (fleet, old, node) = (&stage.fleet, root(&stage.fleet), outsider(&stage.fleet));
         let fault = async {
             fleet.network.spare(Some(Lane::Lease));
             fleet.network.isolate(&fleet.address(node));
-            fleet.kill(old);
+            fail(fleet, old);
         };
         misses(fleet, (bystanders(fleet)[0], node), fault).await
     };
+    // The election is prompt after a kill, and slower after a pause.
+    let story = async |bug| trial(bug, Fleet::kill).await + trial(bug, Fleet::pause).await;
     assert_needs(Bug::NewRootIgnoresLeases, story).await;
 }
 
