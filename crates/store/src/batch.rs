@@ -4,11 +4,11 @@
 //! drops the single keys in it, so that this equals the order of the calls.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::ops::{Bound, ControlFlow};
 
 use bytes::Bytes;
-use indexmap::IndexMap;
-use indexmap::map::Entry::{Occupied, Vacant};
+use hashbrown::HashTable;
 use parking_lot::{RwLock, RwLockReadGuard};
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
@@ -16,30 +16,45 @@ use smallvec::SmallVec;
 use crate::block::Entry;
 use crate::{Cursor, KeyRange, Order, Reader, Result, Visitor};
 
-/// Room for this many keys is made at the first, which is enough for a few small writes.
-const USUAL_KEYS: usize = 28;
+/// Room for this many keys and bytes is made at the first key, which is enough for a few small writes.
+const USUAL: (usize, usize) = (28, 1024);
 
-/// Most keys and values are held inline, and so allocate nothing.
-type Key = SmallVec<[u8; 40]>;
-type Value = SmallVec<[u8; 88]>;
+/// Keys in order, each with the number of its write.
+type Sorted = BTreeMap<SmallVec<[u8; 24]>, u32>;
 
 /// An atomic set of writes. Only the last write to each key reaches the store.
 #[derive(Debug, Default)]
 pub struct Batch {
     pub(crate) ranges: Vec<KeyRange>,
-    keys: IndexMap<Key, Write, FxBuildHasher>,
-    /// The first so many of `keys` in order, each with its index there. Only a scan adds to it.
-    sorted: RwLock<BTreeMap<Key, usize>>,
+    /// Keys, each followed by its value.
+    bytes: Vec<u8>,
+    /// How many of those bytes later writes have replaced.
+    dead: usize,
+    writes: Vec<Write>,
+    /// The numbers of `writes`, by their keys.
+    index: HashTable<u32>,
+    /// Has the first so many of `writes`. Only a scan adds to it.
+    sorted: RwLock<Sorted>,
 }
 
+/// Where a key starts and ends, and where its value ends, in [`Batch::bytes`].
 #[derive(Debug)]
 struct Write {
-    value: Option<Value>,
+    bounds: [usize; 3],
+    is_deletion: bool,
     is_new: bool,
 }
 
-fn entry<'a>((key, write): (&'a Key, &'a Write)) -> Entry<'a> {
-    Entry { key, value: write.value.as_deref(), is_new: write.is_new }
+impl Write {
+    fn entry<'a>(&self, bytes: &'a [u8]) -> Entry<'a> {
+        let [start, middle, end] = self.bounds;
+        let value = (!self.is_deletion).then(|| &bytes[middle..end]);
+        Entry { key: &bytes[start..middle], value, is_new: self.is_new }
+    }
+}
+
+fn hash(key: &[u8]) -> u64 {
+    FxBuildHasher.hash_one(key)
 }
 
 impl Batch {
@@ -61,14 +76,43 @@ impl Batch {
     /// Puts or deletes. `is_new` promises that the key is absent until now. If it is then deleted
     /// again soon, the disk need never hear of it.
     pub fn set(&mut self, key: &[u8], value: Option<&[u8]>, is_new: bool) {
-        if self.keys.is_empty() {
-            self.keys.reserve(USUAL_KEYS);
+        if self.writes.is_empty() {
+            self.index = HashTable::with_capacity(USUAL.0);
+            self.writes.reserve(USUAL.0);
+            self.bytes.reserve(USUAL.1);
         }
-        let value = value.map(Value::from_slice);
-        match self.keys.entry(Key::from_slice(key)) {
-            Occupied(mut earlier) => earlier.get_mut().value = value,
-            Vacant(slot) => _ = slot.insert(Write { value, is_new }),
+        let (start, earlier) = (self.bytes.len(), self.find(key));
+        let Self { bytes, writes, index, .. } = self;
+        bytes.extend_from_slice(key);
+        bytes.extend_from_slice(value.unwrap_or_default());
+        let (bounds, is_deletion) = ([start, start + key.len(), bytes.len()], value.is_none());
+        let Some(earlier) = earlier.map(|number| &mut writes[number as usize]) else {
+            let number = writes.len().try_into().expect("a batch fits in memory");
+            index
+                .insert_unique(hash(key), number, |it| hash(writes[*it as usize].entry(bytes).key));
+            return writes.push(Write { bounds, is_deletion, is_new });
+        };
+        self.dead += earlier.bounds[2] - earlier.bounds[0];
+        *earlier = Write { bounds, is_deletion, is_new: earlier.is_new };
+        // Many small entries may each rewrite one large row.
+        if self.dead > USUAL.1.max(self.bytes.len() / 2) {
+            self.retain(|_| true);
         }
+    }
+
+    fn find(&self, key: &[u8]) -> Option<u32> {
+        self.index.find(hash(key), |number| self.entry(*number).key == key).copied()
+    }
+
+    fn entry(&self, number: u32) -> Entry<'_> {
+        self.writes[number as usize].entry(&self.bytes)
+    }
+
+    fn retain(&mut self, is_kept: impl Fn(&[u8]) -> bool) {
+        let mut old = std::mem::take(self);
+        self.ranges = std::mem::take(&mut old.ranges);
+        let kept = old.entries().filter(|it| is_kept(it.key));
+        kept.for_each(|it| self.set(it.key, it.value, it.is_new));
     }
 
     /// Quick however many keys it covers, but each one taxes all reads until the next flush:
@@ -76,8 +120,7 @@ impl Batch {
     pub fn delete_range(&mut self, range: KeyRange) {
         if range.start < range.end {
             if self.sorted().range::<[u8], _>(bounds(&range.start, &range.end)).next().is_some() {
-                self.keys.retain(|key, _| !range.contains(key));
-                self.sorted.get_mut().clear();
+                self.retain(|key| !range.contains(key));
             }
             self.ranges.push(range);
         }
@@ -91,27 +134,26 @@ impl Batch {
 
     /// Its single keys, in the order in which they were first written.
     pub(crate) fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
-        self.keys.iter().map(entry)
+        self.writes.iter().map(|write| write.entry(&self.bytes))
     }
 
-    fn sorted(&self) -> RwLockReadGuard<'_, BTreeMap<Key, usize>> {
+    fn sorted(&self) -> RwLockReadGuard<'_, Sorted> {
         let known = self.sorted.read().len();
-        if known < self.keys.len() {
-            self.sorted.write().extend(self.keys[known..].keys().cloned().zip(known..));
+        if known < self.writes.len() {
+            let keyed = |number| (SmallVec::from_slice(self.entry(number).key), number);
+            self.sorted.write().extend((known as u32..self.writes.len() as u32).map(keyed));
         }
         self.sorted.read()
     }
 
     /// Whether writing it would do nothing.
     pub fn is_empty(&self) -> bool {
-        self.ranges.is_empty() && self.keys.is_empty()
+        self.ranges.is_empty() && self.writes.is_empty()
     }
 
     /// Forgets its writes, so that it can be used again.
     pub fn clear(&mut self) {
-        self.ranges.clear();
-        self.keys.clear();
-        self.sorted.get_mut().clear();
+        *self = Self::new();
     }
 
     /// What `base` would hold after this batch.
@@ -141,8 +183,8 @@ impl Reader for Overlay<'_> {
     }
 
     fn peek(&self, key: &[u8], visit: &mut dyn FnMut(&[u8])) -> Result<()> {
-        match self.batch.keys.get(key) {
-            Some(written) => written.value.iter().for_each(|value| visit(value)),
+        match self.batch.find(key) {
+            Some(number) => _ = self.batch.entry(number).value.map(visit),
             None if self.batch.erases(key) => {}
             None => self.base.peek(key, visit)?,
         }
@@ -170,7 +212,7 @@ impl Cursor for OverlayCursor<'_> {
         }
         let (batch, sorted) = (self.batch, self.batch.sorted());
         let written = sorted.range::<[u8], _>(bounds(start, end));
-        let written = written.map(|(key, at)| entry((key, &batch.keys[*at])));
+        let written = written.map(|(_, number)| batch.entry(*number));
         merge(written, order, visit, |visit| {
             self.base.scan(start, end, order, &mut |key, value| match batch.erases(key) {
                 true => ControlFlow::Continue(()),

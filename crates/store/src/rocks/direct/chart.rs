@@ -158,23 +158,21 @@ impl Chart {
         size_of::<Self>() + pages + size_of_val(&*self.filter.0) + size_of_val(&*self.awkward)
     }
 
-    pub fn find(&self, prefix: u64) -> Whereabouts {
+    /// For `one_key`, a bucket with several is awkward: RocksDB's filters know which keys it lacks.
+    pub fn find(&self, prefix: u64, one_key: bool) -> Whereabouts {
         let near = self.awkward.partition_point(|range| *range.end() < prefix);
         if self.awkward.get(near).is_some_and(|range| range.contains(&prefix)) {
             return Whereabouts::Awkward;
         } else if !self.filter.may_have(prefix) || self.lasts.last() < Some(&prefix) {
             return Whereabouts::Nowhere;
+        } else if one_key && self.filter.may_have(!prefix) {
+            return Whereabouts::Awkward;
         }
         let first = self.lasts.partition_point(|last| *last < prefix);
         let goes_on =
             |page: usize| self.lasts[page] == prefix && self.continues.get(page + 1) == Some(&true);
         let last = (first..first + MOST_PAGES).find(|page| !goes_on(*page));
         last.map_or(Whereabouts::Awkward, |last| Whereabouts::Pages(first..last + 1))
-    }
-
-    /// Whether the bucket seems to have several keys here.
-    pub fn is_crowded(&self, prefix: u64) -> bool {
-        self.filter.may_have(!prefix)
     }
 
     /// With one read of the file. `None` if that fails or is refused, or if a page is damaged.

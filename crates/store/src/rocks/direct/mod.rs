@@ -148,7 +148,7 @@ impl Files {
     }
 
     /// Where the bucket of `key` is, the newest first. `None` leaves it to RocksDB.
-    fn find(&self, key: &[u8]) -> Option<Found<'_>> {
+    fn find(&self, key: &[u8], one_key: bool) -> Option<Found<'_>> {
         let prefix = prefix_of(key.get(..PREFIX_LEN)?);
         let (mut found, mut is_known) = (Found::new(), true);
         for run in &self.runs {
@@ -161,7 +161,7 @@ impl Files {
                     break;
                 };
                 let chart = chart.as_ref()?;
-                match chart.find(prefix) {
+                match chart.find(prefix, one_key) {
                     Whereabouts::Nowhere => {}
                     Whereabouts::Pages(pages) => found.push((chart, pages)),
                     Whereabouts::Awkward => return None,
@@ -171,13 +171,9 @@ impl Files {
         is_known.then_some(found)
     }
 
-    /// Shows `visit` the key's value, if it has one. `None` leaves it to RocksDB, whose filters know
-    /// which keys a crowded bucket lacks.
+    /// Shows `visit` the key's value, if it has one. `None` leaves it to RocksDB.
     pub fn peek(&self, key: &[u8], visit: &mut dyn FnMut(&[u8])) -> Option<()> {
-        for (chart, pages) in self.find(key)? {
-            if chart.is_crowded(prefix_of(key)) {
-                return None;
-            }
+        for (chart, pages) in self.find(key, true)? {
             let (mut end, mut is_found) = (SmallVec::<[u8; 64]>::from_slice(key), false);
             end.push(0);
             chart.read(pages)?.scan(key, &end, |_, value| {
@@ -195,7 +191,7 @@ impl Files {
     /// For scans within the bucket of `key`. `None` leaves them to RocksDB.
     pub fn cursor(&self, key: &[u8]) -> Option<Bucket<'_>> {
         // All are tried even if one is refused, so that the disk fetches for them at once.
-        let read = self.find(key)?.into_iter().map(|(chart, pages)| chart.read(pages));
+        let read = self.find(key, false)?.into_iter().map(|(chart, pages)| chart.read(pages));
         read.collect::<SmallVec<[_; 4]>>().into_iter().collect::<Option<_>>().map(Bucket)
     }
 }
