@@ -39,6 +39,7 @@ pub mod recycling;
 pub mod shared_bytes;
 pub mod tcp;
 mod tick;
+mod vitals;
 pub mod watch;
 pub mod workers;
 
@@ -56,6 +57,7 @@ pub use metrics::{Buckets, Counter, Gauge, Histogram, MetricName, Metrics};
 pub use peers::{Call, Responder};
 pub use planted::Bug;
 pub use tick::Tick;
+pub use vitals::Vitals;
 
 /// The part of a host that differs between production and simulation.
 trait Transport: Send + Sync + 'static {
@@ -86,6 +88,7 @@ struct Inner {
     boots: boots::Boots,
     metrics: Metrics,
     bug: OnceLock<Bug>,
+    hang_ups: OnceLock<tokio::sync::mpsc::Sender<Address>>,
     tick: parking_lot::Mutex<Option<Tick>>,
     started: tokio::time::Instant,
 }
@@ -101,10 +104,12 @@ impl Host {
             peers,
             metrics,
             bug: OnceLock::new(),
+            hang_ups: OnceLock::new(),
             tick: Default::default(),
             started: tokio::time::Instant::now(),
         }));
         host.spawn(deliver_to_self);
+        host.answer_knocks();
         host
     }
 
