@@ -54,6 +54,9 @@ So the buffer is a tree still, whose leaves are blocks of 2 KiB.
 The second gained nothing because its search for the leaf before a key allocates a cursor and then descends again. The last commit with the first,
 and with buckets that had no directory, is `11579f23`.
 
+A batch is now a hash table over one run of bytes, and is sorted only if something scans it. At first each of its keys had inline room for its value.
+That raised three nodes' peak during a load of 5.3 million rows from 1,250-1,295 MiB to about 1,370. It is now 1,156-1,322, and the load takes as long as before.
+
 ## Wrong guesses
 
 - **That cold reads rule when the data is on disk.** With no page cache and 38 MiB of storage cache a node, at 8,000 requests a second, both builds read
