@@ -163,14 +163,19 @@ impl Steward {
                 notes.follow(&membership, self.cluster.node_id());
             }
             self.measure_lag(epoch, &mut notes);
-            self.correct(&membership, &mut notes);
+            let has_corrected = self.correct(&membership, &mut notes);
             // A write waits this long anyway, and every node has to hear of each change of leader.
             self.replicas.tolerate_pauses(self.cluster.added_delay() + self.cluster.leeway());
             if Instant::now() >= next_call {
                 next_call = Instant::now() + 2 * HEARTBEAT;
                 self.call_on_absentees(&mut notes);
             }
-            _ = timeout(2 * HEARTBEAT, self.status_changed.notified()).await;
+            // What was sent to a root that has failed is lost, and writes wait to hear of new leaders.
+            tokio::select! {
+                biased;
+                _ = timeout(2 * HEARTBEAT, self.status_changed.notified()) => {}
+                () = self.cluster.steering().next_root(), if has_corrected => {}
+            }
         }
     }
 
@@ -214,7 +219,8 @@ impl Steward {
             && (notes.has_been_up || has_all())
     }
 
-    fn correct(&self, membership: &Membership, notes: &mut Notes) {
+    /// Returns whether the membership has a group wrong.
+    fn correct(&self, membership: &Membership, notes: &mut Notes) -> bool {
         let (steering, me) = (self.cluster.steering(), self.cluster.node_id());
         let up = self.is_up(membership, notes);
         if up {
@@ -236,7 +242,9 @@ impl Steward {
         if wrong {
             steering.report_state(state, notes.lag.reached);
         }
+        let has_corrected = !corrections.is_empty();
         corrections.into_iter().for_each(|correction| steering.report_group(correction));
+        has_corrected
     }
 
     /// A node that lost its disk may know of no other node, and must be told where it belongs.
@@ -294,7 +302,17 @@ pub(crate) fn addresses(membership: &Membership, nodes: &[NodeId]) -> Vec<Addres
 
 pub(crate) fn goal(membership: &Membership, replication: &Replication, evidence: Evidence) -> Goal {
     let up = |id: &NodeId| membership.node(*id).is_some_and(|it| it.state == NodeState::Up);
-    let leader = replication.wanted_leader.filter(up).and_then(|id| membership.address(id));
+    let fit = |id: &NodeId| up(id) && !membership.is_slow(*id);
+    // A slow node stays the wanted leader, so that it gets its groups back as one that was down does.
+    let stand_in = || {
+        let slow = replication.leader.filter(|id| membership.is_slow(*id))?;
+        replication.wanted.iter().copied().filter(fit).min_by_key(|id| id.0.wrapping_sub(slow.0))
+    };
+    let leader = replication
+        .wanted_leader
+        .filter(fit)
+        .or_else(stand_in)
+        .and_then(|id| membership.address(id));
     Goal {
         voters: addresses(membership, &replication.wanted),
         leader: leader.cloned(),

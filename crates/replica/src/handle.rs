@@ -245,9 +245,16 @@ impl Replicas {
         }
     }
 
-    /// Whether this node's link has been found far narrower than others'.
-    pub fn is_narrow(&self) -> bool {
-        self.node.is_narrow()
+    /// Whether this node is stopped for most of its time, or its link is far narrower than others'.
+    pub fn is_hampered(&self) -> bool {
+        self.node.is_hampered()
+    }
+
+    /// For a node that may be keeping others waiting: finds out whether its link is narrower than the first `peers`'.
+    pub fn sound(&self, peers: Vec<Address>) {
+        if peers.len() >= 2 {
+            _ = self.node.kept_waiting.try_send(peers);
+        }
     }
 
     /// Whether the log has lost writes that it had synced, and has not been [refilled](Self::set_refilled).
