@@ -71,6 +71,7 @@ impl Replica {
     /// Takes one of the lookout's turns. Returns whether `lost` was this group's leader, and has no successor yet.
     pub fn succeed(&mut self, lost: &Address, vitals: Vitals) -> bool {
         let (leader, term) = (raft_id(lost), self.raft.raft.term);
+        self.pact.lose(leader);
         let is_unheard = self.raft.raft.election_elapsed >= DOUBT_TICKS;
         if self.raft.raft.leader_id == leader && (vitals == Vitals::Gone || is_unheard) {
             // Nobody stands in the first turn, in which the others give the leader up.

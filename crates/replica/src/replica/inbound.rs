@@ -57,7 +57,7 @@ impl Replica {
         match envelope.body {
             Body::Raft(message) => {
                 let message = message.unpack(id, self.raft.raft.id);
-                let message = message.filter(|it| !self.is_pledged_against(id, it.msg_type));
+                let message = message.filter(|it| !self.turns_away(id, it.msg_type, turn));
                 if let Some(message) =
                     message.and_then(|message| self.admit(message, for_this_boot))
                 {

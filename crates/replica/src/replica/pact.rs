@@ -31,6 +31,10 @@ use crate::wire::{Body, Parley, Terms};
 pub struct Pact {
     given: Option<Given>,
     held: Option<Held>,
+    /// The last leader that it followed.
+    led_by: u64,
+    /// A peer that has been given up, and not heard since.
+    lost: Option<u64>,
 }
 
 struct Given {
@@ -68,6 +72,12 @@ impl Pact {
     /// Notes that entries or a snapshot are being taken from this leader.
     pub fn follow(&mut self, leader: u64) {
         self.held.take_if(|held| held.giver != leader);
+        self.led_by = leader;
+    }
+
+    /// Notes that the [lookout](crate::lookout) has given up a peer.
+    pub fn lose(&mut self, peer: u64) {
+        self.lost = Some(peer);
     }
 }
 
@@ -95,6 +105,18 @@ impl Replica {
             self.withdraw(turn);
         }
         self.parley(turn);
+    }
+
+    /// One that knows the third to be lost does not wait for a tick, by when writes would have resumed.
+    fn pledge_early(&mut self, partner: u64, turn: &mut Turn) {
+        let is_silent = |id: &u64| self.peers.get(id).is_some_and(|it| !it.in_touch(self.now, 1));
+        let lost = [self.pact.lost, Some(self.pact.led_by).filter(is_silent)];
+        if lost.into_iter().flatten().any(|it| self.is_other_voter(it))
+            && self.is_other_voter(partner)
+        {
+            self.give_pledge(partner);
+            self.parley(turn);
+        }
     }
 
     fn other_voters(&self) -> Option<[u64; 2]> {
@@ -138,6 +160,11 @@ impl Replica {
             && !self.node.host.has_bug(Bug::PledgeNotKept)
     }
 
+    /// The same, and if so the pledge is withdrawn. The sender may lead under seats that we have yet to hear of.
+    pub(super) fn turns_away(&mut self, from: u64, kind: MessageType, turn: &mut Turn) -> bool {
+        self.is_pledged_against(from, kind).then(|| self.withdraw(turn)).is_some()
+    }
+
     fn is_other_voter(&self, id: u64) -> bool {
         self.other_voters().is_some_and(|voters| voters.contains(&id))
     }
@@ -146,6 +173,10 @@ impl Replica {
     pub(super) fn heed_pact(&mut self, id: u64, turn: &mut Turn) {
         if self.pledge().is_some_and(|given| given.partner != id) && self.is_other_voter(id) {
             self.withdraw(turn);
+        }
+        self.pact.lost.take_if(|lost| *lost == id);
+        if self.is_leader() && self.pact.given.is_none() {
+            self.pledge_early(id, turn);
         }
         let Some(held) = self.pact.held.as_mut().filter(|held| held.giver == id) else { return };
         let (peer, node) = (&self.peers[&id], &self.node);
