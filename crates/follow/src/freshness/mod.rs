@@ -355,11 +355,22 @@ mod tests {
         let dropped = writer.swap_catalog(writer.catalog_version(), without);
         let watch = async {
             sleep(RETRY).await;
-            let flowing = |(node, _)| start(node, Arc::new(AtomicBool::new(true)));
+            let is_flowing = Arc::new(AtomicBool::new(true));
+            let flowing = |(node, _)| start(node, is_flowing.clone());
             let nodes = Vec::from_iter(nodes.into_iter().map(flowing));
             assert!(!nodes[1].has_caches() && nodes[0].has_caches() && reader.holds_lease());
+            while !nodes[1].is_leased() {
+                assert!(nodes[1].may_hide_commits());
+                sleep(Duration::from_millis(1)).await;
+            }
+            assert!(reader.holds_lease());
+            // From now on no barrier passes, as none would before the drop has settled.
+            is_flowing.store(false, Release);
             while reader.holds_lease() {
                 assert!(nodes[1].may_hide_commits());
+                // The reader's lease from the follower could have begun as late as the writer's.
+                nodes[1].await_everywhere(Need::Tables).await;
+                assert!(!reader.holds_lease() || nodes[1].lag() >= LEASE);
                 sleep(Duration::from_millis(1)).await;
             }
             sleep(2 * LEASE).await;

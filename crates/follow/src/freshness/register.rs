@@ -116,7 +116,7 @@ impl Freshness {
     /// which may be never.
     pub(super) async fn until_no_lease_is_held(&self) {
         // No voter is vacant while this node's own barriers pass.
-        while let Some(left) = LEASE.checked_sub(self.lag()) {
+        while let Some(left) = LEASE.checked_sub(self.lag()).filter(|left| !left.is_zero()) {
             sleep(left).await;
         }
         let voters = self.voters();
