@@ -185,6 +185,12 @@ impl Published {
         }
     }
 
+    /// Whether this node does without its keys' owners. While a cache is quiet, a hop costs nothing that is
+    /// scarce, and saves memory.
+    fn is_self_sufficient(&self) -> bool {
+        self.fill_cost.is_at_hand() && self.wagers.are_spent()
+    }
+
     fn accepts(&self, args: &[Value]) -> bool {
         args.len() == self.definition.query.params.len()
     }

@@ -335,6 +335,8 @@ impl Upkeep {
 ///
 /// That wins a fill if the key is read again, and otherwise loses what keeping it took. Every key is
 /// counted as if it had been kept, so the account recovers when keys begin to come back.
+///
+/// It is also charged for each read that is shared, forwarded or kept where a direct fill would have done.
 #[derive(Default)]
 pub struct Wagers {
     /// Second reads that are not yet in the account. A hit may add one, so this takes no lock.
@@ -363,8 +365,8 @@ impl Wagers {
         self.is_losing.load(Relaxed)
     }
 
-    /// Notes a key's first read, and says whether to keep it.
-    fn place(&self, Saving(fill): Saving) -> bool {
+    /// Notes a key's first read, or another that could have been filled directly, and says whether to keep it.
+    pub fn place(&self, Saving(fill): Saving) -> bool {
         // Letting it in takes about as long as the smallest fill, and building state a third more.
         let keeping = Saving::of_fill(1, 0).0 + fill / 3.0;
         let (now, (lost, then)) = (Instant::now(), &mut *self.account.lock());
@@ -650,9 +652,8 @@ impl Policy {
         if self.bar(Rank::Own) == 0.0 {
             return reads >= 2 || !wagers.are_spent() || is_allowed();
         }
-        let is_paid_for =
-            || reads > 2 * MOST_DIRECT_READS || reads.is_multiple_of(fill_cost.reads_to_repay());
-        self.admits_usual(Rank::Own, cache, reads) && (is_paid_for() || is_allowed())
+        let is_paid_for = || reads == u8::MAX || reads.is_multiple_of(fill_cost.reads_to_repay());
+        self.admits_usual(Rank::Own, cache, reads) && (is_allowed() || is_paid_for())
     }
 
     /// Whether a key that is about to be filled has to be read again first, although there is room.

@@ -41,7 +41,7 @@ pub fn render(
     out: &mut BytesMut,
 ) -> SqlResult<()> {
     let plan = &request.cache.definition.plan;
-    let mut stored = row::fields(&page.fields);
+    let mut stored = &page.fields[..];
     let (mut all_computed, mut computed) = (row::fields(&page.computed), Computed::new());
     let outputs =
         plan.outputs.iter().filter(|it| !page.computed.is_empty() && is_computed(it)).count();
@@ -51,8 +51,10 @@ pub fn render(
     out.reserve(page.fields.len() * 3 / 2 + 16);
     for row in 0..page.rows {
         fields.clear();
-        for field in stored.by_ref().take(request.cache.width) {
-            fields.push(Some(field?).filter(|field| !field.is_null()));
+        for _ in 0..request.cache.width {
+            let field = Field::first(stored).ok_or_else(|| SqlError::corrupt("row"))?;
+            stored = &stored[field.encoded().len()..];
+            fields.push((!field.is_null()).then_some(field));
         }
         computed.clear();
         for field in all_computed.by_ref().take(outputs) {

@@ -1,8 +1,11 @@
 //! Misses that are filled on the spot, once memory is full.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
+use tributary_host::memory::Stalls;
+use tributary_value::Value;
 
 use crate::mirrors::calls;
 use crate::stage::{MISSES, Stage};
@@ -58,4 +61,31 @@ async fn a_key_that_is_read_often_still_becomes_resident() {
     stage.run("UPDATE users SET name = 'bo'").await;
     stage.expect_resident(&feed(500), "2,null,0 3,BO,0").await;
     assert_eq!(stage.total(MISSES), misses);
+}
+
+/// Each fill is taken to last a millisecond, so most have to wait for their turn.
+#[tokio::test(start_paused = true)]
+async fn a_busy_cache_forwards_nothing_and_its_direct_fills_take_turns() {
+    let (stage, work) = (full().await, Duration::from_millis(1));
+    stage.fleet.network.set_stalls(Stalls { work, ..Stalls::default() });
+    let mut connection = stage.fleet.connect(0).unwrap();
+    let mut read_cold = async |users: Range<i64>| {
+        for user in users {
+            assert!(connection.execute(FEED, &[Value::Int(user)]).await.unwrap().rows.is_empty());
+        }
+    };
+    read_cold(1000..21_000).await;
+    let (direct, forwards, began) =
+        (stage.total(DIRECT), calls(&stage, "view.read"), Instant::now());
+    read_cold(30_000..31_000).await;
+    assert_eq!(calls(&stage, "view.read"), forwards);
+    assert!(stage.total(DIRECT) > direct + 900);
+    assert!(began.elapsed() > 200 * work, "only a fill that waits its turn lets time pass");
+    for _ in 0..70 {
+        assert_eq!(stage.run(&feed(500)).await, "2,null,0 3,ANN,0");
+        sleep(4 * work).await;
+    }
+    let misses = stage.total(MISSES);
+    stage.run(&feed(500)).await;
+    assert_eq!(stage.total(MISSES), misses, "a hot key is kept all the same");
 }

@@ -15,12 +15,12 @@ use futures::FutureExt;
 use tributary_epoch::Epoch;
 use tributary_host::{Bug, Counter};
 use tributary_schema::{Change, Source, SourceId, Window};
-use tributary_shard::{KeyRange, Lacking, Shards, Taker};
+use tributary_shard::{KeyRange, Lacking, Shards, Taker, Work, Worth};
 use tributary_value::{Meter, SqlError, SqlResult};
 
 use crate::dataflow::Sources;
 use crate::dataflow::flat::Bench;
-use crate::policy::{MOST_DIRECT_STEPS, Took};
+use crate::policy::{MOST_DIRECT_STEPS, POPULAR, Took};
 use crate::render::render_table;
 use crate::resident::Key;
 use crate::{Keeping, Published, Request, Served};
@@ -91,17 +91,38 @@ impl Direct {
         floor: Epoch,
         out: &mut BytesMut,
     ) -> Option<Served> {
-        let (Keeping { residents, policy, .. }, cache) = (&*self.keeping, request.cache);
-        let reads = policy.estimate(key.hash).saturating_add(1);
-        if !cache.fill_cost.may_be_direct()
-            || policy.is_due(cache, reads)
-            || residents.contains(key)
-        {
+        if !self.suits(request.cache, key) {
             return None;
         }
-        let served = self.fill(request, request.earliest_shared(floor, residents), out)?;
-        policy.record(key.hash);
-        Some(served)
+        if self.must_wait(request.cache) {
+            request.cache.wagers.place(request.cache.fill_cost.usual_saving());
+            return None;
+        }
+        self.fill(request, key, request.earliest_shared(floor, &self.keeping.residents), out)
+    }
+
+    /// Whether a read that missed should be [tried again](Self::read_in_turn). The keys of a quiet cache
+    /// may be resident at their owners, so its reads must not wait among the misses before asking there.
+    pub fn wants_turn(&self, cache: &Published, key: &Key) -> bool {
+        cache.is_self_sufficient() && self.must_wait(cache) && self.suits(cache, key)
+    }
+
+    /// [`Self::read`], once hits have had their turn. It may be refused for overload, like any fill.
+    pub async fn read_in_turn(
+        &self,
+        request: &Request<'_>,
+        key: &Key,
+        floor: Epoch,
+        out: &mut BytesMut,
+    ) -> SqlResult<Option<Served>> {
+        let Keeping { cluster, shards, policy, residents, .. } = &*self.keeping;
+        let worth =
+            if policy.estimate(key.hash) >= POPULAR { Worth::ManyReads } else { Worth::OneRead };
+        let filling = async {
+            let epoch = request.earliest_shared(floor.max(request.earliest(cluster)), residents);
+            self.fill_now(request, key, epoch, out).0
+        };
+        Ok(shards.admission().run(Work::Read(worth), filling).await?)
     }
 
     /// Appends a part of a list at exactly `epoch`, unless it has been read enough to be kept.
@@ -115,28 +136,61 @@ impl Direct {
         let (Keeping { residents, policy, .. }, cost) = (&*self.keeping, &request.cache.fill_cost);
         let reads = policy.estimate(key.hash).saturating_add(1);
         let is_due = reads >= 2 && policy.is_due(request.cache, reads);
-        if is_due || !cost.has_only_local_parts() || residents.contains(key) {
-            return None;
-        }
-        self.fill(request, epoch, out).inspect(|_| _ = policy.record(key.hash))
-    }
-
-    fn fill(&self, request: &Request, epoch: Epoch, out: &mut BytesMut) -> Option<Served> {
-        let (Keeping { cluster, shards, .. }, cache) = (&*self.keeping, request.cache);
-        // The slow way waits for a turn, and begins the next slice. It too lets a trifle pass.
-        let admission = (!cache.fill_cost.is_below_a_hop()).then(|| shards.admission());
-        if !(cache.published..=cluster.newest()).contains(&epoch)
-            || admission.is_some_and(|it| it.must_wait())
+        if is_due
+            || !cost.has_only_local_parts()
+            || residents.contains(key)
+            || self.must_wait(request.cache)
         {
             return None;
         }
-        let start = out.len();
+        self.fill(request, key, epoch, out)
+    }
+
+    fn suits(&self, cache: &Published, key: &Key) -> bool {
+        let Keeping { residents, policy, .. } = &*self.keeping;
+        cache.fill_cost.may_be_direct()
+            && !residents.contains(key)
+            && !policy.is_due(cache, policy.estimate(key.hash).saturating_add(1))
+    }
+
+    /// As on the slow way, a fill that costs less than waiting would is let through.
+    fn must_wait(&self, cache: &Published) -> bool {
+        !cache.fill_cost.is_below_a_hop() && self.keeping.shards.admission().must_wait()
+    }
+
+    /// A fill that has not waited for a turn, but counts against the present one.
+    fn fill(
+        &self,
+        request: &Request,
+        key: &Key,
+        epoch: Epoch,
+        out: &mut BytesMut,
+    ) -> Option<Served> {
+        let (served, took) = self.fill_now(request, key, epoch, out);
+        if !request.cache.fill_cost.is_below_a_hop() {
+            self.keeping.shards.admission().charge_for_work(took.time());
+        }
+        served
+    }
+
+    fn fill_now(
+        &self,
+        request: &Request,
+        key: &Key,
+        epoch: Epoch,
+        out: &mut BytesMut,
+    ) -> (Option<Served>, Took) {
+        let (Keeping { cluster, policy, .. }, cache, start) =
+            (&*self.keeping, request.cache, out.len());
+        if !(cache.published..=cluster.newest()).contains(&epoch) {
+            return (None, Took::default());
+        }
         let (rows, took) = Took::by(|| self.evaluate(request, epoch, out));
-        admission.inspect(|it| it.charge_for_work(took.time()));
         cache.fill_cost.record_direct(rows.is_ok(), took);
-        let rows = rows.inspect_err(|_| out.truncate(start)).ok()?;
+        let Ok(rows) = rows.inspect_err(|_| out.truncate(start)) else { return (None, took) };
+        policy.record(key.hash);
         [&self.fills, &cache.fills].into_iter().for_each(Counter::increment);
-        Some(Served { epoch, rows })
+        (Some(Served { epoch, rows }), took)
     }
 
     fn evaluate(&self, request: &Request, epoch: Epoch, out: &mut BytesMut) -> SqlResult<u64> {

@@ -112,9 +112,8 @@ impl Forwarder {
         out: &mut BytesMut,
     ) -> Result<Option<SqlResult<Answer>>, Unheard> {
         let is_adrift = self.keeping.cluster.is_adrift();
-        let (cost, wagers) = (&request.cache.fill_cost, &request.cache.wagers);
-        // While a cache is quiet, a hop costs nothing that is scarce, and saves memory.
-        let is_better_here = cost.is_below_a_hop() || cost.is_at_hand() && wagers.are_spent();
+        let is_better_here =
+            request.cache.fill_cost.is_below_a_hop() || request.cache.is_self_sufficient();
         if is_better_here || request.formats.has_ranks || is_adrift {
             return Ok(None);
         }

@@ -145,6 +145,12 @@ impl Misses {
         out: &mut BytesMut,
     ) -> SqlResult<Answer> {
         let (key, standing) = (Key::new(request.cache, request.args), Standing::default());
+        if self.direct.wants_turn(request.cache, &key)
+            && let Some(served) =
+                Box::pin(self.direct.read_in_turn(request, &key, epoch, out)).await?
+        {
+            return Ok(Answer { served, was_resident: false });
+        }
         let mut asked = Ok(None);
         if !(self.keeping.residents.contains(&key) && self.filler.is_done_soon(epoch).await) {
             let reads = self.keeping.policy.record(key.hash);
