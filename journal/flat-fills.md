@@ -13,7 +13,7 @@ wanted still set up a flight to share. In a profile of one of 40 servers, with m
 - **Guess before the fill.** The policy knows the key's recent reads, and what its cache's results usually cost and weigh.
   A key that would not be admitted even at half the usual size gets a flat fill. A wrong guess costs one more miss. **Kept.**
 
-A flat fill (`view/src/dataflow/flat.rs`) handles chains of lookups, filters and projections. Its rows are lists of offsets
+A flat fill ([since rewritten](direct-fills.md)) handled chains of lookups, filters and projections. Its rows are lists of offsets
 into one buffer. It shares the code that reads windows with the operators, and the operators' randomised test checks that
 both give the same bytes. Plans with aggregates or nested rankings are filled as before.
 

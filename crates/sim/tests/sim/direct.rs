@@ -67,17 +67,19 @@ async fn a_key_that_is_read_often_still_becomes_resident() {
 #[tokio::test(start_paused = true)]
 async fn a_busy_cache_forwards_nothing_and_its_direct_fills_take_turns() {
     let (stage, work) = (full().await, Duration::from_millis(1));
+    // An empty feed would be a trifle, which neither waits nor is forwarded.
+    stage.run("INSERT INTO follows SELECT u, 1 FROM generate_series(1000, 9999) u").await;
     stage.fleet.network.set_stalls(Stalls { work, ..Stalls::default() });
     let mut connection = stage.fleet.connect(0).unwrap();
     let mut read_cold = async |users: Range<i64>| {
         for user in users {
-            assert!(connection.execute(FEED, &[Value::Int(user)]).await.unwrap().rows.is_empty());
+            assert_eq!(connection.execute(FEED, &[Value::Int(user)]).await.unwrap().rows.len(), 1);
         }
     };
-    read_cold(1000..21_000).await;
+    read_cold(1000..9000).await;
     let (direct, forwards, began) =
         (stage.total(DIRECT), calls(&stage, "view.read"), Instant::now());
-    read_cold(30_000..31_000).await;
+    read_cold(9000..10_000).await;
     assert_eq!(calls(&stage, "view.read"), forwards);
     assert!(stage.total(DIRECT) > direct + 900);
     assert!(began.elapsed() > 200 * work, "only a fill that waits its turn lets time pass");
