@@ -16,10 +16,11 @@ use tokio::time::{Instant, sleep};
 use tributary_host::{Address, Bug, Responder, requests, watch};
 
 use super::register::{Extend, Extension, Plea};
-use super::{LEASE, RENEWAL};
+use super::{LEASE, RENEWAL, aside};
 use crate::node::Node;
 use crate::relay::CUT_OFF;
 use crate::relay::messages::NodeSet;
+use crate::stoppage::Stuck;
 use crate::{Membership, NodeId};
 
 /// So many neighbouring ids share a deputy. A cluster of no more nodes has none.
@@ -35,6 +36,7 @@ pub(crate) struct Verdict {
     /// If they granted it: how long it had waited at the deputy before they were asked.
     granted_after: Option<Duration>,
     present: NodeSet,
+    stuck: Vec<Stuck>,
 }
 
 requests! {
@@ -100,8 +102,11 @@ impl Renewer {
     }
 
     fn plea(&self) -> Plea {
-        let is_worth_a_wait = self.node.lease.is_held() && !self.node.sequencer.is_narrow();
-        Plea { node: self.node.id, shown: self.node.shown(), is_worth_a_wait }
+        let is_worth_a_wait =
+            self.node.lease.is_held() && !self.node.sequencer.replicas.is_hampered();
+        let (stands_aside, stuck) =
+            (aside::is_wanted(&self.node), self.node.standstills.own.load().to_vec());
+        Plea { node: self.node.id, shown: self.node.shown(), is_worth_a_wait, stands_aside, stuck }
     }
 
     /// Returns whether it answered in time. It does so only when it next asks, which sets the pace.
@@ -113,11 +118,13 @@ impl Renewer {
         true
     }
 
-    fn take(&self, Verdict { granted_after, present }: Verdict, asked: Duration) {
+    fn take(&self, Verdict { granted_after, present, stuck }: Verdict, asked: Duration) {
+        self.node.standstills.hear(stuck);
         if let Some(wait) = granted_after {
             self.node.lease.extend(asked + wait);
         }
         if *self.present.borrow() != present {
+            self.node.lease.present.store(Arc::new(present.clone()));
             self.present.send_replace(present);
         }
     }
@@ -126,7 +133,7 @@ impl Renewer {
     async fn ask_voters(self: Arc<Self>, mut waiting: Vec<Waiting>) {
         let Node { host, sequencer, membership, .. } = &*self.node;
         let (asked, membership) = (host.boot_clock(), membership.current.load_full());
-        let pleas = Vec::from_iter(waiting.iter().map(|(plea, ..)| *plea));
+        let pleas = Vec::from_iter(waiting.iter().map(|(plea, ..)| plea.clone()));
         let voters =
             membership.sequencer().replicas.iter().filter_map(|it| membership.address(*it));
         let ask = |voter: &Address| match voter == host.address() {
@@ -144,9 +151,10 @@ impl Renewer {
                 let mut present = NodeSet::default();
                 answers.iter().for_each(|answer| present.merge(&answer.present));
                 let granted_after = (outcome(&plea) == Some(true)).then(|| asked - since);
+                let verdict = Verdict { granted_after, present, stuck: answers[0].stuck.clone() };
                 match caller {
-                    Some(caller) => caller.reply(Verdict { granted_after, present }),
-                    None => self.take(Verdict { granted_after, present }, since),
+                    Some(caller) => caller.reply(verdict),
+                    None => self.take(verdict, since),
                 }
             }
         }
