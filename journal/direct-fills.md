@@ -23,7 +23,7 @@ only to be rendered, and circuits for keys that were soon evicted. An aggregate,
 | --- | --- |
 | Rows in the wire's format | Not built. *Reasoned:* it needs a copy for text and another for binary, and a small integer takes 12 bytes in place of 2. Rendering is 6% of a direct fill. |
 | A synchronous evaluator beside the waiting one | Not built. *Reasoned:* a second copy of every operator, to save one box for each operator's input. |
-| Replies without circuits, checked by stamps | Not built. In the profile below, all of `view` outside hits and fills is 8% of the samples, which bounds its gain. |
+| Replies without circuits, checked by stamps | Not built. In the profile below, all of `view` outside hits and fills is at most 7% of the work, which bounds its gain. |
 | No checksum on a probe | Not tried. A damaged block would give wrong answers for as long as it stayed. |
 
 ## Wrong guesses
@@ -35,3 +35,23 @@ only to be rendered, and circuits for keys that were soon evicted. An aggregate,
   never displaced another, and survivors gave up a fifth of their keys before they learned that a node was dead. Hence the allowance.
 - **Filling a list's part directly on its second read** filled a costly part again while its first answer still lingered.
 
+## Figures
+
+Each is one run of a build with no profile, on a very busy machine. The newer build also has other changes, to the store, to applying and to the beat, so
+**the gain of this one alone was not measured**, and neither was that of the mirrors' directory.
+
+Quillhouse at scale 0.003, with 25,000 requests a second on three one-core nodes:
+
+| | `249d4acf` | with direct fills |
+| --- | --- | --- |
+| cores at work | 2.10 | 1.40 |
+| hits | 83.7% | 82.0% |
+| fills that were direct | none | 92% |
+| forwarded reads, for each request | 0.076 (at `bbb366f`, in another run) | 0.016, about what the allowance permits |
+
+**A direct fill averaged 33 µs**, over a mix of 54% counts, 25% comments and 20% feeds. The prototype's prices make that mix about 5 µs, so the aim was missed.
+A quarter of the time is in the store, a quarter in the mirrors, and the rest is spread over keys, sorting and rendering.
+
+**The three other applications gained nothing.** On one saturated core with 32 MiB, `bazaar` went from 3,791 pages a second to 3,985, `docket` from 2,922 to 2,819, and
+`huddle` from 2,537 to 2,512. `huddle`'s retries rose from 115 to 2,107, for a reason that was not traced. Only 15% of `docket`'s fills were direct, and 8% of `huddle`'s, and the slow way still took
+30% of their CPU. The likely cause is lists: a part is filled directly only while the slice lasts, and has no way yet to wait for a turn as a whole key does.
