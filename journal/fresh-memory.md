@@ -41,3 +41,16 @@ would be passed. In one pair of 16 s samples, the longest run of evictions fell 
 - **CUBIC in place of BBR**, whose pacing might hold back replies: 10% and 5% slower in the same kind of test, which is within its noise.
 - **Writing zeros ahead of the Raft log**, so that a sync has no extent to convert. In a loop of small synced writes, the median went from 343 µs to
   297, on a file system without a journal. That would be under half a percent of a node's CPU.
+
+## Keeping memory while busy
+
+We tried *never give back* again, at `e8bc2aec` and `bb881b7b` without a profile: scale 0.005, a fixed 125,000 requests a second on six cores, 14 s after 16 of warm-up.
+The machine's host was crowded during the first four pairs, so those were overloaded, and show throughput.
+
+| pair | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| as it was: thousand reads/s, p99 in ms | 109, 1,791 | 111, 1,554 | 101, 2,630 | 109, 1,847 | 123, 6.9 | 123, **1.7** |
+| never give back | 124, 245 | 115, 1,203 | 109, 1,914 | 123, 32 | 123, 1.3 | 123, 2.2 |
+
+It was better in five pairs of six, and its peak was 7 MiB less to 29 more, of about 1,140. It always ran second, which is a flaw, and the earlier test found nothing. So this is weak evidence.
+It costs so little that a node now keeps freed memory for a minute while it polls. A quiet node gives it back as before. That rule itself was not timed apart.

@@ -83,3 +83,22 @@ core to wake it. That is paid only over loopback. Of a pipelined count's 0.85 µ
 
 For each CPU-second on one core, against Redis with the same client, we do 0.98 times as many counts and
 0.95 times as many lists, or 1.00 and 1.14 pipelined. The aims were 1.1 and 1.5.
+
+## One pass over a request
+
+`Bind`, `Execute` and `Sync` are now answered together, with no portal, and a simple query that hits no longer goes through three nested futures (`wire/hit.rs`).
+Input buffers are shared like the output's, which also saves an idle connection 8 KiB. We expected about 2 µs of a hit's 3.
+
+Thousands of counts on one core, a second unless said, without a profile, in turn. These are all the runs.
+
+| | before, `e8bc2aec` | after |
+| --- | --- | --- |
+| a C client, busy machine: simple queries | 232, 255, 222, 217, 182, 240 in 4 s | 319, 276, 350, 300, 294, 279 |
+| prepared | 349, 342, 350, 310, 278, 310 in 4 s | 307, 304, 299, 360, 332, 368 |
+| unnamed | 280, 316, 290, 323, 279, 276 in 4 s | 296, 261, 274, 292, 289, 286 |
+| `pgbench`, alone on a machine whose host was crowded: simple | 48, 64, 72 | 71, 58, 77 |
+| prepared | 49, 68, 74 | 76, 54, 86 |
+| unnamed | 61, 76, 80 | 76, 54, 73 |
+
+Simple queries gained a tenth to a quarter, and are now about as quick as prepared ones. **For prepared and unnamed statements no gain shows through the noise.**
+Their profile has no peak: the time goes to a dozen first touches of the connection's memory after each system call.

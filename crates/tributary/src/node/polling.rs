@@ -4,15 +4,21 @@
 //! all on a virtual machine, and part of that falls on whoever wakes it. A node with few reads
 //! never polls. A poller gives way to any other thread that wants its core, and if that one keeps
 //! it for long the worker stops polling for a while, since a sleeper gets the core back sooner.
+//!
+//! A busy node also keeps the memory that it frees for longer. To get a huge page back takes a worker
+//! milliseconds, and its queue several times as long (journal/fresh-memory.md).
 
 use std::time::Duration;
 
+use mimalloc::sys::mi_option_purge_delay;
 use tributary_host::Host;
 use tributary_host::workers::Workers;
 
 const SPELL: Duration = Duration::from_millis(100);
 /// For each worker, in one spell.
 const BUSY_READS: f64 = 300.0;
+/// By default that makes a minute of the allocator's four seconds.
+const BUSY_KEEPING: std::ffi::c_long = 15;
 
 pub async fn poll_while_busy(host: Host, workers: &'static Workers) {
     let metrics = host.metrics();
@@ -21,9 +27,13 @@ pub async fn poll_while_busy(host: Host, workers: &'static Workers) {
     let reads = || {
         metrics.total("tributary_cache_hits_total") + metrics.total("tributary_cache_misses_total")
     };
+    let delay = mimalloc::option_get(mi_option_purge_delay);
     loop {
         let before = reads();
         tokio::time::sleep(SPELL).await;
-        workers.set_polling(reads() - before >= BUSY_READS * workers.count() as f64);
+        let is_busy = reads() - before >= BUSY_READS * workers.count() as f64;
+        workers.set_polling(is_busy);
+        let times = if is_busy { BUSY_KEEPING } else { 1 };
+        mimalloc::option_set(mi_option_purge_delay, delay.saturating_mul(times));
     }
 }
