@@ -58,3 +58,8 @@ Building an ordering took 0.1 s for 10,000 rows, and 34 to 52 s for ten million.
 - An `ORDER BY` that goes on past the index's columns and the key's still sorts every row, and so does one under `IN (…)` on the first column.
 - A `LIMIT` of most of a large table walks the index, although a scan and a sort would be quicker.
 - A shard filters before a statement counts its rows. So a selective range under a prefix of the primary key may never ask for the ordering that would serve it better.
+
+## An ordering failed others' migrations
+
+A check from outside found that a transaction with a snapshot got `40001` at its next DDL, once any query had asked for an ordering, even its own.
+Such a transaction may not move on to a newer catalog. It now may if that differs only in orderings, which it cannot read at its snapshot anyway.

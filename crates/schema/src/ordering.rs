@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tributary_value::{Direction, Expr, Value, key};
 
 use crate::{
-    Catalog, Definition, Index, Input, SortKey, Source, SourceId, SourceKind, Table, TableId,
+    Catalog, Definition, Delta, Index, Input, SortKey, Source, SourceId, SourceKind, Table, TableId,
 };
 
 /// One stored order of an index, a `UNIQUE` or a primary key. Its entries are the rows' primary keys.
@@ -85,6 +85,26 @@ impl Table {
 }
 
 impl Catalog {
+    /// Whether it defines just what `old` does, though it may store some of that in more orders.
+    pub fn differs_only_in_orderings(&self, old: &Catalog) -> bool {
+        let mut bare = self.clone();
+        for (id, _) in old.tables.edits(&self.tables) {
+            let (Some(before), Some(now)) = (old.tables.get(&id), self.tables.get(&id)) else {
+                return false;
+            };
+            for added in now.indexes.iter().skip(before.indexes.len()) {
+                if !before.orderable().any(|it| it == (&added.name, &added.columns)) {
+                    return false;
+                }
+                if !old.sources.contains_key(&added.source) {
+                    bare.sources.remove(&added.source);
+                }
+            }
+            Arc::make_mut(&mut bare.tables[&id]).indexes.truncate(before.indexes.len());
+        }
+        Delta::between(old, &bare).definitions.is_empty()
+    }
+
     /// Has the index, `UNIQUE` or primary key with this `name` and these `columns` stored in one more order.
     pub fn add_ordering(
         &mut self,

@@ -251,7 +251,8 @@ impl Migration {
             ));
         }
         if !Delta::between(&self.base, &current).definitions.is_empty() {
-            if self.frozen {
+            // Any query may ask for an ordering, and none is read at a snapshot from before it was built.
+            if self.frozen && !current.differs_only_in_orderings(&self.base) {
                 return Err(overtaken());
             }
             self.adopt(self.replayed(&current)?);
