@@ -10,6 +10,7 @@
 //! | [`renewal`] | each node | asks a majority of the voters to extend its own |
 //! | [`Lease`] | each node | what a read checks |
 //! | [`floor`] | a node without one | asks the root what has settled |
+//! | [`aside`] | a node that would hold writes up | asks to do without one |
 //!
 //! To settle an epoch without a node, the root has a majority note a roll that lacks it, and waits for as
 //! long as they say. Every lease was extended by one of that majority. If that was before the note, the
@@ -19,21 +20,24 @@
 //! Invariant: while clocks' rates differ by less than one part in [`DRIFT`], a node that holds a lease
 //! shows every epoch that has settled. Nothing but that freshness rests on a clock.
 
+pub(crate) mod aside;
 pub(crate) mod floor;
 pub(crate) mod holders;
 pub(crate) mod register;
 pub(crate) mod renewal;
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use tokio::sync::Notify;
 use tributary_host::{Bug, Counter, Host};
 
-use crate::Unreachable;
 use crate::confirm::Questions;
 use crate::relay::CUT_OFF;
+use crate::relay::messages::NodeSet;
+use crate::{NodeId, Unreachable};
 
 /// Writes wait this long for a node that has failed, and a node that stalls for less loses nothing.
 pub const LEASE: Duration = Duration::from_millis(250);
@@ -67,6 +71,9 @@ pub(crate) struct Lease {
     assured: Time,
     /// For how long it has run with neither. A pause does not count, since it says nothing of the others.
     adrift: Time,
+    is_leaving: AtomicBool,
+    /// See [`register::Extension::present`].
+    present: ArcSwap<NodeSet>,
     changed: Notify,
     should_ask: Notify,
     questions: Questions<floor::Floor>,
@@ -83,6 +90,8 @@ impl Lease {
             until,
             assured,
             adrift,
+            is_leaving: false.into(),
+            present: ArcSwap::default(),
             changed,
             should_ask,
             questions: Questions::new(),
@@ -104,6 +113,11 @@ impl Lease {
     /// Whether it has tried for so long that a read need not.
     pub fn is_adrift(&self) -> bool {
         self.adrift.get() >= CUT_OFF - LEASE
+    }
+
+    /// See [`Cluster::is_present`](crate::Cluster::is_present).
+    pub fn is_present(&self, node: NodeId) -> bool {
+        self.present.load().contains(node)
     }
 
     /// A majority has extended it, none of them before `asked`.

@@ -116,6 +116,8 @@ pub(crate) enum Parcel {
     Correction(Correction),
     /// This node, or its link, has been slow for a while beside its peers.
     Slow(NodeId),
+    /// From the root itself: all who [stand aside](crate::lease::aside).
+    Aside(NodeSet),
 }
 
 /// Who is waiting for a report. A repeat has nobody, so that no write is counted twice.
