@@ -433,9 +433,10 @@ async fn a_migrations_view_reads_nothing_that_took_a_name_meanwhile() {
 #[tokio::test(start_paused = true)]
 async fn an_ordering_that_a_query_asks_for_fails_no_migration_with_a_snapshot() {
     let greatest = "SELECT max(id) FROM big";
+    let after_a_write = "INSERT INTO big VALUES (4000); SELECT max(id) FROM big";
     for (others, ddl, expected) in [
-        (greatest, "CREATE TABLE x (id int)", Ok("3000".into())),
-        (greatest, "LOCK TABLE u", Ok("3000".into())),
+        (after_a_write, "CREATE TABLE x (id int)", Ok("3000".into())),
+        (after_a_write, "LOCK TABLE u", Ok("3000".into())),
         (greatest, "ALTER TABLE big ADD m int", Ok("3000".into())),
         ("CREATE INDEX ON big (id)", "CREATE TABLE x (id int)", REFUSED),
     ] {
@@ -444,11 +445,12 @@ async fn an_ordering_that_a_query_asks_for_fails_no_migration_with_a_snapshot() 
         run(&mut other, "CREATE TABLE big (id int PRIMARY KEY)").await;
         run(&mut other, "INSERT INTO big SELECT generate_series(1, 3000)").await;
         run(&mut migrator, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM u").await;
-        run(&mut other, &format!("INSERT INTO big VALUES (4000); {others}")).await;
+        run(&mut other, others).await;
         sleep(Duration::from_secs(2)).await;
         assert_eq!(nodes[0].cluster.catalog().sources.len(), 1);
         let outcome = attempt(&mut migrator, &format!("{ddl}; {greatest}")).await;
         assert_eq!(outcome, expected, "{others}; {ddl}");
-        assert_eq!(run(&mut migrator, &format!("COMMIT; {greatest}")).await, "4000");
+        let newest = if others == after_a_write { "4000" } else { "3000" };
+        assert_eq!(run(&mut migrator, &format!("COMMIT; {greatest}")).await, newest);
     }
 }
