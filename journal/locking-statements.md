@@ -2,7 +2,7 @@
 
 [The shards' half](row-locks.md) grants locks. This is the SQL half: `query/src/locks/`, `exec/lock.rs` and `alone.rs`.
 The aim is that a driver which never retries sees no `40001` under `READ COMMITTED`, at no cost to a blind write.
-`bbb366f` is the last release with `convoy.rs`, and with statements that ran again at `COMMIT`. Choices are *reasoned* unless they have a figure.
+`bbb366f` is the last release with statements that ran again at `COMMIT`. Choices are *reasoned* unless they have a figure.
 
 ## After a wait
 
@@ -23,8 +23,12 @@ so there is a fifth, `Presence`, which conflicts only with itself.
 A lone statement or a batch tries without locks, since its client cannot see the difference. If it loses twice it takes them.
 If it is a deadlock's victim it starts again, since nothing has been shown.
 
-Convoys used to put one node's writes of a hot row in one prepare. Their main use was many children of one parent, and those now prepare side by side at the shard.
-A batch that updates one hot row and also writes another shard has lost by that: 342 a second before, and 92 after (a release build against a test build, on four busy cores).
+Convoys (`convoy.rs`) put one node's writes of a hot row in one prepare. They were removed with the coming of locks, since the children of one parent now prepare side by side.
+But a batch that updates one hot row and also writes another shard then fell from 398 a second to 114, with 24 clients. So they are back, for batches that read nothing and hold no lock: 320 a second.
+A batch that involves a foreign key reads first, and still takes turns.
+
+A `COPY` that is a whole transaction locked and read each key, at 33 µs of CPU a row on three nodes. It now keeps its rows back and sends them as a lone `INSERT` would (`copy/lone.rs`), at 14 µs, where `bbb366f` took 25.
+Only if that meets a lock or a constraint does the transaction take the rows, to wait or to find the line to blame. So a duplicate is reported when the data has ended. All of these are single runs on a busy machine.
 
 ## Queues
 
