@@ -412,7 +412,7 @@ impl Cluster {
 
     /// Waits until every node shows `epoch`, or has no [lease](Self::holds_lease) and can get none without it.
     pub async fn wait_settled(&self, epoch: Epoch) {
-        self.node().settled.reach(epoch).await;
+        self.node().wait_settled(epoch).await;
     }
 
     /// For a writer that does not wait for its own `epoch` to settle. It waits while earlier ones are

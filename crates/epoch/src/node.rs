@@ -151,6 +151,8 @@ pub(crate) struct Node {
     floor: AtomicU64,
     /// See [`Cluster::shown`](crate::Cluster::shown).
     shown: AtomicU64,
+    /// The newest epoch that anyone here has waited for to settle.
+    awaited: AtomicU64,
     pub lease: Lease,
     /// This node leads, and has something new to tell the voters.
     pub roll_changed: Notify,
@@ -214,6 +216,7 @@ impl Node {
             settled: Watermark::default(),
             floor: AtomicU64::new(epoch.0),
             shown: AtomicU64::new(epoch.0),
+            awaited: AtomicU64::new(0),
             lease: Lease::new(host.clone()),
             roll_changed: Notify::new(),
             askers: Mutex::default(),
@@ -386,6 +389,17 @@ impl Node {
         if epoch > self.floor() {
             self.floor.fetch_max(epoch.0, Ordering::Release);
         }
+    }
+
+    /// Only the first to wait for an epoch takes the lock.
+    pub async fn wait_settled(&self, epoch: Epoch) {
+        self.newest.reach(epoch).await;
+        if self.settled.get() < epoch
+            && self.awaited.fetch_max(epoch.0, Ordering::Relaxed) < epoch.0
+        {
+            self.act(|core, now| core.relay.await_settling(epoch, now));
+        }
+        self.settled.reach(epoch).await;
     }
 
     pub fn leeway(&self) -> Duration {

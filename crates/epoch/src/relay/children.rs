@@ -17,6 +17,9 @@ struct Child {
     address: Address,
     heard: Instant,
     account: Account,
+    /// What it waits for to settle, and what it was last told had.
+    awaited: Epoch,
+    settled: Epoch,
     height: u8,
     is_excused: bool,
     attendance: Option<Attendance>,
@@ -58,6 +61,17 @@ impl Children {
         self.by_id.values().map(|child| child.address.clone()).collect()
     }
 
+    /// Whom to tell that this epoch has settled: all of them, or `only_waiters` to whom it is news.
+    pub fn tell(&mut self, settled: Epoch, only_waiters: bool) -> Vec<Address> {
+        let is_due =
+            |child: &&mut Child| !only_waiters || child.settled < settled.min(child.awaited);
+        let tell = |child: &mut Child| {
+            child.settled = settled;
+            child.address.clone()
+        };
+        self.by_id.values_mut().filter(is_due).map(tell).collect()
+    }
+
     pub fn rolls(&self) -> impl Iterator<Item = &Attendance> {
         self.by_id.values().filter_map(|child| child.attendance.as_ref())
     }
@@ -79,6 +93,8 @@ impl Children {
             address: address.clone(),
             heard: now,
             account: Account::default(),
+            awaited: Epoch(0),
+            settled: Epoch(0),
             height: 0,
             is_excused: false,
             attendance: None,
@@ -86,6 +102,7 @@ impl Children {
             strikes: Strikes::default(),
         });
         (child.heard, child.height) = (now, news.height);
+        child.awaited = child.awaited.max(news.awaited);
         if news.account.done > child.account.done {
             child.account = std::mem::take(&mut news.account);
         } else if news.account.done == child.account.done {

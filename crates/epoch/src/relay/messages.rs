@@ -62,6 +62,8 @@ pub(crate) struct Down {
     pub sent: Stamp,
     /// `None` while the cluster is quiet.
     pub tick: Option<Phase>,
+    /// All its news is what has settled, so it goes on only to those who [wait for that](News::awaited).
+    pub is_for_waiters: bool,
     /// Frames that may still be on [their way](super::heavy), so that to lack one is no gap.
     pub in_transit: Vec<Epoch>,
     pub frames: Bundle,
@@ -90,6 +92,8 @@ pub(crate) struct Account {
 pub(crate) struct News {
     pub from: NodeId,
     pub account: Account,
+    /// The newest epoch that anyone in the subtree has waited for to settle.
+    pub awaited: Epoch,
     /// How many levels there are below the sender.
     pub height: u8,
     /// The sender is slow, and has no lease and no children, so nobody need wait for it.

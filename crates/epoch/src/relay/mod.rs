@@ -90,6 +90,9 @@ struct Told {
     /// How many nodes that covered.
     covered: u32,
     schema: Option<Epoch>,
+    awaited: Epoch,
+    /// The attendance for the next heartbeat has gone already, with a message that left just before.
+    is_roll_called: bool,
     /// How many nodes were in its attendance when that was last looked at.
     enrolled: u32,
 }
@@ -117,6 +120,8 @@ pub(crate) struct Relay {
     is_excused: bool,
     metronome: Metronome,
     hold: Hold,
+    /// See [`News::awaited`].
+    awaited: Epoch,
     told: Told,
     next_heartbeat: Instant,
     outputs: Vec<Output>,
@@ -144,6 +149,7 @@ impl Relay {
             is_excused: false,
             metronome: Metronome::default(),
             hold: Hold::new(),
+            awaited: Epoch(0),
             told: Told::default(),
             next_heartbeat: now,
             outputs: Vec::new(),
@@ -243,7 +249,32 @@ impl Relay {
     pub fn settle(&mut self, epoch: Epoch, now: Instant) {
         if epoch > self.pulse.settled {
             self.pulse.settled = epoch;
-            self.send_down(Bundle::default(), now);
+            if self.is_sparing() {
+                self.beat(now);
+                self.tell_waiters(now);
+            } else {
+                self.send_down(Bundle::default(), now);
+            }
+        }
+    }
+
+    /// Someone here is waiting for `epoch` to settle.
+    pub fn await_settling(&mut self, epoch: Epoch, now: Instant) {
+        self.awaited = self.awaited.max(epoch);
+        self.pass_up(false, now);
+    }
+
+    /// Whether only those who wait are told at once what has settled. In a busy cluster the others
+    /// learn it from the next frame, which spares a third of an epoch's messages where most nodes have no write in it.
+    fn is_sparing(&self) -> bool {
+        self.metronome.tick().is_some()
+    }
+
+    fn tell_waiters(&mut self, now: Instant) {
+        let waiters = self.children.tell(self.pulse.settled, true);
+        if !waiters.is_empty() {
+            let down = Down { is_for_waiters: true, ..self.down(Bundle::default(), now) };
+            self.outputs.push(Output::Down(waiters, down));
         }
     }
 
@@ -287,7 +318,10 @@ impl Relay {
         if fresh && (!was_in_touch || down.pulse.term > old.term) {
             self.outputs.push(Output::Rerouted);
         }
-        fresh
+        if down.is_for_waiters {
+            self.tell_waiters(now);
+        }
+        fresh && !down.is_for_waiters
     }
 
     /// Whether the frame of `epoch` may yet come from a relay that has those `in_transit`. Only the parent
@@ -361,6 +395,8 @@ impl Relay {
                     self.in_transit.forget_sent();
                     self.reply(address, now);
                 }
+                self.awaited = self.awaited.max(news.awaited);
+                self.tell_waiters(now);
                 for (hops, parcel) in news.parcels {
                     self.carry(hops.saturating_add(1), parcel, now);
                 }
@@ -389,7 +425,8 @@ impl Relay {
             }
             self.mend(now);
         }
-        self.pass_up(heartbeat, now);
+        let calls_roll = heartbeat && !std::mem::take(&mut self.told.is_roll_called);
+        self.pass_up(calls_roll, now);
         heartbeat
     }
 
@@ -473,6 +510,7 @@ impl Relay {
             history: self.history,
             sent: self.children.stamp(now),
             tick: self.metronome.tick().map(|it| Phase::of(it, now + self.children.usual_delay())),
+            is_for_waiters: false,
             in_transit: self.in_transit.epochs(now),
             frames,
         }
@@ -491,7 +529,8 @@ impl Relay {
         }
         if !self.children.is_empty() {
             self.in_transit.note_sent(frames.frames(), self.children.len(), now);
-            self.outputs.push(Output::Down(self.children.addresses(), self.down(frames, now)));
+            let all = self.children.tell(self.pulse.settled, false);
+            self.outputs.push(Output::Down(all, self.down(frames, now)));
         }
     }
 
@@ -579,19 +618,27 @@ impl Relay {
         std::mem::replace(&mut self.told.enrolled, enrolled) < enrolled
     }
 
+    /// Whether a message that leaves now is the last of a busy cluster's before the heartbeat, and can stand for that.
+    fn calls_roll_early(&mut self, now: Instant) -> bool {
+        let is_near = self.metronome.tick().is_some_and(|it| now + it.period > self.next_heartbeat);
+        is_near && !std::mem::replace(&mut self.told.is_roll_called, true)
+    }
+
     /// Passes on what has changed, or with `heartbeat` everything.
     fn pass_up(&mut self, heartbeat: bool, now: Instant) {
         let account = self.account(now);
         let schema =
             self.children.rolls().map(|attendance| attendance.schema).fold(self.schema, Epoch::min);
-        // A fall can wait for a heartbeat. If it did not, two values could chase each other round a cycle.
-        let call_roll = self.has_roll_grown(now) || heartbeat || self.told.schema < Some(schema);
-        let attendance = call_roll.then(|| self.attendance(now));
         let reached = (account.done, account.covers.count());
         let progressed = reached > (self.told.done, self.told.covered);
         if progressed {
             (self.told.done, self.told.covered) = reached;
         }
+        // A fall can wait for a heartbeat. If it did not, two values could chase each other round a cycle.
+        let is_early = progressed && self.calls_roll_early(now);
+        let call_roll =
+            self.has_roll_grown(now) || heartbeat || is_early || self.told.schema < Some(schema);
+        let attendance = call_roll.then(|| self.attendance(now));
         self.told.schema = Some(schema);
         if self.leading {
             let parcels = Vec::from_iter(self.hold.take(now).into_iter().map(|(_, parcel)| parcel));
@@ -602,7 +649,10 @@ impl Relay {
             }
             return self.outputs.push(Output::Account(account));
         }
-        if progressed || call_roll || self.hold.due().is_some_and(|due| due <= now) {
+        // A wait that began before this node was done with its epoch is told along with that.
+        let known = self.told.awaited.max(self.pulse.settled);
+        let asks = self.is_sparing() && known < self.awaited && self.awaited <= self.told.done;
+        if progressed || call_roll || asks || self.hold.due().is_some_and(|due| due <= now) {
             self.send_up(account, attendance, now);
         }
     }
@@ -612,8 +662,9 @@ impl Relay {
             (self.is_excused && self.children.is_empty(), self.hold.take(now));
         let Some(parent) = &mut self.parent else { return };
         let echo = parent.stamp.take().zip(parent.heard).map(|(it, heard)| it.plus(now - heard));
-        let (from, height) = (self.me, self.children.height());
-        let news = News { from, account, height, is_excused, echo, attendance, parcels };
+        let (from, height, awaited) = (self.me, self.children.height(), self.awaited);
+        self.told.awaited = awaited;
+        let news = News { from, account, awaited, height, is_excused, echo, attendance, parcels };
         self.outputs.push(Output::Up(parent.address.clone(), Up::News(news)));
     }
 }
@@ -628,6 +679,7 @@ mod tests {
         Up::News(News {
             from,
             account,
+            awaited: Epoch(0),
             height: 0,
             is_excused: false,
             echo: None,

@@ -88,6 +88,22 @@ async fn a_lone_writer_waits_for_no_tick_even_just_after_a_crowd() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_node_without_writers_gets_one_message_in_a_tick_and_sends_one() {
+    let stage = stage(30, 30, None).await;
+    let cluster = stage.fleet.node(0).unwrap().cluster;
+    let [down, up] =
+        ["down", "up"].map(|it| format!("tributary_peer_received_total{{type=\"epoch.{it}\"}}"));
+    let before = (cluster.newest(), count(&stage, &down), count(&stage, &up));
+    let times = crowd(&stage, &[29], 2, 1).await;
+    assert!(p99(&times) <= period() * 25 / 16 + 17 * MS, "{:?}", p99(&times));
+    let most = 29 * (cluster.newest().0 - before.0.0) as u32 * 5 / 4;
+    let sent = (count(&stage, &down) - before.1, count(&stage, &up) - before.2);
+    assert!(sent.0 <= most && sent.1 <= most, "{sent:?} of {most}");
+    sleep(150 * MS).await;
+    assert!(stage.fleet.nodes().iter().all(|node| node.cluster.settled() == cluster.newest()));
+}
+
 /// Whether every vote on one thread is acknowledged in time, and how many requests carried them.
 async fn hot_shard(bug: Option<Bug>) -> (bool, u32) {
     let stage = stage(3, 3, bug).await;
