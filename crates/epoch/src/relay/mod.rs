@@ -264,10 +264,15 @@ impl Relay {
         self.pass_up(false, now);
     }
 
-    /// Whether only those who wait are told at once what has settled. In a busy cluster the others
-    /// learn it from the next frame, which spares a third of an epoch's messages where most nodes have no write in it.
+    /// Whether the tree has relays.
+    fn is_deep(&self) -> bool {
+        self.membership.nodes().len() > self.config.flat_nodes
+    }
+
+    /// Whether only those who wait are told at once what has settled. Most nodes of a large cluster have
+    /// no write in an epoch, and while it is busy the next frame tells them soon enough.
     fn is_sparing(&self) -> bool {
-        self.metronome.tick().is_some()
+        self.is_deep() && self.metronome.tick().is_some()
     }
 
     fn tell_waiters(&mut self, now: Instant) {
@@ -549,7 +554,7 @@ impl Relay {
                 self.metronome.count(demand.writes);
             }
             // In a flat tree an extra epoch costs less than making writes wait for the next tick.
-            let is_deep = self.membership.nodes().len() > self.config.flat_nodes;
+            let is_deep = self.is_deep();
             let gathers = self.leading || !self.children.is_empty();
             if let Some(tick) = self.metronome.tick()
                 && gathers

@@ -60,6 +60,23 @@ async fn every_request_is_answered_as_workers_sleep_wake_and_poll() {
 }
 
 #[tokio::test]
+async fn timers_wake_sleeping_workers_and_never_early() {
+    for workers in [workers(1), workers(3)] {
+        let sleeper = |index: u64| async move {
+            for turn in 0..100 {
+                let now = tokio::time::Instant::now();
+                let due = now + Duration::from_micros((index + turn) % 7 * 300);
+                tokio::select! {
+                    () = wake_at(Some(now + Duration::from_secs(600))) => unreachable!(),
+                    () = wake_at(Some(due)) => assert!(tokio::time::Instant::now() >= due),
+                }
+            }
+        };
+        join_all((0..8).map(|index| run(workers, sleeper(index)))).await;
+    }
+}
+
+#[tokio::test]
 async fn bytes_arrive_in_order_through_full_buffers_and_the_end_follows_them() {
     let workers = workers(2);
     for length in [0, 1, 8 << 10, 20 << 20].into_iter().chain(1..300) {
