@@ -17,6 +17,8 @@ pub enum Bug {
     ParkedChangesLost,
     /// Views add each rise of a count twice.
     DeltaAppliedTwice,
+    /// Of the rows that one entry adds to one count, a shard counts all but the first twice.
+    NettedRowCountedTwice,
     /// A single-shard write that has no answer after 100 ms is acknowledged anyway.
     AckBeforeMajority,
     /// A write that spans shards goes to one shard after another.
@@ -45,6 +47,8 @@ pub enum Bug {
     WalkEndsEarly,
     /// A mirror passes over the changes of some epochs.
     MirrorGoesStale,
+    /// A direct fill reads at the epoch before the one that it answers for.
+    DirectFillLags,
     /// Writes pass by the store's cached blocks.
     BlockGoesStale,
     /// A node answers by itself whether or not it has a lease.
@@ -75,10 +79,11 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 30] = [
+    pub const ALL: [Bug; 32] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
+        Bug::NettedRowCountedTwice,
         Bug::AckBeforeMajority,
         Bug::HalfWriteVisible,
         Bug::SessionIgnored,
@@ -93,6 +98,7 @@ impl Bug {
         Bug::LockOutlivesLease,
         Bug::WalkEndsEarly,
         Bug::MirrorGoesStale,
+        Bug::DirectFillLags,
         Bug::BlockGoesStale,
         Bug::LeaseNeverRunsOut,
         Bug::LeaseRunsFromAnswer,
@@ -115,6 +121,7 @@ impl fmt::Display for Bug {
             Bug::FillNotRolledForward => "fill-not-rolled-forward",
             Bug::ParkedChangesLost => "parked-changes-lost",
             Bug::DeltaAppliedTwice => "delta-applied-twice",
+            Bug::NettedRowCountedTwice => "netted-row-counted-twice",
             Bug::AckBeforeMajority => "ack-before-majority",
             Bug::HalfWriteVisible => "half-write-visible",
             Bug::SessionIgnored => "session-ignored",
@@ -129,6 +136,7 @@ impl fmt::Display for Bug {
             Bug::LockOutlivesLease => "lock-outlives-lease",
             Bug::WalkEndsEarly => "walk-ends-early",
             Bug::MirrorGoesStale => "mirror-goes-stale",
+            Bug::DirectFillLags => "direct-fill-lags",
             Bug::BlockGoesStale => "block-goes-stale",
             Bug::LeaseNeverRunsOut => "lease-never-runs-out",
             Bug::LeaseRunsFromAnswer => "lease-runs-from-answer",

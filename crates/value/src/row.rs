@@ -214,6 +214,12 @@ fn first_length(tag: u8, row: &[u8]) -> Option<usize> {
 pub struct Field<'a>(&'a [u8]);
 
 impl<'a> Field<'a> {
+    /// The one that `row` starts with, unless that is empty or malformed.
+    #[inline]
+    pub fn first(row: &'a [u8]) -> Option<Self> {
+        row.get(..first_length(*row.first()?, row)?).map(Field)
+    }
+
     /// Its encoding, which is also a row of one column.
     #[inline]
     pub fn encoded(self) -> &'a [u8] {
@@ -230,6 +236,22 @@ impl<'a> Field<'a> {
         let [INT..=LAST_INT, body @ ..] = self.0 else { return None };
         let zigzag = body.iter().rfold(0, |high, byte| high << 8 | u64::from(*byte));
         Some((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
+    }
+
+    #[inline]
+    pub(crate) fn as_timestamp(self) -> Option<i64> {
+        let [TIMESTAMP, body @ ..] = self.0 else { return None };
+        Some(i64::from_le_bytes(*body.first_chunk()?))
+    }
+
+    /// The [weight](Value::weight) of its value.
+    #[inline]
+    pub fn weight(self) -> SqlResult<usize> {
+        match self.0[0] {
+            TEXT | PADDED | BYTES | SHORT_TEXT.. => Ok(self.body().len()),
+            NUMERIC | ARRAY | SHORT_NUMERIC.. => self.to_value().map(|value| value.weight()),
+            _ => Ok(0),
+        }
     }
 
     /// The text format, for strings and numerics, which are stored in it.
