@@ -105,7 +105,7 @@ survives! {
     a_node_that_stays_down: "--fault stay-down --seed 0 --nodes 5",
     kill_of_the_sequencers_leader: "--fault kill --seed 0",
     kill_in_mid_commit: "--fault kill --seed 2",
-    kill_among_relays: "--fault kill --seed 4 --nodes 12",
+    kill_among_relays: "--fault kill --seed 4 --nodes 17",
     pause_of_a_shards_leader: "--fault pause --seed 1",
     restart_of_all_in_a_backfill: "--fault restart-all --seed 3",
     isolation: "--fault isolate --seed 0",
@@ -166,6 +166,11 @@ fn old_disks_under_the_sequencer() {
 
 #[test]
 fn old_disks_under_the_sequencer_among_relays() {
+    outlives_the_sequencers_disks("--fault old-disks --seed 1 --nodes 17 --shards 4");
+}
+
+#[test]
+fn old_disks_under_the_sequencer_among_twelve() {
     outlives_the_sequencers_disks("--fault old-disks --seed 1 --nodes 12 --shards 4");
 }
 

@@ -44,6 +44,8 @@ impl Default for Layout {
         let mut config = Config::default();
         // A session still has to ask.
         config.gateway.max_staleness = Duration::MAX;
+        // So that a dozen nodes have relays.
+        config.cluster.epochs.flat_nodes = 8;
         Layout { nodes: 3, shards: 4, replicas: 3, zones: 1, per_host: 1, config, bug: None }
     }
 }

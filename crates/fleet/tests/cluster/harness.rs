@@ -78,7 +78,9 @@ impl Harness {
     }
 
     /// Every node names only the first in `--join`, so the first names only itself.
-    pub async fn up(seed: u64, nodes: usize, config: Config) -> Harness {
+    pub async fn up(seed: u64, nodes: usize, mut config: Config) -> Harness {
+        // So that a dozen nodes have relays.
+        config.epochs.flat_nodes = 8;
         let harness = Harness::new(seed, Config { join: vec![address(1)], ..config });
         (1..=nodes).for_each(|node| harness.start(node, Disk::default()));
         within(20_000, harness.init(nodes, nodes)).await.unwrap();

@@ -99,6 +99,7 @@ impl Setting {
         let results: u64 = Query::ALL.map(|query| model.wire_size(query)).iter().sum();
         let shards = self.shards.unwrap_or(self.nodes);
         let mut layout = Layout { nodes: self.nodes, shards, ..Layout::default() };
+        layout.config.cluster.epochs = Default::default();
         let share = (results as f64 * VIEW_SHARE) as usize / self.nodes;
         layout.config.cache_memory = self.view_memory.unwrap_or(share);
         if let Some(beat) = self.write_beat {

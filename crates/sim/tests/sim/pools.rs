@@ -25,9 +25,7 @@ async fn stage(nodes: usize) -> Stage {
     stage_with(Layout { nodes, shards: 1, ..Layout::default() }).await
 }
 
-pub async fn stage_with(mut layout: Layout) -> Stage {
-    // So that twelve nodes have relays.
-    layout.config.cluster.epochs.flat_nodes = 8;
+pub async fn stage_with(layout: Layout) -> Stage {
     let stage = Stage::with(layout).await;
     stage.run("INSERT INTO threads VALUES (1, 0, 0)").await;
     stage.run("CREATE CACHE c AS SELECT score FROM threads WHERE id = $1").await;

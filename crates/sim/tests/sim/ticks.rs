@@ -20,7 +20,9 @@ fn period() -> Duration {
 
 /// Each message takes a millisecond.
 async fn stage(nodes: usize, shards: usize, bug: Option<Bug>) -> Stage {
-    let stage = Stage::with(Layout { nodes, shards, bug, ..Layout::default() }).await;
+    let stage =
+        Stage::with(Layout { nodes, shards, bug, config: Default::default(), ..Layout::default() })
+            .await;
     stage.fleet.network.set_conditions(Conditions { delay: MS, ..Conditions::default() });
     sleep(Duration::from_secs(3)).await;
     stage
