@@ -28,13 +28,14 @@ use crate::grid::Grid;
 use crate::lease::floor::{self, HowFar};
 use crate::lease::holders::{self, Holders};
 use crate::lease::register::{Note, Roll};
-use crate::lease::{Lease, renewal};
+use crate::lease::{Lease, aside, renewal};
 use crate::line::Line;
 use crate::relay::messages::{Down, NodeSet, Parcel, Pulse, Up};
 use crate::relay::{Bundle, CUT_OFF, HEARTBEAT, Output, Relay};
 use crate::revocations::Revocations;
 use crate::sequencer::service::Sequencer;
 use crate::state::State;
+use crate::stoppage::Standstills;
 use crate::timeline::{Frames, Indexed, Timeline};
 use crate::touched::TouchTable;
 use crate::{
@@ -154,6 +155,7 @@ pub(crate) struct Node {
     /// The newest epoch that anyone here has waited for to settle.
     awaited: AtomicU64,
     pub lease: Lease,
+    pub standstills: Standstills,
     /// This node leads, and has something new to tell the voters.
     pub roll_changed: Notify,
     /// Those who have asked it what has settled since it last did.
@@ -218,6 +220,7 @@ impl Node {
             shown: AtomicU64::new(epoch.0),
             awaited: AtomicU64::new(0),
             lease: Lease::new(host.clone()),
+            standstills: Standstills::default(),
             roll_changed: Notify::new(),
             askers: Mutex::default(),
             confirmations: Questions::new(),
@@ -263,8 +266,13 @@ impl Node {
         });
         host.spawn(node.clone().tick());
         host.spawn(node.clone().sample_lateness());
+        let this = node.clone();
+        host.spawn(async move {
+            this.standstills.watch(id, || this.sequencer.replicas.obstacles()).await
+        });
         renewal::start(&node);
         floor::start(&node);
+        host.spawn(aside::suspect_link(node.clone()));
         host.spawn(holders::call_rolls(node.clone()));
         host.spawn(confirm::confirm_epochs(node.clone()));
         node.sequencer.attach(&node);
@@ -419,7 +427,36 @@ impl Node {
     }
 
     pub fn take_note(&self, voter: Address, roll: &Roll, note: Note) {
-        self.act(|core, now| core.holders.as_mut().map(|it| it.take_note(voter, roll, note, now)));
+        self.act(|core, now| {
+            let Some(holders) = &mut core.holders else { return };
+            // Every voter hears every plea, so the root's own word will do.
+            if voter == *self.host.address() && holders.set_aside(&note.aside) {
+                self.sequencer.take_parcels(vec![Parcel::Aside(note.aside.clone())], now);
+            }
+            holders.take_note(voter, roll, note, now);
+        });
+    }
+
+    /// Ends once a later root than the present one has made an epoch.
+    pub fn next_root(&self) -> impl Future<Output = ()> {
+        let term = self.pulse().term;
+        self.newest.until(move || (self.pulse().term > term).then_some(()))
+    }
+
+    /// What a question to the sequencer gives, unless a new root makes an epoch first. One that is paused or cut
+    /// off would keep the question until its timeout.
+    pub async fn of_this_root<T>(&self, answer: impl Future<Output = Option<T>>) -> Option<T> {
+        let next_root = self.next_root();
+        let replaced = async {
+            next_root.await;
+            // One that has handed over may have answered already.
+            tokio::time::sleep(HEARTBEAT / 10).await;
+        };
+        tokio::select! {
+            biased;
+            answer = answer => answer,
+            () = replaced => None,
+        }
     }
 
     pub fn avoid_failed_parent(&self, before: &NodeSet, present: &NodeSet) {
