@@ -57,7 +57,10 @@ A process with many gigabytes may also close its sockets only once its memory is
 
 ## Reads that were retried at saturation
 
-[Two runs](costs-of-the-fixes.md) retried 3 to 4% of their reads, and the lease was suspected. **We could not reproduce that**: at `249d4acf`, with 384 and with 1,500 connections to three nodes of one core, none was retried, and no node was ever without its lease.
+[Two runs](costs-of-the-fixes.md) retried 3 to 4% of their reads, and the lease was suspected. **All the evidence says that they were misses, refused for overload**, which is as designed and older than the lease.
 
-It is very unlikely to be the lease. A read without one waits, and is refused only after 1.75 s, but those runs' writes were visible in 60 ms at p99. And hits fell by the same share, as they do when a miss is refused for overload.
-That is as designed, and `bbb366f` did it too in one run. `tributary bench` now prints the reason for its retries.
+On three nodes of one core at scale 0.002, with 384 or 1,500 connections, `249d4acf` retried none. With more misses (`--zipf 0.7 --storage-cache 16MiB --connections 768`) it made 33,000 retries in 10 s, each after "a node is overloaded",
+and no node was ever without its lease. `bbb366f` made 80,000 there. Those are single runs on a busy machine, and not of the first runs' size.
+
+The first runs fit that. A read without a lease waits, and is refused only after 1.75 s, but their writes were visible in 60 ms at p99. And their hits fell by the same share, as they do when misses are refused.
+Nothing was changed, but that `tributary bench` now prints the reason for its retries.
