@@ -25,6 +25,9 @@ relay may die or pause, or lose one link in one direction, and its subtree must 
 - **The roll also carries the least schema epoch**, so DDL learns that every node has it without
   asking each.
 
+The tree then had eight children to a relay, and up to five levels. Since [the tick](tick.md) it is flat up to 16 nodes and has two levels beyond, because each level adds four hops to a write.
+The price is that a frame may cross to a host several times.
+
 ## Simulated
 
 1,000 nodes and 16 shards on the in-memory network, 1 ms each way, disks that take no time. One run.
