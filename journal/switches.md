@@ -32,6 +32,9 @@ The writes all go to one *busy* table. A hit took 0.15 to 0.2, and PostgreSQL al
 
 The parts were not timed apart. With no writes, the read's gain is the recheck's and the snapshot's, and the commit's is the check's. The gap between a quiet and a busy table is the announcement's.
 
+Two recorded apps were replayed once each, with the suggested caches, beside 1,000 writes a second. Their pages waited 0.51 and 0.58 times as long as with PostgreSQL alone, and saved it 84% and 89% of their CPU, with no wrong answer.
+Following took 22% and 21% of a core, where the aim is under 20%. A third did not finish in the time that it was given. The earlier build was not run beside them.
+
 ## A read of a busy table
 
 Those figures are for a read that always waits for its barrier. Relaying it is sooner if it is cheap, but costs PostgreSQL more than with no Tributary, and raises the floor again. So a run of reads is relayed only until that has taken
