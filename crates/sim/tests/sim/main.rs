@@ -34,6 +34,7 @@ mod operations;
 mod orderings;
 mod orphans;
 mod outages;
+mod pacts;
 mod panics;
 mod parking;
 mod pools;
