@@ -46,6 +46,8 @@ impl Default for Layout {
         let mut config = Config::default();
         // A session still has to ask.
         config.gateway.max_staleness = Duration::MAX;
+        // So that a dozen nodes have relays.
+        config.cluster.epochs.flat_nodes = 8;
         Layout {
             nodes: 3,
             voters: 0,
