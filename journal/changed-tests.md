@@ -51,3 +51,24 @@ In the history check, runs with traps now set `statement_timeout` to the 5 s tha
 - **`random_meetings_end_as_in_postgresql` runs 48 seeds again.** It was cut back to its first eight when seed 13 failed, which hid a second difference. Four seeds are now expected to differ, and the test fails if one stops.
   In 13 and 33 the exclusive holder of an advisory lock also gets it shared while another waits. In 36 and 46 a statement waits for a row that the holder deletes and inserts again: it acts on the new row, and in
   PostgreSQL on none. Seeds 36 and 46 have since [been fixed](bugs/a-waiter-acts-on-a-row-that-was-inserted-again.md) and are compared whole. 13 and 33 differ only from PostgreSQL 16 and older, and are compared up to that difference. Nobody else has reviewed this.
+
+## With the tick, direct fills and quick failover
+
+Someone who wrote none of these changes read each change to a test since `249d4acf`. Two had made tests weaker, and both are mended.
+
+- **The two tests of a commit as the last cache goes** (`651f0136`) timed a lease that is now shorter, so they were wrong. They now read from a stopped node. Played with a commit that was not held at all, that read was stale in only three tries of six,
+  so alone they are weaker. Since `5c84ad8a`, `commits_are_held_while_any_node_could_read_the_last_cache` requires the wait itself, in simulated time. That the gateway calls it rests on those two.
+- **Tests on 10 to 16 nodes lost their relays** without being edited, when the tree became flat up to 16. Since `9ab86b98` the simulated ones lower that limit, and the history check's two run 17 nodes.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `a_new_root_waits_out_the_leases_of_the_last` | pauses the root as well as killing it | Stricter on the system. Looser as a guard: only the pause still shows the planted bug, and nobody knows why. |
+| `a_node_gets_no_lease_before_it_has_what_settled_without_it` | five more timings | Stricter on the system. The planted bug has more chances to show. |
+| the shape of the relay tree | two hops at most, more children, and no limit on crossings to a host | Changed with the design. |
+| `replica/src/rounds.rs` | rewritten for the tick | As strict. Those of crowds and of overload are now in `relay/tick.rs`, where one node's overload no longer counts. |
+| `a_tick_takes_one_epoch_…` | its bound on the slowest write became one on the p99, with three periods for the slowest | Looser than as first written. The test is new, and no document promises the first bound. |
+| `commits_do_not_wait_out_leases_that_nobody_holds` | has a cache, and the real renewals | The same bound. |
+| `random_meetings_end_as_in_postgresql` | seeds 36 and 46 must agree | Stricter. |
+| the dataflow's model | every plan is also filled flat, and false entries are lent and withdrawn | Stricter. |
+| `query/paths.rs` | a `max` reads one row backwards | As exact, for a better plan. |
+| those of the store, of packs, of the fleet's epochs and of growth | new names and arguments | The same. |

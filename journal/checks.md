@@ -935,3 +935,40 @@ The last two [changes to tests](changed-tests.md) were read, and not run:
 - **The isolation test** is stricter on what is forbidden, since it has the old eight seeds and forty more. Its guard that transactions overlapped is looser: an allowed anomaly must show in one seed of 48, where it was one of 8.
   Its floor on commits is the same share, over all 48.
 - **`delay`** is at least as strict. It slows more connections, no bound has changed, and a delay that held nothing back is still reported.
+
+## Pledges, direct fills, orderings and the tick
+
+Someone who wrote none of this checked it from outside. All builds were debug builds, on five cores that compilers and other runs shared, at a load of 60 to 310.
+
+| commit | tool | seed | nodes | seconds | faults and options | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `72a0b79` | history | 60001 | 3 | 45 | `--follow --joins` | kept |
+| | history | 60002 | 5 | 45 | `--joins --migrations` | kept |
+| `399c2e3` | history | 60003 | 3 | 60 | `--cache-memory 64KiB --joins --locks --foreign-keys --traps` | **Deadline, Heals, Enough** |
+| | outside | 60004 | 5 | 40 | all, with 64 KiB of cache | **E7** |
+| | outside | 60005 | 5 | 30 | kills, pauses and power cuts | kept, as was 60006 on `28be3ac` |
+| `aa7d029` | history | 60007 | 5 | 40 | `crash-beside-dead`, `--joins` | kept |
+| | history | 60008 | 12 | 45 | | kept |
+| | outside | 60009 | 18 | 30 | `blink,flap`, kills, bad disks and power cuts | kept |
+| `2e38d57` | history | 60010 | 3 | 45 | `--cache-memory 64KiB --joins --locks --backups --secure` | kept |
+
+The two that failed ran side by side, at a load that reached 310. Neither lost a write or gave a wrong answer. A want of CPU is the likely cause of both.
+
+- **60003** never reached its first fault, since a trap's `CREATE UNIQUE INDEX` took over 10 s eleven times. Beside eight writers alone, such a statement took 0.35 s. Ten statements ended up to 5.4 s late.
+- **60004** calls a cluster recovered once an update of 200 rows takes under 2 s on each node in turn. All nodes were up, and over half of those updates succeeded, but never six in a row.
+
+### Aimed by hand
+
+These are scripts outside the repository.
+
+| aimed at | promises | how | commits | result |
+| --- | --- | --- | --- | --- |
+| pledges and voters | B2, B15, E1, E7, E9 | 72 rounds of kills, pauses and cuts of one shard's three replicas, on 5 nodes, 6, and 3 with 2 voters. One replica returns on its own disk, an old one or an empty one, often twice. | `aa7d029` | kept, over 116,000 writes. With clients kept off the absent node, writes resumed 0.3 to 2.6 s after the restart. |
+| prompt elections, and standing aside | E9 | All readers are on a node that is cut off, paused or throttled, while the sequencer's leader is killed, stopped or cut off. | `2e38d57` | kept, in 19 rounds |
+| direct fills and derivations | Q2, B3, B9 | 18 shapes of cache over 23 types, byte for byte against PostgreSQL in both formats. Writes, evictions and restarts come between reads, with 32 KiB to 2 MiB of cache. | `72a0b79`, `399c2e3`, `2e38d57` | 262,000 statements agreed |
+| blocks and cold reads | B3, O11 | Keys of 1 to 3,000 rows, and rows of up to 70 KB, against a model, under splits, `TRUNCATE` and restarts. | `399c2e3`, `2e38d57` | 139,000 reads agreed. Flipped bits stopped the node as it opened, so no direct read met one. |
+| ranges | Q1 | The same types, with null, long and mistyped bounds, in transactions too. Then 23 kinds of DDL and writes during and after a build, and a restore under paging. | `72a0b79`; the DDL also `2e38d57` | 26,000 statements agreed, apart from refusals with `0A000` |
+| orderings | T6 | A query asks for an ordering in the middle of a transaction. | `72a0b79` | **A transaction with a snapshot got `40001` at its next DDL, `TRUNCATE` or `LOCK TABLE`,** on any table. `42be41c` [fixes that](orderings.md#an-ordering-failed-others-migrations). |
+| convoys | T1, T2, E1 | 20 clients at two hot rows, under a `CHECK` and a `UNIQUE`, with cancellations, locks, DDL and kills. | `399c2e3`, `2e38d57` | 4,800 replies fit one order |
+| a lone `COPY` | T9 | 18 kinds of DDL and writes between its rows. | `399c2e3` | It loads all or nothing. An insert of one of its keys no longer waits for it: the insert wins, and the `COPY` gets `23505`. |
+| switches | F3 | A session sees a commit upstream in one of six ways, and at once reads a cache. Commits are plain, asynchronous, prepared, large, or migrations. | `72a0b79`, and a build from just after `efd2f66` | None of 100,000 went back. A first run's reports were the script's own mistakes. |
