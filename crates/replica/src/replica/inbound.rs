@@ -92,13 +92,6 @@ impl Replica {
     }
 
     fn step(&mut self, message: Message) {
-        if message.msg_type == MessageType::MsgHeartbeat
-            && let Some(leader) = self.peers.get_mut(&message.from)
-        {
-            // It commits no further than the leader knows us to hold, so one that reaches our
-            // acknowledgement proves that it arrived.
-            leader.acknowledged.take_if(|it| message.commit < it.index.max(1));
-        }
         if message.msg_type == MessageType::MsgAppend && message.term >= self.raft.raft.term {
             let previous = EntryId { term: message.log_term, index: message.index };
             let entries =

@@ -109,7 +109,7 @@ struct Peer {
     heard: u64,
     /// What we appended, as leader, on meeting this boot.
     barrier: Option<EntryId>,
-    /// The last term and index that we acknowledged to it, unless a heartbeat has shown that it may lack that.
+    /// The last term and index that we acknowledged to it during this tick.
     acknowledged: Option<EntryId>,
     transfer: Option<Transfer>,
     freight: freight::Freight,
@@ -252,6 +252,7 @@ impl Replica {
         self.begin_bequest();
         let (now, newest, applied) = (self.now, &self.recovery.newest, &self.applied.membership);
         self.peers.retain(|_, peer| {
+            peer.acknowledged = None;
             let seated = |membership: &Seating| membership.seats.contains_key(&peer.address);
             peer.in_touch(now, SILENCE_TICKS) || seated(newest) || seated(applied)
         });
