@@ -16,7 +16,7 @@ So either B and C may not go on without A, or disks are trusted, or someone else
 | A mark in memory, with the kernel's boot id | a crash of only the process, on three nodes too | A snapshot of a whole virtual machine brings the mark along. |
 
 Pledges were chosen because no committed entry is ever given up, so nothing above Raft has to change. The rules are in `replica/src/replica/pact.rs`. Reseating and the mark are not built.
-A pledge is for one set of seats. A split's child starts with none, and its leader gives one at its first tick.
+A pledge is for one set of seats. A split's child starts with none, and its leader gives one like any other.
 
 Two nodes with `--role voter` give three stores a sequencer that outlasts both faults. A cluster of three gives no pledges, since nobody would be left to ask about them.
 
@@ -35,3 +35,10 @@ Its first version failed with all of them. It had left out that a pledge names t
 
 [The simulator](../crates/sim/tests/sim/pacts.rs) crashes each of a shard's replicas on its own disk, an old one and an empty one, and catches three planted bugs. None of those lost a write,
 since a survey is still held against the cut. The tests see them by the reason that the shard gives for waiting.
+
+## What went wrong
+
+- A new leader pledged only at its first tick. On real processes a write was acknowledged before that, and a crash just then stopped the shard in three runs of three. It now pledges as soon as it knows the third to be lost, and writes resumed in 0.2 s on each kind of disk.
+- Reading found two ways to hang: a sequencer of three voters pledged too, and so could not record its own withdrawal; and a replica kept turning away a leader that it took for a learner.
+- One upheaval in 400 left a node recovering for good. It was in a later term than its leader, and said so only once, since repeated acknowledgements were withheld at the time. A pledge can turn that one message away.
+  The first guess, a late rejection, seemed right because its fix made the seed pass. It had only changed the schedule: switched on *after* the hang, it freed nothing, and the true fix did.
