@@ -256,3 +256,38 @@ fn a_crash_at_any_step_of_a_snapshot_leaves_a_whole_state() {
         assert_eq!(cluster.network.failures(), []);
     });
 }
+
+/// It cannot depose a leader that the third still follows, so its answers to heartbeats must.
+#[test]
+fn a_follower_in_a_later_term_rejoins_although_its_first_answers_are_lost() {
+    use raft::eraftpb::{Message, MessageType::MsgHeartbeat};
+
+    use crate::wire::{Body, Bundle, Envelope, RaftMessage, Standing};
+
+    simulate(async {
+        let cluster = Cluster::settled(1, 3).await;
+        cluster.write(5).await;
+        let [leader, follower, _] = cluster.roles();
+        let (address, term) =
+            (cluster.address(follower), cluster.status(leader, 0).unwrap().term + 1);
+        cluster.network.cut_one_way(address, cluster.address(leader));
+        let body = Body::Raft(RaftMessage::pack(Message {
+            msg_type: MsgHeartbeat,
+            term,
+            ..Message::default()
+        }));
+        let (group, standing) = (crate::GroupId(0), Standing::Ready);
+        let envelope = Envelope { group, from_boot: 1, to_boot: 0, standing, body };
+        cluster
+            .network
+            .start("stranger:1")
+            .send(address, Bundle(vec![envelope], Default::default()));
+        sleep(2 * SECOND).await;
+        assert_eq!(cluster.status(follower, 0).unwrap().term, term);
+        cluster.network.heal();
+        cluster.write(5).await;
+        cluster
+            .until("it has caught up", |it| it.stored(follower, 0) == it.stored(leader, 0))
+            .await;
+    });
+}
