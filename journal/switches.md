@@ -53,14 +53,14 @@ The last was chosen, but only while barriers take over 4 ms, since the timer's m
 - **The session's state in the witness.** It would save a packet. But the witness runs before the commit, so it misses a `SET` under a `SET LOCAL`. It cannot be prepared, since a view may free it, and each function that it calls is one more whose revoking fails a client's read.
 - **Pushing an announcement whenever the stream moves.** That costs PostgreSQL a query for each commit even if no session switches. Asking as soon as the recheck's answer is in overlaps the wait with the client's own time.
 - **A statement that locks the tables, to notice DDL.** It would make an app's `NOWAIT` fail, and stall behind each migration. A check is exact without locks, since it reads in the cut's snapshot, but grows with the followed columns.
-  So an announcement reads only `pg_class` and `pg_enum` that way, and learns of columns from PostgreSQL's parsing a statement again. That news comes just after the commit shows. If a column is renamed or dropped straight in PostgreSQL,
-  a session that sees the same transaction's other writes in that moment can get the old column until the next check.
 - **Releasing a commit once every node has its announcement.** Reads of that table would wait in its place, and each hit would have to look.
 
 ## What went wrong
 
 - The announcer first connected when it was needed. Its temporary table made a schema, which makes PostgreSQL parse every session's prepared statements again. A test of a date literal noticed.
 - A session that allows old answers lost its reads in an outage, since an announcement counts only under a lease. Such a session now takes barriers.
+- Announcements first learned of changed columns from PostgreSQL's parsing a statement again, which costs nothing for each column. That news comes just after the commit shows, so a session that had seen the commit could get the old column.
+  They now take a check. The figures above are from before that (`00069869`).
 - `UPDATE pg_operator` through a node counted as a plain write, and so got only a check.
 
 **Tests.** `crates/tributary/tests/process/follow/switches.rs`. In the history check, three clients read each query upstream and at once from its cache. They catch the planted bugs `pending-tables-untold` and `snapshot-ignored`.

@@ -126,7 +126,7 @@ async fn answer(
         }
         // Its catalog has to settle first, since commits are held only from then.
         let Some(before) = ledger.settled(node) else { continue };
-        let (cut, stamp) = watch.glance(&mut connection, &before.catalog).await?;
+        let (cut, stamp) = watch.check(&mut connection, &before.catalog).await?;
         if stamp != stamped.0 {
             stamped = (stamp, Instant::now());
         }

@@ -1,4 +1,6 @@
--- With tables.sql, all that the reading of a followed table's rows rests on, and a role's right to them.
+-- All that the reading of a followed table's rows rests on, and a role's right to them.
+(SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_class WHERE oid = ANY(TABLES)),
+(SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_enum WHERE enumtypid = ANY(ENUMS)),
 (SELECT sum(xmin::text::int8) FROM pg_attribute WHERE attrelid = ANY(TABLES) AND attnum > 0),
 (SELECT sum(xmin::text::int8) FROM pg_index WHERE indrelid = ANY(TABLES) AND (indisprimary OR indisreplident)),
 (SELECT sum(xmin::text::int8) FROM pg_seclabel WHERE objoid = ANY(TABLES)),
