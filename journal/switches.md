@@ -60,7 +60,7 @@ The last was chosen, but only while barriers take over 4 ms, since the timer's m
 - The announcer first connected when it was needed. Its temporary table made a schema, which makes PostgreSQL parse every session's prepared statements again. A test of a date literal noticed.
 - A session that allows old answers lost its reads in an outage, since an announcement counts only under a lease. Such a session now takes barriers.
 - Announcements first learned of changed columns from PostgreSQL's parsing a statement again, which costs nothing for each column. That news comes just after the commit shows, so a session that had seen the commit could get the old column.
-  They now take a check. The figures above are from before that (`00069869`).
+  They now take a check. The figures above are from before that (`00069869`). At 1,000 writes a second, a read of a quiet table then took 0.78/2.0, on a less optimised build, and following 16% of a core.
 - `UPDATE pg_operator` through a node counted as a plain write, and so got only a check.
 
 **Tests.** `crates/tributary/tests/process/follow/switches.rs`. In the history check, three clients read each query upstream and at once from its cache. They catch the planted bugs `pending-tables-untold` and `snapshot-ignored`.
