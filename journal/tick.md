@@ -7,7 +7,7 @@ three spacings: of reports, of a relay's parcels and of epochs. `4368e302` is th
 
 `simulated-quillhouse`, one seed. The 400 nodes have 400 shards and 2,000 writes a second
 (`--seconds 8 --rate-each 10 --client-rate 5 --scale-each 0.000001 --write-share 0.5`). The twelve have 48 shards and 2,700. Messages include heartbeats and leases.
-They were counted before followers went back to repeating acknowledgements (see the wrong guesses), so they are now somewhat higher.
+They were counted before followers went back to repeating acknowledgements (see the wrong guesses), which left the twelve nodes' unchanged. The 400 were not run again.
 
 | before, after | a write's p50, ms | p99, ms | messages for a write | syncs for a write |
 | --- | --- | --- | --- | --- |
@@ -56,5 +56,6 @@ With 384 connections that only write, the rates moved by -6% to +19%, and `COPY`
 - Without the allowance for the link, the root's tick came a hop before the others', and held writes reached it just too late.
 - With cliques, two heavy shards on the same three nodes did not part: light shards filled the other nodes first. The heaviest now moves first, and the others wait for it.
 - Followers already repeated an acknowledgement only once in 100 ms. We made that never, once a heartbeat had shown that the leader had it, and took it back.
-  A late rejection can send a leader back to entries that the follower has committed, and only a repeat then moves it on. That was found by reading, and never seen in a run.
+  A late rejection can send a leader back to entries that the follower has committed, and only a repeat then moves it on. Worse, a follower in a higher term answers every heartbeat alike.
+  If its one answer was lost, the leader never stepped down, and the follower recovered for ever. The simulator found that, on seed 1000000143.
 - A flat tree of up to 16 nodes silently took the relays out of every test of twelve. Simulations now lower that limit, and two runs of real processes have 17 nodes.
