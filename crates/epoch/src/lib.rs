@@ -52,6 +52,7 @@ mod stoppage;
 mod timeline;
 mod token;
 mod touched;
+mod withdrawals;
 mod witness;
 
 pub use cluster::Cluster;
