@@ -45,3 +45,9 @@ its kernel finds more of its own code in the processor's caches. That was not sh
 - The first profile was nearly empty. A node exits without running destructors, and so never wrote its counters. Keeping them in a mapped file gave files that could not be merged, so
   a training build now writes them by itself before it exits.
 - Two clusters side by side on a busy machine gave anything from 2% slower to 44% faster, in six pairs. Such a test could show the direction and no more.
+
+## A new profile broke an old target directory
+
+Cargo does not know of the profile, so it kept the libraries that the last one had guided, and the link failed with "conflicting values" for `ProfileSummary`.
+Anyone who had built an earlier release in the same checkout met that. The profile's hash is now among the compiler's flags, which Cargo does watch, and which do not change functions' names.
+The price is that a new profile also rebuilds the debug target.
