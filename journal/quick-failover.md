@@ -36,6 +36,9 @@ The old detector of stalls cannot see a pause of 80 ms in 100, since its tick ha
 A sounding now compares with up to four peers, so a second narrow node does not hide the first. That was not enough: clients that wait for their writes never fill a link for the 400 ms that started a sounding, and a narrow root
 even had a *wide* node called slow. Now every node of a cluster of up to 16 takes one while epochs keep taking over 30 ms to settle. Sounding all the time would also strip a node of its lease whose narrow link harms nobody.
 
+Later the same test found a wide node called slow, with no lease, while a narrow one was not. Only a minority may be slow, so the wide one had the narrow one's place for its 30 s.
+Nodes that were only complained of now make room for one that stands aside.
+
 **Still missed:** a shard with replicas on both nodes commits at their pace, and its writes time out. A replica would have to move, through that very log. And the second node can take over 10 s to be found.
 
 ## Figures

@@ -46,13 +46,13 @@ impl Stragglers {
         self.volunteers.retain(|node| membership.is_slow(*node));
         self.complaints.retain(|node, last| membership.is_slow(*node) || now - *last < CURRENT_FOR);
         self.complaints.retain(|node, _| !self.volunteers.contains(node));
-        let mut amendments = Vec::new();
+        let (mut amendments, needs_room) = (Vec::new(), self.needs_room(membership));
         for node in membership.slow_nodes() {
             // A new leader has heard no complaint yet.
             let inherited = (!self.volunteers.contains(&node)).then_some(first_review);
             let last = self.complaints.get(&node).copied().or(inherited);
-            let stays =
-                self.aside.contains(node) || last.is_some_and(|last| now - last < PROBATION);
+            let is_on_probation = last.is_some_and(|last| now - last < PROBATION);
+            let stays = self.aside.contains(node) || is_on_probation && !needs_room;
             if !stays || !membership.is_live(node) {
                 tracing::info!(node = node.0, "no longer slow");
                 amendments.push(Amendment::Slow(node, false));
@@ -69,6 +69,15 @@ impl Stragglers {
             amendments.push(Amendment::Slow(node, true));
         }
         amendments
+    }
+
+    /// Whether a node could stand aside but for those that were only complained of. Its own word is the
+    /// better evidence: the complaints may have been its, made over its narrow link.
+    fn needs_room(&self, membership: &Membership) -> bool {
+        let (live, slow) = (membership.live_nodes().len(), membership.slow_nodes().len());
+        let aside = Vec::from_iter(self.aside.iter().filter(|it| membership.is_live(*it)));
+        let waiting = aside.iter().filter(|it| !membership.is_slow(**it)).count();
+        waiting > 0 && 2 * aside.len() < live && 2 * (slow + waiting) >= live
     }
 
     fn newly_slow(&self, membership: &Membership) -> Vec<NodeId> {
