@@ -972,3 +972,27 @@ These are scripts outside the repository.
 | convoys | T1, T2, E1 | 20 clients at two hot rows, under a `CHECK` and a `UNIQUE`, with cancellations, locks, DDL and kills. | `399c2e3`, `2e38d57` | 4,800 replies fit one order |
 | a lone `COPY` | T9 | 18 kinds of DDL and writes between its rows. | `399c2e3` | It loads all or nothing. An insert of one of its keys no longer waits for it: the insert wins, and the `COPY` gets `23505`. |
 | switches | F3 | A session sees a commit upstream in one of six ways, and at once reads a cache. Commits are plain, asynchronous, prepared, large, or migrations. | `72a0b79`, and a build from just after `efd2f66` | None of 100,000 went back. A first run's reports were the script's own mistakes. |
+
+### `0782636`, after the last fix
+
+These ran one at a time on four cores, beside the test suite, at a load of 15 to 110. The first four are from just before the last fixes.
+
+| commit | tool | seed | nodes | seconds | faults and options | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `5fc0561` | outside | 60011 | 3 | 40 | partitions, resets, kills, bad disks and power cuts, with clients that hang up | kept |
+| | history | 60012 | 12 | 40 | `old-disks`, `--shards 4` | kept |
+| | history | 60013 | 6 | 50 | `--ballast 5000 --joins`, with a storage cache of 256 KiB | kept |
+| | history | 61001 | 5 | 45 | `--joins --migrations --locks` | kept |
+| `0782636` | history | 61002 | 3 | 40 | `--cache-memory 64KiB --joins --foreign-keys --backups` | kept |
+| | history | 61003 | 3 | 35 | `--follow --joins` | kept |
+| | history | 61004 | 5 | 40 | `--joins --migrations --locks` | kept |
+| | outside | 61005 | 5 | 35 | all | kept |
+| | history | 61006 | 12 | 30 | | kept |
+
+The scripts for pledges, voters, direct fills, ranges, orderings, convoys and switches ran again on `0782636`, briefly, and found nothing.
+That for orderings leaves out `54000` from a `SERIALIZABLE` commit that has read a whole table, which needs no ordering to happen.
+
+To find their cause, the two seeds that had failed ran once more on `399c2e3`, unchanged, each alone and at a load under 30. Both kept every promise, and 60004 was ready for its faults in 5 s, where it had taken 139.
+That fits a want of CPU. It does not prove it, since a seed does not fix the timing.
+
+Every run was short. None used a release build or separate machines, and only 60009 had enough nodes for relays.
