@@ -16,6 +16,9 @@ use crate::extensions;
 
 /// `$1` holds the names of the tables, and `$2` is the publication's.
 const PROBE: &str = include_str!("sql/probe.sql");
+/// Parts that a probe shares with a check.
+pub const CODE: &str = include_str!("sql/code.sql");
+pub const MEANINGS: &str = include_str!("sql/meanings.sql");
 const DEFINITIONS: &str = include_str!("sql/definitions.sql");
 const KNOWN_FUNCTIONS: &str = include_str!("sql/functions.sql");
 
@@ -57,6 +60,7 @@ pub struct Surveyor {
 impl Surveyor {
     pub async fn new(mut connection: Connection, publication: &str) -> SqlResult<Surveyor> {
         let probe = PROBE.replace("INCARNATION", INCARNATION);
+        let probe = probe.replace("CODE", CODE).replace("MEANINGS", MEANINGS);
         let definitions = DEFINITIONS
             .replace("KNOWN_FUNCTIONS", KNOWN_FUNCTIONS)
             .replace("LIBRARIES", extensions::LIBRARIES);

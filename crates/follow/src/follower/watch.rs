@@ -1,29 +1,44 @@
 //! Taking a cut without going through PostgreSQL's catalogs.
 //!
-//! A *check* reads only the catalogs' rows for the followed tables, in the cut's own snapshot. So it shows
-//! a migration exactly when the cut does, and takes no lock on those tables.
+//! A *check* reads the catalogs' rows for the followed tables and for whatever has their names, in the cut's
+//! own snapshot. So it shows a migration exactly when the cut does, and takes no lock on those tables.
+//! Functions and operators are many, so it reads them only if a *tripwire* says that one may have changed.
 //!
-//! Invariant: under one version of our catalog, two checks have the same stamp only if no followed
-//! table's definition changed between them.
+//! Invariant: under one version of our catalog, two checks have the same stamp only if every query of the
+//! followed tables means the same at both, to every role.
+
+use std::time::Duration;
 
 use tokio::time::Instant;
 use tributary_schema::Catalog;
-use tributary_upstream::{Connection, Lsn};
+use tributary_upstream::{Connection, Lsn, literal};
 use tributary_value::SqlResult;
 
 use super::backlog::Cut;
 use super::start::promptly;
+use crate::survey::{CODE, MEANINGS};
 use crate::upstream_of;
 
 const CUT: &str =
     "SELECT pg_current_snapshot(), pg_current_wal_insert_lsn(), pg_current_wal_flush_lsn()";
 const CHECK: &str = include_str!("../sql/check.sql");
+/// With `$2`, it leaves the locks alone.
+const TRIPWIRE: &str = include_str!("../sql/tripwire.sql");
+/// Listing this many, as during a dump, costs about what reading the functions does.
+const MANY_LOCKS: u64 = 500;
+/// Before they are then counted again.
+const RESPITE: Duration = Duration::from_secs(1);
 
-/// What one connection has prepared.
+/// What one connection has prepared, and last found.
 #[derive(Default)]
 pub struct Watch {
     version: Option<u64>,
     statement: String,
+    /// The stamp of functions and operators.
+    code: String,
+    /// Whether the last check left the wire untripped. What trips it may be too new for that check's snapshot.
+    is_armed: bool,
+    crowded_until: Option<Instant>,
 }
 
 impl Watch {
@@ -36,15 +51,38 @@ impl Watch {
         if self.version.replace(catalog.version) != Some(catalog.version) {
             self.prepare(connection, catalog).await?;
         }
-        ask(connection, "EXECUTE cut").await
+        let asked = Instant::now();
+        let is_crowded = self.crowded_until.is_some_and(|until| asked < until);
+        let must_read = !std::mem::take(&mut self.is_armed) || is_crowded;
+        // The plan is kept however much the catalogs grow.
+        let sql = format!("SET LOCAL enable_seqscan = off; EXECUTE cut({must_read}, {is_crowded})");
+        let [cut @ .., rows, code, is_tripped, locks] =
+            promptly(connection.query_one::<7>(&sql)).await?;
+        if !code.is_empty() {
+            self.code = code;
+        }
+        if locks.parse().is_ok_and(|locks: u64| locks > MANY_LOCKS) {
+            self.crowded_until = Some(Instant::now() + RESPITE);
+        }
+        self.is_armed = is_tripped == "f";
+        Ok((read_cut(cut, asked)?, rows + self.code.as_str()))
     }
 
     async fn prepare(&mut self, connection: &mut Connection, catalog: &Catalog) -> SqlResult<()> {
-        let tables = upstream_of(catalog)?.tables.values().map(|it| it.relation.oid);
+        let tables = &upstream_of(catalog)?.tables;
         let array = |oids: Vec<u32>| format!("ARRAY{oids:?}::oid[]");
-        let statement = format!("PREPARE cut AS {CUT}, ROW({CHECK})")
-            .replace("TABLES", &array(tables.collect()))
-            .replace("ENUMS", &array(catalog.enums.keys().copied().collect()));
+        let names = Vec::from_iter(tables.keys().map(|name| literal(name))).join(",");
+        // The names go in last, so that nothing is put into them.
+        let check = CHECK
+            .replace("MEANINGS", MEANINGS)
+            .replace("TABLES", &array(tables.values().map(|it| it.relation.oid).collect()))
+            .replace("ENUMS", &array(catalog.enums.keys().copied().collect()))
+            .replace("NAMES", &format!("ARRAY[{names}]::name[]"));
+        let statement = format!(
+            "PREPARE cut (bool, bool) AS {CUT}, ROW({check}),
+                CASE WHEN $1 OR is_tripped OR is_news_due THEN {CODE} ELSE '' END, is_tripped, locks
+             FROM ({TRIPWIRE}) tripwire"
+        );
         if statement != self.statement {
             let free = if self.statement.is_empty() { "" } else { "DEALLOCATE cut" };
             promptly(connection.query(&format!("{free}; {statement}"))).await?;
@@ -56,14 +94,11 @@ impl Watch {
 
 /// One that says nothing of definitions.
 pub async fn bare_cut(connection: &mut Connection) -> SqlResult<Cut> {
-    Ok(ask(connection, CUT).await?.0)
+    let asked = Instant::now();
+    read_cut(promptly(connection.query_one(CUT)).await?, asked)
 }
 
-async fn ask(connection: &mut Connection, sql: &str) -> SqlResult<(Cut, String)> {
-    let asked = Instant::now();
-    let mut fields = promptly(connection.query(sql)).await?.into_iter().flatten().flatten();
-    let mut next = || fields.next().unwrap_or_default();
-    let (snapshot, end, flushed): (_, Lsn, Lsn) =
-        (next().parse()?, next().parse()?, next().parse()?);
-    Ok((Cut { snapshot, end, is_flushed: flushed >= end, asked }, fields.collect()))
+fn read_cut([snapshot, end, flushed]: [String; 3], asked: Instant) -> SqlResult<Cut> {
+    let (end, flushed): (Lsn, Lsn) = (end.parse()?, flushed.parse()?);
+    Ok(Cut { snapshot: snapshot.parse()?, end, is_flushed: flushed >= end, asked })
 }

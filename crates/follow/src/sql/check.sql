@@ -4,9 +4,14 @@
 (SELECT sum(xmin::text::int8) FROM pg_attribute WHERE attrelid = ANY(TABLES) AND attnum > 0),
 (SELECT sum(xmin::text::int8) FROM pg_index WHERE indrelid = ANY(TABLES) AND (indisprimary OR indisreplident)),
 (SELECT sum(xmin::text::int8) FROM pg_seclabel WHERE objoid = ANY(TABLES)),
-(SELECT sum(xmin::text::int8) FROM pg_type WHERE oid = ANY(ENUMS)),
 (SELECT sum(xmin::text::int8) FROM pg_publication),
 (SELECT sum(xmin::text::int8) FROM pg_publication_rel WHERE prrelid = ANY(TABLES)),
-(SELECT xmin FROM pg_namespace WHERE nspname = 'public'),
-(SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_auth_members),
-(SELECT string_agg(concat(oid, rolsuper, rolinherit), ',') FROM pg_roles WHERE rolsuper OR NOT rolinherit)
+-- Whatever has the name of a table or an enum, and so may hide it, with its schema.
+(SELECT concat(count(*), '.', sum(hashoidextended(named.oid, n.xmin::text::int8) # writer::text::int8))
+ FROM (SELECT oid, xmin, relnamespace FROM pg_class WHERE relname = ANY(NAMES)
+    UNION ALL SELECT oid, xmin, typnamespace FROM pg_type
+    WHERE typname = ANY(ARRAY(SELECT typname FROM pg_type WHERE oid = ANY(ENUMS)))) AS named (oid, writer, schema)
+ JOIN pg_namespace n ON n.oid = schema WHERE NOT pg_is_other_temp_schema(schema)),
+(SELECT xmin FROM pg_namespace WHERE oid = 11),
+(SELECT sum(hashnameextended(rolname, oid::int8 * 4 + rolsuper::int * 2 + rolinherit::int)) FROM pg_roles),
+MEANINGS

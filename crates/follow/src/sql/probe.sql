@@ -1,5 +1,5 @@
 -- The columns of a probe. A row of a catalog gets a new xmin whenever DDL changes it, but not when
--- VACUUM does. Tables of other schemas count too, since one of the same name may hide ours.
+-- VACUUM does. Tables and types of other schemas count too, since one of the same name may hide ours.
 pg_current_snapshot(),
 pg_conf_load_time(),
 pg_current_wal_insert_lsn(),
@@ -16,18 +16,12 @@ INCARNATION || '/' || md5(concat_ws('|',
     (SELECT concat(count(*), '.', sum(hashoidextended(oid, relnamespace::int8) # hashname(relname))) FROM pg_class
      WHERE relname = ANY($1) AND relpersistence <> 't'),
     (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_namespace WHERE nspname NOT LIKE 'pg\_%'),
-    (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_auth_members),
     (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_enum),
-    (SELECT sum(xmin::text::int8) FROM pg_type WHERE oid = ANY(ARRAY(SELECT enumtypid FROM pg_enum))),
+    (SELECT sum(xmin::text::int8) FROM pg_type WHERE NOT pg_is_other_temp_schema(typnamespace)
+     AND typname = ANY(ARRAY(SELECT typname FROM pg_type WHERE oid = ANY(ARRAY(SELECT enumtypid FROM pg_enum))))),
     (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_publication_rel),
-    (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_extension),
     (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_db_role_setting),
     CASE WHEN pg_has_role('pg_read_all_settings', 'USAGE') THEN current_setting('session_preload_libraries') END,
     (SELECT string_agg(concat(oid, rolname, rolsuper, rolinherit), ',' ORDER BY oid) FROM pg_roles),
-    -- What is built in has an xmin of 1 until it is altered, as by REVOKE.
-    (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_proc WHERE xmin <> 1),
-    (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_cast WHERE xmin <> 1),
-    (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_operator WHERE xmin <> 1),
-    (SELECT sum(xmin::text::int8) FROM pg_aggregate WHERE xmin <> 1),
-    (SELECT sum(xmin::text::int8) FROM pg_type WHERE oid < 10000 AND xmin <> 1),
-    (SELECT xmin FROM pg_database WHERE datname = current_database())))
+    CODE,
+    MEANINGS))

@@ -47,6 +47,90 @@ async fn a_cache_lacks_nothing_that_came_with_what_postgresql_has_shown() {
     }
 }
 
+const MEANT: &str = "SELECT abs(n), n + 1, 'calm'::mood::text FROM t WHERE id = 1";
+/// Each changes what that query means, and touches neither its table nor its enum.
+const MEANINGS: [(&str, &str); 9] = [
+    ("CREATE FUNCTION s.abs(int) RETURNS int LANGUAGE sql AS 'SELECT 7'", "DROP FUNCTION s.abs"),
+    ("ALTER FUNCTION s.spare RENAME TO abs", "ALTER FUNCTION s.abs RENAME TO spare"),
+    (
+        "CREATE OPERATOR s.+ (FUNCTION = int4mi, LEFTARG = int, RIGHTARG = int)",
+        "DROP OPERATOR s.+ (int, int)",
+    ),
+    (
+        "REVOKE EXECUTE ON FUNCTION abs(int) FROM PUBLIC",
+        "GRANT EXECUTE ON FUNCTION abs(int) TO PUBLIC",
+    ),
+    ("CREATE CAST (mood AS text) WITH FUNCTION s.word", "DROP CAST (mood AS text)"),
+    ("CREATE VIEW s.t AS SELECT 1 id, 8 n", "DROP VIEW s.t"),
+    ("CREATE DOMAIN s.mood AS varchar(2)", "DROP DOMAIN s.mood"),
+    ("GRANT USAGE ON SCHEMA shut TO app", "REVOKE USAGE ON SCHEMA shut FROM app"),
+    ("ALTER SCHEMA aside RENAME TO ahead", "ALTER SCHEMA ahead RENAME TO aside"),
+];
+
+/// Returns a client of node 0 that would notice each of [`MEANINGS`].
+async fn with_meanings(pair: &Pair) -> tokio_postgres::Client {
+    let client = pair.through(0, "app").await;
+    let setup =
+        "CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE t (id int PRIMARY KEY, n int, m mood);
+        INSERT INTO t VALUES (1, 0); SET search_path = s, shut, ahead, public, pg_catalog";
+    run(&client, &format!("{OTHER}; {setup}; CREATE CACHE c AS {MEANT}")).await;
+    let setup = "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO app;
+        CREATE SCHEMA s; CREATE SCHEMA shut; CREATE SCHEMA aside; GRANT USAGE ON SCHEMA s, aside TO app;
+        CREATE VIEW shut.t AS SELECT 1 id, 5 n; CREATE VIEW aside.t AS SELECT 1 id, 6 n;
+        CREATE FUNCTION s.spare(int) RETURNS int LANGUAGE sql AS 'SELECT 9';
+        CREATE FUNCTION s.word(mood) RETURNS text LANGUAGE sql AS 'SELECT 4::text';
+        CREATE FUNCTION act() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN EXECUTE NEW.sql; RETURN NULL; END';
+        CREATE TABLE acts (sql text); CREATE CONSTRAINT TRIGGER act AFTER INSERT ON acts
+        INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION act()";
+    run(&pair.direct("postgres").await, setup).await;
+    client
+}
+
+#[tokio::test]
+async fn a_session_that_has_seen_a_query_change_its_meaning_never_gets_the_old_one() {
+    let pair = Pair::start(2).await;
+    let client = with_meanings(&pair).await;
+    let (admin, oracle) = (pair.direct("postgres").await, pair.direct("app").await);
+    run(&oracle, "SET search_path = s, shut, ahead, public, pg_catalog").await;
+    // The follower has other ways to look while there are many locks, or no statistics.
+    let circumstances = [
+        "",
+        "SELECT count(pg_advisory_lock(n)) FROM generate_series(1, 2000) n",
+        "SELECT pg_advisory_unlock_all(), pg_reload_conf()",
+    ];
+    run(&admin, "ALTER SYSTEM SET track_counts = off").await;
+    for circumstance in circumstances {
+        run(&admin, circumstance).await;
+        for (change, undo) in MEANINGS {
+            for _ in 0..5 {
+                run(&admin, "UPDATE other SET n = n + 1").await;
+                run(&client, RELAYED).await;
+                pair.expect_cached(&client, MEANT, "0|1|calm").await;
+            }
+            run(&admin, &format!("{change}; UPDATE other SET n = n + 1")).await;
+            run(&client, RELAYED).await;
+            let (got, meant) = (answer(&client, MEANT).await, answer(&oracle, MEANT).await);
+            assert!(got == meant && meant != "0|1|calm", "{change}: {got}, and not {meant}");
+            run(&admin, undo).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_meaning_that_a_trigger_changes_holds_everywhere_once_its_commit_is_answered() {
+    let pair = Pair::start(2).await;
+    let (client, admin) = (with_meanings(&pair).await, pair.through(1, "postgres").await);
+    for (change, undo) in MEANINGS {
+        for _ in 0..3 {
+            run(&admin, "UPDATE other SET n = n + 1").await;
+            pair.expect_cached(&client, MEANT, "0|1|calm").await;
+        }
+        run(&admin, &format!("INSERT INTO acts VALUES ($${change}$$)")).await;
+        assert_ne!(answer(&client, MEANT).await, "0|1|calm", "{change}");
+        run(&admin, undo).await;
+    }
+}
+
 #[tokio::test]
 async fn what_a_trigger_revokes_holds_everywhere_once_its_commit_is_answered() {
     let pair = Pair::start(2).await;
