@@ -6,13 +6,15 @@
 //!
 //! Invariant: a write is sent again only after a shard has said that it had no effect.
 
+use std::collections::BTreeSet;
+use std::slice;
 use std::sync::Arc;
 
 use tokio::time::{Instant, timeout_at};
 use tributary_epoch::Epoch;
 use tributary_schema::Catalog;
-use tributary_shard::{Commit, Held, LockError, Op, Want, WriteError, Written};
-use tributary_value::{Cause, SqlError, SqlResult, Value};
+use tributary_shard::{Commit, Held, LockError, Op, Verb, Want, WriteError, Written};
+use tributary_value::{Cause, Expr, SqlError, SqlResult, Value};
 
 use crate::ambient::{Ambience, Draws, Tape};
 use crate::cut::Cut;
@@ -138,6 +140,8 @@ impl Engine {
             Ok(written) => written,
             // It would queue for its rows in another order than transactions lock them, and deadlock with those.
             Err(_) if counted.len() > 1 => return Tried::NeedsLocks,
+            // Only a transaction can drop all that follows from a row which is deleted during the wait.
+            Err(_) if !write.inserts() => return Tried::NeedsLocks,
             Err(held) => Box::pin(self.send_in_turn((catalog, held), context)).await,
         };
         let result = match result {
@@ -344,9 +348,11 @@ async fn take_turn(
     loop {
         let wait = Wait::new(context.environment, context.deadline, replacement.is_some());
         let wants = Want::of_ops(catalog, &ops);
+        locks.locker.forget_waits();
         let queued = wait.until(&locks.locker, locks.locker.queue(&wants)).await;
         context.deadline = wait.deadline();
-        match queued {
+        let void = |()| if is_alone { void_deleted(&mut ops, locks, context) } else { Ok(()) };
+        match queued.and_then(void) {
             Ok(()) => match locks.locker.write(catalog, ops, replacement, context.deadline).await {
                 Ok(written) => return written,
                 Err(Held(back)) => ops = back,
@@ -357,4 +363,20 @@ async fn take_turn(
             Err(error) => return WriteError::Failed { op: ops.len(), error }.into(),
         }
     }
+}
+
+/// Has an op that has waited for a row find none, if that was deleted meanwhile. As in PostgreSQL, a new
+/// row with its key is there only for later statements.
+fn void_deleted(ops: &mut [Op], locks: &Locks, context: &Context<'_>) -> SqlResult<()> {
+    let mut seen = BTreeSet::new();
+    for op in ops {
+        if let Some(Want { name, .. }) = Want::of_ops(context.catalog, slice::from_ref(op)).pop()
+            && seen.insert(name.clone())
+            && let Verb::Update { filter, .. } | Verb::Delete { filter, .. } = &mut op.verb
+            && locks.locker.was_deleted(&name, context.epoch, true)?
+        {
+            *filter = Some(Expr::Const(Value::Bool(false)));
+        }
+    }
+    Ok(())
 }

@@ -41,14 +41,17 @@ async fn a_row_that_was_deleted_and_inserted_again_is_not_the_one_that_was_await
         "SELECT id FROM accounts WHERE id = 1 FOR UPDATE",
         "SELECT id FROM accounts WHERE id = 1 FOR KEY SHARE",
         "UPDATE accounts SET balance = 7 WHERE id = 1 RETURNING id",
+        "UPDATE accounts SET balance = 7 WHERE id + 0 = 1 RETURNING id",
+        "UPDATE accounts SET balance = (SELECT count(*) FROM entries) WHERE id = 1 RETURNING id",
+        "DELETE FROM accounts WHERE id = 1 RETURNING id",
         "DELETE FROM accounts WHERE id + 0 = 1 RETURNING id",
     ];
     let elsewhere = "INSERT INTO entries SELECT g, g FROM generate_series(1, 9) g; COMMIT";
-    for waiter in waiters {
+    for (begin, waiter) in ["BEGIN;", ""].into_iter().flat_map(|it| waiters.map(|sql| (it, sql))) {
         for (end, seen) in [("COMMIT", ""), (elsewhere, ""), ("ROLLBACK", "1")] {
             tell_both(&format!(
                 "a BEGIN; {replace}
-                 b BEGIN; {waiter} => waits
+                 b {begin} {waiter} => waits
                  a {end}
                  b … => {seen}
                  b {waiter} => {}",

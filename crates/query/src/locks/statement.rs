@@ -109,6 +109,7 @@ impl<'a> Locking<'a> {
         context: &Context<'a>,
     ) -> Self {
         let Context { catalog, environment, deadline, .. } = *context;
+        locks.locker.forget_waits();
         Self {
             engine,
             catalog,
@@ -378,8 +379,11 @@ impl<'a> Locking<'a> {
         keys: &[Vec<u8>],
         strength: Strength,
     ) -> SqlResult<Changed> {
-        let mut changed = self.changes_since_found(table, keys, strength).await?;
-        changed.extend(self.deleted(table, keys, false)?);
+        let mut changed = self.deleted(table, keys, false)?;
+        let others = Vec::from_iter(keys.iter().filter(|key| !changed.contains_key(*key)).cloned());
+        if !others.is_empty() || changed.is_empty() {
+            changed.extend(self.changes_since_found(table, &others, strength).await?);
+        }
         self.allow(changed)
     }
 
@@ -391,12 +395,14 @@ impl<'a> Locking<'a> {
         keys: impl IntoIterator<Item = &'k Vec<u8>>,
         only_awaited: bool,
     ) -> SqlResult<Changed> {
-        let was_deleted = |key: &&Vec<u8>| {
+        let mut deleted = Changed::new();
+        for key in keys.into_iter().filter(|key| !self.overlay.hides(table.id, key)) {
             let row = LockName::encoded(table.id, key);
-            self.locks.locker.was_deleted(&row, self.found_at, only_awaited)
-                && !self.overlay.hides(table.id, key)
-        };
-        self.allow(keys.into_iter().filter(was_deleted).map(|key| (key.clone(), None)).collect())
+            if self.locks.locker.was_deleted(&row, self.found_at, only_awaited)? {
+                deleted.insert(key.clone(), None);
+            }
+        }
+        self.allow(deleted)
     }
 
     /// Fails if a snapshot is wrong about whether these locked keys are taken. An `INSERT` that cannot

@@ -160,7 +160,7 @@ impl<'a> Writer<'a> {
         changed.extend(deleted);
         if changed.is_empty() {
             return Ok(rows);
-        } else if locking.is_alone && self.write.filter.is_none() {
+        } else if locking.is_alone && self.write.filter.is_none() && !self.draft.saw_deletion {
             // Then its subqueries and joins see the change as well.
             return Err(overtaken());
         } else if self.write.key.is_none() {

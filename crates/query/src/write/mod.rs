@@ -403,6 +403,10 @@ impl PreparedWrite {
         matches!(&self.0, Kind::Rows(write) if write.key.is_some())
     }
 
+    pub(crate) fn inserts(&self) -> bool {
+        matches!(&self.0, Kind::Rows(write) if matches!(write.action, Action::Insert { .. }))
+    }
+
     /// Its answer, from the replies to the ops that write the rows that it counts.
     pub(crate) fn answer<'r>(
         &self,

@@ -54,6 +54,8 @@ pub enum LockError {
     Unavailable,
     #[error("the transaction lost a lock, because its node was out of touch")]
     Lost,
+    #[error("the shard's leader changed while an awaited row was deleted and inserted again")]
+    Supplanted,
 }
 
 impl From<LockError> for SqlError {
@@ -62,7 +64,7 @@ impl From<LockError> for SqlError {
             LockError::Deadlock => SqlState::DEADLOCK_DETECTED,
             LockError::TooMany => SqlState::PROGRAM_LIMIT_EXCEEDED,
             LockError::Full => SqlState::OUT_OF_MEMORY,
-            LockError::Unavailable | LockError::Lost => {
+            LockError::Unavailable | LockError::Lost | LockError::Supplanted => {
                 return SqlError::refused(error.to_string());
             }
         };

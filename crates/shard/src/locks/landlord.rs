@@ -16,10 +16,10 @@ use tributary_schema::Catalog;
 
 use super::horizon::{Backlog, Horizon, Outlook};
 use super::name::{Lock, LockName, Modes, Space};
-use super::needs::needs;
+use super::needs::{needs, supplanted};
 use super::register::{Registration, Round, Rounds, TenancyId};
 use super::table::{Granted, Owner, Table};
-use super::tenant::Tenant;
+use super::tenant::{Supplanted, Tenant, Waiting};
 use super::wire::{
     Answer, Ask, Blockage, Deletion, Exchange, Heard, LINGER, LockerId, Pass, Question, Reign,
     Release, Stamp, Step,
@@ -102,14 +102,19 @@ struct Grant {
     rows: Vec<LockName>,
     /// What was [known](Horizon::known) when it began to wait, if it did.
     awaited_from: Option<(Position, Epoch)>,
+    /// See [`Deletion::is_in_doubt`].
+    is_in_doubt: bool,
 }
 
 impl Grant {
     fn deletions(&self, outlook: &Outlook) -> Vec<Deletion> {
         let deletion = |row: &LockName| {
-            let (position, epoch) = (outlook.last_deletion)(row)?;
+            let last = (outlook.last_deletion)(row);
+            let (position, epoch) = last.or(self.is_in_doubt.then(Default::default))?;
             let was_awaited = self.awaited_from.is_some_and(|it| position > it.0 || epoch > it.1);
-            Some(Deletion { row: row.clone(), position, epoch, was_awaited })
+            let is_in_doubt = last.is_none();
+            let was_awaited = was_awaited || self.is_in_doubt;
+            Some(Deletion { row: row.clone(), position, epoch, was_awaited, is_in_doubt })
         };
         self.rows.iter().filter_map(deletion).collect()
     }
@@ -224,11 +229,31 @@ impl<C> Landlord<C> {
             }
             written.push(lock.name);
         }
+        if self.table.has_waiters() && !self.register_supplanted(ops, catalog) {
+            return Err(Bar::Held);
+        }
         written.iter().for_each(|name| self.horizon.touch(name, serial));
         for Owner { tenancy, locker } in [owner, advisory].into_iter().flatten() {
             self.tenant(tenancy).holders.entry(locker).and_modify(|it| it.wrote = serial);
         }
         Ok(())
+    }
+
+    /// Notes the waits for rows that `ops` delete and insert again, and says whether the log has them all.
+    /// Only this leader will know how the write ends, so the next must know that it does not.
+    fn register_supplanted(&mut self, ops: &[Op], catalog: &Catalog) -> bool {
+        let rows = supplanted(ops, catalog, |row| self.table.waiters(row).next().is_some());
+        let mut is_logged = true;
+        for Owner { tenancy, locker } in rows.iter().flat_map(|row| self.table.waiters(row)) {
+            let tenant = self.tenants.get_mut(&tenancy).expect("a tenant outlasts its waits");
+            let Some(&Waiting { since, .. }) = tenant.waits.get(&locker) else { continue };
+            if tenant.supplanted.get(&locker).is_none_or(|it| it.since != since) {
+                tenant.supplanted.insert(locker, Supplanted { since, is_inherited: false });
+                tenant.registered = self.rounds.note(tenancy);
+            }
+            is_logged &= self.rounds.is_done(tenant.registered);
+        }
+        is_logged
     }
 
     /// The owners that a pass speaks for: of rows, and of advisory locks.
@@ -329,8 +354,8 @@ impl<C> Landlord<C> {
         match ask.question {
             Question::Wait(lock) => {
                 let mut granted = self.table.release(owner, Some(&[]));
-                let known = self.horizon.known();
-                self.tenant(owner.tenancy).waits.insert(owner.locker, known);
+                let waiting = Waiting { since: ask.since, known: self.horizon.known() };
+                self.tenant(owner.tenancy).waits.insert(owner.locker, waiting);
                 granted.extend(self.table.wait(owner, lock, stamp));
                 self.grant(granted);
             }
@@ -380,6 +405,8 @@ impl<C> Landlord<C> {
         let owner = Owner { tenancy, locker };
         self.deferred.retain(|(asker, _)| *asker != owner);
         self.tenant(tenancy).waits.remove(&locker);
+        // After a split, a wait is released before it is asked for again.
+        self.tenant(tenancy).supplanted.retain(|of, it| *of != locker || it.is_inherited);
         self.horizon.raise(epoch);
         if is_in_doubt {
             self.horizon.doubt_all();
@@ -407,7 +434,8 @@ impl<C> Landlord<C> {
         }
     }
 
-    /// A write that only waits for its turn reads nothing, so it need not wait for earlier ones to show.
+    /// A write that only waits for its turn reads nothing, so it need not wait for earlier ones to show,
+    /// unless one of those may have put another row in the place of its own.
     fn owe_locks(&mut self, owner: Owner, ask: (Stamp, u32), taken: &[&Lock], busy: Vec<usize>) {
         let (Owner { tenancy, locker }, (ask, reach)) = (owner, ask);
         let answer =
@@ -415,15 +443,20 @@ impl<C> Landlord<C> {
         if taken.is_empty() {
             return self.answer(tenancy, ask, answer);
         }
-        let read = taken.iter().filter(|lock| !lock.modes.is_passing());
+        let tenant = self.tenant(tenancy);
+        let waiting = tenant.waits.remove(&locker);
+        let is_this_wait = |it: &Supplanted| waiting.is_some_and(|wait| wait.since == it.since);
+        let supplanted = tenant.supplanted.get(&locker).copied().filter(is_this_wait);
+        let read = taken.iter().filter(|lock| !lock.modes.is_passing() || supplanted.is_some());
         let read: Vec<_> = read.map(|lock| &lock.name).collect();
         let backlog = (!read.is_empty()).then(|| self.horizon.backlog(&read));
         let tenant = self.tenant(tenancy);
         tenant.note_holder(locker, ask);
         let round = tenant.registered;
         let (rows, awaited_from) =
-            (read.into_iter().cloned().collect(), tenant.waits.remove(&locker));
-        let grant = backlog.map(|backlog| Grant { backlog, rows, awaited_from });
+            (read.into_iter().cloned().collect(), waiting.map(|it| it.known));
+        let is_in_doubt = supplanted.is_some_and(|it| it.is_inherited);
+        let grant = backlog.map(|backlog| Grant { backlog, rows, awaited_from, is_in_doubt });
         self.owed.push(Owed { tenancy, ask, reach, round, grant, answer });
     }
 

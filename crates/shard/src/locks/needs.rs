@@ -2,10 +2,12 @@
 //!
 //! Invariant: leaders and clients both go by this, so a write that has been granted all of them passes.
 
+use std::collections::BTreeSet;
+
 use tributary_schema::Catalog;
 
 use super::name::{LockName, Mode, Want};
-use crate::protocol::{OnDuplicate, Op, Verb};
+use crate::protocol::{Expect, OnDuplicate, Op, Verb};
 
 /// The rows that `op` is for, and the modes that it needs of them. `None` if it cannot run.
 pub(super) fn needs(op: &Op, catalog: &Catalog) -> Option<(LockName, &'static [Mode])> {
@@ -24,6 +26,34 @@ pub(super) fn needs(op: &Op, catalog: &Catalog) -> Option<(LockName, &'static [M
         Verb::Read { .. } | Verb::Put { .. } => &[],
     };
     Some((LockName::row(op.table, key), modes))
+}
+
+/// The rows that `ops` delete and then insert again, of those that `matter`.
+pub(super) fn supplanted(
+    ops: &[Op],
+    catalog: &Catalog,
+    matter: impl Fn(&LockName) -> bool,
+) -> Vec<LockName> {
+    let (mut deleted, mut rows) = (BTreeSet::new(), Vec::new());
+    for op in ops {
+        if !matches!(op.verb, Verb::Insert { .. } | Verb::Swap { old: None, .. }) {
+            deleted.extend(LockName::deleted_by(op).filter(&matter));
+        } else if !deleted.is_empty() {
+            rows.extend(needs(op, catalog).and_then(|(name, _)| deleted.take(&name)));
+        }
+    }
+    rows
+}
+
+impl LockName {
+    /// The row that `op` cannot fail to delete, unless its whole write fails.
+    pub(crate) fn deleted_by(op: &Op) -> Option<Self> {
+        match (&op.verb, &op.expect) {
+            (Verb::Swap { key, old: Some(_), new: None }, _)
+            | (Verb::Delete { key, .. }, Some(Expect::Count(1))) => Some(Self::row(op.table, key)),
+            _ => None,
+        }
+    }
 }
 
 impl Want {

@@ -5,10 +5,10 @@
 //!
 //! Invariant: once a round is done, the log has every change that was noted for it or an earlier one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tributary_epoch::NodeId;
+use tributary_epoch::{ClusterTime, NodeId};
 
 use super::name::Space;
 
@@ -22,6 +22,8 @@ pub struct Registration {
     pub node: NodeId,
     /// Where it may hold locks.
     pub spaces: BTreeSet<Space>,
+    /// The waits whose rows may have been deleted and inserted again: each one's locker, and when it began.
+    pub supplanted: BTreeMap<u64, ClusterTime>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -84,6 +84,15 @@ impl Table {
         })
     }
 
+    pub fn has_waiters(&self) -> bool {
+        !self.waits.is_empty()
+    }
+
+    /// Those that wait for exactly this name.
+    pub fn waiters(&self, name: &LockName) -> impl Iterator<Item = Owner> {
+        self.entries.get(name).into_iter().flat_map(|it| &it.waiters).map(|it| it.owner)
+    }
+
     pub fn is_covered(&self, owner: Owner, lock: &Lock) -> bool {
         let mut holders = self.entries.get(&lock.name).into_iter().flat_map(|it| &it.holders);
         holders.any(|(holder, held)| *holder == owner && held.cover(lock.modes))

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use tributary_epoch::{Epoch, NodeId, Position};
+use tributary_epoch::{ClusterTime, Epoch, NodeId, Position};
 
 use super::horizon::Serial;
 use super::name::Space;
@@ -35,9 +35,26 @@ pub(super) struct Tenant<C> {
     pub is_disowned: bool,
     /// Those of its lockers that hold something.
     pub holders: BTreeMap<u64, Holder>,
-    /// Those that wait, each with what was [known](super::horizon::Horizon::known) when it began to.
-    pub waits: BTreeMap<u64, (Position, Epoch)>,
+    /// Those that wait.
+    pub waits: BTreeMap<u64, Waiting>,
+    /// See [`Registration::supplanted`].
+    pub supplanted: BTreeMap<u64, Supplanted>,
     pub stream: Stream<C>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Waiting {
+    /// It is the same at every leader that is asked.
+    pub since: ClusterTime,
+    /// What was [known](super::horizon::Horizon::known) when this leader was asked.
+    pub known: (Position, Epoch),
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Supplanted {
+    pub since: ClusterTime,
+    /// The write was an earlier leader's, so this one cannot tell how it ended.
+    pub is_inherited: bool,
 }
 
 pub(super) struct Holder {
@@ -60,20 +77,30 @@ impl<C> Tenant<C> {
             is_disowned: false,
             holders,
             waits: BTreeMap::new(),
+            supplanted: BTreeMap::new(),
             stream: Stream::new(),
         }
     }
 
-    pub fn inherited(Registration { node, spaces }: &Registration, now: Instant) -> Self {
+    pub fn inherited(
+        Registration { node, spaces, supplanted }: &Registration,
+        now: Instant,
+    ) -> Self {
+        let inherit = |(&locker, &since)| (locker, Supplanted { since, is_inherited: true });
+        let supplanted = supplanted.iter().map(inherit).collect();
         let spaces = spaces.iter().map(|space| (*space, now)).collect();
-        Self { spaces, is_awaited: true, ..Self::new(*node) }
+        Self { spaces, supplanted, is_awaited: true, ..Self::new(*node) }
     }
 
     /// What the log should say of it.
     pub fn registration(&self) -> Option<Registration> {
         let spaces = self.spaces.keys().copied().collect();
-        (self.ending.is_none() && !self.spaces.is_empty())
-            .then_some(Registration { node: self.node, spaces })
+        let supplanted = self.supplanted.iter().map(|(locker, it)| (*locker, it.since)).collect();
+        (self.ending.is_none() && !self.spaces.is_empty()).then_some(Registration {
+            node: self.node,
+            spaces,
+            supplanted,
+        })
     }
 
     /// Says whether it is time to ask its node, which can answer before a short silence is over.

@@ -146,6 +146,8 @@ pub(crate) struct Deletion {
     pub epoch: Epoch,
     /// Whether the leader learned of it only after the locker had begun to wait for the row.
     pub was_awaited: bool,
+    /// An earlier leader proposed it during the wait, and this one cannot tell whether it was made.
+    pub is_in_doubt: bool,
 }
 
 /// Why a wait goes on.

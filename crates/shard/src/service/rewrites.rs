@@ -22,7 +22,7 @@ use tributary_schema::{Catalog, TableId};
 use tributary_value::{Value, key};
 
 use crate::{
-    Command, Disturbance, Expect, LockName, Op, Since, Space, Status, Verb, WriteResult, is_refused,
+    Command, Disturbance, Expect, LockName, Op, Since, Space, Status, WriteResult, is_refused,
 };
 
 /// One to two times this many rows are remembered, in about 5 MB. That is seconds of a busy shard's
@@ -84,13 +84,7 @@ fn prefix_of<'a>(op: &'a Op, catalog: &Catalog) -> Option<SmallVec<[&'a Value; 4
 /// fail to delete is there a second time, for [`Rewrites::last_deletion`].
 fn rewritten_by(op: &Op, catalog: &Catalog) -> impl Iterator<Item = RowRange> + use<> {
     let disturbed = || Some((op.table, op.disturbance(true)?, hash(prefix_of(op, catalog)?)));
-    let deleted = match (&op.verb, &op.expect) {
-        (Verb::Swap { key, old: Some(_), new: None }, _)
-        | (Verb::Delete { key, .. }, Some(Expect::Count(1))) => {
-            deletion_of(&LockName::row(op.table, key))
-        }
-        _ => None,
-    };
+    let deleted = LockName::deleted_by(op).and_then(|row| deletion_of(&row));
     disturbed().into_iter().chain(deleted)
 }
 

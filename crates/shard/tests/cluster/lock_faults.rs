@@ -6,6 +6,8 @@ use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::ShardId;
 use tributary_shard::testing::{Setup, TestCluster, TestNode};
 use tributary_shard::*;
+use tributary_value::Value;
+use tributary_value::key::shard_hash;
 
 use crate::bank::*;
 use crate::locks::*;
@@ -48,6 +50,50 @@ async fn locks_and_their_queue_outlast_their_leader() {
     };
     let (first, second, third, ()) = tokio::join!(wait(&b, 0), wait(&a, 50), wait(&b, 100), hold);
     assert_eq!([first, second, third], [0, 1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_waiter_never_takes_a_new_row_for_its_own_under_a_new_leader() {
+    for (is_held, splits, is_before_the_commit) in
+        (0..8).map(|it| (it & 1 > 0, it & 2 > 0, it & 4 > 0))
+    {
+        let (cluster, bank, [leader, a, b]) = open_one().await;
+        let account = (0..).find(|it| shard_hash(&Value::Int(*it)) > u32::MAX / 4 * 3).unwrap();
+        let (holder, waiter, wants) = (a.shards.locker(), b.shards.locker(), row(account));
+        let found_at = holder.lock(&[wants[0].clone(), want(account, Mode::Presence)]).await;
+        let unseat = async || {
+            match splits {
+                true => {
+                    _ = tributary_fleet::split(&a.host, a.host.address(), ShardId(1)).await.unwrap()
+                }
+                false => cluster.network.kill(leader.host.address()),
+            }
+            sleep(FEW_SECONDS).await;
+        };
+        let wait = async {
+            match is_held {
+                true => _ = waiter.lock(&wants).await.unwrap(),
+                false => waiter.queue(&wants).await.unwrap(),
+            }
+        };
+        let replace = async {
+            sleep(Duration::from_secs(1)).await;
+            if is_before_the_commit {
+                unseat().await;
+            }
+            let delete = bank.op(ACCOUNTS, Verb::Delete { key: ints(&[account]), filter: None });
+            let delete = Op { expect: Some(Expect::Count(1)), ..delete };
+            write(&bank, &holder, vec![delete, bank.open_account(account)]).await.unwrap();
+            if !is_before_the_commit {
+                unseat().await;
+            }
+            holder.release().await;
+        };
+        tokio::join!(wait, replace);
+        let expected = if is_before_the_commit { Ok(true) } else { Err(LockError::Supplanted) };
+        let told = waiter.was_deleted(&wants[0].name, found_at.unwrap(), true);
+        assert_eq!(told, expected, "held: {is_held}, split: {splits}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -61,6 +61,8 @@ struct Book {
     uncovered: BTreeMap<ShardId, Position>,
     /// Of the rows that the transaction has been granted.
     deletions: BTreeMap<LockName, (ShardId, Deletion)>,
+    /// Those that came while its present statement waited.
+    awaited_deletions: BTreeMap<LockName, (ShardId, Deletion)>,
     /// Whether a write under its present locks may yet be committed.
     is_in_doubt: bool,
     /// Of the releases that no caller has been given to wait for.
@@ -219,12 +221,27 @@ impl Locker {
 
     /// Whether a row that it has locked is known to have been deleted after `epoch`, whatever has its key now.
     /// If `only_awaited`, that counts only if it happened during the wait for this row.
-    pub fn was_deleted(&self, row: &LockName, epoch: Epoch, only_awaited: bool) -> bool {
-        let cluster = &self.0.tenancies.leaders.cluster;
-        self.0.book.lock().deletions.get(row).is_some_and(|(shard, it)| {
-            let is_past = cluster.moment(*shard, epoch).is_ok_and(|at| it.position > at.position);
-            (is_past || it.epoch > epoch) && (it.was_awaited || !only_awaited)
-        })
+    pub fn was_deleted(
+        &self,
+        row: &LockName,
+        epoch: Epoch,
+        only_awaited: bool,
+    ) -> Result<bool, LockError> {
+        let (cluster, book) = (&self.0.tenancies.leaders.cluster, self.0.book.lock());
+        let earlier = || book.deletions.get(row).filter(|_| !only_awaited);
+        let awaited = book.awaited_deletions.get(row);
+        let Some((shard, it)) = awaited.or_else(earlier) else { return Ok(false) };
+        if it.is_in_doubt {
+            return Err(LockError::Supplanted);
+        }
+        // A long wait outlasts the memory of its statement's epoch.
+        let moment = cluster.moment(*shard, epoch);
+        Ok(moment.map_or(awaited.is_some(), |at| it.position > at.position) || it.epoch > epoch)
+    }
+
+    /// For a new statement, to which the waits of earlier ones mean nothing.
+    pub fn forget_waits(&self) {
+        self.0.book.lock().awaited_deletions.clear();
     }
 
     pub fn mark(&self) -> LockMark {
@@ -502,8 +519,13 @@ impl Locker {
                 refused.extend(busy.into_iter().map(|at| positions[at]));
                 let mut book = book.lock();
                 book.epoch = book.epoch.max(epoch);
-                book.deletions
-                    .extend(deletions.into_iter().map(|it| (it.row.clone(), (shard, it))));
+                for it in deletions {
+                    if it.was_awaited {
+                        book.awaited_deletions.insert(it.row.clone(), (shard, it));
+                    } else {
+                        book.deletions.insert(it.row.clone(), (shard, it));
+                    }
+                }
                 if position > book.uncovered.get(&shard).copied().unwrap_or_default() {
                     book.uncovered.insert(shard, position);
                 }
