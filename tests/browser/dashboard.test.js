@@ -42,7 +42,7 @@ test("one node's page shows another's traffic, and fetches nothing from elsewher
     }
     await shows(page, "#shards .legend", "13 healthy");
     await shows(page, "#hot tbody tr:first-child", `note_count(${HOT_TOPIC})`);
-    await shows(page, "#uncached code", "AS SELECT topic FROM notes WHERE id = $1");
+    await shows(page, "#queries code", "AS SELECT topic FROM notes WHERE id = $1");
     await page.getByRole("button", { name: "latest" }).click();
     await shows(page, "#graph .operator.teal", /^[1-9]\S* upqueries\/sTable/);
     await shows(page, "#graph .operator.blue", /[1-9]\S* keys/);

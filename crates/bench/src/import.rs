@@ -85,6 +85,8 @@ pub struct Import {
     pub connections: usize,
     /// Whether the caches are maintained during the load, instead of being built after it.
     pub caches_first: bool,
+    /// Whether the cluster is left to make them by itself.
+    pub is_automatic: bool,
 }
 
 #[derive(Clone, Copy, serde::Serialize)]
@@ -126,7 +128,7 @@ impl Import {
                 execute(&client, [LOOKASIDE_INDEX]).await?;
             }
             execute(&client, ["VACUUM (FREEZE, ANALYZE)", "CHECKPOINT"]).await?;
-        } else if !caches_first {
+        } else if !caches_first && !self.is_automatic {
             execute(&client, schema("CREATE CACHE")).await?;
         }
         let build_seconds = started.elapsed().as_secs_f64() - copy_seconds;

@@ -16,7 +16,7 @@ const SURVEY_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct Following {
     pub status: Status,
-    /// The tables that the uncached queries name, which a suggestion needs.
+    /// The tables that the queries name, which their reasons need.
     pub scratch: Option<Arc<Catalog>>,
 }
 
@@ -32,7 +32,7 @@ impl Tables {
         if let Some((_, scratch)) = recent {
             return Some(Following { status, scratch });
         }
-        let text: String = reading.uncached.keys().map(String::as_str).collect();
+        let text: String = reading.queries.keys().map(String::as_str).collect();
         let scratch = timeout(SURVEY_PATIENCE, gateway.follow().scratch(&text)).await;
         let scratch = scratch.ok().and_then(Result::ok).map(Arc::new);
         *self.0.lock() = Some((Instant::now(), scratch.clone()));

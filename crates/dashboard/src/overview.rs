@@ -4,15 +4,16 @@
 
 use serde_json::{Value, json};
 use tributary_epoch::{Group, Membership, NodeState, Replication, Schema};
+use tributary_gateway::report_queries;
 use tributary_host::Histogram;
-use tributary_schema::{Cache, Catalog};
+use tributary_schema::Cache;
 
 use crate::Parts;
 use crate::following::Following;
 use crate::rates::{Reading, SETTLE_PATIENCE, Series, greatest_first, is_read, sum};
 
 const KEYS_SHOWN: usize = 8;
-const QUERIES_SHOWN: usize = 6;
+const QUERIES_SHOWN: usize = 16;
 
 pub fn describe(
     Parts { cluster, .. }: &Parts,
@@ -41,7 +42,8 @@ pub fn describe(
         let health = if advice.is_some() { "unavailable" } else { health(replication, &membership) };
         json!({"name": name, "leader": leader, "replicas": replicas, "health": health, "advice": advice})
     });
-    let scratch = following.as_ref().and_then(|following| following.scratch.as_ref());
+    let scratch = following.as_ref().and_then(|following| following.scratch.as_deref());
+    let queries = report_queries(reading.queries.clone(), &schema.catalog, scratch);
     let (caches, shards) = (schema.catalog.caches.values(), membership.shards().len());
     json!({
         "cluster": format!("{:016x}", cluster.id()),
@@ -53,7 +55,7 @@ pub fn describe(
         "groups": groups.collect::<Value>(),
         "caches": caches.map(|it| cache(it, &schema, shards, reading)).collect::<Value>(),
         "hotKeys": hot_keys(reading, &schema),
-        "uncached": uncached(reading, scratch.unwrap_or(&schema.catalog)),
+        "queries": Vec::from_iter(queries.take(QUERIES_SHOWN)),
         "following": following.as_ref().map(|following| &following.status),
     })
 }
@@ -117,16 +119,4 @@ fn hot_keys(reading: &Reading, schema: &Schema) -> Value {
         Some(json!({"cache": schema.catalog.caches.get(cache)?.name, "key": key, "reads": reads}))
     });
     keys.take(KEYS_SHOWN).collect()
-}
-
-fn uncached(reading: &Reading, catalog: &Catalog) -> Value {
-    let costliest = greatest_first(&reading.uncached, |cost| cost.time.as_secs_f64());
-    let mut adviser = tributary_gateway::Adviser::new(catalog);
-    let queries = costliest.filter_map(|(shape, cost)| {
-        let suggestion = adviser.advise(shape, cost)?.suggestion;
-        Some(
-            json!({"suggestion": suggestion, "calls": cost.calls, "time": cost.time.as_secs_f64()}),
-        )
-    });
-    queries.take(QUERIES_SHOWN).collect()
 }

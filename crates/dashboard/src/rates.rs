@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use tributary_epoch::NodeId;
-use tributary_gateway::Cost;
+use tributary_gateway::{Usages, merge_usages};
 use tributary_schema::{CacheId, SourceId};
 
 use crate::Parts;
@@ -59,7 +59,7 @@ pub struct Reading {
     pub sums: BTreeMap<Series, f64>,
     /// Reads per second, by cache and arguments.
     pub hot_keys: BTreeMap<(CacheId, String), f64>,
-    pub uncached: BTreeMap<String, Cost>,
+    pub queries: Usages,
 }
 
 impl Reading {
@@ -67,17 +67,8 @@ impl Reading {
         self.nodes.extend(other.nodes);
         add(&mut self.sums, other.sums);
         add(&mut self.hot_keys, other.hot_keys);
-        for (shape, Cost { calls, time, bytes, keys }) in other.uncached {
-            let cost = self.uncached.entry(shape).or_default();
-            *cost = Cost {
-                calls: cost.calls + calls,
-                time: cost.time + time,
-                bytes: cost.bytes + bytes,
-                keys: cost.keys + keys,
-            };
-        }
+        merge_usages(&mut self.queries, other.queries, KEPT_QUERIES);
         keep_greatest(&mut self.hot_keys, KEPT_KEYS, |rate| *rate);
-        keep_greatest(&mut self.uncached, KEPT_QUERIES, |cost| cost.time.as_secs_f64());
     }
 }
 
@@ -191,6 +182,8 @@ pub async fn read(parts: &Parts) -> Reading {
         nodes: BTreeMap::from([(cluster.node_id(), vitals)]),
         sums,
         hot_keys: meter.hot_keys.clone(),
-        uncached: gateway.uncached_costs().into_iter().take(KEPT_QUERIES).collect(),
+        queries: greatest_first(gateway.usages(), |it| it.weight().as_secs_f64())
+            .take(KEPT_QUERIES)
+            .collect(),
     }
 }

@@ -154,19 +154,20 @@ function branch(cache, steps) {
   return element("div.branch", box, inputs.length ? element("div.inputs", inputs) : null);
 }
 
-function drawQueries({ hotKeys, uncached }) {
+function drawQueries({ hotKeys, queries }) {
   const keyColumns = {
     Key: (it) => element("code", `${it.cache}(${it.key})`),
     "Reads/s": (it) => [count(it.reads), bar(it.reads / hotKeys[0].reads)],
   };
   fill("hot", null, table(hotKeys, keyColumns, "No cached reads just now."));
   const queryColumns = {
-    "What would serve it": (it) => element("code", it.suggestion),
+    Query: (it) => [element("code", it.suggestion ?? it.query), it.reason ? element("div", element("small", it.reason)) : null],
+    "Served by": (it) => it.served_by,
     Calls: (it) => count(it.calls),
-    Mean: (it) => seconds(it.time / it.calls),
-    Total: (it) => seconds(it.time),
+    Spent: (it) => seconds(it.spent),
+    Saved: (it) => seconds(it.saved),
   };
-  fill("uncached", null, table(uncached, queryColumns, "Every query has been served by a cache."));
+  fill("queries", null, table(queries, queryColumns, "Every query has been served by a cache."));
 }
 
 function remember({ totals }) {

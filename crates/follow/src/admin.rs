@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use tributary_host::{Address, CallError, Host, Request};
-use tributary_schema::{Catalog, Server};
+use tributary_schema::{Automatic, Catalog, Server};
 use tributary_upstream::{Connection, literal};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
-use crate::messages::{AskStatus, Start, Status, Stop};
-use crate::{Follow, Node, catalog, follower, slot_name, upstream_of};
+use crate::messages::{AskStatus, Choices, Start, Status, Stop};
+use crate::{Follow, Node, catalog, follower, slot_name, upstream_mut, upstream_of};
 
 /// Making a slot waits for the transactions that are running.
 const START_PATIENCE: Duration = Duration::from_secs(30);
@@ -56,14 +56,14 @@ async fn check(server: &Server, slot: &str, needs_limit: bool) -> SqlResult<Vec<
 }
 
 /// Puts the cluster of `peer` in front of `server`, or gives it that server's new address or
-/// password. It returns advice. A new following needs a limit on the slot, unless it `may_be_unlimited`.
+/// password. It returns advice.
 pub async fn follow(
     host: &Host,
     peer: &Address,
     server: Server,
-    may_be_unlimited: bool,
+    choices: Choices,
 ) -> SqlResult<Vec<String>> {
-    ask(host, peer, Start { server, may_be_unlimited }).await?
+    ask(host, peer, Start { server, choices }).await?
 }
 
 /// For `tributary unfollow`: has the node at `peer` end the following of PostgreSQL.
@@ -101,12 +101,9 @@ pub(crate) fn answer_operators(node: &Arc<Node>) {
     });
 }
 
-async fn start(
-    node: Arc<Node>,
-    Start { server, may_be_unlimited }: Start,
-) -> SqlResult<Vec<String>> {
+async fn start(node: Arc<Node>, Start { server, choices }: Start) -> SqlResult<Vec<String>> {
     let old = node.cluster.catalog().upstream.as_ref().map(|upstream| upstream.server.clone());
-    let needs_limit = old.is_none() && !may_be_unlimited;
+    let needs_limit = old.is_none() && !choices.may_be_unlimited;
     let mut advice = check(&server, &slot_name(node.cluster.id()), needs_limit).await?;
     if let Some(Server { host, port, .. }) = old.filter(|old| !old.is_at(&server)) {
         let name = slot_name(node.cluster.id());
@@ -131,14 +128,41 @@ async fn start(
             }
             None => return Err(unready("the cluster has tables of its own; use a new one")),
         }
-        Ok(next)
+        choose(next, &choices)
     };
+    advice.extend(unknown_tables(&server, &choices.exclude).await?);
     node.alter(begin).await?;
     if !node.freshness.is_flowing(START_PATIENCE).await {
         let trouble = Follow(node).status().await.and_then(|status| status.trouble);
         advice.push(format!("Nothing is being streamed yet: {}.", trouble.unwrap_or_default()));
     }
     Ok(advice)
+}
+
+fn choose(mut catalog: Catalog, choices: &Choices) -> SqlResult<Catalog> {
+    let Automatic { is_on, excluded, .. } = &mut upstream_mut(&mut catalog)?.automatic;
+    choices.include.iter().for_each(|name| _ = excluded.remove(&Automatic::spelling(name)));
+    excluded.extend(choices.exclude.iter().map(|name| Automatic::spelling(name)));
+    *is_on = choices.is_automatic.unwrap_or(*is_on);
+    let is_off = !*is_on;
+    catalog::without_caches(&catalog, |_, wanted| is_off && wanted.motive.is_some())
+}
+
+/// A slip in a name would otherwise leave the table open to being copied, with no word of that.
+async fn unknown_tables(server: &Server, names: &[String]) -> SqlResult<Vec<String>> {
+    let (mut connection, mut notes) = (Connection::open(server).await?, Vec::new());
+    for name in names {
+        let question = format!(
+            "SELECT FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace,
+                unnest(ARRAY[relname::text, nspname || '.' || relname]) AS name
+             WHERE lower(replace(name, '\"', '')) = {}",
+            literal(&Automatic::spelling(name))
+        );
+        if connection.query(&question).await?.is_empty() {
+            notes.push(format!("There is no table {name}. It is excluded in case one is made."));
+        }
+    }
+    Ok(notes)
 }
 
 fn is_empty(catalog: &Catalog) -> bool {

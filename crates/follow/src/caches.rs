@@ -25,7 +25,8 @@ pub struct Candidate {
     pub tables: BTreeSet<String>,
     /// Why it would be sent upstream all the same.
     pub problem: Option<String>,
-    columns: Vec<(String, u32)>,
+    /// Their names and types.
+    pub columns: Vec<(String, u32)>,
     query: Query,
 }
 
@@ -87,7 +88,7 @@ async fn unpublish(connection: &mut Connection, slot: &str, table: &str) -> SqlR
 }
 
 impl Follow {
-    async fn connect(&self) -> SqlResult<Surveyor> {
+    pub(crate) async fn connect(&self) -> SqlResult<Surveyor> {
         let catalog = self.0.cluster.catalog();
         let connection = Connection::open(&upstream_of(&catalog)?.server).await?;
         Surveyor::new(connection, &slot_name(self.0.cluster.id())).await
@@ -95,14 +96,7 @@ impl Follow {
 
     /// A catalog with every table upstream that `text` may name, whether it is followed or not.
     pub async fn scratch(&self, text: &str) -> SqlResult<Catalog> {
-        let mut surveyor = self.connect().await?;
-        let named = format!(
-            "SELECT relname FROM pg_class WHERE relkind <> 'i' AND relnamespace = to_regnamespace('public')
-             AND strpos({}, translate(lower(relname), '\"', '')) > 0",
-            literal(&text.to_ascii_lowercase().replace('"', ""))
-        );
-        let names = surveyor.connection.query(&named).await?.into_iter().flatten().flatten();
-        let (_, survey) = surveyor.survey(&names.collect()).await?;
+        let survey = self.connect().await?.survey_for(text).await?;
         catalog::scratch(&self.0.cluster.catalog(), &survey)
     }
 
@@ -145,8 +139,12 @@ impl Follow {
     ) -> SqlResult<()> {
         let create = |catalog: &Catalog| {
             let mut next = catalog.clone();
-            let wanted =
-                Wanted { sql: sql.into(), tables: candidate.tables.clone(), problem: None };
+            let wanted = Wanted {
+                sql: sql.into(),
+                tables: candidate.tables.clone(),
+                problem: None,
+                motive: None,
+            };
             if upstream_mut(&mut next)?.caches.insert(name.into(), wanted).is_some() {
                 let message = format!("cache \"{name}\" already exists");
                 return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
@@ -158,15 +156,7 @@ impl Follow {
 
     /// The follower then lets go of the tables that no other cache needs.
     pub async fn drop_cache(&self, name: &str) -> SqlResult<()> {
-        let remove = |catalog: &Catalog| {
-            let mut next = match catalog.cache_named(name) {
-                Some(cache) => tributary_plan::drop_cache(catalog, cache.id),
-                None => catalog.clone(),
-            };
-            upstream_mut(&mut next)?.caches.remove(name);
-            Ok(next)
-        };
-        self.0.alter(remove).await
+        self.0.alter(|catalog| catalog::without_caches(catalog, |it, _| it == name)).await
     }
 
     /// Takes those of `tables` that no cache needs out of the publication, whoever owns them, so that

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tributary_schema::{
-    Attribute, Catalog, Column, Followed, Map, Query, Relation, Server, Table, TableId, Upstream,
-    Wanted,
+    Attribute, Automatic, Cache, Catalog, Column, Followed, Map, Query, Relation, Server, Table,
+    TableId, Upstream, Wanted,
 };
 use tributary_sql::Statement;
 use tributary_value::{Enum, SqlError, SqlResult, Type, Value};
@@ -30,6 +30,8 @@ pub struct Findings {
     pub setbacks: BTreeMap<String, String>,
     /// Columns that cannot be held, by their table's storage and their number.
     pub irregular: BTreeSet<(u32, i16)>,
+    /// Whether it has admitted every cache that is in use. An earlier release may have admitted more.
+    pub has_judged_caches: bool,
 }
 
 /// The catalog of a cluster that begins to follow `server`.
@@ -52,6 +54,7 @@ pub fn begin(catalog: &Catalog, server: Server) -> Catalog {
         tables: BTreeMap::new(),
         obstacles: BTreeMap::new(),
         caches: BTreeMap::new(),
+        automatic: Automatic { is_on: true, ..Automatic::default() },
     }));
     catalog
 }
@@ -64,9 +67,29 @@ pub fn emptied(catalog: &Catalog) -> SqlResult<Catalog> {
     Ok(next)
 }
 
+/// The same without the caches that are `doomed`, be they in use or not.
+pub fn without_caches(
+    catalog: &Catalog,
+    doomed: impl Fn(&String, &Wanted) -> bool,
+) -> SqlResult<Catalog> {
+    let mut next = catalog.clone();
+    for (name, _) in upstream_of(catalog)?.caches.iter().filter(|(name, it)| doomed(name, it)) {
+        if let Some(cache) = catalog.cache_named(name) {
+            next = tributary_plan::drop_cache(&next, cache.id);
+        }
+        upstream_mut(&mut next)?.caches.remove(name);
+    }
+    Ok(next)
+}
+
 /// The names of the tables that some cache needs.
 pub fn wanted_tables(upstream: &Upstream) -> BTreeSet<String> {
     upstream.caches.values().flat_map(|wanted| wanted.tables.iter().cloned()).collect()
+}
+
+/// Whether a cache that was made by hand needs it.
+pub fn is_asked_for(table: &str, upstream: &Upstream) -> bool {
+    upstream.caches.values().any(|it| it.motive.is_none() && it.tables.contains(table))
 }
 
 /// Of a table that some cache needs.
@@ -90,7 +113,7 @@ pub fn reconcile(catalog: &Catalog, survey: &Survey, findings: &Findings) -> Sql
             continue;
         };
         let relation = with_irregulars(relation, before, findings);
-        if let Some(why) = obstacle(&relation).or(findings.setbacks.get(&name).cloned()) {
+        if let Some(why) = obstacle(&relation, old).or(findings.setbacks.get(&name).cloned()) {
             obstacles.insert(name, why);
             continue;
         }
@@ -105,7 +128,12 @@ pub fn reconcile(catalog: &Catalog, survey: &Survey, findings: &Findings) -> Sql
     }
     next.enums = enums_of(&tables);
     record(upstream_mut(&mut next)?, survey, tables, obstacles);
-    reconcile_caches(next)
+    let unchanged = if findings.has_judged_caches {
+        unchanged_tables(&next, catalog)?
+    } else {
+        BTreeSet::new()
+    };
+    reconcile_caches(next, &unchanged)
 }
 
 /// A catalog with every relation of the survey, to try statements on. It is never installed.
@@ -114,7 +142,7 @@ pub fn scratch(catalog: &Catalog, survey: &Survey) -> SqlResult<Catalog> {
     let (mut tables, mut obstacles) = (BTreeMap::new(), BTreeMap::new());
     for (name, relation) in survey.relations.iter().filter(|(_, it)| !it.attributes.is_empty()) {
         let relation = with_irregulars(relation, old.tables.get(name), &Findings::default());
-        obstacles.extend(obstacle(&relation).map(|why| (name.clone(), why)));
+        obstacles.extend(obstacle(&relation, old).map(|why| (name.clone(), why)));
         let (followed, table) = fresh(TableId(next.next_id()), relation);
         next.tables.insert(table.id, Arc::new(table));
         tables.insert(name.clone(), followed);
@@ -165,11 +193,12 @@ fn missing(attribute: &Attribute) -> Option<Value> {
     text.map_or(Some(Value::Null), |text| Decoder::new(attribute).read(text.as_bytes()))
 }
 
-fn obstacle(relation: &Relation) -> Option<String> {
+fn obstacle(relation: &Relation, upstream: &Upstream) -> Option<String> {
     let mut key = relation.key.iter().filter_map(|number| numbered(relation, *number));
     let unfit = key.find(|it| Holding::of(it) == Holding::Nothing || !stored_type(it).is_ordered());
     let unfit = unfit.map(|it| format!("its key column {} {}", it.name, limitation(it)));
-    relation.obstacle.clone().or(unfit)
+    let barred = upstream.automatic.bars("public", &relation.name);
+    barred.map(String::from).or(relation.obstacle.clone()).or(unfit)
 }
 
 fn table(id: TableId, name: &str, columns: Vec<Column>, key: Vec<usize>) -> Table {
@@ -264,11 +293,28 @@ fn keeps_its_meaning(attribute: &Attribute, before: &Followed, table: &Table) ->
         })
 }
 
-fn reconcile_caches(mut catalog: Catalog) -> SqlResult<Catalog> {
+/// The tables whose queries mean the same under both catalogs.
+fn unchanged_tables(new: &Catalog, old: &Catalog) -> SqlResult<BTreeSet<String>> {
+    let (now, then) = (upstream_of(new)?, upstream_of(old)?);
+    let setting = |it: &Upstream| (it.release, it.collation, it.overloaded.clone());
+    let is_alike = setting(now) == setting(then) && new.enums == old.enums;
+    let same =
+        now.tables.iter().filter(|(name, it)| is_alike && then.tables.get(*name) == Some(it));
+    Ok(same.map(|(name, _)| name.clone()).collect())
+}
+
+fn reconcile_caches(mut catalog: Catalog, unchanged: &BTreeSet<String>) -> SqlResult<Catalog> {
     let mut wanted = upstream_of(&catalog)?.caches.clone();
     let mut new = Vec::new();
     let mut kept = BTreeSet::new();
     for (name, wanted) in &mut wanted {
+        if let Some(cache) = catalog.cache_named(name)
+            && cache.sql == wanted.sql
+            && wanted.tables.is_subset(unchanged)
+        {
+            kept.insert(cache.id);
+            continue;
+        }
         let query = query_for(wanted, &catalog);
         wanted.problem = query.as_ref().err().cloned();
         let Ok(Some(query)) = query else { continue };
@@ -285,25 +331,55 @@ fn reconcile_caches(mut catalog: Catalog) -> SqlResult<Catalog> {
     }
     catalog.caches.retain(|id, _| kept.contains(id));
     for (name, query) in new {
-        let wanted = wanted.get_mut(&name).expect("it was just seen");
-        match tributary_plan::create_cache(&catalog, &name, &wanted.sql, query) {
-            Ok(next) => catalog = next,
-            Err(error) => wanted.problem = Some(error.message),
-        }
+        catalog = put_to_use(catalog, &mut wanted, &name, query);
     }
     catalog.drop_unused_sources();
     upstream_mut(&mut catalog)?.caches = wanted;
     Ok(catalog)
 }
 
+/// An automatic cache gives way to any other of its shape.
+fn put_to_use(
+    mut catalog: Catalog,
+    wanted: &mut BTreeMap<String, Wanted>,
+    name: &str,
+    query: Query,
+) -> Catalog {
+    let is_twin = |cache: &&Arc<Cache>| {
+        wanted[&cache.name].tables == wanted[name].tables
+            && tributary_sql::match_shape(cache, &query).is_some()
+    };
+    let twins = Vec::from_iter(catalog.caches.values().filter(is_twin).cloned());
+    if wanted[name].motive.is_some() && !twins.is_empty() {
+        wanted.remove(name);
+        return catalog;
+    }
+    for twin in twins {
+        if wanted[&twin.name].motive.is_some() {
+            wanted.remove(&twin.name);
+            catalog.caches.remove(&twin.id);
+        }
+    }
+    let wanted = wanted.get_mut(name).expect("only caches that are in use have been removed");
+    tributary_plan::create_cache(&catalog, name, &wanted.sql, query).unwrap_or_else(|error| {
+        wanted.problem = Some(error.message);
+        catalog
+    })
+}
+
 /// `None` while its tables are being copied. An error is the cache's problem.
 fn query_for(wanted: &Wanted, catalog: &Catalog) -> Result<Option<Query>, String> {
     let upstream = upstream_of(catalog).map_err(|error| error.message)?;
     exact::check_names(&wanted.sql, &wanted.tables, upstream)?;
+    let is_copied = |name| upstream.tables.get(name).is_some_and(|table| table.is_copied);
+    let is_ready = wanted.tables.iter().all(is_copied);
+    // Nobody waits to hear of its problem, and there may be hundreds.
+    if !is_ready && wanted.motive.is_some() {
+        return Ok(None);
+    }
     let query = bind_cache(&wanted.sql, catalog).map_err(|error| error.message)?;
     exact::admit(&wanted.sql, &[], None, catalog)?;
-    let is_copied = |name| upstream.tables.get(name).is_some_and(|table| table.is_copied);
-    Ok(wanted.tables.iter().all(is_copied).then_some(query))
+    Ok(is_ready.then_some(query))
 }
 
 /// The query of a cache for the `SELECT` in `sql`.

@@ -402,7 +402,12 @@ mod tests {
             ("power", "SELECT n FROM t WHERE n ^ 2 > 1"),
             ("unnamed", "SELECT n FROM (TABLE t)"),
         ] {
-            let wanted = Wanted { sql: sql.into(), tables: ["t".into()].into(), problem: None };
+            let wanted = Wanted {
+                sql: sql.into(),
+                tables: ["t".into()].into(),
+                problem: None,
+                motive: None,
+            };
             crate::upstream_mut(&mut catalog).unwrap().caches.insert(name.into(), wanted);
         }
         catalog = reconcile(&catalog, &survey(15), &Findings::default()).unwrap();

@@ -15,6 +15,7 @@
 //! PostgreSQL showed before that epoch. Whenever they are read, they are those of one of its snapshots.
 
 mod admin;
+mod automatic;
 mod caches;
 mod catalog;
 mod exact;
@@ -25,6 +26,7 @@ mod guard;
 mod holding;
 mod messages;
 mod reasons;
+mod sparing;
 mod survey;
 
 use std::path::PathBuf;
@@ -38,11 +40,14 @@ use tributary_shard::Shards;
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 pub use admin::{follow, status, unfollow};
+pub use automatic::{Appraisal, Appraiser, Circumstances};
 pub use caches::{Candidate, tables_of};
+pub use catalog::begin;
 pub use exact::{Admitted, Origin, admit, check_names, is_array_of_enum};
 pub use extensions::{LIBRARIES, objection as objection_to_extensions};
 pub use freshness::{Floor, Freshness, LocalTime, Reading};
-pub use messages::{Need, Progress, Status, TableStatus};
+pub use messages::{Choices, Need, Progress, Status, TableStatus};
+pub use sparing::Obstruction;
 
 /// When there is no follower, it falls to the node that owns this key.
 const FOLLOWER_KEY: u64 = 0x666f_6c6c_6f77_6572;
@@ -75,7 +80,12 @@ impl Follow {
         let running = node.clone();
         node.host.spawn(async move {
             until_following(&running.cluster).await;
-            tokio::join!(running.freshness.keep(), follower::take_turns(&running));
+            let follow = Follow(running.clone());
+            tokio::join!(
+                running.freshness.keep(),
+                follower::take_turns(&running),
+                follow.end_sparing()
+            );
         });
         Follow(node)
     }

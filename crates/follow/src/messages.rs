@@ -121,8 +121,18 @@ pub struct TableStatus {
 #[derive(Serialize, Deserialize)]
 pub struct Start {
     pub server: Server,
+    pub choices: Choices,
+}
+
+/// How to follow. What is not said stays as it was.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Choices {
     /// Whether it may begin although PostgreSQL keeps any amount of log for a slot.
     pub may_be_unlimited: bool,
+    pub is_automatic: Option<bool>,
+    /// Tables to keep out, and to let in again.
+    pub exclude: Vec<String>,
+    pub include: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]

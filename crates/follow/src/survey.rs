@@ -95,6 +95,17 @@ impl Surveyor {
         Ok((probe, survey))
     }
 
+    /// Of every table that `text` may name.
+    pub async fn survey_for(&mut self, text: &str) -> SqlResult<Survey> {
+        let named = format!(
+            "SELECT relname FROM pg_class WHERE relkind <> 'i' AND relnamespace = to_regnamespace('public')
+             AND strpos({}, translate(lower(relname), '\"', '')) > 0",
+            literal(&text.to_ascii_lowercase().replace('"', ""))
+        );
+        let names = self.connection.query(&named).await?.into_iter().flatten().flatten();
+        Ok(self.survey(&names.collect()).await?.1)
+    }
+
     async fn execute(
         &mut self,
         what: &str,

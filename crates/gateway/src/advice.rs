@@ -4,50 +4,62 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tributary_follow::Candidate;
 use tributary_plan::Excess;
 use tributary_schema::{Cache, Catalog, Query, Rel, TableId};
 use tributary_sql::Statement;
+use tributary_upstream::Message;
 use tributary_value::planning::{self, Limits};
 use tributary_value::{SqlError, SqlResult};
 
+use crate::ledger::{Cost, Usage};
 use crate::prepared;
-use crate::uncached::Cost;
 
 /// For each shape, since any role can have one advised on. It is some tenths of a second.
 const LIMITS: Limits = Limits { nodes: 1 << 23, bytes: 64 << 20 };
 /// With fewer calls, that none repeats says nothing.
 const TELLING_CALLS: u64 = 50;
 /// The share of calls that must repeat an earlier one's arguments.
-const LEAST_REPEATS: f64 = 0.2;
+pub const LEAST_REPEATS: f64 = 0.2;
 /// Results that are larger than this would soon crowd out all others.
 const MOST_BYTES_PER_KEY: u64 = 1 << 20;
 /// What a resident result weighs beside its rows.
 const KEY_OVERHEAD: u64 = 600;
-/// Leaves room for a number within an identifier's 63 bytes.
-const NAME_BYTES: usize = 56;
+/// Leaves room for a prefix and a number within an identifier's 63 bytes.
+const NAME_BYTES: usize = 52;
 
-/// Whether a query that no cache serves would be worth one.
-pub struct Advice {
-    /// A `CREATE CACHE`, or a comment that says why not.
-    pub suggestion: String,
-    /// The time of the calls that would have hit, or would have been spared a scan.
-    pub saving: Duration,
-    pub bytes_per_key: u64,
+/// Whether a shape would be worth a cache.
+pub enum Verdict {
+    /// It has one of this name, which may be out of use.
+    Has(String),
+    /// There is nothing to cache, for this reason.
+    Moot(&'static str),
+    Against(String),
+    For(Proposal),
+}
+
+pub struct Proposal {
+    pub name: String,
+    /// In front of a PostgreSQL, those that would have to be copied.
+    pub tables: BTreeSet<String>,
+    /// The share of its calls that would have hit, or would have been spared a scan.
+    pub gaining: f64,
     pub warning: Option<String>,
 }
 
-impl Advice {
-    fn against(shape: &str, cost: &Cost, reason: &str) -> Advice {
-        let suggestion = format!("-- {reason}: {shape}").replace(['\n', '\r'], " ");
-        let (saving, bytes_per_key) = (Duration::ZERO, bytes_per_key(cost));
-        Advice { suggestion, saving, bytes_per_key, warning: None }
+impl Proposal {
+    pub fn statement(&self, shape: &str) -> String {
+        format!("CREATE CACHE {} AS {shape};", self.name)
     }
 }
 
-fn bytes_per_key(cost: &Cost) -> u64 {
+/// The share of calls that had an earlier one's arguments.
+pub fn repeats(cost: &Cost) -> f64 {
+    cost.calls.saturating_sub(cost.keys) as f64 / cost.calls.max(1) as f64
+}
+
+pub fn bytes_per_key(cost: &Cost) -> u64 {
     KEY_OVERHEAD + cost.bytes / cost.calls.max(1)
 }
 
@@ -65,65 +77,77 @@ impl<'a> Adviser<'a> {
         Self { catalog, names: names.cloned().collect() }
     }
 
-    /// `None` if a cache now serves the shape, or it no longer means anything.
-    pub fn advise(&mut self, shape: &str, cost: &Cost) -> Option<Advice> {
-        let advice = planning::within(LIMITS, || Ok(self.weigh(shape, cost)));
-        advice.unwrap_or_else(|_| {
-            Some(Advice::against(shape, cost, "it is too complex to advise on"))
-        })
+    pub fn judge(&mut self, shape: &str, usage: &Usage) -> Verdict {
+        let verdict = planning::within(LIMITS, || Ok(self.examine(shape, usage)));
+        verdict.unwrap_or_else(|_| Verdict::Against("it is too complex to advise on".into()))
     }
 
-    fn weigh(&mut self, shape: &str, cost: &Cost) -> Option<Advice> {
+    fn examine(&mut self, shape: &str, usage: &Usage) -> Verdict {
+        let is_following = self.catalog.upstream.is_some() && !shape.is_empty();
         let Ok(Statement::Select { query, .. }) = bind(shape, self.catalog) else {
             // PostgreSQL has run it, so it means something there.
-            self.catalog.upstream.as_ref().filter(|_| !shape.is_empty())?;
-            let error = Candidate::of(shape, self.catalog).err()?;
-            return Some(Advice::against(shape, cost, &error.message));
+            return match is_following.then(|| Candidate::of(shape, self.catalog)) {
+                Some(Err(error)) => Verdict::Against(error.message),
+                _ => Verdict::Moot("it no longer means anything"),
+            };
         };
-        if !prepared::matches(&query, 0, self.catalog).is_empty() {
-            return None;
+        if let Some(matched) = prepared::matches(&query, 0, self.catalog).first() {
+            return Verdict::Has(matched.cache.name.clone());
+        } else if !is_following {
+            return self.weigh(shape, &query, &usage.demand(), BTreeSet::new());
+        } else if tables(&query.rel).is_empty() {
+            return Verdict::Moot("it reads no table");
         }
-        let bytes_per_key = bytes_per_key(cost);
-        let decline = |reason: &str| Advice::against(shape, cost, reason);
-        if self.catalog.upstream.is_some() {
-            if tables(&query.rel).is_empty() {
-                return None;
+        let candidate = match Candidate::of(shape, self.catalog) {
+            Ok(candidate) => candidate,
+            Err(error) => return Verdict::Against(error.message),
+        };
+        let described = Message { tag: b'T', body: usage.description.clone().into() }.columns();
+        match (candidate.wanted_as(self.catalog), candidate.problem) {
+            (Some((name, _)), _) => Verdict::Has(name.clone()),
+            (_, Some(why)) => Verdict::Against(why),
+            _ if !usage.description.is_empty() && described.ok() != Some(candidate.columns) => {
+                Verdict::Against("PostgreSQL gives it other columns than Tributary would".into())
             }
-            match Candidate::of(shape, self.catalog) {
-                Ok(candidate) if candidate.wanted_as(self.catalog).is_some() => return None,
-                Ok(Candidate { problem: Some(why), .. }) => return Some(decline(&why)),
-                _ => {}
-            }
+            _ => self.weigh(shape, &query, &usage.demand(), candidate.tables),
         }
+    }
+
+    fn weigh(
+        &mut self,
+        shape: &str,
+        query: &Query,
+        cost: &Cost,
+        tables: BTreeSet<String>,
+    ) -> Verdict {
+        let decline = |reason: &str| Verdict::Against(reason.into());
         let (catalog, cache) = match self.plan(shape) {
             Ok(planned) => planned,
-            Err(error) => return Some(decline(&error.message)),
+            Err(error) => return decline(&error.message),
         };
-        let repeats = cost.calls.saturating_sub(cost.keys) as f64 / cost.calls.max(1) as f64;
         let excess = tributary_plan::excess(&catalog, &cache);
         // Even a miss is then a lookup where the query is a scan, so every call gains.
         let spares_a_scan = self.catalog.upstream.is_none()
             && !matches!(excess, Some(Excess::Everything(_)))
             && tributary_query::scans_a_table(&query.rel, self.catalog);
-        let gaining = if spares_a_scan { 1.0 } else { repeats };
+        let gaining = if spares_a_scan { 1.0 } else { repeats(cost) };
         let warning = match excess {
             _ if cost.calls >= TELLING_CALLS && gaining < LEAST_REPEATS => {
-                return Some(decline("its arguments seldom repeat, so a cache would seldom hit"));
+                return decline("its arguments seldom repeat, so a cache would seldom hit");
             }
-            _ if bytes_per_key > MOST_BYTES_PER_KEY && cost.keys > 1 => {
-                return Some(decline("each answer is over a megabyte"));
+            _ if bytes_per_key(cost) > MOST_BYTES_PER_KEY && cost.keys > 1 => {
+                return decline("each answer is over a megabyte");
             }
             Some(Excess::Everything(table)) if cost.keys > 1 => {
-                return Some(decline(&format!("each key would depend on every row of {table}")));
+                return decline(&format!("each key would depend on every row of {table}"));
             }
             Some(Excess::Everything(table)) => Some(format!("it reads every row of {table}")),
             Some(Excess::Matches(table)) => Some(format!("each key reads all its rows of {table}")),
             None => None,
         };
         let name = self.fresh_name(&tributary_plan::describe(&catalog, &cache));
-        let suggestion = format!("CREATE CACHE {name} AS {shape};");
         let warning = warning.map(|it| format!("{it}, and may hold them beside its answer"));
-        Some(Advice { suggestion, saving: cost.time.mul_f64(gaining), bytes_per_key, warning })
+        Verdict::For(Proposal { name, tables, gaining, warning })
     }
 
     fn plan(&self, shape: &str) -> SqlResult<(Catalog, Arc<Cache>)> {
@@ -143,10 +167,14 @@ impl<'a> Adviser<'a> {
         if !stem.contains('_') || stem.starts_with(|c: char| c.is_ascii_digit()) {
             stem.insert_str(0, "all_");
         }
-        let numbered = (2..).map(|number| format!("{stem}_{number}"));
-        let mut names = [stem.clone()].into_iter().chain(numbered);
-        names.find(|name| self.names.insert(name.clone())).expect("numbers do not run out")
+        claim_name(&stem, &mut self.names)
     }
+}
+
+/// Adds `stem` to `names`, with a number if it is taken.
+pub fn claim_name(stem: &str, names: &mut BTreeSet<String>) -> String {
+    let mut all = [stem.into()].into_iter().chain((2..).map(|number| format!("{stem}_{number}")));
+    all.find(|name: &String| names.insert(name.clone())).expect("numbers do not run out")
 }
 
 fn bind(text: &str, catalog: &Catalog) -> SqlResult<Statement> {

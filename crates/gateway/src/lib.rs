@@ -10,16 +10,18 @@
 #![recursion_limit = "256"]
 
 mod advice;
+mod automatic;
 mod cancel;
 mod claims;
 mod codec;
 mod leases;
+mod ledger;
 mod prepared;
+mod queries;
 mod relay;
 mod sampler;
 mod session;
 mod staleness;
-mod uncached;
 mod wire;
 
 use std::path::PathBuf;
@@ -34,11 +36,11 @@ use tributary_security::NodeSecrets;
 use tributary_shard::Shards;
 use tributary_view::Views;
 
-pub use advice::{Advice, Adviser};
+pub use ledger::{Account, Usages, merge_usages};
+pub use queries::report_queries;
 pub use sampler::{KeyReads, Totals};
 pub use session::{Answer, Session, verifier_of};
 pub use staleness::parse as parse_staleness;
-pub use uncached::Cost;
 pub use wire::refuse;
 
 /// Who may connect, and how many.
@@ -76,7 +78,7 @@ struct Shared {
     views: Views,
     relaying: relay::Relaying,
     statements: prepared::Statements,
-    uncached: uncached::Costs,
+    ledger: ledger::Ledger,
     /// For the keys that their caches cannot fill.
     unfillable: session::Unfillable,
     sampler: sampler::Sampler,
@@ -143,7 +145,7 @@ impl Gateway {
             engine: Engine::new(host.clone(), cluster.clone(), shards.clone()),
             relaying: relay::Relaying::new(&host, follow),
             statements: prepared::Statements::default(),
-            uncached: uncached::Costs::default(),
+            ledger: ledger::Ledger::default(),
             unfillable: Default::default(),
             sampler: sampler::Sampler::default(),
             connections: wire::Connections::new(&host, config.max_connections),
@@ -162,6 +164,8 @@ impl Gateway {
         });
         shared.host.spawn(claims::mend_after_losses(shared.cluster.clone(), shared.engine.clone()));
         cancel::answer_peers(&shared);
+        ledger::answer_peers(&shared);
+        shared.host.spawn(automatic::tend(shared.clone()));
         Gateway(shared)
     }
 

@@ -13,7 +13,8 @@ use tributary_host::{Buckets, Histogram};
 use tributary_schema::{Cache, CacheId};
 use tributary_value::{Value, wire};
 
-use crate::{Cost, Gateway};
+use crate::Gateway;
+use crate::ledger::{AskUsage, Usages};
 
 /// A connection samples one read in this many. A prime seldom falls in step with a client's loop.
 const ONE_IN: u8 = 61;
@@ -104,8 +105,8 @@ impl Gateway {
         }
     }
 
-    /// The shapes that no cache served, costliest first.
-    pub fn uncached_costs(&self) -> Vec<(String, Cost)> {
-        self.0.uncached.costliest_first()
+    /// Of the shapes of query that this node has been sent.
+    pub fn usages(&self) -> Usages {
+        self.0.ledger.usages(AskUsage::All)
     }
 }

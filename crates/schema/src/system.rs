@@ -43,6 +43,10 @@ relations! {
         name: Text, state: Text, keys: Int8, bytes: Int8, hits: Int8, misses: Int8,
         hit_rate: Float8, lag_seconds: Float8, query: Text, saved_ms: Float8, upkeep_ms: Float8,
     }
+    "tributary.queries" = 15101 {
+        query: Text, served_by: Text, cache: Text, calls: Int8, hits: Int8, spent_ms: Float8,
+        saved_ms: Float8, reason: Text, suggestion: Text,
+    }
     "pg_catalog.pg_namespace" = 2615 {
         oid: Oid, nspname: Name, nspowner: Oid, nspacl: TEXTS,
     }

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -36,12 +37,40 @@ pub struct Upstream {
     /// Why each other table that a cache needs is not followed.
     pub obstacles: BTreeMap<String, String>,
     pub caches: BTreeMap<String, Wanted>,
+    #[serde(default)]
+    pub automatic: Automatic,
 }
 
 impl Upstream {
     /// Names the running server that the follower last read.
     pub fn incarnation(&self) -> &str {
         self.fingerprint.split('/').next().unwrap_or_default()
+    }
+}
+
+/// What the cluster may do unasked.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Automatic {
+    pub is_on: bool,
+    /// Tables that nothing may hold, each as `name` or `schema.name`, in lower case and without quotes.
+    pub excluded: BTreeSet<String>,
+    /// Tables that are kept out of the publication while a migration runs, by their bare names.
+    pub spared: BTreeSet<String>,
+}
+
+impl Automatic {
+    /// How `excluded` has a name. Where spellings could differ, more is excluded rather than less.
+    pub fn spelling(name: &str) -> String {
+        name.replace('"', "").to_lowercase()
+    }
+
+    /// Why a table must be neither published nor held.
+    pub fn bars(&self, schema: &str, name: &str) -> Option<&'static str> {
+        let is_excluded = |name: &str| self.excluded.contains(&Automatic::spelling(name));
+        if is_excluded(name) || is_excluded(&format!("{schema}.{name}")) {
+            return Some("it is excluded");
+        }
+        self.spared.contains(name).then_some("a migration is changing it")
     }
 }
 
@@ -107,13 +136,25 @@ pub enum Tls {
     VerifySystem,
 }
 
-/// What `CREATE CACHE` asked for.
+/// A cache that was asked for, by `CREATE CACHE` or by the cluster itself.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Wanted {
     pub sql: String,
     pub tables: BTreeSet<String>,
     /// Why it is out of use, unless it only waits for a copy.
     pub problem: Option<String>,
+    /// `None` if it was made by hand.
+    #[serde(default)]
+    pub motive: Option<Motive>,
+}
+
+/// The calls for whose sake an automatic cache was made.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Motive {
+    /// Their logins. No other role is shown the cache's text, which may have literals.
+    pub senders: BTreeSet<String>,
+    /// What one took in PostgreSQL.
+    pub mean_time: Duration,
 }
 
 /// One of its tables, and the copy of that here.

@@ -12,16 +12,33 @@ pub struct Follow {
     /// Such as postgres://user:password@host:5432/database?sslmode=verify-full&sslrootcert=ca.crt
     #[arg(value_name = "POSTGRES_URL")]
     url: String,
-    /// Begin although max_slot_wal_keep_size is not set, so that a stopped cluster can fill PostgreSQL's disk
-    #[arg(long)]
-    unlimited_slot: bool,
+    #[command(flatten)]
+    options: Options,
     #[command(flatten)]
     at: Peer,
 }
 
+/// How to follow. What is not given stays as it was.
+#[derive(clap::Args)]
+#[group(id = "following")]
+pub struct Options {
+    /// Begin although max_slot_wal_keep_size is not set, so that a stopped cluster can fill PostgreSQL's disk
+    #[arg(long)]
+    unlimited_slot: bool,
+    /// Make and drop caches by what they save PostgreSQL [default: on, when following begins]
+    #[arg(long, value_parser = ["on", "off"], env = "TRIBUTARY_AUTO_CACHE")]
+    auto_cache: Option<String>,
+    /// Hold nothing of this table of PostgreSQL's
+    #[arg(long, value_name = "TABLE", value_delimiter = ',')]
+    exclude: Vec<String>,
+    /// Undo an earlier --exclude
+    #[arg(long, value_name = "TABLE", value_delimiter = ',')]
+    include: Vec<String>,
+}
+
 impl Follow {
     pub async fn run(self) -> Result<()> {
-        start(&self.at, server(&self.url)?, self.unlimited_slot).await
+        start(&self.at, server(&self.url)?, &self.options).await
     }
 }
 
@@ -29,10 +46,15 @@ pub fn server(url: &str) -> Result<Server> {
     tributary_upstream::parse_url(url).map_err(|message| anyhow!(message))
 }
 
-pub async fn start(at: &Peer, server: Server, may_be_unlimited: bool) -> Result<()> {
+pub async fn start(at: &Peer, server: Server, options: &Options) -> Result<()> {
+    let choices = tributary_follow::Choices {
+        may_be_unlimited: options.unlimited_slot,
+        is_automatic: options.auto_cache.as_ref().map(|it| it == "on"),
+        exclude: options.exclude.clone(),
+        include: options.include.clone(),
+    };
     let name = format!("database {} at {}:{}", server.database, server.host, server.port);
-    let advice =
-        tributary_follow::follow(&at.host().await?, &at.peer, server, may_be_unlimited).await;
+    let advice = tributary_follow::follow(&at.host().await?, &at.peer, server, choices).await;
     for advice in advice.map_err(|error| anyhow!(error.message))? {
         eprintln!("note: {advice}");
     }

@@ -110,9 +110,8 @@ pub struct Up {
     /// Put the cluster in front of this PostgreSQL database, as `tributary follow` does
     #[arg(long, value_name = "POSTGRES_URL")]
     follow: Option<String>,
-    /// Begin to follow although max_slot_wal_keep_size is not set
-    #[arg(long, requires = "follow")]
-    unlimited_slot: bool,
+    #[command(flatten)]
+    following: follow::Options,
 }
 
 #[derive(Clone)]
@@ -177,7 +176,7 @@ impl Up {
             Some(server) => {
                 let peer = manifest.nodes[0].peer.to_string().into();
                 let at = Peer { peer, certs_dir: certs_dir.clone() };
-                follow::start(&at, server.clone(), self.unlimited_slot).await?;
+                follow::start(&at, server.clone(), &self.following).await?;
                 format!("-U {} {}", server.user, server.database)
             }
             None => "-U tributary".into(),

@@ -98,7 +98,7 @@ enum Command {
 #[derive(Subcommand)]
 enum Local {
     /// Start the cluster in a directory, or restart it, and return when SQL is served
-    Up(local::Up),
+    Up(Box<local::Up>),
     /// Stop the cluster in a directory, and keep its data
     Down(local::Down),
 }

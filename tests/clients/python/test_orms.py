@@ -51,7 +51,7 @@ def setUpModule():
     cluster = [os.environ["TRIBUTARY"], "cluster"]
     unittest.addModuleCleanup(subprocess.run, [*cluster, "down", "--dir", scratch / "cluster"], capture_output=True)
     follow = f"--follow=postgres://board@127.0.0.1:{POSTGRES}/board"
-    subprocess.run([*cluster, "up", "--dir", scratch / "cluster", f"--base-port={NODE}", follow], check=True)
+    subprocess.run([*cluster, "up", "--dir", scratch / "cluster", f"--base-port={NODE}", follow, "--auto-cache=off"], check=True)
 
 
 def query(sql):

@@ -1,14 +1,17 @@
 //! `tributary demo`: a small cluster under Quillhouse's traffic, to watch and to poke at.
 
+use std::collections::BTreeSet;
 use std::io::{IsTerminal, Write};
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use tokio_postgres::Client;
 
 use super::setup::{Setup, Stage};
 use super::until_interrupted;
+use crate::client::connect;
 use crate::data::Data;
 use crate::engine::{Engine, Latencies, Sample, Settings};
 use crate::job::Query;
@@ -47,6 +50,7 @@ impl Demo {
             scale: self.scale,
             base_port: self.base_port,
             follow: self.follow,
+            automatic: self.follow,
             // Each is a process of PostgreSQL's.
             connections: NonZeroUsize::new(48).filter(|_| self.follow),
             generator_cores: NonZeroUsize::new(1 + self.rate.get() as usize / 30_000),
@@ -64,10 +68,14 @@ impl Demo {
         let mut engine = Engine::start(settings, model).await?;
         engine.set_rate(self.rate.get() as f64);
         let mut before = servers.counters().await;
+        let (watcher, mut known) = (connect(&servers.target.sql[0]).await?, BTreeSet::new());
         for _ in 0..self.seconds.unwrap_or(u64::MAX) {
             tokio::time::sleep(Duration::from_secs(1)).await;
             let (sample, counters) = (engine.take(), servers.counters().await);
             ensure!(sample.wrong == 0, "{}", sample.complaints.join("\n"));
+            if self.follow {
+                print_new_caches(&watcher, &mut known).await;
+            }
             print_line(&sample, counters.since(std::mem::replace(&mut before, counters)))?;
         }
         Ok(())
@@ -87,6 +95,12 @@ fn invite(Stage { servers, model, .. }: &Stage) {
         }
         None => ("", "on another node", psql(1)),
     };
+    let report = match servers.upstream {
+        Some(_) => {
+            "SELECT served_by, cache, calls, spent_ms, saved_ms, reason FROM tributary.queries"
+        }
+        None => "SHOW CACHES",
+    };
     println!(
         "
 Three nodes are serving a discussion site{whose}. The dashboard is at http://{dashboard}/
@@ -94,11 +108,21 @@ Three nodes are serving a discussion site{whose}. The dashboard is at http://{da
 Watch the votes come in, cast one {there}, and see what is cached:
   {first} 'SELECT count(*) AS votes FROM votes WHERE thread_id = {thread}'
   {second} 'INSERT INTO votes VALUES ({thread}, 0)'
-  {first} 'SHOW CACHES'
+  {first} '{report}'
 
 Ctrl-C stops everything.
 "
     );
+}
+
+/// Whoever has stopped that node, to see what happens, hears of no more.
+async fn print_new_caches(client: &Client, known: &mut BTreeSet<String>) {
+    let ready = client.query("SELECT name FROM tributary.caches WHERE state = 'ready'", &[]).await;
+    for name in ready.unwrap_or_default().iter().map(|row| row.get::<_, String>(0)) {
+        if known.insert(name.clone()) {
+            println!("{:80}", format!("A cache has appeared: {name}"));
+        }
+    }
 }
 
 fn print_line(sample: &Sample, counters: Counters) -> Result<()> {

@@ -160,7 +160,8 @@ impl Options {
             return Servers::start_redis(&resources).await;
         }
         let servers = Servers::start(System::Tributary, &resources).await?;
-        let import = Import { part: Part::WHOLE, connections: 2, caches_first: false };
+        let import =
+            Import { part: Part::WHOLE, connections: 2, caches_first: false, is_automatic: false };
         import.run(&servers.target, model).await?;
         Ok(servers)
     }

@@ -100,6 +100,9 @@ pub struct Setup {
     /// Put the local cluster in front of a PostgreSQL, which takes the writes
     #[arg(long, conflicts_with_all = ["hosts", "target", "secure", "on_disk"])]
     pub follow: bool,
+    /// Send no CREATE CACHE, and leave the caches to the cluster
+    #[arg(long, requires = "follow", conflicts_with = "caches_first")]
+    pub automatic: bool,
     /// That PostgreSQL's cores [default: the nodes']
     #[arg(long, value_name = "LIST", requires = "follow")]
     pub postgres_cpus: Option<Cpus>,
@@ -242,7 +245,12 @@ impl Setup {
     async fn import(&self, Stage { servers, model, facts, .. }: &mut Stage) -> Result<()> {
         let part = self.part.unwrap_or(Part::WHOLE);
         let connections = (2 * facts.server_cores / part.of as usize).clamp(1, 64);
-        let import = Import { part, connections, caches_first: self.caches_first };
+        let import = Import {
+            part,
+            connections,
+            caches_first: self.caches_first,
+            is_automatic: self.automatic,
+        };
         let imported = import.run(&servers.target, model).await?;
         // A small load leaves little behind.
         servers.settle(Duration::from_secs_f64(imported.copy_seconds / 3.0).min(QUIET)).await;

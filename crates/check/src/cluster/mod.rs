@@ -203,7 +203,8 @@ impl Cluster {
         output(cluster.config.tool("init", 1).args(sizes)).await?;
         if cluster.config.follows {
             cluster.postgres = Some(Postgres::start(&cluster.config.dir).await?);
-            output(cluster.config.tool("follow", 1).arg(Postgres::url())).await?;
+            output(cluster.config.tool("follow", 1).arg(Postgres::url()).arg("--auto-cache=off"))
+                .await?;
         }
         Ok(cluster)
     }

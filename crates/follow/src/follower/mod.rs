@@ -10,6 +10,7 @@ mod barriers;
 mod copy;
 mod flush;
 mod load;
+mod pace;
 mod parts;
 mod pieces;
 mod publishing;
@@ -35,9 +36,10 @@ use tributary_schema::Catalog;
 use tributary_upstream::Connection;
 use tributary_value::{SqlError, SqlState};
 
+pub(crate) use self::publishing::outlast_transactions;
 pub(crate) use self::start::drop_slot;
 use crate::messages::{AskReport, Barrier, Glance, Report};
-use crate::{Node, catalog, follower_of, until_following, upstream_mut};
+use crate::{Follow, Node, catalog, follower_of, until_following, upstream_mut};
 
 /// How often a node looks whether following has fallen to it. That reads only memory.
 const TURN_CHECK: Duration = Duration::from_millis(50);
@@ -52,6 +54,7 @@ pub struct Desk {
     barriers: Mutex<Option<mpsc::Sender<Asked>>>,
     glances: Mutex<Option<mpsc::Sender<Responder<Glance>>>>,
     report: Mutex<Report>,
+    pace: pace::Pace,
     /// How often PostgreSQL has failed to send the stream since the position last moved.
     stream_failures: AtomicU32,
 }
@@ -101,8 +104,7 @@ pub async fn take_turns(node: &Arc<Node>) {
         move || reporter.desk.report.lock().slot_bytes.unwrap_or(0) as f64,
     );
     let until_turn_is = async |wanted: bool| {
-        let is_ours = || follower_of(cluster) == Some(cluster.node_id()) && !cluster.is_cut_off();
-        while (cluster.catalog().upstream.is_some() && is_ours()) != wanted {
+        while Follow(node.clone()).is_follower() != wanted {
             sleep(TURN_CHECK).await;
         }
     };

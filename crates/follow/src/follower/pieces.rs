@@ -26,14 +26,17 @@ use super::load::{BATCH_ROWS, Load};
 use super::publishing::await_stream;
 use super::rows::Misfit;
 use super::start::mark_stream;
+use crate::automatic::price_of_copy;
 use crate::guard::{self, Guard};
 use crate::holding::{Decoder, Holding};
 use crate::messages::Progress;
 use crate::survey::Surveyor;
-use crate::{Node, slot_name, upstream_of};
+use crate::{Node, catalog, slot_name, upstream_of};
 
 /// A few seconds' worth, for which its snapshot keeps `VACUUM` from removing dead rows.
 const PIECE_ROWS: u64 = 250_000;
+/// Of PostgreSQL's time, between looks at the [pace](super::pace).
+const INSTALMENT: Duration = Duration::from_millis(1);
 /// Before going on, when it has given way.
 const PAUSE: Duration = Duration::from_millis(100);
 /// That doubles up to this each time that what was read has to be read again.
@@ -176,6 +179,11 @@ impl Reader {
         }
     }
 
+    fn is_asked_for(&self) -> bool {
+        let catalog = self.node.cluster.catalog();
+        catalog.upstream.as_ref().is_some_and(|it| catalog::is_asked_for(&self.table.name, it))
+    }
+
     fn show(&self, progress: Progress) {
         self.node.desk.report.lock().copies.insert(self.table.name.clone(), progress);
     }
@@ -309,7 +317,12 @@ impl Reader {
             holder.query("COMMIT").await?;
         }
         let (layout, before) = (Layout::of(&followed), self.rows);
+        let (mut unpaid, is_paced) = (Duration::ZERO, !self.is_asked_for());
         while let Some(text) = line {
+            unpaid += price_of_copy(1, text.len() as u64);
+            if is_paced && unpaid >= INSTALMENT {
+                self.node.desk.pace.pay(std::mem::take(&mut unpaid)).await;
+            }
             self.load.add(&self.table, layout.decode(&text)?, text.len());
             self.advance(text, &layout, order.as_ref(), self.rows == before);
             self.load.make_room().await?;

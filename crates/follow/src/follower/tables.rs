@@ -90,6 +90,7 @@ impl Tables {
         if self.findings.setbacks.is_empty() && tables.values().all(|table| table.is_copied) {
             self.next_setback = SETBACK;
         }
+        self.findings.has_judged_caches = true;
         self.findings.spoiled.clear();
         self.findings.copied.clear();
         self.copies.retain(|id, _| catalog.tables.contains_key(id));

@@ -294,9 +294,9 @@ mod tests {
 
     fn with_a_cache(catalog: &Catalog) -> Catalog {
         let mut catalog = crate::catalog::begin(catalog, nowhere());
-        let (sql, tables, problem) = Default::default();
+        let (sql, tables, problem, motive) = Default::default();
         let upstream = Arc::make_mut(catalog.upstream.as_mut().unwrap());
-        upstream.caches.insert("c".into(), Wanted { sql, tables, problem });
+        upstream.caches.insert("c".into(), Wanted { sql, tables, problem, motive });
         let query = crate::catalog::bind_cache("SELECT 1", &catalog).unwrap();
         tributary_plan::create_cache(&catalog, "c", "SELECT 1", query).unwrap()
     }

@@ -24,7 +24,6 @@ mod zones;
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -34,9 +33,9 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tributary_epoch::Epoch;
-use tributary_follow::{Floor, Follow, Freshness, LocalTime, Need};
+use tributary_follow::{Floor, Follow, Freshness, LocalTime, Need, Obstruction};
 use tributary_host::workers::HangUp;
 use tributary_host::{Counter, Host, MetricName};
 use tributary_schema::{Server, TableId, Upstream};
@@ -46,7 +45,7 @@ use tributary_value::{SqlError, SqlResult, SqlState, Type, Value};
 
 use self::buffers::{Inbound, poll_drain, size_of_message};
 use self::completion::Completion;
-use self::conversation::{Conversation, Finished, Reply, Timed};
+use self::conversation::{Conversation, Finished, Reply};
 use self::scan::{Effects, Kind, Traits};
 use self::spillway::{Spill, Spillway};
 use crate::codec::{Body, Output, Unsent, messages};
@@ -196,6 +195,8 @@ async fn admit(
         spill: None,
         put_off: Vec::new(),
         last_put_off: 0,
+        migration: Vec::new(),
+        obstruction: Obstruction::default(),
         committing: None,
         footnote: None,
         last_words: None,
@@ -252,6 +253,9 @@ struct RelayedSession<'a, C> {
     spill: Option<Spill<'a>>,
     put_off: caches::PutOff,
     last_put_off: u64,
+    /// Unsent statements that a published table could be in the way of.
+    migration: Vec<u8>,
+    obstruction: Obstruction,
     /// The end of a reply waits for that to be done. This says whether its batch failed.
     committing: Option<bool>,
     /// One more line for the plan that PostgreSQL is about to send.
@@ -291,6 +295,11 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             }
             self.check_address()?;
             self.take_requests().await?;
+            if !self.migration.is_empty() {
+                let text = std::mem::take(&mut self.migration);
+                let text = String::from_utf8_lossy(&text);
+                Box::pin(self.follow().give_way(&text, &mut self.obstruction)).await;
+            }
             let has_input = match self.lost {
                 None if self.unread > SURELY_RECEIVED => Box::pin(self.exchange_much()).await?,
                 None => self.exchange().await?,
@@ -424,6 +433,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             match tag {
                 b'A' => self.seen = self.freshness().floor(),
                 b'S' => self.reader.distrust(false),
+                b'T' => self.note_description(&message[5..]),
                 _ => {}
             }
             if let Some(line) = self.footnote.take_if(|_| *message == *b"C\0\0\0\x0cEXPLAIN\0") {
@@ -471,7 +481,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     fn finish(&mut self, finished: Finished) {
         let is_monotonic = self.reader.is_monotonic();
         self.reader.note(&finished);
-        let Finished { effects, committed, has_failed, has_said_commit, timed, .. } = finished;
+        self.account_for(&finished);
+        let Finished { effects, committed, has_failed, has_said_commit, .. } = finished;
         let (shared, freshness) = (self.shared(), self.freshness());
         self.completion.release(&mut self.out.0);
         if finished.is_witness_refused {
@@ -482,18 +493,13 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             self.seen = freshness.floor();
         }
         self.owe(committed);
-        if let Some(Timed { route, sent, arguments, bytes }) =
-            timed.filter(|_| effects.reads && !effects.writes && !has_failed)
-        {
-            shared.uncached.record(&route.shape, arguments, sent.elapsed(), bytes);
-            shared.uncached.note_sender(&route.shape, &self.user);
-        }
         if has_said_commit && !self.put_off.is_empty() {
             self.committing = Some(has_failed);
             return;
         }
         if !self.talk.in_upstream_block() {
             self.put_off.clear();
+            self.obstruction = Obstruction::default();
         }
         self.ready(has_failed);
     }
@@ -612,13 +618,11 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         self.forward_batch(batch)
     }
 
-    /// Also times it, if it has a query that was found to have no cache.
+    /// Also times it, if it has a query.
     fn forward_batch(&mut self, batch: &[u8]) -> Result<(), Ended> {
+        let timed = self.begin_timing(batch);
         messages(batch).try_for_each(|message| self.forward(message, true))?;
-        if let Some(route) = self.reader.take_missed() {
-            let arguments = BuildHasherDefault::<DefaultHasher>::new().hash_one(batch);
-            self.talk.time_last_batch(Timed { route, sent: Instant::now(), arguments, bytes: 0 });
-        }
+        timed.into_iter().for_each(|timed| self.talk.time_last_batch(timed));
         self.recheck_ahead();
         Ok(())
     }
@@ -664,6 +668,11 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         self.note_sent(message.len());
         if self.talk.send(message, is_whole, agreed) == Kind::Select {
             self.shared().relaying.relayed_reads.increment();
+        } else if matches!(tag, b'P' | b'Q')
+            && self.is_in_database
+            && self.obstruction.concerns(message)
+        {
+            self.migration.extend_from_slice(&message[5..]);
         }
         if tag == b'X' && (self.talk.is_idle() || self.talk.is_rechecking()) {
             Err(Ended)

@@ -20,8 +20,10 @@ use super::routes::{LIMITS, Route};
 use super::scan::{Kind, after_first_word};
 use super::{Client, RelayedSession};
 use crate::codec::{Body, RowDescription};
+use crate::ledger::AskUsage;
 use crate::prepared::Prepared;
-use crate::session::{reads_tables, uncached_rows};
+use crate::queries::{self, Viewer};
+use crate::session::{reads_tables, text_of, uncached_rows};
 
 /// Ends a token whose session had seen more upstream than its epoch is known to show.
 const BEYOND: char = '+';
@@ -164,7 +166,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 (lines.into_iter().map(|line| vec![line]).collect(), "EXPLAIN")
             }
             Command::Select => {
-                let rows = self.run_here(own, params).await?;
+                let viewer = self.viewer_of(own, &upstream).await?;
+                let rows = self.run_here(own, params, viewer).await?;
                 let tag = format!("SELECT {}", rows.len());
                 return Ok((rows, tag));
             }
@@ -172,8 +175,32 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         Ok((rows, tag.into()))
     }
 
-    async fn run_here(&self, own: &Own, params: &[Value]) -> SqlResult<Vec<Row>> {
-        Ok(self.gateway.session().execute(&own.text, params).await?.rows)
+    async fn run_here(&self, own: &Own, params: &[Value], viewer: Viewer) -> SqlResult<Vec<Row>> {
+        let mut session = self.gateway.session();
+        session.caller.viewer = viewer;
+        Ok(session.execute(&own.text, params).await?.rows)
+    }
+
+    /// A shape may hold literals, so it is shown only to a role that could have sent it.
+    async fn viewer(&mut self) -> Attempt<Viewer> {
+        let question =
+            "SELECT rolname FROM pg_catalog.pg_roles WHERE pg_catalog.pg_has_role(oid, 'MEMBER')";
+        let roles = self.inquire_texts(question).await?.into_iter().flatten();
+        Ok(Some(roles.chain([self.user.clone()]).collect()))
+    }
+
+    /// Only the login itself, if `own` would show no more to its other roles, or PostgreSQL may not answer.
+    async fn viewer_of(&mut self, own: &Own, upstream: &Upstream) -> Attempt<Viewer> {
+        let text = own.text.to_lowercase();
+        let mut motives = upstream.caches.values().filter_map(|it| it.motive.as_ref());
+        let could_show_more = text.contains("queries")
+            || text.contains("caches")
+                && self.freshness().is_leased()
+                && motives.any(|it| !it.senders.contains(&self.user));
+        match could_show_more && self.lost.is_none() {
+            true => self.viewer().await,
+            false => Ok(Some([self.user.clone()].into())),
+        }
     }
 
     pub(super) async fn ask_upstream(&mut self, sql: &str) -> Attempt<Rows> {
@@ -196,7 +223,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         if let Some(wanted) = wanted {
             self.ownership(upstream).await?.check(&wanted.tables)?;
         }
-        match self.run_here(own, &[]).await {
+        match self.run_here(own, &[], None).await {
             // One that is out of use holds nothing.
             Err(error) if error.state == SqlState::UNDEFINED_OBJECT && wanted.is_some() => Ok(()),
             evicted => Ok(evicted.map(drop)?),
@@ -205,7 +232,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
 
     /// With those that are out of use, and with the lag behind PostgreSQL.
     async fn show_caches(&mut self, own: &Own, upstream: &Upstream) -> Attempt<Vec<Row>> {
-        let in_use = self.run_here(own, &[]).await?;
+        let viewer = self.viewer_of(own, upstream).await?;
+        let in_use = self.run_here(own, &[], viewer.clone()).await?;
         let lag = Value::float(self.freshness().lag().as_millis() as f64 / 1000.0);
         let rows = upstream.caches.iter().map(|(name, wanted)| {
             let known = in_use.iter().find(|row| row[0].as_str() == Some(name));
@@ -213,7 +241,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 ("lag_seconds", _) => lag.clone(),
                 (_, Some(row)) => row[at].clone(),
                 ("name", None) => Value::text(name),
-                ("query", None) => Value::text(&wanted.sql),
+                ("query", None) => text_of(wanted, &viewer),
                 ("state", None) => match &wanted.problem {
                     Some(problem) => Value::text(format!("upstream: {problem}")),
                     None => Value::text("building"),
@@ -227,15 +255,10 @@ impl<'a, C: Client> RelayedSession<'a, C> {
 
     async fn suggest(&mut self, upstream: &Upstream) -> Attempt<Vec<Row>> {
         let ownership = self.ownership(upstream).await?;
-        // A shape may hold literals, so it is shown only to a role that could have sent it.
-        let question =
-            "SELECT rolname FROM pg_catalog.pg_roles WHERE pg_catalog.pg_has_role(oid, 'MEMBER')";
-        let roles = self.inquire_texts(question).await?.into_iter().flatten();
-        let mut shapes =
-            self.shared().uncached.sent_by(&roles.chain([self.user.clone()]).collect());
-        let scratch =
-            self.follow().scratch(&String::from_iter(shapes.iter().map(|it| &*it.0))).await?;
-        shapes.retain(|(shape, _)| {
+        let mut shapes = self.shared().ledger.usages(AskUsage::All);
+        queries::restrict(&mut shapes, &self.viewer().await?);
+        let scratch = self.follow().scratch(&String::from_iter(shapes.keys().cloned())).await?;
+        shapes.retain(|shape, _| {
             ownership.is_total()
                 || Candidate::of(shape, &scratch)
                     .ok()

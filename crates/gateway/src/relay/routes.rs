@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::{BufMut, Bytes};
 use parking_lot::RwLock;
@@ -20,6 +20,7 @@ use tributary_value::{Expr, Function, JsonOp, SqlError, SqlResult, Type, Value, 
 
 use crate::codec::{Body, Output, is_instant};
 use crate::prepared::Prepared;
+use crate::{Account, Shared};
 
 /// Longer queries are relayed unread.
 pub const MAX_TEXT_BYTES: usize = 32 << 10;
@@ -38,6 +39,7 @@ pub struct Route {
     pub version: u64,
     /// The same for all queries that one cache would serve.
     pub shape: String,
+    account: OnceLock<Arc<Account>>,
     /// Whether a cache reads the same tables, so that the query may fit it with other literals.
     pub is_near: bool,
     pub reads_zone: bool,
@@ -76,6 +78,7 @@ impl Route {
             zone: zone.cloned(),
             version: catalog.version,
             shape: parsed.as_ref().map(Parsed::normalized).unwrap_or_default(),
+            account: OnceLock::new(),
             is_near: false,
             reads_zone: false,
             cached: None,
@@ -103,6 +106,10 @@ impl Route {
             }
         }
         route
+    }
+
+    pub fn account(&self, shared: &Shared) -> &Account {
+        self.account.get_or_init(|| shared.ledger.account(&self.shape))
     }
 
     pub fn is_of(&self, definition: &[u8]) -> bool {

@@ -39,6 +39,7 @@ pub struct Caller {
     pub progress: Progress,
     pub locals: Locals,
     pub interrupts: Interrupts,
+    pub viewer: crate::queries::Viewer,
 }
 
 /// The part of a session that the engine sees.
@@ -69,6 +70,7 @@ impl Caller {
             host,
             max_staleness,
             is_assured: false,
+            viewer: None,
             cluster,
             shards,
             progress: Progress::default(),

@@ -76,7 +76,7 @@ use self::read::Reader;
 pub(crate) use self::read::Unfillable;
 pub(crate) use self::replan::renew_older_plans;
 use self::report::Reports;
-pub(crate) use self::report::{reads_tables, report_fields, uncached_rows};
+pub(crate) use self::report::{reads_tables, report_fields, text_of, uncached_rows};
 use self::roles::change_roles;
 pub(crate) use self::set::set_at_startup;
 use self::settings::Settings;

@@ -299,7 +299,7 @@ impl Reader<'_> {
             let (shape, hash) = (call.prepared.shape(), call.prepared.hash_of_call(call.params));
             let values = rows.iter().flat_map(|(_, rows)| rows).flatten();
             let bytes = values.map(|value| value.heap_size().max(8)).sum();
-            self.shared.uncached.record(shape, hash, time, bytes);
+            self.shared.ledger.account(shape).note_uncached(hash, time, bytes);
         }
         rows
     }

@@ -1,21 +1,22 @@
 //! Statements that describe the node or the session: `SHOW` and `EXPLAIN`.
 //!
-//! The figures of caches are the whole cluster's, and those of uncached queries are this node's.
+//! The figures are the whole cluster's, but for those of `SHOW UNCACHED QUERIES`, which are this node's.
 
 use std::borrow::Cow;
 use std::time::Duration;
 
-use tributary_schema::{Cache, Catalog, Field, Query, Rel, SystemRelation};
+use tributary_schema::{Cache, Catalog, Field, Query, Rel, SystemRelation, Wanted};
 use tributary_sql::Statement;
 use tributary_value::{Expr, Row, SqlError, SqlResult, Type, Value};
 
 use super::caller::Caller;
 use super::{Call, settings};
 use crate::Shared;
-use crate::advice::{self, Adviser};
+use crate::advice::{self, Adviser, Verdict};
 use crate::codec::{Output, Tag};
+use crate::ledger::{AskUsage, Usage, Usages};
 use crate::prepared;
-use crate::uncached::Cost;
+use crate::queries::{self, QueryReport, Viewer};
 
 /// Each needs planning for its advice, and the cheaper ones are not worth a cache.
 const UNCACHED_SHOWN: usize = 50;
@@ -58,35 +59,65 @@ fn millis(time: Duration) -> Value {
     rounded(time.as_secs_f64() * 1000.0)
 }
 
-fn is_list_of_caches(rel: &Rel) -> bool {
-    matches!(rel, Rel::System { name, .. } if name == "tributary.caches")
+fn is_list(rel: &Rel, list: &str) -> bool {
+    matches!(rel, Rel::System { name, .. } if name == list)
 }
 
-fn fill_in_caches(rel: &mut Rel, rows: &[Row]) {
-    if is_list_of_caches(rel) {
+fn fill_in(rel: &mut Rel, list: &str, rows: &[Row]) {
+    if is_list(rel, list) {
         let rows = rows.iter().map(|row| row.iter().cloned().map(Expr::Const).collect());
         *rel = Rel::Values { rows: rows.collect(), width: rel.width() };
     }
-    rel.inputs_mut().into_iter().for_each(|(input, _)| fill_in_caches(input, rows));
+    rel.inputs_mut().into_iter().for_each(|(input, _)| fill_in(input, list, rows));
 }
 
 /// The rows of `SHOW UNCACHED QUERIES`.
-pub fn uncached_rows(shapes: Vec<(String, Cost)>, catalog: &Catalog) -> Vec<Row> {
+pub fn uncached_rows(usages: Usages, catalog: &Catalog) -> Vec<Row> {
+    let mut shapes = Vec::from_iter(usages.into_iter().filter(|(_, it)| it.uncached.calls > 0));
+    shapes.sort_by_key(|(_, it)| std::cmp::Reverse((it.uncached.time, it.uncached.calls)));
     let mut adviser = Adviser::new(catalog);
-    let row = |(shape, cost): (String, Cost)| {
-        let advice = adviser.advise(&shape, &cost)?;
+    let row = |(shape, usage): (String, Usage)| {
+        let (suggestion, gaining, warning) = match adviser.judge(&shape, &usage) {
+            Verdict::Has(_) | Verdict::Moot(_) => return None,
+            Verdict::Against(why) => {
+                (format!("-- {why}: {shape}").replace(['\n', '\r'], " "), 0.0, None)
+            }
+            Verdict::For(it) => (it.statement(&shape), it.gaining, it.warning),
+        };
+        let cost = usage.uncached;
         Some(vec![
             Value::Int(cost.calls as i64),
             millis(cost.time),
             millis(cost.time.div_f64(cost.calls as f64)),
-            advice.suggestion.into(),
-            millis(advice.saving),
+            suggestion.into(),
+            millis(cost.time.mul_f64(gaining)),
             Value::Int(cost.keys as i64),
-            Value::Int(advice.bytes_per_key as i64),
-            advice.warning.into(),
+            Value::Int(advice::bytes_per_key(&cost) as i64),
+            warning.into(),
         ])
     };
     shapes.into_iter().filter_map(row).take(UNCACHED_SHOWN).collect()
+}
+
+fn query_row(it: QueryReport) -> Row {
+    vec![
+        it.query.into(),
+        Value::text(it.served_by),
+        it.cache.into(),
+        Value::Int(it.calls as i64),
+        Value::Int(it.hits as i64),
+        rounded(it.spent * 1000.0),
+        rounded(it.saved * 1000.0),
+        it.reason.into(),
+        it.suggestion.into(),
+    ]
+}
+
+/// A cache's query, unless that came from others' calls.
+pub fn text_of(wanted: &Wanted, viewer: &Viewer) -> Value {
+    let roles = wanted.motive.as_ref().zip(viewer.as_ref());
+    let is_hidden = roles.is_some_and(|(motive, roles)| motive.senders.is_disjoint(roles));
+    if is_hidden { Value::Null } else { Value::text(&wanted.sql) }
 }
 
 /// Describes the node and the session.
@@ -119,7 +150,7 @@ impl Reports<'_> {
             Statement::Show { name } => self.show(name).await?,
             Statement::ShowCaches => self.show_caches(catalog).await?,
             _ => {
-                let shapes = self.shared.uncached.costliest_first();
+                let shapes = self.shared.ledger.usages(AskUsage::All);
                 self.caller.locals.plan(|| Ok(uncached_rows(shapes, catalog)))?
             }
         };
@@ -151,6 +182,7 @@ impl Reports<'_> {
             let [keys, bytes, hits, misses] = stats.map_or([0; 4], |stats| {
                 [stats.keys as i64, stats.bytes as i64, stats.hits as i64, stats.misses as i64]
             });
+            let wanted = catalog.upstream.as_ref().and_then(|it| it.caches.get(&cache.name));
             vec![
                 Value::text(&cache.name),
                 Value::text(self.state_of(cache, catalog)),
@@ -160,7 +192,7 @@ impl Reports<'_> {
                 Value::Int(misses),
                 rounded(hits as f64 / (hits + misses) as f64),
                 rounded(cluster.lag().as_secs_f64()),
-                Value::text(&cache.sql),
+                wanted.map_or(Value::text(&cache.sql), |it| text_of(it, &self.caller.viewer)),
                 millis(stats.map(|stats| stats.saved).unwrap_or_default()),
                 millis(stats.map(|stats| stats.upkeep).unwrap_or_default()),
             ]
@@ -168,18 +200,37 @@ impl Reports<'_> {
         Ok(rows.collect())
     }
 
-    /// `query` with the rows of `tributary.caches` written into it, since the engine knows no views.
+    /// `query` with the rows of `tributary.caches` and `tributary.queries` written into it, since the engine
+    /// knows neither.
     pub async fn with_caches_listed<'a>(
         &mut self,
         query: &'a Query,
         catalog: &Catalog,
     ) -> SqlResult<Cow<'a, Query>> {
         let mut query = Cow::Borrowed(query);
-        if query.rel.any(&is_list_of_caches) {
-            let rows = Box::pin(self.show_caches(catalog)).await?;
-            fill_in_caches(&mut query.to_mut().rel, &rows);
+        for list in ["tributary.caches", "tributary.queries"] {
+            if query.rel.any(&|rel| is_list(rel, list)) {
+                let rows = match list {
+                    "tributary.caches" => Box::pin(self.show_caches(catalog)).await?,
+                    _ => Box::pin(self.show_queries(catalog)).await?,
+                };
+                fill_in(&mut query.to_mut().rel, list, &rows);
+            }
         }
         Ok(query)
+    }
+
+    async fn show_queries(&mut self, catalog: &Catalog) -> SqlResult<Vec<Row>> {
+        let Caller { interrupts, locals, viewer, .. } = &mut *self.caller;
+        let gathering = queries::gather(self.shared, viewer);
+        let (usages, scratch) = interrupts.guard(locals.deadline, gathering).await?;
+        let mut reports = queries::report_queries(usages, catalog, scratch.as_ref());
+        let mut rows = Vec::new();
+        while let Some(report) = locals.plan(|| Ok(reports.next()))? {
+            rows.push(query_row(report));
+            tokio::task::yield_now().await;
+        }
+        Ok(rows)
     }
 
     fn state_of(&self, cache: &Cache, catalog: &Catalog) -> &'static str {

@@ -31,7 +31,8 @@ impl Ports {
 pub fn tributary(arguments: &str) -> Command {
     let program = std::env::var_os("TEST_SERVER");
     let mut command = Command::new(program.unwrap_or(env!("CARGO_BIN_EXE_tributary").into()));
-    command.args(arguments.split_whitespace());
+    // A test that wants automatic caches says so by the flag.
+    command.args(arguments.split_whitespace()).env("TRIBUTARY_AUTO_CACHE", "off");
     command
 }
 

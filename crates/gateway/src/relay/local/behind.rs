@@ -60,7 +60,7 @@ impl<C: Client> RelayedSession<'_, C> {
     /// A query that has never been timed is tried only if primary keys lead to all its rows.
     fn is_sooner_upstream(&self, route: &Route) -> bool {
         let untried = route.cached.as_ref().filter(|it| it.goes_by_key).map(|_| Duration::ZERO);
-        let usual = self.shared().uncached.mean_time(&route.shape).or(untried);
+        let usual = route.account(self.shared()).mean_time().or(untried);
         self.reader.is_lone_read
             && self.talk.status() == b'I'
             && usual.is_some_and(|usual| {

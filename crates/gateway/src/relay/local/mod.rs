@@ -6,6 +6,7 @@
 //! Invariant: an answer is given only if, under one version of the catalog, the session was vetted,
 //! the query was routed and the cache was read.
 
+mod accounts;
 mod behind;
 mod messages;
 mod read;
@@ -57,6 +58,10 @@ pub struct Reader {
     is_skipping: bool,
     /// The last query that was found to have no cache.
     missed: Option<Arc<Route>>,
+    /// The query whose columns PostgreSQL is about to give.
+    undescribed: Option<Arc<Route>>,
+    /// Whether a statement of this transaction has looked as if it wrote, locked or set something.
+    is_block_spoiled: bool,
     /// Texts of this batch that are in another encoding, each with what it says.
     pub decoded: Vec<(Vec<u8>, String)>,
 }
@@ -96,10 +101,6 @@ impl Reader {
 
     pub fn close_portal(&mut self) {
         self.portal = None;
-    }
-
-    pub fn take_missed(&mut self) -> Option<Arc<Route>> {
-        self.missed.take()
     }
 
     fn zone(&self) -> Option<&Zone> {

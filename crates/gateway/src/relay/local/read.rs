@@ -104,6 +104,7 @@ impl<C: Client> RelayedSession<'_, C> {
         self.unsent.cover(self.out.0.len()).or_relay()?;
         self.epoch = self.epoch.max(served.epoch);
         self.out.localize(start, prepared.fields(), formats, self.reader.zone()).or_relay()?;
+        route.account(shared).note_cached_hit(&self.user, matched.cache.id);
         Ok(served.rows)
     }
 }

@@ -4,6 +4,7 @@
 //! answered repeats the read until one has, and checks each answer on the way.
 
 mod access;
+mod automatic;
 mod binding;
 mod copying;
 mod drivers;
@@ -49,6 +50,11 @@ impl Pair {
     /// With nodes that let a session ask for old answers.
     pub async fn start_tolerant(nodes: usize) -> Pair {
         Pair::start_with(nodes, &TOLERANT).await
+    }
+
+    /// With automatic caches, which other tests have off.
+    pub async fn start_automatic(nodes: usize) -> Pair {
+        Pair::start_with(nodes, &["--auto-cache", "on"]).await
     }
 
     pub async fn start_with(nodes: usize, flags: &[&str]) -> Pair {

@@ -1,0 +1,192 @@
+//! Making and dropping caches unasked, in front of a PostgreSQL.
+//!
+//! Each second, the follower's node gathers the news of every node's ledger. A shape that has been repeated is
+//! judged as a `CREATE CACHE` would be. The [`market`] says which of those that pass have paid for their
+//! tables, and which caches have stopped paying.
+//!
+//! Invariant: only the caches themselves are stored. All else here can be lost, at the cost of a delay.
+
+mod market;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+use tributary_follow::Appraiser;
+use tributary_schema::{Catalog, Motive, Upstream, Wanted};
+use tributary_value::SqlResult;
+
+use self::market::{Bid, Market};
+use crate::Shared;
+use crate::advice::{self, Adviser, LEAST_REPEATS, Proposal, Verdict};
+use crate::ledger::{self, AskUsage, Usage};
+
+const TURN: Duration = Duration::from_secs(1);
+/// Between looks at PostgreSQL while no shape asks for a cache.
+const REVIEW: Duration = Duration::from_secs(10);
+/// For one turn, in case PostgreSQL or the sequencer is silent.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// What somebody has typed a few times is not worth publishing a table for.
+const LEAST_CALLS: u64 = 8;
+/// A migration can change a verdict, so a shape that goes on costing is judged again after this long.
+/// That doubles each time, up to the second.
+const RETRIALS: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(300)];
+/// Beyond this many, the cheaper half is forgotten.
+const MOST_PROSPECTS: usize = 2048;
+
+/// A shape that has lacked a cache.
+struct Prospect {
+    usage: Usage,
+    /// PostgreSQL's time since it last bid.
+    unspent: Duration,
+    proposal: Option<Proposal>,
+    retrial: Instant,
+    patience: Duration,
+}
+
+impl Prospect {
+    fn new() -> Prospect {
+        let (usage, unspent, proposal) = Default::default();
+        Prospect { usage, unspent, proposal, retrial: Instant::now(), patience: RETRIALS[0] }
+    }
+
+    fn is_due(&self) -> bool {
+        let demand = self.usage.demand();
+        let is_repeated = demand.calls >= LEAST_CALLS && advice::repeats(&demand) >= LEAST_REPEATS;
+        is_repeated && !self.unspent.is_zero() && self.retrial <= Instant::now()
+    }
+
+    fn hear(&mut self, verdict: Verdict) {
+        self.retrial = Instant::now() + self.patience;
+        self.patience = (2 * self.patience).min(RETRIALS[1]);
+        self.proposal = match verdict {
+            Verdict::For(proposal) => Some(proposal),
+            _ => {
+                self.unspent = Duration::ZERO;
+                None
+            }
+        };
+    }
+
+    fn bid(&mut self, shape: &str) -> Option<Bid> {
+        let Proposal { tables, gaining, .. } = self.proposal.as_ref()?;
+        let gain = std::mem::take(&mut self.unspent).mul_f64(*gaining);
+        (!gain.is_zero()).then(|| Bid { shape: shape.into(), tables: tables.clone(), gain })
+    }
+}
+
+#[derive(Default)]
+struct Steward {
+    prospects: BTreeMap<String, Prospect>,
+    market: Market,
+    /// It is kept only from a turn that went well.
+    appraiser: Option<Appraiser>,
+    reviewed: Option<Instant>,
+}
+
+/// It never ends.
+pub async fn tend(shared: Arc<Shared>) {
+    let (follow, mut steward) = (&shared.relaying.follow, Steward::default());
+    _ = shared.cluster.watch_schema().wait_for(|it| it.catalog.upstream.is_some()).await;
+    loop {
+        sleep(TURN).await;
+        let catalog = shared.cluster.catalog();
+        match catalog.upstream.as_ref().filter(|it| it.automatic.is_on && follow.is_follower()) {
+            None => steward = Steward::default(),
+            // Caches that are behind save nothing, and more of them would not help.
+            Some(_) if !follow.freshness().is_leased() => steward.appraiser = None,
+            Some(upstream) => {
+                if let Ok(Err(error)) =
+                    timeout(PATIENCE, steward.turn(&shared, &catalog, upstream)).await
+                {
+                    tracing::debug!(%error, "automatic caches were not looked at; trying again");
+                }
+            }
+        }
+    }
+}
+
+impl Steward {
+    async fn turn(
+        &mut self,
+        shared: &Shared,
+        catalog: &Catalog,
+        upstream: &Upstream,
+    ) -> SqlResult<()> {
+        self.take_news(shared, catalog, upstream).await;
+        let has_bid = |it: &Prospect| it.proposal.is_some() && !it.unspent.is_zero();
+        let must_review = upstream.caches.values().any(|it| it.motive.is_some())
+            && self.reviewed.is_none_or(|at| at.elapsed() >= REVIEW);
+        if !must_review && !self.prospects.values().any(|it| it.is_due() || has_bid(it)) {
+            return Ok(());
+        }
+        let mut appraiser = match self.appraiser.take() {
+            Some(appraiser) => appraiser,
+            None => shared.relaying.follow.appraiser().await?,
+        };
+        self.judge(&mut appraiser).await?;
+        let proposed = self.prospects.values().flat_map(|it| &it.proposal).map(|it| &it.tables);
+        let tables =
+            upstream.caches.values().map(|it| &it.tables).chain(proposed).flatten().collect();
+        let circumstances = appraiser.appraise(tables).await?;
+        (self.appraiser, self.reviewed) = (Some(appraiser), Some(Instant::now()));
+        let bids = self.prospects.iter_mut().filter_map(|(shape, it)| it.bid(shape)).collect();
+        let outcome = self.market.settle(upstream, &circumstances, bids);
+        let (mut made, mut names) = (Vec::new(), upstream.caches.keys().cloned().collect());
+        for (shape, delay) in outcome.bids {
+            made.extend(delay.is_none().then(|| self.cache_for(&shape, &mut names)).flatten());
+            shared.ledger.account(&shape).note_delay(delay);
+        }
+        if made.is_empty() && outcome.dropped.is_empty() {
+            return Ok(());
+        }
+        tracing::info!(made = made.len(), dropped = ?outcome.dropped, "changing the automatic caches");
+        shared.relaying.follow.edit_automatic(&made, &outcome.dropped.into_keys().collect()).await
+    }
+
+    async fn take_news(&mut self, shared: &Shared, catalog: &Catalog, upstream: &Upstream) {
+        for (shape, news) in ledger::gather(shared, AskUsage::News).await {
+            if let Some(cache) = news.cache.and_then(|id| catalog.caches.get(&id))
+                && let Some(Wanted { motive: Some(motive), .. }) = upstream.caches.get(&cache.name)
+                && news.cached > 0
+            {
+                self.market.note_saving(&cache.name, motive.mean_time.mul_f64(news.cached as f64));
+            }
+            if news.uncached.calls + news.kept > 0 {
+                let prospect = self.prospects.entry(shape).or_insert_with(Prospect::new);
+                prospect.unspent += news.uncached.time;
+                prospect.usage.merge(news);
+            }
+        }
+        if self.prospects.len() > MOST_PROSPECTS {
+            let mut all = Vec::from_iter(std::mem::take(&mut self.prospects));
+            all.sort_by_key(|(_, it)| Reverse(it.usage.uncached.time));
+            self.prospects.extend(all.into_iter().take(MOST_PROSPECTS / 2));
+        }
+    }
+
+    async fn judge(&mut self, appraiser: &mut Appraiser) -> SqlResult<()> {
+        let due = Vec::from_iter(self.prospects.iter_mut().filter(|(_, it)| it.is_due()));
+        if due.is_empty() {
+            return Ok(());
+        }
+        let text = String::from_iter(due.iter().map(|(shape, _)| shape.as_str()));
+        let scratch = appraiser.scratch(&text).await?;
+        for (shape, prospect) in due {
+            prospect.hear(Adviser::new(&scratch).judge(shape, &prospect.usage));
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// For a shape whose bid has won.
+    fn cache_for(&mut self, shape: &str, names: &mut BTreeSet<String>) -> Option<(String, Wanted)> {
+        let Prospect { usage, proposal, .. } = self.prospects.remove(shape)?;
+        let (Proposal { name, tables, .. }, mean_time) = (proposal?, usage.mean_time()?);
+        let motive = Some(Motive { senders: usage.senders.into_keys().collect(), mean_time });
+        let name = advice::claim_name(&format!("auto_{name}"), names);
+        Some((name, Wanted { sql: shape.into(), tables, problem: None, motive }))
+    }
+}

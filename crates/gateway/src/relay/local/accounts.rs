@@ -1,0 +1,107 @@
+//! Entering a relayed query in the ledger.
+//!
+//! Invariant: a call counts as having lacked a cache only if nothing else is known that would have kept one
+//! from answering it.
+
+use std::hash::{DefaultHasher, Hasher};
+use std::sync::Arc;
+
+use tokio::time::Instant;
+
+use crate::codec::{Body, messages};
+use crate::relay::conversation::{Finished, Timed};
+use crate::relay::routes::Route;
+use crate::relay::scan::{Effects, Kind, Traits};
+use crate::relay::{Client, RelayedSession};
+
+/// Of all that tells a call from others of its shape. Names differ from one connection to the next.
+fn hash_of_arguments(batch: &[u8]) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    for message in messages(batch) {
+        let mut body = Body(&message[5..]);
+        let Some(names) = b"QPB".iter().position(|tag| *tag == message[0]) else { continue };
+        (0..names).for_each(|_| _ = body.name());
+        hasher.write(body.0);
+    }
+    hasher.finish()
+}
+
+impl<C: Client> RelayedSession<'_, C> {
+    /// For a batch that is about to be relayed. `None` if it runs no query.
+    pub(in crate::relay) fn begin_timing(&mut self, batch: &[u8]) -> Option<Timed> {
+        let route = self.reader.missed.take().or_else(|| self.first_query(batch))?;
+        let count = |tags: &[u8]| messages(batch).filter(|it| tags.contains(&it[0])).count();
+        if self.talk.is_idle() && count(b"DQ") == 1 && count(b"EQ") <= 1 {
+            self.reader.undescribed = Some(route.clone());
+        }
+        let arguments = hash_of_arguments(batch);
+        (count(b"EQ") > 0).then(|| Timed { route, sent: Instant::now(), arguments, bytes: 0 })
+    }
+
+    fn first_query(&mut self, batch: &[u8]) -> Option<Arc<Route>> {
+        messages(batch).find_map(|message| {
+            let mut body = Body(&message[5..]);
+            let is_query = |text: &[u8]| Traits::of(text).kind == Kind::Select;
+            match (message[0], body.name().ok()?) {
+                (b'Q', text) if is_query(text) => {
+                    Some(self.route_query(str::from_utf8(text).ok()?)?.0)
+                }
+                (b'P', _) if is_query(Body(body.0).name().ok()?) => self.route(body.0),
+                // The unnamed statement may be one that this batch replaces.
+                (b'B', _) if body.0.first() != Some(&0) || batch[0] == b'B' => {
+                    self.route_statement(body.name().ok()?)
+                }
+                _ => None,
+            }
+        })
+    }
+
+    /// For the body of a `RowDescription` of PostgreSQL's.
+    pub(in crate::relay) fn note_description(&mut self, body: &[u8]) {
+        if let Some(route) = self.reader.undescribed.take() {
+            route.account(self.shared()).note_description(body);
+        }
+    }
+
+    pub(in crate::relay) fn account_for(&mut self, finished: &Finished) {
+        let Effects { writes, isolates, alters_session, .. } = finished.effects;
+        self.reader.is_block_spoiled = self.talk.in_upstream_block()
+            && (self.reader.is_block_spoiled || writes || isolates || alters_session);
+        self.reader.undescribed = None;
+        let timed =
+            finished.timed.as_ref().filter(|_| finished.effects.reads && !finished.has_failed);
+        let Some(Timed { route, sent, arguments, bytes }) = timed else { return };
+        let account = route.account(self.shared());
+        match self.hindrance(route, finished) {
+            Some(reason) => account.note_hindered(&self.user, reason, sent.elapsed()),
+            None => {
+                account.note_sender(&self.user);
+                account.note_uncached(*arguments, sent.elapsed(), *bytes);
+            }
+        }
+    }
+
+    fn hindrance<'r>(&'r self, route: &'r Route, finished: &Finished) -> Option<&'r str> {
+        if finished.effects.writes || finished.effects.isolates {
+            return Some("it, or what it was sent with, may write or take locks");
+        }
+        // While there is no cache there is no witness, and so every read seems to have written.
+        if self.reader.is_block_spoiled || self.talk.calls_witnesses && !self.talk.is_plain() {
+            return Some(
+                "its transaction has written, locked or set something, or is above READ COMMITTED",
+            );
+        }
+        let Some(cached) = &route.cached else { return route.objection.as_deref() };
+        let objection = self.reader.vetted.as_ref().filter(|it| it.version == route.version);
+        Some(match objection.and_then(|vetted| vetted.objection(cached)) {
+            Some(objection) => objection,
+            None if cached.prepared.cache(&self.shared().views).is_none() => {
+                "its cache was being built"
+            }
+            None if self.spill.is_some() || !self.is_fresh_enough() => "its cache was behind",
+            None => {
+                "it was sent with something that is not cached, or in a form that no cache answers"
+            }
+        })
+    }
+}
