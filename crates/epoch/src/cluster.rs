@@ -457,6 +457,11 @@ impl Cluster {
         self.node().report_done(epoch);
     }
 
+    /// Says that `epoch` will take long. The writes then wait for it, rather than this node's hits.
+    pub fn ask_respite(&self, epoch: Epoch) {
+        self.node().ask_respite(epoch);
+    }
+
     /// From this node's memory. [`frames`](Self::frames) also fetches older ones.
     pub fn frame(&self, epoch: Epoch) -> Result<Arc<Frame>, Gone> {
         self.node().timeline.read().frame(epoch)

@@ -679,6 +679,10 @@ impl Node {
         self.act(|core, now| core.relay.reply(address, now));
     }
 
+    pub fn ask_respite(&self, epoch: Epoch) {
+        self.act(|core, now| core.relay.ask_respite(epoch, now));
+    }
+
     pub fn report_done(&self, epoch: Epoch) {
         self.act(|core, now| {
             let first = core.relay.done().next();

@@ -44,6 +44,7 @@ use tributary_value::{SqlError, SqlResult, Value};
 
 use crate::caches::Caches;
 use crate::maintain::{Eviction, Inbox, Maintainer};
+use crate::parking::Quarter;
 use crate::policy::{FillCost, Policy, Upkeep, Wagers};
 use crate::resident::{Key, Residents};
 use crate::serve::{Absences, Misses, Oversized};
@@ -274,6 +275,13 @@ impl Formats {
     }
 }
 
+async fn keep_time(residents: Arc<Residents>) {
+    loop {
+        tokio::time::sleep(Quarter::LENGTH).await;
+        residents.begin_quarter();
+    }
+}
+
 impl Views {
     /// Also starts the maintainer, and answering other nodes.
     pub fn start(host: Host, cluster: Cluster, shards: Shards, config: Config) -> Self {
@@ -298,6 +306,7 @@ impl Views {
         let misses = Misses::start(keeping.clone(), caches.clone(), budget);
         stats::answer(&host, caches.clone());
         barrier::answer(&host, inbox.clone());
+        host.spawn(keep_time(residents.clone()));
         let refiller = misses.refiller(budget);
         host.spawn(Maintainer::new(keeping, caches.clone(), config, offers, refiller).run());
         Views(Arc::new(Parts { host, cluster, caches, residents, inbox, misses }))

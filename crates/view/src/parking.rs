@@ -8,8 +8,8 @@
 //! `done` has reached the step that applied it.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
@@ -26,8 +26,17 @@ pub type Doom = Arc<AtomicBool>;
 /// A page that is exact at an epoch by itself, as a fill's is.
 pub type CaughtUp = (Epoch, Arc<Page>);
 
+/// Time, in quarters of a second. A hit reads no finer clock.
+#[derive(Clone, Copy)]
+pub struct Quarter(pub u32);
+
+impl Quarter {
+    pub const LENGTH: Duration = Duration::from_millis(250);
+}
+
 pub struct Parking {
     doom: Doom,
+    last_read: AtomicU32,
     is_marked: AtomicBool,
     is_wanted: AtomicBool,
     /// Zero unless it is being caught up while epochs go on without it. Then, in microseconds, how
@@ -44,11 +53,12 @@ pub struct Parking {
 }
 
 impl Parking {
-    pub fn new(doom: Doom) -> Self {
+    pub fn new(doom: Doom, Quarter(now): Quarter) -> Self {
         let (is_marked, is_wanted, is_evicted, is_spoiled, is_in_crowds) = Default::default();
         let (worth_waiting, signals, heard, caught_up) = Default::default();
         Self {
             doom,
+            last_read: now.into(),
             is_marked,
             is_wanted,
             worth_waiting,
@@ -59,6 +69,20 @@ impl Parking {
             heard,
             caught_up,
         }
+    }
+
+    /// Returns whether that is the first of this quarter.
+    pub fn note_read(&self, Quarter(now): Quarter) -> bool {
+        self.last_read.load(Relaxed) < now && self.last_read.fetch_max(now, Relaxed) < now
+    }
+
+    /// Whether it may have been read in the last second. A write does not leave such a result behind.
+    pub fn is_in_demand(&self, Quarter(now): Quarter) -> bool {
+        now.saturating_sub(self.last_read.load(Relaxed)) <= 4
+    }
+
+    pub fn is_in_crowds(&self) -> bool {
+        self.is_in_crowds.load(SeqCst)
     }
 
     /// A dead result takes no more changes, so it counts as parked for good, and as evicted.
@@ -73,7 +97,7 @@ impl Parking {
 
     /// Whether one of its crowds has had a change that it lacks.
     pub fn has_signal(&self) -> bool {
-        if !self.is_in_crowds.load(SeqCst) {
+        if !self.is_in_crowds() {
             return false;
         }
         let (heard, signals) = (self.heard.load(SeqCst), self.signals.load());

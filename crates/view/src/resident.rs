@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, AtomicUsize};
 
 use arc_swap::ArcSwapOption;
 use bytes::BytesMut;
@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::cells::{Cells, Content};
 use crate::dataflow::Page;
 use crate::history::History;
-use crate::parking::Parking;
+use crate::parking::{Parking, Quarter};
 use crate::policy::{Popularity, Tick};
 use crate::render::{Overrides, render};
 use crate::{At, CacheHandle, Formats, Request, Served};
@@ -149,6 +149,9 @@ pub struct Residents {
     pub cells: Cells,
     done: AtomicU64,
     now: AtomicU8,
+    quarter: AtomicU32,
+    /// The hashes of those members of crowds that are in demand, since no route leads to them.
+    members_in_demand: papaya::HashSet<u64, FxBuildHasher>,
     reply_bytes: Arc<AtomicUsize>,
     /// How many bytes of replies the budget has room for.
     reply_allowance: AtomicUsize,
@@ -161,6 +164,8 @@ impl Residents {
             cells: Cells::new(budget),
             done: AtomicU64::new(done.0),
             now: AtomicU8::new(0),
+            quarter: AtomicU32::new(0),
+            members_in_demand: papaya::HashSet::default(),
             reply_bytes: Arc::default(),
             reply_allowance: AtomicUsize::new(0),
         }
@@ -184,8 +189,47 @@ impl Residents {
         self.now.store(now, Relaxed);
     }
 
+    pub fn quarter(&self) -> Quarter {
+        Quarter(self.quarter.load(Relaxed))
+    }
+
+    pub fn begin_quarter(&self) {
+        self.quarter.fetch_add(1, Relaxed);
+        let (table, now) = (self.table.pin(), self.quarter());
+        let stays = |hash: &u64| table.get(hash).is_some_and(|it| it.parking.is_in_demand(now));
+        if !self.members_in_demand.is_empty() {
+            self.members_in_demand.pin().retain(stays);
+        }
+    }
+
+    pub fn note_read(&self, resident: &Resident) {
+        if resident.parking.note_read(self.quarter()) {
+            self.list_if_member(resident);
+        }
+    }
+
+    /// Notes a read that did not hit. It counts as a miss if its result was parked, and not in demand.
+    pub fn was_left_behind(&self, key: &Key) -> bool {
+        let Some(resident) = self.find(key) else { return false };
+        let was_cold = !resident.parking.is_in_demand(self.quarter());
+        self.note_read(&resident);
+        was_cold && resident.parking.is_parked()
+    }
+
+    pub fn list_if_member(&self, Resident { parking, key, .. }: &Resident) {
+        if parking.is_in_crowds() {
+            self.members_in_demand.pin().insert(key.hash);
+        }
+    }
+
+    /// With some that no longer are.
+    pub fn members_in_demand(&self) -> Vec<u64> {
+        self.members_in_demand.pin().iter().copied().collect()
+    }
+
     pub fn insert(&self, resident: Arc<Resident>) {
         self.table.pin().insert(resident.key.hash, resident.clone());
+        self.list_if_member(&resident);
         resident.log("came");
     }
 
@@ -232,6 +276,7 @@ impl Residents {
             return None;
         }
         may_be_overtaken();
+        self.note_read(resident);
         let reads = resident.reads.record(self.now());
         request.cache.wagers.count(reads);
         let is_hot = reads >= HOT;

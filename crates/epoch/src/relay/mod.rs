@@ -373,6 +373,10 @@ impl Relay {
         }
     }
 
+    pub fn ask_respite(&mut self, epoch: Epoch, now: Instant) {
+        self.pace.grant_respite(epoch.max(self.pace.large()), now);
+    }
+
     pub fn report_done(&mut self, epoch: Epoch, now: Instant) {
         self.pace.finished(epoch, self.grace(), now);
         self.pass_up(false, now);

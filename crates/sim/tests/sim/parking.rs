@@ -1,4 +1,4 @@
-//! A result that is parked is caught up for its reader, whatever other results are waiting for.
+//! A write parks no result that is being read. One that is parked is caught up for its reader, whatever other results are waiting for.
 
 use std::time::Duration;
 
@@ -6,8 +6,9 @@ use futures::future::join_all;
 use tokio::time::sleep;
 use tributary_host::memory::Conditions;
 use tributary_sim::Layout;
+use tributary_value::Value;
 
-use crate::stage::{EVICTIONS, Stage};
+use crate::stage::{EVICTIONS, MISSES, Stage};
 
 const MS: Duration = Duration::from_millis(1);
 const NAME: &str =
@@ -101,5 +102,69 @@ async fn a_result_whose_changes_are_too_much_work_is_computed_afresh_in_its_plac
             .await;
         stage.expect_resident(&digest, &format!("{voters},2000000")).await;
         assert_eq!(stage.total(EVICTIONS), 0);
+    }
+}
+
+const FEED: &str = "SELECT t.id FROM follows f JOIN threads t ON t.author = f.followee \
+    WHERE f.follower = $1 ORDER BY t.id DESC LIMIT 1";
+
+/// One node, on which so many users follow one author, and have just read their feeds.
+async fn followers(users: i64) -> Stage {
+    let stage = Stage::with(Layout { nodes: 1, replicas: 1, ..Layout::default() }).await;
+    stage.run(&format!("INSERT INTO follows SELECT n, 1 FROM generate_series(1, {users}) n")).await;
+    stage.run(&format!("INSERT INTO threads VALUES (1, 1, 0); CREATE CACHE c AS {FEED}")).await;
+    for _ in 0..3 {
+        read_feeds(&stage, users, 1).await;
+        sleep(50 * MS).await;
+    }
+    stage
+}
+
+async fn read_feeds(stage: &Stage, users: i64, newest: i64) {
+    let mut connection = stage.session(0).await.unwrap();
+    for user in 1..=users {
+        let rows = connection.execute(FEED, &[Value::Int(user)]).await.unwrap().rows;
+        assert_eq!(rows, [[Value::Int(newest)]]);
+    }
+}
+
+/// Counts the statements that were not answered at once.
+const WAITS: &str = "tributary_statement_seconds";
+
+/// Most of them are in a crowd.
+#[tokio::test(start_paused = true)]
+async fn a_write_leaves_behind_no_result_that_was_read_in_the_last_second() {
+    let stage = followers(1000).await;
+    for post in 2..6 {
+        sleep(900 * MS).await;
+        stage.run(&format!("INSERT INTO threads VALUES ({post}, 1, 0)")).await;
+        let before = [MISSES, WAITS].map(|it| stage.total(it));
+        read_feeds(&stage, 1000, post).await;
+        assert_eq!([MISSES, WAITS].map(|it| stage.total(it)), before);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_next_read_of_a_result_that_was_left_behind_counts_as_a_miss() {
+    let stage = followers(100).await;
+    sleep(1500 * MS).await;
+    stage.run("INSERT INTO threads VALUES (2, 1, 0)").await;
+    let [misses, waits] = [MISSES, WAITS].map(|it| stage.total(it));
+    read_feeds(&stage, 100, 2).await;
+    assert_eq!((stage.total(WAITS) - waits, stage.total(MISSES) - misses), (76, 76));
+    assert_eq!(stage.total(EVICTIONS), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_waits_for_a_costly_result_that_is_being_read() {
+    let stage = Stage::with(Layout { nodes: 1, replicas: 1, ..Layout::default() }).await;
+    stage.run("INSERT INTO users SELECT n, 'a' FROM generate_series(1, 10) n").await;
+    stage.run(&format!("INSERT INTO votes VALUES (1, 1); CREATE CACHE c AS {DIGEST}")).await;
+    for voters in 1..10 {
+        let waits = stage.total(WAITS);
+        stage.expect(&DIGEST.replace("$1", "1"), &format!("{voters},1000000")).await;
+        assert_eq!(stage.total(WAITS) - waits, u64::from(voters == 1), "with {voters} votes");
+        sleep(50 * MS).await;
+        stage.run(&format!("INSERT INTO votes VALUES (1, {voters} + 1)")).await;
     }
 }

@@ -174,6 +174,11 @@ impl Held {
         self.pinned().chain(self.crowds.iter().map(|(hash, at)| ((Run::CURRENT, *hash), *at)))
     }
 
+    /// The keys whose crowds it is in.
+    pub fn crowds(&self) -> impl Iterator<Item = KeyHash> {
+        self.crowds.iter().map(|(hash, _)| *hash)
+    }
+
     pub fn reads_source(&self, source: SourceId) -> bool {
         self.resident.cache.definition.sources.contains(&source)
     }
@@ -436,7 +441,7 @@ impl Inventory {
         let crowds = crowds.map(|hash| (hash, heard)).collect();
         self.watch(&cache, &page);
         self.bytes += size;
-        let parking = Parking::new(self.cohorts.join(&cache, slot, size));
+        let parking = Parking::new(self.cohorts.join(&cache, slot, size), self.residents.quarter());
         let slots = page.slots.len() as u32;
         let history = History::new(step, Shown::new(page));
         let reads = Popularity::new(reads, self.residents.now());
@@ -529,6 +534,7 @@ impl Inventory {
         }
         if crowds_differ {
             held.publish_signals(&self.routes);
+            self.residents.list_if_member(&held.resident);
         }
         new
     }

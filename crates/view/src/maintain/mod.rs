@@ -9,6 +9,7 @@ mod arrears;
 mod cell_steps;
 mod changes;
 mod cohorts;
+mod credit;
 mod feed;
 mod gather;
 mod guests;
@@ -39,6 +40,7 @@ use tributary_host::{Bug, watch};
 use tributary_host::{Counter, Gauge};
 use tributary_schema::{Cache, CacheId, KeyHash, SourceId};
 
+use self::credit::Credit;
 use self::feed::Feed;
 use self::inventory::Inventory;
 pub use self::inventory::size_of_result;
@@ -207,6 +209,7 @@ pub struct Maintainer {
     offers: Offers,
     schema: Arc<Schema>,
     elsewhere: Elsewhere,
+    credit: Credit,
     refiller: Arc<Refiller>,
     chores: Chores,
     pulls: Pulls,
@@ -240,6 +243,7 @@ impl Maintainer {
             offers,
             schema: cluster.schema().clone(),
             elsewhere: Elsewhere::new(host),
+            credit: Credit::default(),
             refiller: Arc::new(refiller),
             chores: Chores::default(),
             pulls: Pulls::new(keeping.inbox.is_wanted.clone()),

@@ -1,8 +1,9 @@
 //! When each result takes its changes: in this step, in the background, or when it is next read.
 //!
-//! Every write's acknowledgement waits for a step. So a step waits only for results that are cheap
-//! by what their last changes took, and that someone has been reading. The rest are *parked*. A
-//! costly one that a reader wants is caught up in the background, where it delays only that reader.
+//! Every write's acknowledgement waits for a step, and readers get the old versions meanwhile. A step always
+//! waits for a few cheap results that are much read. It waits for all others that were read in the last second
+//! too, as far as its [credit](super::credit) goes. The rest are *parked*. A costly one of those that a reader
+//! wants is caught up in the background, where it delays only that reader.
 //!
 //! Invariant: a result that leaves a step without its changes, for whatever reason, is parked.
 
@@ -12,7 +13,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::Epoch;
 use tributary_host::workers::{aside_if_costly, go_last};
 use tributary_host::{Bug, Host};
@@ -20,17 +21,19 @@ use tributary_value::SqlState;
 
 use super::Maintainer;
 use super::changes::{Backlog, Upqueries, Weight};
+use super::inventory::Held;
 use super::job::{Job, JobResult, Update, run_all};
 use super::step::{Arrival, Arrivals, Work, Works};
 use super::tables::Slot;
 use crate::history::Step;
 use crate::policy::Price;
+use crate::resident::Resident;
 use crate::{Keeping, Thresholds};
 
 /// What a page usually takes. A step waits for no result that would cost more than all of a thread's
 /// [eager](crate::Config::eager_results) ones should.
 const USUAL_PRICE: Price = Price(20.0);
-/// What is not done after this long goes on in the background.
+/// What is not done after this long goes on in the background, unless it is in demand.
 const PATIENCE: Duration = Duration::from_millis(20);
 /// So does what waits this long for another node. Among many nodes, one is always doing that.
 const CALL_PATIENCE: Duration = Duration::from_millis(2);
@@ -112,11 +115,23 @@ impl Elsewhere {
     }
 }
 
+/// What a step waits for.
+#[derive(Default)]
+struct Awaited {
+    /// Each with whether it [is owed](Maintainer::is_owed_a_step) that.
+    results: BTreeMap<Slot, (Arc<Resident>, bool)>,
+    /// The jobs that have yet to be started, and what they cost together.
+    cheap: Vec<Job>,
+    price: Price,
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum When {
     Now,
     /// Now, if it is among the most read.
     Perhaps,
+    /// Now, however long that takes, since it is in demand.
+    OnCredit,
     InBackground,
     OnceWanted,
     /// It is cheaper to fill it again, if that is ever needed.
@@ -134,16 +149,8 @@ impl Maintainer {
         upqueries: &Arc<Upqueries>,
         arrivals: &mut Arrivals,
     ) {
-        let (host, now) = (self.keeping.host.clone(), self.keeping.residents.now());
-        let mut plan: Vec<_> =
-            work.iter().map(|(slot, it)| (*slot, self.when(*slot, it))).collect();
-        let reads = |slot: Slot| self.inventory.results()[slot].resident.reads.get(now);
-        let mut perhaps: Vec<_> = plan.iter_mut().filter(|(_, it)| *it == When::Perhaps).collect();
-        perhaps.sort_by_cached_key(|(slot, _)| std::cmp::Reverse(reads(*slot)));
-        let eager = self.config.eager_results * host.threads();
-        perhaps.into_iter().skip(eager).for_each(|(_, when)| *when = When::OnceWanted);
-
-        let (mut awaited, mut price) = (Vec::new(), Price(0.0));
+        let (host, mut awaited) = (self.keeping.host.clone(), Awaited::default());
+        let (plan, on_credit) = self.plan(&work, arrivals);
         for (slot, when) in plan {
             let work = work.remove(&slot).expect("it was just listed");
             match when {
@@ -158,60 +165,110 @@ impl Maintainer {
                     self.inventory.park(slot, work.start);
                 }
                 When::OnceWanted => self.inventory.park(slot, work.start),
-                When::Now | When::Perhaps | When::InBackground => {
-                    let job = self.start(slot, (work, when), (end, upqueries), arrivals);
-                    if let Some((job, own)) = job {
-                        price.0 += own.0;
-                        awaited.push(job);
-                    }
+                When::Now | When::Perhaps | When::OnCredit | When::InBackground => {
+                    self.start(slot, (work, when), (end, upqueries), arrivals, &mut awaited);
                 }
             }
         }
-        let shares = host.threads().min(1 + (price.0 / LEAST_SHARE.0) as usize);
-        self.run_awaited(awaited, shares, (end, upqueries), arrivals).await;
+        let began = Instant::now();
+        let has_held = self.run_awaited(awaited, (end, upqueries), arrivals).await;
+        if has_held || !on_credit.is_zero() {
+            self.credit.spend(began.elapsed().max(on_credit), began);
+        }
     }
 
-    /// Has a result take its changes. Returns its job and that job's price, if the step is to wait for it.
+    /// When each result takes its changes, and how long those on credit are expected to hold up the step.
+    fn plan(&self, work: &Works, arrivals: &Arrivals) -> (Vec<(Slot, When)>, Duration) {
+        let (threads, results) = (self.keeping.host.threads(), self.inventory.results());
+        let mut plan: Vec<_> =
+            work.iter().map(|(slot, it)| (*slot, self.when(*slot, it))).collect();
+        let is_owed =
+            |slot| self.is_owed_a_step(&results[slot]) && !arrivals.results.contains_key(&slot);
+        let is_open = |(slot, when): &&mut (Slot, When)| match when {
+            When::Now | When::Never => false,
+            other => *other == When::Perhaps || is_owed(*slot),
+        };
+        let (mut open, now) =
+            (Vec::from_iter(plan.iter_mut().filter(is_open)), self.keeping.residents.now());
+        open.sort_by_cached_key(|(slot, _)| {
+            std::cmp::Reverse(results[*slot].resident.reads.get(now))
+        });
+        let (mut eager, mut spent) = (self.config.eager_results * threads, Duration::ZERO);
+        let credit = self.credit.left(Instant::now());
+        for (slot, when) in open {
+            if *when == When::Perhaps && eager > 0 {
+                eager -= 1;
+            } else if let Some(time) = self.time_for(&results[*slot])
+                && is_owed(*slot)
+                && spent + time <= credit
+            {
+                (*when, spent) = (When::OnCredit, spent + time);
+            } else if *when == When::Perhaps {
+                *when = When::OnceWanted;
+            }
+        }
+        (plan, spent)
+    }
+
+    /// Whether a result's readers must go on getting its old version until it has taken its changes.
+    pub(super) fn is_owed_a_step(&self, held: &Held) -> bool {
+        let (parking, now) = (&held.resident.parking, self.keeping.residents.quarter());
+        self.config.eager_results > 0 && parking.is_in_demand(now) && !parking.is_parked()
+    }
+
+    /// How much longer a step takes for a result. Cheap ones are shared among the threads.
+    fn time_for(&self, held: &Held) -> Option<Duration> {
+        let price = held.price_of(held.state.as_ref()?, held.put_off().rows);
+        let threads = if price <= self.most_awaited() { self.keeping.host.threads() } else { 1 };
+        Some(price.time() / threads as u32)
+    }
+
+    /// Has a result take its changes, and adds it to the `awaited` if the step is to wait for it.
     fn start(
         &mut self,
         slot: Slot,
         (work, when): (Work, When),
         (end, upqueries): (Epoch, &Arc<Upqueries>),
         arrivals: &mut Arrivals,
-    ) -> Option<(Job, Price)> {
+        awaited: &mut Awaited,
+    ) {
         let (held, feed) = (&self.inventory.results()[slot], &self.inventory.routes.feed);
         let standing = feed.standing(held.cursors(), |source| held.reads_source(source));
         let backlog = feed.read(held.cursors());
         // Its crowds' changes are known only now.
-        let price = held.price_of(held.state.as_ref()?, backlog.rows());
+        let Some(state) = &held.state else { return };
+        let (price, resident) = (held.price_of(state, backlog.rows()), held.resident.clone());
+        let is_owed = self.is_owed_a_step(held) && !arrivals.results.contains_key(&slot);
         let parked_at = held.parked_at().unwrap_or(work.start);
         if !self.may_go_on(slot, &work, standing) {
-            return None;
+            return;
         }
         let Some(first) = backlog.first_epoch() else {
             self.inventory.catch_up(slot, end);
-            arrivals.unparked.push(self.inventory.results()[slot].resident.clone());
-            return None;
+            return arrivals.unparked.push(resident);
         };
         let step = Step { start: work.start.min(parked_at).min(Epoch(first.0 - 1)), end };
-        let is_awaited = when != When::InBackground && price <= self.most_awaited();
-        let lane = match is_awaited || work.is_wanted {
-            true => None,
-            false => {
-                let lane = self.elsewhere.lanes.clone().try_acquire_owned();
-                Some(lane.inspect_err(|_| self.inventory.park(slot, step.start)).ok()?)
-            }
-        };
-        let job = Job { is_awaited, ..self.job(slot, &work, (step, backlog), upqueries) };
-        if is_awaited {
-            return Some((job, price));
+        let is_cheap = when != When::InBackground && price <= self.most_awaited();
+        let (is_awaited, mut lane) = (is_cheap || when == When::OnCredit, None);
+        if !is_awaited && !work.is_wanted {
+            let Ok(free) = self.elsewhere.lanes.clone().try_acquire_owned() else {
+                return self.inventory.park(slot, step.start);
+            };
+            lane = Some(free);
         }
-        self.leave_behind(slot, end);
+        let job = Job { is_awaited: is_cheap, ..self.job(slot, &work, (step, backlog), upqueries) };
+        match is_awaited {
+            true => _ = awaited.results.insert(slot, (resident, is_owed)),
+            false => self.leave_behind(slot, end),
+        }
         match lane {
             Some(lane) => self.elsewhere.run_unwanted(&self.keeping.host, job, price, lane),
-            None => self.elsewhere.run_wanted(&self.keeping, job, price),
+            None if !is_cheap => self.elsewhere.run_wanted(&self.keeping, job, price),
+            None => {
+                awaited.price.0 += price.0;
+                awaited.cheap.push(job);
+            }
         }
-        None
     }
 
     fn most_awaited(&self) -> Price {
@@ -231,10 +288,13 @@ impl Maintainer {
         let price = held.price_of(state, rows);
         match put_off {
             _ if held.resident.parking.is_spoiled() => When::Never,
-            0 if !held.resident.parking.has_signal() => When::Now,
+            0 if !held.resident.parking.has_signal() && !work.has_crowd_news => When::Now,
             _ if work.is_wanted => When::Now,
             _ if held.is_in_use() && price <= self.most_awaited() => When::Perhaps,
             _ if put_off <= few_put_off => When::OnceWanted,
+            _ if held.resident.parking.is_in_demand(self.keeping.residents.quarter()) => {
+                When::InBackground
+            }
             _ if !held.is_worth(price) => When::Outrun,
             _ if put_off >= most_put_off => When::InBackground,
             _ => When::OnceWanted,
@@ -276,23 +336,34 @@ impl Maintainer {
         held.resident.parking.set_away(Some(fills.min(LONGEST_WAIT)));
     }
 
-    /// Runs the jobs in so many `shares`, one of them on this thread.
+    /// Runs the cheap jobs, a share of them on this thread, and waits for all. Returns whether that went on
+    /// past the step's patience.
     async fn run_awaited(
         &mut self,
-        jobs: Vec<Job>,
-        shares: usize,
+        Awaited { results: mut waiting, cheap: mut jobs, price }: Awaited,
         (end, upqueries): (Epoch, &Upqueries),
         all: &mut Arrivals,
-    ) {
-        let (host, deadline) = (self.keeping.host.clone(), Instant::now() + PATIENCE);
-        let mut waiting: BTreeMap<_, _> =
-            jobs.iter().map(|it| (it.slot, it.resident.clone())).collect();
-        let (share, mut jobs) = (jobs.len().div_ceil(shares), jobs);
+    ) -> bool {
+        let (host, began) = (self.keeping.host.clone(), Instant::now());
+        let (credit, mut has_held, mut has_respite) = (self.credit.left(began), false, false);
+        let share = jobs.len().div_ceil(host.threads().min(1 + (price.0 / LEAST_SHARE.0) as usize));
         while jobs.len() > share {
             self.elsewhere.run(&host, run_all(jobs.split_off(jobs.len() - share)));
         }
-        let mut own = run_all(jobs);
-        while !waiting.is_empty() && Instant::now() <= deadline {
+        let (mut own, mut is_calling) = (run_all(jobs), false);
+        while !waiting.is_empty() {
+            let waited = began.elapsed();
+            if is_calling || waited >= PATIENCE {
+                // Another node may never answer, so it is waited for only as long as for a pull.
+                let most = if is_calling { self.config.thresholds.pull_patience } else { credit };
+                if waited >= most.min(credit) || !waiting.values().any(|(_, is_owed)| *is_owed) {
+                    break;
+                }
+                has_held = true;
+                if waited >= PATIENCE && !std::mem::replace(&mut has_respite, true) {
+                    self.keeping.cluster.ask_respite(end);
+                }
+            }
             let next = async {
                 tokio::select! {
                     biased;
@@ -300,18 +371,15 @@ impl Maintainer {
                     outcome = self.elsewhere.outcomes.recv() => outcome,
                 }
             };
-            let outcome = match timeout_at(deadline.min(Instant::now() + CALL_PATIENCE), next).await
-            {
-                Ok(Some(outcome)) => outcome,
-                Err(_) if Instant::now() < deadline && !upqueries.are_away() => continue,
-                Ok(None) | Err(_) => break,
-            };
-            if !waiting.get(&outcome.slot).is_some_and(|it| Arc::ptr_eq(it, &outcome.resident)) {
+            let outcome = timeout(CALL_PATIENCE, next).await.ok().flatten();
+            is_calling = outcome.is_none() && upqueries.are_away();
+            let Some(outcome) = outcome else { continue };
+            if !waiting.get(&outcome.slot).is_some_and(|it| Arc::ptr_eq(&it.0, &outcome.resident)) {
                 self.elsewhere.late.push(outcome);
                 continue;
             }
             let (slot, step) = (outcome.slot, outcome.step);
-            all.unparked.extend(waiting.remove(&slot));
+            all.unparked.extend(waiting.remove(&slot).map(|(resident, _)| resident));
             match self.account_for(outcome) {
                 Some(update) => _ = self.inventory.update(slot, step, update, end),
                 None => _ = all.unparked.pop(),
@@ -321,6 +389,7 @@ impl Maintainer {
             self.elsewhere.run(&host, own);
             waiting.into_keys().for_each(|slot| self.leave_behind(slot, end));
         }
+        has_held
     }
 
     /// Takes back a result whose job ended after its step, and has it rolled forward in this one.

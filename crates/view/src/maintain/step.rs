@@ -76,13 +76,15 @@ pub struct Work {
     /// When it was last exact, unless it is parked.
     pub start: Epoch,
     pub is_wanted: bool,
+    /// Whether this step is known to have changes for it as the member of a crowd.
+    pub has_crowd_news: bool,
 }
 
 /// By result.
 pub type Works = BTreeMap<Slot, Work>;
 
 fn work_of(works: &mut Works, slot: Slot, start: Epoch) -> &mut Work {
-    works.entry(slot).or_insert(Work { start, is_wanted: false })
+    works.entry(slot).or_insert(Work { start, is_wanted: false, has_crowd_news: false })
 }
 
 impl Interest for Inventory {
@@ -175,13 +177,28 @@ impl Maintainer {
     ) -> (Works, Vec<(Signal, Epoch)>) {
         let news = News::new(Run::CURRENT, step.end, changes);
         let arrears = News::new(self.inventory.routes.feed.new_run(), step.start, arrears);
-        let works = self.follow(step, [&news, &arrears], arrivals);
+        let mut works = self.follow(step, [&news, &arrears], arrivals);
         self.late_cells.follow(&mut self.inventory, step, [&news, &arrears], waiting_cells);
         self.pulls.go_on(&self.keeping.host, &news, late);
         self.pulls.go_on(&self.keeping.host, &arrears, overdue);
         let feed = &mut self.inventory.routes.feed;
         feed.hear(&arrears);
-        (works, feed.hear(&news))
+        let signals = feed.hear(&news);
+        if !signals.is_empty() {
+            self.visit_members(step, &news, &mut works);
+        }
+        (works, signals)
+    }
+
+    /// Gives a part in the step to those members of crowds that are in demand, and that it would park.
+    fn visit_members(&self, step: Step, news: &News, works: &mut Works) {
+        let members = self.keeping.residents.members_in_demand();
+        for slot in members.into_iter().filter_map(|hash| self.inventory.slot_of(hash)) {
+            let held = &self.inventory.results()[slot];
+            if self.is_owed_a_step(held) && held.crowds().any(|it| news.has_after(it, step.start)) {
+                work_of(works, slot, step.start).has_crowd_news = true;
+            }
+        }
     }
 
     /// Gives a cursor to each result that has a route from a key which has changed since it was exact.

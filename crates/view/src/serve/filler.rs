@@ -183,7 +183,7 @@ impl Filler {
         standing: &Standing,
         out: &mut BytesMut,
     ) -> SqlResult<Answer> {
-        let mut was_resident = true;
+        let mut was_resident = !self.keeping.residents.was_left_behind(key);
         let fresh = request.earliest_shared(epoch, &self.keeping.residents);
         loop {
             if let Some(served) =
