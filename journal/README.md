@@ -39,7 +39,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 
 **Speed**
 
-- [Three applications that the planner had not seen](apps.md): lists of keys, transactions on the beat, costly work aside
+- [Three applications that the planner had not seen](apps.md): lists of keys, transactions on the beat, costly work aside; and [their runs](apps-runs.md)
 - [Costly work gives way every 100 µs](giving-way.md), and [free memory is not reason enough to keep a key](free-memory.md)
 - [The baseline](baseline.md), [the benchmark's generator](benchmark.md), and earlier figures, at [`b8036e7`](benchmarks-b8036e7.md) and [`10bd4fb`](benchmarks-10bd4fb.md)
 - Reads ([a map](read-cost.md)): [the bucket cache](bucket-cache.md), [cold reads and blocks](blocks.md), [the main number afterwards](main-number.md), [polling](polling.md), [a worker for each core](hit-cost.md), [reading the disk](disk-reads.md), [data ten times the memory](on-disk.md), [shorter rounds](stalls.md), [recycling memory](recycling.md), [stalls for fresh memory](fresh-memory.md)
@@ -73,7 +73,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 **Checking it**
 
 - [The simulator](simulator.md), [the history check](history-check.md), [the query tester](query-tester.md)
-- [The bugs that they found](bugs-found.md), and [their earlier runs](earlier-checks.md)
+- [The bugs that they found](bugs-found.md), [their earlier runs](earlier-checks.md), and [those up to `2ae0099`](runs-to-2ae0099.md)
 - [Tests that changed with locks, the lease and format 9](changed-tests.md)
 - [One file for each bug](bugs) that was fixed after an outside check of `cad0be8`, [what the fixes cost](costs-of-the-fixes.md), and [the checks since](checks.md)
 

@@ -63,10 +63,26 @@ of 130 to 160 ms, and stalls of up to 5 s.
 - Reading the write path for those showed that a write's size left out its filters, so a 2 MB constant could be sent once for each of 250,000 rows.
 
 Fixing those removed the stalls of several seconds on reserved cores, but hardly moved the writes' p99: from 129 to 124 ms,
-where the target is 50 ([the runs](../docs/limits.md#recorded-runs)). We had guessed that costly expressions were the cause.
+where the target is 50 ([the runs](#recorded-runs)). We had guessed that costly expressions were the cause.
 With only hostile reads it is 31 ms, with only large rows 567 ms, and with only writes of many rows 329 ms.
 
 So what is left is **large writes that succeed**. One row of 60 MB holds the logs for about a second, and nothing else can
 pass it. We did not add a throttle: by our arithmetic it would have to keep large writes out for some 30 times as long as each
 took, which would refuse an ordinary migration's second statement. The real fix is to stage a large write in small entries and
 commit it with one, and that is not built.
+
+## Recorded runs
+
+**The target for writes is not met.** In these runs of a release build, with data in memory-backed files, no node died or was
+marked down, and hits stayed under 50 ms. Writes did not, once the hostile clients' own large writes were in the mix.
+
+| run | hits: p99, longest | writes: p99, longest | bystanders' errors | most memory on a node |
+| --- | --- | --- | --- | --- |
+| 10 minutes, seed 1, 3,245 attacks, on 24 cores that other work kept at a load of 60 to 290 | 11 ms, 573 ms | **259 ms**, 5.0 s | 1 of 66,274 writes, none of 921,541 hits | 3,428 MiB |
+| 1 minute, seed 0, on 8 reserved cores of that machine | 5.3 ms, 38 ms | **124 ms**, 1.2 s | none | 2,808 MiB |
+| 15 seconds there, with only hostile reads and caches | 4.0 ms, 20 ms | 31 ms, 79 ms | none | 1,685 MiB |
+
+Waits are from when a request was sent. Counted from when it was due, so that a stall counts for every request that it held
+back, the one-minute run's p99 is 19 ms for hits and 1.7 s for writes. In the ten-minute run it is 117 ms for hits, and the
+writers never caught up with their schedule. There, one statement of 640 KB also took 24 s to obey its cancellation. Alone, a
+like one took a second of CPU time and obeyed its timeout, so the load is the likely cause, but that was not shown.

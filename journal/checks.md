@@ -1,7 +1,7 @@
 # The checks of the promises
 
 Every run of a checker since `cad0be8`, the failed ones too. [The list of promises](../docs/promises.md) has the verdicts that follow from them,
-and [the history check's page](../docs/history-check.md#what-has-run) has the runs before.
+and [the history check's page](runs-to-2ae0099.md#what-has-run) has the runs before.
 
 *History* is the [history check](../docs/history-check.md), with `--fault mixed` unless another is named, and no slack. *Outside* is an outside checker, which is not in this
 repository. It overlaps kills, pauses, partitions, bad disks, splits and staged power cuts. In both, every node is its own process, with its disk in memory.

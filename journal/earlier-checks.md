@@ -1,7 +1,7 @@
 # Earlier runs of the history check and the simulator
 
-Every run before the ones on the [history check's](../docs/history-check.md#what-has-run) and the
-[simulator's](../docs/simulator.md#long-runs) pages, with its failures.
+Every run before the ones on the [history check's](runs-to-2ae0099.md#what-has-run) and the
+[simulator's](runs-to-2ae0099.md#long-runs) pages, with its failures.
 
 ## The history check
 

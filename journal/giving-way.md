@@ -1,7 +1,7 @@
 # Costly work gives way every 100 µs
 
 **Problem.** Costly fills and steps already ran [aside](apps.md#a-costly-cache-delayed-everyone), on threads of low priority. Yet beside
-[`hog`](../docs/apps.md#beside-the-costliest-caches), the p99 of other caches' reads rose ninefold, and nobody knew why. Counting only keys
+[`hog`](apps-runs.md#beside-the-costliest-caches), the p99 of other caches' reads rose ninefold, and nobody knew why. Counting only keys
 that were surely resident made it worse: 3.5 ms against 0.22. So hits themselves were waiting. The machine was shared with other work throughout.
 
 ## Half of it was not aside
@@ -39,6 +39,6 @@ busy core it might never have worked. The timer is now set after each yield (`ho
 ## What came of it
 
 Other reads' p99 now rises 1.3 to 1.8 times, and that of hot keys alone about twice, which is the bar and not safely under it.
-[The runs](../docs/apps.md#beside-the-costliest-caches) are all there. Some of what is left is the 100 µs themselves. What the signals cost the costly work was not measured.
+[The runs](apps-runs.md#beside-the-costliest-caches) are all there. Some of what is left is the 100 µs themselves. What the signals cost the costly work was not measured.
 
 A node has four more such threads than workers, and further costly work still runs on the workers. So do a statement's first 3 ms.

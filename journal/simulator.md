@@ -52,3 +52,8 @@ the simulated operator no longer started anything. It now does, and the node mus
 
 One of the 20,000 gave a wrong answer, from a bug in opening split shards: see [the list](bugs-found.md). With the fix,
 the same schedule opens them in order and passes. It had no scripted test when it was fixed.
+
+## What the special seeds catch
+
+With the fix for a sum that drifted in a crowd taken out, 2 of the first 600 cramped seeds failed. With a cell found by its hash alone, 19 of the first 40 did.
+With a newcomer's arrears wanted by hash alone, 3 of the first 1,300 belated ones failed.
