@@ -22,7 +22,7 @@ layers AS (
     UNION ALL
     SELECT rel, number, typbasetype, typtypmod FROM layers JOIN pg_type t ON t.oid = base WHERE typtype = 'd'),
 -- Types whose values we would compute with, though the database has given them meanings of its own.
-customised AS (
+customised AS MATERIALIZED (
     SELECT t.oid FROM pg_type t JOIN (
         SELECT unnest(ARRAY[castsource, casttarget]) FROM pg_cast WHERE oid >= 16384
         UNION SELECT unnest(ARRAY[oprleft, oprright]) FROM pg_operator WHERE oid >= 16384
@@ -80,9 +80,10 @@ locales AS (
         coalesce(to_jsonb(k) ->> 'colllocale', collctype::text) AS ctype
     FROM pg_collation k WHERE collprovider <> 'd'
     UNION ALL
-    SELECT 100, true, coalesce(to_jsonb(d) ->> 'datlocprovider', 'c'), datcollate::text,
+    SELECT 100::oid, true, coalesce(to_jsonb(d) ->> 'datlocprovider', 'c'), datcollate::text,
         coalesce(to_jsonb(d) ->> 'datlocale', datctype::text)
     FROM pg_database d WHERE datname = current_database()),
+-- Both arms above must have the same types, or looking one up goes through all of them.
 collations AS NOT MATERIALIZED (
     SELECT oid, json_build_object(
         'equality', equality,
