@@ -77,7 +77,7 @@ enum Command {
     Import(transfer::Import),
     /// Put a new cluster in front of a PostgreSQL database
     ///
-    /// Clients then connect to any node as they would to that database. What CREATE CACHE names is
+    /// Clients then connect to any node as they would to that database. What they repeat is
     /// answered here, and all else is passed on. Run it again to give a new address or password.
     Follow(follow::Follow),
     /// Stop following, drop the caches, and remove the slot and the publication from PostgreSQL
