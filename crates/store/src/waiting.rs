@@ -14,8 +14,14 @@ use std::cell::Cell;
 use std::fs::File;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use parking_lot::{RwLock, RwLockReadGuard};
 
 use crate::{Error, Result};
+
+/// A lock that is held for longer has a holder that has lost its core, perhaps for seconds.
+const LOCK_PATIENCE: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Mode {
@@ -70,6 +76,11 @@ pub(crate) fn need_disk() -> Result<()> {
         MODE.set(Mode::Refused);
     }
     unless_refused(Ok(()))
+}
+
+/// Takes a lock for a read. One that is held for long counts as the disk.
+pub(crate) fn lock_to_read<T>(lock: &RwLock<T>) -> Result<RwLockReadGuard<'_, T>> {
+    lock.try_read_for(LOCK_PATIENCE).map_or_else(|| need_disk().map(|()| lock.read()), Ok)
 }
 
 pub(crate) fn unless_refused<T>(result: Result<T>) -> Result<T> {

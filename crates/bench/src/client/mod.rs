@@ -154,6 +154,7 @@ async fn within<T>(
 #[derive(Clone, Copy, Default)]
 pub struct Effort {
     pub retries: u32,
+    pub longest_attempt: Duration,
     /// Some attempt may or may not have happened.
     pub in_doubt: bool,
 }
@@ -238,7 +239,9 @@ impl Link {
         let mut attempts = Attempts::default();
         loop {
             let (node, session) = self.current.borrow().clone();
-            match within(SILENCE, attempt(&session)).await {
+            let (sent, outcome) = (Instant::now(), within(SILENCE, attempt(&session)).await);
+            attempts.effort.longest_attempt = attempts.effort.longest_attempt.max(sent.elapsed());
+            match outcome {
                 Ok(outcome) => return Ok((outcome, attempts.effort)),
                 Err(failure) => {
                     if matches!(failure, Failure::Lost(_)) {

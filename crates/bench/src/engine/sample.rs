@@ -6,6 +6,7 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use jiff::Timestamp;
 
+use crate::client::Effort;
 use crate::job::{Query, Read};
 use crate::model::Verdict;
 
@@ -54,7 +55,9 @@ pub struct Sample {
     /// Requests that were never sent, because too many were waiting or the load was stopped.
     pub dropped: u64,
     pub retries: u64,
-    /// Those that followed a refusal, if the mix notes them: when each was sent and refused.
+    /// From sending a statement until its answer or refusal.
+    pub longest_attempt: Duration,
+    /// The retries that followed a refusal, if the mix notes them: when each was sent and refused.
     pub refused: Vec<(Read, Range<Timestamp>)>,
     /// Reads that were refused and given up, from when each was sent.
     pub refusals: Latencies,
@@ -106,6 +109,11 @@ impl Sample {
         }
     }
 
+    pub(super) fn count(&mut self, effort: Effort) {
+        self.retries += u64::from(effort.retries);
+        self.longest_attempt = self.longest_attempt.max(effort.longest_attempt);
+    }
+
     pub(super) fn note(&mut self, subject: impl std::fmt::Debug, verdict: Verdict) {
         match verdict {
             Verdict::Right => {}
@@ -122,6 +130,7 @@ impl Sample {
         self.queued += other.queued;
         self.dropped += other.dropped;
         self.retries += other.retries;
+        self.longest_attempt = self.longest_attempt.max(other.longest_attempt);
         self.refused.extend_from_slice(&other.refused);
         self.refusals.add(&other.refusals);
         self.lag.add(&other.lag);

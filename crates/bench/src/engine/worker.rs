@@ -247,7 +247,7 @@ impl Worker {
         let verdict = model.judge(before, &answer.lines()?, thorough);
         let mut sample = self.gauges.sample.lock();
         sample.reads[read.query as usize].record(latency);
-        sample.retries += u64::from(effort.retries);
+        sample.count(effort);
         sample.note(read, verdict);
         Ok(())
     }
@@ -261,7 +261,7 @@ impl Worker {
         model.acknowledge(&write, effort.in_doubt);
         let mut sample = self.gauges.sample.lock();
         sample.writes.record(latency);
-        sample.retries += u64::from(effort.retries);
+        sample.count(effort);
         if !changed && !effort.in_doubt && model.knows(write.row()) {
             sample.note(write, Verdict::Wrong("it changed no row".into()));
         }

@@ -1,4 +1,4 @@
-//! The list of a node's connections: their limit, cancellation, and ending them all.
+//! The list of a node's connections: their limit, the pace at which they come and go, cancellation, and ending them all.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Poll, Waker};
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
+use tributary_host::workers::go_last;
 use tributary_host::{Gauge, Host};
 use tributary_value::share::Login;
 use tributary_value::{SqlError, SqlResult, SqlState};
@@ -24,6 +25,8 @@ pub struct Connections {
     count: Gauge,
     closing: AtomicBool,
     one_left: Notify,
+    /// See [`Connections::make_way`].
+    door: Semaphore,
     pub large_messages: Arc<Pool>,
 }
 
@@ -47,8 +50,17 @@ impl Connections {
             count: host.metrics().gauge("tributary_connections", "Open client connections."),
             closing: AtomicBool::new(false),
             one_left: Notify::new(),
+            door: Semaphore::new(host.threads()),
             large_messages: Arc::new(Pool::of_mebibytes(LARGE_MESSAGE_MEBIBYTES)),
         }
+    }
+
+    /// Before a step of arriving or leaving. A dead node's clients all arrive at once, and each logs in
+    /// and prepares its statements. They take those steps one at a time, so that neither a hit nor a fill
+    /// that goes last is behind more than one.
+    pub async fn make_way(&self) {
+        let _turn = self.door.acquire().await;
+        go_last().await;
     }
 
     pub async fn admit(

@@ -133,6 +133,9 @@ impl Gateway {
             tracing::debug!(%error, "closing a client's connection");
             startup::say_farewell(&mut stream, protocol.sendable(), &error).await;
         }
+        // Thousands may leave at once, and freeing each takes as long as several hits.
+        drop(listing);
+        self.0.connections.make_way().await;
     }
 
     /// Lets each connection finish the statements that it has received, and then closes it. The
@@ -176,9 +179,6 @@ async fn converse(
                             return Err(error.into());
                         }
                     }
-                    if is_new && input.first() == Some(&protocol::PARSE) {
-                        make_way().await;
-                    }
                     spare::take(Use::Output, &mut protocol.session.out.0);
                 }
             }
@@ -196,7 +196,7 @@ async fn converse(
         }
         if is_new && tag == protocol::PARSE {
             // A driver may send all of its statements at once, and they take as long as dozens of hits.
-            tokio::task::yield_now().await;
+            Box::pin(shared.connections.make_way()).await;
         }
         let answered = protocol.answer_hit(&input, size);
         statements += usize::from(is_statement || answered.is_some());
@@ -227,12 +227,6 @@ fn lock_lost() -> Closed {
     let message = "terminating connection because an advisory lock was lost";
     let detail = "This node could not reach the leader that keeps the lock.";
     SqlError::new(SqlState::ADMIN_SHUTDOWN, message).with_detail(detail).into()
-}
-
-/// A dead node's clients all arrive at once, and each logs in and prepares its statements. They take
-/// those steps one at a time, so that a hit is behind one of them and not behind all.
-async fn make_way() {
-    tributary_host::workers::go_last().await;
 }
 
 async fn receive(

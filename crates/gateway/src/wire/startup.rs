@@ -72,7 +72,7 @@ pub(super) async fn accept<'a>(
         Box::pin(crate::cancel::anywhere(shared, &body)).await;
         return Err(Closed::ByClient);
     }
-    super::make_way().await;
+    shared.connections.make_way().await;
     if code >> 16 != VERSION_3_0 >> 16 {
         let version = format!("frontend protocol {}.{}", code >> 16, code & 0xffff);
         return Err(SqlError::unsupported(version).into());

@@ -66,8 +66,8 @@ thread_local! {
     static GOES_LAST: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Returns once every request that has arrived for this task's worker has had its turn. Tasks
-/// that wait here go one at a time, so a request is behind at most one. On other threads it yields.
+/// Returns once every request that has arrived for this task's worker has had its turn, or they
+/// have had about a millisecond. Tasks that wait here go one at a time. On other threads it yields.
 pub async fn go_last() {
     GOES_LAST.set(true);
     tokio::task::yield_now().await;

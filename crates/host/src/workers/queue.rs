@@ -4,7 +4,7 @@
 //! line, the former would wait many times as long. So work in progress has a line of its own.
 //! So have the node's own tasks when they yield, since a hit on another node may be waiting for them.
 //! A client's task that yields goes to the back, and those that [go last](super::go_last) do so one
-//! at a time.
+//! at a time. Each waits for only so much of a long line, or thousands of busy clients would shut them out.
 //!
 //! A client that joins a busy node is a *latecomer* for a while, and the others are *regulars*. When a
 //! node dies, one survivor may get all of its clients, and more requests than it can answer. In one line,
@@ -34,6 +34,9 @@ pub enum Cause {
 /// would leave them none to spare.
 const LATECOMERS_ONE_IN: usize = 4;
 
+/// A task that goes last waits for at most this many rounds, which is about a millisecond of the line.
+const MOST_ROUNDS_LAST: usize = 16;
+
 pub struct Queue<T = Task> {
     pub in_progress: VecDeque<T>,
     regulars: Line<T>,
@@ -44,6 +47,8 @@ pub struct Queue<T = Task> {
     last: VecDeque<T>,
     /// The one of `last` that waits only for the requests before it, and since when.
     next_last: Option<(u64, T)>,
+    /// How many rounds have begun since that one's.
+    rounds_last: usize,
     pub paused: VecDeque<T>,
     /// When the sockets were last looked at.
     pub looked: u64,
@@ -80,9 +85,21 @@ impl<T> Line<T> {
 
 impl<T> Default for Queue<T> {
     fn default() -> Self {
-        let (in_progress, streak, yielded, last, next_last, paused, looked) = Default::default();
+        let (in_progress, streak, yielded, last, next_last, rounds_last, paused, looked) =
+            Default::default();
         let (regulars, latecomers) = (Line::new(), Line::new());
-        Self { in_progress, regulars, latecomers, streak, yielded, last, next_last, paused, looked }
+        Self {
+            in_progress,
+            regulars,
+            latecomers,
+            streak,
+            yielded,
+            last,
+            next_last,
+            rounds_last,
+            paused,
+            looked,
+        }
     }
 }
 
@@ -108,7 +125,9 @@ impl<T: Seniority> Queue<T> {
         let mut yielded = std::mem::take(&mut self.yielded);
         yielded.drain(..).for_each(|task| self.line_up(task));
         self.yielded = yielded;
+        self.rounds_last += 1;
         if self.next_last.is_none() {
+            self.rounds_last = 0;
             self.next_last = self.last.pop_front().map(|task| (self.looked, task));
             for line in [&mut self.regulars, &mut self.latecomers] {
                 line.before_last = line.tasks.len();
@@ -117,7 +136,8 @@ impl<T: Seniority> Queue<T> {
     }
 
     pub fn next_in_line(&mut self) -> Option<T> {
-        if self.regulars.before_last + self.latecomers.before_last == 0
+        let is_line_through = self.regulars.before_last + self.latecomers.before_last == 0;
+        if (is_line_through || self.rounds_last >= MOST_ROUNDS_LAST)
             && let Some((_, task)) = self.next_last.take()
         {
             return Some(task);
@@ -193,5 +213,11 @@ mod tests {
     fn a_task_that_goes_last_waits_for_the_earlier_requests_of_both_lines() {
         assert_eq!(order(0, &["zllR", "l"]), "Rllzl");
         assert_eq!(order(0, &["zlRRRR", "RR"]), "RRRlRzRR");
+    }
+
+    #[test]
+    fn a_task_that_goes_last_does_not_wait_for_all_of_a_long_line() {
+        let after = |rounds| order(0, &[vec!["zRRR"], vec![""; rounds]].concat());
+        assert_eq!([after(MOST_ROUNDS_LAST - 1), after(MOST_ROUNDS_LAST)], ["RRRz", "zRRR"]);
     }
 }

@@ -296,7 +296,7 @@ impl Search<'_> {
         let read = Read { class: self.class, questions: inquiries.iter().map(question).collect() };
         let (fetcher, service) = (self.fetcher, self.fetcher.service.clone());
         if node == fetcher.cluster.node_id() {
-            return async move { (node, inquiries, Ok(service.answer_soon(&read).await)) }
+            return async move { (node, inquiries, Ok(service.answer_soon(read).await)) }
                 .left_future();
         }
         let membership = fetcher.cluster.membership();

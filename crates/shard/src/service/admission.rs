@@ -7,12 +7,15 @@
 //! Such work runs on the threads that answer hits. So it gets a *slice* of their time, after which
 //! it waits at a turnstile until everything else that was ready has run. A hit therefore waits for
 //! about a slice, however many fills there are, while fills still get all the time that is left.
-//! Under overload, slices would add up in a thread's line. So then each piece of work goes behind
-//! the whole line by itself, and a miss costs the line only its parsing.
+//! Under overload each piece of work goes behind the line by itself, and a miss costs the line only its
+//! parsing. But hits alone may want all the time, and each client that met a miss would then end up
+//! waiting here. So work that is *overdue* goes in slices again, and gets about half of the time.
 //!
 //! Work is refused only once many slices in a row have ended with more of it waiting, and then only
 //! if it has waited itself. A stall counts as one slice however long it is, so a pause or a noisy
-//! neighbour cannot cause a refusal. Everything that waits here is a client's statement or holds a
+//! neighbour cannot cause a refusal. An early refusal frees the client's connection for hits, but with
+//! its retry it costs as much as a small fill. So those have to be earned by work that is done, and
+//! the rest wait for half a second first. Everything that waits here is a client's statement or holds a
 //! place for a peer's call, which bounds the queue.
 //!
 //! A resident key that has to be filled after all is *owed* its answer. Such fills have a turnstile
@@ -36,8 +39,8 @@ use crate::{Health, ReadError};
 
 /// For each thread. It is long enough that ordinary bursts of misses do not wait.
 const SLICE: Duration = Duration::from_millis(2);
-/// Under overload, so that its end is soon noticed.
-const SHORT_SLICE: Duration = Duration::from_micros(400);
+/// Under overload: about what the line gets while work [goes last](go_last).
+const SHORT_SLICE: Duration = Duration::from_millis(1);
 /// Pressure rises by one for a slice that leaves more than `SHORT_QUEUE` waiting for each thread,
 /// and falls by `RELIEF` for any other.
 const OVERLOADED: u32 = 100;
@@ -50,6 +53,14 @@ const RELIEF: u32 = 4;
 const TURNS: u32 = 3;
 /// Waiting before a refusal also slows the clients that retry at once.
 const PATIENCE: Duration = Duration::from_millis(20);
+/// Early enough that a queue which half of the time can work off causes no refusal.
+const OVERDUE: Duration = Duration::from_millis(10);
+/// So many nanoseconds of work earn one early refusal. Those then take a few percent of the time.
+const WORK_FOR_A_REFUSAL: u64 = 1_000_000;
+/// No more than this many are saved up.
+const MOST_EARNED: u64 = 256;
+/// Under overload nothing waits for longer than two of these. A stall can use up only one.
+const LONG_PATIENCE: Duration = Duration::from_millis(250);
 
 /// Beyond this many at once, fills are refused.
 const MOST_FILLS: usize = 512;
@@ -73,7 +84,7 @@ const LONGEST_REST: Duration = Duration::from_secs(8);
 pub enum Worth {
     OneRead,
     /// It fills a key that is much in demand, or is part of a fill that has begun. Refusing
-    /// it would only add to the load.
+    /// it would only add to the load, so it has a turnstile of its own and is never refused early.
     ManyReads,
     /// It costs no more than making it wait would.
     Trifle,
@@ -102,7 +113,10 @@ pub struct Admission {
     threads: u32,
     /// Nanoseconds of this slice that are used up.
     spent: AtomicU64,
-    turnstile: Semaphore,
+    /// For work that is worth one read, and for the rest.
+    turnstiles: [Semaphore; 2],
+    /// Early refusals that may be made.
+    earned: AtomicU64,
     waiting: AtomicU32,
     pressure: AtomicU32,
     places: Places,
@@ -131,7 +145,8 @@ impl Admission {
         Self {
             threads: host.threads() as u32,
             spent: AtomicU64::new(0),
-            turnstile: Semaphore::new(TURNS as usize * host.threads()),
+            turnstiles: [(); 2].map(|()| Semaphore::new(TURNS as usize * host.threads())),
+            earned: AtomicU64::new(0),
             waiting: AtomicU32::new(0),
             pressure: AtomicU32::new(0),
             places: Places::new(host.threads()),
@@ -254,16 +269,33 @@ impl Admission {
     async fn wait_turn(&self, worth: Worth) -> Option<()> {
         self.waiting.fetch_add(1, Relaxed);
         let _waiting = Waiting(&self.waiting);
-        let _permit = match (self.is_overloaded(), worth) {
-            (false, _) => self.turnstile.acquire_many(TURNS).await,
-            (true, Worth::OneRead) => timeout(PATIENCE, self.turnstile.acquire()).await.ok()?,
-            (true, _) => self.turnstile.acquire().await,
-        };
-        if self.must_wait() {
+        let (arrived, _permit) = (Instant::now(), self.pass_turnstile(worth).await?);
+        if self.is_slice_over() || self.is_overloaded() && arrived.elapsed() < OVERDUE {
             go_last().await;
             self.take_turn().await;
         }
         Some(())
+    }
+
+    async fn pass_turnstile(&self, worth: Worth) -> Option<SemaphorePermit<'_>> {
+        let turnstile = &self.turnstiles[usize::from(worth != Worth::OneRead)];
+        let mut passing =
+            pin!(turnstile.acquire_many(if self.is_overloaded() { 1 } else { TURNS }));
+        for waits in 0.. {
+            let patience = if waits == 0 { PATIENCE } else { LONG_PATIENCE };
+            if let Ok(permit) = timeout(patience, &mut passing).await {
+                return permit.ok();
+            }
+            let is_refused = || waits >= 2 || worth == Worth::OneRead && self.spend_refusal();
+            if self.is_overloaded() && is_refused() {
+                break;
+            }
+        }
+        None
+    }
+
+    fn spend_refusal(&self) -> bool {
+        self.earned.fetch_update(Relaxed, Relaxed, |earned| earned.checked_sub(1)).is_ok()
     }
 
     /// It lets the hits that are waiting go first, but none of the misses.
@@ -283,7 +315,8 @@ impl Admission {
 
     fn start_slice(&self) {
         if self.is_slice_over() {
-            self.spent.store(0, Relaxed);
+            let earned = self.spent.swap(0, Relaxed) / WORK_FOR_A_REFUSAL;
+            self.earned.store(MOST_EARNED.min(self.earned.load(Relaxed) + earned), Relaxed);
             let pressure = match self.pressure.load(Relaxed) {
                 pressure if self.waiting.load(Relaxed) > SHORT_QUEUE * self.threads => pressure + 1,
                 pressure => pressure.saturating_sub(RELIEF),
@@ -380,6 +413,22 @@ mod tests {
         assert!(longest <= 3 * SLICE, "{longest:?}");
         assert_eq!(clients(&admission, 4, 100).await.1, 0);
         assert!(!admission.is_overloaded());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn thousands_of_clients_are_answered_or_refused_within_a_second_and_mostly_answered() {
+        for (worth, count) in [(Worth::OneRead, 2000), (Worth::ManyReads, 10_000)] {
+            let admission = Arc::new(Admission::new(Network::new(1).start("a:1")));
+            let client = |admission: Arc<Admission>| async move {
+                let sent = Instant::now();
+                let outcome = admission.run(Work::Read(worth), work(FILL)).await;
+                assert!(sent.elapsed() < Duration::from_secs(1), "{:?}", sent.elapsed());
+                usize::from(outcome.is_ok())
+            };
+            let done = join_all((0..count).map(|_| tokio::spawn(client(admission.clone())))).await;
+            let done: usize = done.into_iter().map(Result::unwrap).sum();
+            assert!(done > 1500, "{done} of {count}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,7 +1,8 @@
 //! Answering questions from this node's replicas.
 //!
 //! A question is first tried on the calling thread, from memory. If it needs the disk, it is asked
-//! again on a thread that can wait, and so are many others at once.
+//! again on a thread that can wait, and so are many others at once. A page of a scan gets a task of its
+//! own: it may wait for locks in RocksDB, and a statement's timeout cannot end a task that is running.
 //!
 //! Invariants: a recovering replica answers nothing, maintenance is never shed, and the threads that
 //! answer hits never wait for the disk.
@@ -119,7 +120,10 @@ impl Service {
     ) -> Result<Answer, Unanswered> {
         let replicas = self.replicas.load();
         let replica = replicas.get(&shard).ok_or(Unanswered::Absent)?;
-        let answer = without_waiting(|| ask(&replica.reader, question));
+        let answer = match question {
+            Question::Scan { .. } => None,
+            _ => without_waiting(|| ask(&replica.reader, question)),
+        };
         self.account(replica, question, class, answer.unwrap_or(Err(ReadFailure::Behind)))
     }
 
@@ -190,9 +194,17 @@ impl Service {
     /// For this node's own questions, which it could not answer at once. They belong to work that has
     /// been admitted already, so they wait for one round of the worker and not for a turn. By then
     /// the disk has often delivered.
-    pub(crate) async fn answer_soon(&self, read: &Read) -> Vec<Result<Answer, Unanswered>> {
+    pub(crate) async fn answer_soon(
+        self: Arc<Self>,
+        read: Read,
+    ) -> Vec<Result<Answer, Unanswered>> {
+        let (host, class) = (self.host.clone(), read.class);
+        let answering = async move { self.answer_all(&read).await };
+        if class == ReadClass::Uncached {
+            return host.run(answering).await.unwrap_or_default();
+        }
         tokio::task::yield_now().await;
-        self.answer_all(read).await
+        answering.await
     }
 
     async fn answer_all(&self, read: &Read) -> Vec<Result<Answer, Unanswered>> {

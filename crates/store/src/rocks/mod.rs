@@ -40,7 +40,7 @@ use self::reclaim::Deleted;
 use self::upkeep::Housekeeper;
 use crate::block::Entry;
 use crate::corruption::Inspection;
-use crate::waiting::unless_refused;
+use crate::waiting::{lock_to_read, unless_refused};
 use crate::{Batch, Cursor, Error, KeyRange, Order, Reader, Result, Store, Visitor};
 
 /// A batch this large is a bulk write, if enough of them come.
@@ -202,8 +202,8 @@ impl Shared {
     }
 
     /// For taking buffers and a way to read the disk that belong together.
-    fn at_once<T>(&self, take: impl FnOnce(&Layers) -> T) -> T {
-        take(&self.layers.read())
+    fn at_once<T>(&self, take: impl FnOnce(&Layers) -> T) -> Result<T> {
+        Ok(take(&*lock_to_read(&self.layers)?))
     }
 
     fn is_closing(&self) -> bool {
@@ -287,7 +287,7 @@ impl Reader for RocksStore {
 
     fn peek(&self, key: &[u8], visit: &mut dyn FnMut(&[u8])) -> Result<()> {
         long_keys::peek(key, visit, |key, visit| {
-            let layers = self.shared.layers.read();
+            let layers = lock_to_read(&self.shared.layers)?;
             if let Some(buffered) = layers.buffers().find_map(|buffer| buffer.get(key)) {
                 buffered.map(visit);
                 return Ok(());
@@ -320,17 +320,17 @@ impl Cursor for &Shared {
         };
         if !is_narrow {
             let (buffers, mut cursor) =
-                self.at_once(|it| (buffers(it), self.disk.cursor(first, &past)));
+                self.at_once(|it| (buffers(it), self.disk.cursor(first, &past)))?;
             return scan_over(&buffers, &mut cursor);
         }
-        let listed = self.at_once(|it| Some((it.access.files.get()?.clone(), buffers(it))));
+        let listed = self.at_once(|it| Some((it.access.files.get()?.clone(), buffers(it))))?;
         if let Some((files, buffers)) = &listed
             && let Some(mut cursor) = unless_refused(Ok(files.cursor(first)))?
         {
             return scan_over(buffers, &mut cursor);
         }
         let (buffers, mut cursor) =
-            self.at_once(|it| (buffers(it), self.disk.borrow_cursor(&it.access.iterators)));
+            self.at_once(|it| (buffers(it), self.disk.borrow_cursor(&it.access.iterators)))?;
         scan_over(&buffers, &mut cursor)
     }
 }

@@ -7,6 +7,7 @@
 mod archive;
 mod costs;
 mod crash;
+mod crowd;
 mod failover;
 mod herd;
 mod lost_shard;
@@ -44,7 +45,7 @@ pub enum Scenario {
     /// Kill two nodes of five, time the refusals, and bring one of them back
     #[command(mut_arg("nodes", default("5")), mut_arg("shards", default("5")))]
     Reseat(reseat::Options),
-    /// Offer far more misses and writes than the cluster can take
+    /// Offer far more misses, requests, writes or connections than the cluster can take
     Overload(overload::Options),
     /// Compare a vote on a thread that very many resident feeds show with one that few do
     #[command(mut_arg("scale", default("0.0001")), mut_arg("view_memory", default("3GiB")))]

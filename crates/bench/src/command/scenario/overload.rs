@@ -1,11 +1,13 @@
 //! Overload: on top of ordinary traffic come more cold keys and writes than the cluster can take,
-//! and clients that ask for much and read none of it. Then they all go away.
+//! and clients that ask for much and read none of it. Then they all go away. The overloads that take
+//! thousands of connections are in [`crowd`](super::crowd).
 
 use anyhow::Result;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
-use super::residency::{LOG_FILTER, Residency};
+use super::crowd::{Crowd, storm};
+use super::residency::LOG_FILTER;
 use super::scene::{Background, Common, Scene, p99, seconds_to_recover};
 use super::watch::Watch;
 use crate::engine::{Engine, Mix, Reads, Sample};
@@ -24,13 +26,31 @@ pub struct Options {
     /// Seconds of overload
     #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u16).range(4..))]
     duration: u16,
-    /// Requests per second of the flood, as a multiple of the peak. Its keys are uniform
-    #[arg(long, value_name = "X", default_value_t = 0.5)]
-    flood: f64,
+    /// What there is too much of
+    #[arg(long, value_enum, default_value = "misses")]
+    by: Excess,
+    /// Requests per second of the flood, as a multiple of the peak [default: 0.5 for misses, or else 5]
+    #[arg(long, value_name = "X")]
+    flood: Option<f64>,
+    /// How many connections the flood has, unless it is of misses
+    #[arg(long, value_name = "N", default_value_t = 10_000)]
+    crowd: usize,
     #[command(flatten)]
     background: Background,
     #[command(flatten)]
     common: Common,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Excess {
+    /// Uniform keys on top of ordinary traffic, and clients that read no answers
+    Misses,
+    /// Ordinary traffic
+    Requests,
+    /// Only the writes of ordinary traffic
+    Writes,
+    /// Clients that all connect at once, prepare their statements and leave
+    Connections,
 }
 
 struct Overload<'a> {
@@ -47,6 +67,23 @@ struct Overload<'a> {
 impl Options {
     pub async fn run(mut self) -> Result<()> {
         self.common.setup.log_filter = Some(LOG_FILTER);
+        let (name, mix) = match self.by {
+            Excess::Misses => return self.flood_with_misses().await,
+            Excess::Connections => {
+                let scene = self.common.open("overload-connections").await?;
+                return storm(scene, &self.background, self.crowd).await;
+            }
+            Excess::Requests => ("overload-requests", Mix { probed: false, ..Mix::QUILLHOUSE }),
+            Excess::Writes => {
+                ("overload-writes", Mix { write_share: 1.0, ..Mix::reading(Reads::Zipf) })
+            }
+        };
+        let (times, seconds) = (self.flood.unwrap_or(5.0), self.duration.into());
+        let crowd = Crowd { mix, times, connections: self.crowd, seconds };
+        crowd.run(self.common.open(name).await?, &self.background).await
+    }
+
+    async fn flood_with_misses(&self) -> Result<()> {
         let mut scene = self.common.open("overload").await?;
         let mut watch = Watch::start(&mut scene, None).await?;
         let cold =
@@ -61,7 +98,7 @@ impl Options {
             Overload { scene, load, flood, watch, watched: Sample::default(), fullest: 0.0 };
         overload.observe(USUAL_SECONDS).await;
         overload.scene.series.mark("flood");
-        overload.flood.set_rate(peak * self.flood);
+        overload.flood.set_rate(peak * self.flood.unwrap_or(0.5));
         let nodes = overload.scene.servers.target.sql.clone();
         tokio::select! {
             biased;
@@ -97,20 +134,11 @@ impl Overload<'_> {
     }
 
     async fn judge(self, seconds: usize, limit: f64) -> Result<()> {
-        let Overload { mut scene, load, flood, watch, mut watched, fullest } = self;
+        let Overload { mut scene, load, flood, watch, watched, fullest } = self;
         for engine in [flood, load] {
             scene.stop(engine).await?;
         }
-        watched.add(&scene.stop(watch.engine).await?);
-        let mut excused = 0;
-        if watch.nodes.counters().await.evictions > 0.0 {
-            let residency = Residency::of(&scene.servers.logs()?)?;
-            excused = watched.refused.iter().filter(|it| residency.excuses(it)).count() as u64;
-            scene.notes.push(format!("{excused} refused while on no node"));
-        }
-        // A read that never ended has had its refusals noted, but not its retries.
-        let refused = watched.retries.max(watched.refused.len() as u64) - excused;
-        Watch::judge(&watch.nodes, &mut scene, refused).await;
+        watch.close(&mut scene, watched).await?;
         scene.at_most("most view state, times the budget", fullest, 1.0);
         scene.insist();
         let phases = |name| {

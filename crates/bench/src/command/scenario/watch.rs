@@ -5,6 +5,7 @@
 
 use anyhow::Result;
 
+use super::residency::Residency;
 use super::scene::{Scene, execute};
 use crate::client::{Link, Target, connect, twin_sql};
 use crate::engine::{Engine, Mix, Reads, Sample, Settings};
@@ -70,6 +71,22 @@ impl Watch {
         if nodes.counters().await.evictions == 0.0 {
             scene.insist();
         }
+    }
+
+    /// Stops, and [judges](Watch::judge) the refusals of keys that the nodes' logs show to have been resident.
+    /// `watched` is what has been taken so far.
+    pub async fn close(self, scene: &mut Scene<'_>, mut watched: Sample) -> Result<()> {
+        watched.add(&scene.stop(self.engine).await?);
+        let mut excused = 0;
+        if self.nodes.counters().await.evictions > 0.0 {
+            let residency = Residency::of(&scene.servers.logs()?)?;
+            excused = watched.refused.iter().filter(|it| residency.excuses(it)).count() as u64;
+            scene.notes.push(format!("{excused} refused while on no node"));
+        }
+        // A read that never ended has had its refusals noted, but not its retries.
+        let refused = watched.retries.max(watched.refused.len() as u64) - excused;
+        Watch::judge(&self.nodes, scene, refused).await;
+        Ok(())
     }
 
     /// What happened since the last call, and the percentage of hits.
