@@ -65,4 +65,27 @@ begins only when refusals do.
 Sorting connections by whether they last missed was rejected (reasoned). It would help clients that only ever hit, as the
 scenario's do, and no real one.
 
+## Thousands of connections
+
+All of the above was tuned with a few hundred connections. Through 10,000, at five times their peak, three one-core nodes answered 56,000 requests a second where they had answered 83,000,
+refused 34,000, and held some reads for over 2 s. `ff84a342` is the last commit that did so.
+
+*Wrong guess:* that writes were to blame, since they are not shed. They stayed 1.5% of the requests. There were two causes:
+
+- A fill waited for the whole line, which now took 80 ms. So nearly every connection ended up waiting with a miss.
+- Those were refused after 20 ms, and came back. A refusal asks every other node whether it has the key, and costs more than most fills do.
+
+| option | outcome |
+| --- | --- |
+| Only a longer patience (reasoned) | Hits would still go first without limit. 3,300 connections that wait for 2,400 fills a second wait for 1.4 s. |
+| Earliest deadline first (reasoned) | A flood of costly misses would then get all the time, and hits none. |
+| No early refusals at all (reasoned) | Simpler. But an early one frees a small pool's connection for its hits. |
+| **Chosen** | A fill waits for at most about 1 ms of the line, and those that are overdue get slices of 1 ms, so each side is sure of about half. An early refusal has to be earned by 1 ms of work. All else is refused after half a second. |
+
+`bench overload --by requests`, at scale 0.001 with `--peak 70000`, in one run of an optimised build with no profile: 89,000 requests answered a second, 300 refused, and the longest wait was 0.57 s.
+With `--by writes` it took 21,000 writes a second, and the longest wait was 0.79 s.
+
+Logins went last in the same queue as fills, so in a storm a fill could be behind thousands of them. They now pass a door one at a time first, and so do a new client's `Parse`s and its departure.
+While 10,000 clients connected within 1.4 s, the others' p99 was 1.3 ms, against 1.5 ms before they came.
+
 Other queues have [bounds of their own](queue-bounds.md).

@@ -141,3 +141,17 @@ mod system {
         rustix::fs::fstatfs(file).is_ok_and(|it| it.f_type == libc::TMPFS_MAGIC)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_that_must_not_wait_gives_up_on_a_lock_that_stays_held() {
+        let lock = RwLock::new(());
+        let read = || without_waiting(|| lock_to_read(&lock).is_ok());
+        assert_eq!(read(), Some(true));
+        let _held = lock.write();
+        assert_eq!(read(), None);
+    }
+}

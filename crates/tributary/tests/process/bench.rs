@@ -235,6 +235,13 @@ fn a_flood_takes_no_more_than_the_budget() {
     play("overload --peak 2000 --flood 10 --warmup 1 --duration 4", &["most view state"]);
 }
 
+#[test]
+fn a_crowd_and_a_storm_of_connections_get_no_wrong_answer() {
+    for by in ["requests", "connections"] {
+        play(&format!("overload --by {by} --crowd 300 --peak 2000 --warmup 1 --duration 4"), &[]);
+    }
+}
+
 /// One thread has to refuse some of so many misses, and has the memory to evict nothing.
 #[test]
 fn a_flood_gets_no_resident_key_refused() {

@@ -44,16 +44,16 @@ impl Crowd {
 
         let goodput = crowded.per_second(crowded.answered());
         scene.notes.push(format!(
-            "{} answered/s, {} of them writes; {} refused/s; resident keys' p99 {} ms",
+            "{} answered/s, {} of them writes; {} refused/s",
             brief(goodput),
             brief(crowded.per_second(crowded.writes.count())),
             brief(crowded.per_second(crowded.retries)),
-            brief(p99(&watched)),
         ));
         if is_usual_mix {
             scene.at_least("goodput, % of the peak", 100.0 * goodput / peak, 90.0);
         }
-        let longest = crowded.longest_attempt.max(last.longest_attempt);
+        let longest =
+            crowded.longest_attempt.max(last.longest_attempt).max(watched.longest_attempt);
         scene.at_most("longest wait for an answer or a refusal, s", longest.as_secs_f64(), 1.0);
         watch.close(&mut scene, watched).await?;
         scene.close().await
