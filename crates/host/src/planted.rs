@@ -35,6 +35,8 @@ pub enum Bug {
     MinorityAcceptsWrites,
     /// A restarted replica trusts its disk, however old or empty.
     RecoverySkipped,
+    /// A snapshot's files are deleted before the store would survive a crash without them.
+    ParcelDiscardedEarly,
     /// A replica that is pledged to one voter deals with the other, and tells nobody.
     PledgeNotKept,
     /// The holder of a pledge vouches without asking whether it was withdrawn.
@@ -85,7 +87,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 35] = [
+    pub const ALL: [Bug; 36] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -98,6 +100,7 @@ impl Bug {
         Bug::HitWaitsForEviction,
         Bug::MinorityAcceptsWrites,
         Bug::RecoverySkipped,
+        Bug::ParcelDiscardedEarly,
         Bug::PledgeNotKept,
         Bug::NotaryNotAsked,
         Bug::PledgeOutlivesHeir,
@@ -139,6 +142,7 @@ impl fmt::Display for Bug {
             Bug::HitWaitsForEviction => "hit-waits-for-eviction",
             Bug::MinorityAcceptsWrites => "minority-accepts-writes",
             Bug::RecoverySkipped => "recovery-skipped",
+            Bug::ParcelDiscardedEarly => "parcel-discarded-early",
             Bug::PledgeNotKept => "pledge-not-kept",
             Bug::NotaryNotAsked => "notary-not-asked",
             Bug::PledgeOutlivesHeir => "pledge-outlives-heir",

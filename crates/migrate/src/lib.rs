@@ -26,6 +26,7 @@ mod migration;
 pub mod rederive;
 mod relog;
 mod replicas;
+mod staged;
 pub mod v8;
 
 pub use convert::by_name;

@@ -20,6 +20,7 @@ use tributary_value::Rules;
 use crate::convert::{Births, by_name, decode, encode, sequencer};
 use crate::relog::{self, Writes};
 use crate::replicas::{Replica, first_key, groups};
+use crate::staged::Staged;
 use crate::v8::{self, replica as old};
 
 /// Changes whenever the store or the log holds something that an earlier release would misread.
@@ -38,6 +39,7 @@ const STACK_BYTES: usize = 512 << 20;
 /// The writes that a store and its log still need.
 pub struct Migration {
     logs: Writes,
+    snapshots: Vec<Staged>,
     store: Batch,
 }
 
@@ -45,7 +47,7 @@ impl Migration {
     /// Changes nothing. The directory's `label` is the format that it says it has, or had before a migration
     /// that may not have ended.
     pub fn plan(store: &dyn Reader, log: &dyn Log, label: u32) -> Result<Migration> {
-        let mut migration = Migration { logs: Vec::new(), store: Batch::new() };
+        let mut migration = Migration { logs: Vec::new(), snapshots: Vec::new(), store: Batch::new() };
         let stamp = store.get(&LOCAL.key(STAMP))?.map(|it| decode::<u32>(&it)).transpose()?;
         match stamp {
             Some(FORMAT) => {}
@@ -69,7 +71,7 @@ impl Migration {
     fn convert(&mut self, store: &dyn Reader, log: &dyn Log) -> Result<()> {
         let (mut births, mut logs) = (Births::new(), Vec::new());
         for group in groups(store, log)? {
-            let writes = Replica { group, store, log }.convert(&mut births, &mut self.store);
+            let writes = Replica { group, store, log }.convert(&mut births, &mut self.store, &mut self.snapshots);
             logs.push(writes.with_context(|| format!("in group {}", group.0))?);
         }
         // A shard's conversion may need its parent's log as it was, and the parent has a lower id.
@@ -88,12 +90,13 @@ impl Migration {
     }
 
     /// Nothing else may have written to the log since it was opened.
-    pub async fn carry_out(self, store: &dyn Store, log: &dyn Log) -> tributary_store::Result<()> {
+    pub async fn carry_out(mut self, store: &dyn Store, log: &dyn Log) -> tributary_store::Result<()> {
         let mut writes = first_writes(log);
         for write in self.logs {
             writes.extend(write);
             log.write(std::mem::take(&mut writes)).await?;
         }
+        self.snapshots.into_iter().try_for_each(|it| it.repack(store, &mut self.store))?;
         if !self.store.is_empty() {
             store.write(&self.store)?;
             store.flush()?;

@@ -1,6 +1,6 @@
 //! Finds one replica's state and entries on a disk of format 8, and hands them to its converter.
 //!
-//! Raft's own records are the same in format 9. A replica's state is in the store, or in a snapshot that is
+//! Raft's own records are the same in format 9, but for a [staged snapshot](crate::staged). A replica's state is in the store, or in a snapshot that is
 //! staged there, and it is told which as opening the replica will tell.
 //!
 //! Invariant: every entry that is kept has the index and the term that it had.
@@ -9,9 +9,8 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use anyhow::{Context, Result, bail};
-use bytes::BufMut;
 use serde::de::DeserializeOwned;
-use tributary_replica::stored::{LogState, encode, unpack};
+use tributary_replica::stored::{LogState, encode};
 use tributary_replica::{GroupId, Log};
 use tributary_store::{Batch, KeyRange, Order, Reader, successor};
 
@@ -19,6 +18,7 @@ use crate::convert::sequencer::{self, Sequencer};
 use crate::convert::shard::Shard;
 use crate::convert::{Births, Converter, Entries, by_name, decode};
 use crate::relog::{self, Writes};
+use crate::staged::Staged;
 use crate::v8::replica::{self as old, EntryId, own};
 
 /// Those that have anything in the store or the log.
@@ -54,14 +54,6 @@ pub fn versioned<T: DeserializeOwned>(stored: &[u8]) -> Result<T> {
     decode(rest)
 }
 
-fn pack(key: &[u8], value: &[u8], chunk: &mut Vec<u8>) -> Result<()> {
-    for field in [key, value] {
-        chunk.put_u32_le(field.len().try_into()?);
-        chunk.put_slice(field);
-    }
-    Ok(())
-}
-
 pub struct Replica<'a> {
     pub group: GroupId,
     pub store: &'a dyn Reader,
@@ -69,8 +61,8 @@ pub struct Replica<'a> {
 }
 
 impl Replica<'_> {
-    /// Adds the changes of its state to `batch`, and returns those of its log.
-    pub fn convert(&self, births: &mut Births, batch: &mut Batch) -> Result<Writes> {
+    /// Adds the changes of its state to `batch` and `snapshots`, and returns those of its log.
+    pub fn convert(&self, births: &mut Births, batch: &mut Batch, snapshots: &mut Vec<Staged>) -> Result<Writes> {
         let state = self.log_state()?;
         let stored = match self.own(own::RECORD)? {
             None => Some(EntryId::default()),
@@ -85,7 +77,9 @@ impl Replica<'_> {
         }
         if let Some(old::Manifest { applied: staged, chunks }) = self.own(own::MANIFEST)? {
             let mut other = self.converter();
-            self.convert_staged(chunks, &mut *other, batch)?;
+            let mut snapshot = Staged::new(self.own_key(&[]), by_name(&staged)?, chunks);
+            self.convert_staged(&mut snapshot, &mut *other)?;
+            snapshots.push(snapshot);
             let base = state.base.index;
             if stored.is_none_or(|it| it.index < base && base <= staged.entry.index) {
                 (converter, applied) = (other, staged.entry);
@@ -158,34 +152,19 @@ impl Replica<'_> {
         with.record(suffix, stored).with_context(|| format!("in its key {}", suffix.escape_ascii()))
     }
 
-    fn convert_staged(
-        &self,
-        chunks: u32,
-        with: &mut dyn Converter,
-        batch: &mut Batch,
-    ) -> Result<()> {
+    fn convert_staged(&self, snapshot: &mut Staged, with: &mut dyn Converter) -> Result<()> {
         let own = self.group.key(&[]);
-        for chunk in 0..chunks {
-            let place = self.own_key(&[own::CHUNKS, &chunk.to_be_bytes()].concat());
-            let stored = self.store.get(&place)?.context("its staged snapshot lacks a chunk")?;
-            let mut packed = Vec::with_capacity(stored.len());
-            for (key, value) in unpack(stored.clone()).context("its staged snapshot is damaged")? {
-                if !key.starts_with(&own) {
-                    pack(&key, &value, &mut packed)?;
-                } else if let Some(value) = self.record(with, &key, &value)? {
-                    pack(&key, &value, &mut packed)?;
-                }
-            }
-            // Pairs are copied in order, so the last of a key's counts.
-            if chunk + 1 == chunks
-                && let Some((suffix, value)) = with.correction()?
-            {
-                pack(&self.group.key(&suffix), &value, &mut packed)?;
-            }
-            if packed != stored {
-                batch.put(place, packed);
+        for chunk in 0..snapshot.chunks {
+            for (key, value) in snapshot.private_pairs(self.store, chunk)? {
+                let value = match key.starts_with(&own) {
+                    true => self.record(with, &key, &value)?,
+                    false => Some(value.into()),
+                };
+                snapshot.private.extend(value.map(|value| (key.into(), value)));
             }
         }
+        let correction = with.correction()?;
+        snapshot.private.extend(correction.map(|(suffix, it)| (self.group.key(&suffix), it)));
         Ok(())
     }
 

@@ -92,8 +92,8 @@ pub struct Options {
     /// that. More is kept for one that is in touch and catching up.
     pub retained_bytes: usize,
     pub snapshot_chunk_bytes: usize,
-    /// Shared by all the snapshots that the node sends.
-    pub snapshot_bytes_per_second: usize,
+    /// Shared by all the snapshots that the node sends. It is for simulations, where copying takes no time by itself.
+    pub snapshot_bytes_per_second: Option<usize>,
     /// An operator's override: a group goes on from the best log that is left, whatever the
     /// [`Evidence`] that it is not all there.
     pub accepts_loss: bool,
@@ -110,7 +110,7 @@ impl Default for Options {
             flush_bytes: 32 << 20,
             retained_bytes: 128 << 20,
             snapshot_chunk_bytes: 512 << 10,
-            snapshot_bytes_per_second: 128 << 20,
+            snapshot_bytes_per_second: None,
             accepts_loss: false,
             skipped: Vec::new(),
         }
@@ -127,6 +127,7 @@ pub struct Replicas {
 impl Replicas {
     /// It opens no group. All that are opened later share this log, and its syncs.
     pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Options) -> Self {
+        OwnKeys::discard_unclaimed_parcels(&*store).unwrap_or_else(|error| host.fail(error));
         let node = driver::start(host, store, log, options);
         let appliers =
             (0..node.options.apply_threads.max(1)).map(|_| apply::start(&node)).collect();

@@ -105,6 +105,7 @@ pub struct Metrics {
     pub elections: Counter,
     pub commands: Counter,
     pub snapshots: Counter,
+    pub snapshot_bytes: Counter,
     pub log_writes: Histogram,
 }
 
@@ -115,6 +116,7 @@ impl Metrics {
             elections: metrics.counter("tributary_raft_elections_total", "Elections won."),
             commands: metrics.counter("tributary_raft_commands_total", "Commands applied."),
             snapshots: metrics.counter("tributary_raft_snapshots_total", "Snapshots installed."),
+            snapshot_bytes: metrics.counter("tributary_raft_snapshot_bytes_total", "Bytes of snapshots sent."),
             log_writes: metrics
                 .histogram("tributary_raft_sync_seconds", "Synced writes to the log."),
         }

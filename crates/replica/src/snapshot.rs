@@ -1,30 +1,40 @@
-//! Streaming a group's state to a replica that its log no longer reaches.
+//! Sending a group's state to a replica that its log no longer reaches.
 //!
-//! The sender reads a snapshot of the store, off the driver, and has one chunk in flight. If any
-//! chunk fails, the whole transfer does, and Raft asks for another.
+//! The sender reads a snapshot of its store in order, and the receiver packs that into a
+//! [parcel](tributary_store::parcel). No key goes through the driver or an applier. If any chunk fails,
+//! the whole transfer does, and Raft asks for another.
+//!
+//! There is no set rate. Each end [gives way](give_way) to its own readers before every chunk, and the two work at once.
 
-use std::collections::BTreeSet;
-use std::ops::ControlFlow;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep_until};
-use tributary_host::{Address, Lane, Message, Request};
-use tributary_store::{KeyRange, Order, Reader, Result};
-use xxhash_rust::xxh3::xxh3_64;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, sleep_until};
+use tributary_host::workers::go_last;
+use tributary_host::{Address, Lane, Message, Request, Responder};
+use tributary_store::{KeyRange, Packer, Pairs, ParcelId, Reader, Result};
 
 use crate::apply::Job;
+use crate::leaps::Leap;
 use crate::membership::Seating;
 use crate::shared::{Node, Shared};
 use crate::{EntryId, GroupId};
 
 /// How many snapshots a node sends at once.
 pub const CONCURRENT_TRANSFERS: usize = 2;
-/// Long enough for a receiver to sit out a write stall, or to flush after the last chunk.
+/// Long enough for a receiver to sync a file, or to flush after the last chunk.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+/// A chunk is put off for so many times as long as a request has just had to wait.
+const DEFERENCE: u32 = 50;
+/// But a group is short of a replica meanwhile, so the busiest node still takes a few chunks a second.
+const LONGEST_REST: Duration = Duration::from_millis(200);
+/// Timers are no finer, and a line that short has nobody in it.
+const SHORTEST_REST: Duration = Duration::from_millis(2);
+/// A receiver whose disk has no room holds back its refusal, or it would be filled again and again.
+const TROUBLE_PAUSE: Duration = Duration::from_secs(5);
 
 /// A machine's state: the last entry in it, and the membership then.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -33,11 +43,15 @@ pub struct Applied {
     pub membership: Seating,
 }
 
-pub struct Capture {
+/// All of a snapshot but its keys.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Summary {
     pub applied: Applied,
-    /// What is yet to be read.
+    /// Where its keys are, in order.
     pub ranges: Vec<KeyRange>,
-    pub reader: Arc<dyn Reader>,
+    pub leaps: Vec<Leap>,
+    /// See [`Shared::births`].
+    pub births: BTreeSet<EntryId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,13 +61,9 @@ pub struct Chunk {
     pub term: u64,
     pub transfer: u64,
     pub sequence: u32,
-    /// Keys and values in turn, each after its length.
-    pub pairs: Bytes,
-    checksum: u64,
+    pairs: Pairs,
     /// Only on the last chunk.
-    pub completes: Option<Applied>,
-    /// See [`Shared::births`]. Also only on the last chunk.
-    pub births: BTreeSet<EntryId>,
+    completes: Option<Summary>,
 }
 
 impl Message for Chunk {
@@ -67,50 +77,46 @@ impl Request for Chunk {
 }
 
 impl Chunk {
+    /// Its keys are checked as they are packed.
     pub fn is_sound(&self) -> bool {
-        xxh3_64(&self.pairs) == self.checksum
-            && unpack(self.pairs.clone()).is_some()
-            && self.completes.as_ref().is_none_or(|applied| {
-                applied.membership.is_known() && (1..=self.term).contains(&applied.entry.term)
-            })
+        self.completes.as_ref().is_none_or(|Summary { applied, .. }| {
+            applied.membership.is_known() && (1..=self.term).contains(&applied.entry.term)
+        })
     }
 }
 
-pub fn unpack(mut bytes: Bytes) -> Option<Vec<(Bytes, Bytes)>> {
-    fn field(bytes: &mut Bytes) -> Option<Bytes> {
-        let length = bytes.try_get_u32_le().ok()? as usize;
-        (length <= bytes.len()).then(|| bytes.split_to(length))
+/// Stands in the line in which this worker's clients do, and rests the longer, the longer that took.
+pub async fn give_way() {
+    let joined = Instant::now();
+    go_last().await;
+    let rest = LONGEST_REST.min(DEFERENCE * joined.elapsed());
+    if rest >= SHORTEST_REST {
+        sleep(rest).await;
     }
-    let mut pairs = Vec::new();
-    while !bytes.is_empty() {
-        pairs.push((field(&mut bytes)?, field(&mut bytes)?));
-    }
-    Some(pairs)
 }
 
-impl Capture {
-    fn read_chunk(&mut self, max_bytes: usize) -> Result<Bytes> {
-        let mut pairs = Vec::new();
-        while let Some(range) = self.ranges.pop() {
-            let mut rest = None;
-            self.reader.scan(&range.start, &range.end, Order::Forward, &mut |key, value| {
-                if !pairs.is_empty() && pairs.len() >= max_bytes {
-                    rest = Some(KeyRange::new(key.to_vec(), range.end.clone()));
-                    return ControlFlow::Break(());
-                }
-                for field in [key, value] {
-                    pairs.put_u32_le(field.len() as u32);
-                    pairs.put_slice(field);
-                }
-                ControlFlow::Continue(())
-            })?;
-            if let Some(rest) = rest {
-                self.ranges.push(rest);
-                break;
-            }
-        }
-        Ok(pairs.into())
+/// The next chunk's keys, and the ranges that are left.
+async fn read(
+    node: &Node,
+    reader: Arc<dyn Reader>,
+    mut ranges: VecDeque<KeyRange>,
+) -> Option<(Pairs, VecDeque<KeyRange>)> {
+    give_way().await;
+    let max_bytes = node.options.snapshot_chunk_bytes;
+    let read = move || reader.export(&mut ranges, max_bytes).map(|pairs| (pairs, ranges));
+    node.host.blocking(read).await.map_err(|error| node.host.fail(error)).ok()
+}
+
+async fn deliver(node: &Node, to: &Address, chunk: Chunk) -> Option<()> {
+    let (started, bytes) = (Instant::now(), chunk.pairs.bytes());
+    let limit = node.options.snapshot_bytes_per_second.filter(|_| chunk.completes.is_none());
+    node.host.call(to, chunk, CHUNK_TIMEOUT).await.ok().filter(|&taken| taken)?;
+    node.metrics.snapshot_bytes.add(bytes as u64);
+    if let Some(limit) = limit {
+        let seconds = (bytes * CONCURRENT_TRANSFERS) as f64 / limit as f64;
+        sleep_until(started + Duration::from_secs_f64(seconds)).await;
     }
+    Some(())
 }
 
 /// Sends the group's present state. `None` unless all of it arrived.
@@ -124,26 +130,65 @@ pub async fn send(
     let _permit = node.snapshot_permits.acquire().await.ok()?;
     let (reply, capture) = oneshot::channel();
     group.enqueue(Job::Capture(reply));
-    let mut capture = capture.await.ok()?;
-    let max_bytes = node.options.snapshot_chunk_bytes;
-    let rate = node.options.snapshot_bytes_per_second as f64 / CONCURRENT_TRANSFERS as f64;
-    for sequence in 0.. {
-        let started = Instant::now();
-        let pairs;
-        (pairs, capture) =
-            node.host.blocking(move || (capture.read_chunk(max_bytes), capture)).await;
-        let pairs = pairs.map_err(|error| node.host.fail(error)).ok()?;
-        let due = started + Duration::from_secs_f64(pairs.len() as f64 / rate);
-        let completes = capture.ranges.is_empty().then(|| capture.applied.clone());
-        let births = completes.as_ref().map(|_| group.births.lock().clone()).unwrap_or_default();
-        let checksum = xxh3_64(&pairs);
-        let chunk =
-            Chunk { group: group.id, term, transfer, sequence, pairs, checksum, completes, births };
-        node.host.call(to, chunk, CHUNK_TIMEOUT).await.ok().filter(|&taken| taken)?;
-        if capture.ranges.is_empty() {
-            break;
-        }
-        sleep_until(due).await;
+    let (summary, reader) = capture.await.ok()?;
+    let chunk = |sequence, pairs, completes| {
+        Chunk { group: group.id, term, transfer, sequence, pairs, completes }
+    };
+    let (mut pairs, mut unread) = read(node, reader.clone(), summary.ranges.clone().into()).await?;
+    let mut sequence = 0;
+    while !unread.is_empty() {
+        let delivering = deliver(node, to, chunk(sequence, pairs, None));
+        let (delivered, next) = tokio::join!(delivering, read(node, reader.clone(), unread));
+        (pairs, unread) = delivered.and(next)?;
+        sequence += 1;
     }
-    Some(())
+    let summary = Summary { births: group.births.lock().clone(), ..summary };
+    deliver(node, to, chunk(sequence, pairs, Some(summary))).await
+}
+
+pub type Delivery = (Box<Chunk>, Responder<Chunk>);
+
+/// A snapshot that is whole and durable, and of which its replica has yet to hear.
+pub struct Arrival {
+    pub transfer: u64,
+    pub parcel: ParcelId,
+    pub summary: Summary,
+    pub responder: Responder<Chunk>,
+    /// Unless this is answered, the parcel is discarded.
+    pub claim: oneshot::Sender<()>,
+}
+
+/// Packs one transfer's chunks, for as long as they come.
+pub async fn receive(node: Arc<Node>, group: Arc<Shared>, mut chunks: mpsc::Receiver<Delivery>) {
+    if let Err(error) = pack(&node, &group, &mut chunks).await {
+        tracing::error!(group = group.id.0, %error, "cannot take a replica; it will be sent again");
+        sleep(TROUBLE_PAUSE).await;
+    }
+    chunks.close();
+    chunks.try_recv().into_iter().for_each(|(_, responder)| responder.reply(false));
+}
+
+async fn pack(node: &Node, group: &Shared, chunks: &mut mpsc::Receiver<Delivery>) -> Result<()> {
+    let (host, store) = (&node.host, node.store.clone());
+    let append = |mut packer: Box<dyn Packer>, pairs| packer.append(&pairs).map(|()| packer);
+    let mut packer = host.blocking(move || store.pack()).await?;
+    while let Some((chunk, responder)) = chunks.recv().await {
+        let Chunk { transfer, pairs, completes, .. } = *chunk;
+        let Some(summary) = completes else {
+            responder.reply(true);
+            give_way().await;
+            packer = host.blocking(move || append(packer, pairs)).await?;
+            continue;
+        };
+        let parcel = host.blocking(move || append(packer, pairs)?.seal()).await?;
+        let ((claim, claimed), store) = (oneshot::channel(), node.store.clone());
+        let arrival = Arrival { transfer, parcel, summary, responder, claim };
+        group.enqueue(Job::Arrive(Box::new(arrival)));
+        return match claimed.await {
+            Ok(()) => Ok(()),
+            Err(_) => host.blocking(move || store.discard(parcel)).await,
+        };
+    }
+    host.blocking(move || drop(packer)).await;
+    Ok(())
 }

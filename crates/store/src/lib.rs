@@ -14,10 +14,12 @@ mod buckets;
 pub mod corruption;
 pub mod durable;
 mod memory;
+pub mod parcel;
 mod range;
 mod rocks;
 mod waiting;
 
+use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -26,6 +28,7 @@ use bytes::Bytes;
 pub use batch::{Batch, Overlay};
 pub use buckets::BucketCache;
 pub use memory::MemoryStore;
+pub use parcel::{Packer, Pairs, ParcelId};
 pub use range::{KeyRange, successor};
 pub use rocks::RocksStore;
 pub use waiting::{disk_reads, read_each, without_waiting};
@@ -82,6 +85,12 @@ pub trait Reader: Send + Sync {
     fn scan(&self, start: &[u8], end: &[u8], order: Order, visit: &mut Visitor) -> Result<()> {
         self.cursor().scan(start, end, order, visit)
     }
+
+    /// About `max_bytes` from the start of `ranges`, for a [`Packer`] of the same kind of store. It leaves
+    /// in `ranges` what is still to be read, and may block.
+    fn export(&self, ranges: &mut VecDeque<KeyRange>, max_bytes: usize) -> Result<Pairs> {
+        Pairs::take(ranges, max_bytes, |it, visit| self.scan(&it.start, &it.end, Order::Forward, visit))
+    }
 }
 
 /// Starts to bring all of `items` into the processor's cache.
@@ -133,6 +142,19 @@ pub trait Store: Reader {
 
     /// Blocks until every batch written so far would survive a power loss.
     fn flush(&self) -> Result<()>;
+
+    /// Begins a [parcel]. It may block.
+    fn pack(&self) -> Result<Box<dyn Packer>>;
+
+    /// Adds a parcel's keys, which lie in the sorted `ranges`, durably and after all that was written before. It blocks.
+    /// Until it returns nobody may use those keys, and a crash may leave only some. The parcel stays, so it can be repeated.
+    fn install(&self, parcel: ParcelId, ranges: &[KeyRange]) -> Result<()>;
+
+    /// Deletes a parcel at once, whatever has been flushed. It may block.
+    fn discard(&self, parcel: ParcelId) -> Result<()>;
+
+    /// Those that have been sealed, and not discarded.
+    fn parcels(&self) -> Result<Vec<ParcelId>>;
 
     /// Whether all that it held when it was opened has been read since, and found sound.
     fn is_verified(&self) -> bool {

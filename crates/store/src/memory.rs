@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use crate::block::Entry;
 use crate::waiting::need_disk;
-use crate::{Batch, Cursor, Error, KeyRange, Order, Reader, Result, Store, Visitor};
+use crate::{Batch, Cursor, Error, KeyRange, Order, Packer, Pairs, ParcelId, Reader, Result, Store, Visitor};
 
 /// A handle to an imaginary disk. Clones share it.
 #[derive(Clone, Default)]
@@ -22,11 +22,15 @@ pub struct MemoryStore(Arc<Mutex<Disk>>);
 struct Disk {
     live: Contents,
     flushed: Contents,
+    /// These are durable as soon as they are sealed, and gone as soon as they are discarded.
+    parcels: OrdMap<ParcelId, Contents>,
+    sealed: u64,
     fault: Option<Error>,
     /// See [`MemoryStore::set_cold`].
     cold_one_in: u64,
     reads: u64,
     is_unverified: bool,
+    is_nearly_full: bool,
 }
 
 impl Disk {
@@ -45,8 +49,10 @@ impl MemoryStore {
     /// A separate disk that holds what a power loss now would leave of this one. Restart on it to
     /// simulate a crash, or keep it for later as an old disk.
     pub fn crash_image(&self) -> Self {
-        let flushed = self.0.lock().flushed.clone();
-        Self(Arc::new(Mutex::new(Disk { live: flushed.clone(), flushed, ..Disk::default() })))
+        let Disk { flushed, parcels, sealed, .. } = &*self.0.lock();
+        let (live, flushed, parcels) = (flushed.clone(), flushed.clone(), parcels.clone());
+        let image = Disk { live, flushed, parcels, sealed: *sealed, ..Disk::default() };
+        Self(Arc::new(Mutex::new(image)))
     }
 
     /// Makes one read in so many need the disk, or none if it is zero.
@@ -57,6 +63,11 @@ impl MemoryStore {
     /// Decides what [`Store::is_verified`] says.
     pub fn set_verified(&self, is_verified: bool) {
         self.0.lock().is_unverified = !is_verified;
+    }
+
+    /// Leaves room for writes but none for a parcel, or for both again.
+    pub fn set_nearly_full(&self, is_nearly_full: bool) {
+        self.0.lock().is_nearly_full = is_nearly_full;
     }
 
     /// Makes every write and flush fail from now on, or work again.
@@ -116,6 +127,31 @@ impl Store for MemoryStore {
         pairs.map(|(key, value)| (key.len() + value.len()) as u64).sum()
     }
 
+    fn pack(&self) -> Result<Box<dyn Packer>> {
+        Ok(Box::new(MemoryPacker { store: self.clone(), contents: Contents::default() }))
+    }
+
+    fn install(&self, parcel: ParcelId, ranges: &[KeyRange]) -> Result<()> {
+        let mut disk = self.0.lock();
+        disk.fault.clone().map_or(Ok(()), Err)?;
+        let missing = || Error::Corrupt(format!("{parcel:?} is missing"));
+        for (key, value) in disk.parcels.get(&parcel).ok_or_else(missing)?.0.clone() {
+            assert!(ranges.iter().any(|it| it.contains(&key)), "{key:?} is out of its ranges");
+            disk.live.0.insert(key, value);
+        }
+        disk.flushed = disk.live.clone();
+        Ok(())
+    }
+
+    fn discard(&self, parcel: ParcelId) -> Result<()> {
+        self.0.lock().parcels.remove(&parcel);
+        Ok(())
+    }
+
+    fn parcels(&self) -> Result<Vec<ParcelId>> {
+        Ok(self.0.lock().parcels.keys().copied().collect())
+    }
+
     fn is_verified(&self) -> bool {
         !self.0.lock().is_unverified
     }
@@ -125,6 +161,33 @@ impl Store for MemoryStore {
         disk.fault.clone().map_or(Ok(()), Err)?;
         disk.flushed = disk.live.clone();
         Ok(())
+    }
+}
+
+struct MemoryPacker {
+    store: MemoryStore,
+    contents: Contents,
+}
+
+impl Packer for MemoryPacker {
+    fn append(&mut self, pairs: &Pairs) -> Result<()> {
+        if self.store.0.lock().is_nearly_full {
+            return Err(Error::Io("too little room is left".into()));
+        }
+        pairs.try_for_each(|key, value| {
+            let map = &mut self.contents.0;
+            assert!(map.get_max().is_none_or(|(last, _)| **last < *key), "keys come in order");
+            map.insert(key.to_vec().into(), value.to_vec().into());
+            Ok(())
+        })
+    }
+
+    fn seal(self: Box<Self>) -> Result<ParcelId> {
+        let mut disk = self.store.0.lock();
+        disk.sealed += 1;
+        let parcel = ParcelId(disk.sealed);
+        disk.parcels.insert(parcel, self.contents);
+        Ok(parcel)
     }
 }
 

@@ -89,7 +89,7 @@ fn the_records_of_raft_have_not_changed() {
     }
     is_same::<replica::LogState, raft_records::LogState>();
     is_same::<replica::Record, raft_records::Record>();
-    is_same::<replica::Manifest, raft_records::Manifest>();
+    is_same::<replica::Applied, raft_records::Applied>();
     is_same::<replica::Leap, raft_records::Leap>();
     is_same::<replica::Losses, raft_records::Losses>();
     is_same::<replica::Postmark, tributary_replica::Postmark>();

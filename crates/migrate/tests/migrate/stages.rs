@@ -7,7 +7,7 @@ use tributary_epoch::stored::{Command, Request};
 use tributary_migrate::v8::replica::{Applied, Manifest, Record, own};
 use tributary_migrate::v8::shard::tag;
 use tributary_migrate::{FORMAT, Migration};
-use tributary_replica::stored::{decode, decode_commands, encode, unpack};
+use tributary_replica::stored::{decode, decode_commands, encode};
 use tributary_replica::{GroupId, Log, LogWrite};
 use tributary_store::{Error, PREFIX_LEN, Reader};
 use tributary_value::Rules;
@@ -112,11 +112,21 @@ fn rows_are_neither_read_nor_written() {
     assert_same(&rows(&disk.migrated()), &before);
 }
 
+/// Rows of two spaces that no table has, the later space first, as a snapshot had them. Some have long keys.
+fn staged_rows() -> Vec<(Vec<u8>, Vec<u8>)> {
+    let key = |space: u8, number: u8| {
+        let middle = vec![number / 6 + 1; if number / 6 == 1 { 5000 } else { 4 }];
+        [&[9, 0, 0, space][..], &middle, &[number]].concat()
+    };
+    [2, 1].into_iter().flat_map(|space| (0..18).map(move |it| (key(space, it), vec![it]))).collect()
+}
+
 /// Stages the group's own state in `donor` as a snapshot, a few keys to a chunk.
 fn stage(disk: &Disk, donor: &Disk, group: GroupId) {
     let state =
         pairs(&*donor.store).into_iter().filter(|(key, _)| key.starts_with(&group.key(&[])));
-    let state = Vec::from_iter(state);
+    let rows = staged_rows().into_iter().map(|(key, row)| (key.into(), row.into()));
+    let state = Vec::from_iter(rows.chain(state));
     let record = donor.store.get(&own_key(group, own::RECORD)).unwrap().unwrap();
     let Ok(Record::Applied(applied)) = decode(&record) else { panic!("it has a state") };
     disk.write(|batch| {
@@ -145,10 +155,14 @@ fn a_snapshot_that_was_being_copied_is_converted_with_the_log_that_follows_it() 
         let under = |disk: &Disk, prefix: &[u8]| {
             Pairs::from_iter(pairs(&*disk.store).into_iter().filter(|it| it.0.starts_with(prefix)))
         };
-        let chunks = under(&disk, &own_key(group, own::CHUNKS)).into_values();
-        let staged = Pairs::from_iter(chunks.flat_map(|it| unpack(it).unwrap()));
-        assert_same(&staged, &under(&donor, &group.key(&[])));
         assert!(under(&disk, &group.key(&[])).is_empty());
+        assert!(under(&disk, &own_key(group, own::CHUNKS)).is_empty());
+        let staged = disk.store.get(&own_key(group, own::MANIFEST)).unwrap().unwrap();
+        let staged: tributary_replica::stored::Manifest = decode(&staged).unwrap();
+        disk.store.install(staged.parcel, &staged.ranges).unwrap();
+        assert_same(&under(&disk, &group.key(&[])), &under(&donor, &group.key(&[])));
+        let rows = staged_rows().into_iter().map(|(key, row)| (key.into(), row.into()));
+        assert_same(&under(&disk, &[9]), &rows.collect());
         let tail = |disk: &Disk| {
             disk.log.read(group, donor.applied(group).index + 1..u64::MAX, usize::MAX)
         };

@@ -1,7 +1,7 @@
 //! The loops that run machines and write the store.
 //!
 //! Invariant: a group's jobs are done in the order in which they were sent. Groups take bounded
-//! turns, so that one with a long backlog or a snapshot to install does not starve the others.
+//! turns, so that one with a long backlog does not starve the others.
 //! The queues have no limit of their own: the driver stops taking entries for a group whose
 //! backlog is large.
 //!
@@ -19,11 +19,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tributary_host::{Address, Responder};
-use tributary_store::{Batch, KeyRange, Result, disk_reads};
+use tributary_store::{Batch, KeyRange, Reader, Result, disk_reads};
 
 use crate::membership::Seating;
 use crate::shared::{Node, Reply, Shared, Waiter};
-use crate::snapshot::{Capture, Chunk};
+use crate::snapshot::{Arrival, Chunk, Summary};
 use crate::{EntryId, GroupId, Machine, Status, format};
 use slot::Slot;
 
@@ -33,12 +33,15 @@ const READ_AHEAD_PASSES: u32 = 8;
 pub enum Job {
     Apply(Committed),
     Announce(Role),
-    Capture(oneshot::Sender<Capture>),
+    Capture(oneshot::Sender<(Summary, Arc<dyn Reader>)>),
     Stage(Address, Box<Chunk>, Responder<Chunk>),
+    Arrive(Box<Arrival>),
     /// Raft's verdict on the staged snapshot: if true, the log now starts there.
     Settle {
         install: bool,
     },
+    /// The store has the snapshot's keys. The jobs that came meanwhile wait for this one.
+    Installed,
     Remove,
 }
 
@@ -202,10 +205,11 @@ async fn run(
                 }
                 Input::Job(id, job) => {
                     let Some(slot) = slots.get_mut(&id) else { continue };
-                    if !slot.has_work() {
+                    let had_work = slot.has_work();
+                    slot.push(job);
+                    if !had_work && slot.has_work() {
                         busy.push(id);
                     }
-                    slot.push(job);
                 }
             }
         }

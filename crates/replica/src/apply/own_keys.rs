@@ -1,40 +1,37 @@
-//! A group's bookkeeping in the store, and the staging of snapshots there.
+//! A group's bookkeeping in the store: how far its state has got, and which snapshot is staged.
 //!
-//! A snapshot is staged whole, and flushed, before Raft hears of it; the replica works as usual
-//! meanwhile. It is then copied into place. From the batch that deletes the old state to the one
-//! that ends the copy, the record says [`Record::Replacing`], and a restart copies again. So a
-//! replica always has either its old state and log, or all that it needs to build the new.
+//! Invariant: each record is written in the same batch as what it describes.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tributary_store::{Batch, Error, KeyRange, Order, Result, Store};
+use tributary_store::{Batch, KeyRange, Order, ParcelId, Result, Store};
 
 use crate::leaps::Leap;
-use crate::snapshot::{self, Applied, Chunk};
+use crate::snapshot::Applied;
 use crate::{EntryId, GroupId, format};
 
 const RECORD: &[u8] = &[0];
-const STAGING: &[u8] = &[1];
 const MANIFEST: &[u8] = &[1, 0];
-const CHUNKS: &[u8] = &[1, 1];
 const BIRTHS: &[u8] = &[2];
 const LEAPS: &[u8] = &[3];
 
-/// Written in the same batch as what it describes.
+/// What the machine's keys hold.
 #[derive(Serialize, Deserialize)]
 pub enum Record {
     Applied(Applied),
     Replacing,
 }
 
-/// Present once all of a snapshot's chunks are.
-#[derive(Serialize, Deserialize)]
+/// A snapshot that is staged.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Manifest {
     pub applied: Applied,
-    pub chunks: u32,
+    pub parcel: ParcelId,
+    /// Where its keys are, in order.
+    pub ranges: Vec<KeyRange>,
 }
 
 /// The keys that belong to a replica, rather than to its machine.
@@ -43,7 +40,7 @@ pub struct OwnKeys(pub GroupId);
 
 impl OwnKeys {
     /// The groups of which the store holds a state, be it only a snapshot that is staged whole:
-    /// a crash may have undone its copying, and opening the group then copies it again.
+    /// a crash may have undone its installing, and opening the group then installs it again.
     pub fn groups(store: &dyn Store) -> Result<Vec<GroupId>> {
         let all = GroupId(u32::MAX).range();
         let (mut groups, mut start, mut cursor) = (Vec::new(), all.start.to_vec(), store.cursor());
@@ -61,12 +58,22 @@ impl OwnKeys {
         }
     }
 
-    fn key(self, suffix: &[u8]) -> Vec<u8> {
-        GroupId(u32::MAX).key(&[&self.0.0.to_be_bytes(), suffix].concat())
+    /// A crash can leave a parcel from before its manifest was flushed, or from after that was deleted.
+    pub fn discard_unclaimed_parcels(store: &dyn Store) -> Result<()> {
+        let mut parcels = store.parcels()?;
+        if parcels.is_empty() {
+            return Ok(());
+        }
+        for group in Self::groups(store)? {
+            let claimed = OwnKeys(group).manifest(store)?.map(|it| it.parcel);
+            parcels.retain(|parcel| Some(*parcel) != claimed);
+        }
+        store.flush()?;
+        parcels.into_iter().try_for_each(|parcel| store.discard(parcel))
     }
 
-    fn chunk_key(self, sequence: u32) -> Vec<u8> {
-        self.key(&[CHUNKS, &sequence.to_be_bytes()].concat())
+    fn key(self, suffix: &[u8]) -> Vec<u8> {
+        GroupId(u32::MAX).key(&[&self.0.0.to_be_bytes(), suffix].concat())
     }
 
     fn read<T: DeserializeOwned>(self, store: &dyn Store, suffix: &[u8]) -> Result<Option<T>> {
@@ -106,14 +113,6 @@ impl OwnKeys {
         KeyRange::prefix(&self.key(LEAPS))
     }
 
-    /// Those of the snapshot that is staged, which begins with them.
-    pub fn staged_leaps(self, store: &dyn Store) -> Result<Vec<Leap>> {
-        let pairs = store.get(&self.chunk_key(0))?.and_then(snapshot::unpack);
-        let pairs = pairs.ok_or_else(|| self.damaged())?;
-        let leaps = pairs.first().filter(|(key, _)| *key == self.key(LEAPS));
-        leaps.map_or(Ok(Vec::new()), |(_, bytes)| format::decode(bytes))
-    }
-
     pub fn put_record(self, record: &Record, batch: &mut Batch) {
         batch.put(self.key(RECORD), format::encode(record));
     }
@@ -123,36 +122,12 @@ impl OwnKeys {
         batch.delete(self.key(BIRTHS));
     }
 
-    pub fn delete_staging(self, store: &dyn Store, batch: &mut Batch) -> Result<()> {
-        if store.get(&self.chunk_key(0))?.is_some() {
-            batch.delete_range(KeyRange::prefix(&self.key(STAGING)));
-        }
-        Ok(())
+    pub fn put_manifest(self, manifest: &Manifest, batch: &mut Batch) {
+        batch.put(self.key(MANIFEST), format::encode(manifest));
     }
 
-    /// The first chunk replaces whatever was staged.
-    pub fn stage(self, store: &dyn Store, chunk: &Chunk, mut batch: Batch) -> Result<()> {
-        if chunk.sequence == 0 {
-            self.delete_staging(store, &mut batch)?;
-        }
-        batch.put(self.chunk_key(chunk.sequence), chunk.pairs.clone());
-        if let Some(applied) = chunk.completes.clone() {
-            let manifest = Manifest { applied, chunks: chunk.sequence + 1 };
-            batch.put(self.key(MANIFEST), format::encode(&manifest));
-        }
-        store.write(&batch)
-    }
-
-    pub fn copy_chunk(self, store: &dyn Store, sequence: u32, batch: &mut Batch) -> Result<()> {
-        let pairs = store.get(&self.chunk_key(sequence))?.and_then(snapshot::unpack);
-        for (key, value) in pairs.ok_or_else(|| self.damaged())? {
-            batch.put(key, value);
-        }
-        Ok(())
-    }
-
-    pub fn damaged(self) -> Error {
-        Error::Corrupt(format!("the staged snapshot of {:?} is incomplete", self.0))
+    pub fn delete_manifest(self, batch: &mut Batch) {
+        batch.delete(self.key(MANIFEST));
     }
 }
 
@@ -166,9 +141,10 @@ mod tests {
     #[test]
     fn a_group_is_in_the_store_once_its_snapshot_is_staged_whole() {
         let (store, keys) = (MemoryStore::new(), OwnKeys(GroupId(3)));
-        let manifest = Manifest { applied: Applied::default(), chunks: 1 };
+        let parcel = store.pack().unwrap().seal().unwrap();
+        let manifest = Manifest { applied: Applied::default(), parcel, ranges: Vec::new() };
         let steps = [
-            (keys.chunk_key(0), Default::default(), vec![]),
+            (keys.key(BIRTHS), Default::default(), vec![]),
             (keys.key(MANIFEST), format::encode(&manifest), vec![keys.0]),
         ];
         for (key, value, groups) in steps {

@@ -1,17 +1,20 @@
 //! One machine on its applier: opening it, feeding it entries, and replacing or removing its state.
 //!
-//! Invariant: between turns, unless a snapshot is being copied, the store holds the machine's
+//! Invariant: between turns, unless a snapshot is being [installed](incoming), the store holds the machine's
 //! state at exactly `applied`.
+
+mod incoming;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 
-use tributary_host::{Address, Responder};
-use tributary_store::{Batch, Result};
+use tributary_host::Address;
+use tributary_store::{Batch, Error, Result};
 
-use super::own_keys::{Manifest, OwnKeys, Record};
+use self::incoming::Incoming;
+use super::own_keys::{OwnKeys, Record};
 use super::replay::Replay;
 use super::{AnyMachine, Job, Role};
 
@@ -20,7 +23,7 @@ use crate::leaps::Leap;
 use crate::membership::{Seat, Seating};
 use crate::replica::Replica;
 use crate::shared::{Node, Shared};
-use crate::snapshot::{Applied, Capture, Chunk};
+use crate::snapshot::{Applied, Summary};
 use crate::storage::{LogState, Storage};
 use crate::{EntryId, GroupId, Status};
 
@@ -37,21 +40,6 @@ pub struct Slot {
     jobs: VecDeque<Job>,
     incoming: Incoming,
     replay: Replay,
-}
-
-enum Incoming {
-    Nothing,
-    Staging {
-        term: u64,
-        transfer: u64,
-        next: u32,
-    },
-    /// Whole, and not to be overwritten until Raft has judged it.
-    Staged,
-    Copying {
-        manifest: Manifest,
-        next: u32,
-    },
 }
 
 impl Slot {
@@ -98,18 +86,18 @@ impl Slot {
         let store = self.node.store.clone();
         let staged = self.own_keys.manifest(&*store)?;
         let Record::Applied(applied) = self.own_keys.record(&*store)? else {
-            let manifest = staged.ok_or_else(|| self.own_keys.damaged())?;
-            self.incoming = Incoming::Copying { manifest, next: 0 };
-            return self.finish_copying();
+            let lost = || Error::Corrupt(format!("{:?} has lost its snapshot", self.group.id));
+            return self.install_at_once(staged.ok_or_else(lost)?);
         };
         self.machine.load(applied.entry)?;
         self.applied = applied;
+        self.incoming = staged.clone().map_or(Incoming::Nothing, Incoming::Staged);
         if self.applied.entry.index >= log.base.index {
             return self.discard_staging();
         }
-        if staged.is_some_and(|manifest| manifest.applied.entry.index >= log.base.index) {
-            self.start_copying()?;
-            return self.finish_copying();
+        if let Some(manifest) = staged.filter(|it| it.applied.entry.index >= log.base.index) {
+            self.make_room()?;
+            return self.install_at_once(manifest);
         }
         tracing::warn!(group = ?self.group.id, "the store is older than the log, which is dropped");
         if !log.membership.is_logged() {
@@ -119,22 +107,20 @@ impl Slot {
     }
 
     pub fn push(&mut self, job: Job) {
-        self.jobs.push_back(job);
+        match job {
+            Job::Installed => self.jobs.push_front(job),
+            _ => self.jobs.push_back(job),
+        }
     }
 
     pub fn has_work(&self) -> bool {
-        !self.jobs.is_empty() || self.is_copying()
-    }
-
-    fn is_copying(&self) -> bool {
-        matches!(self.incoming, Incoming::Copying { .. })
+        self.jobs.front().is_some_and(|job| !self.is_installing() || matches!(job, Job::Installed))
     }
 
     /// For the entries of the next turn.
     pub fn read_ahead(&self) {
         let (mut jobs, mut bytes) = (self.jobs.iter(), 0);
         while bytes < TURN_BYTES
-            && !self.is_copying()
             && let Some(Job::Apply(job)) = jobs.next()
         {
             if !self.replay.skips(job.entry.index, &job.commands) {
@@ -146,27 +132,21 @@ impl Slot {
 
     /// Does a bounded amount of work. Breaks once the replica is removed.
     pub fn turn(&mut self) -> Result<ControlFlow<()>> {
-        if self.is_copying() {
-            return self.copy_chunk().map(ControlFlow::Continue);
-        }
         self.apply_entries()?;
         match self.jobs.pop_front_if(|job| !matches!(job, Job::Apply(_))) {
             None | Some(Job::Apply(_)) => {}
             Some(Job::Announce(role)) => {
-                if matches!(self.incoming, Incoming::Staging { term, .. } if term < role.term) {
+                if matches!(self.incoming, Incoming::Packing { term, .. } if term < role.term) {
                     self.discard_staging()?;
                 }
                 self.role = role;
                 self.publish_status();
             }
-            Some(Job::Capture(reply)) => {
-                let (mut ranges, reader) = (self.machine.ranges(), self.node.store.snapshot());
-                // The last range is read first.
-                ranges.extend(self.has_leapt().then(|| self.own_keys.range_of_leaps()));
-                _ = reply.send(Capture { applied: self.applied.clone(), ranges, reader });
-            }
-            Some(Job::Stage(from, chunk, responder)) => self.stage(from, *chunk, responder)?,
-            Some(Job::Settle { install: true }) => self.start_copying()?,
+            Some(Job::Capture(reply)) => _ = reply.send((self.summary(), self.node.store.snapshot())),
+            Some(Job::Stage(from, chunk, responder)) => self.stage(from, chunk, responder),
+            Some(Job::Arrive(arrival)) => self.claim(*arrival)?,
+            Some(Job::Installed) => self.finish_installing()?,
+            Some(Job::Settle { install: true }) => self.start_installing()?,
             Some(Job::Settle { install: false }) => self.discard_staging()?,
             Some(Job::Remove) => return self.remove().map(ControlFlow::Break),
         }
@@ -224,6 +204,14 @@ impl Slot {
         Ok(())
     }
 
+    fn summary(&self) -> Summary {
+        let mut ranges = self.machine.ranges();
+        ranges.extend(self.has_leapt().then(|| self.own_keys.range_of_leaps()));
+        ranges.sort_unstable_by(|a, b| a.start.cmp(&b.start));
+        let (leaps, births) = (self.group.leaps.lock().clone(), self.group.births.lock().clone());
+        Summary { applied: self.applied.clone(), ranges, leaps, births }
+    }
+
     fn has_leapt(&self) -> bool {
         !self.group.leaps.lock().is_empty()
     }
@@ -269,7 +257,7 @@ impl Slot {
             term,
             leader,
             leading,
-            recovering: recovering || self.is_copying(),
+            recovering: recovering || self.is_installing(),
             voters: seated(Seat::Voter),
             learners: seated(Seat::Learner),
         };
@@ -277,41 +265,6 @@ impl Slot {
             self.machine.status_changed(&status);
             self.group.status.send_replace(status);
         }
-    }
-
-    fn stage(&mut self, from: Address, chunk: Chunk, responder: Responder<Chunk>) -> Result<()> {
-        let expected = match self.incoming {
-            Incoming::Nothing => chunk.sequence == 0,
-            Incoming::Staging { term, .. } if chunk.sequence == 0 => chunk.term >= term,
-            Incoming::Staging { transfer, next, .. } => {
-                (chunk.transfer, chunk.sequence) == (transfer, next)
-            }
-            Incoming::Staged | Incoming::Copying { .. } => false,
-        };
-        if !expected || !chunk.is_sound() {
-            responder.reply(false);
-            return Ok(());
-        }
-        let mut batch = Batch::new();
-        self.note_births(&chunk.births, &mut batch);
-        self.own_keys.stage(&*self.node.store, &chunk, batch)?;
-        let Chunk { term, transfer, sequence, completes, .. } = chunk;
-        let Some(applied) = completes else {
-            self.incoming = Incoming::Staging { term, transfer, next: sequence + 1 };
-            responder.reply(true);
-            return Ok(());
-        };
-        self.incoming = Incoming::Staged;
-        let (group, leaps) = (self.group.clone(), self.own_keys.staged_leaps(&*self.node.store)?);
-        self.node.after_flush(Event::Staged { group, from, term, applied, leaps, responder });
-        Ok(())
-    }
-
-    fn discard_staging(&mut self) -> Result<()> {
-        self.incoming = Incoming::Nothing;
-        let mut batch = Batch::new();
-        self.own_keys.delete_staging(&*self.node.store, &mut batch)?;
-        self.node.store.write(&batch)
     }
 
     /// Shuts readers out, and returns the batch that deletes the machine's state.
@@ -325,51 +278,13 @@ impl Slot {
         batch
     }
 
-    fn start_copying(&mut self) -> Result<()> {
-        let manifest =
-            self.own_keys.manifest(&*self.node.store)?.ok_or_else(|| self.own_keys.damaged())?;
-        self.incoming = Incoming::Copying { manifest, next: 0 };
-        self.publish_status();
-        let mut batch = self.unload();
-        self.own_keys.put_record(&Record::Replacing, &mut batch);
-        self.node.store.write(&batch)
-    }
-
-    fn copy_chunk(&mut self) -> Result<()> {
-        let Incoming::Copying { manifest, next } = &mut self.incoming else { return Ok(()) };
-        let mut batch = Batch::new();
-        self.own_keys.copy_chunk(&*self.node.store, *next, &mut batch)?;
-        *next += 1;
-        if *next < manifest.chunks {
-            return self.node.store.write(&batch);
-        }
-        self.applied = manifest.applied.clone();
-        self.incoming = Incoming::Nothing;
-        self.own_keys.delete_staging(&*self.node.store, &mut batch)?;
-        self.write_with_record(batch)?;
-        *self.group.leaps.lock() = self.own_keys.leaps(&*self.node.store)?;
-        self.machine.load(self.applied.entry)?;
-        self.seat();
-        self.node.metrics.snapshots.increment();
-        self.publish_status();
-        Ok(())
-    }
-
-    fn finish_copying(&mut self) -> Result<()> {
-        while self.is_copying() {
-            self.copy_chunk()?;
-        }
-        Ok(())
-    }
-
     /// The store goes first: while the log remains, the group is still listed as stored.
     fn remove(&mut self) -> Result<()> {
         self.role = Role { term: self.role.term, ..Role::default() };
         self.publish_status();
         let mut batch = self.unload();
         self.own_keys.delete_record(&mut batch);
-        self.own_keys.delete_staging(&*self.node.store, &mut batch)?;
-        self.node.store.write(&batch)?;
+        self.write_without_staging(batch)?;
         self.node.after_flush(Event::Emptied(self.group.id));
         Ok(())
     }

@@ -81,7 +81,7 @@ impl Cluster {
             flush_bytes: 4 << 10,
             retained_bytes: 8 << 10,
             snapshot_chunk_bytes: 2 << 10,
-            snapshot_bytes_per_second: 1 << 20,
+            snapshot_bytes_per_second: Some(1 << 20),
             ..Options::default()
         };
         let founders: Vec<_> = nodes[..founders].iter().map(|node| node.address.clone()).collect();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::time::sleep;
-use tributary_store::{Batch, Cursor, Error, MemoryStore, Reader, Result, Store};
+use tributary_store::{Batch, Cursor, Packer, ParcelId, Error, MemoryStore, Reader, Result, Store};
 
 use super::cluster::{Cluster, Disk, MS, SECOND, simulate};
 use super::history::Recorder;
@@ -210,6 +210,26 @@ impl Store for Filmed {
         self.frames.lock().push(self.disk.image());
         self.store().write(batch)?;
         self.flush()
+    }
+
+    fn pack(&self) -> Result<Box<dyn Packer>> {
+        self.store().pack()
+    }
+
+    fn install(&self, parcel: ParcelId, ranges: &[tributary_store::KeyRange]) -> Result<()> {
+        self.frames.lock().push(self.disk.image());
+        self.store().install(parcel, ranges)
+    }
+
+    fn discard(&self, parcel: ParcelId) -> Result<()> {
+        self.frames.lock().push(self.disk.image());
+        self.store().discard(parcel)?;
+        self.frames.lock().push(self.disk.image());
+        Ok(())
+    }
+
+    fn parcels(&self) -> Result<Vec<ParcelId>> {
+        self.store().parcels()
     }
 
     fn for_lookups(&self) -> &dyn Reader {

@@ -186,7 +186,7 @@ async fn voters_outlast_a_better_log_that_is_cut_off_while_it_gives_them_its_ent
         let (mut stage, [voter, leaver]) =
             leave_the_best_log_in(layout, if by_snapshot { 20 } else { 0 }, 0).await;
         let replicas = &mut stage.fleet.layout.config.replicas;
-        (replicas.snapshot_chunk_bytes, replicas.snapshot_bytes_per_second) = (512, 8192);
+        (replicas.snapshot_chunk_bytes, replicas.snapshot_bytes_per_second) = (512, Some(8192));
         let (fleet, missing) = (&stage.fleet, (0..9).find(|it| ![voter, leaver].contains(it)));
         run_all_but(&stage, missing).await;
         let logged = || fleet.node(leaver)?.replicas.logged(ShardId(1).group());
@@ -229,7 +229,7 @@ async fn a_better_log_reaches_the_voters_by_a_slow_snapshot() {
     holders(&stage, ShardId(1)).into_iter().for_each(|node| stage.fleet.empty_disk(node));
     stage.fleet.swap_disk(leaver, disk);
     let replicas = &mut stage.fleet.layout.config.replicas;
-    (replicas.snapshot_chunk_bytes, replicas.snapshot_bytes_per_second) = (512, 4096);
+    (replicas.snapshot_chunk_bytes, replicas.snapshot_bytes_per_second) = (512, Some(4096));
     restart_all(&mut stage, true).await;
     assert_eq!(stage.run("SELECT count(*) FROM threads").await, "300");
 }

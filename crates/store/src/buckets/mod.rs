@@ -18,7 +18,7 @@ use bytes::Bytes;
 use self::bucket::{BUCKET_BYTES, Bucket, Loader, Scan, Scanned};
 use self::table::{Table, Version};
 use crate::block::Entry;
-use crate::{Batch, Cursor, KeyRange, Order, PREFIX_LEN, Reader, Result, Store, Visitor};
+use crate::{Batch, Cursor, KeyRange, Order, PREFIX_LEN, Packer, ParcelId, Reader, Result, Store, Visitor};
 
 type Prefix = u64;
 
@@ -224,6 +224,27 @@ impl Store for BucketCache {
 
     fn approximate_bytes(&self, ranges: &[KeyRange]) -> u64 {
         self.0.store.approximate_bytes(ranges)
+    }
+
+    fn pack(&self) -> Result<Box<dyn Packer>> {
+        self.0.store.pack()
+    }
+
+    fn install(&self, parcel: ParcelId, ranges: &[KeyRange]) -> Result<()> {
+        self.0.store.install(parcel, ranges)?;
+        self.0.buckets.remove_where(|prefix| {
+            let next = ranges.partition_point(|it| it.end[..] <= prefix.to_be_bytes()[..]);
+            ranges.get(next).is_some_and(|it| it.start[..] < end_of(prefix)[..])
+        });
+        Ok(())
+    }
+
+    fn discard(&self, parcel: ParcelId) -> Result<()> {
+        self.0.store.discard(parcel)
+    }
+
+    fn parcels(&self) -> Result<Vec<ParcelId>> {
+        self.0.store.parcels()
     }
 
     fn is_verified(&self) -> bool {

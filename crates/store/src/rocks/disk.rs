@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use bytes::Bytes;
 use rocksdb::perf::{PerfStatsLevel, set_perf_stats};
 use rocksdb::{
-    BlockBasedOptions, BlockBasedTablePinningTier, BottommostLevelCompaction, Cache,
+    BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, BottommostLevelCompaction, Cache,
     CompactOptions, DB, DBCompressionType, DataBlockIndexType, Env, ErrorKind,
     IngestExternalFileOptions, LiveFile, Options, ReadOptions, SliceTransform, Snapshot,
     SstFileWriter, WriteBatch, WriteOptions, properties,
@@ -207,6 +207,11 @@ impl Disk {
         }
         file.finish()?;
         read_back(&path, pace).map_err(io)?;
+        self.take_file(&path)
+    }
+
+    /// Moves a file in, durably, and after all that was written before.
+    pub fn take_file(&self, path: &Path) -> Result<()> {
         self.flush()?;
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
@@ -337,19 +342,35 @@ fn options(cache: &Cache) -> Result<Options> {
     options.set_memtable_prefix_bloom_ratio(0.05);
     options.set_memtable_whole_key_filtering(true);
 
-    let mut table = BlockBasedOptions::default();
+    let mut table = file_layout();
     table.set_block_cache(cache);
-    table.set_bloom_filter(10.0, false);
-    table.set_whole_key_filtering(true);
     table.set_cache_index_and_filter_blocks(true);
     // A whole filter is megabytes, which no read should have to fetch. `Housekeeper` bounds their sum.
     table.set_unpartitioned_pinning_tier(BlockBasedTablePinningTier::All);
     table.set_top_level_index_pinning_tier(BlockBasedTablePinningTier::All);
+    options.set_block_based_table_factory(&table);
+    Ok(options)
+}
+
+fn file_layout() -> BlockBasedOptions {
+    let mut table = BlockBasedOptions::default();
+    table.set_bloom_filter(10.0, false);
+    table.set_whole_key_filtering(true);
     // By default an index spells out every key and position, which takes half as much again.
     table.set_index_block_restart_interval(8);
     table.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
+    table
+}
+
+/// A parcel's files are large. So their filters are [paged](Filters::Paged): built in short stretches, and not pinned.
+pub fn options_for_parcels() -> Options {
+    let (mut options, mut table) = (Options::default(), file_layout());
+    table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    table.set_partition_filters(true);
+    options.set_prefix_extractor(SliceTransform::create_fixed_prefix(PREFIX_LEN));
+    options.set_compression_type(DBCompressionType::None);
     options.set_block_based_table_factory(&table);
-    Ok(options)
+    options
 }
 
 /// They are started here so as to get our low priority. RocksDB's own is too low: the last thread of
@@ -401,5 +422,13 @@ impl DiskSnapshot {
         let mut options = ReadOptions::default();
         options.set_snapshot(self.borrow_dependent());
         Bounded::new(self.borrow_owner(), options, start, end)
+    }
+
+    /// The same for one pass over much, which must not displace what readers have cached.
+    pub fn passing_cursor(&self, range: &KeyRange) -> impl Cursor {
+        let mut options = ReadOptions::default();
+        options.set_snapshot(self.borrow_dependent());
+        options.fill_cache(false);
+        Bounded::new(self.borrow_owner(), options, &range.start, &range.end)
     }
 }

@@ -69,6 +69,11 @@ fn unpack(packed: &[u8]) -> Result<(&[u8], &[u8])> {
     parts.ok_or_else(|| Error::Corrupt("a long key is cut short".into()))
 }
 
+/// What the disk has for a key and its value, if the key is long.
+pub fn stored_as(key: &[u8], value: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+    (key.len() > KEPT).then(|| (abridge(key), pack(key, value)))
+}
+
 /// What the disk is to be given in place of `batch`, if that has long keys.
 pub fn for_disk(batch: &Batch) -> Option<Batch> {
     let mut bounds = batch.ranges.iter().flat_map(|range| [&range.start, &range.end]);

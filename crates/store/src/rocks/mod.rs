@@ -16,10 +16,12 @@ mod disk;
 mod leaves;
 mod long_keys;
 mod pace;
+mod parcels;
 mod reclaim;
 mod tree;
 mod upkeep;
 
+use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -41,7 +43,7 @@ use self::upkeep::Housekeeper;
 use crate::block::Entry;
 use crate::corruption::Inspection;
 use crate::waiting::unless_refused;
-use crate::{Batch, Cursor, Error, KeyRange, Order, Reader, Result, Store, Visitor};
+use crate::{Batch, Cursor, Error, KeyRange, Order, Packer, Pairs, ParcelId, Reader, Result, Store, Visitor};
 
 /// A batch this large is a bulk write, if enough of them come.
 const BULK_BYTES: usize = 64 << 10;
@@ -102,6 +104,7 @@ impl RocksStore {
         let (hurry, buffer_bytes) = (Hurry::default(), (memory / 8).min(MAX_BUFFER_BYTES));
         let chart_bytes = memory / 8;
         let disk = Disk::open(dir, memory - buffer_bytes - chart_bytes, &hurry)?;
+        parcels::discard_unfinished(dir)?;
         let unverified = disk.verify(&[], Inspection::at_opening())?;
         let (is_verified, unverified) = (unverified.is_empty().into(), Mutex::new(unverified));
         let shared = Arc::new(Shared {
@@ -377,6 +380,25 @@ impl Store for RocksStore {
         self.shared.disk.approximate_bytes(ranges)
     }
 
+    fn pack(&self) -> Result<Box<dyn Packer>> {
+        let Shared { disk, hurry, .. } = &*self.shared;
+        Ok(Box::new(parcels::FilePacker::new(disk.path(), hurry.clone())?))
+    }
+
+    fn install(&self, parcel: ParcelId, _: &[KeyRange]) -> Result<()> {
+        pace::at_low_priority(|| self.shared.install(parcel))?;
+        self.wake_saver();
+        Ok(())
+    }
+
+    fn discard(&self, parcel: ParcelId) -> Result<()> {
+        pace::at_low_priority(|| parcels::discard(self.shared.disk.path(), parcel))
+    }
+
+    fn parcels(&self) -> Result<Vec<ParcelId>> {
+        parcels::list(self.shared.disk.path())
+    }
+
     fn is_verified(&self) -> bool {
         self.is_verified.load(SeqCst)
     }
@@ -411,6 +433,22 @@ impl Reader for Snapshot {
 
     fn cursor(&self) -> Box<dyn Cursor + '_> {
         Box::new(self)
+    }
+
+    /// Long keys stay abridged, since a file must have them in the order in which they are stored.
+    fn export(&self, ranges: &mut VecDeque<KeyRange>, max_bytes: usize) -> Result<Pairs> {
+        pace::at_low_priority(|| {
+            disk::stop_counting();
+            let mut pace = Hurry::default().pace();
+            Pairs::take(ranges, max_bytes, |range, visit| {
+                let mut visit = |key: &[u8], value: &[u8]| {
+                    pace.step();
+                    visit(key, value)
+                };
+                let (KeyRange { start, end }, mut disk) = (range, self.disk.passing_cursor(range));
+                Buffered(&self.buffers, &mut disk).scan(start, end, Order::Forward, &mut visit)
+            })
+        })
     }
 }
 
