@@ -27,6 +27,7 @@ adds the child to the cut and the membership together.
 | A scattered source has no hash to be cut by | Each half first fills a copy of its own, in chunks. |
 | An index takes the child's change before the parent's | The child's changes are owed while an ancestor's earlier ones are. A backward roll undoes the child first. |
 | A source is published that the child lacks | The child counts towards the backfill, and inherits only what the parent had finished. |
+| A build is under way | [Both halves go on with it.](bugs/n7-a-split-waited-for-builds.md) |
 | A fence passes the parent, but the child has the old catalog | The fence repeats until no new shard appears. |
 | The child waits for a founder that is down | It needs no survey where the parent had recovered, since no earlier boot can have met it. |
 | A slow or old parent still owns the child's rows | The child is not opened on that node until the parent has caught up. |

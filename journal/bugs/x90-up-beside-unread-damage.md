@@ -12,3 +12,9 @@
 **Cost.** After each start one thread reads the whole store. Until it has, the node owns no cached keys, is given no replicas or leaderships, and a rolling restart waits.
 Three nodes of 1.9 GB each, on a disk in memory, were all `up` 2.5 to 2.7 s after a restart, where it had been 0.9 to 1.4 s. Reads, cached queries and writes were answered after 1.1 s.
 On a real disk it takes as long as reading the store does.
+
+**Second fix.** That cost grew with the data: with 186 million rows a restarted node was `up` only after 63 to 79 s. Yet a node checks every page that it reads, so it can do no harm by leading.
+Only an operator's decision to stop *another* node rests on the unread pages. So the node is now up as soon as it has caught up, and the first round gives way to readers as [a copy](../parcels.md) does.
+`tributary status` asks each node, shows it as `checking`, and counts it as no good copy. A script that waits for every node to be `up` therefore still waits for the check.
+
+A state in the membership was the other way. It would have been stored, and sent to every node, for the sake of one command. The test now also requires that the node leads and owns keys after 5 s.

@@ -186,6 +186,8 @@ impl Cluster {
             membership: Membership::clone(&state.membership),
             cut: state.shards.iter().map(|(id, shard)| (*id, shard.position, shard.term)).collect(),
             stoppages: self.stoppages(),
+            checking: Default::default(),
+            unheard: Default::default(),
         }
     }
 

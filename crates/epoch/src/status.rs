@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::relay::CUT_OFF;
-use crate::{Epoch, Membership, NodeId, NodeState, Position, ShardId, Stoppage};
+use crate::{Epoch, Member, Membership, NodeId, NodeState, Position, ShardId, Stoppage};
 
 /// From [`Cluster::status`](crate::Cluster::status).
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,14 +20,27 @@ pub struct Status {
     /// Each shard's place in the newest cut, and that entry's term.
     pub cut: Vec<(ShardId, Position, u64)>,
     pub stoppages: Vec<Stoppage>,
+    /// The nodes that are up, but still reading their disks for damage. Only an operator's request asks them.
+    pub checking: BTreeSet<NodeId>,
+    /// Those that were asked, and did not answer.
+    pub unheard: BTreeSet<NodeId>,
 }
 
 impl Status {
+    /// The word for a node's state that an operator is shown.
+    pub fn state_of(&self, node: &Member) -> String {
+        if self.checking.contains(&node.id) { "checking".into() } else { node.state.to_string() }
+    }
+
     /// The nodes of which any one may be stopped now, leaving each of its groups a majority that has
-    /// caught up, before and after any move. None, if this node's knowledge is old.
+    /// caught up on sound disks, before and after any move. None, if this node's knowledge is old.
     pub fn safe_to_stop(&self) -> BTreeSet<NodeId> {
         let membership = &self.membership;
-        let is_up = |id: &NodeId| membership.node(*id).is_some_and(|it| it.state == NodeState::Up);
+        let is_up = |id: &NodeId| {
+            membership.node(*id).is_some_and(|it| it.state == NodeState::Up)
+                && !self.checking.contains(id)
+                && !self.unheard.contains(id)
+        };
         let mut safe = BTreeSet::from_iter(membership.live_nodes().iter().copied());
         for (_, group) in membership.groups() {
             // A newcomer's node is up without its replica, so that counts only as a seat to fill.

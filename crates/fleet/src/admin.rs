@@ -24,7 +24,7 @@ use crate::charter::Charter;
 use crate::join::Boot;
 use crate::placement::may_hide_seats;
 use crate::resume::{Inquiry, Resume, complaints};
-use crate::{placement, seats};
+use crate::{checking, placement, seats};
 
 /// A small cluster gets several shards for each node, so that it can grow before they split. Each
 /// costs heartbeats, reports and a part in every scattered lookup, so a large one gets fewer.
@@ -192,7 +192,10 @@ async fn step(boot: &Boot, operation: Operation) -> Verdict {
         init.validate()?;
     }
     match (operation, boot.entrance.cluster()) {
-        (Operation::Status, Some(cluster)) => Ok(cluster.status()),
+        (Operation::Status, Some(cluster)) if cluster.is_cut_off() => Ok(cluster.status()),
+        (Operation::Status, Some(cluster)) => {
+            Ok(checking::canvass(&boot.host, cluster.status()).await)
+        }
         (Operation::Init(_), Some(cluster)) => {
             when_serving(cluster.status(), cluster.steering().age() < FOUNDING_PATIENCE)
         }

@@ -22,7 +22,7 @@ use crate::balancer::Balancer;
 use crate::charter::Registry;
 use crate::hosting::{self, ShardHost};
 use crate::steward::Steward;
-use crate::{Config, admin, resume, seats};
+use crate::{Config, admin, checking, resume, seats};
 
 /// A node's part in managing the cluster that it has joined.
 pub struct Fleet(Arc<Steward>);
@@ -101,6 +101,7 @@ impl Fleet {
             started: Instant::now(),
         });
         admin::serve(&boot);
+        checking::serve(&boot);
         resume::serve(&boot);
         seats::serve(&boot);
         let (sender, receiver) = oneshot::channel();

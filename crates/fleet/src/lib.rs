@@ -28,6 +28,7 @@
 mod admin;
 mod balancer;
 mod charter;
+mod checking;
 mod config;
 mod growth;
 mod hosting;

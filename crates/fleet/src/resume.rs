@@ -82,7 +82,6 @@ fn reasons(boot: &Boot) -> Vec<String> {
     let mut reasons = complaints(boot);
     if reasons.is_empty() {
         let reason = match boot.entrance.cluster().is_some_and(|it| !it.is_cut_off()) {
-            true if !boot.replicas.is_verified() => "it is still reading its disk for damage",
             true => "some of its replicas have yet to catch up",
             false => "it does not hear from the sequencer",
         };

@@ -214,7 +214,6 @@ impl Steward {
         };
         !self.cluster.steering().is_behind()
             && !notes.lag.is_lagging
-            && self.replicas.is_verified()
             && notes.voting.iter().all(has_recovered)
             && (notes.has_been_up || has_all())
     }

@@ -47,7 +47,8 @@ impl Migration {
     /// Changes nothing. The directory's `label` is the format that it says it has, or had before a migration
     /// that may not have ended.
     pub fn plan(store: &dyn Reader, log: &dyn Log, label: u32) -> Result<Migration> {
-        let mut migration = Migration { logs: Vec::new(), snapshots: Vec::new(), store: Batch::new() };
+        let mut migration =
+            Migration { logs: Vec::new(), snapshots: Vec::new(), store: Batch::new() };
         let stamp = store.get(&LOCAL.key(STAMP))?.map(|it| decode::<u32>(&it)).transpose()?;
         match stamp {
             Some(FORMAT) => {}
@@ -71,7 +72,11 @@ impl Migration {
     fn convert(&mut self, store: &dyn Reader, log: &dyn Log) -> Result<()> {
         let (mut births, mut logs) = (Births::new(), Vec::new());
         for group in groups(store, log)? {
-            let writes = Replica { group, store, log }.convert(&mut births, &mut self.store, &mut self.snapshots);
+            let writes = Replica { group, store, log }.convert(
+                &mut births,
+                &mut self.store,
+                &mut self.snapshots,
+            );
             logs.push(writes.with_context(|| format!("in group {}", group.0))?);
         }
         // A shard's conversion may need its parent's log as it was, and the parent has a lower id.
@@ -90,7 +95,11 @@ impl Migration {
     }
 
     /// Nothing else may have written to the log since it was opened.
-    pub async fn carry_out(mut self, store: &dyn Store, log: &dyn Log) -> tributary_store::Result<()> {
+    pub async fn carry_out(
+        mut self,
+        store: &dyn Store,
+        log: &dyn Log,
+    ) -> tributary_store::Result<()> {
         let mut writes = first_writes(log);
         for write in self.logs {
             writes.extend(write);

@@ -62,7 +62,12 @@ pub struct Replica<'a> {
 
 impl Replica<'_> {
     /// Adds the changes of its state to `batch` and `snapshots`, and returns those of its log.
-    pub fn convert(&self, births: &mut Births, batch: &mut Batch, snapshots: &mut Vec<Staged>) -> Result<Writes> {
+    pub fn convert(
+        &self,
+        births: &mut Births,
+        batch: &mut Batch,
+        snapshots: &mut Vec<Staged>,
+    ) -> Result<Writes> {
         let state = self.log_state()?;
         let stored = match self.own(own::RECORD)? {
             None => Some(EntryId::default()),

@@ -45,7 +45,9 @@ impl Staged {
 
     fn pairs(&self, store: &dyn Reader, chunk: u32) -> Result<Vec<(Bytes, Bytes)>> {
         let stored = store.get(&[&self.prefix, own::CHUNKS, &chunk.to_be_bytes()].concat())?;
-        stored.and_then(unpack).ok_or_else(|| Error::Corrupt("its staged snapshot is damaged".into()))
+        stored
+            .and_then(unpack)
+            .ok_or_else(|| Error::Corrupt("its staged snapshot is damaged".into()))
     }
 
     /// What a chunk has in space 0.
@@ -76,7 +78,8 @@ impl Staged {
         }
         packer.append(&Pairs::from_iter(moved))?;
         let everywhere = KeyRange::new(Vec::new(), vec![0xff; 4]);
-        let manifest = Manifest { applied: self.applied, parcel: packer.seal()?, ranges: vec![everywhere] };
+        let manifest =
+            Manifest { applied: self.applied, parcel: packer.seal()?, ranges: vec![everywhere] };
         batch.delete_range(KeyRange::prefix(&[&self.prefix, own::CHUNKS].concat()));
         batch.put([&self.prefix, own::MANIFEST].concat(), encode(&manifest));
         Ok(())

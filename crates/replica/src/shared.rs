@@ -116,7 +116,8 @@ impl Metrics {
             elections: metrics.counter("tributary_raft_elections_total", "Elections won."),
             commands: metrics.counter("tributary_raft_commands_total", "Commands applied."),
             snapshots: metrics.counter("tributary_raft_snapshots_total", "Snapshots installed."),
-            snapshot_bytes: metrics.counter("tributary_raft_snapshot_bytes_total", "Bytes of snapshots sent."),
+            snapshot_bytes: metrics
+                .counter("tributary_raft_snapshot_bytes_total", "Bytes of snapshots sent."),
             log_writes: metrics
                 .histogram("tributary_raft_sync_seconds", "Synced writes to the log."),
         }

@@ -131,8 +131,13 @@ pub async fn send(
     let (reply, capture) = oneshot::channel();
     group.enqueue(Job::Capture(reply));
     let (summary, reader) = capture.await.ok()?;
-    let chunk = |sequence, pairs, completes| {
-        Chunk { group: group.id, term, transfer, sequence, pairs, completes }
+    let chunk = |sequence, pairs, completes| Chunk {
+        group: group.id,
+        term,
+        transfer,
+        sequence,
+        pairs,
+        completes,
     };
     let (mut pairs, mut unread) = read(node, reader.clone(), summary.ranges.clone().into()).await?;
     let mut sequence = 0;

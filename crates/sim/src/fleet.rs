@@ -96,6 +96,11 @@ impl Disk {
         self.store.set_verified(is_verified);
     }
 
+    /// Its store.
+    pub fn store(&self) -> &MemoryStore {
+        &self.store
+    }
+
     pub fn set_full(&self, store: bool, log: bool) {
         let fault = |is_full: bool| is_full.then(|| Error::Io(DISK_FULL.into()));
         self.store.set_fault(fault(store));

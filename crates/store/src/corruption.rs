@@ -13,7 +13,7 @@ const NOTE: &str = "CORRUPT";
 
 /// How much opening reads just to find damage. A replica that votes on the strength of what it
 /// cannot read leaves its group a copy short, but a large disk must not delay a restart: the rest is read
-/// while the node [is not yet up](crate::Store::is_verified). It goes by
+/// [in the background](crate::Store::is_verified). It goes by
 /// bytes, so that a busy machine checks as much as an idle one, and by time only on a slow disk.
 const OPENING: (usize, Duration) = (256 << 20, Duration::from_secs(3));
 /// What finding an item costs, as so many more bytes.

@@ -89,7 +89,9 @@ pub trait Reader: Send + Sync {
     /// About `max_bytes` from the start of `ranges`, for a [`Packer`] of the same kind of store. It leaves
     /// in `ranges` what is still to be read, and may block.
     fn export(&self, ranges: &mut VecDeque<KeyRange>, max_bytes: usize) -> Result<Pairs> {
-        Pairs::take(ranges, max_bytes, |it, visit| self.scan(&it.start, &it.end, Order::Forward, visit))
+        Pairs::take(ranges, max_bytes, |it, visit| {
+            self.scan(&it.start, &it.end, Order::Forward, visit)
+        })
     }
 }
 

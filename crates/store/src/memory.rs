@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 
 use crate::block::Entry;
 use crate::waiting::need_disk;
-use crate::{Batch, Cursor, Error, KeyRange, Order, Packer, Pairs, ParcelId, Reader, Result, Store, Visitor};
+use crate::{
+    Batch, Cursor, Error, KeyRange, Order, Packer, Pairs, ParcelId, Reader, Result, Store, Visitor,
+};
 
 /// A handle to an imaginary disk. Clones share it.
 #[derive(Clone, Default)]

@@ -233,7 +233,7 @@ impl Status {
 fn as_json(status: &tributary_epoch::Status) -> serde_json::Value {
     let (members, safe) = (&status.membership, status.safe_to_stop());
     let nodes = members.nodes().map(|node| {
-        let state = node.state.to_string();
+        let state = status.state_of(node);
         json!({"id": node.id, "peer": node.address, "zone": node.zone, "role": node.role.to_string(), "state": state, "draining": node.draining,
             "slow": members.is_slow(node.id),
             "safe_to_stop": safe.contains(&node.id)})
@@ -280,7 +280,7 @@ fn as_tables(status: &tributary_epoch::Status) -> Result<String> {
         let role = if node.role == tributary_epoch::NodeRole::Voter { " (voter)" } else { "" };
         let draining = if node.draining { " (draining)" } else { "" };
         let slow = if members.is_slow(node.id) { " (slow)" } else { "" };
-        let (id, peer, state, zone) = (node.id.0, &node.address, node.state, &node.zone);
+        let (id, peer, state, zone) = (node.id.0, &node.address, status.state_of(node), &node.zone);
         let stop = if safe.contains(&node.id) {
             "yes"
         } else if members.is_live(node.id) {

@@ -142,7 +142,9 @@ impl Slot {
                 self.role = role;
                 self.publish_status();
             }
-            Some(Job::Capture(reply)) => _ = reply.send((self.summary(), self.node.store.snapshot())),
+            Some(Job::Capture(reply)) => {
+                _ = reply.send((self.summary(), self.node.store.snapshot()))
+            }
             Some(Job::Stage(from, chunk, responder)) => self.stage(from, chunk, responder),
             Some(Job::Arrive(arrival)) => self.claim(*arrival)?,
             Some(Job::Installed) => self.finish_installing()?,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::time::sleep;
-use tributary_store::{Batch, Cursor, Packer, ParcelId, Error, MemoryStore, Reader, Result, Store};
+use tributary_store::{Batch, Cursor, Error, MemoryStore, Packer, ParcelId, Reader, Result, Store};
 
 use super::cluster::{Cluster, Disk, MS, SECOND, simulate};
 use super::history::Recorder;

@@ -12,12 +12,12 @@ use tributary_epoch::Position;
 use tributary_schema::{ChangeList, SourceId, SourceKind, Strip};
 use tributary_store::{KeyRange, Order, Reader, Result};
 
-use super::State;
 use super::apply::Applier;
 use super::derive::{Deriver, Filled, tallies};
 use super::edits::Edits;
 use super::layout::{Layout, just_after};
 use super::status::Stage;
+use super::{State, earlier};
 
 /// A chunk of wide rows ends early.
 const CHUNK_BYTES: usize = 512 << 10;
@@ -45,6 +45,8 @@ impl Applier<'_> {
             Stage::Refilling { through } => Some((it, through, true)),
             _ => None,
         });
+        // A split goes first, since a drain may be waiting for it.
+        let next = next.filter(|_| !status.awaits_halves() || earlier::splits_between_builds());
         let Some((deriver, through, is_again)) = next else { return self.fill_half(most) };
 
         let mut edits = Edits::new(self.batch, &*self.shared.store);
@@ -132,7 +134,8 @@ impl Stride<'_> {
     ) -> Result<Filled<(ChangeList, Stage)>> {
         let mut range = deriver.base.range.clone();
         if let Some(through) = self.through {
-            range.start = just_after(through).into();
+            // After a split, it may be a key of the other half.
+            range.start = Bytes::from(just_after(through)).clamp(range.start, range.end.clone());
         }
         let (mut strip, mut rows, mut full) = (Strip::default(), Vec::new(), false);
         edits.scan_unedited(&range, |key, row| {

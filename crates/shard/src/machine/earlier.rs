@@ -36,6 +36,11 @@ pub(super) fn locks_parents_alone() -> bool {
     !Rules::V9.hold()
 }
 
+/// Whether a split waits until no source is filling.
+pub(super) fn splits_between_builds() -> bool {
+    !Rules::V9.hold()
+}
+
 /// There were no row locks, and each op that would have taken one gave its write a position.
 pub(super) fn stands_for_a_lock(op: &Op) -> bool {
     let is_lock = match op.verb {

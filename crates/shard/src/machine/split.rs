@@ -4,7 +4,9 @@
 //! source is stored as one run for the whole shard, so each half first gets a copy of its own,
 //! filled like a new source while writes go on. One entry then writes the child's own state.
 //!
-//! Invariant: at that entry no prepare is pending and no source is filling. The child inherits the
+//! A source that is being filled goes on in both halves, from the same key. A scattered one begins again.
+//!
+//! Invariant: at that entry no prepare is pending. The child inherits the
 //! catalog, the tenancies, and the labels and debts of indexes. The parent keeps the change log, the votes and the
 //! memory of requests, since whoever needs those knows only the parent.
 
@@ -23,7 +25,7 @@ use super::edits::Edits;
 use super::lapse::Following;
 use super::layout::{BucketId, Layout, Private, encode};
 use super::status::{Division, Extent, Stage, Status};
-use super::{Header, State, install, loss};
+use super::{Header, State, earlier, install, loss};
 
 /// What maintains the copies that [`Division::halves`] lists.
 #[derive(Default)]
@@ -83,7 +85,10 @@ impl Applier<'_> {
         self.lapse_needed_hollows();
         let State { status, voters, .. } = &*self.state;
         let ordered = status.division.as_ref().is_some_and(|it| it.split == split);
-        if ordered && status.pending.is_empty() && !status.is_backfilling() && !voters.is_empty() {
+        let waits =
+            status.awaits_halves() || earlier::splits_between_builds() && status.is_backfilling();
+        if ordered && status.pending.is_empty() && !waits && !voters.is_empty() {
+            self.restart_scattered_builds();
             let [lower, upper] = layouts(&self.shared.layout, split);
             if has_child {
                 self.give_birth(split, &upper)
@@ -93,6 +98,16 @@ impl Applier<'_> {
             self.shrink(&lower, split.child);
         }
         Ok(())
+    }
+
+    /// What they have so far is under the old home, which [`Applier::shrink`] deletes. Nobody has been told of it.
+    fn restart_scattered_builds(&mut self) {
+        let division = self.state.status.division.clone();
+        for &id in division.iter().flat_map(|it| it.halves.keys()) {
+            if self.state.status.sources[&id].stage.is_filling() {
+                self.set_stage(id, Stage::Filling { through: None });
+            }
+        }
     }
 
     /// Makes the division, if there is one, list the scattered sources of the catalog.
@@ -110,10 +125,11 @@ impl Applier<'_> {
         *halves = Halves::new(status, &self.shared.layout);
     }
 
-    /// Takes the first unfinished copy further. No source is filling, so its tallies are full.
+    /// Takes further the first unfinished copy of a source that is full, as its tallies then are.
     pub(super) fn fill_half(&mut self, most: usize) -> Result<()> {
         let State { status, halves, .. } = &mut *self.state;
-        let next = halves.0.iter().find_map(|half| match half.stage(status) {
+        let is_full = |it: &&Half| !status.sources[&it.deriver.source.id].stage.is_filling();
+        let next = halves.0.iter().filter(is_full).find_map(|half| match half.stage(status) {
             Stage::Filling { through } => Some((half, through)),
             _ => None,
         });

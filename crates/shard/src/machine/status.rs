@@ -118,6 +118,14 @@ impl Status {
         stages.any(|stage| matches!(stage, Stage::Filling { .. } | Stage::Refilling { .. }))
     }
 
+    /// Whether a split waits for the halves' copies of a scattered source. One that is still filling needs none.
+    pub fn awaits_halves(&self) -> bool {
+        let mut halves = self.division.iter().flat_map(|it| &it.halves);
+        halves.any(|(id, it)| {
+            !self.sources[id].stage.is_filling() && it.iter().any(Stage::is_filling)
+        })
+    }
+
     /// The oldest prepare that locks `hash`, or any hash if that is `None`.
     pub fn holder(&self, hash: Option<u32>, shares: bool) -> Option<Position> {
         let mut pending = self.pending.iter();

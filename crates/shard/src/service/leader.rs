@@ -457,7 +457,7 @@ impl<'a> Leader<'a> {
     fn is_draining(&self) -> bool {
         self.order.is_some() && {
             let status = self.context.reader.status();
-            status.division.is_some() && !status.is_backfilling()
+            status.division.is_some() && !status.awaits_halves()
         }
     }
 
@@ -465,7 +465,7 @@ impl<'a> Leader<'a> {
     fn split(&mut self) {
         let Some(order) = self.order.filter(|_| !self.splitting && !self.remiss) else { return };
         let status = self.context.reader.status();
-        let ready = status.pending.is_empty() && !status.is_backfilling();
+        let ready = status.pending.is_empty() && !status.awaits_halves();
         if order.at <= status.extent.last && (status.division.is_none() || ready) {
             let is_again = status.lost_through > Position(0)
                 && self.context.cluster.membership().shard(order.child).is_some();

@@ -277,6 +277,38 @@ async fn the_halves_of_a_large_scattered_source_follow_writes_while_they_fill() 
     audit(&node, node.cluster.newest()).await;
 }
 
+/// The splits find each kind of source at its start, in either half, and at its end.
+#[tokio::test(start_paused = true)]
+async fn a_split_waits_for_no_build_and_both_halves_finish_it() {
+    const ACCOUNT_COUNT: i64 = 5000;
+    for millis in (0..200).step_by(13) {
+        let setup = Setup { shards: 1, ..Setup::default() };
+        let (cluster, bank) =
+            Bank::open(setup, ACCOUNT_COUNT, vec![ranking(SourceKind::Scattered)]).await;
+        let (node, delay) = (cluster.node(0).await, Duration::from_millis(2));
+        cluster.network.set_conditions(Conditions { delay, ..Conditions::default() });
+        let is_built = || node.cluster.schema().sources.values().all(|it| it.backfilled.is_some());
+        let building =
+            cluster.define(with_sources(&bank.catalog, [definitions(), definitions()].concat()));
+        let splitting = async {
+            sleep(Duration::from_millis(millis)).await;
+            split(&node, ShardId(1)).await;
+        };
+        let writing = async {
+            for write in 0..40 {
+                let ops = bank.relocate(write, write * 37 % ACCOUNT_COUNT, write % BRANCHES);
+                bank.commit(&node, ops).await;
+            }
+        };
+        let watching = async {
+            until(&node, |it| it.shards().len() == 2).await;
+            assert!(millis > 100 || !is_built(), "the split waited, after {millis} ms");
+        };
+        futures::join!(building, splitting, writing, watching);
+        audit(&node, node.cluster.newest()).await;
+    }
+}
+
 /// The split is committed by the leader and a witness, which dies before it hears so. Both followers
 /// are then far enough behind for a snapshot of the parent, in which the child has no part.
 #[tokio::test(start_paused = true)]

@@ -36,6 +36,7 @@ mod orphans;
 mod outages;
 mod pacts;
 mod panics;
+mod parcels;
 mod parking;
 mod pools;
 mod resumes;

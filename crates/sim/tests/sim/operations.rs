@@ -297,16 +297,22 @@ async fn a_node_counts_only_once_it_has_read_its_disk_and_serves_meanwhile() {
         disk
     };
     let mut disks = vec![restart(0)];
-    sleep(LONG).await;
-    assert!(!fleet.is_up(0));
-    let safe = fleet.node(1).unwrap().cluster.status().safe_to_stop();
-    assert!(safe.into_iter().all(|id| fleet.machine_of(id) == Some(0)));
+    sleep(Duration::from_secs(5)).await;
+    let (operator, peer) = (fleet.network.start("asker"), fleet.address(1));
+    let status = async || tributary_fleet::status(&operator, &peer).await.unwrap();
+    let (seen, id) = (status().await, fleet.node(0).unwrap().cluster.node_id());
+    assert_eq!(seen.state_of(seen.membership.node(id).unwrap()), "checking");
+    assert_eq!(seen.safe_to_stop(), [id].into());
+    assert!(seen.membership.shards().any(|it| it.replication.leader == Some(id)));
+    assert!((0..100).any(|hash| seen.membership.owner(hash) == Some(id)));
 
     disks.extend([1, 2].map(restart));
     sleep(LONG).await;
     stage.run("CREATE CACHE names AS SELECT name FROM users WHERE id = $1").await;
     stage.run("UPDATE users SET name = 'read'").await;
     stage.expect("SELECT name FROM users WHERE id = 1", "read").await;
+    assert!(status().await.safe_to_stop().is_empty());
     disks.iter().for_each(|disk| disk.set_verified(true));
     timeout(LONG, fleet.until_healthy()).await.unwrap();
+    assert_eq!(status().await.safe_to_stop().len(), 3);
 }

@@ -18,7 +18,9 @@ use bytes::Bytes;
 use self::bucket::{BUCKET_BYTES, Bucket, Loader, Scan, Scanned};
 use self::table::{Table, Version};
 use crate::block::Entry;
-use crate::{Batch, Cursor, KeyRange, Order, PREFIX_LEN, Packer, ParcelId, Reader, Result, Store, Visitor};
+use crate::{
+    Batch, Cursor, KeyRange, Order, PREFIX_LEN, Packer, ParcelId, Reader, Result, Store, Visitor,
+};
 
 type Prefix = u64;
 

@@ -14,8 +14,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use bytes::Bytes;
 use rocksdb::perf::{PerfStatsLevel, set_perf_stats};
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, BottommostLevelCompaction, Cache,
-    CompactOptions, DB, DBCompressionType, DataBlockIndexType, Env, ErrorKind,
+    BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, BottommostLevelCompaction,
+    Cache, CompactOptions, DB, DBCompressionType, DataBlockIndexType, Env, ErrorKind,
     IngestExternalFileOptions, LiveFile, Options, ReadOptions, SliceTransform, Snapshot,
     SstFileWriter, WriteBatch, WriteOptions, properties,
 };
@@ -103,7 +103,12 @@ impl Disk {
         })
     }
 
-    pub fn verify(&self, start: &[u8], mut inspection: Inspection) -> Result<Vec<u8>> {
+    pub fn verify(
+        &self,
+        start: &[u8],
+        mut inspection: Inspection,
+        mut step: impl FnMut(),
+    ) -> Result<Vec<u8>> {
         let mut options = ReadOptions::default();
         options.set_total_order_seek(true);
         options.fill_cache(false);
@@ -114,6 +119,7 @@ impl Disk {
         iterator.seek(start);
         while let Some(bytes) = iterator.item().map(|(key, value)| key.len() + value.len()) {
             iterator.next();
+            step();
             if !inspection.goes_on_after(bytes) {
                 break;
             }

@@ -43,7 +43,9 @@ use self::upkeep::Housekeeper;
 use crate::block::Entry;
 use crate::corruption::Inspection;
 use crate::waiting::unless_refused;
-use crate::{Batch, Cursor, Error, KeyRange, Order, Packer, Pairs, ParcelId, Reader, Result, Store, Visitor};
+use crate::{
+    Batch, Cursor, Error, KeyRange, Order, Packer, Pairs, ParcelId, Reader, Result, Store, Visitor,
+};
 
 /// A batch this large is a bulk write, if enough of them come.
 const BULK_BYTES: usize = 64 << 10;
@@ -105,7 +107,7 @@ impl RocksStore {
         let chart_bytes = memory / 8;
         let disk = Disk::open(dir, memory - buffer_bytes - chart_bytes, &hurry)?;
         parcels::discard_unfinished(dir)?;
-        let unverified = disk.verify(&[], Inspection::at_opening())?;
+        let unverified = disk.verify(&[], Inspection::at_opening(), || {})?;
         let (is_verified, unverified) = (unverified.is_empty().into(), Mutex::new(unverified));
         let shared = Arc::new(Shared {
             disk,
@@ -135,7 +137,11 @@ impl RocksStore {
     /// Reads on for about `time`, only to check checksums. After the last key it starts again.
     pub fn verify(&self, time: Duration) -> Result<()> {
         let mut next = self.unverified.lock();
-        *next = self.shared.disk.verify(&next, Inspection::lasting(time))?;
+        let start = &next[..];
+        *next = pace::at_low_priority(|| {
+            let mut pace = Hurry::default().pace();
+            self.shared.disk.verify(start, Inspection::lasting(time), || pace.step())
+        })?;
         self.is_verified.fetch_or(next.is_empty(), SeqCst);
         Ok(())
     }

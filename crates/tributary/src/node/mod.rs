@@ -46,8 +46,8 @@ const STATEMENT_PATIENCE: Duration = Duration::from_secs(2);
 /// The scrub takes 0.2% of a core, in turns too short to hold up a read.
 const SCRUB_TURN: Duration = Duration::from_micros(400);
 const SCRUB_PAUSE: Duration = Duration::from_millis(250);
-/// A turn keeps the files that it reads from being deleted.
-const FIRST_SCRUB_TURN: Duration = Duration::from_millis(100);
+/// About what a chunk of a snapshot takes, since it gives way in the same manner.
+const FIRST_SCRUB_TURN: Duration = Duration::from_millis(10);
 /// A power cut forgets that the log's writes of this long before it were synced.
 const MARK_PERIOD: Duration = Duration::from_millis(250);
 const FLUSH_PATIENCE: Duration = Duration::from_secs(5);
@@ -233,17 +233,20 @@ async fn stop(process: &Process, replicas: Option<&Replicas>, store: Arc<RocksSt
 }
 
 /// Reads the store round and round, so that damage is found while the other copies are still good.
-/// The node is not `up` before the first round has ended, so that one has no pauses.
+/// No other node is safe to stop before the first round has ended, so that one pauses only for readers.
 async fn scrub(host: Host, store: Arc<RocksStore>) {
     if !store.is_verified() {
-        tracing::info!("reading the rest of the store for damage; the node is not up until then");
+        tracing::info!("reading the rest of the store for damage, in the background");
     }
     loop {
-        let turn = if store.is_verified() { SCRUB_TURN } else { FIRST_SCRUB_TURN };
-        if turn == SCRUB_TURN {
-            tokio::time::sleep(SCRUB_PAUSE).await;
-        }
         let store = store.clone();
+        let turn = if store.is_verified() {
+            tokio::time::sleep(SCRUB_PAUSE).await;
+            SCRUB_TURN
+        } else {
+            tributary_replica::give_way().await;
+            FIRST_SCRUB_TURN
+        };
         if let Err(error) = host.blocking(move || store.verify(turn)).await {
             return host.fail(error);
         }

@@ -22,7 +22,13 @@ use crate::snapshot::{self, Arrival, Chunk, Delivery, Summary};
 pub(super) enum Incoming {
     Nothing,
     /// Dropping `chunks` ends the task that packs them.
-    Packing { from: Address, term: u64, transfer: u64, next: u32, chunks: mpsc::Sender<Delivery> },
+    Packing {
+        from: Address,
+        term: u64,
+        transfer: u64,
+        next: u32,
+        chunks: mpsc::Sender<Delivery>,
+    },
     /// Whole, and not to be replaced until Raft has judged it.
     Staged(Manifest),
     Installing(Manifest),
@@ -39,14 +45,21 @@ impl Slot {
         }
         let may_begin = match self.incoming {
             Incoming::Nothing => true,
-            Incoming::Packing { term, transfer, .. } => chunk.term >= term && chunk.transfer != transfer,
+            Incoming::Packing { term, transfer, .. } => {
+                chunk.term >= term && chunk.transfer != transfer
+            }
             Incoming::Staged(_) | Incoming::Installing(_) => false,
         };
         if chunk.sequence == 0 && may_begin {
             // The sender waits for each chunk to be taken from here before it sends the next.
             let ((chunks, arriving), Chunk { term, transfer, .. }) = (mpsc::channel(1), &*chunk);
-            self.node.host.spawn(snapshot::receive(self.node.clone(), self.group.clone(), arriving));
-            self.incoming = Incoming::Packing { from, term: *term, transfer: *transfer, next: 0, chunks };
+            self.node.host.spawn(snapshot::receive(
+                self.node.clone(),
+                self.group.clone(),
+                arriving,
+            ));
+            self.incoming =
+                Incoming::Packing { from, term: *term, transfer: *transfer, next: 0, chunks };
         }
         match &mut self.incoming {
             Incoming::Packing { transfer, next, chunks, .. }
@@ -74,7 +87,8 @@ impl Slot {
             }
         };
         let Summary { applied, ranges, leaps, births } = summary;
-        let (manifest, mut batch) = (Manifest { applied: applied.clone(), parcel, ranges }, Batch::new());
+        let (manifest, mut batch) =
+            (Manifest { applied: applied.clone(), parcel, ranges }, Batch::new());
         self.note_births(&births, &mut batch);
         self.own_keys.put_manifest(&manifest, &mut batch);
         _ = claim.send(());

@@ -90,7 +90,9 @@ fn a_restart_keeps_a_sealed_parcel_to_be_installed_again_and_nothing_of_another(
     let to = open(&dirs[1]);
     assert_eq!(to.parcels().unwrap(), [parcel]);
     to.install(parcel, &[]).and_then(|()| to.discard(parcel)).unwrap();
-    assert!(fs::read_dir(dirs[1].path()).unwrap().all(|it| it.unwrap().file_type().unwrap().is_file()));
+    assert!(
+        fs::read_dir(dirs[1].path()).unwrap().all(|it| it.unwrap().file_type().unwrap().is_file())
+    );
     drop(to);
     assert!(contents(&open(&dirs[1]), &space(1)) == contents(&from, &space(1)));
 }
