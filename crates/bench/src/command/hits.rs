@@ -155,6 +155,7 @@ impl Options {
             program: None,
             redis_servers: None,
             log_filter: None,
+            rebuild_after: None,
         };
         if redis {
             return Servers::start_redis(&resources).await;

@@ -37,6 +37,8 @@ const LOADED_FILE: &str = "quillhouse.json";
 pub struct Setup {
     #[arg(skip)]
     pub log_filter: Option<&'static str>,
+    #[arg(skip)]
+    pub rebuild_after: Option<u64>,
     /// The size of the data; 1 is 60 million users
     #[arg(long, default_value_t = 0.01)]
     pub scale: f64,
@@ -301,6 +303,7 @@ impl Setup {
             program: self.server.clone(),
             redis_servers: self.redis_servers.map(NonZeroUsize::get),
             log_filter: self.log_filter,
+            rebuild_after: self.rebuild_after,
         }
     }
 }

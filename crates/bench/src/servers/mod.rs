@@ -53,6 +53,8 @@ pub struct Resources {
     pub redis_servers: Option<usize>,
     /// What Tributary's nodes log, if not the usual.
     pub log_filter: Option<&'static str>,
+    /// Their `--rebuild-after`, if not the usual.
+    pub rebuild_after: Option<u64>,
 }
 
 pub struct Servers {

@@ -69,6 +69,7 @@ pub async fn start(servers: &mut Servers, resources: &Resources, dir: &Path) -> 
     ];
     let mut up = cluster.command("up");
     up.args(flags.into_iter().filter_map(|(flag, value)| Some(format!("{flag}={}", value?))));
+    up.envs(resources.rebuild_after.map(|it| ("TRIBUTARY_REBUILD_AFTER", it.to_string())));
     up.args(resources.secure.then_some("--secure"));
     complete(up).await?;
     servers.certs_dir = resources.secure.then(|| dir.join("certs"));
@@ -116,6 +117,11 @@ impl Servers {
     pub fn signal(&self, node: usize, signal: Signal) -> Result<()> {
         let pid = Pid::from_raw(self.nodes()?[node].pid as i32).context("a node has no process")?;
         Ok(kill_process(pid, signal)?)
+    }
+
+    /// What the cluster calls the node.
+    pub fn id(&self, node: usize) -> Result<u32> {
+        Ok(self.nodes()?[node].id)
     }
 
     pub fn data_dir(&self, node: usize) -> Result<PathBuf> {

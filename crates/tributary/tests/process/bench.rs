@@ -225,6 +225,12 @@ fn writes_and_hits_go_on_through_each_kind_of_failover() {
 }
 
 #[test]
+fn a_dead_nodes_replicas_are_rebuilt_and_given_back_under_load() {
+    let exact = ["replicas that were not rebuilt", "replicas that were given back"];
+    play("rebuild --rebuild-after 2 --shards 10 --patience 120 --peak 2000 --warmup 1", &exact);
+}
+
+#[test]
 fn a_second_failure_is_reported_and_loses_no_write() {
     let exact = ["writes accepted without a majority", "stopped shards"];
     play("reseat --disk old --peak 2000 --warmup 1", &exact);

@@ -181,6 +181,7 @@ impl Options {
             program: self.server.clone(),
             redis_servers: None,
             log_filter: None,
+            rebuild_after: None,
         };
         all.confine()?;
         let servers = Servers::start(system, &resources).await?;

@@ -13,6 +13,7 @@ mod lost_shard;
 mod memory;
 mod overload;
 mod race;
+mod rebuild;
 mod reseat;
 mod residency;
 mod scene;
@@ -41,6 +42,9 @@ pub enum Scenario {
     LostSequencer(crash::Options),
     /// Kill, pause, stop or throttle one node, and time the others' writes
     Failover(failover::Options),
+    /// Kill a node for so long that its replicas are copied to the others, and bring it back
+    #[command(mut_arg("nodes", default("5")))]
+    Rebuild(rebuild::Options),
     /// Kill two nodes of five, time the refusals, and bring one of them back
     #[command(mut_arg("nodes", default("5")), mut_arg("shards", default("5")))]
     Reseat(reseat::Options),
@@ -81,6 +85,7 @@ impl Scenario {
             Scenario::LostShard(options) => options.run().await,
             Scenario::LostSequencer(options) => options.lose_sequencer().await,
             Scenario::Failover(options) => options.run().await,
+            Scenario::Rebuild(options) => options.run().await,
             Scenario::Reseat(options) => options.run().await,
             Scenario::Overload(options) => options.run().await,
             Scenario::FanOut(options) => options.run().await,

@@ -113,8 +113,17 @@ impl Common {
 impl Background {
     /// Returns a warm engine that is running at `share` of the peak, and the peak.
     pub async fn start(&self, scene: &mut Scene<'_>, share: f64) -> Result<(Engine, f64)> {
+        self.start_with(Mix::QUILLHOUSE, scene, share).await
+    }
+
+    pub async fn start_with(
+        &self,
+        mix: Mix,
+        scene: &mut Scene<'_>,
+        share: f64,
+    ) -> Result<(Engine, f64)> {
         let mut search = Search {
-            engine: scene.engine(Mix::QUILLHOUSE).await?,
+            engine: scene.engine(mix).await?,
             servers: &scene.servers,
             limit_ms: self.limit,
             strict: true,
