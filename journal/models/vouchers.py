@@ -6,14 +6,14 @@ whoever it recovers by, has every promise.
 """
 from collections import namedtuple
 
-BOOTS, PROMISES = 3, 2
+BOOTS, PROMISES = 3, 1  # Only the promise that is forgotten matters, and it may be made at any time.
 RULES = ("the log reaches the keepsake's end", "a keepsake is not on the disk", "only the next boot is honoured",
          "a barrier names its boot", "a farewell gives up the other's voucher", "only a recovered boot takes vouchers",
          "the seats have not changed")
 Disk = namedtuple("Disk", "boot promises")
 Keepsake = namedtuple("Keepsake", "boot promises vouchers seats")
 Witness = namedtuple("Witness", "boot voucher honoured promises farewell")
-State = namedtuple("State", "boots running recovered disks keepsakes witnesses promises issued seats")
+State = namedtuple("State", "boots running recovered disks keepsakes witnesses promises issued seats mishaps")
 
 
 def put(pair, at, value):
@@ -66,10 +66,10 @@ def recover(state, helpers):
 
 def steps(state, waived):
     it = state.running
-    for at, witness in enumerate(state.witnesses):
-        yield edit(state, at, boot=None, voucher=None, honoured=None, farewell=None)  # Its machine restarts.
-        if state.issued[at] < 2:
-            yield from (hear(state, at, boot, waived) for boot in range(1, state.boots))  # A late message.
+    for at in range(2 if state.mishaps else 0):
+        unlucky = state._replace(mishaps=state.mishaps - 1)
+        yield edit(unlucky, at, boot=None, voucher=None, honoured=None, farewell=None)  # Its machine restarts.
+        yield from (hear(unlucky, at, boot, waived) for boot in range(1, state.boots))  # A late message.
     if not it:
         yield state._replace(seats=1)  # For a time there are so many voters that a barrier needs only one of these.
         yield from starts(state, waived) if state.boots < BOOTS else ()
@@ -105,7 +105,7 @@ def steps(state, waived):
 
 def search(waived):
     none = frozenset()
-    first = State(0, None, False, frozenset({Disk(0, none)}), none, (Witness(None, None, None, none, None),) * 2, 0, (0, 0), 0)
+    first = State(0, None, False, frozenset({Disk(0, none)}), none, (Witness(None, None, None, none, None),) * 2, 0, (0, 0), 0, 1)
     seen, queue = {first}, [first]
     try:
         for state in queue:

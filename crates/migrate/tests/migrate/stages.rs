@@ -9,7 +9,7 @@ use tributary_migrate::v8::shard::tag;
 use tributary_migrate::{FORMAT, Migration};
 use tributary_replica::stored::{decode, decode_commands, encode};
 use tributary_replica::{GroupId, Log, LogWrite};
-use tributary_store::{Error, PREFIX_LEN, Reader};
+use tributary_store::{Error, PREFIX_LEN, Reader, Store};
 use tributary_value::Rules;
 
 use crate::disk::{Disk, Pairs, SEQUENCER, own_key, pairs};

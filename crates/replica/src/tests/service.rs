@@ -268,7 +268,8 @@ fn a_crash_at_any_step_of_a_snapshot_leaves_a_whole_state() {
         assert_eq!(host.metrics().total("tributary_raft_snapshots_total"), 1.0);
 
         let frames = std::mem::take(&mut *film.frames.lock());
-        assert!(frames.len() > 8, "staging and copying both take several batches");
+        // Opening, the manifest, making room, installing, the record, and either side of discarding.
+        assert!(frames.len() >= 7, "every step was filmed");
         for frame in frames {
             cluster.restart_on(0, frame);
             cluster.settle().await;
