@@ -55,6 +55,8 @@ pub enum Bug {
     MirrorGoesStale,
     /// A direct fill reads at the epoch before the one that it answers for.
     DirectFillLags,
+    /// A cached read compares rows with the start of its key's span, and not with its own time.
+    BoundStandsStill,
     /// Writes pass by the store's cached blocks.
     BlockGoesStale,
     /// A node answers by itself whether or not it has a lease.
@@ -85,7 +87,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 35] = [
+    pub const ALL: [Bug; 36] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -108,6 +110,7 @@ impl Bug {
         Bug::WalkEndsEarly,
         Bug::MirrorGoesStale,
         Bug::DirectFillLags,
+        Bug::BoundStandsStill,
         Bug::BlockGoesStale,
         Bug::LeaseNeverRunsOut,
         Bug::LeaseRunsFromAnswer,
@@ -149,6 +152,7 @@ impl fmt::Display for Bug {
             Bug::WalkEndsEarly => "walk-ends-early",
             Bug::MirrorGoesStale => "mirror-goes-stale",
             Bug::DirectFillLags => "direct-fill-lags",
+            Bug::BoundStandsStill => "bound-stands-still",
             Bug::BlockGoesStale => "block-goes-stale",
             Bug::LeaseNeverRunsOut => "lease-never-runs-out",
             Bug::LeaseRunsFromAnswer => "lease-runs-from-answer",

@@ -14,6 +14,7 @@ use crate::spread::Spread;
 use crate::tally::table_of;
 
 /// One join of a block.
+#[derive(Clone)]
 pub struct JoinStep {
     /// Its `on` holds only what has to be checked for each pair of rows.
     pub item: Item,
@@ -269,6 +270,19 @@ fn find_leader<'a>(block: &mut Block, order: &'a [SortKey]) -> Option<(Var, &'a 
     let (fused, leader) = (0..block.items.len()).find_map(|leader| fuse(block, leader, &read))?;
     *block = fused;
     Some((leader, order))
+}
+
+/// If no source can be in `order`, but one can have all that the block reads, it then does. A join
+/// beneath the ranking would keep every row in memory, where a scan keeps none.
+pub fn attach_for_ranking(block: &mut Block, order: &[SortKey]) {
+    let read = mentions(sorted_by(order));
+    if read.is_subset(&block.vars()) && sorted_by(order).all(Expr::is_total) {
+        return;
+    }
+    let mut fused = (0..block.items.len()).filter_map(|leader| fuse(block, leader, &read));
+    if let Some((only, _)) = fused.find(|(it, _)| it.items.len() == 1) {
+        *block = only;
+    }
 }
 
 fn fuse(block: &Block, leader: usize, read: &Vars) -> Option<(Block, Var)> {

@@ -1,7 +1,7 @@
 //! Draws a plan: what is in memory, what is on disk, and whom a miss asks.
 
 use tributary_schema::{
-    Cache, Catalog, Definition, Input, Matching, Operator, Ranking, Scan, SortKey, SourceId,
+    Cache, Catalog, Clock, Definition, Input, Matching, Operator, Ranking, Scan, SortKey, SourceId,
     SourceKind,
 };
 use tributary_value::{Expr, Value};
@@ -22,12 +22,19 @@ pub fn explain(catalog: &Catalog, cache: &Cache, shards: usize) -> Vec<String> {
     let line =
         |step: Explained| format!("{}-> {}{}", "   ".repeat(step.depth), step.name, step.detail);
     let steps = outline(catalog, cache, shards).into_iter().map(line);
-    [title].into_iter().chain(list).chain(steps).collect()
+    let clock = match &cache.clock {
+        Clock { sliding: Some(_), .. } => {
+            Some("Slides with time: a key holds a span of it, and each read applies its own bounds")
+        }
+        Clock { readings, .. } if readings.is_empty() => None,
+        _ => Some("Steps with time: each tick or date is a key of its own"),
+    };
+    [title].into_iter().chain(clock.map(String::from)).chain(list).chain(steps).collect()
 }
 
 /// A cache's plan as an indented list, for the dashboard and `EXPLAIN`.
 pub fn outline(catalog: &Catalog, cache: &Cache, shards: usize) -> Vec<Explained> {
-    let plan = &cache.plan;
+    let plan = cache.clock.sliding.as_ref().map_or(&cache.plan, |it| &it.plan);
     let mut drawing = Drawing { catalog, cache, shards, steps: Vec::new() };
     drawing.step(0, "Reader", ranking(&plan.ranking, plan.body(false)));
     drawing.operator(1, &plan.body);

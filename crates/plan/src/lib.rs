@@ -1,6 +1,6 @@
 //! Plans a cached query as durable sources and a graph of partial operators.
 //!
-//! There are no query templates. Planning is three passes:
+//! There are no query templates. Once [`clock`] has taken out the time, planning is three passes:
 //!
 //! 1. [`translate`] flattens a `Rel` into [`logic`] blocks: sets of joined relations and
 //!    conditions over uniquely numbered variables. On the way, [`summarise`] turns what
@@ -20,6 +20,7 @@ mod access;
 mod arrange;
 mod attempt;
 mod children;
+mod clock;
 mod decorate;
 mod equalities;
 mod exists;
@@ -62,16 +63,16 @@ pub fn create_cache(catalog: &Catalog, name: &str, sql: &str, query: Query) -> S
 }
 
 fn add_cache(catalog: &Catalog, name: &str, sql: &str, query: Query) -> SqlResult<Catalog> {
-    let ranked = translate::translate(catalog, &query)?;
+    let translated = clock::Translated::of(catalog, &query)?;
     let mut catalog = catalog.clone();
     if catalog.caches.is_empty() {
         catalog.doubts.plans = false;
     }
     let mut sources = access::Sources::new(&mut catalog);
-    let plan = lower::lower(&mut sources, ranked, query.params.len());
+    let (plan, clock) = translated.lower(&mut sources);
     let sources = sources.into_used();
     let id = CacheId(catalog.next_id());
-    let cache = Cache { id, name: name.into(), sql: sql.into(), query, plan, sources };
+    let cache = Cache { id, name: name.into(), sql: sql.into(), query, plan, clock, sources };
     catalog.caches.insert(id, Arc::new(cache));
     Ok(catalog)
 }
@@ -82,7 +83,8 @@ pub fn plan_again(catalog: &Catalog, cache: &Cache) -> SqlResult<Option<Catalog>
     without.caches.remove(&cache.id);
     let mut next = create_cache(&without, &cache.name, &cache.sql, cache.query.clone())?;
     next.drop_unused_sources();
-    Ok(next.cache_named(&cache.name).is_some_and(|new| new.plan != cache.plan).then_some(next))
+    let differs = |new: &Cache| new.plan != cache.plan || new.clock != cache.clock;
+    Ok(next.cache_named(&cache.name).is_some_and(|new| differs(new)).then_some(next))
 }
 
 /// The catalog without a cache, and without the sources that only it read.

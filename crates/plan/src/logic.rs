@@ -393,6 +393,14 @@ pub fn columns_of(vars: &[Var]) -> Vec<Expr> {
     vars.iter().copied().map(Expr::Column).collect()
 }
 
+/// Where `expr` is in `list`, to which it is added if need be.
+pub fn position_in(list: &mut Vec<Expr>, expr: &Expr) -> usize {
+    list.iter().position(|it| it == expr).unwrap_or_else(|| {
+        list.push(expr.clone());
+        list.len() - 1
+    })
+}
+
 pub fn reads_any(expr: &Expr) -> bool {
     !expr.columns().is_empty()
 }

@@ -5,14 +5,14 @@ use tributary_schema::{Aggregate, Join, Operator, Plan, Presumption, Ranking, Sc
 use tributary_value::{Comparison, Expr};
 
 use crate::access::Sources;
-use crate::arrange::{JoinStep, Lead, arrange, tighten_outer_joins};
+use crate::arrange::{JoinStep, Lead, arrange, attach_for_ranking, tighten_outer_joins};
 use crate::attempt::storable_order;
 use crate::children::limit_children;
 use crate::decorate::{Decoration, defer_columns, peel};
 use crate::equalities::{drop_idle_tests, in_keyed_columns, name_rows_directly};
 use crate::exists::drive_if_keyless;
 use crate::logic::*;
-use crate::rivals::{may_be_many, rivals};
+use crate::rivals::{by_time_or_in_order, may_be_many, rivals};
 use crate::split::{expand_lists, limit_branches, split_alternatives};
 use crate::summarise::{as_first_row, from_sources};
 
@@ -20,13 +20,14 @@ use crate::summarise::{as_first_row, from_sources};
 /// without a limit a plan could double with each subquery.
 const BRANCHES: usize = 24;
 
-pub fn lower(sources: &mut Sources, mut ranked: Ranked, arguments: usize) -> Plan {
+/// `times` are those of the arguments that may be times.
+pub fn lower(sources: &mut Sources, mut ranked: Ranked, arguments: usize, times: &Vars) -> Plan {
     let env: Vec<Var> = (0..arguments).collect();
     let (Ranking { limit, offset, .. }, order) = (&ranked.ranking, ranked.whole_order());
     let list = limit.is_none().then(|| find_list(&ranked.select, &env)).flatten();
     let list = list.filter(|list| !mentions(sorted_by(&order).chain(offset)).contains(list));
     // Translation numbered its variables from the other end.
-    let mut lowering = Lowering { sources, names: Names(Var::MAX / 2), branches: BRANCHES };
+    let mut lowering = Lowering { sources, times, names: Names(Var::MAX / 2), branches: BRANCHES };
     let known = env.iter().copied().collect();
     let mut decorations = peel(&mut lowering.names, &mut ranked, &known);
     for table in lowering.overread(&ranked, &known) {
@@ -115,6 +116,7 @@ fn varying(order: &[SortKey], item: &Item, known: &Vars) -> Vec<SortKey> {
 
 struct Lowering<'a, 'b> {
     sources: &'a mut Sources<'b>,
+    times: &'a Vars,
     names: Names,
     branches: usize,
 }
@@ -138,8 +140,13 @@ impl Lowering<'_, '_> {
         let order = self.simplify(&mut block, (needed, &known), window);
         let order = order.as_deref();
         let contested = order.filter(|_| self.branches > 0);
-        match contested.and_then(|order| rivals(&mut self.names, &block, (needed, &known), order)) {
+        let both = contested.and_then(|order| {
+            rivals(&mut self.names, &block, (needed, &known), order)
+                .or_else(|| by_time_or_in_order(&block, (&known, self.times), order))
+        });
+        match both {
             None => {
+                order.into_iter().for_each(|order| attach_for_ranking(&mut block, order));
                 let mut steps = arrange(block, &known, order, Lead::InTurn);
                 window.into_iter().for_each(|window| limit_children(&mut steps, window));
                 self.steps(steps, needed, env)
@@ -186,8 +193,11 @@ impl Lowering<'_, '_> {
             self.simplify(&mut block, (&needed, known), window(&query.ranking, &query.ties));
         self.branches = BRANCHES;
         let Some(order) = order.filter(|order| !order.is_empty()) else { return Vec::new() };
-        let steps = match rivals(&mut self.names, &block, (&needed, known), &order) {
-            Some([steps, _]) => steps.into_iter().filter(|step| step.leads.is_some()).collect(),
+        let by_keys = rivals(&mut self.names, &block, (&needed, known), &order).map(|[it, _]| it);
+        let in_order =
+            || by_time_or_in_order(&block, (known, self.times), &order).map(|[_, it]| it);
+        let steps = match by_keys.or_else(in_order) {
+            Some(steps) => steps.into_iter().filter(|step| step.leads.is_some()).collect(),
             None => {
                 let mut steps = arrange(block, known, Some(&order), Lead::InTurn);
                 let has_window = steps.iter().any(|step| step.leads.is_some());
@@ -407,10 +417,7 @@ fn live_after_each(steps: &[JoinStep], needed: &Vars) -> Vec<Vars> {
 }
 
 fn column_for(columns: &mut Vec<Expr>, expr: &Expr) -> Expr {
-    Expr::Column(columns.iter().position(|column| column == expr).unwrap_or_else(|| {
-        columns.push(expr.clone());
-        columns.len() - 1
-    }))
+    Expr::Column(position_in(columns, expr))
 }
 
 /// A map, unless it would do nothing or can be merged into one that only picks columns.

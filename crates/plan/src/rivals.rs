@@ -6,6 +6,7 @@
 //! other. So the plan has both, and a fill chooses for its own key.
 
 use tributary_schema::SortKey;
+use tributary_value::Comparison;
 
 use crate::arrange::{JoinStep, Lead, arrange};
 use crate::exists::drive;
@@ -40,6 +41,32 @@ pub fn rivals(
     } else {
         [by_keys, in_order]
     })
+}
+
+/// The best stories of a period can be found *by time*: read the period's, and sort. Or in order, until enough
+/// have been of the period. The first is cheap for an hour and the second for a year. None without such a period.
+pub fn by_time_or_in_order(
+    block: &Block,
+    (known, times): (&Vars, &Vars),
+    order: &[SortKey],
+) -> Option<[Vec<JoinStep>; 2]> {
+    if order.is_empty() || block.mentions().is_disjoint(times) {
+        return None;
+    }
+    let in_order = arrange(block.clone(), known, Some(order), Lead::InTurn);
+    let at = in_order.iter().position(|step| step.leads.is_some() && may_be_many(&step.item))?;
+    let (leader, own) = (in_order[at].item.stored()?, in_order[at].item.vars());
+    let (fixed, ranges): (Vec<_>, Vec<_>) = (leader.conditions.iter())
+        .filter_map(|it| bound(it, &own).filter(|it| it.0 != Comparison::Ne && it.1.is_total()))
+        .partition(|it| it.0 == Comparison::Eq);
+    let first = sorted_by(order).find(|key| fixed.iter().all(|it| it.1 != *key))?;
+    let has_period = ranges.iter().any(|(.., value)| !value.columns().is_disjoint(times));
+    if !has_period || ranges.iter().any(|(_, inside, _)| *inside == first) {
+        return None;
+    }
+    let mut by_time = in_order.clone();
+    by_time[at].leads = None;
+    Some([by_time, in_order])
 }
 
 /// Whether what is stored decides how many rows it has.

@@ -35,33 +35,39 @@ pub fn combine(
     aggregates: &[Aggregate],
 ) -> Select {
     let vars = names.fresh(parts.columns.len() + totals.len());
-    let (groups, merged) = vars.split_at(parts.columns.len());
-    let (mut totals, mut merges) = (totals.into_iter().zip(merged), Vec::new());
+    let (groups, results) = vars.split_at(parts.columns.len());
+    let (mut totals, mut merges) = (totals.into_iter().zip(results), Vec::new());
     let mut merge = |function, argument_type| {
         let (argument, var) = totals.next().expect("a total for each partial");
         let (distinct, filter, order) = Default::default();
         merges.push(Aggregate { function, argument, argument_type, distinct, filter, order });
         Expr::Column(*var)
     };
-    let mut finish = |aggregate: &Aggregate| {
-        use AggregateFunction::{Avg, Count, Sum};
-        // As a sum of `integer`s, a sum of counts is a `bigint`.
-        let is_narrow = matches!(aggregate.argument_type, Type::Int2 | Type::Int4);
-        let summed = if is_narrow { Type::Int4 } else { Type::Numeric };
-        match &aggregate.function {
-            Count => Expr::Coalesce(vec![merge(Sum, Type::Int4), int(0)]),
-            Sum => merge(Sum, summed),
-            Avg => {
-                let (sum, count) = (merge(Sum, summed), merge(Sum, Type::Int4));
-                unless_empty(count.clone(), quotient(sum, summed, count))
-            }
-            extreme => merge(extreme.clone(), aggregate.argument_type),
-        }
-    };
+    let mut finish = |aggregate| merged(aggregate, &mut merge);
     let columns =
         columns_of(groups).into_iter().chain(aggregates.iter().map(&mut finish)).collect();
     let form = Form::Aggregate { input: parts, aggregates: merges };
     Select { block: Block::of(Relation::Derived { vars, form }), columns }
+}
+
+/// The value of `aggregate`. For each of its [`partials`] in turn, `merge` gives some aggregate of those of all the parts.
+pub fn merged(
+    aggregate: &Aggregate,
+    mut merge: impl FnMut(AggregateFunction, Type) -> Expr,
+) -> Expr {
+    use AggregateFunction::{Avg, Count, Sum};
+    // As a sum of `integer`s, a sum of counts is a `bigint`.
+    let is_narrow = matches!(aggregate.argument_type, Type::Int2 | Type::Int4);
+    let summed = if is_narrow { Type::Int4 } else { Type::Numeric };
+    match &aggregate.function {
+        Count => Expr::Coalesce(vec![merge(Sum, Type::Int4), int(0)]),
+        Sum => merge(Sum, summed),
+        Avg => {
+            let (sum, count) = (merge(Sum, summed), merge(Sum, Type::Int4));
+            unless_empty(count.clone(), quotient(sum, summed, count))
+        }
+        extreme => merge(extreme.clone(), aggregate.argument_type),
+    }
 }
 
 pub fn int(value: i64) -> Expr {

@@ -79,7 +79,7 @@ fn complete(names: &mut Names, block: &mut Block, order: &[SortKey]) -> Completi
 }
 
 /// How lowering will join the block, as far as can be told yet.
-fn likely_steps(block: &Block, order: &[SortKey]) -> Vec<JoinStep> {
+pub fn likely_steps(block: &Block, order: &[SortKey]) -> Vec<JoinStep> {
     let mut block = block.clone();
     let defined: Vars = block.items.iter().flat_map(|item| item.relation.defines()).collect();
     let outside = &block.mentions() - &defined;

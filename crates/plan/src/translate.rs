@@ -8,8 +8,7 @@
 
 use tributary_schema::AggregateFunction::{self, Max, Min};
 use tributary_schema::{
-    Aggregate, Catalog, Column, JoinKind, Matching, Query, Ranking, Rel, SortKey, SubqueryKind,
-    TableId,
+    Aggregate, Catalog, Column, JoinKind, Matching, Ranking, Rel, SortKey, SubqueryKind, TableId,
 };
 use tributary_value::{
     Comparison, Expr, Function, JsonOp, SqlError, SqlResult, SqlState, Type, Value,
@@ -30,13 +29,12 @@ use crate::ties::break_ties;
 /// query counts each time it is named.
 const MOST_RELATIONS: usize = 128;
 
-pub fn translate(catalog: &Catalog, query: &Query) -> SqlResult<Ranked> {
-    let arguments = query.params.len();
-    if relations(&query.rel) > MOST_RELATIONS {
+pub fn translate(catalog: &Catalog, rel: &Rel, arguments: usize) -> SqlResult<Ranked> {
+    if relations(rel) > MOST_RELATIONS {
         return Err(too_complex("the query reads too many tables to cache"));
     }
     let (outer, documents) = Default::default();
-    Translator { catalog, names: Names(arguments), outer, documents }.rel(&query.rel)
+    Translator { catalog, names: Names(arguments), outer, documents }.rel(rel)
 }
 
 /// A `min` or `max` may become a relation of its own.
@@ -397,7 +395,7 @@ impl Translator<'_> {
     /// [`Self::place`], for an expression that can be cached.
     fn bind(&self, expr: &Expr, columns: &[Expr]) -> SqlResult<Expr> {
         if !expr.is_deterministic() {
-            let construct = "caching a query that calls now(), random() or the like";
+            let construct = "caching a query that calls random() or the like";
             let hint = "Compute the value in the application and pass it as a parameter.";
             return Err(SqlError::unsupported(construct).with_hint(hint));
         }

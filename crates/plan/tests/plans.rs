@@ -17,6 +17,40 @@ fn other_applications_plans_are_as_recorded() {
     compare("applications");
 }
 
+#[test]
+fn plans_that_read_the_clock_are_as_recorded() {
+    compare("clock");
+}
+
+#[test]
+fn a_use_of_the_clock_that_cannot_be_kept_exact_needs_a_tick() {
+    let table = "CREATE TABLE t (id int PRIMARY KEY, k int, at timestamptz)";
+    let statement = |sql: &str, catalog: &_| bind(&parse(sql).unwrap()[0], catalog, &[]).unwrap();
+    let Statement::Ddl(ddl) = statement(table, &Catalog::default()) else { panic!() };
+    let catalog = apply_ddl(&Catalog::default(), &ddl).unwrap().catalog;
+    let create = |sql: String| {
+        let Statement::CreateCache { query, .. } = statement(&sql, &catalog) else { panic!() };
+        tributary_plan::create_cache(&catalog, "c", "", query).map(drop)
+    };
+    for (query, why) in [
+        ("SELECT now() FROM t", "not just compared"),
+        ("SELECT id FROM t WHERE at = now()", "not just compared"),
+        (
+            "SELECT id FROM t ORDER BY k / extract(epoch FROM now() - at) LIMIT 5",
+            "not just compared",
+        ),
+        ("SELECT count(*) FROM t GROUP BY at > now()", "grouped by it"),
+        ("SELECT DISTINCT ON (k) id FROM t WHERE at > now()", "DISTINCT ON"),
+        ("SELECT b.id FROM t a LEFT JOIN t b ON b.k = a.id AND b.at > now()", "LEFT JOIN matches"),
+        ("SELECT count(*) FROM t a LEFT JOIN t b ON b.k = a.id AND b.at > now()", "LEFT JOIN pads"),
+        ("SELECT sum(k) FROM (SELECT k FROM t WHERE at > now() LIMIT 5) s", "subquery's LIMIT"),
+    ] {
+        let error = create(format!("CREATE CACHE c AS {query}")).unwrap_err();
+        assert!(error.state.as_str() == "0A000" && format!("{error:?}").contains(why), "{error:?}");
+        create(format!("CREATE CACHE c WITH (clock_tick = '1 s') AS {query}")).unwrap();
+    }
+}
+
 /// Each of these makes two copies of the subquery within it.
 #[test]
 fn a_plan_does_not_double_with_each_subquery() {

@@ -155,7 +155,8 @@ enum Want {
     Advisory(Advisory, Row),
 }
 
-pub(crate) fn clock(host: &Host) -> Value {
+/// What this node's clock shows.
+pub fn clock(host: &Host) -> Value {
     let micros = host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
     Value::from_unix_micros(micros as i64)
 }

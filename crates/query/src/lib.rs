@@ -30,7 +30,7 @@ mod tables;
 mod transaction;
 mod write;
 
-pub use ambient::{Environment, SessionState};
+pub use ambient::{Environment, SessionState, clock};
 pub use copy::{CopyIn, CopyOut, Outlet};
 pub use engine::{Context, Engine, Outcome};
 pub use exec::aggregate;

@@ -326,7 +326,9 @@ pub struct Cache {
     /// Its parameters are the cache's arguments. An `IN` list of parameters is one array.
     pub query: Query,
     pub plan: Plan,
-    /// Every source that the plan reads, directly or through another.
+    #[serde(default)]
+    pub clock: crate::Clock,
+    /// Every source that its plans read, directly or through another.
     pub sources: Vec<SourceId>,
 }
 

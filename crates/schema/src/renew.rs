@@ -101,8 +101,11 @@ impl Catalog {
                     scan.source = new.clone();
                 }
             };
-            cache.plan.decorations.iter_mut().for_each(&mut replace);
-            visit_scans(&mut cache.plan.body, &mut replace);
+            let sliding = cache.clock.sliding.as_mut().map(|it| &mut it.plan);
+            for plan in sliding.into_iter().chain([&mut cache.plan]) {
+                plan.decorations.iter_mut().for_each(&mut replace);
+                visit_scans(&mut plan.body, &mut replace);
+            }
             self.caches.insert(cache.id, Arc::new(cache));
         }
     }

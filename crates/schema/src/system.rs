@@ -42,6 +42,7 @@ relations! {
     "tributary.caches" = 15100 {
         name: Text, state: Text, keys: Int8, bytes: Int8, hits: Int8, misses: Int8,
         hit_rate: Float8, lag_seconds: Float8, query: Text, saved_ms: Float8, upkeep_ms: Float8,
+        warning: Text,
     }
     "pg_catalog.pg_namespace" = 2615 {
         oid: Oid, nspname: Name, nspowner: Oid, nspacl: TEXTS,

@@ -25,6 +25,7 @@ mod shape;
 mod spelling;
 mod statement;
 mod template;
+mod tick;
 mod trace;
 mod widen;
 
@@ -44,4 +45,5 @@ pub use shape::{Mismatch, match_query, match_shape, mismatch};
 pub use spelling::quoted;
 pub use statement::{Control, Modes, Statement};
 pub use template::Template;
+pub use tick::set_clock_tick;
 pub use trace::{LockedTables, Traced};

@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 use std::mem::discriminant;
 
-use tributary_schema::{Aggregate, Cache, Query, Rel, SortKey};
+use tributary_schema::{Aggregate, Cache, Query, Rel, SortKey, as_now};
 use tributary_value::{Comparison, Expr, Value};
 
 use crate::build;
@@ -183,6 +183,8 @@ impl Matcher {
                 require(expr.is_row_independent() && expr.is_deterministic())?;
                 require(self.arguments[*index].get_or_insert_with(|| expr.clone()) == expr)
             }
+            // Only the cache's has a tick.
+            _ if as_now(cached).is_some() => as_now(expr).map(drop),
             // `x = y` is `x IN (y)`.
             (Expr::Any(Eq, subject, list), Expr::Compare(Eq, left, right)) => {
                 self.exprs(vec![subject, list], vec![left, &build::array(vec![(**right).clone()])])

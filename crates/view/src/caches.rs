@@ -67,11 +67,14 @@ impl Caches {
     pub fn local_stats(&self) -> BTreeMap<CacheId, CacheStats> {
         let caches = self.published.pin();
         let stats = caches.iter().map(|(id, cache)| {
-            let (keys, bytes) = (cache.keys.load(Relaxed) as u64, cache.bytes.load(Relaxed) as u64);
+            let keys = cache.plans().map(|it| it.keys.load(Relaxed) as u64).sum();
+            let bytes = cache.plans().map(|it| it.bytes.load(Relaxed) as u64).sum();
             let (hits, misses) = (cache.hits.get(), cache.misses.get());
+            let fill = cache.plans().map(|it| it.fill_cost.usual()).max().unwrap_or_default();
             let (saved, upkeep) =
-                (cache.fill_cost.usual().mul_f64(hits as f64), cache.upkeep.spent());
-            (*id, CacheStats { keys, bytes, hits, misses, saved, upkeep })
+                (fill.mul_f64(hits as f64), cache.plans().map(|it| it.upkeep.spent()).sum());
+            let too_large = cache.plans().filter_map(|it| it.oversized.latest()).max();
+            (*id, CacheStats { keys, bytes, hits, misses, saved, upkeep, too_large })
         });
         stats.collect()
     }

@@ -26,6 +26,7 @@ mod policy;
 mod render;
 mod resident;
 mod serve;
+mod sliding;
 mod stats;
 
 use std::collections::BTreeMap;
@@ -34,6 +35,7 @@ use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use futures::future::Either;
 use serde::{Deserialize, Serialize};
 use tributary_epoch::{Cluster, Epoch};
 use tributary_host::{Counter, Host};
@@ -47,7 +49,9 @@ use crate::maintain::{Eviction, Inbox, Maintainer};
 use crate::parking::Quarter;
 use crate::policy::{FillCost, Policy, Upkeep, Wagers};
 use crate::resident::{Key, Residents};
+pub use crate::serve::TooLarge;
 use crate::serve::{Absences, Misses, Oversized};
+use crate::sliding::Slider;
 pub use crate::stats::CacheStats;
 
 /// How much a node keeps in memory, and how much of that it keeps current at once.
@@ -145,6 +149,7 @@ pub struct Published {
     start: Option<usize>,
     /// Whether a fill that may have to call other nodes is better off without building state.
     is_flat: bool,
+    slider: Option<Slider>,
     fill_cost: FillCost,
     upkeep: Upkeep,
     wagers: Wagers,
@@ -161,8 +166,9 @@ pub struct Published {
 impl Published {
     fn new(definition: Arc<Cache>, published: Epoch) -> Self {
         let plan = &definition.plan;
-        Self {
+        let mut cache = Self {
             published,
+            slider: None,
             width: plan.body.width() + plan.decorations.iter().map(Scan::width).sum::<usize>(),
             is_flat: dataflow::flat::is_batched(&plan.body),
             start: serve::start_of(&definition),
@@ -177,7 +183,9 @@ impl Published {
             keys: AtomicUsize::new(0),
             bytes: AtomicUsize::new(0),
             definition,
-        }
+        };
+        cache.slider = Slider::of(&cache);
+        cache
     }
 
     fn count_upqueries(&self, source: SourceId, keys: usize) {
@@ -192,8 +200,14 @@ impl Published {
         self.fill_cost.is_at_hand() && self.wagers.are_spent()
     }
 
-    fn accepts(&self, args: &[Value]) -> bool {
-        args.len() == self.definition.query.params.len()
+    /// How many its plan takes.
+    fn arguments(&self) -> usize {
+        self.definition.query.params.len() + self.definition.clock.readings.len()
+    }
+
+    /// Itself, and the handle of its [sliding] plan if it has one.
+    fn plans(self: &Arc<Self>) -> impl Iterator<Item = &CacheHandle> {
+        std::iter::once(self).chain(self.slider.as_ref().map(|slider| &slider.held))
     }
 }
 
@@ -318,7 +332,15 @@ impl Views {
     }
 
     /// Appends the result if it is resident on this node, or can be filled on the spot. Otherwise, call [`Views::read`].
+    #[inline]
     pub fn hit(&self, request: &Request, out: &mut BytesMut) -> Option<Served> {
+        match request.cache.slider {
+            Some(_) => self.hit_through(request, None, out),
+            None => self.hit_key(request, out),
+        }
+    }
+
+    fn hit_key(&self, request: &Request, out: &mut BytesMut) -> Option<Served> {
         let (key, epoch) =
             (Key::new(request.cache, request.args), request.earliest(&self.0.cluster));
         let Some(served) = self.0.residents.read(request, &key, epoch, out) else {
@@ -334,7 +356,10 @@ impl Views {
         request: &Request<'_>,
         out: &mut BytesMut,
     ) -> impl Future<Output = SqlResult<Served>> {
-        self.0.misses.read(request, out)
+        match request.cache.slider {
+            Some(_) => Either::Left(Box::pin(self.read_through(request, None, out))),
+            None => Either::Right(self.0.misses.read(request, out)),
+        }
     }
 
     /// What each cache holds on this node, and how its readers here have fared.
@@ -355,11 +380,13 @@ impl Views {
     /// Drops one key of a cache, or all of them, on every node that is up.
     pub async fn evict(&self, cache: CacheId, args: Option<&[Value]>) -> SqlResult<()> {
         let Some(handle) = self.handle_of(cache) else { return Ok(()) };
-        let hashes = args.map(|args| {
-            let list = serve::List::of(&handle, args);
-            let keys = list.iter().flat_map(serve::List::parts).chain([args.to_vec()]);
-            keys.map(|args| Key::new(&handle, &args).hash).collect()
-        });
+        let hashes_of = |(handle, args): (_, Vec<Value>)| {
+            let list = serve::List::of(handle, &args);
+            let keys = list.iter().flat_map(serve::List::parts).chain([args.clone()]);
+            Vec::from_iter(keys.map(|args| Key::new(handle, &args).hash))
+        };
+        let keys = args.map(|args| self.keys_for(&handle, args)).transpose()?;
+        let hashes = keys.map(|keys| keys.into_iter().flat_map(hashes_of).collect());
         let eviction = Eviction { cache, hashes };
         let message = postcard::to_stdvec(&eviction).expect("an eviction is plain data");
         let announced = self.0.cluster.announce(message.into()).await;

@@ -20,7 +20,7 @@ pub type Overrides<'a> = SmallVec<[(usize, &'a [u8], Option<Bytes>); 4]>;
 /// to be evaluated without the cache, where it can be paused and cancelled.
 const MOST_BYTES: usize = 256 << 20;
 /// About a tenth of a second.
-const MOST_STEPS: u64 = 1 << 27;
+pub const MOST_STEPS: u64 = 1 << 27;
 
 /// Writes one reply, within what that may take.
 struct Writer<'a> {
@@ -165,7 +165,7 @@ impl<'a> Writer<'a> {
             write_rank(self.request, &body, &mut self.meter, out)?;
         }
         let (start, mut decoded) = (out.len(), None);
-        let [high, low] = (plan.outputs.len() as u16).to_be_bytes();
+        let [high, low] = (columns.len() as u16).to_be_bytes();
         out.extend_from_slice(&[b'D', 0, 0, 0, 0, high, low]);
         for (column, (output, described)) in plan.outputs.iter().zip(columns).enumerate() {
             let (ty, format) = (described.ty, formats.of_column(column));
@@ -196,8 +196,35 @@ impl<'a> Writer<'a> {
                 ));
             }
         }
+        if plan.outputs.len() > columns.len() {
+            self.write_tail(&plan.outputs[columns.len()..], field, out)?;
+        }
         let length = (out.len() - start - 1) as u32;
         out[start + 1..start + 5].copy_from_slice(&length.to_be_bytes());
+        Ok(())
+    }
+
+    /// The outputs that no client gets, since they are for a [sliding](crate::sliding) read to finish the row with.
+    #[inline(never)]
+    fn write_tail<'f>(
+        &mut self,
+        outputs: &[Expr],
+        field: impl Fn(usize) -> Option<Field<'f>> + Copy,
+        out: &mut BytesMut,
+    ) -> SqlResult<()> {
+        let (Request { cache, args, .. }, start) = (*self.request, out.len());
+        for output in outputs {
+            match pick(output, field) {
+                Some(Picked::Stored(field)) => out.put_slice(field.encoded()),
+                Some(Picked::Value(value)) => out.put_slice(&row::encode([value])),
+                None => {
+                    let row = decode((0..cache.width).map(field))?;
+                    let value = self.meter.run(|| output.eval(&row, &Scope::new(args)))?;
+                    out.put_slice(&row::encode([&value]));
+                }
+            }
+        }
+        out.put_u32((out.len() - start) as u32);
         Ok(())
     }
 }

@@ -10,6 +10,7 @@ use tributary_epoch::{Cluster, NodeId};
 use tributary_host::{Host, Lane, Message, Request};
 use tributary_schema::CacheId;
 
+use crate::TooLarge;
 use crate::caches::Caches;
 
 /// Without a busy node's figures, its keys would seem to have been evicted. So it is waited for until
@@ -26,6 +27,8 @@ pub struct CacheStats {
     /// The CPU time that its hits would have taken as fills, and that its changes have taken.
     pub saved: Duration,
     pub upkeep: Duration,
+    /// Of a key that was read lately.
+    pub too_large: Option<TooLarge>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,6 +65,7 @@ pub async fn gather(host: &Host, cluster: &Cluster) -> BTreeMap<CacheId, CacheSt
         total.misses += stats.misses;
         total.saved += stats.saved;
         total.upkeep += stats.upkeep;
+        total.too_large = total.too_large.max(stats.too_large);
     }
     totals
 }

@@ -11,6 +11,7 @@ use tributary_sql::{Modes, Parsed};
 use tributary_value::heap::{self, Claim};
 use tributary_value::{SqlError, SqlResult, SqlState, Value};
 
+use super::clock::SessionClock;
 use super::migration::Migration;
 use super::settings::{self, Overrides, Settings};
 use crate::prepared::Prepared;
@@ -75,6 +76,7 @@ fn explicit<'a>(block: &'a mut Option<Box<Block>>, command: &str) -> SqlResult<&
 pub struct Blocks {
     engine: Engine,
     cluster: Cluster,
+    clock: SessionClock,
     pub open: Option<Box<Block>>,
     /// Whether the implicit transaction has run a query, for which it needs no block.
     has_queried: bool,
@@ -85,10 +87,11 @@ pub struct Blocks {
 }
 
 impl Blocks {
-    pub fn new(engine: Engine, cluster: Cluster) -> Blocks {
+    pub fn new(engine: Engine, cluster: Cluster, clock: SessionClock) -> Blocks {
         Blocks {
             engine,
             cluster,
+            clock,
             open: None,
             has_queried: false,
             started: None,
@@ -106,7 +109,7 @@ impl Blocks {
     pub fn started(&mut self) -> Value {
         match &self.open {
             Some(block) => block.transaction.started(),
-            None => self.started.get_or_insert_with(|| self.engine.now()).clone(),
+            None => self.started.get_or_insert_with(|| self.clock.read(self.engine.now())).clone(),
         }
     }
 
@@ -177,7 +180,8 @@ impl Blocks {
             if std::mem::take(&mut self.has_queried) {
                 transaction.note_query();
             }
-            transaction.backdate(self.started.take());
+            let started = self.started.take();
+            transaction.backdate(started.or_else(|| Some(self.clock.read(transaction.started()))));
             Box::new(Block {
                 transaction,
                 pinned: None,

@@ -15,6 +15,7 @@ use tributary_shard::Shards;
 use tributary_value::heap::Account;
 use tributary_value::{Expr, SqlError, SqlResult, SqlState, Value, planning};
 
+use super::clock::SessionClock;
 use super::interrupts::{Interrupts, check_deadline};
 use super::progress::{Progress, explain_wait};
 use super::settings::{NO_TIMEOUT, Settings};
@@ -37,6 +38,7 @@ pub struct Caller {
     pub cluster: Cluster,
     pub shards: Shards,
     pub progress: Progress,
+    pub clock: SessionClock,
     pub locals: Locals,
     pub interrupts: Interrupts,
 }
@@ -72,6 +74,7 @@ impl Caller {
             cluster,
             shards,
             progress: Progress::default(),
+            clock: SessionClock::default(),
             interrupts: Interrupts::new(deadline, settings.canceller.clone()),
             locals: Locals { settings, state: SessionState::default(), deadline },
         }
@@ -79,6 +82,11 @@ impl Caller {
 
     pub fn settings(&self) -> &Settings {
         &self.locals.settings
+    }
+
+    /// Takes in the time that a token carries.
+    pub fn raise_clock(&self, time: i64) {
+        self.clock.raise(time, &tributary_query::clock(&self.host));
     }
 
     /// The epoch for a read that no cache serves. The session rises to it.

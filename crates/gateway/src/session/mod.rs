@@ -25,6 +25,7 @@ mod block;
 mod bounds;
 mod caller;
 mod catalog;
+mod clock;
 mod control;
 mod copy;
 mod cursors;
@@ -150,9 +151,10 @@ impl Done {
 impl Session {
     pub(crate) fn new(shared: Arc<Shared>) -> Session {
         let Shared { host, cluster, shards, engine, max_staleness, .. } = &*shared;
+        let caller = Caller::new(host.clone(), cluster.clone(), shards.clone(), *max_staleness);
         Session {
-            caller: Caller::new(host.clone(), cluster.clone(), shards.clone(), *max_staleness),
-            blocks: Blocks::new(engine.clone(), cluster.clone()),
+            blocks: Blocks::new(engine.clone(), cluster.clone(), caller.clock.clone()),
+            caller,
             out: Output::default(),
             unsent: Unsent::new(shared.results.clone()),
             named: Named::default(),

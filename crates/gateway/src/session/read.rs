@@ -88,6 +88,10 @@ impl Reader<'_> {
         };
         let formats = Formats::of(call.formats.iter().map(|format| *format == Format::Binary))?;
         let at = self.time_of_read(&matched.cache, &args, &call.prepared.catalog)?;
+        let args = match &matched.cache.clock {
+            clock if clock.readings.is_empty() => args,
+            clock => Cow::Owned(clock.arguments(&args, &self.blocks.started()).ok()?),
+        };
         Some(CachedRead { cache, definition: &matched.cache, args, formats, at })
     }
 

@@ -5,9 +5,11 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
+use tributary_plan::Excess;
 use tributary_schema::{Cache, Catalog, Field, Query, Rel, SystemRelation};
 use tributary_sql::Statement;
 use tributary_value::{Expr, Row, SqlError, SqlResult, Type, Value};
+use tributary_view::TooLarge;
 
 use super::caller::Caller;
 use super::{Call, settings};
@@ -56,6 +58,23 @@ fn rounded(number: f64) -> Value {
 
 fn millis(time: Duration) -> Value {
     rounded(time.as_secs_f64() * 1000.0)
+}
+
+fn why_oversized(too_large: TooLarge, cache: &Cache, catalog: &Catalog) -> String {
+    let what = match too_large {
+        TooLarge::ToKeep { bytes } => format!(
+            "A key would take {} KiB, over a quarter of --cache-memory, so each read computes it again",
+            bytes >> 10
+        ),
+        TooLarge::ToFill => {
+            "A key takes over a second or 256 MiB to fill, so it is read uncached".into()
+        }
+    };
+    match tributary_plan::excess(catalog, cache) {
+        Some(Excess::Everything(table)) => format!("{what}: it reads every row of {table}."),
+        Some(Excess::Matches(table)) => format!("{what}: it reads all its rows of {table}."),
+        None => format!("{what}."),
+    }
 }
 
 fn is_list_of_caches(rel: &Rel) -> bool {
@@ -135,7 +154,8 @@ impl Reports<'_> {
                 return Ok(self.caller.settings().all().map(row).collect());
             }
             settings::TOKEN => {
-                &self.shared.cluster.print_token(self.caller.progress.token(&self.shared.cluster))
+                let token = self.caller.progress.token(&self.shared.cluster);
+                &self.caller.clock.stamp(self.shared.cluster.print_token(token))
             }
             _ => self.caller.settings().get(name).ok_or_else(|| settings::unrecognized(name))?,
         };
@@ -151,9 +171,12 @@ impl Reports<'_> {
             let [keys, bytes, hits, misses] = stats.map_or([0; 4], |stats| {
                 [stats.keys as i64, stats.bytes as i64, stats.hits as i64, stats.misses as i64]
             });
+            let too_large = stats.and_then(|stats| stats.too_large);
             vec![
                 Value::text(&cache.name),
-                Value::text(self.state_of(cache, catalog)),
+                Value::text(
+                    too_large.map_or_else(|| self.state_of(cache, catalog), |_| "oversized"),
+                ),
                 Value::Int(keys),
                 Value::Int(bytes),
                 Value::Int(hits),
@@ -163,6 +186,7 @@ impl Reports<'_> {
                 Value::text(&cache.sql),
                 millis(stats.map(|stats| stats.saved).unwrap_or_default()),
                 millis(stats.map(|stats| stats.upkeep).unwrap_or_default()),
+                too_large.map(|it| why_oversized(it, cache, catalog)).into(),
             ]
         });
         Ok(rows.collect())

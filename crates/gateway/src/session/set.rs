@@ -7,6 +7,7 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::block::Blocks;
 use super::caller::Caller;
+use super::clock::SessionClock;
 use super::settings::{
     DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, READ_ONLY, TOKEN, normalize,
 };
@@ -88,12 +89,14 @@ pub fn reset_all(caller: &mut Caller, blocks: &mut Blocks) -> SqlResult<Tag> {
 /// Takes effect at once, and for good. If this node is behind the token, it is the next
 /// statement that waits: a client that ignored a failed `SET` would otherwise go backwards.
 fn merge_token(caller: &mut Caller, token: &str) -> SqlResult<Epoch> {
+    let (token, time) = SessionClock::unstamp(token);
     let token = caller.cluster.read_token(token).map_err(|error| {
         let message = format!("invalid value for parameter \"{TOKEN}\": {error}");
         SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
             .with_hint(format!("Pass on what SHOW {TOKEN} returned, unchanged."))
     })?;
     caller.progress.merge(&caller.cluster, token);
+    caller.raise_clock(time);
     // It may stand for an epoch that has yet to be made.
     Ok(if caller.progress.has_claim() { Epoch(u64::MAX) } else { token.epoch })
 }

@@ -6,7 +6,7 @@ use crate::run::{Cluster, check};
 use crate::script::{Role, Script, Step};
 
 pub fn step(role: Role, sql: &str, is_binary: bool) -> Step {
-    Step { role, sql: sql.into(), args: Vec::new(), is_binary, node: 0, query: None }
+    Step { role, sql: sql.into(), args: Vec::new(), is_binary, node: 0, query: None, now: None }
 }
 
 fn script(steps: Vec<Step>) -> Script {

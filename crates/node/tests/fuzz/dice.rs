@@ -43,12 +43,18 @@ pub struct Dice {
     pub has_app_reads: bool,
     /// Whether most queries are [ORMs'](crate::orms), over tables large enough for their costs to differ.
     pub has_orm_reads: bool,
+    /// Whether most columns are timestamps, so that queries of every shape have parameters that slide.
+    has_many_times: bool,
 }
 
 /// The first seed with `has_app_reads`. Earlier ones keep their scripts.
 pub const APP_SEEDS: u64 = 1_000_000_000;
 /// The first with `has_orm_reads` instead.
 pub const ORM_SEEDS: u64 = 2_000_000_000;
+/// The first whose script is about [the clock](crate::clocks).
+pub const CLOCK_SEEDS: u64 = 3_000_000_000;
+/// The first with `has_many_times`.
+pub const TIME_SEEDS: u64 = 4_000_000_000;
 
 impl Dice {
     pub fn new(seed: u64) -> Dice {
@@ -57,7 +63,8 @@ impl Dice {
             spread: 4,
             has_full_joins: false,
             has_app_reads: (APP_SEEDS..ORM_SEEDS).contains(&seed),
-            has_orm_reads: seed >= ORM_SEEDS,
+            has_orm_reads: (ORM_SEEDS..CLOCK_SEEDS).contains(&seed),
+            has_many_times: seed >= TIME_SEEDS,
         }
     }
 
@@ -75,6 +82,9 @@ impl Dice {
 
     pub fn kind(&mut self) -> Kind {
         use Kind::*;
+        if self.has_many_times && self.percent(70) {
+            return Timestamp;
+        }
         let others =
             [Text, Text, Uuid, Numeric, Numeric, Date, Timestamp, Bool, Float, Float, Interval];
         if self.percent(45) { Int } else { self.pick(&others) }
@@ -89,6 +99,7 @@ impl Dice {
             Kind::Uuid => format!("{:08x}-0000-4000-8000-00000000000{}", n << 27, n % 10),
             Kind::Numeric => self.pick(&["0", "1", "1.0", "1.5", "1.50", "-2.125", "2"]).into(),
             Kind::Date => format!("2024-0{}-{}", 1 + n % 3, 27 + n / 3 % 3),
+            Kind::Timestamp if self.has_many_times => format!("2023-11-14 22:1{}:20.{n}", n % 3),
             Kind::Timestamp => format!("2024-0{}-27 0{}:00:00.{}", 1 + n % 2, n / 2 % 9, n / 3),
             Kind::Bool => self.pick(&["true", "false"]).into(),
             Kind::Interval => {

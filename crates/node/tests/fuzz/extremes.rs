@@ -90,7 +90,8 @@ async fn start() -> Cluster {
 
 async fn attempt(cluster: &mut Cluster, sql: &str) -> Reply {
     let (role, args) = (Role::Change, Vec::new());
-    let step = Step { role, sql: sql.into(), args, is_binary: false, node: 0, query: None };
+    let step =
+        Step { role, sql: sql.into(), args, is_binary: false, node: 0, query: None, now: None };
     let mut reply = cluster.run(&step).await;
     reply.rows.sort();
     reply

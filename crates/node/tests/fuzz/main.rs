@@ -9,6 +9,7 @@
 
 mod apps;
 mod client;
+mod clocks;
 mod corners;
 mod cost;
 mod dice;
@@ -88,6 +89,25 @@ fn random_caches_as_orms_write_them_agree_with_postgres_and_cost_little() {
     let seeds = dice::ORM_SEEDS..dice::ORM_SEEDS + 6;
     let passed = seeds.map(|seed| try_seed(seed, postgres.port()).expect("the answers agree"));
     cost::check(passed.flat_map(|passed| passed.costs).collect());
+}
+
+#[test]
+fn random_caches_that_read_the_clock_agree_with_postgres_and_mostly_hit() {
+    let postgres = Postgres::start();
+    let seeds = dice::CLOCK_SEEDS..dice::CLOCK_SEEDS + 6;
+    let passed = Vec::from_iter(seeds.map(|it| try_seed(it, postgres.port()).expect("they agree")));
+    let total = |name| passed.iter().map(|it| it.counts[name]).sum::<usize>();
+    assert!(total("hits") > total("misses"), "{} hits of {}", total("hits"), total("reads"));
+    let (script, bug) = (Script::generate(dice::CLOCK_SEEDS), Some(Bug::BoundStandsStill));
+    assert!(run::check_with(&script, bug, postgres.port(), "planted").is_err());
+}
+
+#[test]
+fn random_caches_with_times_as_parameters_agree_with_postgres() {
+    let postgres = Postgres::start();
+    let seeds = dice::TIME_SEEDS..dice::TIME_SEEDS + 6;
+    let passed = seeds.map(|seed| try_seed(seed, postgres.port()).expect("the answers agree"));
+    assert!(passed.map(|it| it.counts["plans that slide"]).sum::<usize>() >= 10);
 }
 
 #[test]

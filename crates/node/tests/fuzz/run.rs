@@ -3,17 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use tokio::io::DuplexStream;
 use tokio::net::TcpStream;
 use tokio::runtime::Builder;
 use tributary_fleet::Init;
-use tributary_host::Bug;
 use tributary_host::memory::Network;
+use tributary_host::{Bug, Host};
 use tributary_node::{Config, Node};
 use tributary_replica::MemoryLog;
 use tributary_store::MemoryStore;
+use tributary_value::Value;
 
 use crate::client::{Client, Reply};
 use crate::cost::Cost;
@@ -75,8 +76,13 @@ async fn ask_postgres(script: &Script, port: u16, schema: &str) -> io::Result<Ve
     client.simple(&format!("CREATE SCHEMA {schema}; SET search_path = {schema}")).await?;
     let mut replies = Vec::new();
     for step in &script.steps {
-        replies.push(match step.role {
-            Role::Manage | Role::Explain => Reply::default(),
+        replies.push(match (step.role, step.now) {
+            (Role::Manage | Role::Explain, _) => Reply::default(),
+            (_, Some([_, now])) => {
+                client
+                    .run(&Step { sql: crate::clocks::as_of(&step.sql, now), ..step.clone() })
+                    .await?
+            }
             _ => client.run(step).await?,
         });
     }
@@ -86,6 +92,7 @@ async fn ask_postgres(script: &Script, port: u16, schema: &str) -> io::Result<Ve
 
 pub struct Cluster {
     network: Network,
+    hosts: Vec<Host>,
     clients: Vec<Client<DuplexStream>>,
     /// The node that made the last change, and the nodes that have been given its token.
     writer: usize,
@@ -111,14 +118,15 @@ impl Cluster {
         let init = Init { nodes: script.nodes as _, shards: Some(3), replicas: script.nodes as _ };
         let operator = network.start("operator");
         tributary_fleet::init(&operator, &"n0:1".into(), init, |_| {}).await.unwrap();
-        let mut clients = Vec::new();
+        let (mut hosts, mut clients) = (Vec::new(), Vec::new());
         for node in starting {
             let Node { host, gateway, .. } = node.await.unwrap().unwrap();
             let (near, far) = tokio::io::duplex(1 << 16);
             host.spawn(async move { gateway.serve(far).await });
+            hosts.push(host);
             clients.push(Client::start(near, "tributary").await.unwrap());
         }
-        Cluster { network, clients, writer: 0, informed: BTreeSet::new() }
+        Cluster { network, hosts, clients, writer: 0, informed: BTreeSet::new() }
     }
 
     async fn compare(
@@ -171,6 +179,7 @@ impl Cluster {
                 for (name, sign) in PLAN_FEATURES {
                     count(name, usize::from(plan.contains(sign)));
                 }
+                count("plans that slide", usize::from(plan.contains("Slides with time")));
                 let lines: Vec<_> = (0..got.rows.len()).map(|row| got.text(row, 0)).collect();
                 costs.entry(step.query).or_default().plan = lines.join("\n");
             }
@@ -201,7 +210,25 @@ impl Cluster {
             self.writer = step.node;
             self.informed.clear();
         }
+        if let Some([now, _]) = step.now {
+            self.set_time(step.node, now).await?;
+        }
         self.clients[step.node].run(step).await
+    }
+
+    /// A statement takes time, so the node's clock is left a little behind, and a token brings the very microsecond.
+    async fn set_time(&mut self, node: usize, unix_micros: i64) -> io::Result<()> {
+        let host = &self.hosts[node];
+        self.network.set_clock_offset(host.address(), 0);
+        let unset = host.wall_clock().duration_since(UNIX_EPOCH).unwrap().as_millis() as i64;
+        self.network.set_clock_offset(host.address(), unix_micros / 1000 - unset - 10_000);
+        let Value::Timestamp(time) = Value::from_unix_micros(unix_micros) else { unreachable!() };
+        let token = self.clients[node].simple("SHOW tributary.token").await?.text(0, 0);
+        let token = token.split('.').next().unwrap();
+        self.clients[node]
+            .simple(&format!("SET tributary.token = '{token}.{time:x}'"))
+            .await
+            .map(drop)
     }
 
     async fn costs(&mut self, cache: &str) -> [usize; 4] {

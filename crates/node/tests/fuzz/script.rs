@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use crate::dice::Dice;
+use crate::dice::{CLOCK_SEEDS, Dice, TIME_SEEDS};
 use crate::queries::{Generator, Relation};
 use crate::tables::Table;
 
@@ -37,6 +37,8 @@ pub struct Step {
     pub node: usize,
     /// The query that it is about.
     pub query: Option<usize>,
+    /// When it is run, and what its `now()` then has to be, in microseconds since 1970.
+    pub now: Option<[i64; 2]>,
 }
 
 #[derive(Clone)]
@@ -66,6 +68,9 @@ impl Script {
         let nodes = dice.pick(&[1, 1, 3]);
         let cache_memory = dice.pick(&[64 << 20, 64 << 20, 64 << 20, 100_000, 20_000]);
         let script = Script { seed, nodes, cache_memory, steps: Vec::new() };
+        if (CLOCK_SEEDS..TIME_SEEDS).contains(&seed) {
+            return crate::clocks::generate(dice, script);
+        }
         let mut author = Author { dice, script, tables: Vec::new(), views: Vec::new() };
         author.define();
         let mut cached = Vec::new();
@@ -74,12 +79,16 @@ impl Script {
         }
         author.script
     }
+
+    pub fn push(&mut self, dice: &mut Dice, role: Role, sql: String, query: Option<usize>) {
+        let (node, args) = (dice.below(self.nodes), Vec::new());
+        self.steps.push(Step { role, sql, args, is_binary: false, node, query, now: None });
+    }
 }
 
 impl Author {
     fn push(&mut self, role: Role, sql: String, query: Option<usize>) {
-        let node = self.dice.below(self.script.nodes);
-        self.script.steps.push(Step { role, sql, args: Vec::new(), is_binary: false, node, query });
+        self.script.push(&mut self.dice, role, sql, query);
     }
 
     fn generator(&mut self) -> Generator<'_> {
@@ -141,7 +150,7 @@ impl Author {
                 let role = Role::Read { is_ordered: select.is_ordered };
                 let (is_binary, node) = (self.dice.percent(50), self.dice.below(self.script.nodes));
                 let (sql, query) = (sql.clone(), Some(query));
-                reads.push(Step { role, sql, args, is_binary, node, query });
+                reads.push(Step { role, sql, args, is_binary, node, query, now: None });
             }
         }
         reads

@@ -99,7 +99,9 @@ async fn write_past_a_leader_that_lags((network, nodes): (Network, Vec<Node>), s
 async fn a_token_covers_the_writes_before_it_or_is_refused() {
     let (_network, nodes) = sessions().await;
     let mut client = Connection::to(&nodes[0]).await;
-    let epoch = |token: &[String]| nodes[0].cluster.parse_token(&token[0]).unwrap();
+    let epoch = |token: &[String]| {
+        nodes[0].cluster.parse_token(token[0].split('.').next().unwrap()).unwrap()
+    };
     let shown = client.ok(&format!("INSERT INTO sessions VALUES (1); {SHOW}")).await;
     assert_eq!(epoch(&shown), epoch(&client.ok(SHOW).await));
     for script in [

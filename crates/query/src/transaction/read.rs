@@ -46,7 +46,9 @@ impl Transaction {
                 return None;
             }
             // The tables might give other rows than the cache, and so not show what those rest on.
-            if may_stop_among_ties(&cache.query.rel, &self.engine.cluster().catalog()) {
+            if cache.clock.has_tick()
+                || may_stop_among_ties(&cache.query.rel, &self.engine.cluster().catalog())
+            {
                 return None;
             }
             self.cached.push((cache.clone(), args.to_vec()));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tributary_schema::{Catalog, Query};
-use tributary_value::{Comparison, Expr, SqlResult, Type};
+use tributary_value::{AmbientCall, Comparison, Expr, SqlResult, Type};
 
 use super::{Binder, assume_default_path, bind};
 use crate::ast::{N, Node};
@@ -14,6 +14,7 @@ use crate::{Parsed, Statement};
 pub(super) fn create(
     name: &str,
     if_not_exists: bool,
+    tick: Option<i64>,
     select: &Parsed,
     catalog: &Catalog,
 ) -> SqlResult<Statement> {
@@ -21,16 +22,17 @@ pub(super) fn create(
         return unsupported("FOR UPDATE in a cached query");
     };
     query.rel.each_expression_mut(0, &mut |expr, _| assume_default_path(expr));
-    if query.rel.any(&|rel| !rel.expressions().into_iter().all(Expr::is_deterministic)) {
+    if query.rel.calls(|call| call != AmbientCall::Now) {
         let error = error!(
             NOT_SUPPORTED,
-            "a function such as now() or random() in a cached query is not supported"
+            "a function such as random() or clock_timestamp() in a cached query is not supported"
         );
         return Err(error.with_hint(
             "Its result would change without any write. Pass the value as a parameter.",
         ));
     }
     gather_lists(&mut query);
+    crate::set_clock_tick(&mut query, tick);
     Ok(Statement::CreateCache {
         name: name.to_owned(),
         sql: select.text().to_owned(),

@@ -181,8 +181,8 @@ impl<'a> Binder<'a> {
                 self.params = Some(declared.iter().map(|ty| ty.unwrap_or(Type::Unknown)).collect());
                 self.statement(parsed, node).map_err(|error| parsed.locate(error))
             }
-            Syntax::CreateCache { name, if_not_exists, select } => {
-                cache::create(name, *if_not_exists, select, catalog)
+            Syntax::CreateCache { name, if_not_exists, tick, select } => {
+                cache::create(name, *if_not_exists, *tick, select, catalog)
             }
             Syntax::DropCache { name, if_exists } => {
                 Ok(Statement::DropCache { name: name.clone(), if_exists: *if_exists })

@@ -60,6 +60,8 @@ pub(crate) enum Syntax {
     CreateCache {
         name: String,
         if_not_exists: bool,
+        /// Its `clock_tick`, in microseconds.
+        tick: Option<i64>,
         select: Parsed,
     },
     DropCache {
@@ -121,10 +123,15 @@ impl Parsed {
 
     /// For a `CREATE CACHE`: its name, whether it has `IF NOT EXISTS`, and the text of its query.
     pub fn as_create_cache(&self) -> Option<(&str, bool, &str)> {
-        let Syntax::CreateCache { name, if_not_exists, select } = &*self.syntax else {
+        let Syntax::CreateCache { name, if_not_exists, select, .. } = &*self.syntax else {
             return None;
         };
         Some((name, *if_not_exists, select.text()))
+    }
+
+    /// For a `CREATE CACHE` with a `clock_tick`: that, in microseconds.
+    pub fn clock_tick(&self) -> Option<i64> {
+        if let Syntax::CreateCache { tick, .. } = &*self.syntax { *tick } else { None }
     }
 
     /// For an `EVICT CACHE`: the name of the cache.
@@ -356,6 +363,7 @@ impl Tokens<'_> {
     fn create_cache(&mut self) -> SqlResult<Syntax> {
         let if_not_exists = self.take(&["if", "not", "exists"]);
         let name = self.name()?;
+        let tick = self.take(&["with", "("]).then(|| self.clock_tick()).transpose()?;
         if !self.take(&["as"]) {
             return Err(self.unexpected());
         }
@@ -364,7 +372,20 @@ impl Tokens<'_> {
             return Err(self.unexpected());
         }
         self.tokens = &[];
-        Ok(Syntax::CreateCache { name, if_not_exists, select })
+        Ok(Syntax::CreateCache { name, if_not_exists, tick, select })
+    }
+
+    /// The rest of `WITH (clock_tick = '1 min')`.
+    fn clock_tick(&mut self) -> SqlResult<i64> {
+        let option = self.name()?;
+        if option != "clock_tick" {
+            return Err(error!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{option}\""));
+        }
+        let value = self.take(&["="]).then(|| self.tokens.first()).flatten();
+        let value = value.and_then(|it| self.text_of(it).strip_prefix('\'')?.strip_suffix('\''));
+        let tick = crate::tick::parse(value.ok_or_else(|| self.unexpected())?)?;
+        self.tokens = &self.tokens[1..];
+        if self.take(&[")"]) { Ok(tick) } else { Err(self.unexpected()) }
     }
 
     /// An optional list in parentheses, which is parsed as that of an `EXECUTE`, and its origin.

@@ -114,8 +114,16 @@ CREATE CACHE x AS
 --> 42601: syntax error at end of input (at 18)
 CREATE CACHE x AS SELECT missing FROM users
 --> 42703: column "missing" does not exist (at 26)
-CREATE CACHE x AS SELECT now()
---> 0A000: a function such as now() or random() in a cached query is not supported
+CREATE CACHE x WITH (clock_tick = '1 month') AS SELECT now()
+--> 22023: invalid value for parameter "clock_tick": "1 month"
+CREATE CACHE x WITH (clock_tick = '0') AS SELECT now()
+--> 22023: invalid value for parameter "clock_tick": "0"
+CREATE CACHE x WITH (clock_tick = 60) AS SELECT now()
+--> 42601: syntax error at or near "60" (at 35)
+CREATE CACHE x WITH (ttl = '1 min') AS SELECT now()
+--> 22023: unrecognized parameter "ttl"
+CREATE CACHE x AS SELECT random()
+--> 0A000: a function such as random() or clock_timestamp() in a cached query is not supported
 CREATE CACHE x AS SELECT * FROM users FOR SHARE
 --> 0A000: FOR UPDATE in a cached query is not supported
 DROP TABLE posts

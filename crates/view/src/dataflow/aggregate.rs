@@ -1,7 +1,9 @@
 //! Grouping in memory, for aggregates that the shards cannot tally and for `DISTINCT ON`.
 //!
 //! A delta replaces the output row of each group that it touches. Counts and exact sums keep a
-//! running total. Everything else keeps its inputs, so a `min` never runs out of candidates.
+//! running total. A `min`, a `max` and a `DISTINCT ON` keep their [`Leaders`], and all else its inputs.
+//!
+//! Invariant: between steps, no group's leaders are exhausted.
 
 use std::collections::BTreeMap;
 
@@ -10,6 +12,7 @@ use tributary_schema::{Aggregate, AggregateFunction, Blob, Operator};
 use tributary_value::{Row, Scope, SqlError, SqlResult, Sum, Value, key, meter, row};
 
 use super::float_sum::FloatSum;
+use super::leaders::{Leaders, Order};
 use super::rows::{Bag, Rows, Sorter, consolidate, count_copies, count_row, prefix_length};
 use super::{Cutoff, Env, Opened, Sources, State, Stepping};
 
@@ -23,15 +26,15 @@ pub struct Groups {
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Aggregated {
     /// For an aggregate, the spellings of the group, such as 1.0 and 1.00. For a first, its rows in order.
-    members: Bag,
+    members: Leaders,
     accumulators: Vec<Accumulator>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Accumulator {
     Total(Sum),
-    /// For `min`, `max`, `bool_and` and `bool_or`: each value's key encoding, which sorts the bag, then its row encoding.
-    Sorted(Bag),
+    /// For `min`, `max`, `bool_and` and `bool_or`: each value's key encoding, which sorts them, then its row encoding.
+    Sorted(Leaders),
     /// For `count(DISTINCT …)`: key encodings.
     Distinct(Bag),
     /// For a `sum` or `avg` of `DISTINCT` integers: the values, and the total of one of each.
@@ -46,6 +49,9 @@ pub enum Accumulator {
 /// PostgreSQL. That is too slow for more, whose exact sum is rounded once.
 const FEW_FLOATS: i64 = 256;
 
+/// An instance opens with so many rows at a time, so that leaders pass over most rows without sorting them.
+const BATCH: usize = if cfg!(test) { 4 } else { 1 << 14 };
+
 /// An input row, encoded and decoded, and its count.
 pub type Input = (Blob, Row, i64);
 
@@ -59,8 +65,13 @@ pub async fn open(
     let inputs = super::open(input, envs, cutoff, sources).await?;
     let instance = |(input, env): (Opened, &Env)| {
         let mut groups = Groups { input: input.state, groups: BTreeMap::new() };
-        let mut rows = groups.apply(operator, input.rows, env)?;
-        rows.extend(Aggregated::default().output(operator)?.map(|empty| (empty, 1)));
+        let mut rest = input.rows.into_iter();
+        while rest.len() > 0 {
+            for (key, inputs) in by_group(operator, rest.by_ref().take(BATCH))? {
+                groups.groups.entry(key).or_default().apply(operator, &inputs, env)?;
+            }
+        }
+        let mut rows = groups.rows(operator)?;
         consolidate(&mut rows);
         Ok(Opened { state: State::Groups(Box::new(groups)), rows })
     };
@@ -77,32 +88,77 @@ impl Groups {
     ) -> SqlResult<Rows> {
         let delta =
             super::step(input, &mut self.input, env, &mut Cutoff::default(), stepping).await?;
-        self.apply(operator, delta, env)
-    }
-
-    fn apply(&mut self, operator: &Operator, mut delta: Rows, env: &[Value]) -> SqlResult<Rows> {
-        // No accumulator then sees a row leave before it has come.
-        delta.sort_by_key(|(_, count)| *count < 0);
-        let mut touched: BTreeMap<Vec<u8>, Vec<Input>> = BTreeMap::new();
-        for (encoded, count) in delta {
-            let row = row::decode(&encoded)?;
-            count_row(encoded.len() + size_of_val(&row[..]))?;
-            let key = key::encode(&row[..shape(operator).0]);
-            touched.entry(key).or_default().push((encoded, row, count));
-        }
-        let mut out = Rows::new();
-        for (key, inputs) in touched {
-            let mut group = self.groups.remove(&key).unwrap_or_default();
-            out.extend(group.output(operator)?.map(|old| (old, -1)));
-            group.apply(operator, &inputs, env)?;
-            out.extend(group.output(operator)?.map(|new| (new, 1)));
-            if !group.members.is_empty() {
-                self.groups.insert(key, group);
-            }
+        let (mut out, is_exhausted) = self.apply(operator, delta, env)?;
+        if is_exhausted {
+            // Whatever an exhausted group has just put out is taken back with the rest.
+            out.extend(self.rows(operator)?.into_iter().map(|(row, count)| (row, -count)));
+            out.extend(Box::pin(self.open_again(operator, input, env, stepping)).await?);
         }
         consolidate(&mut out);
         Ok(out)
     }
+
+    async fn open_again(
+        &mut self,
+        operator: &Operator,
+        input: &Operator,
+        env: &[Value],
+        stepping: &mut Stepping<'_, impl Sources>,
+    ) -> SqlResult<Rows> {
+        let (envs, mut cutoff) = ([env.into()], Cutoff::default());
+        let opened = open(operator, input, &envs, &mut cutoff, stepping.sources).await?.remove(0);
+        let State::Groups(groups) = opened.state else { unreachable!("it opens as groups") };
+        super::keys(input, &self.input, env, &mut |hash| stepping.reroutes.push((hash, -1)));
+        *self = *groups;
+        super::keys(input, &self.input, env, &mut |hash| stepping.reroutes.push((hash, 1)));
+        Ok(opened.rows)
+    }
+
+    fn rows(&self, operator: &Operator) -> SqlResult<Rows> {
+        let none = self.groups.is_empty().then(Aggregated::default);
+        let rows =
+            self.groups.values().chain(&none).filter_map(|it| it.output(operator).transpose());
+        rows.map(|row| Ok((row?, 1))).collect()
+    }
+
+    /// How its rows change, and whether some group is left exhausted.
+    fn apply(
+        &mut self,
+        operator: &Operator,
+        mut delta: Rows,
+        env: &[Value],
+    ) -> SqlResult<(Rows, bool)> {
+        // No accumulator then sees a row leave before it has come.
+        delta.sort_by_key(|(_, count)| *count < 0);
+        let (mut out, mut is_exhausted) = (Rows::new(), false);
+        for (key, inputs) in by_group(operator, delta)? {
+            let mut group = self.groups.remove(&key).unwrap_or_default();
+            out.extend(group.output(operator)?.map(|old| (old, -1)));
+            group.apply(operator, &inputs, env)?;
+            out.extend(group.output(operator)?.map(|new| (new, 1)));
+            is_exhausted |= group.is_exhausted();
+            if !group.members.is_empty() {
+                self.groups.insert(key, group);
+            }
+        }
+        Ok((out, is_exhausted))
+    }
+}
+
+/// By the key of their group. Rows are left encoded unless there are aggregates to read them.
+fn by_group(
+    operator: &Operator,
+    rows: impl IntoIterator<Item = (Blob, i64)>,
+) -> SqlResult<BTreeMap<Vec<u8>, Vec<Input>>> {
+    let ((groups, aggregates), mut touched) = (shape(operator), BTreeMap::<_, Vec<_>>::new());
+    for (encoded, count) in rows {
+        let read =
+            if aggregates.is_empty() { prefix_length(&encoded, groups)? } else { encoded.len() };
+        let row = row::decode(&encoded[..read])?;
+        count_row(encoded.len() + size_of_val(&row[..]))?;
+        touched.entry(key::encode(&row[..groups])).or_default().push((encoded, row, count));
+    }
+    Ok(touched)
 }
 
 /// The number of grouping columns, and the aggregates.
@@ -119,11 +175,13 @@ impl Aggregated {
         let (groups, aggregates) = shape(operator);
         if let Operator::First { order, .. } = operator {
             let delta = inputs.iter().map(|(row, _, count)| (row.clone(), *count)).collect();
-            return Sorter::new(order, env).update(&mut self.members, delta);
+            self.members.apply(delta, Order::By(&mut Sorter::new(order, env)))?;
+            self.members.trim();
+            return Ok(());
         }
         let member =
             |(row, _, count): &Input| Ok((row.part(&row[..prefix_length(row, groups)?]), *count));
-        self.members.apply(inputs.iter().map(member).collect::<SqlResult<_>>()?)?;
+        self.members.apply(inputs.iter().map(member).collect::<SqlResult<_>>()?, Order::Least)?;
         if self.accumulators.is_empty() {
             self.accumulators = aggregates.iter().map(Accumulator::new).collect();
         }
@@ -133,15 +191,20 @@ impl Aggregated {
         Ok(())
     }
 
+    fn is_exhausted(&self) -> bool {
+        let is_so = |it: &Accumulator| matches!(it, Accumulator::Sorted(it) if it.is_exhausted());
+        self.members.is_exhausted() || self.accumulators.iter().any(is_so)
+    }
+
     /// An aggregate without groups has a row even when its input has none.
     fn output(&self, operator: &Operator) -> SqlResult<Option<Blob>> {
-        let first = self.members.iter().next();
+        let first = self.members.first();
         if let Operator::First { .. } = operator {
-            return Ok(first.map(|(row, _)| row.clone()));
+            return Ok(first.cloned());
         }
         let (groups, aggregates) = shape(operator);
         let mut out = match first {
-            Some((spelling, _)) => spelling.to_vec(),
+            Some(spelling) => spelling.to_vec(),
             None if groups == 0 => Vec::new(),
             None => return Ok(None),
         };
@@ -172,7 +235,7 @@ impl Accumulator {
             AggregateFunction::Sum | Avg if !aggregate.distinct && aggregate.order.is_empty() => {
                 Self::Floats(Bag::default(), FloatSum::default(), 0)
             }
-            Min | Max | BoolAnd | BoolOr => Self::Sorted(Bag::default()),
+            Min | Max | BoolAnd | BoolOr => Self::Sorted(Leaders::default()),
             _ => Self::Inputs(Bag::default()),
         }
     }
@@ -215,10 +278,17 @@ impl Accumulator {
                 }
             }
         }
-        if let Self::Inputs(bag) | Self::Floats(bag, ..) | Self::Distinct(bag) | Self::Sorted(bag) =
-            self
-        {
-            bag.apply(delta)?;
+        match self {
+            Self::Inputs(bag) | Self::Floats(bag, ..) | Self::Distinct(bag) => bag.apply(delta)?,
+            Self::Sorted(values) => {
+                let is_least = matches!(
+                    aggregate.function,
+                    AggregateFunction::Min | AggregateFunction::BoolAnd
+                );
+                values.apply(delta, if is_least { Order::Least } else { Order::Greatest })?;
+                values.trim();
+            }
+            Self::Total(_) | Self::DistinctTotal(..) => {}
         }
         Ok(())
     }
@@ -238,12 +308,8 @@ impl Accumulator {
             (Self::Total(sum) | Self::DistinctTotal(_, sum), AggregateFunction::Avg) => sum.avg(),
             (Self::Total(sum) | Self::DistinctTotal(_, sum), _) => sum.sum(aggregate.argument_type),
             (Self::Distinct(values), _) => Ok(Value::Int(values.len() as i64)),
-            (Self::Sorted(values), function) => {
-                let end = match function {
-                    AggregateFunction::Min | AggregateFunction::BoolAnd => values.iter().next(),
-                    _ => values.iter().next_back(),
-                };
-                let Some((both, _)) = end else { return Ok(Value::Null) };
+            (Self::Sorted(values), _) => {
+                let Some(both) = values.first() else { return Ok(Value::Null) };
                 let (_, value) = key::split_first(both).ok_or_else(|| SqlError::corrupt("key"))?;
                 Ok(row::column(value, 0)?.unwrap_or(Value::Null))
             }

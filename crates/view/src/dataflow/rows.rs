@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -74,6 +75,10 @@ impl Builder {
     }
 }
 
+pub fn total<'a>(rows: impl IntoIterator<Item = &'a (Blob, i64)>) -> i64 {
+    rows.into_iter().map(|(_, count)| count).sum()
+}
+
 pub fn size_of_rows(rows: &[(Blob, i64)]) -> usize {
     rows.iter().map(|(row, _)| row.len()).sum()
 }
@@ -141,11 +146,17 @@ impl Bag {
             kept += *count as usize;
             kept - (*count as usize) < least
         };
+        let first = self.iter().take_while(is_kept).count();
+        self.keep_only(0..first) as usize
+    }
+
+    /// Keeps the rows at those positions, each with all its copies. Returns how many went.
+    pub fn keep_only(&mut self, positions: Range<usize>) -> i64 {
         // Copies, so that the few do not keep alive the buffer of the many.
-        let first: Rows =
-            self.iter().take_while(is_kept).map(|it| (Blob::copy(&it.0), it.1)).collect();
-        let dropped = self.iter().skip(first.len()).map(|(_, count)| *count as usize).sum();
-        self.0 = Sorted::Flat(first);
+        let kept = self.iter().take(positions.end).skip(positions.start);
+        let kept: Rows = kept.map(|it| (Blob::copy(&it.0), it.1)).collect();
+        let dropped = total(self.iter()) - total(&kept);
+        self.0 = Sorted::Flat(kept);
         dropped
     }
 
@@ -270,6 +281,35 @@ impl<'a> Sorter<'a> {
         }
         ranked.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| rows[a.1].0.cmp(&rows[b.1].0)));
         Ok(ranked.into_iter().map(move |(_, position)| std::mem::take(&mut rows[position])))
+    }
+
+    /// Keeps copies of the first `length` of `rows`, and of any that equal the last of those, which it returns.
+    /// The others are never sorted.
+    pub fn shortlist(&mut self, rows: &mut Rows, length: usize) -> SqlResult<Option<Blob>> {
+        let (mut best, mut last) = (Vec::<((Blob, Blob), i64)>::new(), None::<(Blob, Blob)>);
+        let narrow = |best: &mut Vec<((Blob, Blob), i64)>| {
+            let last = best.select_nth_unstable(length - 1).1.0.clone();
+            best.retain(|(rank, _)| *rank <= last);
+            Some(last)
+        };
+        let mut room = 2 * length;
+        for (row, count) in std::mem::take(rows) {
+            let key = self.key(&row)?;
+            meter::spend(20 + key.len() as u64)?;
+            if last.as_ref().is_none_or(|last| (key, &*row) <= (&*last.0, &*last.1)) {
+                count_row(key.len())?;
+                best.push(((Blob::copy(key), row), count));
+            }
+            if best.len() >= room {
+                last = narrow(&mut best);
+                room = 2 * best.len();
+            }
+        }
+        if best.len() > length {
+            last = narrow(&mut best);
+        }
+        rows.extend(best.into_iter().map(|((_, row), count)| (Blob::copy(&row), count)));
+        Ok(last.map(|(_, row)| Blob::copy(&row)))
     }
 
     /// Each row as often as it counts, which must be at least once.

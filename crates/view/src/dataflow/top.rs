@@ -8,7 +8,8 @@
 //! row if it has one. Either there are at least `offset + limit` of them, or there is no cutoff and
 //! no last row. No unseen row can outrank a held one, so the first rows held are the first rows of
 //! all. When too few are left, the window is read again around a new cutoff. When far too many have
-//! gathered, it picks a last row and drops the rest, which needs no shard.
+//! gathered, it picks a last row and drops the rest, which needs no shard. So it does
+//! without a window, but keeps more in [reserve](reserve_for), since it would have to read all again.
 //!
 //! If its input is [either](Operator::Either) of two, each in turn may read four times as much as
 //! before, until one is done. That costs a small multiple of what the better one would alone.
@@ -21,7 +22,8 @@ use tributary_schema::{Blob, KeyHash, Operator, Ranking};
 use tributary_value::{Expr, Scope, SqlResult, Value, row_count};
 
 use super::join::beneath_maps;
-use super::rows::{Bag, Rows, Sorter, consolidate, count_copies, require_present};
+use super::leaders::reserve_for;
+use super::rows::{Bag, Rows, Sorter, consolidate, count_copies, require_present, total};
 use super::{Env, Opened, Sources, State, Stepping};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -65,6 +67,8 @@ pub struct Top {
     shown: Range<usize>,
     /// With more rows than this, the window is narrowed.
     capacity: usize,
+    /// How many rows it then keeps beyond the limit.
+    spare: usize,
 }
 
 /// Rows held beyond the limit, so that a refill is needed only after several have left.
@@ -72,8 +76,8 @@ pub fn spare(needed: usize) -> usize {
     (needed / 8).max(3)
 }
 
-fn capacity_for(length: usize, needed: usize) -> usize {
-    length.max(needed).saturating_add(spare(needed).saturating_mul(3))
+fn capacity_for(length: usize, needed: usize, spare: usize) -> usize {
+    length.max(needed).saturating_add(spare.saturating_mul(3))
 }
 
 /// How many entries to read next, if `read` of them gave only `found` of the rows that are needed.
@@ -113,7 +117,7 @@ impl Top {
                 };
                 found = total(&opened.rows) as usize;
                 if found >= shown.end || cutoff.through.is_none() {
-                    return Top::new((way, opened), (wanted, cutoff.through), ranking, env);
+                    return Top::new((way, input, opened), (wanted, cutoff.through), ranking, env);
                 }
             }
             wanted = widened(wanted, if ways.len() > 1 { 0 } else { found }, shown.end);
@@ -122,16 +126,35 @@ impl Top {
 
     /// Over the rows from the first `wanted` entries, which run `through` a place.
     fn new(
-        (way, opened): (usize, Opened),
+        (way, input, mut opened): (usize, &Operator, Opened),
         (wanted, through): (usize, Option<Blob>),
         ranking: &Ranking,
         env: &[Value],
     ) -> SqlResult<Top> {
-        let (shown, length) = (shown_range(ranking, env)?, total(&opened.rows) as usize);
-        let (head, tail) = Sorter::new(&ranking.order, env).split(opened.rows, shown.end)?;
-        let (capacity, last) = (capacity_for(length, shown.end), None);
+        let (shown, mut sorter) = (shown_range(ranking, env)?, Sorter::new(&ranking.order, env));
+        let (mut spare, mut last) = (spare(shown.end), None);
+        if !input.is_windowed() {
+            spare = spare.max(reserve_for(opened.rows.len()));
+            if opened.rows.len() > capacity_for(0, shown.end, spare) {
+                last = sorter.shortlist(&mut opened.rows, shown.end + spare)?;
+            }
+        }
+        let length = total(&opened.rows) as usize;
+        let (head, tail) = sorter.split(opened.rows, shown.end)?;
+        let capacity = capacity_for(length, shown.end, spare);
         let cutoff = Cutoff { through, wanted, is_chosen: true, ..Cutoff::default() };
-        Ok(Top { input: opened.state, way, cutoff, head, tail, last, length, shown, capacity })
+        Ok(Top {
+            input: opened.state,
+            way,
+            cutoff,
+            head,
+            tail,
+            last,
+            length,
+            shown,
+            capacity,
+            spare,
+        })
     }
 
     pub fn keys(&self, input: &Operator, env: &[Value], visit: &mut impl FnMut(KeyHash)) {
@@ -174,7 +197,7 @@ impl Top {
             ahead.extend((count != in_tail).then(|| (row, count - in_tail)));
         }
         sorter.update(&mut self.tail, behind)?;
-        Ok(Some(ahead).filter(|ahead| !ahead.is_empty() || self.is_long(input)))
+        Ok(Some(ahead).filter(|ahead| !ahead.is_empty() || self.is_long()))
     }
 
     pub async fn finish_step(
@@ -185,11 +208,12 @@ impl Top {
         env: &[Value],
         stepping: &mut Stepping<'_, impl Sources>,
     ) -> SqlResult<()> {
-        let (is_long, sources) = (self.is_long(&input.ways()[self.way]), stepping.sources);
+        let (is_long, sources) = (self.is_long(), stepping.sources);
+        let has_window = input.ways()[self.way].is_windowed();
         let reopened = match () {
             () if self.must_read_again() => Some(Top::open(input, ranking, env, sources).await?),
             // Only a new cutoff makes the input let go of what it keeps for the rows that are dropped.
-            () if is_long && !matches!(self.input, State::None) => {
+            () if is_long && has_window && !matches!(self.input, State::None) => {
                 sources.attempt(Top::open(input, ranking, env, sources)).await
             }
             () => None,
@@ -211,10 +235,10 @@ impl Top {
             self.head.extend(std::iter::repeat_n(row, copies));
         }
         if is_long {
-            self.length -= self.tail.truncate(spare(end));
+            self.length -= self.tail.truncate(self.spare);
             self.last = self.tail.iter().next_back().map(|(row, _)| row.clone());
             require_present(self.last.is_some())?;
-            self.capacity = capacity_for(self.length, end);
+            self.capacity = capacity_for(self.length, end, self.spare);
         }
         Ok(())
     }
@@ -224,8 +248,8 @@ impl Top {
         self.length < self.shown.end && !is_whole || self.cutoff.is_crowded
     }
 
-    fn is_long(&self, input: &Operator) -> bool {
-        self.length > self.capacity && input.is_windowed()
+    fn is_long(&self) -> bool {
+        self.length > self.capacity
     }
 
     fn shown_positions(&self) -> Range<usize> {
@@ -256,10 +280,6 @@ pub fn shown_range(ranking: &Ranking, env: &[Value]) -> SqlResult<Range<usize>> 
     let offset = count(&ranking.offset, true)?.unwrap_or(0);
     let limit = count(&ranking.limit, false)?.unwrap_or(usize::MAX);
     Ok(offset..offset.saturating_add(limit))
-}
-
-fn total(rows: &Rows) -> i64 {
-    rows.iter().map(|(_, count)| count).sum()
 }
 
 fn counted(rows: &[Blob], count: i64) -> impl Iterator<Item = (Blob, i64)> {
@@ -303,7 +323,7 @@ async fn open_together(
     let opened = super::open(input, envs, &mut cutoff, sources).await?;
     let top = |((opened, through), env): ((Opened, Option<Blob>), &Env)| {
         let is_enough = total(&opened.rows) as usize >= needed || through.is_none();
-        is_enough.then(|| Top::new((0, opened), (wanted, through), ranking, env)).transpose()
+        is_enough.then(|| Top::new((0, input, opened), (wanted, through), ranking, env)).transpose()
     };
     opened.into_iter().zip(cutoff.apart.into_iter().flatten()).zip(envs).map(top).collect()
 }

@@ -105,7 +105,7 @@ pub struct Candidate {
 }
 
 impl Candidate {
-    fn size(&self) -> usize {
+    pub fn size(&self) -> usize {
         size_of_result(&self.key, &self.state, self.keys.len(), &self.page)
     }
 }

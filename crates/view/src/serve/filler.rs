@@ -32,7 +32,7 @@ use tributary_value::{Row, SqlResult, SqlState, Value};
 use super::Answer;
 use super::fill::{Evaluated, Evaluator, Order, Piece};
 use crate::dataflow::Page;
-use crate::maintain::{Candidate, Resting, least_size};
+use crate::maintain::{Candidate, LARGEST_SHARE, Resting, least_size};
 use crate::policy::{POPULAR, Rank, Saving};
 use crate::render::{Overrides, render};
 use crate::resident::Key;
@@ -136,6 +136,8 @@ pub(super) struct Filler {
     room: Arc<Semaphore>,
     /// The done epoch at which a reader last gave up waiting for the maintainer.
     stuck_at: AtomicU64,
+    /// The most bytes that one result may take.
+    largest: usize,
 }
 
 impl Filler {
@@ -143,7 +145,7 @@ impl Filler {
         let (answers, turns) = Default::default();
         let room = Arc::new(Semaphore::new(budget / LINGERING_SHARE / 1024));
         let (evaluator, stuck_at) = (Evaluator::new(keeping.clone()), AtomicU64::new(u64::MAX));
-        Self { keeping, evaluator, answers, turns, room, stuck_at }
+        Self { keeping, evaluator, answers, turns, room, stuck_at, largest: budget / LARGEST_SHARE }
     }
 
     /// Whether resident results show `epoch`, after a wait no longer than asking another node takes.
@@ -311,6 +313,7 @@ impl Filler {
         let is_passing = match request.at {
             At::Exactly(epoch) if is_owed || !self.is_recent(epoch) => true,
             _ if is_owed => false,
+            _ if !cache.oversized.may_keep(key) => true,
             _ => {
                 cache.is_flat
                     && !policy.may_admit(self.rank(cache, request.args, key), cache, key.hash)
@@ -522,11 +525,15 @@ impl Filler {
         let is_in_demand =
             reads > claim.reads || (kept.is_none() || guest.is_some()) && reads >= POPULAR;
         if let Some((circuit, turn)) = kept {
-            let keys = circuit.keys(&cache.definition.plan, args);
+            let (keys, took) =
+                (circuit.keys(&cache.definition.plan, args), cache.fill_cost.usual_time());
             let (cache, key, state) = (cache.clone(), key.clone(), Resting::new(circuit));
             let flight = Some((turn, flight.clone()));
             let candidate =
                 Candidate { cache, key, epoch, began, state, keys, page, saving, guest, flight };
+            if candidate.size() > self.largest {
+                candidate.cache.oversized.record_unkept(claim.key.clone(), candidate.size(), took);
+            }
             self.keeping.inbox.offer(candidate);
         }
         // A resident result will not serve a snapshot that is older than it is.

@@ -249,7 +249,9 @@ impl Owner {
 
     fn answer(&self, ask: Ask, responder: Responder<Ask>) {
         let cache = self.caches.handle_of(ask.cache).zip(row::decode(&ask.args).ok());
-        let Some((cache, args)) = cache.filter(|(c, args)| c.accepts(args)) else {
+        let Some((cache, args)) = cache.and_then(|(cache, args)| {
+            Some((cache.plans().find(|it| it.arguments() == args.len())?.clone(), args))
+        }) else {
             return responder.reply(None);
         };
         let Ask { formats, at, .. } = ask;

@@ -31,7 +31,7 @@ use self::filler::{Filler, Standing};
 use self::forward::{Forwarder, Owner, Unheard};
 pub use self::guests::Absences;
 pub use self::list::List;
-pub use self::oversized::Oversized;
+pub use self::oversized::{Oversized, TooLarge};
 pub use self::owners::{Home, start_of};
 pub use self::refill::{Refilled, Refiller};
 use crate::caches::Caches;

@@ -48,6 +48,8 @@ impl<C: Client> RelayedSession<'_, C> {
                 Cow::Owned(values.collect::<Result<_, _>>().or_relay()?)
             }
         };
+        // PostgreSQL's time is not known here.
+        require(matched.cache.clock.readings.is_empty())?;
         let reading = Reading { version: route.version, tables };
         let announced =
             || freshness.epoch_above(&self.seen, reading).filter(|_| self.staleness().is_zero());

@@ -1,0 +1,51 @@
+//! A session's time, which its token carries to nodes whose clocks are behind.
+//!
+//! Invariant: no transaction's `now()` is earlier than that of one before it, in this session or in one whose token
+//! it has been given, unless their clocks differ by more than [`MOST_SKEW`].
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tributary_value::Value;
+
+/// In microseconds. A time that is further ahead is forged or from a broken clock, and would stop `now()` for that long.
+const MOST_SKEW: i64 = 5 * 60 * 1_000_000;
+
+/// The latest `now()` that the client may have seen, or 0. Its clones are the same clock.
+#[derive(Clone, Default)]
+pub struct SessionClock(Arc<AtomicI64>);
+
+impl SessionClock {
+    /// The `now()` of a transaction that begins when this node's clock shows `wall`.
+    pub fn read(&self, wall: Value) -> Value {
+        let Value::Timestamp(wall) = wall else { return wall };
+        let seen = self.0.load(Relaxed);
+        let now = if (wall..=wall + MOST_SKEW).contains(&seen) { seen } else { wall };
+        self.0.store(now, Relaxed);
+        Value::Timestamp(now)
+    }
+
+    /// `token` with the time after it.
+    pub fn stamp(&self, token: String) -> String {
+        match self.0.load(Relaxed) {
+            ..=0 => token,
+            seen => format!("{token}.{seen:x}"),
+        }
+    }
+
+    /// A token without its [stamp](Self::stamp), and the time in that.
+    pub fn unstamp(stamped: &str) -> (&str, i64) {
+        let parts = stamped.rsplit_once('.');
+        let parts =
+            parts.and_then(|(token, time)| Some((token, i64::from_str_radix(time, 16).ok()?)));
+        parts.unwrap_or((stamped, 0))
+    }
+
+    /// Takes in the time of a token, which is set when this node's clock shows `wall`.
+    pub fn raise(&self, time: i64, wall: &Value) {
+        if Value::Timestamp(time.saturating_sub(MOST_SKEW)) <= *wall {
+            self.0.fetch_max(time, Relaxed);
+        }
+    }
+}
