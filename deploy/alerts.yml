@@ -3,7 +3,7 @@ groups:
   - name: tributary
     rules:
       - alert: TributaryNodeDown
-        expr: up{job="tributary"} == 0
+        expr: up{job="tributary", role!="cache"} == 0
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -12,3 +12,5 @@ scrape_configs:
       password_file: /etc/prometheus/tributary.password
     static_configs:
       - targets: [db1.example.com:7402, db2.example.com:7402, db3.example.com:7402]
+      - targets: [cache1.example.com:7402]
+        labels: {role: cache}

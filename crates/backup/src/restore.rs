@@ -90,7 +90,7 @@ fn staged(Manifest { id, definitions, .. }: &Manifest) -> Catalog {
 
 impl<'a> Target<'a> {
     fn new(host: &'a Host, Surveyed { cluster, membership, .. }: &Surveyed) -> Self {
-        let all_nodes = membership.nodes().map(|node| node.address.clone()).collect();
+        let all_nodes = membership.nodes_with_disks().map(|node| node.address.clone()).collect();
         Target { host, cluster: *cluster, nodes: Mutex::default(), all_nodes }
     }
 

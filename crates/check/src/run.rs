@@ -103,6 +103,8 @@ impl Options {
             Kind::None | Kind::Mixed | Kind::Grow | Kind::OldDisks | Kind::EmptyDisks => false,
             // Amid other faults, the two that are left may have had no time to pledge.
             Kind::CrashBesideDead => false,
+            // The others take every node to have a disk.
+            Kind::Autoscale => false,
             Kind::Delay => has_nodes(kind) && self.seed % 2 == 1,
             _ => has_nodes(kind) && has_firewall(kind),
         };

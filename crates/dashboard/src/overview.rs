@@ -25,6 +25,7 @@ pub fn describe(
             "id": node.id,
             "address": node.address,
             "zone": node.zone,
+            "role": node.role.to_string(),
             "state": node.state.to_string(),
             "draining": node.draining,
             "vitals": reading.nodes.get(&node.id),

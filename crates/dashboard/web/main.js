@@ -96,7 +96,7 @@ function drawNodes({ nodes }) {
   const listed = isLarge ? busiest.sort(bySeverity(stateOf)).slice(0, NODES_LISTED) : nodes;
   const square = (it) => ({ state: stateOf(it), label: it.id, title: `node ${it.id} at ${it.address}: ${stateOf(it)}` });
   const rows = table(listed, {
-    Node: (it) => [element("b", it.id), " ", element("small", `${it.address} ${it.zone}`)],
+    Node: (it) => [element("b", it.id), " ", element("small", `${it.address} ${it.zone} ${it.role}`)],
     State: (it) => element(`span.state.${stateOf(it)}`, stateOf(it), it.draining ? ", draining" : null),
     Clients: (it) => count(it.vitals?.connections),
     "Reads/s": (it) => count(it.vitals?.reads),

@@ -28,6 +28,11 @@ pub struct Config {
     /// In a larger cluster than this, two nodes that seldom talk do so by way of a third. A node
     /// with a machine to itself can afford four times as many peers.
     pub fully_connected: usize,
+    /// For how long a cache node is a [novice](crate::Membership::is_novice). An autoscaler that has overshot takes
+    /// its nodes back within about a minute. A simulation lowers it.
+    pub novitiate: Duration,
+    /// For how long one may be down before it is forgotten: enough for an operator to see that it died.
+    pub forget_after: Duration,
     /// The node has set a damaged disk aside, so it is not new even if its disk is empty.
     pub has_lost_disk: bool,
 }
@@ -96,6 +101,8 @@ impl Default for Config {
             inline_bytes: Config::INLINE_COUNT_BYTES,
             naming: Naming::default(),
             fully_connected: 128,
+            novitiate: Duration::from_secs(60),
+            forget_after: Duration::from_secs(5),
             has_lost_disk: false,
         }
     }

@@ -30,6 +30,8 @@ pub enum Rebuff<'a> {
     Unnamed(&'a Address),
     /// See [`FORKED`](witness::FORKED).
     Forked,
+    /// It is a cache node, and the cluster has only one node with a disk, or one at this address.
+    Unwanted,
 }
 
 /// A node's part in the epochs from its first moment. The sequencer has to run before its own
@@ -106,20 +108,25 @@ impl Entrance {
         };
         let reply = self.sequencer.ask(&peers, &request).await?;
         on_reply(match reply.answer {
+            Answer::Unnamed | Answer::Rejected(_) if role == NodeRole::Cache => {
+                Some(Rebuff::Unwanted)
+            }
             Answer::Unnamed => Some(Rebuff::Unnamed(&reply.leader)),
             Answer::Forked => Some(Rebuff::Forked),
             _ => None,
         });
-        let (state, unanswered) = match reply.answer {
+        peers.insert(0, reply.leader.clone());
+        let state_at = |epoch| fetch::first_state(host, reply.donor.as_ref(), &peers, epoch);
+        let (state, id, unanswered) = match reply.answer {
             Answer::Done(epoch) => {
                 host.set_admitted(reply.term, epoch.0);
-                peers.insert(0, reply.leader.clone());
-                (fetch::first_state(host, reply.donor.as_ref(), &peers, epoch).await?, None)
+                (state_at(epoch).await?, None, None)
             }
-            _ => (reply.basis?, Some(request)),
+            Answer::Admitted(epoch, id) => (state_at(epoch).await?, Some(id), None),
+            _ => (reply.basis.filter(|_| role != NodeRole::Cache)?, None, Some(request)),
         };
         host.set_members(state.membership.nodes().map(|member| member.address.clone()));
-        let id = state.membership.node_at(address)?.id;
+        let id = id.or_else(|| Some(state.membership.node_at(address)?.id))?;
         let root = state.membership.node_at(&reply.leader)?.id;
         let pulse = Pulse::first(reply.term, root, reply.now);
         let news = match unanswered {

@@ -5,7 +5,7 @@
 //! lose their disks and still be a minority of every shard, such an epoch is first given to *keepers*.
 //!
 //! Invariant: the keepers are a majority of some shard, so one of them keeps its disk. If no shard has
-//! a majority, they are all the nodes that are running.
+//! a majority, they are all the nodes with disks that are running.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -76,13 +76,17 @@ pub(crate) async fn secure(node: &Node, epoch: Epoch) {
 }
 
 /// Whom to ask, and how many of them must answer.
-fn keepers(membership: &Membership, turn: usize) -> (&[NodeId], usize) {
+fn keepers(membership: &Membership, turn: usize) -> (Vec<NodeId>, usize) {
     let available = membership.shards().filter(|it| membership.is_available(it.id));
     let shard =
         turn.checked_rem(available.clone().count()).and_then(|at| available.clone().nth(at));
     match shard.map(|it| &it.replication.replicas) {
-        Some(replicas) => (replicas, replicas.len() / 2 + 1),
-        None => (membership.live_nodes(), membership.live_nodes().len()),
+        Some(replicas) => (replicas.clone(), replicas.len() / 2 + 1),
+        None => {
+            let all = membership.nodes_with_disks().map(|it| it.id);
+            let live = all.filter(|it| membership.is_live(*it));
+            (live.clone().collect(), live.count())
+        }
     }
 }
 

@@ -36,6 +36,7 @@ mod lease;
 mod line;
 mod membership;
 mod node;
+mod node_set;
 mod notice;
 mod owners;
 mod pending;
@@ -52,6 +53,7 @@ mod stoppage;
 mod timeline;
 mod token;
 mod touched;
+mod turnover;
 mod withdrawals;
 mod witness;
 

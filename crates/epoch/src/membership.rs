@@ -14,10 +14,11 @@ use serde::{Deserialize, Serialize};
 use tributary_host::Address;
 use tributary_replica::GroupId;
 
-use crate::owners::Owners;
+use crate::owners::{self, Owners};
 use crate::{Position, ShardId};
 
-/// Given out from 1 upwards, one for each address that ever joined.
+/// Given out from 1 upwards and never again: one for each address that joins with a disk, and one for
+/// each start of a cache node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u32);
 
@@ -49,6 +50,8 @@ pub enum NodeRole {
     Store,
     /// It may have a replica of the sequencer, but is given none of a shard, and owns no cache keys.
     Voter,
+    /// It has no disk, so no replica and no vote, and is forgotten as soon as it has gone.
+    Cache,
 }
 
 impl fmt::Display for NodeRole {
@@ -56,6 +59,7 @@ impl fmt::Display for NodeRole {
         f.pad(match self {
             NodeRole::Store => "store",
             NodeRole::Voter => "voter",
+            NodeRole::Cache => "cache",
         })
     }
 }
@@ -64,8 +68,8 @@ impl std::str::FromStr for NodeRole {
     type Err = &'static str;
 
     fn from_str(name: &str) -> Result<NodeRole, Self::Err> {
-        let mut roles = [NodeRole::Store, NodeRole::Voter].into_iter();
-        roles.find(|role| role.to_string() == name).ok_or("expected store or voter")
+        let mut roles = [NodeRole::Store, NodeRole::Voter, NodeRole::Cache].into_iter();
+        roles.find(|role| role.to_string() == name).ok_or("expected store, cache or voter")
     }
 }
 
@@ -85,7 +89,12 @@ pub struct Member {
 impl Member {
     /// Whether its role allows it a replica of this group.
     pub fn may_hold(&self, group: Group) -> bool {
-        self.role == NodeRole::Store || group == Group::Sequencer
+        self.role == NodeRole::Store || group == Group::Sequencer && self.has_disk()
+    }
+
+    /// Whether anything that it says can outlive its process.
+    pub fn has_disk(&self) -> bool {
+        self.role != NodeRole::Cache
     }
 
     /// Its address without the port. Nodes that share one are taken to share a machine.
@@ -201,7 +210,7 @@ pub enum Amendment {
     /// Adds a node, or replaces what is known of it.
     Member(Member),
     State(NodeId, NodeState),
-    /// Forgets a node that was drained.
+    /// Forgets a node that was drained, or a cache node that has gone.
     Retire(NodeId),
     /// Adds a shard. Whichever owned its hashes gives them up.
     Shard(ShardInfo),
@@ -212,6 +221,8 @@ pub enum Amendment {
     ReplicationFactor(usize),
     /// See [`Membership::is_slow`].
     Slow(NodeId, bool),
+    /// A cache node is no longer a [novice](Membership::is_novice).
+    Proven(NodeId),
 }
 
 /// The nodes and shards of the cluster at one epoch.
@@ -229,6 +240,9 @@ pub struct Membership {
     slow: BTreeSet<NodeId>,
     /// How many nodes the cluster began with.
     founders: usize,
+    /// The cache nodes that are no novices.
+    #[serde(default)]
+    proven: Arc<BTreeSet<NodeId>>,
     #[serde(skip)]
     owners: Owners,
 }
@@ -239,6 +253,26 @@ impl Membership {
         self.nodes.values()
     }
 
+    /// All but the cache nodes, in order of id.
+    pub fn nodes_with_disks(&self) -> impl Iterator<Item = &Member> + Clone {
+        self.nodes().filter(|member| member.has_disk())
+    }
+
+    /// Whether it is a member with that role.
+    pub fn is_cache_node(&self, id: NodeId) -> bool {
+        self.node(id).is_some_and(|member| !member.has_disk())
+    }
+
+    /// Whether it is a cache node that has not been up for long, and may soon be gone again. It neither owns keys nor relays.
+    pub fn is_novice(&self, id: NodeId) -> bool {
+        self.is_cache_node(id) && !self.proven.contains(&id)
+    }
+
+    /// Whether some node may be running that the sequencer does not wait for: one that is down, or forgotten.
+    pub(crate) fn may_lack_a_node(&self) -> bool {
+        self.live.len() < self.last_node as usize
+    }
+
     /// `None` if it never joined, or has been retired.
     pub fn node(&self, id: NodeId) -> Option<&Member> {
         self.nodes.get(&id)
@@ -246,7 +280,7 @@ impl Membership {
 
     /// `true` proves that the two have the same members, in the same states.
     pub(crate) fn shares_members(&self, other: &Membership) -> bool {
-        Arc::ptr_eq(&self.nodes, &other.nodes)
+        Arc::ptr_eq(&self.nodes, &other.nodes) && Arc::ptr_eq(&self.proven, &other.proven)
     }
 
     /// It goes through all the nodes, so keep it off hot paths.
@@ -280,10 +314,28 @@ impl Membership {
         self.slow.iter().copied()
     }
 
-    /// The live store that owns a cache key with this hash, by rendezvous hashing.
+    /// The live store or proven cache node that owns a cache key with this hash. A voter does if there is none.
     pub fn owner(&self, hash: u64) -> Option<NodeId> {
-        let is_store = |id| self.node(id).is_some_and(|it| it.role == NodeRole::Store);
-        self.owners.get(hash, &self.live, is_store)
+        self.owners.get(hash, || self.candidates(|id| self.proven.contains(&id)))
+    }
+
+    /// That owner, if it is a cache node.
+    pub fn cache_node_for(&self, hash: u64) -> Option<NodeId> {
+        self.proven.first()?;
+        self.owner(hash).filter(|owner| self.proven.contains(owner))
+    }
+
+    /// Who would own it if there were no cache nodes. It goes through all the nodes.
+    pub fn owner_with_disk(&self, hash: u64) -> Option<NodeId> {
+        owners::elect(hash, &self.candidates(|_| false))
+    }
+
+    /// The live nodes that are stores or `also` will do, or failing those the live voters.
+    fn candidates(&self, also: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+        let live = self.nodes().filter(|it| it.state != NodeState::Down);
+        let is_fit = |it: &&Member| it.role == NodeRole::Store || also(it.id);
+        let is_any_fit = live.clone().any(|it| is_fit(&it));
+        live.filter(|it| is_fit(it) || !is_any_fit && it.has_disk()).map(|it| it.id).collect()
     }
 
     /// In order of id.
@@ -373,8 +425,8 @@ impl Membership {
                 self.relist(*id);
             }
             Amendment::Retire(id) => {
+                self.amend(&Amendment::State(*id, NodeState::Down));
                 Arc::make_mut(&mut self.nodes).remove(id);
-                self.relist(*id);
             }
             Amendment::Shard(info) => {
                 let start = (*info.hashes.start(), info.id);
@@ -407,6 +459,11 @@ impl Membership {
             Amendment::ReplicationFactor(factor) => self.replication_factor = *factor,
             Amendment::Slow(id, true) => _ = self.slow.insert(*id),
             Amendment::Slow(id, false) => _ = self.slow.remove(id),
+            Amendment::Proven(id) => {
+                if self.is_live(*id) && Arc::make_mut(&mut self.proven).insert(*id) {
+                    self.owners = Owners::default();
+                }
+            }
         }
     }
 
@@ -416,7 +473,12 @@ impl Membership {
             (Ok(at), false) => drop(self.live.remove(at)),
             _ => return,
         }
-        self.owners = Owners::default();
+        if !self.is_novice(id) {
+            self.owners = Owners::default();
+        }
+        if self.proven.contains(&id) {
+            Arc::make_mut(&mut self.proven).remove(&id);
+        }
     }
 }
 

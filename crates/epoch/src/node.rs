@@ -316,6 +316,9 @@ impl Node {
         let Core { relay, holders: Some(holders), .. } = core else { return };
         let arrived = self.timeline.read().arrival(holders.settle(now).next());
         let membership = self.membership.current.load();
+        if self.host.has_bug(Bug::LeaseForgottenWithNode) {
+            holders.keep_only(|node| membership.node(node).is_some());
+        }
         for node in holders.strike_off(&membership, arrived, now) {
             tracing::info!(node = node.0, "ending a lease, so that writes go on without the node");
             self.struck_off.increment();
@@ -652,7 +655,7 @@ impl Node {
                 let holders = Holders::new((term, newest), settled, last, &membership, now);
                 let holders = core.holders.insert(holders);
                 if self.host.has_bug(Bug::NewRootIgnoresLeases) {
-                    holders.forget_all();
+                    holders.keep_only(|_| false);
                 }
             }
             if let Some(holders) = &mut core.holders {

@@ -1,7 +1,7 @@
 //! Which writes may come from a role that has lost its right to them.
 //!
 //! Each node checks its sessions' logins by its own catalog, and a change of a role returns once every
-//! node has it that is not down. One that is down may still be running, and reach the shards. So from
+//! node has it that is not down. One that is down or forgotten may still be running, and reach the shards. So from
 //! then on they refuse a write that was sent before its node had heard of the change.
 //!
 //! They do the same when claims [fall into doubt](tributary_schema::Doubts::claims), since each node checks that too.
@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use tributary_schema::{Catalog, Role};
 
-use crate::{Membership, NodeState};
+use crate::Membership;
 
 /// What one node has seen since it started, as versions of the catalog.
 #[derive(Default)]
@@ -37,7 +37,7 @@ impl Revocations {
             self.enforced.fetch_max(new.version, SeqCst);
         }
         let is_new = self.enforced.load(SeqCst) < self.last();
-        if is_new && membership.nodes().any(|it| it.state == NodeState::Down) {
+        if is_new && membership.may_lack_a_node() {
             self.enforced.store(self.last(), SeqCst);
         }
     }

@@ -22,7 +22,7 @@ use crate::sequencer::command::{Answer, Request};
 use crate::sequencer::service::Ask;
 pub use crate::sequencer::service::Sequencer;
 pub use crate::witness::FORKED;
-use crate::{Amendment, Cluster, Epoch, Load, Membership, NodeId, NodeState, ShardId};
+use crate::{Amendment, Cluster, Epoch, Load, Membership, NodeId, NodeRole, NodeState, ShardId};
 
 /// The name of the message that carries a request to the sequencer.
 pub const SEQUENCER_REQUEST: &str = Ask::NAME;
@@ -113,7 +113,18 @@ impl Steering<'_> {
         !matches!(self.0.ask(Request::Drain(node)).await, Ok(Answer::Rejected(_)))
     }
 
-    /// The same for halving a shard whose last hash is `end`.
+    /// Asks that this cache node, which has been forgotten, be a member again.
+    pub async fn come_back(self, zone: String) {
+        let (address, former) = (self.0.node().host.address().clone(), self.0.node_id());
+        _ = self.0.ask(Request::Return { address, zone, former, role: NodeRole::Cache }).await;
+    }
+
+    /// Whether the node is about to stop.
+    pub fn is_leaving(self) -> bool {
+        self.0.node().lease.is_leaving()
+    }
+
+    /// As [`drain`](Self::drain), for halving a shard whose last hash is `end`.
     pub async fn split(self, shard: ShardId, end: u32) -> bool {
         !matches!(self.0.ask(Request::Split { shard, end }).await, Ok(Answer::Rejected(_)))
     }

@@ -49,6 +49,7 @@ const RESUME_PATIENCE: Duration = Duration::from_secs(15);
 /// What an operator asks of a new cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Init {
+    /// Cache nodes do not count.
     pub nodes: usize,
     /// By default, four for each node.
     pub shards: Option<usize>,
@@ -240,7 +241,7 @@ impl Init {
 fn when_serving(status: Status, is_young: bool) -> Verdict {
     let membership = &status.membership;
     let is_late = |state| state == NodeState::Recovering || is_young && state == NodeState::Down;
-    let recovering = membership.nodes().filter(|it| is_late(it.state)).count();
+    let recovering = membership.nodes_with_disks().filter(|it| is_late(it.state)).count();
     let is_unled = |it: &Replication| {
         it.leader.is_none() || is_young && it.wanted_leader.is_some_and(|id| it.leader != Some(id))
     };
@@ -262,6 +263,9 @@ async fn drain_step(host: &Host, cluster: &Cluster, node: NodeId) -> Verdict {
             Err(Unfinished::Refused(format!("there is no node {}", node.0)))
         };
     };
+    if !member.has_disk() {
+        return Ok(status);
+    }
     if !member.draining && !cluster.steering().drain(node).await {
         return Err(Unfinished::Refused(
             "too few nodes would be left to hold the replicas; add one first".into(),
@@ -362,7 +366,7 @@ async fn found(boot: &Boot, init: &Init, charter: &Charter, members: &[Member]) 
     }
 }
 
-/// Every node that can be found from this one, numbered by address, and one that may know of a
+/// Every node with a disk that can be found from this one, numbered by address, and one that may know of a
 /// cluster: it has a charter, or it is a `--join` peer and did not answer.
 async fn canvass(boot: &Boot) -> (Vec<Member>, Option<Address>) {
     let mut asked = BTreeSet::from([boot.host.address().clone()]);
@@ -385,6 +389,7 @@ async fn canvass(boot: &Boot) -> (Vec<Member>, Option<Address>) {
             );
         }
     }
+    found.retain(|_, (_, role)| *role != NodeRole::Cache);
     let members = found.into_iter().zip(1..).map(|(((_, address), (zone, role)), id)| Member {
         id: NodeId(id),
         address,

@@ -102,7 +102,7 @@ impl Growth {
 
     /// Only a few shards split at once, and only healthy ones.
     pub fn next_split(&self, membership: &Membership, limits: Splitting) -> Option<Amendment> {
-        let staying = membership.nodes().filter(|it| !it.draining);
+        let staying = membership.nodes_with_disks().filter(|it| !it.draining);
         let nodes = staying.clone().filter(|it| it.role == NodeRole::Store).count().max(1);
         let splitting = membership.shards().filter(|it| it.splitting.is_some()).count();
         if splitting >= nodes.div_ceil(NODES_PER_SPLIT) {

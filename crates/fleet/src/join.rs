@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 use tributary_epoch::steering::{Entrance, FORKED, HEARTBEAT, Placer, Policy, Rebuff};
-use tributary_epoch::{Cluster, NodeId, Refusal};
+use tributary_epoch::{Cluster, NodeId, NodeRole, Refusal};
 use tributary_host::{Address, Host};
 use tributary_replica::{Evidence, Goal, Replicas};
 use tributary_store::Store;
@@ -22,7 +22,7 @@ use crate::balancer::Balancer;
 use crate::charter::Registry;
 use crate::hosting::{self, ShardHost};
 use crate::steward::Steward;
-use crate::{Config, admin, resume, seats};
+use crate::{Config, admin, resume, seats, visit};
 
 /// A node's part in managing the cluster that it has joined.
 pub struct Fleet(Arc<Steward>);
@@ -85,6 +85,9 @@ impl Fleet {
         replicas: Replicas,
         config: Config,
     ) -> Result<Joining, Refusal> {
+        if config.role == NodeRole::Cache {
+            host.stay_unranked();
+        }
         let (station, seeds) = ((config.zone.clone(), config.role), config.join.clone());
         let registry =
             Registry::start(host.clone(), store.clone(), station, seeds, replicas.clone())?;
@@ -129,7 +132,8 @@ impl Boot {
         loop {
             self.registry.greet_all();
             if let Some(charter) = self.registry.save().await? {
-                if charter.voters.contains(self.host.address()) || sequencer.is_stored() {
+                let is_named = charter.voters.contains(self.host.address());
+                if is_named && self.config.role != NodeRole::Cache || sequencer.is_stored() {
                     let (holders, evidence) = (charter.voters.clone(), Evidence::NoVoterWasBlank);
                     let goal = Goal { holders, evidence, ..Goal::default() };
                     sequencer.open(charter.founders()).steer(goal);
@@ -154,6 +158,10 @@ impl Boot {
         let me = self.host.address();
         let advice = rebuff.map(|rebuff| match rebuff {
             Rebuff::Forked => format!("refused: {FORKED}"),
+            Rebuff::Unwanted => format!(
+                "refused: a cache node needs a cluster of at least two stores or voters, none of \
+                 them at {me}. Add one, or drain the one that was here; this node goes on asking"
+            ),
             Rebuff::Unnamed(founder) => format!(
                 "refused: the cluster is the single node {founder}, whose --join does not name \
                  {me}. If it grew now, an old disk there could start a second history. Leave this \
@@ -169,6 +177,10 @@ impl Boot {
     fn serve(&self, cluster: Cluster) -> Fleet {
         self.registry.set_admitted();
         self.entrance.enter(&cluster);
+        if self.config.role == NodeRole::Cache {
+            let zone = self.config.zone.clone();
+            self.host.spawn(visit::stay(self.host.clone(), cluster.clone(), zone));
+        }
         Fleet(Steward::start(self, cluster))
     }
 
@@ -177,7 +189,7 @@ impl Boot {
     fn require_witness(&self, cluster: &Cluster) -> Result<(), Refusal> {
         let (membership, me) = (cluster.membership(), cluster.node_id());
         let is_founder = membership.founders() == 1 && me == NodeId(1);
-        let second = membership.nodes().find(|member| member.id != me);
+        let second = membership.nodes_with_disks().find(|member| member.id != me);
         match second.filter(|_| is_founder && !self.registry.names_another()) {
             None => Ok(()),
             Some(second) => Err(Refusal(format!(

@@ -13,6 +13,7 @@
 //! | module | its job |
 //! | --- | --- |
 //! | `charter`, `join` | finding the sequencer, and being admitted by it |
+//! | `visit` | bringing back a cache node that was forgotten while it ran |
 //! | `solo` | keeping a cluster of one from mixing two histories |
 //! | `placement`, `growth` | where replicas and leaders should be, and which shard should split; no I/O |
 //! | `balancer` | asking those two, at the sequencer's leader |
@@ -40,6 +41,7 @@ mod salvage;
 mod seats;
 mod solo;
 mod steward;
+mod visit;
 
 pub use admin::{Init, drain, init, inquire, resume, split, status};
 pub use charter::{Charter, voters_on_disk};

@@ -13,7 +13,10 @@ use tributary_replica::{Errand, Replicas};
 const LEAST_NODES: usize = 4;
 
 pub(crate) async fn run(host: Host, cluster: Cluster, replicas: Replicas) {
-    _ = cluster.watch_membership().wait_for(|it| it.nodes().len() >= LEAST_NODES).await;
+    _ = cluster
+        .watch_membership()
+        .wait_for(|it| it.nodes_with_disks().count() >= LEAST_NODES)
+        .await;
     let mut calls = replicas.open_notary();
     while let Some((errand, mut reply)) = calls.recv().await {
         let cluster = cluster.clone();

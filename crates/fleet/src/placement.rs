@@ -119,8 +119,9 @@ pub(crate) fn plan(
     let idle = |member: &&Member| {
         membership.groups().all(|(_, it)| !it.involves(member.id)) && !may_hide_seats(membership)
     };
-    amendments
-        .extend(membership.nodes().filter(gone).filter(idle).map(|m| Amendment::Retire(m.id)));
+    amendments.extend(
+        membership.nodes_with_disks().filter(gone).filter(idle).map(|m| Amendment::Retire(m.id)),
+    );
     amendments
 }
 
@@ -157,7 +158,8 @@ impl<'a> Planner<'a> {
         lost: &'a BTreeSet<NodeId>,
         weights: &'a Weights,
     ) -> Planner<'a> {
-        let mut load: BTreeMap<_, _> = membership.nodes().map(|member| (member.id, 0)).collect();
+        let mut load: BTreeMap<_, _> =
+            membership.nodes_with_disks().map(|member| (member.id, 0)).collect();
         let (mut leading, mut receiving) = (load.clone(), BTreeSet::new());
         for (group, replication) in membership.groups() {
             let weight = weigh(weights, group);
@@ -172,14 +174,15 @@ impl<'a> Planner<'a> {
             }
         }
         let mut free = BTreeMap::<_, Vec<_>>::new();
-        for member in membership.nodes() {
+        for member in membership.nodes_with_disks() {
             if member.state == NodeState::Up && !member.draining && !receiving.contains(&member.id)
             {
                 free.entry(member.zone.as_str()).or_default().push(member.id);
             }
         }
         free.values_mut().for_each(|nodes| nodes.sort_by_key(|node| load[node]));
-        let holders = membership.nodes().filter(|m| !m.draining && !lost.contains(&m.id)).count();
+        let holders =
+            membership.nodes_with_disks().filter(|m| !m.draining && !lost.contains(&m.id)).count();
         let moves_left = (holders / 4).max(2).saturating_sub(receiving.len());
         let unsettled = BTreeMap::new();
         Planner { membership, lost, weights, load, leading, free, unsettled, moves_left, holders }

@@ -116,7 +116,7 @@ async fn canvass(boot: &Boot, trusts_disks: bool) -> Inquiry {
     let mut nodes = BTreeSet::from([boot.host.address().clone()]);
     nodes.extend(boot.registry.charter().into_iter().flat_map(|charter| charter.voters));
     if let Some(cluster) = boot.entrance.cluster() {
-        nodes.extend(cluster.membership().nodes().map(|member| member.address.clone()));
+        nodes.extend(cluster.membership().nodes_with_disks().map(|member| member.address.clone()));
     }
     let calls = nodes.iter().map(|node| boot.host.call(node, Inquire { trusts_disks }, TIMEOUT));
     let (answers, mut inquiry) = (join_all(calls).await, Inquiry::default());

@@ -57,7 +57,8 @@ impl Stock {
         let ask = |id, address| async move {
             Some((id, BTreeMap::from_iter(host.call(address, TakeStock, PAUSE).await.ok()?)))
         };
-        let answers = join_all(membership.nodes().map(|it| ask(it.id, &it.address))).await;
+        let answers =
+            join_all(membership.nodes_with_disks().map(|it| ask(it.id, &it.address))).await;
         Stock(answers.into_iter().flatten().collect())
     }
 
@@ -68,7 +69,7 @@ impl Stock {
     /// A node that is leaving may have stopped for good. But until its replica has moved it may have the
     /// only copy, and be merely slow.
     fn is_whole(&self, membership: &Membership, shard: &ShardInfo) -> bool {
-        let mut silent = membership.nodes().filter(|it| !self.0.contains_key(&it.id));
+        let mut silent = membership.nodes_with_disks().filter(|it| !self.0.contains_key(&it.id));
         silent.all(|it| it.draining && !shard.replication.involves(it.id))
     }
 

@@ -53,7 +53,8 @@ fn rid_of(boot: &Boot, node: NodeId) -> Vec<Group> {
 
 /// Whether every group is rid of a node that the membership no longer gives a replica.
 pub(crate) async fn are_rid_of(host: &Host, membership: &Membership, node: NodeId) -> bool {
-    let others = membership.nodes().filter(|it| it.id != node && membership.is_live(it.id));
+    let others =
+        membership.nodes_with_disks().filter(|it| it.id != node && membership.is_live(it.id));
     let ask = |id, address| async move {
         (id, host.call(address, RidOf(node), TIMEOUT).await.unwrap_or_default())
     };

@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use tributary_epoch::steering::{Correction, HEARTBEAT, Sequencer};
 use tributary_epoch::{
-    Cluster, Epoch, Group, Membership, NodeId, NodeState, Position, Replication,
+    Cluster, Epoch, Group, Membership, NodeId, NodeRole, NodeState, Position, Replication,
 };
 use tributary_host::watch;
 use tributary_host::{Address, Host};
@@ -73,7 +73,7 @@ impl Notes {
             groups.map(|(group, _)| group).collect()
         };
         (self.voting, self.joining) = (groups(true), groups(false));
-        let down = membership.nodes().filter(|member| member.state == NodeState::Down);
+        let down = membership.nodes_with_disks().filter(|member| member.state == NodeState::Down);
         self.down = down.map(|member| member.address.clone()).collect();
     }
 }
@@ -91,7 +91,7 @@ impl Steward {
         });
         let Steward { host, cluster, replicas, .. } = &*steward;
         host.spawn(crate::notary::run(host.clone(), cluster.clone(), replicas.clone()));
-        steward.host.spawn(steward.clone().follow_sequencer());
+        steward.host.spawn(steward.clone().follow_sequencer(boot.config.role));
         steward.host.spawn(steward.clone().report());
         steward
     }
@@ -112,13 +112,13 @@ impl Steward {
         self.statuses.lock().remove(&group);
     }
 
-    async fn follow_sequencer(self: Arc<Self>) {
+    async fn follow_sequencer(self: Arc<Self>, role: NodeRole) {
         let (me, sequencer) = (self.cluster.node_id(), &self.sequencer);
         let mut memberships = self.cluster.watch_membership();
         loop {
             memberships.mark_unchanged();
             let (epoch, membership) = self.cluster.steering().dated_membership();
-            if membership.node(me).is_none() {
+            if membership.node(me).is_none() && role != NodeRole::Cache {
                 return self.host.fail(RETIRED);
             }
             let replication = membership.sequencer();

@@ -121,7 +121,9 @@ async fn until_following(cluster: &Cluster) {
 fn follower_of(cluster: &Cluster) -> Option<NodeId> {
     let (membership, schema) = (cluster.membership(), cluster.schema());
     let incumbent = schema.catalog.upstream.as_ref()?.follower.map(NodeId);
-    incumbent.filter(|node| membership.is_live(*node)).or_else(|| membership.owner(FOLLOWER_KEY))
+    incumbent
+        .filter(|node| membership.is_live(*node))
+        .or_else(|| membership.owner_with_disk(FOLLOWER_KEY))
 }
 
 /// Of the slot, and of the publication.

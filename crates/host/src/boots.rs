@@ -92,6 +92,8 @@ struct State {
     is_admitted: bool,
     /// See [`Host::outstay_successors`].
     outstays: bool,
+    /// See [`Host::stay_unranked`].
+    is_unranked: bool,
     /// The highest rank of each name, and the version that brought it. A node hears of ranks before
     /// it knows its cluster, so they are kept apart by cluster.
     latest: BTreeMap<(u64, Address), (Rank, u64)>,
@@ -177,7 +179,7 @@ impl Boots {
             }
             None => {}
         }
-        if state.cluster != 0 {
+        if state.cluster != 0 && !state.is_unranked {
             state.learn((state.cluster, self.me.clone()), state.own, version);
         }
         self.version.store(version, Ordering::Release);
@@ -238,7 +240,7 @@ impl Boots {
         }
         let mut state = self.state.lock();
         let is_outranked = state.outranks(peer, tidings.own).is_some();
-        if !is_outranked {
+        if !is_outranked && state.latest.contains_key(&(tidings.cluster, peer.clone())) {
             state.met.insert(peer.clone(), tidings.own.boot);
             drop(state);
             self.change(|state, version| state.uphold(peer, tidings.own, version));
@@ -261,6 +263,12 @@ impl Host {
     /// Notes who the cluster's members are as this boot joins it.
     pub fn set_members(&self, members: impl IntoIterator<Item = Address>) {
         self.0.boots.state.lock().members = members.into_iter().collect();
+    }
+
+    /// For a node that never votes, and is told from its other boots in another way. It passes others' ranks on, but
+    /// nobody hears of its own, or keeps anything under its name.
+    pub fn stay_unranked(&self) {
+        self.0.boots.state.lock().is_unranked = true;
     }
 
     /// For a node that has its own way to stop on meeting its cluster, and must get as far as that.

@@ -57,6 +57,8 @@ pub enum Bug {
     DirectFillLags,
     /// Writes pass by the store's cached blocks.
     BlockGoesStale,
+    /// Writes do not wait for the lease of a cache node that has been forgotten.
+    LeaseForgottenWithNode,
     /// A node answers by itself whether or not it has a lease.
     LeaseNeverRunsOut,
     /// A lease runs from when it was granted, and not from when the node asked.
@@ -85,7 +87,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 35] = [
+    pub const ALL: [Bug; 36] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -109,6 +111,7 @@ impl Bug {
         Bug::MirrorGoesStale,
         Bug::DirectFillLags,
         Bug::BlockGoesStale,
+        Bug::LeaseForgottenWithNode,
         Bug::LeaseNeverRunsOut,
         Bug::LeaseRunsFromAnswer,
         Bug::LeaseFromMinority,
@@ -150,6 +153,7 @@ impl fmt::Display for Bug {
             Bug::MirrorGoesStale => "mirror-goes-stale",
             Bug::DirectFillLags => "direct-fill-lags",
             Bug::BlockGoesStale => "block-goes-stale",
+            Bug::LeaseForgottenWithNode => "lease-forgotten-with-node",
             Bug::LeaseNeverRunsOut => "lease-never-runs-out",
             Bug::LeaseRunsFromAnswer => "lease-runs-from-answer",
             Bug::LeaseFromMinority => "lease-from-minority",

@@ -18,7 +18,13 @@ fn id(node: NodeId) -> Value {
 
 fn node(member: &Member) -> Row {
     let (peer, state) = (member.address.to_string(), member.state.to_string());
-    vec![id(member.id), peer.into(), state.into(), Value::text(&member.zone)]
+    vec![
+        id(member.id),
+        peer.into(),
+        state.into(),
+        Value::text(&member.zone),
+        member.role.to_string().into(),
+    ]
 }
 
 fn shard(info: &ShardInfo) -> Row {

@@ -34,7 +34,7 @@ macro_rules! relations {
 
 relations! {
     "tributary.nodes" = 15001 {
-        id: Int4, peer: Text, state: Text, zone: Text,
+        id: Int4, peer: Text, state: Text, zone: Text, role: Text,
     }
     "tributary.shards" = 15002 {
         shard: Int4, leader: Int4, replicas: INTEGERS,

@@ -236,7 +236,9 @@ impl Track<'_> {
                     self.damage.old_disks.borrow().get(&target).map(Disk::image),
                 );
             }
-            Fault::Join if fleet.members().len() < fleet.layout.nodes + 2 => _ = fleet.add(),
+            Fault::Join if fleet.members_with_disks().len() < fleet.layout.nodes + 2 => {
+                _ = fleet.add()
+            }
             Fault::Join => {}
             Fault::RestartAll | Fault::Amnesia | Fault::Drain => unreachable!("it has many steps"),
         }
@@ -275,6 +277,7 @@ impl Track<'_> {
         members.retain(|index| *index != missing);
         members.iter().for_each(|index| self.world.repair(*index));
         sleep(self.dice.millis(50..1000)).await;
+        members.retain(|index| !self.fleet.machine(*index).is_cache);
         let outcome = self.fleet.resume_service(self.dice.pick(&members)).await?;
         tracing::info!("resumed without {}: {outcome:?}", self.fleet.address(missing));
         calm::check_without(self.world, missing, &mut self.dice).await?;
@@ -392,8 +395,7 @@ impl Track<'_> {
         self.damage.drained.borrow_mut().insert(target, id);
         // If it has restarted since, it may have joined anew, and be needed.
         if fleet.node(target).is_some_and(|node| node.cluster.node_id() == id) {
-            fleet.machine(target).is_retired.set(true);
-            fleet.kill(target);
+            fleet.discard(target);
             self.damage.amnesiac.update(|last| last.filter(|last| *last != target));
         }
     }
@@ -409,7 +411,7 @@ impl Track<'_> {
         let holds = |index: &usize| {
             drained.get(index).is_none_or(|old| id(*index).is_some_and(|id| id != *old))
         };
-        self.fleet.members().into_iter().filter(holds).count()
+        self.fleet.members_with_disks().into_iter().filter(holds).count()
     }
 }
 

@@ -31,6 +31,8 @@ pub struct Layout {
     pub nodes: usize,
     /// How many of them, the last, have only that role.
     pub voters: usize,
+    /// How many of those join after the others.
+    pub cache_nodes: usize,
     pub shards: usize,
     pub replicas: usize,
     pub zones: usize,
@@ -51,6 +53,7 @@ impl Default for Layout {
         Layout {
             nodes: 3,
             voters: 0,
+            cache_nodes: 0,
             shards: 4,
             replicas: 3,
             zones: 1,
@@ -105,6 +108,7 @@ impl Disk {
 
 pub(crate) struct Machine {
     pub address: Address,
+    pub is_cache: bool,
     pub disk: RefCell<Disk>,
     /// Of the latest boot, once it has joined.
     node: RefCell<Arc<OnceLock<Node>>>,
@@ -135,15 +139,32 @@ impl Fleet {
         (0..nodes).for_each(|_| _ = fleet.add());
         let (init, first) = (Init { nodes, shards: Some(shards), replicas }, fleet.address(0));
         tributary_fleet::init(&fleet.operator, &first, init, |_| {}).await.map_err(|e| e.0)?;
+        (0..fleet.layout.cache_nodes).for_each(|_| _ = fleet.add_cache_node());
         fleet.until_healthy().await;
         Ok(fleet)
     }
 
     /// Boots one more machine, and returns its number.
     pub fn add(&self) -> usize {
+        self.add_machine(false)
+    }
+
+    /// The same for one that keeps nothing from one boot to the next.
+    pub fn add_cache_node(&self) -> usize {
+        self.add_machine(true)
+    }
+
+    /// Kills a machine for good.
+    pub fn discard(&self, index: usize) {
+        self.machine(index).is_retired.set(true);
+        self.kill(index);
+    }
+
+    fn add_machine(&self, is_cache: bool) -> usize {
         let index = self.machines.borrow().len();
         self.machines.borrow_mut().push(Rc::new(Machine {
             address: self.layout.address(index),
+            is_cache,
             disk: RefCell::default(),
             node: RefCell::default(),
             admitted: RefCell::default(),
@@ -174,6 +195,11 @@ impl Fleet {
         (0..machines.len()).filter(|index| !machines[*index].is_retired.get()).collect()
     }
 
+    /// Those of them that are no cache nodes.
+    pub(crate) fn members_with_disks(&self) -> Vec<usize> {
+        self.members().into_iter().filter(|index| !self.machine(*index).is_cache).collect()
+    }
+
     /// A drained node that was started again stops once it is retired, and a supervisor starts it anew.
     pub(crate) fn restart_drained(&self) {
         let drained = self.members().into_iter().filter(|it| self.machine(*it).was_drained.get());
@@ -188,11 +214,15 @@ impl Fleet {
         }
         self.resume(index);
         let mut config = self.layout.config.clone();
-        let known = self.members().into_iter().chain(0..self.layout.nodes).take(3);
+        let known = self.members_with_disks().into_iter().chain(0..self.layout.nodes).take(3);
         config.cluster.join = known.map(|index| self.layout.address(index)).collect();
         config.cluster.zone = format!("zone{}", index / self.layout.per_host % self.layout.zones);
         if (self.layout.nodes - self.layout.voters..self.layout.nodes).contains(&index) {
             config.cluster.role = NodeRole::Voter;
+        }
+        if machine.is_cache {
+            config.cluster.role = NodeRole::Cache;
+            machine.disk.take();
         }
         let (host, slot) = (self.network.start(machine.address.clone()), Arc::new(OnceLock::new()));
         self.layout.bug.into_iter().for_each(|bug| host.plant(bug));

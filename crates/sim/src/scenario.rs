@@ -9,6 +9,7 @@
 //! From [`WIPED`] on, a table of a few rows is truncated as a large one is.
 //! From [`SWAMPED`] on, nodes have more misses than time, and refuse some.
 //! From [`CONTESTED`] on, some clients also fight over row locks and advisory locks.
+//! From [`ELASTIC`] on, there are cache nodes, which soon own keys and are soon forgotten.
 
 use std::time::Duration;
 
@@ -30,6 +31,7 @@ const UNTOLD: u64 = 5_000_000_000;
 const WIPED: u64 = 6_000_000_000;
 const SWAMPED: u64 = 7_000_000_000;
 const CONTESTED: u64 = 8_000_000_000;
+const ELASTIC: u64 = 20_000_000_000;
 const LARGE_ONE_IN: u64 = 30;
 
 #[derive(Debug)]
@@ -71,6 +73,7 @@ impl Scenario {
     pub fn draw(seed: u64, dice: &mut Dice) -> Scenario {
         let scenario = Scenario::draw_any(dice);
         match seed {
+            ELASTIC.. => scenario.into_elastic(seed, dice),
             CONTESTED.. => scenario.into_contested(seed, dice),
             SWAMPED.. => scenario.into_swamped(dice),
             WIPED.. => scenario.into_untold(seed, dice).into_wiped(dice),
@@ -212,6 +215,21 @@ impl Scenario {
         scenario
     }
 
+    /// Some have so many that they relay.
+    fn into_elastic(self, seed: u64, dice: &mut Dice) -> Scenario {
+        let mut scenario = match seed % 4 {
+            0 => self.into_upheaval(dice),
+            1 => self.into_contested(seed / 4, dice),
+            _ => self,
+        };
+        scenario.faults.extend([Fault::Kill, dice.pick(&[Fault::Pause, Fault::Isolate])]);
+        let Layout { nodes, cache_nodes, config, .. } = &mut scenario.layout;
+        (*nodes, *cache_nodes) = ((*nodes).max(2), dice.pick(&[1, 2, 4, 9]));
+        config.cluster.epochs.novitiate = Duration::from_millis(dice.pick(&[0, 0, 60_000]));
+        config.cluster.epochs.forget_after = Duration::from_millis(dice.pick(&[0, 300]));
+        scenario
+    }
+
     fn into_strained(mut self, dice: &mut Dice) -> Scenario {
         self.layout.config.thresholds.most_steps = dice.pick(&[1, 100, 1000, 10_000]);
         self
@@ -293,6 +311,7 @@ fn draw_layout(dice: &mut Dice) -> Layout {
     Layout {
         nodes,
         voters: 0,
+        cache_nodes: 0,
         shards,
         replicas,
         zones: dice.pick(&[1, 1, 3]),

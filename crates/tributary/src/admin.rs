@@ -101,7 +101,7 @@ impl Layout {
 pub struct Init {
     #[command(flatten)]
     at: Peer,
-    /// How many nodes to wait for
+    /// How many nodes to wait for. Cache nodes do not count
     #[arg(long, value_name = "N")]
     nodes: NonZeroUsize,
     #[command(flatten)]
@@ -277,7 +277,10 @@ fn as_tables(status: &tributary_epoch::Status) -> Result<String> {
         let groups = members.groups().map(|(_, replication)| replication);
         let held = groups.clone().filter(|group| group.replicas.contains(&node.id)).count();
         let led = groups.filter(|group| group.leader == Some(node.id)).count();
-        let role = if node.role == tributary_epoch::NodeRole::Voter { " (voter)" } else { "" };
+        let role = match node.role {
+            tributary_epoch::NodeRole::Store => String::new(),
+            role => format!(" ({role})"),
+        };
         let draining = if node.draining { " (draining)" } else { "" };
         let slow = if members.is_slow(node.id) { " (slow)" } else { "" };
         let (id, peer, state, zone) = (node.id.0, &node.address, node.state, &node.zone);

@@ -34,19 +34,39 @@ pub struct DataDir {
     _lock: File,
 }
 
+fn lock(path: &Path) -> Result<File> {
+    // One that is there may serve other purposes too. The store and the log are always private.
+    if path.exists() { durable::dir(path) } else { durable::private_dir(path) }?;
+    let mut lock = File::options().create(true).append(true).open(path.join(LOCK))?;
+    take_lock(&lock, path)?;
+    lock.set_len(0)?;
+    write!(lock, "{}", std::process::id())?;
+    Ok(lock)
+}
+
+/// All that a cache node keeps in a directory, so that others can tell that it is running.
+pub fn lock_only(path: &Path) -> Result<File> {
+    ensure!(
+        [STORE, LOG].iter().all(|part| !path.join(part).exists()),
+        "{} holds a store's or a voter's data, which a cache node would not serve. Drain that node \
+         first, and then start this one with no --data-dir",
+        path.display()
+    );
+    lock(path).with_context(|| format!("cannot use the data directory {}", path.display()))
+}
+
 impl DataDir {
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     pub fn open(path: &Path, peer: &Address) -> Result<DataDir> {
         let open = || -> Result<DataDir> {
             // Before the lock, whose file would be a change to a directory that is refused.
             ensure!(!is_in_use(path), IN_USE);
             let read_label = || Label::read(path, &[STORE, LOG], peer);
             read_label()?;
-            // One that is there may serve other purposes too. The store and the log are always private.
-            if path.exists() { durable::dir(path) } else { durable::private_dir(path) }?;
-            let mut lock = File::options().create(true).append(true).open(path.join(LOCK))?;
-            take_lock(&lock, path)?;
-            lock.set_len(0)?;
-            write!(lock, "{}", std::process::id())?;
+            let lock = lock(path)?;
             let label = match read_label()? {
                 Some(label) => label,
                 None => Label::new(peer).write(path).map(|()| Label::new(peer))?,

@@ -7,7 +7,7 @@ use tributary_host::Host;
 use tributary_node::Node;
 use tributary_security::NodeSecrets;
 
-pub fn of_process(host: &Host, data_dir: &Path, secrets: Option<&NodeSecrets>) {
+pub fn of_disk(host: &Host, data_dir: &Path) {
     let disk = |name, help, blocks: fn(&StatVfs) -> u64| {
         let path = data_dir.to_owned();
         let bytes =
@@ -16,6 +16,9 @@ pub fn of_process(host: &Host, data_dir: &Path, secrets: Option<&NodeSecrets>) {
     };
     disk("tributary_disk_free_bytes", "Room left for the data directory.", |it| it.f_bavail);
     disk("tributary_disk_size_bytes", "Size of the data directory's disk.", |it| it.f_blocks);
+}
+
+pub fn of_process(host: &Host, secrets: Option<&NodeSecrets>) {
     if let Some(secrets) = secrets {
         let help = "When this node's certificate ends, in seconds from 1970.";
         let expiry = host.metrics().gauge("tributary_certificate_expiry_seconds", help);

@@ -8,6 +8,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::iter::repeat_n;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
@@ -50,6 +51,8 @@ struct LocalNode {
     http: SocketAddr,
     data_dir: PathBuf,
     command: Vec<String>,
+    #[serde(default)]
+    is_cache: bool,
 }
 
 impl Manifest {
@@ -81,6 +84,9 @@ pub struct Up {
     /// How many nodes to run [default: 3, or as many as before]
     #[arg(long, value_name = "N")]
     nodes: Option<NonZeroUsize>,
+    /// How many cache nodes to run beside those [default: as many as before]
+    #[arg(long, value_name = "N")]
+    cache_nodes: Option<u16>,
     /// Each node takes three ports from here on: for SQL, peers and HTTP [default: 7400]
     #[arg(long, value_name = "P")]
     base_port: Option<u16>,
@@ -209,7 +215,9 @@ impl Up {
     /// The nodes that the directory already has, and as many more as were asked for.
     fn plan(&self, dir: &Path) -> Result<Manifest> {
         let mut nodes = Manifest::read(dir)?.map_or(Vec::new(), |manifest| manifest.nodes);
-        let before = nodes.len();
+        let had_caches = nodes.iter().filter(|node| node.is_cache).count();
+        let (before, caches) =
+            (nodes.len() - had_caches, self.cache_nodes.map_or(had_caches, usize::from));
         let count =
             self.nodes.map_or(if before == 0 { DEFAULT_NODES } else { before }, NonZeroUsize::get);
         ensure!(
@@ -217,6 +225,14 @@ impl Up {
             "{} holds a cluster of {before} nodes, not {count}",
             dir.display()
         );
+        ensure!(
+            caches >= had_caches,
+            "{} has {had_caches} cache nodes, not {caches}",
+            dir.display()
+        );
+        ensure!(caches == 0 || count > 1, "cache nodes need a cluster of at least two others");
+        let added = repeat_n(false, count - before).chain(repeat_n(true, caches - had_caches));
+        let count = count.saturating_add(caches);
         let first = nodes.first().map(|node| node.sql);
         let base_port = first.map(|sql| sql.port()).or(self.base_port).unwrap_or(DEFAULT_BASE_PORT);
         ensure!(
@@ -229,11 +245,12 @@ impl Up {
             "--base-port leaves no room for {count} nodes"
         );
         let distinct_ips = first.map_or(self.distinct_ips, |sql| sql.ip() != Ipv4Addr::LOCALHOST);
-        nodes.extend(
-            (before..count).map(|i| LocalNode::new(dir, i as u16, base_port, distinct_ips)),
-        );
-        let join =
-            nodes.iter().take(3).map(|node| node.peer.to_string()).collect::<Vec<_>>().join(",");
+        for is_cache in added {
+            let node = LocalNode::new(dir, nodes.len() as u16, base_port, distinct_ips);
+            nodes.push(LocalNode { is_cache, ..node });
+        }
+        let stores = nodes.iter().filter(|node| !node.is_cache);
+        let join = stores.take(3).map(|node| node.peer.to_string()).collect::<Vec<_>>().join(",");
         for (i, node) in nodes.iter_mut().enumerate() {
             node.command = self.command(
                 node,
@@ -271,6 +288,7 @@ impl Up {
             ("--peer", Some(node.peer.to_string())),
             ("--sql", Some(node.sql.to_string())),
             ("--http", Some(node.http.to_string())),
+            ("--role", node.is_cache.then(|| "cache".into())),
             ("--join", Some(join.into())),
             ("--certs-dir", certs_dir.map(|certs_dir| certs_dir.display().to_string())),
             ("--cache-memory", self.cache_memory.map(|size| size.to_string())),
@@ -302,14 +320,14 @@ impl Up {
             node.await_ok("/healthz").await;
         }
         let peer = Peer { peer: manifest.nodes[0].peer.to_string().into(), certs_dir };
-        let nodes = manifest.nodes.len();
+        let nodes = manifest.nodes.iter().filter(|node| !node.is_cache).count();
         let layout =
             if self.follow.is_some() { self.layout.for_following(nodes) } else { self.layout };
-        let status = layout.init(&peer, nodes, |_| {}).await?;
+        layout.init(&peer, nodes, |_| {}).await?;
+        let host = peer.host().await?;
         for node in &mut manifest.nodes {
             node.await_ok("/readyz").await;
-            let member = status.membership.node_at(&node.peer.to_string().into());
-            node.id = member.map_or(node.id, |member| member.id.0);
+            node.id = tributary_fleet::status(&host, &node.peer.to_string().into()).await?.node.0;
         }
         Ok(())
     }
@@ -360,6 +378,7 @@ impl LocalNode {
             http,
             data_dir: LocalNode::data_dir(dir, index),
             command: Vec::new(),
+            is_cache: false,
         }
     }
 

@@ -140,6 +140,7 @@ impl Options {
         connections: usize,
     ) -> Result<Servers> {
         let resources = Resources {
+            cache_nodes: None,
             nodes: 1,
             cpus,
             view_memory: 1 << 30,

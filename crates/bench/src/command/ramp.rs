@@ -4,7 +4,8 @@
 //! start change their rates together, and their seconds add up. Answers are judged as in the main
 //! benchmark.
 
-use std::num::NonZeroU64;
+use std::collections::BTreeMap;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use super::report::{Checks, LIMIT_MS, Measured};
 use super::search::Run;
 use super::setup::{Facts, Setup, Stage};
 use crate::engine::{Engine, Mix, Sample, Settings};
-use crate::job::WRITE_SHARE;
+use crate::job::{Query, WRITE_SHARE};
 use crate::keys::unix_micros;
 use crate::series::Series;
 use crate::verify::verify;
@@ -36,6 +37,9 @@ pub struct Options {
     /// The share of requests that are writes. Any other than the default is not Quillhouse's mix
     #[arg(long, value_name = "SHARE", default_value_t = WRITE_SHARE)]
     write_share: f64,
+    /// Send to only the first N of --hosts. The rest take over if those fail, and show how soon writes are visible
+    #[arg(long, value_name = "N", requires = "hosts")]
+    near: Option<NonZeroUsize>,
     /// The limit on each query's p99, in milliseconds
     #[arg(long, value_name = "MS", default_value_t = LIMIT_MS)]
     limit: f64,
@@ -68,6 +72,8 @@ struct Report {
     setup: Facts,
     write_share: f64,
     steps: Vec<Measured>,
+    /// For each step, the [buckets](crate::engine::Latencies::buckets) of each query, of writes and of their showing.
+    histograms: Vec<BTreeMap<&'static str, BTreeMap<u64, u64>>>,
     series: Series,
     checks: Checks,
 }
@@ -84,11 +90,16 @@ impl Options {
     pub async fn run(self) -> Result<()> {
         ensure!((0.0..=1.0).contains(&self.write_share), "--write-share is from 0 to 1");
         let mut ramp = self.prepare().await?;
-        let mut steps = Vec::new();
+        let (mut steps, mut histograms) = (Vec::new(), Vec::new());
         for step in &self.steps {
             let run = ramp.run(*step, self.limit).await;
             let memory = ramp.stage.servers.peak_memory(&run.counters);
             steps.push(Measured::new(&ramp.stage.facts, &run, memory));
+            let reads = Query::ALL.map(|query| (query.name(), run.sample.read(query)));
+            let writes =
+                [("write_ack", &run.sample.writes), ("write_to_visible", &run.sample.visible)];
+            let all = reads.into_iter().chain(writes);
+            histograms.push(all.map(|(name, it)| (name, it.buckets())).collect());
         }
         let Ramp {
             stage: Stage { servers, model, facts, .. }, mut engine, series, mut total, ..
@@ -102,7 +113,14 @@ impl Options {
         steps.iter().for_each(|step| println!("{step}"));
         print!("{checks}");
         let (wrong, write_share) = (checks.wrong(), self.write_share);
-        self.output.emit(&Report { setup: facts, write_share, steps, series, checks })?;
+        self.output.emit(&Report {
+            setup: facts,
+            write_share,
+            steps,
+            histograms,
+            series,
+            checks,
+        })?;
         ensure!(wrong == 0, "the run is void: {wrong} wrong answers or lost writes");
         Ok(())
     }
@@ -111,6 +129,7 @@ impl Options {
     async fn prepare(&self) -> Result<Ramp> {
         let mut stage = self.setup.start().await?;
         self.setup.load(&mut stage).await?;
+        stage.servers.target.spreads = self.near.is_some();
         let (target, cpus) = (stage.servers.target.clone(), stage.generator.clone());
         let settings = Settings {
             target,
@@ -119,7 +138,8 @@ impl Options {
             pipeline: 1,
             polls: stage.facts.generator_polls,
         };
-        let mix = Mix { write_share: self.write_share, ..Mix::QUILLHOUSE };
+        let near = self.near.map_or(usize::MAX, NonZeroUsize::get);
+        let mix = Mix { write_share: self.write_share, near, ..Mix::QUILLHOUSE };
         let mut engine = Engine::start_with(mix, settings, stage.model.clone()).await?;
         let early = self.at.map_or(0, |at| i64::from(at) * 1_000_000 - unix_micros());
         ensure!(early >= 0, "ready only {:.1} s after --at", early as f64 / -1e6);

@@ -52,6 +52,9 @@ pub struct Setup {
     /// Nodes of the local cluster
     #[arg(long, value_name = "N", default_value = "3")]
     pub nodes: NonZeroUsize,
+    /// How many of those are cache nodes
+    #[arg(long, value_name = "N", conflicts_with_all = ["hosts", "target", "on_disk"])]
+    pub cache_nodes: Option<usize>,
     /// Cores of each node; with --hosts, how many they have
     #[arg(long, value_name = "N", default_value = "2")]
     pub cores_per_node: NonZeroUsize,
@@ -287,6 +290,7 @@ impl Setup {
     fn resources(&self, facts: &Facts, cpus: Option<Cpus>) -> Resources {
         Resources {
             nodes: facts.nodes,
+            cache_nodes: self.cache_nodes,
             cpus,
             view_memory: facts.view_memory_bytes,
             storage_cache: facts.storage_cache_bytes,

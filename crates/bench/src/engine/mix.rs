@@ -17,6 +17,8 @@ pub struct Mix {
     pub notes_refusals: bool,
     /// Whether write-to-visible is measured, which adds reads and writes of its own.
     pub probed: bool,
+    /// Requests go to so many of the first nodes. The rest are for the probes, and for connections that are lost.
+    pub near: usize,
 }
 
 pub enum Reads {
@@ -34,10 +36,12 @@ impl Mix {
         patient: true,
         notes_refusals: false,
         probed: true,
+        near: usize::MAX,
     };
 
     pub const fn reading(reads: Reads) -> Mix {
         Mix {
+            near: usize::MAX,
             write_share: 0.0,
             reads,
             voted_on: Vec::new(),

@@ -1,5 +1,6 @@
 //! What happened during some stretch of load.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -36,6 +37,18 @@ impl Latencies {
 
     pub fn mean_millis(&self) -> f64 {
         self.0.mean() / 1000.0
+    }
+
+    /// How many took up to each number of microseconds, in steps of at most 3%. Unlike percentiles, these add up.
+    pub fn buckets(&self) -> BTreeMap<u64, u64> {
+        let mut buckets = BTreeMap::new();
+        for it in self.0.iter_recorded() {
+            let micros = it.value_iterated_to();
+            let step = (micros.next_power_of_two() >> 6).max(1);
+            *buckets.entry(micros.next_multiple_of(step)).or_default() +=
+                u64::from(it.count_at_value());
+        }
+        buckets
     }
 
     pub fn add(&mut self, other: &Latencies) {

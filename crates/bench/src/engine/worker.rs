@@ -97,7 +97,7 @@ pub(super) async fn run(
     ready: oneshot::Sender<()>,
 ) -> Result<()> {
     let settings = &shared.settings;
-    let nodes = settings.target.sql.len();
+    let nodes = settings.target.sql.len().min(shared.mix.near);
     let count = settings.connections.div_ceil(settings.cpus.len()).max(2);
     let pool = Pool {
         free: vec![Vec::new(); nodes.min(count)],
@@ -106,7 +106,7 @@ pub(super) async fn run(
     };
     let rng = RefCell::new(SmallRng::from_os_rng());
     let worker = Rc::new(Worker { shared: shared.clone(), gauges, pool: pool.into(), rng });
-    let open = |connection| Link::open(&settings.target, index * count + connection);
+    let open = |connection| Link::open(&settings.target, (index * count + connection) % nodes);
     let mut links = stream::iter(0..count).map(open).buffered(OPENED_AT_ONCE).enumerate();
     while let Some((connection, link)) = links.next().await {
         let link = Rc::new(link?);

@@ -30,6 +30,8 @@ const LONGEST_SETTLING: Duration = Duration::from_secs(60);
 #[derive(Clone)]
 pub struct Resources {
     pub nodes: usize,
+    /// How many of them have that role.
+    pub cache_nodes: Option<usize>,
     /// `None` leaves the servers unpinned.
     pub cpus: Option<Cpus>,
     /// Over all nodes.

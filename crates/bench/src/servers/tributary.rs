@@ -59,7 +59,11 @@ pub async fn start(servers: &mut Servers, resources: &Resources, dir: &Path) -> 
         servers.on_exit(resources, &cluster.command("down"))?;
     }
     let flags = [
-        ("--nodes", Some(resources.nodes.to_string())),
+        (
+            "--nodes",
+            Some(resources.nodes.saturating_sub(resources.cache_nodes.unwrap_or(0)).to_string()),
+        ),
+        ("--cache-nodes", resources.cache_nodes.map(|nodes| nodes.to_string())),
         ("--base-port", Some(resources.base_port.to_string())),
         ("--cache-memory", Some((resources.view_memory / resources.nodes as u64).to_string())),
         ("--storage-cache", Some(resources.storage_cache.to_string())),
@@ -75,7 +79,7 @@ pub async fn start(servers: &mut Servers, resources: &Resources, dir: &Path) -> 
     servers.cluster = Some(cluster);
     for node in servers.nodes()? {
         servers.processes.0.push(node.pid);
-        servers.tables.push(node.data_dir.join("store"));
+        servers.tables.extend(Some(node.data_dir.join("store")).filter(|it| it.exists()));
         servers.target.sql.push(match &servers.certs_dir {
             Some(certs_dir) => secure_url(&node.sql, certs_dir)?,
             None => node.sql,

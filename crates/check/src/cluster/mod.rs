@@ -84,6 +84,7 @@ pub struct Node {
     pub delay: Arc<Delay>,
     /// Its disk is full or corrupt, so it is entitled to stop.
     pub damaged: bool,
+    pub is_cache: bool,
 }
 
 pub struct Cluster {
@@ -150,6 +151,10 @@ impl Status {
         self.nodes.iter().any(|status| status.id == node && status.state == "up")
     }
 
+    pub fn lists(&self, node: usize) -> bool {
+        self.nodes.iter().any(|status| status.id == node)
+    }
+
     pub fn holds_replicas(&self, node: usize) -> bool {
         self.shards.iter().chain([&self.sequencer]).any(|group| group.replicas.contains(&node))
     }
@@ -214,7 +219,14 @@ impl Cluster {
         let number = self.newest;
         let data = self.config.dir.join(format!("node{number}"));
         let knobs = Knobs::create(data.with_extension("knobs"))?;
-        let node = Node { process: None, data, knobs, delay: Arc::default(), damaged: false };
+        let node = Node {
+            process: None,
+            data,
+            knobs,
+            delay: Arc::default(),
+            damaged: false,
+            is_cache: false,
+        };
         if self.config.proxied {
             let listener = TcpListener::bind(self.config.peer(number)).await?;
             let behind = format!("{}:{PEER_PORT}", ip(number));
@@ -275,6 +287,7 @@ impl Cluster {
         }
         command.args(["--advertise", &self.config.peer(number), "--join", &peers.join(",")]);
         command.args(["--threads", "2", "--cache-memory", &self.config.cache_memory]);
+        command.args(self.nodes[&number].is_cache.then_some("--role=cache"));
         command.args(["--max-staleness", "1h"]);
         command.args(self.accepts_loss.then_some("--accept-data-loss"));
         command.env("LD_PRELOAD", &self.shim).env("CHECK_KNOBS", &self.nodes[&number].knobs.path);

@@ -4,6 +4,7 @@
 //! shard's disks, so nothing here excuses a lost write. Each is recorded with evidence that it took effect.
 
 mod absent;
+mod autoscale;
 mod disks;
 mod upstream;
 
@@ -116,6 +117,8 @@ pub enum Kind {
     OldDisks,
     /// The same with empty disks
     EmptyDisks,
+    /// Add cache nodes, and kill, stop, pause and cut off one each until it is forgotten
+    Autoscale,
 }
 
 impl Kind {
@@ -323,6 +326,7 @@ impl<'a> Saboteur<'a> {
                 self.restart_beside_dead(kind, node, &status).await
             }
             Kind::Resume => self.resume_without(node).await,
+            Kind::Autoscale => self.autoscale().await,
             Kind::Stutter => self.stutter(node).await,
             Kind::Grow => self.grow(node).await,
             Kind::RestartPostgres

@@ -3,7 +3,8 @@
 //!
 //! It says so in its pleas, which no other traffic holds up, and the voters tell the root. The sequencer then
 //! calls it slow, so that it relays nothing, owns no keys and is struck off the roll. It goes on reporting epochs
-//! done while its lease runs out, so writes do not have to wait that out.
+//! done while its lease runs out, so writes do not have to wait that out. A cache node that stops has itself
+//! forgotten instead, to the same effect, which any number can do at once.
 //!
 //! Nothing here matters for safety: the lease ends as any other does.
 
@@ -26,18 +27,21 @@ const STRIKES: u32 = 3;
 const MOST_NODES: usize = 16;
 
 pub(super) fn is_wanted(node: &Node) -> bool {
-    node.lease.is_leaving.load(Relaxed) || node.sequencer.replicas.is_hampered()
+    node.lease.is_leaving() || node.sequencer.replicas.is_hampered()
 }
 
 /// See [`Cluster::stand_aside`](crate::Cluster::stand_aside).
-pub(crate) async fn leave(node: &Node) {
+pub(crate) async fn leave(node: &Node, goodbye: impl Future) {
     node.lease.is_leaving.store(true, Relaxed);
     let mut membership = node.membership.watchers.subscribe();
-    // The rest would be no majority.
-    if membership.borrow().live_nodes().len() < 3 {
+    if membership.borrow().is_cache_node(node.id) {
+        _ = timeout(PATIENCE, goodbye).await;
+    } else if membership.borrow().live_nodes().len() < 3 {
+        // The rest would be no majority.
         return;
     }
-    if timeout(PATIENCE, membership.wait_for(|it| it.is_slow(node.id))).await.is_err() {
+    let is_relieved = membership.wait_for(|it| it.is_slow(node.id) || it.node(node.id).is_none());
+    if timeout(PATIENCE, is_relieved).await.is_err() {
         return;
     }
     while node.lease.is_held() {

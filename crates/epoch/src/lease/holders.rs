@@ -3,7 +3,7 @@
 //! A node is put on the roll once the tree answers for it. It is struck off when it holds up an epoch and
 //! waiting would be in vain: its lease has run out, or it is down, or it has had [`LONGEST_WAIT`]. Any other
 //! is waited for, be it changing parents or busy with a very large write, so that its hits go on. A node
-//! that is called slow is struck off at once.
+//! that is called slow, or is forgotten, is struck off at once.
 //!
 //! Invariant: an epoch settles only if each node shows it, or was struck off a roll that a majority of the
 //! voters have noted, and the time that they said was left has passed.
@@ -106,9 +106,9 @@ impl Holders {
         }
     }
 
-    /// For a planted bug.
-    pub fn forget_all(&mut self) {
-        self.by_id.clear();
+    /// For planted bugs.
+    pub fn keep_only(&mut self, keeps: impl Fn(NodeId) -> bool) {
+        self.by_id.retain(|node, _| keeps(*node));
     }
 
     /// No later epoch has settled, under this root or an earlier one.
@@ -195,15 +195,19 @@ impl Holders {
         now: Instant,
     ) -> Vec<NodeId> {
         self.outlasted.retain(|_, when| now < *when + PROBATION);
-        let mut struck = Vec::new();
+        let (mut struck, mut live) = (Vec::new(), membership.live_nodes().iter().peekable());
         for (node, holder) in self.by_id.iter().filter(|(_, it)| it.standing == Standing::OnRoll) {
+            // Both are in order of id. This runs for every message that reaches the root.
+            while live.next_if(|it| *it < node).is_some() {}
+            let is_live = live.peek() == Some(&node);
             let is_late = holder.shown < self.reached;
             let is_last = is_late && holder.shown <= self.settled;
             if is_last && arrived.is_some_and(|at| now >= self.deadline(*node, at)) {
                 self.outlasted.insert(*node, now);
                 struck.push(*node);
             } else if membership.is_slow(*node)
-                || is_late && (!membership.is_live(*node) || self.has_lapsed(*node))
+                || !is_live && membership.node(*node).is_none()
+                || is_late && (!is_live || self.has_lapsed(*node))
             {
                 struck.push(*node);
             }

@@ -110,6 +110,11 @@ impl Lease {
         self.host.boot_clock().saturating_sub(self.until.get().max(self.assured.get()))
     }
 
+    /// Whether the node has begun to [stand aside](aside::leave) for good.
+    pub fn is_leaving(&self) -> bool {
+        self.is_leaving.load(Relaxed)
+    }
+
     /// Whether it has tried for so long that a read need not.
     pub fn is_adrift(&self) -> bool {
         self.adrift.get() >= CUT_OFF - LEASE

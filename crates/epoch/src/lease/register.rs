@@ -111,6 +111,10 @@ impl Register {
         for node in roll.holders.iter().filter(is_new) {
             self.entries.entry(node).or_default().floor = roll.floor;
         }
+        // One that comes back onto the roll gets a new floor, so a lease that has run out leaves nothing to keep.
+        let is_running =
+            |entry: &Entry| entry.granted.as_ref().is_some_and(|it| now < it.1 + LEASE);
+        self.entries.retain(|node, entry| roll.holders.contains(*node) || is_running(entry));
         let since = old.filter(|(old, _)| old.voters == roll.voters).map_or(now, |it| it.1);
         // One that has fallen silent is called down by then.
         self.troubled.retain(|_, (_, said)| now < *said + CUT_OFF);

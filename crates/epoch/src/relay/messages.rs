@@ -10,6 +10,7 @@ use super::compressed::Bundle;
 use super::heavy::are_heavy;
 use super::pace::Standard;
 use super::tick::Phase;
+pub(crate) use crate::node_set::NodeSet;
 use crate::sequencer::command::ShardReport;
 use crate::{ClusterTime, Epoch, Group, Ingestion, Load, NodeId, NodeState, ShardId, Transaction};
 
@@ -175,46 +176,6 @@ impl Attendance {
 
     pub fn contains(&self, node: NodeId) -> bool {
         self.present.contains(node)
-    }
-}
-
-/// A bit for each id.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct NodeSet(Vec<u8>);
-
-impl NodeSet {
-    pub fn insert(&mut self, NodeId(id): NodeId) {
-        self.0.resize(self.0.len().max(id as usize / 8 + 1), 0);
-        self.0[id as usize / 8] |= 1 << (id % 8);
-    }
-
-    pub fn merge(&mut self, other: &NodeSet) {
-        self.0.resize(self.0.len().max(other.0.len()), 0);
-        self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| *ours |= theirs);
-    }
-
-    pub fn count(&self) -> u32 {
-        self.0.iter().map(|bits| bits.count_ones()).sum()
-    }
-
-    pub fn remove(&mut self, NodeId(id): NodeId) {
-        self.0.get_mut(id as usize / 8).into_iter().for_each(|bits| *bits &= !(1 << (id % 8)));
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = NodeId> {
-        (0..8 * self.0.len() as u32).map(NodeId).filter(|node| self.contains(*node))
-    }
-
-    pub fn contains(&self, NodeId(id): NodeId) -> bool {
-        self.0.get(id as usize / 8).is_some_and(|bits| bits >> (id % 8) & 1 == 1)
-    }
-}
-
-impl FromIterator<NodeId> for NodeSet {
-    fn from_iter<I: IntoIterator<Item = NodeId>>(nodes: I) -> NodeSet {
-        let mut set = NodeSet::default();
-        nodes.into_iter().for_each(|node| set.insert(node));
-        set
     }
 }
 

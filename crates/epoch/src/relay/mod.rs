@@ -380,7 +380,8 @@ impl Relay {
 
     /// Takes how far a timer overran, about ten times a second, and reports whoever is slow.
     pub fn sample(&mut self, overrun: Duration, has_lease: bool, now: Instant) {
-        self.is_excused = self.membership.is_slow(self.me) && !has_lease;
+        let is_forgotten = self.membership.node(self.me).is_none();
+        self.is_excused = (self.membership.is_slow(self.me) || is_forgotten) && !has_lease;
         let usual = Duration::from_micros(self.pulse.lateness.into());
         let own = self.pace.sample(overrun, usual, now).then_some(self.me);
         for node in self.children.complaints(self.me, &self.membership).into_iter().chain(own) {

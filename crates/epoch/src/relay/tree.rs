@@ -10,10 +10,13 @@
 
 use std::collections::BTreeMap;
 
+use crate::owners::elect;
 use crate::{Member, Membership, NodeId, NodeState};
 
 /// No node has this id.
 const VACANT: NodeId = NodeId(0);
+/// A host with this many nodes is worth a relay of its own, so that each frame reaches it once.
+const CROWD: usize = 16;
 
 /// Each node with the one above it.
 pub(super) struct Tree(Vec<(NodeId, NodeId)>);
@@ -24,12 +27,24 @@ impl Tree {
             return Tree(membership.nodes().map(|member| (member.id, VACANT)).collect());
         }
         let size = membership.nodes().len().saturating_sub(1).isqrt() + 1;
-        let hang = |place: Vec<NodeId>| {
-            let (relays, leaves) = place.split_at(place.len().div_ceil(size));
-            let leaves = leaves.iter().copied().zip(relays.iter().copied().cycle());
-            Vec::from_iter(relays.iter().map(|relay| (*relay, VACANT)).chain(leaves))
+        let mut places = places(membership, size);
+        let take_relays = |place: &mut Vec<NodeId>| {
+            let fit = place.iter().filter(|it| !membership.is_novice(**it)).count();
+            Vec::from_iter(place.drain(..place.len().div_ceil(size).min(fit)))
         };
-        Tree(places(membership, size).into_iter().flat_map(hang).collect())
+        let relays = Vec::from_iter(places.iter_mut().map(take_relays));
+        let all = relays.concat();
+        let mut tree = Vec::from_iter(all.iter().map(|relay| (*relay, VACANT)));
+        for (leaves, relays) in places.into_iter().zip(&relays) {
+            let relays = if relays.is_empty() { &all } else { relays };
+            let (passing, staying): (Vec<_>, Vec<_>) =
+                leaves.into_iter().partition(|it| membership.is_cache_node(*it));
+            tree.extend(staying.into_iter().zip(relays.iter().copied().cycle()));
+            // By lot, so that one that comes or goes moves no other.
+            let by_lot = |it: NodeId| (it, elect(it.0.into(), relays).unwrap_or(VACANT));
+            tree.extend(passing.into_iter().map(by_lot));
+        }
+        Tree(tree)
     }
 
     fn above(&self, node: NodeId) -> NodeId {
@@ -89,7 +104,8 @@ fn places(membership: &Membership, most: usize) -> Vec<Vec<NodeId>> {
     let (mut seen, mut members) = (BTreeMap::<_, usize>::new(), Vec::from_iter(membership.nodes()));
     members.sort_by_cached_key(|member| {
         let on_host = *seen.entry(member.host()).and_modify(|count| *count += 1).or_default();
-        (membership.sequencer().replicas.contains(&member.id), on_host)
+        let is_voter = membership.sequencer().replicas.contains(&member.id);
+        (membership.is_novice(member.id), is_voter, !member.has_disk(), on_host)
     });
     let group = |place: fn(&Member) -> (&str, &str)| {
         let mut places = BTreeMap::<_, Vec<_>>::new();
@@ -97,6 +113,7 @@ fn places(membership: &Membership, most: usize) -> Vec<Vec<NodeId>> {
         Vec::from_iter(places.into_values())
     };
     let finest = [group(|it| (&it.zone, it.host())), group(|it| (&it.zone, ""))];
+    let most = most.max(members.len() / CROWD);
     finest.into_iter().find(|it| it.len() <= most).unwrap_or_else(|| group(|_| ("", "")))
 }
 

@@ -135,6 +135,8 @@ pub enum Answer {
     Done(Epoch),
     /// Nothing happened, because of how things stood at this epoch.
     Rejected(Epoch),
+    /// A cache node has this id from this epoch on.
+    Admitted(Epoch, NodeId),
     /// The first number of the block.
     Allocated(u64),
     Census(Census),

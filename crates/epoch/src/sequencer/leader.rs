@@ -17,6 +17,7 @@ use crate::relay::messages::{Attendance, Correction, Parcel};
 use crate::relay::{HEARTBEAT, leeway};
 use crate::state::State;
 use crate::steering::Placer;
+use crate::turnover::Turnover;
 use crate::{
     Amendment, ClusterTime, Config, Epoch, Group, Ingestion, Member, NodeId, NodeState, Position,
     Replication, ShardId, Transaction, TransactionId,
@@ -57,6 +58,7 @@ pub(super) struct Leader<Caller> {
     needed: Epoch,
     liveness: Liveness,
     stragglers: Stragglers,
+    turnover: Turnover,
     corrections: BTreeMap<Group, Correction>,
     placer: Box<dyn Placer>,
     next_review: Instant,
@@ -115,6 +117,9 @@ impl Liveness {
         let (attendance, presences) = (self.attendance.take(), std::mem::take(&mut self.presences));
         self.usual = attendance.as_ref().map_or(self.usual, |it| it.standard.usual());
         let down_after = DOWN_AFTER + 2 * leeway(membership.live_nodes().len(), self.usual);
+        self.heard.retain(|id, _| membership.node(*id).is_some());
+        self.targets.retain(|id, _| membership.node(*id).is_some());
+        self.down_since.retain(|id, _| membership.node(*id).is_some());
         let mut amendments = Vec::new();
         for member in membership.nodes() {
             if let Some(attendance) =
@@ -169,6 +174,7 @@ impl<Caller> Leader<Caller> {
                 down_since: BTreeMap::new(),
             },
             stragglers: Stragglers::default(),
+            turnover: Turnover::default(),
             corrections: BTreeMap::new(),
             placer,
             next_review: now,
@@ -348,6 +354,7 @@ impl<Caller> Leader<Caller> {
     fn review_membership(&mut self, state: &State, now: Instant) -> Vec<Amendment> {
         let (mut amendments, membership) = (self.liveness.review(state, now), &state.membership);
         amendments.extend(self.stragglers.review(membership, now));
+        amendments.extend(self.turnover.review(membership, &self.config, now));
         for (group, correction) in std::mem::take(&mut self.corrections) {
             let Some(known) = membership.replication(group) else { continue };
             if (correction.term, correction.revision) > (known.term, known.revision) {

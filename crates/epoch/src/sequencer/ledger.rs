@@ -23,7 +23,7 @@ use crate::state::State;
 use crate::timeline::Frames;
 use crate::{
     Advance, Amendment, Birth, ClusterTime, Epoch, Event, Frame, Member, Membership, NodeId,
-    NodeRole, NodeState, Notices, Position, ShardId, Span, Tenure, Transaction,
+    NodeRole, NodeState, Notices, Position, ShardId, Span, Tenure, Transaction, turnover,
 };
 
 /// Old frames are trimmed from one mark to another, so retention is kept to within this.
@@ -341,6 +341,12 @@ impl Ledger {
                 }
                 true
             }
+            Request::Join { address, zone, role: NodeRole::Cache } => {
+                return join_as_cache(address, zone, None, draft);
+            }
+            Request::Return { address, zone, former, role: NodeRole::Cache } => {
+                return join_as_cache(address, zone, Some(former), draft);
+            }
             Request::Join { address, zone, role } => join(address, (zone, role), None, draft),
             Request::Return { address, zone, former, role } => {
                 join(address, (zone, role), Some(former), draft)
@@ -517,12 +523,34 @@ fn join(
     if draft.membership.shards().len() == 0 {
         return false;
     }
+    if let Some(cache_node) = draft.membership.node_at(&address).filter(|it| !it.has_disk()) {
+        draft.amend(Amendment::Retire(cache_node.id));
+    }
     let known = draft.membership.node_at(&address);
     let id = known.map_or(draft.membership.next_node_id(), |member| member.id);
     let draining = known.map_or(former.is_some_and(|former| former < id), |it| it.draining);
     let state = NodeState::Recovering;
     draft.amend(Amendment::Member(Member { id, address, zone, state, draining, role }));
     true
+}
+
+fn join_as_cache(
+    address: Address,
+    zone: String,
+    former: Option<NodeId>,
+    draft: &mut Draft,
+) -> Answer {
+    let (next, state) = (draft.membership.next_node_id(), NodeState::Recovering);
+    let id = former.unwrap_or(next);
+    let member = Member { id, address, zone, state, draining: false, role: NodeRole::Cache };
+    // An id that was given in epochs that are lost may be given again.
+    match turnover::admit(&draft.membership, member).filter(|_| former < Some(next)) {
+        Some(amendments) => {
+            amendments.into_iter().for_each(|amendment| draft.amend(amendment));
+            Answer::Admitted(draft.frame.epoch, id)
+        }
+        None => Answer::Rejected(Epoch(draft.frame.epoch.0 - 1)),
+    }
 }
 
 /// Rejected if there is no such shard, or it is too small to halve.
@@ -547,10 +575,14 @@ fn add_child(parent: ShardId, birth: &Birth, position: Position, draft: &mut Dra
     birth.split.child
 }
 
-/// Rejected if the other nodes are too few to take its replicas.
+/// Rejected if the other nodes are too few to take its replicas. For a cache node it is a goodbye.
 fn drain(node: NodeId, draft: &mut Draft) -> bool {
     let membership = &draft.membership;
     let Some(member) = membership.node(node).cloned() else { return false };
+    if !member.has_disk() {
+        draft.amend(Amendment::Retire(node));
+        return true;
+    }
     let others = || membership.nodes().filter(|other| !other.draining && other.id != node);
     let enough = membership.groups().all(|(group, replication)| {
         let size = replication.wanted.len();

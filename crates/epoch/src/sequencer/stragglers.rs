@@ -2,7 +2,7 @@
 //! complained of.
 //!
 //! Invariant: only a minority is ever called slow, since the rest take over their relaying
-//! and their leaders. Nothing here matters for safety.
+//! and their leaders. Cache nodes can take over no leader, so they make no room for a store. Nothing here matters for safety.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -58,7 +58,7 @@ impl Stragglers {
                 amendments.push(Amendment::Slow(node, false));
             }
         }
-        for node in self.newly_slow(membership) {
+        for node in [true, false].into_iter().flat_map(|it| self.newly_slow(membership, it)) {
             match self.aside.contains(node) {
                 true => tracing::info!(node = node.0, "stands aside; writes will not wait for it"),
                 false => tracing::warn!(
@@ -74,15 +74,21 @@ impl Stragglers {
     /// Whether a node could stand aside but for those that were only complained of. Its own word is the
     /// better evidence: the complaints may have been its, made over its narrow link.
     fn needs_room(&self, membership: &Membership) -> bool {
-        let (live, slow) = (membership.live_nodes().len(), membership.slow_nodes().len());
-        let aside = Vec::from_iter(self.aside.iter().filter(|it| membership.is_live(*it)));
+        let (live, slow) = census(membership, true);
+        let counts = |it: &NodeId| membership.is_live(*it) && !membership.is_cache_node(*it);
+        let aside = Vec::from_iter(self.aside.iter().filter(counts));
         let waiting = aside.iter().filter(|it| !membership.is_slow(**it)).count();
         waiting > 0 && 2 * aside.len() < live && 2 * (slow + waiting) >= live
     }
 
-    fn newly_slow(&self, membership: &Membership) -> Vec<NodeId> {
-        let (live, slow) = (membership.live_nodes().len(), membership.slow_nodes().len());
-        let is_new = |it: &NodeId| membership.is_live(*it) && !membership.is_slow(*it);
+    /// Of the nodes `with_disks`, or of the others.
+    fn newly_slow(&self, membership: &Membership, with_disks: bool) -> Vec<NodeId> {
+        let (live, slow) = census(membership, with_disks);
+        let is_new = |it: &NodeId| {
+            membership.is_live(*it)
+                && !membership.is_slow(*it)
+                && membership.is_cache_node(*it) != with_disks
+        };
         let volunteers = Vec::from_iter(self.aside.iter().filter(is_new));
         // If most would stand aside, they share a starved machine or are all stopping, and none is better off.
         if !volunteers.is_empty() && 2 * (slow + volunteers.len()) < live {
@@ -91,4 +97,11 @@ impl Stragglers {
         let most = if live < FEWEST_NODES { 0 } else { (live / NODES_FOR_EACH).max(2) };
         self.complaints.keys().copied().filter(is_new).take(most.saturating_sub(slow)).collect()
     }
+}
+
+/// How many are live, and how many slow: of the nodes `with_disks`, or else of all.
+fn census(membership: &Membership, with_disks: bool) -> (usize, usize) {
+    let counts = |it: &NodeId| !(with_disks && membership.is_cache_node(*it));
+    let live = membership.live_nodes().iter().copied();
+    (live.filter(counts).count(), membership.slow_nodes().filter(counts).count())
 }

@@ -52,7 +52,7 @@ fn outsider(fleet: &Fleet) -> usize {
 
 /// Writes on one node for two seconds while `fault` happens, and reads on another all the while. Returns how
 /// many reads lacked a write that had been acknowledged.
-async fn misses(fleet: &Fleet, (writer, node): (usize, usize), fault: impl Future) -> usize {
+pub async fn misses(fleet: &Fleet, (writer, node): (usize, usize), fault: impl Future) -> usize {
     let (mut reader, mut writer) = (reader(fleet, node).await, fleet.connect(writer).unwrap());
     reader.execute("SET statement_timeout = 20", &[]).await.unwrap();
     let (acknowledged, mut missed) = (Cell::new(0), 0);
@@ -75,7 +75,7 @@ async fn misses(fleet: &Fleet, (writer, node): (usize, usize), fault: impl Futur
     missed
 }
 
-async fn assert_needs(bug: Bug, story: impl AsyncFn(Option<Bug>) -> usize) {
+pub async fn assert_needs(bug: Bug, story: impl AsyncFn(Option<Bug>) -> usize) {
     assert_eq!(story(None).await, 0);
     assert!(story(Some(bug)).await > 0, "{bug} goes unnoticed");
 }

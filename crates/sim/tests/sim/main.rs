@@ -3,6 +3,7 @@
 mod answers;
 mod budgets;
 mod burdens;
+mod cache_nodes;
 mod cells;
 mod collisions;
 mod contests;

@@ -14,18 +14,19 @@ use std::pin::pin;
 use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::{OptionFuture, join_all};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 use tracing_subscriber::EnvFilter;
+use tributary_epoch::NodeRole;
 use tributary_host::workers::Workers;
 use tributary_host::{Address, Counter, Host, Ousted, tcp};
 use tributary_node::Node;
-use tributary_replica::{DiskLog, Replicas};
+use tributary_replica::{DiskLog, Log, MemoryLog, Replicas};
 use tributary_security::NodeSecrets;
-use tributary_store::{RocksStore, Store};
+use tributary_store::{MemoryStore, RocksStore, Store};
 
 pub use self::options::{Options, host_and_port, time};
 use crate::data_dir::{self, DataDir};
@@ -74,8 +75,12 @@ pub fn run(options: Options) -> Result<()> {
     runtime.on_thread_start(tributary_host::workers::use_any_core);
     let runtime = runtime.enable_all().build()?;
     let address = options.advertise.clone().unwrap_or_else(|| options.peer.to_string().into());
-    let directory = DataDir::open(&options.data_dir, &address)?;
-    let result = runtime.block_on(serve(&options, address, secrets, &directory));
+    let (directory, _lock) = match (options.role, options.data_dir.as_deref()) {
+        (NodeRole::Cache, path) => (None, path.map(data_dir::lock_only).transpose()?),
+        (_, Some(path)) => (Some(DataDir::open(path, &address)?), None),
+        (role, None) => bail!("--data-dir is required for a {role}"),
+    };
+    let result = runtime.block_on(serve(&options, address, secrets, directory.as_ref()));
     exit(result)
 }
 
@@ -135,7 +140,7 @@ async fn serve(
     options: &Options,
     address: Address,
     secrets: Option<Arc<NodeSecrets>>,
-    directory: &DataDir,
+    directory: Option<&DataDir>,
 ) -> Result<()> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -143,15 +148,15 @@ async fn serve(
     let sql = listen("--sql", options.sql)?;
     let probes = listen("--http", options.http)?;
     let has_peers = options.join.iter().any(|peer| *peer != address);
-    let data_dir = options.data_dir.clone();
+    let data_dir = directory.map(|it| it.path().to_owned());
     let workers = Workers::start(options.threads(), STACK_BYTES)?;
     let host = tcp::serve_with(peers, address, secrets.as_deref(), Some(workers), move || {
-        if has_peers && data_dir::is_known_corrupt(&data_dir) {
+        if has_peers && data_dir.as_deref().is_some_and(data_dir::is_known_corrupt) {
             restart();
         }
     })?;
     options.planted_bug.into_iter().for_each(|bug| host.plant(bug));
-    gauges::of_process(&host, &options.data_dir, secrets.as_deref());
+    gauges::of_process(&host, secrets.as_deref());
     let help = "Bugs that a statement met, which ended only its connection.";
     host.metrics().enlist("tributary_statement_panics_total", help, &CONTAINED_PANICS);
     let process = Arc::new(Process::new(host.clone(), secrets.clone()));
@@ -159,19 +164,15 @@ async fn serve(
     let accepting =
         host.spawn(clients::accept(sql, workers, process.clone(), options.max_connections));
 
-    let (store, log) =
-        directory.open_disks(options.block_cache(), has_peers, options.accept_data_loss).await?;
-    let (store, log) = (Arc::new(store), Arc::new(log));
+    let (store, log) = open_disks(&host, directory, options, has_peers).await?;
     if !options.no_polling {
         host.spawn(polling::poll_while_busy(host.clone(), workers));
     }
-    host.spawn(scrub(host.clone(), store.clone()));
-    host.spawn(sync_marks(host.clone(), log.clone()));
     tracing::info!(peer = %host.address(), version = env!("CARGO_PKG_VERSION"), "waiting to join a cluster");
     let replicas = Arc::new(OnceLock::new());
     let run = async {
         let mut config = options.config(secrets.clone());
-        config.cluster.epochs.has_lost_disk = directory.has_set_aside();
+        config.cluster.epochs.has_lost_disk = directory.is_some_and(DataDir::has_set_aside);
         let slot = replicas.clone();
         let admitted = move |replicas| _ = slot.set(replicas);
         let starting = Node::start_telling(host.clone(), store.clone(), log, config, admitted);
@@ -197,8 +198,30 @@ async fn serve(
     tracing::info!("stopping");
     process.stopping.get_or_init(|| ());
     accepting.abort();
-    stop(&process, replicas.get(), store).await;
+    match process.node.get().filter(|_| options.role == NodeRole::Cache) {
+        Some(node) => say_goodbye(node).await,
+        None => stop(&process, replicas.get(), store).await,
+    }
     Ok(())
+}
+
+/// Those of a cache node are in memory, and hold only what it knows of the cluster.
+async fn open_disks(
+    host: &Host,
+    directory: Option<&DataDir>,
+    options: &Options,
+    has_peers: bool,
+) -> Result<(Arc<dyn Store>, Arc<dyn Log>)> {
+    let Some(directory) = directory else {
+        return Ok((Arc::new(MemoryStore::default()), Arc::new(MemoryLog::default())));
+    };
+    gauges::of_disk(host, directory.path());
+    let (store, log) =
+        directory.open_disks(options.block_cache(), has_peers, options.accept_data_loss).await?;
+    let (store, log) = (Arc::new(store), Arc::new(log));
+    host.spawn(scrub(host.clone(), store.clone()));
+    host.spawn(sync_marks(host.clone(), log.clone()));
+    Ok((store, log))
 }
 
 /// Waits for the node to have started, unless it turns out to be joining the wrong cluster.
@@ -217,7 +240,13 @@ async fn join<E: Into<anyhow::Error>>(
     }
 }
 
-async fn stop(process: &Process, replicas: Option<&Replicas>, store: Arc<RocksStore>) {
+/// Its statements end first, since the writes and locks of a node that is forgotten are given up.
+async fn say_goodbye(node: &Node) {
+    _ = timeout(STATEMENT_PATIENCE, node.gateway.shut_down()).await;
+    _ = timeout(2 * HAND_OVER_PATIENCE, node.cluster.stand_aside()).await;
+}
+
+async fn stop(process: &Process, replicas: Option<&Replicas>, store: Arc<dyn Store>) {
     if let Some(replicas) = replicas {
         let statements = OptionFuture::from(process.node.get().map(|it| it.gateway.shut_down()));
         // In this order, since a new root would make writes wait out the lease that is running out.
@@ -265,14 +294,16 @@ async fn sync_marks(host: Host, log: Arc<DiskLog>) {
 /// are, it is they that are misplaced.
 async fn check_cluster(process: &Process, options: &Options) -> Result<()> {
     let (host, tls) = (&process.host, process.secrets.as_ref().map(|secrets| &secrets.to_peers));
-    let Some(ours) = host.cluster_id() else { return Ok(()) };
+    let Some((ours, data_dir)) = host.cluster_id().zip(options.data_dir.as_ref()) else {
+        return Ok(());
+    };
     let probes =
         options.join.iter().map(|peer| timeout(PROBE_PERIOD, tcp::cluster_of(host, peer, tls)));
     let clusters = join_all(probes).await.into_iter().flatten().flatten().flatten();
     ensure!(
         2 * clusters.filter(|theirs| *theirs != ours).count() <= options.join.len(),
         "the data directory {} belongs to another cluster than the nodes of --join; use an empty one",
-        options.data_dir.display()
+        data_dir.display()
     );
     Ok(())
 }

@@ -26,9 +26,9 @@ pub struct Options {
     /// A TOML file with any of these flags as its keys. Flags and variables override it
     #[arg(long, value_name = "FILE", env = "TRIBUTARY_CONFIG")]
     config: Option<PathBuf>,
-    /// Where this node keeps its data; made if missing
+    /// Where this node keeps its data; made if missing. A cache node needs none
     #[arg(long, value_name = "DIR", env = "TRIBUTARY_DATA_DIR")]
-    pub(super) data_dir: PathBuf,
+    pub(super) data_dir: Option<PathBuf>,
     /// Where to listen for other nodes
     #[arg(long, value_name = "IP:PORT", env = "TRIBUTARY_PEER")]
     pub(super) peer: SocketAddr,
@@ -56,9 +56,9 @@ pub struct Options {
     /// Replicas are placed in different zones where possible
     #[arg(long, value_name = "NAME", env = "TRIBUTARY_ZONE")]
     zone: Option<String>,
-    /// A store holds shards. A voter holds none, and only helps the sequencer keep its majority
-    #[arg(long, value_name = "store|voter", default_value_t, env = "TRIBUTARY_ROLE")]
-    role: NodeRole,
+    /// A store holds shards. A cache node has no disk, and may come and go. A voter only helps the sequencer keep its majority
+    #[arg(long, value_name = "store|cache|voter", default_value_t, env = "TRIBUTARY_ROLE")]
+    pub(super) role: NodeRole,
     /// How long a node may be down before its replicas are rebuilt elsewhere
     #[arg(long, value_name = "SECONDS", default_value_t = Config::default().cluster.rebuild_after.as_secs(), env = "TRIBUTARY_REBUILD_AFTER")]
     rebuild_after: u64,
@@ -180,7 +180,7 @@ impl Options {
         config.gateway.max_connections = self.max_connections;
         config.gateway.max_staleness = self.max_staleness;
         config.gateway.secrets = secrets;
-        config.gateway.spools.clone_from(&self.data_dir);
+        config.gateway.spools = self.data_dir.clone().unwrap_or(config.gateway.spools);
         config
     }
 }

@@ -3,6 +3,7 @@
 mod abuse;
 mod bench;
 mod budgets;
+mod cache_nodes;
 mod cluster;
 mod commands;
 mod departures;

@@ -61,7 +61,7 @@ impl Away {
         let is_staying = |id: &NodeId| membership.node(*id).is_some_and(|it| !it.draining);
         self.returning.retain(|id, until| *until > now && is_staying(id));
         self.known.retain(is_staying);
-        for member in membership.nodes().filter(|member| !member.draining) {
+        for member in membership.nodes_with_disks().filter(|member| !member.draining) {
             let until = before.get(&member.id).copied();
             if member.state == NodeState::Up && !membership.is_slow(member.id) {
                 self.known.insert(member.id);

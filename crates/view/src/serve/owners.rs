@@ -3,7 +3,7 @@
 //! If a key's fill starts at one shard, such as the user's follows, its owner is a replica of that
 //! shard. The rest of the fill is in mirrors, so a miss makes one call outside its gateway's pod.
 //! Other keys are hashed over the whole cluster. So are those of a node that is down or slow, since the few
-//! that share its shards have enough to do.
+//! that share its shards have enough to do. A cache node has no shard, and takes its share of every kind of key.
 //!
 //! A node that has just come up is cold, and those that stood in for it are warm. Sending it all of
 //! its keys at once would make each of them miss in the same second, so it gets a few at a time.
@@ -52,7 +52,8 @@ impl Home {
         let replicas = shard.into_iter().flat_map(|shard| &shard.replication.replicas);
         let draw = |node: &&NodeId| xxh3_64_with_seed(&node.0.to_le_bytes(), self.hash);
         let stand_ins = (0..STAND_INS).filter_map(|turn| membership.owner(self.hash ^ turn));
-        let mut candidates = replicas.max_by_key(draw).copied().into_iter().chain(stand_ins);
+        let first = membership.cache_node_for(self.hash).into_iter();
+        let mut candidates = first.chain(replicas.max_by_key(draw).copied()).chain(stand_ins);
         candidates.find(|node| membership.is_live(*node) && !membership.is_slow(*node))
     }
 }
@@ -106,7 +107,10 @@ fn is_up(membership: &Membership, node: NodeId) -> bool {
 }
 
 fn is_any_recovering(membership: &Membership) -> bool {
-    membership.live_nodes().iter().any(|node| !is_up(membership, *node))
+    membership
+        .live_nodes()
+        .iter()
+        .any(|node| !is_up(membership, *node) && !membership.is_novice(*node))
 }
 
 impl Handover {
@@ -129,7 +133,8 @@ impl Handover {
             }
             let now = memberships.borrow_and_update().clone();
             let is_new = |node: &NodeId| {
-                !before.is_live(*node) || is_up(&now, *node) && !is_up(&before, *node)
+                let was_out = !before.is_live(*node) || before.is_novice(*node);
+                !now.is_novice(*node) && (was_out || is_up(&now, *node) && !is_up(&before, *node))
             };
             let has_caches = !cluster.catalog().caches.is_empty();
             if has_caches && now.live_nodes().iter().any(is_new) {

@@ -166,6 +166,7 @@ impl Options {
         eprintln!("{app} on {}: scale {}, seed {seed}, {cores} cores", system.name(), self.scale);
         let name = format!("{}-{}", app.replace('/', "-"), system.name());
         let resources = Resources {
+            cache_nodes: None,
             nodes: self.nodes.get(),
             cpus,
             view_memory: self.cache_memory.0,

@@ -4,6 +4,7 @@
 //! the survivors, and stay there.
 
 use anyhow::{Result, ensure};
+use futures::FutureExt;
 
 use super::archive::{self, Archive};
 use super::scene::{Background, Common, Scene, p99, seconds_to_recover};
@@ -24,6 +25,12 @@ pub struct Options {
     /// Have the dead node's clients each move to any survivor, and not all to the next
     #[arg(long)]
     spread: bool,
+    /// For the crash on --hosts: a shell command that kills the last of them
+    #[arg(long, value_name = "COMMAND", requires_all = ["hosts", "revive_with"])]
+    kill_with: Option<String>,
+    /// And one that starts it again
+    #[arg(long, value_name = "COMMAND", requires = "kill_with")]
+    revive_with: Option<String>,
     #[command(flatten)]
     archive: archive::Order,
     #[command(flatten)]
@@ -70,16 +77,20 @@ impl Options {
     async fn play(&self, name: &'static str, kills_sequencer: bool) -> Result<Scene<'_>> {
         let mut scene = self.common.open(name).await?;
         ensure!(scene.facts.nodes >= 3, "it takes three nodes to lose one");
-        let sequencer = scene.servers.placement().await?.sequencer;
-        let victim = (sequencer + usize::from(!kills_sequencer)) % scene.facts.nodes;
+        let victim = if self.kill_with.is_some() && !kills_sequencer {
+            scene.facts.nodes - 1
+        } else {
+            let sequencer = scene.servers.placement().await?.sequencer;
+            (sequencer + usize::from(!kills_sequencer)) % scene.facts.nodes
+        };
         scene.servers.target.spreads = self.spread;
         let watched = Watch::choose(&scene, Some(victim)).await?;
         let mut archive = self.archive.start(&mut scene, victim).await?;
         let mut watch = Watch::of(&mut scene, watched, Some(victim)).await?;
         let (mut load, _) = self.background.start(&mut scene, SHARE_OF_PEAK).await?;
         scene.second().await;
-        let has_moved = scene.servers.placement().await?.sequencer != sequencer;
-        ensure!(!(kills_sequencer && has_moved), "the sequencer moved before it could be killed");
+        let has_moved = kills_sequencer && scene.servers.placement().await?.sequencer != victim;
+        ensure!(!has_moved, "the sequencer moved before it could be killed");
         let usual = probe(&mut archive, 3).await?;
         watch.take(&mut scene).await;
         scene.take(&mut load);
@@ -87,7 +98,10 @@ impl Options {
         let mut outage = Outage { scene, load, watch, refused: 0 };
         outage.observe(USUAL_SECONDS).await;
         outage.scene.series.mark("kill");
-        outage.scene.servers.kill(victim)?;
+        match &self.kill_with {
+            Some(command) => shell(command).await?,
+            None => outage.scene.servers.kill(victim)?,
+        }
         let written = outage.observe(self.duration).await;
         if self.duration >= AMPLE_SECONDS {
             // The first second has some that were acknowledged before the kill.
@@ -97,7 +111,11 @@ impl Options {
         }
         let away = probe(&mut archive, 2).await?;
         outage.scene.series.mark("restart");
-        tokio::join!(outage.scene.servers.revive()?, outage.observe(self.duration)).0?;
+        let revival = match &self.revive_with {
+            Some(command) => shell(command).left_future(),
+            None => outage.scene.servers.revive()?.right_future(),
+        };
+        tokio::join!(revival, outage.observe(self.duration)).0?;
 
         let Outage { mut scene, load, watch, refused } = outage;
         let back = probe(&mut archive, 1).await?;
@@ -138,6 +156,12 @@ impl Outage<'_> {
         }
         written
     }
+}
+
+async fn shell(command: &str) -> Result<()> {
+    let status = tokio::process::Command::new("sh").args(["-c", command]).status().await?;
+    ensure!(status.success(), "`{command}` ended with {status}");
+    Ok(())
 }
 
 async fn probe(archive: &mut Option<Archive>, parts: usize) -> Result<f64> {

@@ -69,7 +69,10 @@ impl Default for MirrorConfig {
 pub(super) struct Mirror {
     layout: Layout,
     pod: Pod,
+    /// Without blocks, and never fed, unless it `is_kept`.
     copy: Arc<RwLock<Copy>>,
+    /// A cache node whose own lookups would not pay for its slice asks the pod for that too.
+    is_kept: bool,
 }
 
 /// All of one node's mirrors.
@@ -156,6 +159,7 @@ impl Mirrors {
     pub fn calls_for(&self, source: SourceId, keys: usize, fetcher: &Fetcher) -> f32 {
         let without = || fetcher.cover().calls_for(keys);
         match self.held.load().get(&source) {
+            Some(mirror) if !mirror.is_kept => (mirror.layout.calls_for(keys) + 1.0).min(without()),
             Some(mirror) if mirror.copy.read().is_mostly_there() => match mirror.layout.slices {
                 1 => 0.0,
                 _ => mirror.layout.calls_for(keys).min(without()),

@@ -94,6 +94,16 @@ pub struct Usage {
     pub is_expected: bool,
 }
 
+impl Usage {
+    /// Whether one node, whose lookups these are, gains by a slice of its own if it could ask a pod instead.
+    pub fn pays_for(self, layout: Layout, batch: usize, is_kept: bool) -> bool {
+        let bytes = layout.blocks() as usize * BLOCK_BYTES;
+        let calls_each = f64::from(layout.calls_for(batch) + 1.0) / batch as f64;
+        let alone = Fleet { nodes: 1, most_slices: 1, calls_each, memory: bytes };
+        alone.gain(&Usage { bytes, ..self }) > if is_kept { 1.0 / LOYALTY } else { 1.0 }
+    }
+}
+
 /// What is known of the cluster.
 #[derive(Clone, Copy)]
 pub struct Fleet {

@@ -5,10 +5,14 @@
 //!
 //! Nodes that are down keep their places, so that a failure moves nobody's slice. Two nodes that
 //! disagree about any of this only cost each other a call.
+//!
+//! Cache nodes come and go, so they stand in no line, and nobody relies on their mirrors. Each goes by the
+//! pod of one node that does.
 
 use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
+use tributary_epoch::steering::mix;
 use tributary_epoch::{Member, Membership, NodeId};
 
 /// How many mirrors are seeded from one.
@@ -26,11 +30,14 @@ pub struct Pod {
 impl Pod {
     /// `None` if `me` is no longer a member.
     pub fn new(membership: &Membership, me: NodeId, slices: usize) -> Option<Pod> {
+        if let Some(member) = membership.node(me).filter(|it| !it.has_disk()) {
+            return Self::borrowed(membership, member, slices);
+        }
         let mut zones = BTreeMap::<&str, usize>::new();
-        membership.nodes().for_each(|node| *zones.entry(&node.zone).or_default() += 1);
+        membership.nodes_with_disks().for_each(|node| *zones.entry(&node.zone).or_default() += 1);
         let line_of = |node| Self::line_of(node, &zones, slices.max(FAN_OUT));
         let (mut lines, mut numbers) = (Vec::<Vec<NodeId>>::new(), BTreeMap::new());
-        for node in membership.nodes() {
+        for node in membership.nodes_with_disks() {
             let number = *numbers.entry(line_of(node)).or_insert(lines.len());
             lines.resize_with(numbers.len(), Vec::new);
             lines[number].push(node.id);
@@ -56,6 +63,16 @@ impl Pod {
         let above = std::iter::successors(nearer(&(ours, pod)), nearer);
         let donors = above.filter_map(|(line, pod)| lines[line].get(pod * slices + own).copied());
         Some(Pod { own, holders: (0..slices).map(holders).collect(), donors: donors.collect() })
+    }
+
+    /// That of a live node as near as can be, which is also the first donor.
+    fn borrowed(membership: &Membership, me: &Member, slices: usize) -> Option<Pod> {
+        let live = membership.nodes_with_disks().filter(|it| membership.is_live(it.id));
+        let lot = |it: &Member| mix(u64::from(me.id.0) << 32 | u64::from(it.id.0));
+        let lender = live.max_by_key(|it| (it.zone == me.zone, it.host() == me.host(), lot(it)))?;
+        let mut pod = Pod::new(membership, lender.id, slices)?;
+        pod.donors.insert(0, lender.id);
+        Some(pod)
     }
 
     fn line_of<'a>(

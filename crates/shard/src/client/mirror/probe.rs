@@ -151,7 +151,7 @@ impl Prober<'_> {
     ) -> Option<Address> {
         let membership = self.fetcher.cluster.membership();
         let is_here = |range| self.fetcher.service.has_replica(membership.shard_of(hash_of(range)));
-        if slice == mirror.pod.own || ranges.all(is_here) {
+        if slice == mirror.pod.own && mirror.is_kept || ranges.all(is_here) {
             return None;
         }
         let holders = mirror

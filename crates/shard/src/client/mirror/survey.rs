@@ -67,7 +67,9 @@ struct Surveyor {
     mirrors: Arc<Mirrors>,
     plan: Arc<Mutex<Option<Arc<Plan>>>>,
     feeders: BTreeMap<SourceId, AbortHandle>,
-    /// Empty but at the root.
+    /// What the nodes below have looked up since the last survey.
+    below: Arc<Mutex<BTreeMap<SourceId, u64>>>,
+    /// The cluster's at the root, its own at a cache node, and otherwise empty.
     usages: BTreeMap<SourceId, Usage>,
     /// How many surveys this node has made as the root, and after how many it may change the plan.
     rounds: u64,
@@ -78,9 +80,10 @@ struct Surveyor {
 
 pub(super) fn start_surveys(fetcher: Arc<Fetcher>, mirrors: Arc<Mirrors>) {
     let plan = Arc::<Mutex<Option<Arc<Plan>>>>::default();
-    let (host, asked, known) = (fetcher.host.clone(), mirrors.clone(), plan.clone());
+    let below = Arc::<Mutex<BTreeMap<SourceId, u64>>>::default();
+    let (host, asked, known) = (fetcher.host.clone(), below.clone(), plan.clone());
     host.on_request(move |_, Demand { keys, plan }, responder: Responder<Demand>| {
-        keys.into_iter().for_each(|(id, keys)| asked.note_demand(id, keys));
+        keys.into_iter().for_each(|(id, keys)| *asked.lock().entry(id).or_default() += keys);
         let mut known = known.lock();
         *known = known.take().or(plan);
         responder.reply(known.clone());
@@ -88,7 +91,8 @@ pub(super) fn start_surveys(fetcher: Arc<Fetcher>, mirrors: Arc<Mirrors>) {
     let (feeders, usages, rounds, first_decision) = Default::default();
     let last = (Instant::now(), fetcher.cluster.newest());
     host.spawn(
-        Surveyor { fetcher, mirrors, plan, feeders, usages, rounds, first_decision, last }.run(),
+        Surveyor { fetcher, mirrors, plan, feeders, below, usages, rounds, first_decision, last }
+            .run(),
     );
 }
 
@@ -109,14 +113,31 @@ impl Surveyor {
 
     async fn survey(&mut self) -> Option<Arc<Plan>> {
         let demand = std::mem::take(&mut *self.mirrors.demand.write());
-        let demand: BTreeMap<_, _> =
+        let own: BTreeMap<_, _> =
             demand.into_iter().map(|(id, it)| (id, it.into_inner())).collect();
+        let mut demand = std::mem::take(&mut *self.below.lock());
+        own.iter().for_each(|(id, keys)| *demand.entry(*id).or_default() += keys);
         let Some(parent) = self.parent() else { return self.decide(demand).await.map(Arc::new) };
-        (self.usages, self.rounds) = Default::default();
+        self.rounds = 0;
+        if self.is_cache_node() {
+            self.measure_rates(&own, &Plan::new());
+        } else {
+            self.usages.clear();
+        }
         self.last = (Instant::now(), self.fetcher.cluster.newest());
         let patience = self.mirrors.config.survey_every;
         let demand = Demand { keys: demand.into_iter().collect(), plan: self.plan.lock().clone() };
         self.fetcher.host.call(&parent, demand, patience).await.ok()?
+    }
+
+    fn is_cache_node(&self) -> bool {
+        self.fetcher.cluster.membership().is_cache_node(self.fetcher.cluster.node_id())
+    }
+
+    /// A node with a disk always does, since its pod relies on it.
+    fn should_keep(&self, source: SourceId, layout: Layout) -> bool {
+        let pays = |it: &Usage| it.pays_for(layout, BATCH, self.feeders.contains_key(&source));
+        !self.is_cache_node() || self.usages.get(&source).is_some_and(pays)
     }
 
     fn parent(&self) -> Option<Address> {
@@ -141,7 +162,7 @@ impl Surveyor {
             return None;
         }
         let membership = self.fetcher.cluster.membership();
-        let nodes = membership.nodes().len();
+        let nodes = membership.nodes_with_disks().count();
         let fleet = Fleet {
             nodes,
             most_slices: nodes / membership.replication_factor().max(1),
@@ -220,13 +241,18 @@ impl Surveyor {
                 schema.catalog.sources.get(id).filter(|_| schema.published(&[*id]).is_some());
             let pod = Pod::new(&membership, cluster.node_id(), layout.slices);
             let Some((source, pod)) = source.zip(pod) else { continue };
+            if !self.should_keep(*id, *layout) {
+                let copy = Arc::new(RwLock::new(Copy::new(*layout, 0..0, cluster.newest())));
+                held.insert(*id, Arc::new(Mirror { layout: *layout, pod, copy, is_kept: false }));
+                continue;
+            }
             let old = mirrors.of(*id).filter(|it| (it.layout, it.pod.own) == (*layout, pod.own));
             let (copy, feeder) =
                 match old.and_then(|it| Some((it.copy.clone(), self.feeders.remove(id)?))) {
                     Some(running) => running,
                     None => self.start(source, *layout, pod.own),
                 };
-            held.insert(*id, Arc::new(Mirror { layout: *layout, pod, copy }));
+            held.insert(*id, Arc::new(Mirror { layout: *layout, pod, copy, is_kept: true }));
             feeders.insert(*id, feeder);
         }
         let (old, stopped) =
