@@ -265,6 +265,10 @@ impl Link {
         !std::mem::take(&mut state.used) && state.calls.is_empty()
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.state.lock().closed
+    }
+
     pub fn close(&self) {
         let mut state = self.state.lock();
         state.closed = true;

@@ -414,6 +414,11 @@ enum Caller<R: Request> {
 }
 
 impl<R: Request> Responder<R> {
+    /// Whether the caller is known to have gone, as when its process has ended.
+    pub fn is_forsaken(&self) -> bool {
+        matches!(&self.0, Some(Caller::Remote(link, _)) if link.is_closed())
+    }
+
     /// Sends the answer, without waiting for it to arrive.
     pub fn reply(mut self, response: R::Response) {
         match self.0.take() {

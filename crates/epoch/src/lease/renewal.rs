@@ -94,6 +94,8 @@ impl Renewer {
             } else {
                 let mut waiting = vec![(self.plea(), host.boot_clock(), None)];
                 waiting.extend(std::iter::from_fn(|| pleas.try_recv().ok()));
+                // Writes would wait for a lease that began after its holder had died.
+                waiting.retain(|(.., caller)| !caller.as_ref().is_some_and(Responder::is_forsaken));
                 host.spawn_punctual(self.clone().ask_voters(waiting));
                 sleep(RENEWAL).await;
             }
