@@ -59,6 +59,8 @@ pub enum Bug {
     BoundStandsStill,
     /// Writes pass by the store's cached blocks.
     BlockGoesStale,
+    /// Writes do not wait for the lease of a cache node that has been forgotten.
+    LeaseForgottenWithNode,
     /// A node answers by itself whether or not it has a lease.
     LeaseNeverRunsOut,
     /// A lease runs from when it was granted, and not from when the node asked.
@@ -112,6 +114,7 @@ impl Bug {
         Bug::DirectFillLags,
         Bug::BoundStandsStill,
         Bug::BlockGoesStale,
+        Bug::LeaseForgottenWithNode,
         Bug::LeaseNeverRunsOut,
         Bug::LeaseRunsFromAnswer,
         Bug::LeaseFromMinority,
@@ -154,6 +157,7 @@ impl fmt::Display for Bug {
             Bug::DirectFillLags => "direct-fill-lags",
             Bug::BoundStandsStill => "bound-stands-still",
             Bug::BlockGoesStale => "block-goes-stale",
+            Bug::LeaseForgottenWithNode => "lease-forgotten-with-node",
             Bug::LeaseNeverRunsOut => "lease-never-runs-out",
             Bug::LeaseRunsFromAnswer => "lease-runs-from-answer",
             Bug::LeaseFromMinority => "lease-from-minority",
