@@ -32,7 +32,7 @@ pub(crate) fn serve(boot: &Arc<Boot>) {
 
 /// Fills in [`Status::checking`] and [`Status::unheard`].
 pub(crate) async fn canvass(host: &Host, mut status: Status) -> Status {
-    let up = status.membership.nodes().filter(|it| it.state == NodeState::Up);
+    let up = status.membership.nodes_with_disks().filter(|it| it.state == NodeState::Up);
     let ask = |id, address| async move { (id, host.call(address, IsVerified, TIMEOUT).await) };
     for (node, answer) in join_all(up.map(|it| ask(it.id, &it.address))).await {
         match answer {

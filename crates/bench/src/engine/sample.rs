@@ -1,11 +1,13 @@
 //! What happened during some stretch of load.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
 use jiff::Timestamp;
 
+use crate::client::Effort;
 use crate::job::{Query, Read};
 use crate::model::Verdict;
 
@@ -38,6 +40,18 @@ impl Latencies {
         self.0.mean() / 1000.0
     }
 
+    /// How many took up to each number of microseconds, in steps of at most 3%. Unlike percentiles, these add up.
+    pub fn buckets(&self) -> BTreeMap<u64, u64> {
+        let mut buckets = BTreeMap::new();
+        for it in self.0.iter_recorded() {
+            let micros = it.value_iterated_to();
+            let step = (micros.next_power_of_two() >> 6).max(1);
+            *buckets.entry(micros.next_multiple_of(step)).or_default() +=
+                u64::from(it.count_at_value());
+        }
+        buckets
+    }
+
     pub fn add(&mut self, other: &Latencies) {
         self.0.add(&other.0).expect("all histograms have the same bounds");
     }
@@ -54,7 +68,9 @@ pub struct Sample {
     /// Requests that were never sent, because too many were waiting or the load was stopped.
     pub dropped: u64,
     pub retries: u64,
-    /// Those that followed a refusal, if the mix notes them: when each was sent and refused.
+    /// From sending a statement until its answer or refusal.
+    pub longest_attempt: Duration,
+    /// The retries that followed a refusal, if the mix notes them: when each was sent and refused.
     pub refused: Vec<(Read, Range<Timestamp>)>,
     /// Reads that were refused and given up, from when each was sent.
     pub refusals: Latencies,
@@ -106,6 +122,11 @@ impl Sample {
         }
     }
 
+    pub(super) fn count(&mut self, effort: Effort) {
+        self.retries += u64::from(effort.retries);
+        self.longest_attempt = self.longest_attempt.max(effort.longest_attempt);
+    }
+
     pub(super) fn note(&mut self, subject: impl std::fmt::Debug, verdict: Verdict) {
         match verdict {
             Verdict::Right => {}
@@ -122,6 +143,7 @@ impl Sample {
         self.queued += other.queued;
         self.dropped += other.dropped;
         self.retries += other.retries;
+        self.longest_attempt = self.longest_attempt.max(other.longest_attempt);
         self.refused.extend_from_slice(&other.refused);
         self.refusals.add(&other.refusals);
         self.lag.add(&other.lag);
