@@ -43,6 +43,16 @@ pub enum Bug {
     NotaryNotAsked,
     /// The holder of a pledge vouches for every later boot of its giver.
     PledgeOutlivesHeir,
+    /// A voucher is honoured for every later boot.
+    VoucherOutlivesNextBoot,
+    /// A replica learns nothing of a boot from the barrier that it takes for it.
+    BarrierNamesNobody,
+    /// A replica keeps vouchers although it has not recovered.
+    VouchersBeforeRecovery,
+    /// A replica keeps every voucher when it says farewell or pledges.
+    VouchersNotGivenUp,
+    /// Vouchers count although the seats have changed.
+    VouchersOutliveSeats,
     /// A lock is granted before the last write to its row shows.
     GrantBeforePublished,
     /// A shard's new leader grants locks without waiting for their holders to claim them.
@@ -91,7 +101,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 36] = [
+    pub const ALL: [Bug; 43] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -108,6 +118,11 @@ impl Bug {
         Bug::PledgeNotKept,
         Bug::NotaryNotAsked,
         Bug::PledgeOutlivesHeir,
+        Bug::VoucherOutlivesNextBoot,
+        Bug::BarrierNamesNobody,
+        Bug::VouchersBeforeRecovery,
+        Bug::VouchersNotGivenUp,
+        Bug::VouchersOutliveSeats,
         Bug::GrantBeforePublished,
         Bug::ClaimsNotAwaited,
         Bug::LostLockCommits,
@@ -152,6 +167,11 @@ impl fmt::Display for Bug {
             Bug::PledgeNotKept => "pledge-not-kept",
             Bug::NotaryNotAsked => "notary-not-asked",
             Bug::PledgeOutlivesHeir => "pledge-outlives-heir",
+            Bug::VoucherOutlivesNextBoot => "voucher-outlives-next-boot",
+            Bug::BarrierNamesNobody => "barrier-names-nobody",
+            Bug::VouchersBeforeRecovery => "vouchers-before-recovery",
+            Bug::VouchersNotGivenUp => "vouchers-not-given-up",
+            Bug::VouchersOutliveSeats => "vouchers-outlive-seats",
             Bug::GrantBeforePublished => "grant-before-published",
             Bug::ClaimsNotAwaited => "claims-not-awaited",
             Bug::LostLockCommits => "lost-lock-commits",
