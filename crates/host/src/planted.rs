@@ -35,12 +35,24 @@ pub enum Bug {
     MinorityAcceptsWrites,
     /// A restarted replica trusts its disk, however old or empty.
     RecoverySkipped,
+    /// A snapshot's files are deleted before the store would survive a crash without them.
+    ParcelDiscardedEarly,
     /// A replica that is pledged to one voter deals with the other, and tells nobody.
     PledgeNotKept,
     /// The holder of a pledge vouches without asking whether it was withdrawn.
     NotaryNotAsked,
     /// The holder of a pledge vouches for every later boot of its giver.
     PledgeOutlivesHeir,
+    /// A voucher is honoured for every later boot.
+    VoucherOutlivesNextBoot,
+    /// A replica learns nothing of a boot from the barrier that it takes for it.
+    BarrierNamesNobody,
+    /// A replica keeps vouchers although it has not recovered.
+    VouchersBeforeRecovery,
+    /// A replica keeps every voucher when it says farewell or pledges.
+    VouchersNotGivenUp,
+    /// Vouchers count although the seats have changed.
+    VouchersOutliveSeats,
     /// A lock is granted before the last write to its row shows.
     GrantBeforePublished,
     /// A shard's new leader grants locks without waiting for their holders to claim them.
@@ -55,8 +67,12 @@ pub enum Bug {
     MirrorGoesStale,
     /// A direct fill reads at the epoch before the one that it answers for.
     DirectFillLags,
+    /// A cached read compares rows with the start of its key's span, and not with its own time.
+    BoundStandsStill,
     /// Writes pass by the store's cached blocks.
     BlockGoesStale,
+    /// Writes do not wait for the lease of a cache node that has been forgotten.
+    LeaseForgottenWithNode,
     /// A node answers by itself whether or not it has a lease.
     LeaseNeverRunsOut,
     /// A lease runs from when it was granted, and not from when the node asked.
@@ -85,7 +101,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 35] = [
+    pub const ALL: [Bug; 43] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -98,9 +114,15 @@ impl Bug {
         Bug::HitWaitsForEviction,
         Bug::MinorityAcceptsWrites,
         Bug::RecoverySkipped,
+        Bug::ParcelDiscardedEarly,
         Bug::PledgeNotKept,
         Bug::NotaryNotAsked,
         Bug::PledgeOutlivesHeir,
+        Bug::VoucherOutlivesNextBoot,
+        Bug::BarrierNamesNobody,
+        Bug::VouchersBeforeRecovery,
+        Bug::VouchersNotGivenUp,
+        Bug::VouchersOutliveSeats,
         Bug::GrantBeforePublished,
         Bug::ClaimsNotAwaited,
         Bug::LostLockCommits,
@@ -108,7 +130,9 @@ impl Bug {
         Bug::WalkEndsEarly,
         Bug::MirrorGoesStale,
         Bug::DirectFillLags,
+        Bug::BoundStandsStill,
         Bug::BlockGoesStale,
+        Bug::LeaseForgottenWithNode,
         Bug::LeaseNeverRunsOut,
         Bug::LeaseRunsFromAnswer,
         Bug::LeaseFromMinority,
@@ -139,9 +163,15 @@ impl fmt::Display for Bug {
             Bug::HitWaitsForEviction => "hit-waits-for-eviction",
             Bug::MinorityAcceptsWrites => "minority-accepts-writes",
             Bug::RecoverySkipped => "recovery-skipped",
+            Bug::ParcelDiscardedEarly => "parcel-discarded-early",
             Bug::PledgeNotKept => "pledge-not-kept",
             Bug::NotaryNotAsked => "notary-not-asked",
             Bug::PledgeOutlivesHeir => "pledge-outlives-heir",
+            Bug::VoucherOutlivesNextBoot => "voucher-outlives-next-boot",
+            Bug::BarrierNamesNobody => "barrier-names-nobody",
+            Bug::VouchersBeforeRecovery => "vouchers-before-recovery",
+            Bug::VouchersNotGivenUp => "vouchers-not-given-up",
+            Bug::VouchersOutliveSeats => "vouchers-outlive-seats",
             Bug::GrantBeforePublished => "grant-before-published",
             Bug::ClaimsNotAwaited => "claims-not-awaited",
             Bug::LostLockCommits => "lost-lock-commits",
@@ -149,7 +179,9 @@ impl fmt::Display for Bug {
             Bug::WalkEndsEarly => "walk-ends-early",
             Bug::MirrorGoesStale => "mirror-goes-stale",
             Bug::DirectFillLags => "direct-fill-lags",
+            Bug::BoundStandsStill => "bound-stands-still",
             Bug::BlockGoesStale => "block-goes-stale",
+            Bug::LeaseForgottenWithNode => "lease-forgotten-with-node",
             Bug::LeaseNeverRunsOut => "lease-never-runs-out",
             Bug::LeaseRunsFromAnswer => "lease-runs-from-answer",
             Bug::LeaseFromMinority => "lease-from-minority",

@@ -140,6 +140,7 @@ impl Options {
         connections: usize,
     ) -> Result<Servers> {
         let resources = Resources {
+            cache_nodes: None,
             nodes: 1,
             cpus,
             view_memory: 1 << 30,
@@ -155,6 +156,7 @@ impl Options {
             program: None,
             redis_servers: None,
             log_filter: None,
+            rebuild_after: None,
         };
         if redis {
             return Servers::start_redis(&resources).await;

@@ -37,6 +37,8 @@ const LOADED_FILE: &str = "quillhouse.json";
 pub struct Setup {
     #[arg(skip)]
     pub log_filter: Option<&'static str>,
+    #[arg(skip)]
+    pub rebuild_after: Option<u64>,
     /// The size of the data; 1 is 60 million users
     #[arg(long, default_value_t = 0.01)]
     pub scale: f64,
@@ -52,6 +54,9 @@ pub struct Setup {
     /// Nodes of the local cluster
     #[arg(long, value_name = "N", default_value = "3")]
     pub nodes: NonZeroUsize,
+    /// How many of those are cache nodes
+    #[arg(long, value_name = "N", conflicts_with_all = ["hosts", "target", "on_disk"])]
+    pub cache_nodes: Option<usize>,
     /// Cores of each node; with --hosts, how many they have
     #[arg(long, value_name = "N", default_value = "2")]
     pub cores_per_node: NonZeroUsize,
@@ -295,6 +300,7 @@ impl Setup {
     fn resources(&self, facts: &Facts, cpus: Option<Cpus>) -> Resources {
         Resources {
             nodes: facts.nodes,
+            cache_nodes: self.cache_nodes,
             cpus,
             view_memory: facts.view_memory_bytes,
             storage_cache: facts.storage_cache_bytes,
@@ -309,6 +315,7 @@ impl Setup {
             program: self.server.clone(),
             redis_servers: self.redis_servers.map(NonZeroUsize::get),
             log_filter: self.log_filter,
+            rebuild_after: self.rebuild_after,
         }
     }
 }

@@ -30,6 +30,8 @@ const LONGEST_SETTLING: Duration = Duration::from_secs(60);
 #[derive(Clone)]
 pub struct Resources {
     pub nodes: usize,
+    /// How many of them have that role.
+    pub cache_nodes: Option<usize>,
     /// `None` leaves the servers unpinned.
     pub cpus: Option<Cpus>,
     /// Over all nodes.
@@ -53,6 +55,8 @@ pub struct Resources {
     pub redis_servers: Option<usize>,
     /// What Tributary's nodes log, if not the usual.
     pub log_filter: Option<&'static str>,
+    /// Their `--rebuild-after`, if not the usual.
+    pub rebuild_after: Option<u64>,
 }
 
 pub struct Servers {

@@ -59,7 +59,11 @@ pub async fn start(servers: &mut Servers, resources: &Resources, dir: &Path) -> 
         servers.on_exit(resources, &cluster.command("down"))?;
     }
     let flags = [
-        ("--nodes", Some(resources.nodes.to_string())),
+        (
+            "--nodes",
+            Some(resources.nodes.saturating_sub(resources.cache_nodes.unwrap_or(0)).to_string()),
+        ),
+        ("--cache-nodes", resources.cache_nodes.map(|nodes| nodes.to_string())),
         ("--base-port", Some(resources.base_port.to_string())),
         ("--cache-memory", Some((resources.view_memory / resources.nodes as u64).to_string())),
         ("--storage-cache", Some(resources.storage_cache.to_string())),
@@ -69,13 +73,14 @@ pub async fn start(servers: &mut Servers, resources: &Resources, dir: &Path) -> 
     ];
     let mut up = cluster.command("up");
     up.args(flags.into_iter().filter_map(|(flag, value)| Some(format!("{flag}={}", value?))));
+    up.envs(resources.rebuild_after.map(|it| ("TRIBUTARY_REBUILD_AFTER", it.to_string())));
     up.args(resources.secure.then_some("--secure"));
     complete(up).await?;
     servers.certs_dir = resources.secure.then(|| dir.join("certs"));
     servers.cluster = Some(cluster);
     for node in servers.nodes()? {
         servers.processes.0.push(node.pid);
-        servers.tables.push(node.data_dir.join("store"));
+        servers.tables.extend(Some(node.data_dir.join("store")).filter(|it| it.exists()));
         servers.target.sql.push(match &servers.certs_dir {
             Some(certs_dir) => secure_url(&node.sql, certs_dir)?,
             None => node.sql,
@@ -116,6 +121,11 @@ impl Servers {
     pub fn signal(&self, node: usize, signal: Signal) -> Result<()> {
         let pid = Pid::from_raw(self.nodes()?[node].pid as i32).context("a node has no process")?;
         Ok(kill_process(pid, signal)?)
+    }
+
+    /// What the cluster calls the node.
+    pub fn id(&self, node: usize) -> Result<u32> {
+        Ok(self.nodes()?[node].id)
     }
 
     pub fn data_dir(&self, node: usize) -> Result<PathBuf> {
