@@ -13,7 +13,7 @@ use tributary_upstream::{Connection, literal};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use crate::messages::{AskStatus, Choices, Start, Status, Stop};
-use crate::{Follow, Node, catalog, follower, slot_name, upstream_mut, upstream_of};
+use crate::{Follow, Node, catalog, failover, follower, slot_name, upstream_mut, upstream_of};
 
 /// Making a slot waits for the transactions that are running.
 const START_PATIENCE: Duration = Duration::from_secs(30);
@@ -103,6 +103,7 @@ pub(crate) fn answer_operators(node: &Arc<Node>) {
 
 async fn start(node: Arc<Node>, Start { server, choices }: Start) -> SqlResult<Vec<String>> {
     let old = node.cluster.catalog().upstream.as_ref().map(|upstream| upstream.server.clone());
+    let server = failover::choose_primary(server, old.as_ref()).await;
     let needs_limit = old.is_none() && !choices.may_be_unlimited;
     let mut advice = check(&server, &slot_name(node.cluster.id()), needs_limit).await?;
     if let Some(Server { host, port, .. }) = old.filter(|old| !old.is_at(&server)) {

@@ -20,6 +20,7 @@ mod caches;
 mod catalog;
 mod exact;
 mod extensions;
+mod failover;
 mod follower;
 mod freshness;
 mod guard;

@@ -245,7 +245,7 @@ impl Account {
         self.notes.lock().usage.mean_time()
     }
 
-    /// `None` if there is no call to tell of.
+    /// `None` if there is nothing to tell.
     fn usage(&self, ask: AskUsage) -> Option<Usage> {
         let Notes { usage, told, .. } = &mut *self.notes.lock();
         let hits = [&self.cached, &self.kept].map(|it| LazyLock::get(it).map_or(0, Counter::get));
@@ -256,7 +256,8 @@ impl Account {
         let (uncached, hindered) = (usage.uncached.since(uncached), usage.hindered.since(hindered));
         let (cached, kept) = (hits[0] - cached, hits[1] - kept);
         let cache = Some(CacheId(self.cache.load(Relaxed))).filter(|id| id.0 != 0);
-        (uncached.calls + hindered.calls + cached + kept > 0).then(|| Usage {
+        let has_note = usage.delay.is_some() && matches!(ask, AskUsage::All);
+        (uncached.calls + hindered.calls + cached + kept > 0 || has_note).then(|| Usage {
             uncached,
             hindered,
             cached,

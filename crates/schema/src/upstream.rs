@@ -113,9 +113,22 @@ pub struct Server {
     /// As libpq's `channel_binding=require`: a login shows that nobody is in between.
     #[serde(default)]
     pub is_bound: bool,
+    /// The hosts and ports of the servers that may take this one's place.
+    #[serde(default)]
+    pub standbys: Vec<(String, u16)>,
 }
 
 impl Server {
+    /// The same with each standby in turn as the primary, and this one as a standby.
+    pub fn successors(&self) -> impl Iterator<Item = Server> {
+        (0..self.standbys.len()).map(|at| {
+            let mut next = self.clone();
+            (next.host, next.port) =
+                std::mem::replace(&mut next.standbys[at], (self.host.clone(), self.port));
+            next
+        })
+    }
+
     /// Whether both are at one address.
     pub fn is_at(&self, other: &Server) -> bool {
         (&self.host, self.port) == (&other.host, other.port)

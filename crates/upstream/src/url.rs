@@ -23,6 +23,7 @@ pub fn parse_url(url: &str) -> Result<Server, String> {
             Some(("sslrootcert", path)) => authority = Some(path.into()),
             // They ask for what is done anyway, or only tune the client's own connection.
             Some(("gssencmode", "disable" | "prefer") | ("sslcompression" | "sslsni", _)) => {}
+            Some(("target_session_attrs", "primary")) => {}
             Some(("client_encoding" | "fallback_application_name" | "keepalives_count", _)) => {}
             _ => kept.push(parameter),
         }
@@ -37,24 +38,35 @@ pub fn parse_url(url: &str) -> Result<Server, String> {
         let is_system = authority.as_deref() == Some("system");
         mode = Some(if is_system { "verify-full" } else { "require" }.into());
     }
-    let host = match config.get_hosts() {
-        [] => "localhost".into(),
-        [Host::Tcp(name)] => name.clone(),
-        [Host::Unix(dir)] => dir.display().to_string(),
-        _ => return Err("the URL names several hosts; name the primary alone".into()),
-    };
+    let mut standbys = addresses(&config)?;
+    let (host, port) = standbys.remove(0);
     let user = config.get_user().ok_or("the URL names no user")?;
     let password = config.get_password().map(|bytes| String::from_utf8_lossy(bytes).into_owned());
     let tls = tls(mode.as_deref(), authority)?;
     Ok(Server {
         host,
-        port: config.get_ports().first().copied().unwrap_or(5432),
+        port,
+        standbys,
         database: config.get_dbname().unwrap_or(user).into(),
         user: user.into(),
         password: password.or(std::env::var("PGPASSWORD").ok()).map(Secret),
         tls,
         is_bound,
     })
+}
+
+/// There is at least one.
+fn addresses(config: &Config) -> Result<Vec<(String, u16)>, String> {
+    let (local, ports) = ([Host::Tcp("localhost".into())], config.get_ports());
+    let hosts = Some(config.get_hosts()).filter(|it| !it.is_empty()).unwrap_or(&local);
+    if ports.len() > 1 && ports.len() != hosts.len() {
+        return Err("the URL needs one port, or one for each host".into());
+    }
+    let names = hosts.iter().map(|host| match host {
+        Host::Tcp(name) => name.clone(),
+        Host::Unix(dir) => dir.display().to_string(),
+    });
+    Ok(names.zip(ports.iter().copied().cycle().chain(std::iter::repeat(5432))).collect())
 }
 
 fn tls(mode: Option<&str>, authority: Option<String>) -> Result<Tls, String> {
@@ -85,6 +97,16 @@ fn tls(mode: Option<&str>, authority: Option<String>) -> Result<Tls, String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_host_has_its_own_port_or_the_only_one() {
+        let all =
+            |url| parse_url(url).map(|it| format!("{}:{} {:?}", it.host, it.port, it.standbys));
+        assert_eq!(all("postgres://u@a:1,b,c:3/d").unwrap(), r#"a:1 [("b", 5432), ("c", 3)]"#);
+        assert_eq!(all("user=u host=a,b port=7").unwrap(), r#"a:7 [("b", 7)]"#);
+        assert_eq!(all("user=u target_session_attrs=primary").unwrap(), "localhost:5432 []");
+        assert!(all("user=u host=a,b,c port=1,2").is_err());
+    }
 
     #[test]
     fn the_machines_authorities_vouch_only_for_a_name() {

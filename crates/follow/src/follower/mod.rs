@@ -39,7 +39,7 @@ use tributary_value::{SqlError, SqlState};
 pub(crate) use self::publishing::outlast_transactions;
 pub(crate) use self::start::drop_slot;
 use crate::messages::{AskReport, Barrier, Glance, Report};
-use crate::{Follow, Node, catalog, follower_of, until_following, upstream_mut};
+use crate::{Follow, Node, catalog, failover, follower_of, until_following, upstream_mut};
 
 /// How often a node looks whether following has fallen to it. That reads only memory.
 const TURN_CHECK: Duration = Duration::from_millis(50);
@@ -118,6 +118,7 @@ pub async fn take_turns(node: &Arc<Node>) {
             () = keep_following(node) => {}
             () = until_turn_is(false) => {}
             () = gauge_tables(node) => {}
+            () = failover::tidy_standbys(node) => {}
         }
         *node.desk.report.lock() = Report::default();
     }
@@ -158,6 +159,7 @@ async fn keep_following(node: &Arc<Node>) {
             tracing::warn!(%error, "not following PostgreSQL; trying again");
         }
         last = Some(error);
+        _ = failover::seek_primary(node).await;
         sleep(RETRY).await;
     }
 }

@@ -9,6 +9,9 @@
 //! Had the histories parted, it would be after the slot's place, and either history's commits since
 //! would show. A table's copy adds a commit of its own, so that it is covered too. That holds only
 //! for the slot that we have been moving, so a new slot comes with a new identity for the publication.
+//!
+//! A promoted standby that has the slot is such a copy too: it takes the slot's place from the primary only
+//! once it has the log up to there.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -159,19 +162,21 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
     let end = end.parse()?;
     let confirmed = promptly(free_slot(&mut surveyor.connection, &name)).await?;
     let (known, origin) = split_lineage(&upstream_of(&node.cluster.catalog())?.lineage)?;
+    let is_promoted = is_promotion(&known, &lineage(&publication)) && confirmed >= Some(origin);
     // A crash of PostgreSQL can take the slot back into what was skipped.
     let confirmed = confirmed.map(|confirmed| confirmed.max(origin));
-    let may_be_continuous = known == lineage(&publication)
+    let may_be_continuous = (known == lineage(&publication) || is_promoted)
         && node.desk.stream_failures.load(Relaxed) < STREAM_ATTEMPTS
         // An earlier follower may have gone on since the server told us where its log ends.
         && (position.mark.lsn <= end
             || position.mark.lsn <= promptly(surveyor.probe(&Default::default())).await?.inserted);
-    let from = match confirmed.filter(|it| may_be_continuous && *it <= position.mark.needed()) {
+    let resumed = confirmed.filter(|it| may_be_continuous && *it <= position.mark.needed());
+    let from = match resumed {
         Some(confirmed) => confirmed,
         None => {
             tracing::info!(slot = name, "making a new slot; all tables will be copied");
-            // The lineage is blank until the position belongs to the new slot.
-            begin_lineage(node, term, "").await?;
+            // The lineage has only the history until the position belongs to the new slot.
+            begin_lineage(node, term, &format!("{system}/{timeline}")).await?;
             promptly(drop_slot(&mut surveyor.connection, &name)).await?;
             let waiting = "the new slot waits for older transactions";
             node.desk.report.lock().trouble = Some(waiting.into());
@@ -188,9 +193,19 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
             start
         }
     };
+    if promptly(surveyor.connection.version()).await? >= 170_000 {
+        // Standbys that are set up for it then keep a copy of the slot.
+        promptly(replication.query(&format!("ALTER_REPLICATION_SLOT {name} (FAILOVER)"))).await?;
+    }
     let replication = promptly(Replication::start(replication, &name, from)).await?;
     let mut stream = Stream::start(node, replication, end, Arc::default());
     let pending = verify_history(node, &mut stream, from, &position).await?;
+    if is_promoted && resumed.is_some() {
+        rename_lineage(node, term, &format!("{}@{origin}", lineage(&publication)), |it| {
+            Ok(it.clone())
+        })
+        .await?;
+    }
     tracing::info!(slot = name, from = %position.mark.lsn, "following PostgreSQL");
     node.desk.report.lock().trouble = None;
     Follower::new(node.clone(), surveyor, publication, stream, pending, position, epoch)
@@ -211,15 +226,31 @@ fn split_lineage(lineage: &str) -> SqlResult<(String, Lsn)> {
     Ok((name.into(), origin.parse()?))
 }
 
+/// Whether two names of lineages differ only in that the second has a later timeline.
+fn is_promotion(old: &str, new: &str) -> bool {
+    History::of(old)
+        .zip(History::of(new))
+        .is_some_and(|(old, new)| new.0.is_after(old.0) && new.1 == old.1)
+}
+
 /// Lets go of every copy.
 async fn begin_lineage(node: &Node, term: u64, lineage: &str) -> SqlResult<()> {
-    let emptied = |catalog: &Catalog| {
-        let mut next = catalog::emptied(catalog)?;
+    rename_lineage(node, term, lineage, catalog::emptied).await
+}
+
+async fn rename_lineage(
+    node: &Node,
+    term: u64,
+    lineage: &str,
+    keep: fn(&Catalog) -> SqlResult<Catalog>,
+) -> SqlResult<()> {
+    let renamed = |catalog: &Catalog| {
+        let mut next = keep(catalog)?;
         let current = upstream_mut(&mut next)?;
         current.lineage = lineage.into();
         if current.term == term { Ok(next) } else { Err(superseded()) }
     };
-    node.alter(emptied).await
+    node.alter(renamed).await
 }
 
 /// Retraces a stream that begins at `from`. Returns what it has read that is yet to be applied.

@@ -288,8 +288,17 @@ mod tests {
     use super::*;
 
     fn nowhere() -> Server {
-        let (host, port, database, user, password) = Default::default();
-        Server { host, port, database, user, password, tls: Tls::Disable, is_bound: false }
+        let (host, port, database, user, password, standbys) = Default::default();
+        Server {
+            host,
+            port,
+            database,
+            user,
+            password,
+            standbys,
+            tls: Tls::Disable,
+            is_bound: false,
+        }
     }
 
     fn with_a_cache(catalog: &Catalog) -> Catalog {

@@ -15,8 +15,9 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use tributary_follow::Appraiser;
-use tributary_schema::{Catalog, Motive, Upstream, Wanted};
+use tributary_schema::{CacheId, Catalog, Motive, Upstream, Wanted};
 use tributary_value::SqlResult;
+use tributary_view::CacheStats;
 
 use self::market::{Bid, Market};
 use crate::Shared;
@@ -33,6 +34,11 @@ const LEAST_CALLS: u64 = 8;
 /// A migration can change a verdict, so a shape that goes on costing is judged again after this long.
 /// That doubles each time, up to the second.
 const RETRIALS: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(300)];
+/// A cache is dropped once its misses and its upkeep have taken the nodes this much longer than twice what
+/// its reads would have taken PostgreSQL.
+const OVERRUN: Duration = Duration::from_secs(10);
+/// Its shape then gets no other for this long.
+const DISGRACE: Duration = Duration::from_secs(3600);
 /// Beyond this many, the cheaper half is forgotten.
 const MOST_PROSPECTS: usize = 2048;
 
@@ -77,10 +83,24 @@ impl Prospect {
     }
 }
 
+fn burden_of(stats: &CacheStats, Motive { mean_time, .. }: &Motive) -> Option<&'static str> {
+    let fills = stats.saved.mul_f64(stats.misses as f64 / stats.hits.max(1) as f64);
+    let worth = mean_time.mul_f64((stats.hits + stats.misses) as f64);
+    match stats.too_large {
+        Some(_) => Some("it had a cache, whose keys were too large"),
+        None if fills + stats.upkeep > 2 * worth + OVERRUN => {
+            Some("it had a cache, which took the nodes longer than it takes PostgreSQL")
+        }
+        None => None,
+    }
+}
+
 #[derive(Default)]
 struct Steward {
     prospects: BTreeMap<String, Prospect>,
     market: Market,
+    /// Shapes whose caches were a burden, and when.
+    disgraced: BTreeMap<String, Instant>,
     /// It is kept only from a turn that went well.
     appraiser: Option<Appraiser>,
     reviewed: Option<Instant>,
@@ -133,7 +153,8 @@ impl Steward {
         let circumstances = appraiser.appraise(tables).await?;
         (self.appraiser, self.reviewed) = (Some(appraiser), Some(Instant::now()));
         let bids = self.prospects.iter_mut().filter_map(|(shape, it)| it.bid(shape)).collect();
-        let outcome = self.market.settle(upstream, &circumstances, bids);
+        let mut outcome = self.market.settle(upstream, &circumstances, bids);
+        outcome.dropped.extend(self.burdens(shared, catalog, upstream).await);
         let (mut made, mut names) = (Vec::new(), upstream.caches.keys().cloned().collect());
         for (shape, delay) in outcome.bids {
             made.extend(delay.is_none().then(|| self.cache_for(&shape, &mut names)).flatten());
@@ -154,7 +175,7 @@ impl Steward {
             {
                 self.market.note_saving(&cache.name, motive.mean_time.mul_f64(news.cached as f64));
             }
-            if news.uncached.calls + news.kept > 0 {
+            if news.uncached.calls + news.kept > 0 && !self.disgraced.contains_key(&shape) {
                 let prospect = self.prospects.entry(shape).or_insert_with(Prospect::new);
                 prospect.unspent += news.uncached.time;
                 prospect.usage.merge(news);
@@ -165,6 +186,25 @@ impl Steward {
             all.sort_by_key(|(_, it)| Reverse(it.usage.uncached.time));
             self.prospects.extend(all.into_iter().take(MOST_PROSPECTS / 2));
         }
+    }
+
+    /// The automatic caches that cost the nodes too much, each with how.
+    async fn burdens(
+        &mut self,
+        shared: &Shared,
+        catalog: &Catalog,
+        upstream: &Upstream,
+    ) -> Vec<(String, &'static str)> {
+        self.disgraced.retain(|_, since| since.elapsed() < DISGRACE);
+        let burden = |(id, stats): (CacheId, CacheStats)| {
+            let cache = catalog.caches.get(&id)?;
+            let why = burden_of(&stats, upstream.caches.get(&cache.name)?.motive.as_ref()?)?;
+            self.disgraced.insert(cache.sql.clone(), Instant::now());
+            self.prospects.remove(&cache.sql);
+            shared.ledger.account(&cache.sql).note_delay(Some(why.into()));
+            Some((cache.name.clone(), why))
+        };
+        shared.views.stats().await.into_iter().filter_map(burden).collect()
     }
 
     async fn judge(&mut self, appraiser: &mut Appraiser) -> SqlResult<()> {
@@ -188,5 +228,23 @@ impl Steward {
         let motive = Some(Motive { senders: usage.senders.into_keys().collect(), mean_time });
         let name = advice::claim_name(&format!("auto_{name}"), names);
         Some((name, Wanted { sql: shape.into(), tables, problem: None, motive }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cache_is_a_burden_if_its_misses_or_its_upkeep_far_outweigh_postgresql() {
+        let motive = Motive { senders: BTreeSet::new(), mean_time: Duration::from_millis(1) };
+        // A fill takes 50 ms.
+        let is_burden = |hits, misses, upkeep| {
+            let (saved, upkeep) = (Duration::from_millis(50 * hits), Duration::from_secs(upkeep));
+            burden_of(&CacheStats { hits, misses, saved, upkeep, ..Default::default() }, &motive)
+                .is_some()
+        };
+        assert!(!is_burden(100, 100, 0) && !is_burden(100_000, 1000, 60));
+        assert!(is_burden(1000, 1000, 0) && is_burden(1000, 10, 60));
     }
 }

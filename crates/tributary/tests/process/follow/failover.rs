@@ -152,3 +152,96 @@ async fn each_session_reads_its_own_server_while_the_old_primary_runs_on() {
     pair.expect_relayed(&old, READ, "1", "not on the server that was copied").await;
     expect_followed(&pair, "2").await;
 }
+
+/// With a URL that names the standby, and then the primary.
+async fn with_both_hosts() -> (Pair, Failover) {
+    let pair = Pair::prepare(3, "").await;
+    run(&pair.direct("postgres").await, "ALTER ROLE follower SET log_statement = 'all'").await;
+    let failover = Failover { other: Postgres::start(), target: Arc::default() };
+    failover.copy(&pair);
+    failover.other.resume();
+    let hosts = [&failover.other, &pair.postgres].map(|it| format!("127.0.0.1:{}", it.port()));
+    let url = format!("postgres://follower@{}/app", hosts.join(","));
+    succeed(pair.cluster.up_command().args(["--follow", &url]));
+    run(&pair.through(0, "app").await, TABLE).await;
+    (pair, failover)
+}
+
+async fn until_each_node_relays(pair: &Pair) {
+    for node in 0..3 {
+        let url = format!("postgres://app@127.0.0.1:{}/app", pair.cluster.port(node));
+        until("the new address", async || connect(&url).await.is_ok()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_promoted_standby_is_followed_unasked_and_the_old_primary_never_again() {
+    let (mut pair, mut failover) = with_both_hosts().await;
+    let standby = format!("postgres://postgres@127.0.0.1:{}/app", failover.other.port());
+    let standby = connect(&standby).await.unwrap();
+    until("the standby to have the table", async || answer(&standby, READ).await == "0").await;
+    failover.other.stop();
+    run(&pair.through(0, "app").await, "UPDATE t SET n = 1").await;
+    pair.postgres.stop();
+    failover.other.resume();
+    failover.promote(&mut pair).await;
+    until_each_node_relays(&pair).await;
+    expect_followed(&pair, "0").await;
+
+    pair.postgres.stop();
+    let looks = || failover.other.log().matches("SELECT pg_is_in_recovery()").count();
+    let before = looks();
+    failover.other.resume();
+    until("the old primary to be passed over", async || looks() > before + 3).await;
+    pair.postgres.resume();
+    pair.expect_cached(&pair.through(0, "app").await, READ, "100").await;
+
+    failover.other.stop();
+    failover.other.shell("touch data/standby.signal");
+    failover.other.resume();
+    let demoted = connect(&failover.other.connection_string()).await.unwrap();
+    let slots = "SELECT count(*) FROM pg_replication_slots";
+    until("its slot to be dropped", async || answer(&demoted, slots).await == "0").await;
+}
+
+/// As PostgreSQL can from release 17.
+async fn copy_slot_to_standby(pair: &Pair, standby: &Postgres) {
+    let admin = pair.direct("postgres").await;
+    run(&admin, "SELECT pg_create_physical_replication_slot('standby')").await;
+    let primary = format!("host=127.0.0.1 port={} user=postgres dbname=app", pair.postgres.port());
+    let settings = format!(
+        "primary_slot_name = standby\nhot_standby_feedback = on\nprimary_conninfo = '{primary}'"
+    );
+    standby.stop();
+    standby.shell(&format!("echo \"{settings}\" >> data/postgresql.auto.conf"));
+    standby.resume();
+    let standby = connect(&standby.connection_string()).await.unwrap();
+    until("the standby to keep the slot", async || {
+        run(&admin, "SELECT pg_current_xact_id(), pg_log_standby_snapshot()").await;
+        answer(&standby, "SELECT pg_sync_replication_slots()").await;
+        answer(&standby, "SELECT temporary FROM pg_replication_slots").await == "f"
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn tables_are_copied_after_a_failover_only_if_the_standby_lacks_the_slot() {
+    let (mut pair, mut failover) = with_both_hosts().await;
+    let writer = pair.through(1, "app").await;
+    let keeps_slots = answer(&writer, "SHOW server_version_num").await.as_str() >= "17";
+    if keeps_slots {
+        copy_slot_to_standby(&pair, &failover.other).await;
+    }
+    // The standby's slot is older than these, which must not be applied twice.
+    run(&writer, "INSERT INTO t VALUES (2, 0)").await;
+    run(&writer, "UPDATE t SET n = 5").await;
+    // It sends all its log before it stops.
+    let streaming = "SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming' AND usename = 'postgres'";
+    let admin = pair.direct("postgres").await;
+    until("the standby", async || answer(&admin, streaming).await == "1").await;
+    pair.postgres.stop();
+    run(&failover.promote(&mut pair).await, "UPDATE t SET n = n + 1").await;
+    until_each_node_relays(&pair).await;
+    expect_followed(&pair, "6").await;
+    assert_eq!(pair.copies() == 0, keeps_slots);
+}
