@@ -28,19 +28,6 @@ const INTERRUPT: Token = Token(usize::MAX);
 /// A socket takes in at least this much before its other end has to wait.
 const SURELY_TAKEN_BYTES: u64 = 8 << 10;
 
-thread_local! {
-    pub static DEFER: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
-    pub static VARIANT: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
-    static OUT: std::cell::RefCell<(Vec<u8>, Vec<(RawFd, std::ops::Range<usize>)>)> = const { std::cell::RefCell::new((Vec::new(), Vec::new())) };
-}
-pub fn flush() {
-    OUT.with_borrow_mut(|(all, list)| {
-        for (fd, range) in list.drain(..) {
-            _ = send(unsafe { BorrowedFd::borrow_raw(fd) }, &all[range], SendFlags::NOSIGNAL);
-        }
-        all.clear();
-    });
-}
 /// One worker's.
 pub struct Sockets {
     poller: Mutex<(mio::Poll, Events)>,
@@ -71,8 +58,6 @@ struct Direction {
     /// The connection has been reset, or has timed out.
     is_broken: bool,
     waiter: Option<Waker>,
-    is_client: bool,
-    early: Vec<u8>,
 }
 
 impl Direction {
@@ -139,14 +124,6 @@ impl Watch<'_> {
                 let mut read = socket.read.lock();
                 read.is_broken |= event.is_error() || event.is_write_closed();
                 let waiter = read.give(is_closed);
-                if VARIANT.get() & 2 != 0 && read.is_client && waiter.is_some() && !is_closed && read.early.is_empty()
-                    && let Some(fd) = *socket.descriptor.lock() {
-                    let mut room = [0u8; 1024];
-                    if let Ok((n, _)) = recv(unsafe { BorrowedFd::borrow_raw(fd) }, &mut room[..], RecvFlags::empty()) {
-                        read.early.extend_from_slice(&room[..n]);
-                        read.is_ready = n == 1024 || n == 0;
-                    }
-                }
                 drop(read);
                 waiter.into_iter().for_each(Waker::wake);
             }
@@ -255,16 +232,7 @@ impl AsyncRead for Socket {
     ) -> Poll<io::Result<()>> {
         let budget = ready!(coop::poll_proceed(context));
         loop {
-            let mut read = self.readiness.read.lock();
-            read.is_client = super::worker::IS_CLIENT.get();
-            if !read.early.is_empty() {
-                let n = read.early.len().min(buffer.remaining());
-                buffer.put_slice(&read.early[..n]);
-                read.early.drain(..n);
-                return Poll::Ready(Ok(()));
-            }
-            let is_closed = ready!(read.take(context));
-            drop(read);
+            let is_closed = ready!(self.readiness.read.lock().take(context));
             // SAFETY: `recv` only ever writes initialized bytes.
             let room = unsafe { buffer.unfilled_mut() };
             let (length, is_full) = match recv(&self.stream, room, RecvFlags::empty()) {
@@ -310,13 +278,6 @@ impl AsyncWrite for Socket {
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        if bytes.len() < 16000 && DEFER.get() {
-            OUT.with_borrow_mut(|(all, list)| {
-                list.push((self.stream.as_raw_fd(), all.len()..all.len() + bytes.len()));
-                all.extend_from_slice(bytes);
-            });
-            return Poll::Ready(Ok(bytes.len()));
-        }
         self.poll_send(context, |stream| Ok(send(stream, bytes, SendFlags::empty())?))
     }
 

@@ -43,10 +43,6 @@ const LONG_YIELD: u64 = 1_000_000;
 /// The worker then sleeps rather than polls for a while, since a sleeper gets its core back at once.
 const REST: u64 = 50_000_000;
 
-thread_local! {
-    pub static IS_CLIENT: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
-    static RAN: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
-}
 #[repr(align(128))]
 pub struct Worker {
     queue: Mutex<Queue>,
@@ -142,26 +138,12 @@ pub async fn work(workers: &'static Workers, index: usize, duty: &Duty) {
     let is_sentry = index < SENTRIES && workers.count() > 1;
     let (mut sleep, mut rests_until) = (Some(Duration::ZERO), 0);
     let mut confinement = Confinement::new(index, workers.count());
-    let (mut tally, mut report) = ([(0u64, 0u64); 8], 0);
     while !duty.is_relieved() {
         confinement.set(workers.is_polling.load(Relaxed));
         let started = workers.nanos();
         let has_slept = sleep != Some(Duration::ZERO);
-        let wall = std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
-        let variant = (wall >> 25).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 61;
-        super::socket::VARIANT.set(variant);
         let mut has_run = thread.round(thread.own, sleep).await;
         let now = workers.nanos();
-        if has_run && !has_slept && now - started < 3_000_000 {
-            tally[variant as usize].0 += now - started;
-            tally[variant as usize].1 += RAN.get();
-        }
-        RAN.set(0);
-        if now > report {
-            report = now + 20_000_000_000;
-            eprintln!("VARIANTS {:?} {}", tally.map(|it| it.0 / it.1.max(1)), tally[0].1);
-            tally = Default::default();
-        }
         let is_polling =
             workers.is_polling.load(Relaxed) && now >= rests_until && !workers.aside.is_busy();
         let has_helped = match thread.choose_whom_to_help(now, is_polling) {
@@ -210,18 +192,14 @@ impl Thread<'_> {
             self.run(task).await;
         }
         let now = self.workers.nanos();
-        let end = now + ((now - started) / LINE_ONE_IN).max(if super::socket::VARIANT.get() & 4 != 0 { 5 * SHARE } else { SHARE });
-        super::socket::DEFER.set(super::socket::VARIANT.get() & 1 != 0 && self.workers.is_polling.load(Relaxed));
+        let end = now + ((now - started) / LINE_ONE_IN).max(SHARE);
         for _ in 0..in_line {
             let Some(task) = worker.queue.lock().next_in_line() else { break };
             self.run(task).await;
-            RAN.set(RAN.get() + 1);
             if self.workers.nanos() > end {
                 break;
             }
         }
-        super::socket::DEFER.set(false);
-        super::socket::flush();
         for _ in 0..paused {
             let Some(task) = worker.queue.lock().paused.pop_front() else { break };
             self.run(task).await;
@@ -258,7 +236,6 @@ impl Thread<'_> {
 
     async fn run(&self, task: Task) {
         DOING.set(Doing::Running { thread: self.own, home: task.metadata().home });
-        IS_CLIENT.set(task.metadata().is_client);
         GOES_LAST.set(false);
         GOES_ASIDE.set(false);
         self.duty.beat();
