@@ -26,6 +26,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
+use tributary_epoch::NodeState;
 use tributary_host::{Host, tcp};
 use tributary_node::Node;
 use tributary_security::NodeSecrets;
@@ -39,7 +40,7 @@ const MAX_CONNECTIONS: usize = 256;
 pub const PATIENCE: Duration = Duration::from_secs(10);
 
 /// They tell nothing, and anyone may ask.
-pub const PROBES: [&str; 2] = ["/healthz", "/readyz"];
+pub const PROBES: [&str; 3] = ["/healthz", "/readyz", "/upz"];
 
 /// A running process, which becomes a node once it has joined its cluster.
 pub struct Process {
@@ -65,6 +66,7 @@ pub async fn serve(listener: TcpListener, process: Arc<Process>, is_insecure: bo
         .route("/dashboard/overview", get(overview))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(ready))
+        .route("/upz", get(up))
         .route("/metrics", get(metrics));
     let routes = routes.with_state(process.clone());
     if let Some(secrets) = process.secrets.clone() {
@@ -156,6 +158,21 @@ async fn ready(State(process): State<Arc<Process>>) -> impl IntoResponse {
     };
     let stoppages = process.node.get().into_iter().flat_map(|node| node.cluster.stoppages());
     (code, stoppages.fold(verdict.to_owned(), |text, stoppage| format!("{text}{stoppage}\n")))
+}
+
+/// Without a lease, what it knows of its own state may be from before it restarted.
+async fn up(State(process): State<Arc<Process>>) -> impl IntoResponse {
+    let is_up = |Node { cluster, .. }: &Node| {
+        cluster.holds_lease()
+            && cluster
+                .membership()
+                .node(cluster.node_id())
+                .is_some_and(|it| it.state == NodeState::Up)
+    };
+    match process.stopping.get().is_none() && process.node.get().is_some_and(is_up) {
+        true => (StatusCode::OK, "up\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "not caught up\n"),
+    }
 }
 
 async fn metrics(State(process): State<Arc<Process>>) -> impl IntoResponse {

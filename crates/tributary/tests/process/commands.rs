@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use crate::cluster::{Cluster, Ports, succeed, tributary};
+use crate::directories::{status_of, until};
 
 #[track_caller]
 fn assert_fails(arguments: &str, complaint: &str) {
@@ -73,6 +74,21 @@ fn idle_sockets_do_not_keep_a_probe_waiting() {
     write!(stream, "GET /healthz HTTP/1.0\r\n\r\n").unwrap();
     stream.read_to_string(&mut response).unwrap();
     assert!(response.starts_with("HTTP/1.0 200"));
+}
+
+#[test]
+fn a_restarted_node_is_not_up_until_it_has_caught_up() {
+    let cluster = Cluster::start(3);
+    let probe = |path| status_of(&cluster.describe(0, "http"), path, "localhost");
+    until("it is up", || probe("/upz") == Some(200));
+    (0..3).for_each(|node| cluster.kill(node));
+    let mut nodes = vec![cluster.start_node(0)];
+    until("it runs", || probe("/healthz") == Some(200));
+    assert_eq!(probe("/upz"), Some(503));
+    nodes.extend([1, 2].map(|node| cluster.start_node(node)));
+    until("it is up again", || probe("/upz") == Some(200));
+    cluster.down();
+    nodes.iter_mut().for_each(|node| _ = node.wait());
 }
 
 #[test]
