@@ -152,7 +152,7 @@ impl Cluster {
         self.node().leeway()
     }
 
-    /// This node's number, which it keeps across restarts.
+    /// This node's number, which it keeps across restarts if it has a disk.
     pub fn node_id(&self) -> NodeId {
         self.node().id
     }
@@ -457,6 +457,11 @@ impl Cluster {
         self.node().report_done(epoch);
     }
 
+    /// Says that `epoch` will take long. The writes then wait for it, rather than this node's hits.
+    pub fn ask_respite(&self, epoch: Epoch) {
+        self.node().ask_respite(epoch);
+    }
+
     /// From this node's memory. [`frames`](Self::frames) also fetches older ones.
     pub fn frame(&self, epoch: Epoch) -> Result<Arc<Frame>, Gone> {
         self.node().timeline.read().frame(epoch)
@@ -593,7 +598,7 @@ impl Cluster {
     /// For a node that is about to stop, and leads nothing any more. It returns once no write would wait for
     /// the node, or that is not to be had. The caller bounds the wait.
     pub async fn stand_aside(&self) {
-        crate::lease::aside::leave(self.node()).await
+        crate::lease::aside::leave(self.node(), self.ask(Request::Drain(self.node_id()))).await
     }
 
     /// Whether this node has not heard from the sequencer for a couple of seconds. Takes no lock.
