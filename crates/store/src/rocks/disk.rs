@@ -158,7 +158,8 @@ impl Disk {
     pub fn set_filters(&self, filters: Filters) -> Result<()> {
         let (policy, is_paged, index) = match filters {
             Filters::Exact => ("bloomfilter:10", false, "kBinarySearch"),
-            Filters::Lean => ("ribbonfilter:4:-1", false, "kBinarySearch"),
+            // A Ribbon filter is smaller, but slow to build. So it is only for the last level, which seldom changes.
+            Filters::Lean => ("ribbonfilter:4:6", false, "kBinarySearch"),
             Filters::Paged => ("bloomfilter:10", true, "kTwoLevelIndexSearch"),
         };
         let table =
