@@ -5,7 +5,7 @@
 **At `2ae0099`, all 23 runs kept every promise that they judge.** They were of a release build, on 1 to 40 nodes and in front of a PostgreSQL, for 25 to 60 s each.
 17 were of this check, which among them used every trap, foreign keys, migrations, backups and small caches. The rest were of an outside checker, with power cuts.
 [The journal](checks.md) has each run, and the earlier ones on the way there, with their failures.
-These runs do not make the requests behind the [known issues](../README.md#known-issues), so [the list of promises](../docs/promises.md) has more that are broken.
+These runs do not make the requests behind the [known issues](../docs/known-issues.md), so [the list of promises](../docs/promises.md) has more that are broken.
 
 The runs below were made before the traps existed, and missed the bugs that the list names.
 

@@ -39,6 +39,7 @@ mod orphans;
 mod outages;
 mod pacts;
 mod panics;
+mod parcels;
 mod parking;
 mod pools;
 mod recipes;
