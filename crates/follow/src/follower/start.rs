@@ -31,6 +31,7 @@ use super::publishing::outlast_transactions;
 use super::rounds::Follower;
 use super::stream::{Stream, Transaction};
 use super::superseded;
+use crate::failover::History;
 use crate::survey::Surveyor;
 use crate::{Node, catalog, slot_name, upstream_mut, upstream_of};
 

@@ -217,7 +217,7 @@ async fn copy_slot_to_standby(pair: &Pair, standby: &Postgres) {
     standby.resume();
     let standby = connect(&standby.connection_string()).await.unwrap();
     until("the standby to keep the slot", async || {
-        run(&admin, "SELECT pg_current_xact_id(), pg_log_standby_snapshot()").await;
+        run(&admin, "SELECT pg_log_standby_snapshot()").await;
         answer(&standby, "SELECT pg_sync_replication_slots()").await;
         answer(&standby, "SELECT temporary FROM pg_replication_slots").await == "f"
     })
