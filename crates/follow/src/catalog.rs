@@ -17,7 +17,7 @@ use tributary_value::{Enum, SqlError, SqlResult, Type, Value};
 
 use crate::holding::{Decoder, Holding, enum_of, limitation, stored_type};
 use crate::survey::Survey;
-use crate::{exact, upstream_mut, upstream_of};
+use crate::{exact, upstream_mut, upstream_of, watchlist};
 
 /// What the follower has learned that a survey does not say.
 #[derive(Default)]
@@ -52,6 +52,7 @@ pub fn begin(catalog: &Catalog, server: Server) -> Catalog {
         tables: BTreeMap::new(),
         obstacles: BTreeMap::new(),
         caches: BTreeMap::new(),
+        watched: Default::default(),
     }));
     catalog
 }
@@ -105,6 +106,7 @@ pub fn reconcile(catalog: &Catalog, survey: &Survey, findings: &Findings) -> Sql
     }
     next.enums = enums_of(&tables);
     record(upstream_mut(&mut next)?, survey, tables, obstacles);
+    upstream_mut(&mut next)?.watched = watchlist::reconcile(old, &survey.watched);
     reconcile_caches(next)
 }
 

@@ -21,11 +21,14 @@ mod exact;
 mod extensions;
 mod follower;
 mod freshness;
+mod glimpses;
 mod guard;
 mod holding;
 mod messages;
 mod reasons;
+mod signs;
 mod survey;
+mod watchlist;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -42,7 +45,9 @@ pub use caches::{Candidate, tables_of};
 pub use exact::{Admitted, Origin, admit, check_names, is_array_of_enum};
 pub use extensions::{LIBRARIES, objection as objection_to_extensions};
 pub use freshness::{Floor, Freshness, LocalTime, Reading};
-pub use messages::{Need, Progress, Status, TableStatus};
+pub use glimpses::{Contents, MAX_GLIMPSED_BYTES, digest, glimpse};
+pub use messages::{Bulletin, Need, Progress, Status, TableStatus};
+pub use signs::{Imprint, Sign, is_signed_type};
 
 /// When there is no follower, it falls to the node that owns this key.
 const FOLLOWER_KEY: u64 = 0x666f_6c6c_6f77_6572;

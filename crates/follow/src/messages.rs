@@ -1,6 +1,7 @@
 //! What nodes ask of the follower and of each other, and operators of any node.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -10,9 +11,17 @@ use tributary_schema::Server;
 use tributary_upstream::Snapshot;
 use tributary_value::SqlResult;
 
+use crate::glimpses::Contents;
+use crate::signs::Imprint;
+
+/// For how long after asking a node may use its kept results, if it is answered. One that stalls holds up
+/// the follower for this long, which the other nodes' leases outlast.
+pub const HEARING: Duration = Duration::from_millis(400);
+
 requests! {
     Barrier("follow.barrier", Data) -> Epoch;
     Glance("follow.glance", Control) -> Announcement;
+    Listen("follow.listen", Data) -> Bulletin;
     AskReport("follow.report", Data) -> Report;
     Start("follow.start", Data) -> SqlResult<Vec<String>>;
     Stop("follow.stop", Data) -> SqlResult<()>;
@@ -53,6 +62,29 @@ pub struct Announcement {
     pub epoch: Epoch,
     /// By oid.
     pub pending: Vec<u32>,
+}
+
+/// Asks the follower of `term` what has been committed. It is dropped by any other.
+#[derive(Serialize, Deserialize)]
+pub struct Listen {
+    /// Drawn at random by each listener.
+    pub id: u64,
+    pub term: u64,
+    /// How many of that term's commits it has acted on.
+    pub heard: Option<u64>,
+}
+
+/// All the commits that the follower has had, from where a listener asked or from the oldest that it holds.
+#[derive(Serialize, Deserialize)]
+pub struct Bulletin {
+    pub term: u64,
+    /// PostgreSQL shows at least this many of that term's.
+    pub shown: u64,
+    /// How many came before these.
+    pub first: u64,
+    pub imprints: Vec<Arc<Imprint>>,
+    /// Of the tables that have no key, after them.
+    pub contents: Contents,
 }
 
 #[derive(Serialize, Deserialize)]

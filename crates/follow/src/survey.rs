@@ -6,13 +6,15 @@
 //! Invariant: each is one statement, and so of one snapshot.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::Deserialize;
 use tributary_schema::{Collation, Relation};
 use tributary_upstream::{Connection, INCARNATION, Lsn, Snapshot, literal};
 use tributary_value::{SqlError, SqlResult};
 
-use crate::extensions;
+use crate::glimpses::Glimpses;
+use crate::{extensions, watchlist};
 
 /// `$1` holds the names of the tables, and `$2` is the publication's.
 const PROBE: &str = include_str!("sql/probe.sql");
@@ -47,6 +49,8 @@ pub struct Survey {
     /// The tables in the publication that we could put back, or whose updates PostgreSQL refuses for
     /// their being there. They go by oid, with their quoted names.
     pub published: BTreeMap<u32, String>,
+    #[serde(skip)]
+    pub watched: watchlist::Sightings,
     /// As [`extensions::objection`] takes them.
     extensions: Vec<(String, String)>,
 }
@@ -55,21 +59,31 @@ pub struct Survey {
 pub struct Surveyor {
     pub connection: Connection,
     publication: String,
+    /// The watched relations that both cover, as an array in SQL.
+    pub watched: String,
+    pub glimpses: Arc<Glimpses>,
 }
 
 impl Surveyor {
     pub async fn new(mut connection: Connection, publication: &str) -> SqlResult<Surveyor> {
         let probe = PROBE.replace("INCARNATION", INCARNATION);
         let probe = probe.replace("CODE", CODE).replace("MEANINGS", MEANINGS);
+        let (probe, watched) =
+            (probe.replace("WATCHED", &watchlist::stamps("$3").join(",")), watchlist::survey("$3"));
         let definitions = DEFINITIONS
             .replace("KNOWN_FUNCTIONS", KNOWN_FUNCTIONS)
             .replace("LIBRARIES", extensions::LIBRARIES);
         let prepare = format!(
-            "PREPARE probe (name[], name) AS SELECT {probe}, '';
-             PREPARE survey (name[], name) AS SELECT {probe}, ({definitions})"
+            "PREPARE probe (name[], name, oid[]) AS SELECT {probe}, '', '';
+             PREPARE survey (name[], name, oid[]) AS SELECT {probe}, ({definitions}), ({watched})"
         );
         connection.query(&prepare).await?;
-        Ok(Surveyor { connection, publication: literal(publication) })
+        Ok(Surveyor {
+            connection,
+            publication: literal(publication),
+            watched: watchlist::oids(&Default::default()),
+            glimpses: Arc::default(),
+        })
     }
 
     pub async fn probe(&mut self, tables: &BTreeSet<String>) -> SqlResult<Probe> {
@@ -79,18 +93,20 @@ impl Surveyor {
     /// Whether there has been no commit and no reload since `probe`, which is far cheaper to ask than a new one.
     pub async fn is_quiet_since(&mut self, probe: &Probe) -> SqlResult<bool> {
         let sql = "SELECT pg_current_snapshot(), pg_conf_load_time()";
-        let [snapshot, configured] = self.connection.query_one(sql).await?;
+        let [snapshot, configured] = self.glimpses.cut(&mut self.connection, sql).await?;
         Ok(snapshot.parse::<Snapshot>()? == probe.snapshot && configured == probe.configured)
     }
 
     pub async fn survey(&mut self, tables: &BTreeSet<String>) -> SqlResult<(Probe, Survey)> {
-        let (probe, json) = self.execute("survey", tables).await?;
-        let mut survey: Survey = serde_json::from_str(&json).map_err(|error| {
-            SqlError::internal(format!("cannot read PostgreSQL's catalogs: {error}"))
-        })?;
+        let (probe, [json, watched]) = self.execute("survey", tables).await?;
+        let unreadable =
+            |error| SqlError::internal(format!("cannot read PostgreSQL's catalogs: {error}"));
+        let mut survey: Survey = serde_json::from_str(&json).map_err(unreadable)?;
+        survey.watched = serde_json::from_str(&watched).map_err(unreadable)?;
         let found = survey.extensions.iter().map(|(kind, list)| (&**kind, &**list));
         if let Some(why) = extensions::objection(found) {
             survey.relations.values_mut().for_each(|it| it.obstacle = Some(why.clone()));
+            survey.watched.relations.values_mut().for_each(|it| it.obstacle = Some(why.clone()));
         }
         Ok((probe, survey))
     }
@@ -99,12 +115,16 @@ impl Surveyor {
         &mut self,
         what: &str,
         tables: &BTreeSet<String>,
-    ) -> SqlResult<(Probe, String)> {
+    ) -> SqlResult<(Probe, [String; 2])> {
         let names: Vec<_> = tables.iter().map(|name| literal(name)).collect();
-        let sql =
-            format!("EXECUTE {what}(ARRAY[{}]::name[], {})", names.join(","), self.publication);
-        let [snapshot, configured, inserted, flushed, publication, fingerprint, rest] =
-            self.connection.query_one(&sql).await?;
+        let sql = format!(
+            "EXECUTE {what}(ARRAY[{}]::name[], {}, {})",
+            names.join(","),
+            self.publication,
+            self.watched
+        );
+        let [snapshot, configured, inserted, flushed, publication, fingerprint, rest @ ..] =
+            self.glimpses.cut::<8>(&mut self.connection, &sql).await?;
         let (snapshot, inserted, flushed) =
             (snapshot.parse()?, inserted.parse()?, flushed.parse()?);
         Ok((Probe { snapshot, configured, inserted, flushed, publication, fingerprint }, rest))

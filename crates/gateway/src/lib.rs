@@ -141,7 +141,7 @@ impl Gateway {
         host.spawn(session::renew_older_plans(cluster.clone()));
         let shared = Arc::new(Shared {
             engine: Engine::new(host.clone(), cluster.clone(), shards.clone()),
-            relaying: relay::Relaying::new(&host, follow),
+            relaying: relay::Relaying::new(&host, follow, views.clone()),
             statements: prepared::Statements::default(),
             uncached: uncached::Costs::default(),
             unfillable: Default::default(),

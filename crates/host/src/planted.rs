@@ -81,11 +81,15 @@ pub enum Bug {
     PendingTablesUntold,
     /// A node takes any announcement to cover the snapshot that a session has seen.
     SnapshotIgnored,
+    /// A result is kept although a commit that its fill lacks has already been heard of.
+    KeptFillUntested,
+    /// A kept result is served before the node has heard of all that the session has seen.
+    KeptFloorIgnored,
 }
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 35] = [
+    pub const ALL: [Bug; 37] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -121,6 +125,8 @@ impl Bug {
         Bug::HolderIgnoresLease,
         Bug::PendingTablesUntold,
         Bug::SnapshotIgnored,
+        Bug::KeptFillUntested,
+        Bug::KeptFloorIgnored,
     ];
 }
 
@@ -162,6 +168,8 @@ impl fmt::Display for Bug {
             Bug::HolderIgnoresLease => "holder-ignores-lease",
             Bug::PendingTablesUntold => "pending-tables-untold",
             Bug::SnapshotIgnored => "snapshot-ignored",
+            Bug::KeptFillUntested => "kept-fill-untested",
+            Bug::KeptFloorIgnored => "kept-floor-ignored",
         })
     }
 }

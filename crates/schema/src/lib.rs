@@ -34,6 +34,7 @@ mod texts;
 mod unfinished;
 mod upstream;
 mod walk;
+mod watched;
 
 pub use blob::Blob;
 pub use catalog::*;
@@ -66,3 +67,4 @@ pub use tagged::Tagged;
 pub use texts::*;
 pub use unfinished::Addition;
 pub use upstream::*;
+pub use watched::*;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Secret, TableId};
+use crate::{Catalog, Secret, TableId, Watchlist};
 
 /// The PostgreSQL that a cluster follows, and which of its tables.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,6 +36,8 @@ pub struct Upstream {
     /// Why each other table that a cache needs is not followed.
     pub obstacles: BTreeMap<String, String>,
     pub caches: BTreeMap<String, Wanted>,
+    #[serde(default)]
+    pub watched: Watchlist,
 }
 
 impl Upstream {
@@ -56,6 +58,7 @@ impl Catalog {
     pub fn drop_copies(&mut self) {
         let Some(upstream) = &mut self.upstream else { return };
         Arc::make_mut(upstream).tables.clear();
+        Arc::make_mut(upstream).watched = Watchlist::default();
         self.tables.retain(|_, table| table.hidden);
         self.caches.clear();
         self.drop_unused_sources();

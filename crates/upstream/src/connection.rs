@@ -134,8 +134,7 @@ impl Connection {
 
     /// Runs one or more statements, and returns all their rows.
     pub async fn query(&mut self, sql: &str) -> SqlResult<Rows> {
-        self.send(b'Q', &[sql.as_bytes(), b"\0"]).await?;
-        self.collect(b'D').await?.iter().map(Message::row).collect()
+        self.replies(sql, b"D").await?.iter().map(Message::row).collect()
     }
 
     /// The fields of the first row, with nulls as empty strings. `None` if there is no row.
@@ -180,8 +179,9 @@ impl Connection {
         }
     }
 
-    /// The messages with one tag, up to the end of the reply.
-    async fn collect(&mut self, tag: u8) -> SqlResult<Vec<Message>> {
+    /// Runs one or more statements, and returns their replies that have one of these tags.
+    pub async fn replies(&mut self, sql: &str, tags: &[u8]) -> SqlResult<Vec<Message>> {
+        self.send(b'Q', &[sql.as_bytes(), b"\0"]).await?;
         let mut found = Ok(Vec::new());
         loop {
             let message = match self.0.receive().await {
@@ -192,7 +192,7 @@ impl Connection {
             match (message.tag, &mut found) {
                 (b'Z', _) => return found,
                 (b'E', _) => found = Err(message.error()),
-                (_, Ok(found)) if message.tag == tag => found.push(message),
+                (tag, Ok(found)) if tags.contains(&tag) => found.push(message),
                 _ => {}
             }
         }

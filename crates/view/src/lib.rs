@@ -303,6 +303,16 @@ impl Views {
         Views(Arc::new(Parts { host, cluster, caches, residents, inbox, misses }))
     }
 
+    /// The most memory that cached results may take, of all kinds together.
+    pub fn budget(&self) -> usize {
+        self.0.residents.budget
+    }
+
+    /// Counts this many bytes against the budget, for results that are kept elsewhere.
+    pub fn leave_room(&self, bytes: usize) {
+        self.0.residents.foreign_bytes.store(bytes, std::sync::atomic::Ordering::Relaxed);
+    }
+
     /// `None` until all of the cache's sources are published, and again once it is dropped.
     pub fn handle_of(&self, id: CacheId) -> Option<CacheHandle> {
         self.0.caches.handle_of(id)

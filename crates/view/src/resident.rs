@@ -152,6 +152,9 @@ pub struct Residents {
     reply_bytes: Arc<AtomicUsize>,
     /// How many bytes of replies the budget has room for.
     reply_allowance: AtomicUsize,
+    pub budget: usize,
+    /// How much of that is taken by results that are kept elsewhere.
+    pub foreign_bytes: AtomicUsize,
 }
 
 impl Residents {
@@ -163,6 +166,8 @@ impl Residents {
             now: AtomicU8::new(0),
             reply_bytes: Arc::default(),
             reply_allowance: AtomicUsize::new(0),
+            budget,
+            foreign_bytes: AtomicUsize::new(0),
         }
     }
 

@@ -22,10 +22,12 @@ use tributary_value::{SqlError, SqlResult};
 
 use super::backlog::{Cut, FLUSHING};
 use super::flush;
+use super::herald::Herald;
 use super::start::promptly;
 use super::stream::Transaction;
 use super::watch::Watch;
 use crate::messages::{Announcement, Glance};
+use crate::signs::Imprint;
 use crate::{Node, upstream_of};
 
 /// Each node asks one at a time.
@@ -36,6 +38,7 @@ const RETRY: Duration = Duration::from_secs(1);
 /// What the stream has brought, and how much of that is applied.
 #[derive(Default)]
 pub struct Ledger {
+    pub herald: Herald,
     received: watch::Sender<Lsn>,
     /// For each table, by oid, the end of the last commit that changed it.
     changed: Mutex<BTreeMap<u32, Lsn>>,
@@ -54,7 +57,14 @@ pub struct Applied {
 }
 
 impl Ledger {
-    pub fn note_arrival(&self, Transaction { changes, spoils, end, .. }: &Transaction) {
+    pub fn note_arrival(&self, node: &Node, transaction: &Transaction) {
+        let Transaction { xid, changes, spoils, end, .. } = transaction;
+        if let Some(xid) = xid.filter(|_| !transaction.is_news()) {
+            let catalog = node.cluster.catalog();
+            let is_watched = |table| catalog.upstream.iter().any(|it| it.watched.needs(table));
+            self.herald
+                .tell(*end, Imprint::new(Some(xid), changes, spoils.iter().copied(), is_watched));
+        }
         let mut changed = self.changed.lock();
         for table in changes.iter().map(|it| it.layout.table).chain(spoils.iter().copied()) {
             // A stream may begin again further back.
@@ -65,6 +75,7 @@ impl Ledger {
     }
 
     pub fn note_applied(&self, next: Applied, settled: Epoch) {
+        self.herald.note_applied(next.through);
         let mut applied = self.applied.lock();
         applied.pop_back_if(|last| last.epoch == next.epoch);
         applied.push_back(next);
@@ -126,7 +137,8 @@ async fn answer(
         }
         // Its catalog has to settle first, since commits are held only from then.
         let Some(before) = ledger.settled(node) else { continue };
-        let (cut, stamp) = watch.check(&mut connection, &before.catalog).await?;
+        let (cut, stamp) =
+            watch.check(&mut connection, &before.catalog, &ledger.herald.glimpses).await?;
         if stamp != stamped.0 {
             stamped = (stamp, Instant::now());
         }
@@ -136,6 +148,7 @@ async fn answer(
             }
             ledger.until_passed(&cut).await;
         }
+        ledger.herald.until_heard().await;
         let (snapshot, version) = (passed.insert(cut.snapshot), before.catalog.version);
         let is_current = |it: &Applied| it.catalog.version == version && it.checked > stamped.1;
         let Some(applied) = ledger.settled(node).filter(is_current) else { continue };

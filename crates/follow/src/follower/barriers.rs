@@ -14,13 +14,13 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 use tributary_epoch::Epoch;
 use tributary_host::Responder;
-use tributary_upstream::Connection;
 use tributary_value::SqlResult;
 
 use super::backlog::Cut;
 use super::watch::bare_cut;
 use super::{Asked, Desk};
 use crate::messages::{Barrier, Need};
+use crate::survey::Surveyor;
 
 /// Beyond this many, the oldest have long since given up.
 const MAX_WAITING: usize = 1 << 16;
@@ -75,7 +75,7 @@ impl Barriers {
     pub async fn cut_during<T>(
         &mut self,
         work: impl Future<Output = T>,
-        connection: &mut Connection,
+        surveyor: &mut Surveyor,
         cuts: &mut Vec<Cut>,
     ) -> SqlResult<T> {
         let mut work = pin!(futures::future::maybe_done(work));
@@ -86,7 +86,7 @@ impl Barriers {
                 () = self.arrival() => self.admit_all(),
                 () = sleep(CUT_PERIOD) => {}
             }
-            let mut cut = pin!(bare_cut(connection));
+            let mut cut = pin!(bare_cut(&mut surveyor.connection, &surveyor.glimpses));
             cuts.push(tokio::select! {
                 biased;
                 () = &mut work => cut.await?,

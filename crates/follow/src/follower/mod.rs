@@ -9,9 +9,11 @@ mod backlog;
 mod barriers;
 mod copy;
 mod flush;
+mod herald;
 mod load;
 mod parts;
 mod pieces;
+mod publisher;
 mod publishing;
 mod rounds;
 mod rows;
@@ -36,7 +38,7 @@ use tributary_upstream::Connection;
 use tributary_value::{SqlError, SqlState};
 
 pub(crate) use self::start::drop_slot;
-use crate::messages::{AskReport, Barrier, Glance, Report};
+use crate::messages::{AskReport, Barrier, Glance, Listen, Report};
 use crate::{Node, catalog, follower_of, until_following, upstream_mut};
 
 /// How often a node looks whether following has fallen to it. That reads only memory.
@@ -51,6 +53,8 @@ const RETRY: Duration = Duration::from_millis(250);
 pub struct Desk {
     barriers: Mutex<Option<mpsc::Sender<Asked>>>,
     glances: Mutex<Option<mpsc::Sender<Responder<Glance>>>>,
+    /// With its term.
+    ledger: Mutex<Option<(u64, Arc<announcer::Ledger>)>>,
     report: Mutex<Report>,
     /// How often PostgreSQL has failed to send the stream since the position last moved.
     stream_failures: AtomicU32,
@@ -83,6 +87,14 @@ pub fn answer_peers(node: &Arc<Node>) {
     node.host.on_request(move |_, Glance, responder| {
         if let Some(glances) = &*follower.desk.glances.lock() {
             _ = glances.try_send(responder);
+        }
+    });
+    let follower = node.clone();
+    node.host.on_request(move |_, listen: Listen, responder| {
+        if let Some((_, ledger)) =
+            follower.desk.ledger.lock().clone().filter(|it| it.0 == listen.term)
+        {
+            follower.host.spawn(async move { responder.reply(ledger.herald.answer(listen).await) });
         }
     });
     let follower = node.clone();

@@ -22,6 +22,7 @@ use super::announcer::{Applied, announce};
 use super::backlog::{Backlog, Batch, Cut, Mark};
 use super::barriers::Barriers;
 use super::copy::CopyResult;
+use super::publisher::publish_watched;
 use super::rows::{Misfit, Translator};
 use super::slot::Slot;
 use super::start::{Bookmark, WRITE_PATIENCE, mark_lineage, promptly, slot_bytes};
@@ -32,7 +33,7 @@ use super::{Task, flush, superseded};
 use crate::catalog;
 use crate::messages::Need;
 use crate::survey::{Probe, Survey, Surveyor};
-use crate::{Node, slot_name, upstream_mut, upstream_of};
+use crate::{Node, slot_name, upstream_mut, upstream_of, watchlist};
 
 /// The longest time between probes.
 const TICK: Duration = Duration::from_millis(100);
@@ -127,6 +128,10 @@ impl Follower {
         let flush = flush::prepare(&mut self.surveyor.connection).await?;
         let _announcer =
             Task(self.node.host.spawn(announce(self.node.clone(), self.stream.ledger.clone())));
+        let term = self.position.term;
+        self.surveyor.glimpses = self.stream.ledger.herald.glimpses.clone();
+        let _publisher = Task(self.node.host.spawn(publish_watched(self.node.clone(), term)));
+        *self.node.desk.ledger.lock() = Some((term, self.stream.ledger.clone()));
         loop {
             self.gather().await?;
             if self.is_round_due() {
@@ -196,7 +201,10 @@ impl Follower {
         let must_probe = self.barriers.need() == Need::Everything || asked >= self.probed + TICK;
         self.barriers.note_round();
         if !must_probe && self.reconciled == Some(catalog.version) {
-            let (cut, stamp) = self.watch.check(&mut self.surveyor.connection, &catalog).await?;
+            let (cut, stamp) = self
+                .watch
+                .check(&mut self.surveyor.connection, &catalog, &self.surveyor.glimpses)
+                .await?;
             if self.stamp.as_ref() == Some(&stamp) {
                 self.checked = (cut.asked, catalog);
                 self.backlog.add_cut(cut);
@@ -270,6 +278,7 @@ impl Follower {
                 return Err(superseded());
             }
             let names = catalog::wanted_tables(upstream);
+            self.surveyor.watched = watchlist::oids(&upstream.watched);
             if self.reconciled == Some(catalog.version) {
                 if let Some(last) = self.last_probe.take().filter(|_| self.backlog.is_empty())
                     && promptly(self.surveyor.is_quiet_since(&last)).await?
@@ -316,6 +325,7 @@ impl Follower {
         self.reconciled = Some(next.version);
         let next = Arc::new(next);
         self.tables.adopt(&self.node, upstream_of(old)?, &next, probe)?;
+        self.surveyor.glimpses.watch(&upstream_of(&next)?.watched);
         self.unpublish(survey, upstream_of(&next)?).await;
         Ok(Some(next))
     }
@@ -325,7 +335,8 @@ impl Follower {
         let followed: BTreeSet<_> = upstream.tables.values().map(|it| it.relation.oid).collect();
         let slot = slot_name(self.node.cluster.id());
         self.must_unpublish = false;
-        for (_, name) in survey.published.iter().filter(|(oid, _)| !followed.contains(oid)) {
+        let is_needed = |oid: &u32| followed.contains(oid) || upstream.watched.needs(*oid);
+        for (_, name) in survey.published.iter().filter(|(oid, _)| !is_needed(oid)) {
             let sql = format!(
                 "SET LOCAL lock_timeout = '100ms'; ALTER PUBLICATION {slot} DROP TABLE ONLY {name}"
             );
@@ -414,6 +425,7 @@ impl Follower {
                 return Ok(false);
             }
         };
+        self.stream.ledger.herald.until_heard().await;
         let (mut cuts, mut written) = (Vec::new(), Ok(()));
         if !ops.is_empty() {
             written = self.write(&catalog, ops, self.backlog.mark_after(batch), &mut cuts).await?;
@@ -494,7 +506,7 @@ impl Follower {
             let commit = written.result.and(written.commit.ok_or(WriteError::Unknown))?;
             Ok(shards.visible(commit).await)
         };
-        match self.barriers.cut_during(write, &mut self.surveyor.connection, cuts).await? {
+        match self.barriers.cut_during(write, &mut self.surveyor, cuts).await? {
             Ok(epoch) => {
                 self.epoch = self.epoch.max(epoch);
                 self.position.mark = mark;

@@ -189,7 +189,7 @@ impl Reader {
                 tokio::task::coop::consume_budget().await;
                 continue;
             };
-            self.ledger.note_arrival(&whole);
+            self.ledger.note_arrival(&self.node, &whole);
             self.backlog_end.take_if(|end| *end <= whole.end);
             let size = (whole.bytes + size_of::<Transaction>()) as u32;
             whole._room = loop {

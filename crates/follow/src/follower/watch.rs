@@ -16,8 +16,9 @@ use tributary_value::SqlResult;
 
 use super::backlog::Cut;
 use super::start::promptly;
+use crate::glimpses::Glimpses;
 use crate::survey::{CODE, MEANINGS};
-use crate::upstream_of;
+use crate::{upstream_of, watchlist};
 
 const CUT: &str =
     "SELECT pg_current_snapshot(), pg_current_wal_insert_lsn(), pg_current_wal_flush_lsn()";
@@ -34,8 +35,10 @@ const RESPITE: Duration = Duration::from_secs(1);
 pub struct Watch {
     version: Option<u64>,
     statement: String,
-    /// The stamp of functions and operators.
+    /// The stamp of functions and operators, and of the watched relations' definitions.
     code: String,
+    /// What the [tripwire](watchlist::tripwire) of those relations last gave.
+    parsed: String,
     /// Whether the last check left the wire untripped. What trips it may be too new for that check's snapshot.
     is_armed: bool,
     crowded_until: Option<Instant>,
@@ -47,25 +50,43 @@ impl Watch {
         &mut self,
         connection: &mut Connection,
         catalog: &Catalog,
+        glimpses: &Glimpses,
     ) -> SqlResult<(Cut, String)> {
         if self.version.replace(catalog.version) != Some(catalog.version) {
             self.prepare(connection, catalog).await?;
         }
+        loop {
+            if let Some(checked) = self.attempt(connection, glimpses).await? {
+                return Ok(checked);
+            }
+        }
+    }
+
+    /// `None` if it should have read the watched relations' definitions, as the next then does.
+    async fn attempt(
+        &mut self,
+        connection: &mut Connection,
+        glimpses: &Glimpses,
+    ) -> SqlResult<Option<(Cut, String)>> {
         let asked = Instant::now();
         let is_crowded = self.crowded_until.is_some_and(|until| asked < until);
         let must_read = !std::mem::take(&mut self.is_armed) || is_crowded;
         // The plan is kept however much the catalogs grow.
-        let sql = format!("SET LOCAL enable_seqscan = off; EXECUTE cut({must_read}, {is_crowded})");
-        let [cut @ .., rows, code, is_tripped, locks] =
-            promptly(connection.query_one::<7>(&sql)).await?;
+        let sql = format!(
+            "SET LOCAL enable_seqscan = off; EXECUTE cut({must_read}, {is_crowded}); EXECUTE wire"
+        );
+        let [cut @ .., rows, code, is_tripped, locks, parsed] =
+            promptly(glimpses.cut::<8>(connection, &sql)).await?;
         if !code.is_empty() {
             self.code = code;
         }
         if locks.parse().is_ok_and(|locks: u64| locks > MANY_LOCKS) {
             self.crowded_until = Some(Instant::now() + RESPITE);
         }
-        self.is_armed = is_tripped == "f";
-        Ok((read_cut(cut, asked)?, rows + self.code.as_str()))
+        let is_as_parsed = std::mem::replace(&mut self.parsed, parsed) == self.parsed;
+        self.is_armed = is_tripped == "f" && is_as_parsed;
+        Ok((must_read || is_as_parsed)
+            .then_some((read_cut(cut, asked)?, rows + self.code.as_str())))
     }
 
     async fn prepare(&mut self, connection: &mut Connection, catalog: &Catalog) -> SqlResult<()> {
@@ -78,13 +99,18 @@ impl Watch {
             .replace("TABLES", &array(tables.values().map(|it| it.relation.oid).collect()))
             .replace("ENUMS", &array(catalog.enums.keys().copied().collect()))
             .replace("NAMES", &format!("ARRAY[{names}]::name[]"));
+        let list = &upstream_of(catalog)?.watched;
+        let ([defined, watched], wire) =
+            (watchlist::stamps(&watchlist::oids(list)), watchlist::tripwire(list));
         let statement = format!(
-            "PREPARE cut (bool, bool) AS {CUT}, ROW({check}),
-                CASE WHEN $1 OR is_tripped OR is_news_due THEN {CODE} ELSE '' END, is_tripped, locks
-             FROM ({TRIPWIRE}) tripwire"
+            "PREPARE cut (bool, bool) AS {CUT}, ROW({check}, {watched}),
+                CASE WHEN $1 OR is_tripped OR is_news_due THEN concat_ws('|', {CODE}, {defined}) ELSE '' END, is_tripped, locks
+             FROM ({TRIPWIRE}) tripwire;
+             PREPARE wire AS {wire}"
         );
         if statement != self.statement {
-            let free = if self.statement.is_empty() { "" } else { "DEALLOCATE cut" };
+            let free =
+                if self.statement.is_empty() { "" } else { "DEALLOCATE cut; DEALLOCATE wire" };
             promptly(connection.query(&format!("{free}; {statement}"))).await?;
             self.statement = statement;
         }
@@ -93,9 +119,9 @@ impl Watch {
 }
 
 /// One that says nothing of definitions.
-pub async fn bare_cut(connection: &mut Connection) -> SqlResult<Cut> {
+pub async fn bare_cut(connection: &mut Connection, glimpses: &Glimpses) -> SqlResult<Cut> {
     let asked = Instant::now();
-    read_cut(promptly(connection.query_one(CUT)).await?, asked)
+    read_cut(promptly(glimpses.cut(connection, CUT)).await?, asked)
 }
 
 fn read_cut([snapshot, end, flushed]: [String; 3], asked: Instant) -> SqlResult<Cut> {

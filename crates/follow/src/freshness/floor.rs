@@ -24,6 +24,20 @@ pub struct Floor {
     pub snapshot: Option<Snapshot>,
 }
 
+impl Floor {
+    /// For a session that is about to see all that is under `other` too.
+    pub fn raise(&mut self, other: &Floor) {
+        match (&self.snapshot, &other.snapshot) {
+            (Some(ours), Some(theirs)) if ours.covers(theirs) => {}
+            (Some(ours), Some(theirs)) if theirs.covers(ours) => {
+                self.snapshot = Some(theirs.clone())
+            }
+            _ => self.snapshot = None,
+        }
+        self.moment = self.moment.max(other.moment);
+    }
+}
+
 /// What a query reads: tables of one version of the catalog, by oid.
 #[derive(Clone, Copy)]
 pub struct Reading<'a> {

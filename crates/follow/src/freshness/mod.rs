@@ -12,6 +12,7 @@
 //! Invariant: all that was committed upstream before `covered` is visible at `epoch`, which is settled.
 
 mod floor;
+mod hearing;
 mod register;
 
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tributary_epoch::{Cluster, Epoch};
 use tributary_host::{Host, Request};
+use tributary_schema::Catalog;
 use tributary_upstream::Connection;
 use tributary_value::SqlState;
 
@@ -51,9 +53,17 @@ impl LocalTime {
     }
 
     /// Zero if `earlier` is not.
-    fn since(self, earlier: LocalTime) -> Duration {
+    pub fn since(self, earlier: LocalTime) -> Duration {
         Duration::from_nanos(self.0.saturating_sub(earlier.0))
     }
+}
+
+fn is_watching(catalog: &Catalog) -> bool {
+    catalog.upstream.as_ref().is_some_and(|it| !it.watched.relations.is_empty())
+}
+
+fn has_caches(catalog: &Catalog) -> bool {
+    !catalog.caches.is_empty() || is_watching(catalog)
 }
 
 /// What a node knows of how far its caches are behind PostgreSQL. Clones are cheap.
@@ -149,9 +159,14 @@ impl Freshness {
         self.epoch_after(moment)
     }
 
-    /// Whether this node knows of one that is built.
+    /// Whether this node's catalog agrees with a probe that began after `moment`.
+    pub fn is_probed_since(&self, moment: LocalTime) -> bool {
+        self.covered() > moment
+    }
+
+    /// Whether this node knows of one that is built, or of a relation whose results may be kept.
     pub fn has_caches(&self) -> bool {
-        !self.0.cluster.schema().catalog.caches.is_empty()
+        has_caches(&self.0.cluster.schema().catalog)
     }
 
     /// Whether a cache on any node could lack what has been committed by now.
@@ -162,7 +177,7 @@ impl Freshness {
     pub fn may_hide_commits(&self) -> bool {
         let cluster = &self.0.cluster;
         let (is_in_touch, schema) = (cluster.holds_lease(), cluster.schema());
-        !is_in_touch || !schema.catalog.caches.is_empty() || schema.epoch > cluster.settled()
+        !is_in_touch || has_caches(&schema.catalog) || schema.epoch > cluster.settled()
     }
 
     /// Returns once no node can hide what has been committed: because its caches show it, because its
@@ -267,7 +282,14 @@ impl Freshness {
 
     async fn renew(&self) {
         // Until there is a cache, an entry holds up no commit. Made ahead, it spares the first a wait.
-        if self.0.cluster.catalog().upstream.iter().all(|it| it.caches.is_empty()) {
+        if self
+            .0
+            .cluster
+            .catalog()
+            .upstream
+            .iter()
+            .all(|it| it.caches.is_empty() && it.watched.relations.is_empty())
+        {
             tokio::join!(self.enter(self.now().plus(LEASE)), self.pass(Need::Renewal));
         } else if self.pass(Need::Renewal).await.is_some() {
             // Not only for what is left of this lease. Slow barriers would then leave gaps between
@@ -282,7 +304,7 @@ mod tests {
     use std::sync::atomic::AtomicBool;
 
     use tributary_host::Lane;
-    use tributary_schema::{Catalog, Server, Tls, Wanted};
+    use tributary_schema::{Server, Tls, Wanted};
     use tributary_shard::testing::{Setup, TestCluster, TestNode};
 
     use super::*;

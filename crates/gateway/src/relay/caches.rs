@@ -17,7 +17,7 @@ use tributary_schema::Upstream;
 use tributary_upstream::{Message, literal};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
-use super::conversation::{put_own_description, put_own_statement};
+use super::conversation::{put_own_definition, put_own_statement};
 use super::local::{Attempt, Stop};
 use super::{Client, Ended, RelayedSession};
 
@@ -231,9 +231,9 @@ impl<C: Client> RelayedSession<'_, C> {
         for setting in encoding.into_iter().chain(DESCRIBING) {
             put_own_statement(&mut self.talk.to_send, format!("SET LOCAL {setting}").as_bytes());
         }
-        put_own_description(&mut self.talk.to_send, sql.as_bytes());
+        put_own_definition(&mut self.talk.to_send, &[sql.as_bytes(), &[0; 3]].concat(), None);
         let mut aside = BytesMut::new();
-        let described = self.collect(b'T', &mut aside).await?;
+        let described = self.collect(b"T", &mut aside).await?;
         self.out.0.extend_from_slice(&aside);
         for statement in undo {
             // A session that is left inside our transaction cannot go on.

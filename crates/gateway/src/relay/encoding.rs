@@ -115,7 +115,7 @@ impl<C: Client> RelayedSession<'_, C> {
     pub(super) async fn lines_of(&mut self, sql: &str) -> Attempt<Vec<Value>> {
         put_own_statement(&mut self.talk.to_send, sql.as_bytes());
         let mut aside = BytesMut::new();
-        let rows = self.collect(b'D', &mut aside).await?;
+        let rows = self.collect(b"D", &mut aside).await?;
         self.out.0.extend_from_slice(&aside);
         // After the count of fields and the length of the first.
         Ok(rows?

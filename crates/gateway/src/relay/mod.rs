@@ -13,6 +13,7 @@ mod caches;
 mod completion;
 mod conversation;
 mod encoding;
+mod lifting;
 mod local;
 mod login;
 mod own;
@@ -39,10 +40,12 @@ use tributary_epoch::Epoch;
 use tributary_follow::{Floor, Follow, Freshness, LocalTime, Need};
 use tributary_host::workers::HangUp;
 use tributary_host::{Counter, Host, MetricName};
+use tributary_kept::Keeper;
 use tributary_schema::{Server, TableId, Upstream};
 use tributary_upstream::{Message, Rows, Wire, is_listening, put_message};
 use tributary_value::wire::{Format, write_data_row};
 use tributary_value::{SqlError, SqlResult, SqlState, Type, Value};
+use tributary_view::Views;
 
 use self::buffers::{Inbound, poll_drain, size_of_message};
 use self::completion::Completion;
@@ -61,6 +64,8 @@ const LOGIN_PATIENCE: Duration = Duration::from_secs(30);
 const BACKLOG_BYTES: usize = 128 << 10;
 /// A larger batch is relayed, and a larger message is passed on as it arrives.
 const HELD_BYTES: usize = 256 << 10;
+/// No more is held of the reply to a batch of ours, as when a result has grown since it was sighted.
+const COLLECTED_BYTES: usize = 16 << 20;
 /// PostgreSQL's machine takes this much even while the server reads nothing.
 const SURELY_RECEIVED: usize = 16 << 10;
 /// For this long, a large request may make no progress, and then a new connection go unanswered.
@@ -85,6 +90,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Client for S {}
 pub struct Relaying {
     pub follow: Follow,
     routes: routes::Routes,
+    keeper: Arc<Keeper>,
     zones: zones::Verdicts,
     proven: login::Proven,
     spillway: Spillway,
@@ -95,7 +101,11 @@ pub struct Relaying {
 }
 
 impl Relaying {
-    pub fn new(host: &Host, follow: Follow) -> Relaying {
+    pub fn new(host: &Host, follow: Follow, views: Views) -> Relaying {
+        // Native caches get whatever kept results leave of their half.
+        let room = views.budget() / 2;
+        let keeper =
+            Keeper::start(host, follow.clone(), room, move |bytes| views.leave_room(bytes));
         let reads = |by: &str| {
             let name = MetricName::labelled("tributary_follow_reads_total", &[("by", by)]);
             host.metrics().counter(name, "Queries in front of a PostgreSQL, by who answered them.")
@@ -103,6 +113,7 @@ impl Relaying {
         let (cached_reads, relayed_reads) = (reads("cache"), reads("postgres"));
         Relaying {
             follow,
+            keeper,
             routes: Default::default(),
             zones: Default::default(),
             proven: Default::default(),
@@ -482,7 +493,12 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             self.seen = freshness.floor();
         }
         self.owe(committed);
-        if let Some(Timed { route, sent, arguments, bytes }) =
+        if let Some(Timed { asked: Some(asked), sent, bytes, .. }) =
+            timed.as_ref().filter(|_| !has_failed)
+        {
+            shared.relaying.keeper.note_sighting(*asked, sent.elapsed(), *bytes);
+        }
+        if let Some(Timed { route, sent, arguments, bytes, .. }) =
             timed.filter(|_| effects.reads && !effects.writes && !has_failed)
         {
             shared.uncached.record(&route.shape, arguments, sent.elapsed(), bytes);
@@ -617,7 +633,13 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         messages(batch).try_for_each(|message| self.forward(message, true))?;
         if let Some(route) = self.reader.take_missed() {
             let arguments = BuildHasherDefault::<DefaultHasher>::new().hash_one(batch);
-            self.talk.time_last_batch(Timed { route, sent: Instant::now(), arguments, bytes: 0 });
+            self.talk.time_last_batch(Timed {
+                route,
+                sent: Instant::now(),
+                arguments,
+                asked: self.reader.sighted.take(),
+                bytes: 0,
+            });
         }
         self.recheck_ahead();
         Ok(())
@@ -683,7 +705,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     /// gain notifications meanwhile, but is not sent.
     async fn ask(&mut self, sql: &str, aside: &mut BytesMut) -> Result<SqlResult<Rows>, Ended> {
         conversation::put_own_statement(&mut self.talk.to_send, sql.as_bytes());
-        let rows = self.collect(b'D', aside).await?;
+        let rows = self.collect(b"D", aside).await?;
         Ok(rows.and_then(|rows| rows.iter().map(Message::row).collect()))
     }
 
@@ -721,10 +743,10 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         if self.talk.status() == b'E' { Ok(()) } else { Err(Ended) }
     }
 
-    /// Ends a batch of ours, and returns its replies that have this tag.
+    /// Ends a batch of ours, and returns its replies that have one of these tags.
     async fn collect(
         &mut self,
-        tag: u8,
+        tags: &[u8],
         aside: &mut BytesMut,
     ) -> Result<SqlResult<Vec<Message>>, Ended> {
         if self.lost.is_some() {
@@ -733,7 +755,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         put_message(&mut self.talk.to_send, b'S', &[]);
         self.upstream.write_all(&self.talk.to_send.split()).await.map_err(|_| Ended)?;
         self.upstream.flush().await.map_err(|_| Ended)?;
-        let mut found = Ok(Vec::new());
+        let (mut found, mut bytes) = (Ok(Vec::new()), 0);
         loop {
             let size = size_of_message(&self.replies.buffer)?;
             let Some(size) = size.filter(|size| *size <= self.replies.buffer.len()) else {
@@ -748,8 +770,12 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             };
             let whole = self.replies.buffer.split_to(size).freeze();
             let message = Message { tag: whole[0], body: whole.slice(5..) };
+            bytes += size + size_of::<Message>();
             match (message.tag, &mut found) {
-                (_, Ok(found)) if message.tag == tag => found.push(message),
+                (b'D', Ok(_)) if bytes > COLLECTED_BYTES => {
+                    found = Err(SqlError::unsupported("so large a reply"))
+                }
+                (tag, Ok(found)) if tags.contains(&tag) => found.push(message),
                 (b'E', _) => (found, self.last_words) = (Err(message.error()), Some(whole)),
                 (b'A' | b'S', _) => {
                     self.seen = self.freshness().floor();

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::{BufMut, Bytes};
 use parking_lot::RwLock;
@@ -18,6 +19,7 @@ use tributary_value::resolve::postgres::{self, Kind};
 use tributary_value::wire::Format;
 use tributary_value::{Expr, Function, JsonOp, SqlError, SqlResult, Type, Value, Zone};
 
+use super::scan::Traits;
 use crate::codec::{Body, Output, is_instant};
 use crate::prepared::Prepared;
 
@@ -42,6 +44,10 @@ pub struct Route {
     pub is_near: bool,
     pub reads_zone: bool,
     pub cached: Option<Cached>,
+    /// Whether it has no cache, and PostgreSQL's replies to it might be kept.
+    pub may_be_kept: bool,
+    /// Whether one has been.
+    pub is_kept: AtomicBool,
     /// Why it is relayed, if a cache has its shape or a parameter's type is at fault.
     pub objection: Option<String>,
 }
@@ -79,6 +85,8 @@ impl Route {
             is_near: false,
             reads_zone: false,
             cached: None,
+            may_be_kept: false,
+            is_kept: false.into(),
             objection: None,
         };
         if let Some(text) = text
@@ -102,6 +110,9 @@ impl Route {
                 }
             }
         }
+        route.may_be_kept = route.cached.is_none()
+            && catalog.upstream.as_ref().is_some_and(|it| it.automatic.is_on)
+            && text.is_some_and(|text| Traits::of(text.as_bytes()).effects.reads);
         route
     }
 

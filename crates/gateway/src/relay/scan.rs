@@ -250,7 +250,7 @@ fn statements(mut tokens: Tokens) -> impl Iterator<Item = (std::ops::Range<usize
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-enum Token<'a> {
+pub enum Token<'a> {
     Word(&'a [u8]),
     Quoted(&'a [u8]),
     Mark(u8),
@@ -262,7 +262,7 @@ enum Token<'a> {
 }
 
 impl Token<'_> {
-    fn is(self, word: &str) -> bool {
+    pub fn is(self, word: &str) -> bool {
         matches!(self, Token::Word(text) if text.eq_ignore_ascii_case(word.as_bytes()))
     }
 
@@ -277,9 +277,9 @@ impl Token<'_> {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-struct Tokens<'a> {
+pub struct Tokens<'a> {
     text: &'a [u8],
-    at: usize,
+    pub at: usize,
     /// Whether a backslash escapes in every string, and not only after an `E`.
     has_escapes: bool,
     /// Whether the last token was such a string, which another can continue.
@@ -287,7 +287,7 @@ struct Tokens<'a> {
 }
 
 impl<'a> Tokens<'a> {
-    fn new(text: &'a [u8], has_escapes: bool) -> Tokens<'a> {
+    pub fn new(text: &'a [u8], has_escapes: bool) -> Tokens<'a> {
         Tokens { text, at: 0, has_escapes, follows_escapes: false }
     }
 }

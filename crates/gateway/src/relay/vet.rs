@@ -14,6 +14,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use tributary_follow::{LocalTime, objection_to_extensions};
+use tributary_kept::LANDMARK;
 use tributary_schema::{Catalog, Upstream};
 use tributary_upstream::{INCARNATION, Rows, Snapshot, identifier, literal};
 use tributary_value::Zone;
@@ -34,12 +35,28 @@ const REQUIRED: &[(&str, &[&str])] = &[
     ("transform_null_equals", &["off"]),
     ("array_nulls", &["on"]),
 ];
+/// The others that a query which is kept may read, or print by.
+const KEYING: [&str; 12] = [
+    "client_min_messages",
+    "default_text_search_config",
+    "gin_fuzzy_search_limit",
+    "lc_monetary",
+    "lc_numeric",
+    "lc_time",
+    "quote_all_identifiers",
+    "restrict_nonsystem_relation_kind",
+    "row_security",
+    "timezone_abbreviations",
+    "xmlbinary",
+    "xmloption",
+];
 const ZONE: &str = "TimeZone";
 const TIMEOUT: &str = "statement_timeout";
 const QUOTE: &str = "backslash_quote";
 const MONOTONIC: &str = "tributary.monotonic_reads";
 const SERVER: &str = "server";
 const SESSION: &str = "session";
+const TIME: &str = "time";
 const SNAPSHOT: &str = "snapshot";
 const ENUM: &str = "enum ";
 /// Inside a transaction, PostgreSQL takes in other sessions' changes of rights and names only when it
@@ -51,10 +68,30 @@ pub const STATEMENTS: &str =
     " UNION ALL SELECT NULL, name FROM pg_catalog.pg_prepared_statement() WHERE NOT from_sql";
 const UTC: &[&str] = &["UTC", "Etc/UTC", "GMT", "Etc/GMT", "UCT", "Etc/UCT", "Zulu", "Universal"];
 
+/// All of a session that an answer depends on, apart from the application's own settings: its roles, its
+/// schemas and PostgreSQL's settings. Sessions whose states are equal get the same answers.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct SessionState(String);
+
+impl SessionState {
+    /// Whether PostgreSQL has printed this one.
+    pub fn is(&self, printed: &str) -> bool {
+        self.0 == printed
+    }
+
+    /// No other's begins with it.
+    pub fn name(&self) -> Vec<u8> {
+        [self.0.as_bytes(), b"\0"].concat()
+    }
+}
+
 pub struct Vetted {
     /// Of the catalog whose tables were asked about.
     pub version: u64,
     pub asked: LocalTime,
+    pub answered: LocalTime,
+    /// PostgreSQL's clock between those two, in microseconds since 1970.
+    pub time: Option<i64>,
     /// The incarnation of the session's server.
     pub server: String,
     /// `None` for UTC.
@@ -68,8 +105,7 @@ pub struct Vetted {
     pub hook: Option<String>,
     /// Whether PostgreSQL has our rules, for each zone that the session has needed.
     pub zones: Vec<(Zone, bool)>,
-    /// Its schemas, its role and its settings.
-    session: String,
+    pub session: SessionState,
     /// Why no cache can answer.
     unfit: Option<String>,
     has_plain_intervals: bool,
@@ -84,17 +120,47 @@ pub struct Vetted {
 fn settings() -> impl Iterator<Item = (&'static str, String)> {
     let names =
         REQUIRED.iter().map(|it| it.0).chain([ZONE, TIMEOUT, QUOTE, MONOTONIC, staleness::SETTING]);
-    names.map(|name| (name, format!("pg_catalog.current_setting('{name}', true)")))
+    names.map(|name| (name, setting(name)))
+}
+
+fn setting(name: &str) -> String {
+    format!("pg_catalog.current_setting('{name}', true)")
 }
 
 /// Asks for all of the session that a vetting rests on, and for a snapshot.
 pub static RECHECK: LazyLock<String> = LazyLock::new(|| {
-    let settings = Vec::from_iter(settings().map(|it| it.1)).join(", ");
     format!(
         "VALUES ('{SNAPSHOT}', pg_catalog.pg_current_snapshot()::pg_catalog.text),
-         ('{SESSION}', ROW(pg_catalog.current_schemas(true), CURRENT_USER, {settings})::pg_catalog.text)"
+         ('{SESSION}', {})",
+        session_state()
     )
 });
+
+/// Asks for a session's *bearings*: a snapshot, its state, and PostgreSQL's landmark.
+pub static BEARINGS: LazyLock<String> = LazyLock::new(|| {
+    // A fill may have a level of its own.
+    let session =
+        session_state().replace("'transaction_isolation'", "'default_transaction_isolation'");
+    format!("SELECT pg_catalog.pg_current_snapshot(), {session}, {}", *LANDMARK)
+});
+
+fn session_state() -> String {
+    let settings = settings().map(|it| it.1).chain(KEYING.map(setting));
+    let settings = Vec::from_iter(settings).join(", ");
+    format!(
+        "ROW(pg_catalog.current_schemas(true), CURRENT_USER, SESSION_USER, {settings})::pg_catalog.text"
+    )
+}
+
+/// Asks for the time that a `function` gives, in a form that no setting changes.
+pub fn time(function: &str) -> String {
+    format!("pg_catalog.encode(pg_catalog.timestamptz_send(pg_catalog.{function}()), 'hex')")
+}
+
+/// From the answer to that, in microseconds since 1970. PostgreSQL counts from 2000.
+pub fn micros(answer: &str) -> Option<i64> {
+    i64::from_str_radix(answer, 16).ok()?.checked_add(946_684_800_000_000)
+}
 
 pub fn question(catalog: &Catalog, upstream: &Upstream) -> String {
     let settings = settings().map(|(name, value)| format!("('{name}', {value})"));
@@ -114,7 +180,8 @@ pub fn question(catalog: &Catalog, upstream: &Upstream) -> String {
         format!("('{ENUM}{}', COALESCE({found}, ''))", it.oid)
     });
     format!(
-        "VALUES (NULL, {REFRESH}), ('{SERVER}', {INCARNATION}), {} UNION ALL {} UNION ALL {tables}",
+        "VALUES (NULL, {REFRESH}), ('{SERVER}', {INCARNATION}), ('{TIME}', {}), {} UNION ALL {} UNION ALL {tables}",
+        time("clock_timestamp"),
         settings.chain(enums).collect::<Vec<_>>().join(", "),
         *RECHECK
     )
@@ -140,7 +207,12 @@ pub fn statements(answer: &Rows) -> BTreeSet<&[u8]> {
 }
 
 impl Vetted {
-    pub fn new(version: u64, upstream: &Upstream, asked: LocalTime, answer: &Rows) -> Vetted {
+    pub fn new(
+        version: u64,
+        upstream: &Upstream,
+        [asked, answered]: [LocalTime; 2],
+        answer: &Rows,
+    ) -> Vetted {
         let pairs = answer
             .iter()
             .filter_map(|row| Some((row.first()?.as_deref()?, row.get(1)?.as_deref()?)));
@@ -156,9 +228,11 @@ impl Vetted {
         Vetted {
             version,
             asked,
+            answered,
+            time: micros(get(TIME)),
             zone: zone.unwrap_or_default(),
             server: get(SERVER).into(),
-            session: get(SESSION).into(),
+            session: SessionState(get(SESSION).into()),
             zones: Vec::new(),
             is_monotonic: !matches!(get(MONOTONIC), "off" | "false"),
             max_staleness: staleness::parse(get(staleness::SETTING)).unwrap_or_default(),
@@ -182,15 +256,21 @@ impl Vetted {
 
     /// Whether an answer to [`RECHECK`] shows the session as it was.
     pub fn still_holds(&self, answer: &Rows) -> bool {
-        labelled(answer, SESSION) == Some(&self.session)
+        labelled(answer, SESSION) == Some(&self.session.0)
     }
 
     /// Whether a new table, such as a temporary one, could hide one of the schema `public`.
     pub fn can_be_shadowed(&self) -> bool {
         !self
             .session
+            .0
             .strip_prefix("(\"{pg_catalog,public")
             .is_some_and(|it| it.starts_with([',', '}']))
+    }
+
+    /// Whether it may share kept results. A temporary table could hide any other, and nobody watches those.
+    pub fn is_fit(&self) -> bool {
+        self.unfit.is_none() && self.hook.is_none() && !self.session.0.contains("pg_temp")
     }
 
     /// Why this session cannot be served a query.

@@ -142,7 +142,9 @@ impl Maintainer {
     }
 
     fn fixed_size(&self) -> usize {
-        self.keeping.policy.fixed_size() + self.keeping.residents.cells.fixed_size()
+        let foreign =
+            self.keeping.residents.foreign_bytes.load(std::sync::atomic::Ordering::Relaxed);
+        foreign + self.keeping.policy.fixed_size() + self.keeping.residents.cells.fixed_size()
     }
 
     fn used(&self) -> usize {

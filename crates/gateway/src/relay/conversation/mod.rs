@@ -1,8 +1,8 @@
 //! What has been sent upstream and not yet answered, and what that has made of the session. It does
 //! no I/O.
 //!
-//! A *batch* is all that one `ReadyForQuery` answers. Two things are kept from PostgreSQL until it
-//! needs them: an unnamed statement that a cache has served, and a `BEGIN`. They are then sent ahead
+//! A *batch* is all that one `ReadyForQuery` answers. Three things are kept from PostgreSQL until it
+//! needs them: an unnamed statement that a cache has served, a `BEGIN`, and local settings. They are then sent ahead
 //! of the message that needs them, and their replies are hidden.
 //!
 //! Any query may write, through a view, a policy or an operator, and no reply says so. So a *witness*
@@ -13,6 +13,7 @@
 //! as soon as PostgreSQL may have freed it. One that is not known is relayed, and may do anything.
 //! A batch that reads, or has a literal parsed, is taken to have written, unless its witness says otherwise.
 
+mod ours;
 mod recheck;
 
 use std::collections::VecDeque;
@@ -21,8 +22,10 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
-use tributary_upstream::{Rows, put_message};
+use tributary_upstream::{Message, Rows, put_message};
 
+use self::ours::{OURS, OWN_STATEMENT_REPLIES};
+pub use self::ours::{close_own_portal, put_own_definition, put_own_statement, put_settings};
 use super::completion::Simple;
 use super::routes::Route;
 use super::scan::{Effects, Frees, Kind, Parsing, Traits, as_name, has_ascii_trails};
@@ -31,8 +34,6 @@ use crate::session::Name;
 
 /// No more statements are remembered while those that are take this much.
 const MAX_STATEMENT_BYTES: usize = 64 << 20;
-/// The name of our own statement and portal upstream, which no client would choose for one of its own.
-const OURS: &[u8] = b"tributary\x01relay\0";
 /// The tags of statements that may have committed by the time that they complete.
 const COMMITTING: &[&[u8]] = &[b"COMMIT\0", b"COMMIT PREPARED\0", b"CALL\0", b"DO\0"];
 /// How the tags begin of the statements that `PREPARE` takes.
@@ -52,6 +53,17 @@ pub struct Statement {
     pub agreed: Option<Arc<Route>>,
     /// Whether the time zone or the order of dates has changed since it was prepared.
     pub predates_settings: bool,
+    pub keeping: Keeping,
+    /// The body of the `RowDescription` that a kept result has shown the client, if it is withheld.
+    pub told: Option<Bytes>,
+}
+
+/// Whether a statement has the parameters and columns of the kept shape with this number.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Keeping {
+    Unknown,
+    Agreed(u64),
+    Disagreed(u64),
 }
 
 impl Statement {
@@ -63,7 +75,15 @@ impl Statement {
             traits.effects.reads || traits.kind == Kind::Select && body.declared_types().is_err();
         let is_needed = !matches!(traits.kind, Kind::Other | Kind::Script);
         let definition = if is_needed { Bytes::copy_from_slice(definition) } else { Bytes::new() };
-        Statement { definition, traits, route: None, agreed: None, predates_settings: false }
+        Statement {
+            definition,
+            traits,
+            route: None,
+            agreed: None,
+            predates_settings: false,
+            keeping: Keeping::Unknown,
+            told: None,
+        }
     }
 
     /// In the session's encoding.
@@ -152,6 +172,22 @@ enum Describer {
     Agreement(Agreement),
     /// It was withheld, and the client was told the columns of this route.
     Doubt(Arc<Route>),
+    /// The same, for those of a kept result.
+    KeptDoubt(Bytes),
+}
+
+impl Describer {
+    /// Whether the client was told of other columns than the body of this `RowDescription` has.
+    fn is_outdated(&self, description: &[u8]) -> bool {
+        let columns = |body| Message { tag: b'T', body }.columns();
+        match self {
+            Describer::Doubt(route) => !route.gives(description),
+            Describer::KeptDoubt(told) => {
+                columns(told.clone()) != columns(Bytes::copy_from_slice(description))
+            }
+            Describer::Client | Describer::Agreement(_) => false,
+        }
+    }
 }
 
 impl Batch {
@@ -209,6 +245,8 @@ pub struct Timed {
     pub sent: Instant,
     /// A hash of its batch, which tells it from the same query with other arguments.
     pub arguments: u64,
+    /// As in its [key](tributary_kept::Key), if its result might be kept.
+    pub asked: Option<u64>,
     pub bytes: usize,
 }
 
@@ -254,13 +292,17 @@ pub struct Conversation {
     pub may_have_freed: bool,
     /// If PostgreSQL has the recheck prepared, whether that lists them.
     prepared_recheck: Option<bool>,
+    /// Whether it has the question for the bearings prepared.
+    pub has_bearings: bool,
     statements: FxHashMap<Name, Statement>,
     statement_bytes: usize,
     /// Whether PostgreSQL lacks the unnamed statement.
     is_unnamed_withheld: bool,
     /// The text of a `BEGIN` that PostgreSQL has not been sent.
     pub withheld_begin: Option<Bytes>,
-    /// Replies to that which are still to come.
+    /// The same for what the client has set until its transaction ends.
+    pub withheld_settings: Vec<(String, String)>,
+    /// Replies to those which are still to come.
     hidden_replies: usize,
     batches: VecDeque<Batch>,
     is_copying_in: bool,
@@ -383,6 +425,10 @@ impl Conversation {
         self.is_unnamed_withheld |= name.is_empty();
     }
 
+    pub fn is_withheld(&self, name: &[u8]) -> bool {
+        name.is_empty() && self.is_unnamed_withheld
+    }
+
     fn remember(&mut self, name: &[u8], statement: Statement) {
         let name = as_name(name);
         self.remove(name);
@@ -429,7 +475,7 @@ impl Conversation {
             Frees::None => {}
             Frees::One(name) => self.forget(name),
             Frees::All => {
-                self.prepared_recheck = None;
+                (self.prepared_recheck, self.has_bearings) = (None, false);
                 self.statements.retain(|name, _| name.is_empty());
                 self.statement_bytes = self.statements.values().map(Statement::bytes).sum();
                 self.pending_parses()
@@ -448,6 +494,9 @@ impl Conversation {
                 put_own_statement(&mut self.to_send, &begin);
                 self.hidden_replies = OWN_STATEMENT_REPLIES;
             }
+            let settings = std::mem::take(&mut self.withheld_settings);
+            put_settings(&mut self.to_send, &settings);
+            self.hidden_replies += settings.len() * OWN_STATEMENT_REPLIES;
         }
         self.batches.back_mut().expect("one was just opened")
     }
@@ -620,7 +669,8 @@ impl Conversation {
             return statement.map_or(Traits::UNKNOWN, |statement| statement.traits.clone());
         };
         let (traits, definition) = (statement.traits.clone(), statement.definition.clone());
-        let told = statement.agreed.clone();
+        let told = statement.told.clone().map(Describer::KeptDoubt);
+        let told = statement.agreed.clone().map(Describer::Doubt).or(told);
         // Again and again, until one is known not to have been skipped.
         if name.is_empty() && self.is_unnamed_withheld {
             let batch = self.open_batch();
@@ -628,8 +678,8 @@ impl Conversation {
             batch.unanswered += 1;
             put_message(&mut self.to_send, b'P', &[b"\0", &definition]);
             // PostgreSQL cannot know what the client was told, and a migration may have changed that.
-            if let Some(route) = told {
-                self.describe(b"", Describer::Doubt(route));
+            if let Some(doubt) = told {
+                self.describe(b"", doubt);
             }
         }
         traits
@@ -654,8 +704,7 @@ impl Conversation {
         }
         self.has_rolled_back |= tag == b'C' && message[5..] == *b"ROLLBACK\0";
         let Some(batch) = self.batches.front_mut() else { return Reply::Show };
-        if let (b'T', Some(Describer::Doubt(route))) = (tag, &batch.describing)
-            && !route.gives(&message[5..])
+        if tag == b'T' && batch.describing.as_ref().is_some_and(|it| it.is_outdated(&message[5..]))
         {
             return Reply::Outdated;
         }
@@ -747,8 +796,11 @@ impl Conversation {
                 statement.agreed = Some(route);
             }
         }
-        let is_outside = !self.in_block && status == b'I';
-        let is_inert = is_outside && !runs_code && !has_failed && effects == Effects::default();
+        let is_outside = self.block == Effects::default() && status == b'I';
+        let is_inert = is_outside
+            && !runs_code
+            && !has_failed
+            && Effects { commits: false, ..effects } == Effects::default();
         self.set_status(status);
         self.is_portal_unfinished &= self.in_block || !self.is_idle();
         self.block |= Effects { writes: effects.writes || may_have_written, ..effects };
@@ -768,30 +820,4 @@ impl Conversation {
             timed,
         }
     }
-}
-
-/// How many messages PostgreSQL sends in reply to [`put_own_statement`].
-const OWN_STATEMENT_REPLIES: usize = 6;
-
-/// Asks for the columns of `sql`, without disturbing the client's unnamed statement.
-pub fn put_own_description(out: &mut BytesMut, sql: &[u8]) {
-    put_message(out, b'C', &[b"S", OURS]);
-    put_message(out, b'P', &[OURS, sql, b"\0\0\0"]);
-    put_message(out, b'D', &[b"S", OURS]);
-    put_message(out, b'C', &[b"S", OURS]);
-}
-
-/// For after a statement of ours has failed in a transaction. Its portal lasts until the rollback.
-pub fn close_own_portal(out: &mut BytesMut) {
-    put_message(out, b'C', &[b"P", OURS]);
-}
-
-/// Runs `sql` without disturbing the client's unnamed statement or portal.
-pub fn put_own_statement(out: &mut BytesMut, sql: &[u8]) {
-    put_message(out, b'C', &[b"S", OURS]);
-    put_message(out, b'P', &[OURS, sql, b"\0\0\0"]);
-    put_message(out, b'B', &[OURS, OURS, &[0; 6]]);
-    put_message(out, b'E', &[OURS, &[0; 4]]);
-    put_message(out, b'C', &[b"P", OURS]);
-    put_message(out, b'C', &[b"S", OURS]);
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::{BufMut, Bytes};
 use smallvec::SmallVec;
 use tributary_follow::is_array_of_enum;
+use tributary_kept::Kept;
 use tributary_schema::Catalog;
 use tributary_value::wire::Format;
 use tributary_value::{SqlError, SqlState, Type, Value, Zone};
@@ -31,6 +32,7 @@ type ColumnFormats = SmallVec<[Format; 16]>;
 
 enum Action {
     Read(Arc<Route>),
+    Kept(Arc<Kept>),
     Begin(&'static str, Bytes),
     End(&'static str),
     Own(Box<Own>),
@@ -45,7 +47,7 @@ impl<C: Client> RelayedSession<'_, C> {
         for message in messages(batch) {
             let (tag, mut body) = (message[0], Body(&message[5..]));
             match tag {
-                b'B' => self.bind(body, draft)?,
+                b'B' => self.bind(body, draft).await?,
                 b'E' => {
                     let (portal, limit) = (body.name().or_relay()?, body.int().or_relay()?);
                     require(portal.is_empty() && body.0.is_empty())?;
@@ -54,7 +56,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 }
                 b'Q' if message.len() == batch.len() => self.query(body, draft).await?,
                 b'P' => self.parse(body, draft)?,
-                b'D' => self.describe(body, draft)?,
+                b'D' => self.describe(body, draft).await?,
                 b'C' => self.close_unnamed(body, draft)?,
                 // A portal outlives a `Flush`, and in a transaction a `Sync`, so PostgreSQL has to have it.
                 b'S' if self.talk.in_upstream_block() || draft.begin.is_some() => {
@@ -67,6 +69,7 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         let is_flushed = || messages(batch).last().is_some_and(|last| last[0] == b'H');
         require(!(self.has_open_portal(draft) && is_flushed()))?;
+        require(!draft.is_unproven)?;
         // Only now, so that a batch which is relayed anyway is not vetted first.
         if draft.has_named_control && !draft.has_own && self.talk.may_have_freed {
             require(!self.talk.has_other_encoding)?;
@@ -107,8 +110,12 @@ impl<C: Client> RelayedSession<'_, C> {
             Kind::Select => {
                 let text = str::from_utf8(text).ok().or_relay()?;
                 let (route, params) = self.route_query(text).or_relay()?;
-                self.permit(&route)?;
-                (Action::Read(route), params)
+                if route.may_be_kept {
+                    (Action::Kept(Box::pin(self.kept_query(route, text, draft)).await?), params)
+                } else {
+                    self.permit(&route)?;
+                    (Action::Read(route), params)
+                }
             }
             Kind::Script => {
                 require(self.talk.reads_alike(text))?;
@@ -128,6 +135,8 @@ impl<C: Client> RelayedSession<'_, C> {
             Kind::End(tag) => Ok(Action::End(tag)),
             Kind::Own | Kind::Explain { .. } => {
                 require(self.talk.reads_alike(text))?;
+                // PostgreSQL would plan it without them.
+                require(kind == Kind::Own || draft.settings.is_empty())?;
                 // An `EXPLAIN` is passed on as it came, and no cache serves another encoding.
                 let is_foreign =
                     kind == Kind::Own && self.talk.has_other_encoding && !text.is_ascii();
@@ -147,14 +156,18 @@ impl<C: Client> RelayedSession<'_, C> {
     fn parse(&mut self, mut body: Body, draft: &mut Draft) -> Attempt<()> {
         let name = body.name().or_relay()?;
         let mut statement = Statement::new(body.0);
-        require(self.talk.status() != b'E')?;
+        require(self.talk.status() != b'E' && !draft.is_unproven)?;
         // PostgreSQL has to know every name, since SQL can use it too.
         require(name.is_empty() || (statement.is_own() && self.talk.statement(name).is_none()))?;
         match statement.traits.kind {
             Kind::Select => {
                 let route = self.route(body.0).or_relay()?;
-                self.permit(&route)?;
-                (statement.route, statement.agreed) = (Some(route.clone()), Some(route));
+                draft.is_unproven = route.may_be_kept;
+                if !route.may_be_kept {
+                    self.permit(&route)?;
+                    statement.agreed = Some(route.clone());
+                }
+                statement.route = Some(route);
             }
             Kind::Explain { has_params: true } => {
                 return Err(Stop::Unexplained(statement.definition));
@@ -190,25 +203,41 @@ impl<C: Client> RelayedSession<'_, C> {
         self.other_action(statement.traits.kind, statement.text().or_relay()?, draft)
     }
 
-    fn bind(&mut self, mut body: Body, draft: &mut Draft) -> Attempt<()> {
+    async fn bind(&mut self, mut body: Body<'_>, draft: &mut Draft) -> Attempt<()> {
         require(body.name().or_relay()?.is_empty())?;
-        let action = self.action_of(body.name().or_relay()?, draft)?;
+        let name = body.name().or_relay()?;
+        let portal = match self.kept_statement(name, Some(body.0), draft).await? {
+            Some(kept) => Portal {
+                action: Action::Kept(kept),
+                params: Params::new(),
+                formats: ColumnFormats::new(),
+            },
+            None => self.portal_of(name, body, draft)?,
+        };
+        (self.reader.portal, draft.is_suspended) = (Some(portal), false);
+        self.out.signal(Signal::BindComplete);
+        Ok(())
+    }
+
+    fn portal_of(&mut self, name: &[u8], body: Body, draft: &mut Draft) -> Attempt<Portal> {
+        let action = self.action_of(name, draft)?;
         let (types, columns) = action.signature();
         let catalog = action.cached().map(|cached| &*cached.prepared.catalog);
         let read = read_bind(body, types, columns, self.reader.zone(), catalog);
         let (params, formats) =
             if matches!(action, Action::Own(_)) { read? } else { read.or_relay()? };
-        (self.reader.portal, draft.is_suspended) =
-            (Some(Portal { action, params, formats }), false);
-        self.out.signal(Signal::BindComplete);
-        Ok(())
+        Ok(Portal { action, params, formats })
     }
 
-    fn describe(&mut self, mut body: Body, draft: &mut Draft) -> Attempt<()> {
+    async fn describe(&mut self, mut body: Body<'_>, draft: &mut Draft) -> Attempt<()> {
         let (what, name) = (body.byte().or_relay()?, body.name().or_relay()?);
         let portal = match (what, name) {
             (b'P', b"") => self.reader.portal.take().or_relay()?,
             (b'S', _) => {
+                if let Some(kept) = self.kept_statement(name, None, draft).await? {
+                    self.out.0.extend_from_slice(&kept.description);
+                    return Ok(());
+                }
                 let action = self.action_of(name, draft)?;
                 require(!action.signature().0.iter().copied().any(is_array_of_enum))?;
                 self.out.describe_params(action.signature().0);
@@ -230,6 +259,7 @@ impl<C: Client> RelayedSession<'_, C> {
     fn describe_rows(&mut self, action: &Action, formats: &[Format]) -> bool {
         match (action.cached(), action) {
             (Some(cached), _) => cached.describe(formats, &mut self.out),
+            (_, Action::Kept(kept)) => self.out.0.extend_from_slice(&kept.description),
             (_, Action::Own(own)) if own.description.is_some() => {
                 self.out.describe(own.description.as_ref(), formats)
             }
@@ -246,22 +276,24 @@ impl<C: Client> RelayedSession<'_, C> {
                 let start = self.out.0.len();
                 let rows = self.read(&route, &params, &formats).await?;
                 draft.reads += 1;
-                if limit > 0 && rows >= limit as u64 {
-                    draft.is_suspended = true;
-                    let kept: usize =
-                        messages(&self.out.0[start..]).take(limit as usize).map(<[u8]>::len).sum();
-                    self.out.0.truncate(start + kept);
-                    self.out.signal(Signal::PortalSuspended);
-                    return Ok(());
-                }
-                Tag::counted("SELECT", rows)
+                draft.is_suspended |= self.end_rows(start, rows, limit);
+                return Ok(());
+            }
+            Action::Kept(kept) => {
+                let start = self.out.0.len();
+                self.out.0.extend_from_slice(&kept.rows);
+                draft.is_suspended |= self.end_rows(start, kept.count, limit);
+                return self.unsent.cover(self.out.0.len()).or_relay();
             }
             Action::Begin(tag, text) => {
                 require(!in_block && self.has_caches())?;
-                draft.begin = Some(text);
+                (draft.begin, draft.has_begun) = (Some(text), true);
                 Tag::plain(tag)
             }
-            Action::End(tag) => draft.begin.take().map(|_| Tag::plain(tag)).or_relay()?,
+            Action::End(tag) => {
+                draft.settings.clear();
+                draft.begin.take().map(|_| Tag::plain(tag)).or_relay()?
+            }
             Action::Own(own) => {
                 // After this statement, the batch could not start again for a read that follows it.
                 if self.must_renew_vetting() {
@@ -280,6 +312,19 @@ impl<C: Client> RelayedSession<'_, C> {
         };
         self.out.complete(tag);
         Ok(())
+    }
+
+    /// Ends the `rows` from `start` in the output. Returns whether the portal has stopped at its `limit`.
+    fn end_rows(&mut self, start: usize, rows: u64, limit: i32) -> bool {
+        if limit <= 0 || rows < limit as u64 {
+            self.out.complete(Tag::counted("SELECT", rows));
+            return false;
+        }
+        let shown: usize =
+            messages(&self.out.0[start..]).take(limit as usize).map(<[u8]>::len).sum();
+        self.out.0.truncate(start + shown);
+        self.out.signal(Signal::PortalSuspended);
+        true
     }
 }
 

@@ -7,22 +7,25 @@
 //! the query was routed and the cache was read.
 
 mod behind;
+mod clock;
+mod kept;
 mod messages;
 mod read;
 mod readiness;
 mod recheck;
 mod routing;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
 use tributary_value::{SqlError, Value, Zone};
 
 use self::messages::Portal;
 use self::readiness::Efforts;
-use super::conversation::{Finished, Statement};
+use super::conversation::{Conversation, Finished, Statement};
 use super::routes::Route;
 use super::vet::Vetted;
 use super::{Client, Ended, RelayedSession};
@@ -57,6 +60,16 @@ pub struct Reader {
     is_skipping: bool,
     /// The last query that was found to have no cache.
     missed: Option<Arc<Route>>,
+    /// A hash of that with its values, if its result might be kept.
+    pub sighted: Option<u64>,
+    /// Those of the application's own that have been asked for since PostgreSQL last ran anything.
+    settings: BTreeMap<String, Option<String>>,
+    /// Those that have had a value, and so always will.
+    defined_settings: BTreeSet<String>,
+    /// When the transaction that PostgreSQL has open began, if it has said so.
+    block_time: Option<i64>,
+    /// Notifications and changes of settings that came in mid-batch, when the output may yet be taken back.
+    unshown: BytesMut,
     /// Texts of this batch that are in another encoding, each with what it says.
     pub decoded: Vec<(Vec<u8>, String)>,
 }
@@ -73,6 +86,8 @@ impl Reader {
 
     /// For a batch that PostgreSQL has answered.
     pub fn note(&mut self, finished: &Finished) {
+        self.settings.clear();
+        self.block_time = None;
         if finished.is_inert {
             return;
         }
@@ -161,9 +176,16 @@ fn require(condition: bool) -> Attempt<()> {
 }
 
 /// What a batch has done, which is kept only if all of it is answered.
+#[derive(Default)]
 struct Draft {
     parsed: SmallVec<[(Name, Statement); 1]>,
     begin: Option<Bytes>,
+    /// Whether that is this batch's own.
+    has_begun: bool,
+    /// As [`Conversation::withheld_settings`].
+    settings: Vec<(String, String)>,
+    /// Whether it has parsed a query that PostgreSQL is not known to accept.
+    is_unproven: bool,
     reads: u64,
     /// Whether the unnamed portal has stopped at a limit. The rest of its rows are not kept.
     is_suspended: bool,
@@ -175,23 +197,16 @@ struct Draft {
 }
 
 impl Draft {
-    fn new(begin: Option<Bytes>) -> Draft {
-        Draft {
-            parsed: SmallVec::new(),
-            begin,
-            reads: 0,
-            is_suspended: false,
-            has_own: false,
-            has_named_control: false,
-            is_final: false,
-        }
+    fn new(talk: &Conversation) -> Draft {
+        let (begin, settings) = (talk.withheld_begin.clone(), talk.withheld_settings.clone());
+        Draft { begin, settings, ..Draft::default() }
     }
 }
 
 impl<C: Client> RelayedSession<'_, C> {
     /// Returns false, having sent nothing, if the batch is for PostgreSQL. That must be idle.
     pub(super) async fn answer(&mut self, batch: &[u8]) -> Result<bool, Ended> {
-        self.reader.missed = None;
+        (self.reader.missed, self.reader.sighted) = (None, None);
         self.reader.decoded.clear();
         if self.following.is_none() {
             return Ok(false);
@@ -200,8 +215,7 @@ impl<C: Client> RelayedSession<'_, C> {
         self.canceller.clear();
         loop {
             self.note_lapse();
-            let (start, mut draft) =
-                (self.out.0.len(), Draft::new(self.talk.withheld_begin.clone()));
+            let (start, mut draft) = (self.out.0.len(), Draft::new(&self.talk));
             let error = match self.run_batch(batch, &mut draft).await {
                 Ok(()) => None,
                 Err(Stop::Ended) => {
@@ -214,6 +228,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 )),
                 Err(stop) => {
                     self.out.take_back(start);
+                    self.out.0.extend_from_slice(&std::mem::take(&mut self.reader.unshown));
                     let remedied = match stop {
                         Stop::RelayedSession => Err(stop),
                         stop => Box::pin(self.remedy(stop, &mut efforts)).await,
@@ -223,7 +238,7 @@ impl<C: Client> RelayedSession<'_, C> {
                         (Err(Stop::Ended), _) => return Err(Ended),
                         (Err(Stop::Cancelled(error)), _) | (_, Err(error)) => {
                             Box::pin(self.fail_block()).await?;
-                            draft = Draft::new(None);
+                            draft = Draft::default();
                             Some(error)
                         }
                         (Ok(()), _) => continue,
@@ -245,7 +260,8 @@ impl<C: Client> RelayedSession<'_, C> {
         for (name, statement) in draft.parsed {
             self.talk.withhold(&name, statement);
         }
-        self.talk.withheld_begin = draft.begin;
+        (self.talk.withheld_begin, self.talk.withheld_settings) = (draft.begin, draft.settings);
+        self.out.0.extend_from_slice(&std::mem::take(&mut self.reader.unshown));
         if draft.reads > 0 {
             (self.reader.foresight, self.reader.detour) = (recheck::FORESIGHT, Duration::ZERO);
         }

@@ -205,8 +205,10 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         // A new catalog may be ahead of the rows, and a new session should miss nothing that is done.
         // Nor should one that was not noting what it read, and now has to.
-        let (before, mut vetted) =
-            (self.reader.vetted.take(), Vetted::new(catalog.version, upstream, asked, &answer));
+        let (before, mut vetted) = (
+            self.reader.vetted.take(),
+            Vetted::new(catalog.version, upstream, [asked, self.freshness().now()], &answer),
+        );
         vetted.hook = hook.unwrap_or(vetted.hook);
         if before.is_none_or(|before| {
             before.version != vetted.version || (vetted.is_monotonic && !before.is_monotonic)
@@ -215,6 +217,7 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         self.note_snapshot(&answer, asked);
         self.reader.must_vet = false;
+        self.reader.settings.clear();
         self.reader.vetted = Some(vetted);
         (self.reader.is_distrusted, self.reader.is_altered) = (false, false);
         (self.reader.has_lapsed, self.reader.may_have_loaded) = (false, false);

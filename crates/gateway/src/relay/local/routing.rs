@@ -4,6 +4,7 @@
 //! that the client was told of.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::BufMut;
 use tributary_sql::Template;
@@ -124,7 +125,11 @@ impl<C: Client> RelayedSession<'_, C> {
                 (Kind::Select, b'B') => self.route_statement(text),
                 _ => None,
             };
-            if route.as_ref().is_none_or(|route| route.cached.is_none()) {
+            // A recheck is soon over, and a query that follows it upstream would never be sighted.
+            let is_kept = |it: &Route| {
+                it.is_kept.load(Relaxed) || (it.may_be_kept && self.talk.is_rechecking())
+            };
+            if route.as_ref().is_none_or(|route| route.cached.is_none() && !is_kept(route)) {
                 self.reader.missed = route.or(self.reader.missed.take());
                 return false;
             }

@@ -12,6 +12,7 @@ mod extensions;
 mod failover;
 mod harmless;
 mod history;
+mod kept;
 mod migrations;
 mod operations;
 mod outage;

@@ -1,0 +1,11 @@
+-- What else can change a kept result, beyond what can change a native cache's.
+(SELECT sum(hashnameextended(rolname, oid::int8 * 8 + rolbypassrls::int * 4 + rolsuper::int * 2 + rolinherit::int))
+ FROM pg_roles),
+(SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM (
+    SELECT xmin FROM pg_namespace WHERE nspname NOT LIKE 'pg\_t%'
+    UNION ALL SELECT xmin FROM pg_enum
+    UNION ALL SELECT xmin FROM pg_type WHERE oid = ANY(ARRAY(SELECT enumtypid FROM pg_enum))
+    UNION ALL SELECT xmin FROM pg_collation WHERE oid >= 16384
+    UNION ALL SELECT xmin FROM pg_ts_config
+    UNION ALL SELECT xmin FROM pg_ts_config_map
+    UNION ALL SELECT xmin FROM pg_ts_dict) AS others)

@@ -1,0 +1,114 @@
+//! Keeping the [`Watchlist`] in line with PostgreSQL's catalogs.
+//!
+//! Invariant: its stamps are made of the rows that a check and a probe read, so neither can stay the same
+//! while one of them changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Deserialize;
+use tributary_schema::{Catalog, Upstream, Watched, Watching, Watchlist};
+use tributary_upstream::{INCARNATION, identifier};
+use tributary_value::SqlResult;
+
+use crate::survey::{CODE, MEANINGS};
+use crate::{Follow, upstream_mut};
+
+const KIN: &str = include_str!("sql/watched_kin.sql");
+const DEFINING: &str = include_str!("sql/watched_rows.sql");
+const MORE_MEANINGS: &str = include_str!("sql/watched_meanings.sql");
+pub const KEYED: &str = include_str!("sql/watched_keyed.sql");
+/// Each makes every check slower.
+const MAX_RELATIONS: usize = 500;
+
+/// What a survey says of them.
+#[derive(Default, Deserialize)]
+pub struct Sightings {
+    meanings: String,
+    pub relations: BTreeMap<u32, Sighting>,
+}
+
+#[derive(Deserialize)]
+pub struct Sighting {
+    schema: String,
+    name: String,
+    stamp: String,
+    membership: Option<u32>,
+    has_rows: bool,
+    is_keyed: bool,
+    pub obstacle: Option<String>,
+}
+
+/// Those of a list, as an array in SQL.
+pub fn oids(list: &Watchlist) -> String {
+    format!("ARRAY{:?}::oid[]", Vec::from_iter(list.relations.keys()))
+}
+
+fn table_of(rows: &str) -> String {
+    format!("({rows}) AS defining (relation, writer)")
+}
+
+/// The parts of a check or a probe that cover the relations in the array `oids`. The first is the dearer, and
+/// changes only together with the [`tripwire`].
+pub fn stamps(oids: &str) -> [String; 2] {
+    let sum = |rows| {
+        format!("(SELECT concat(count(*), '.', sum(writer::text::int8)) FROM {})", table_of(rows))
+    };
+    [sum(DEFINING), format!("concat_ws('|', {}, {MORE_MEANINGS})", sum(KIN))]
+        .map(|it| format!("CASE WHEN WATCHED <> '{{}}' THEN {it} END").replace("WATCHED", oids))
+}
+
+/// Gives another value whenever PostgreSQL has parsed it again, as it does once it has heard of a change to
+/// one of the relations. It locks none of them.
+pub fn tripwire(list: &Watchlist) -> String {
+    let named = String::from_iter(list.relations.keys().map(|oid| format!(", '{oid}'::regclass")));
+    format!("SELECT 'now'::timestamptz WHERE num_nulls(0{named}) = 0")
+}
+
+/// The part of a survey that gives the [`Sightings`].
+pub fn survey(oids: &str) -> String {
+    include_str!("sql/watched.sql")
+        .replace("INCARNATION", INCARNATION)
+        .replace("SHARED", &[CODE, MEANINGS, MORE_MEANINGS].join(","))
+        .replace("KEYED", KEYED)
+        .replace("DEFINING", &table_of(&[DEFINING, KIN].join(" UNION ALL ")))
+        .replace("WATCHED", oids)
+}
+
+/// Relations that no longer exist leave the list.
+pub fn reconcile(upstream: &Upstream, seen: &Sightings) -> Watchlist {
+    if seen.relations.is_empty() || !upstream.automatic.is_on {
+        return Watchlist::default();
+    }
+    let state = |oid, it: &Sighting| {
+        let before = upstream.watched.relations.get(oid).map(|it| it.state.clone());
+        let streamed =
+            it.membership.map(Watching::Streamed).filter(|it| Some(it) == before.as_ref());
+        let name = || [&it.schema, &it.name].map(|it| identifier(it)).join(".");
+        match (upstream.automatic.bars(&it.schema, &it.name).or(it.obstacle.as_deref()), streamed) {
+            (Some(why), _) => Watching::Refused(format!("{}.{}: {why}", it.schema, it.name)),
+            _ if !it.has_rows => Watching::Rowless,
+            _ if !it.is_keyed => Watching::Glimpsed(name()),
+            (_, Some(streamed)) => streamed,
+            _ => Watching::Admitted(name()),
+        }
+    };
+    let entry =
+        |(oid, it): (_, &Sighting)| Watched { stamp: it.stamp.clone(), state: state(oid, it) };
+    let relations = seen.relations.keys().copied().zip(seen.relations.iter().map(entry)).collect();
+    Watchlist { meanings: seen.meanings.clone(), relations }
+}
+
+impl Follow {
+    /// Asks the follower to watch these relations, as far as there is room.
+    pub async fn watch(&self, oids: &BTreeSet<u32>) -> SqlResult<()> {
+        let add = |catalog: &Catalog| {
+            let mut next = catalog.clone();
+            let relations = &mut upstream_mut(&mut next)?.watched.relations;
+            for oid in oids.iter().take(MAX_RELATIONS.saturating_sub(relations.len())) {
+                relations.entry(*oid).or_default();
+            }
+            Ok(next)
+        };
+        self.0.alter(add).await
+    }
+}

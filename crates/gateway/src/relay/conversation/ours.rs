@@ -1,0 +1,69 @@
+//! The messages that run a statement of ours in a client's session.
+//!
+//! Invariant: none disturbs the client's unnamed statement or portal.
+
+use bytes::BytesMut;
+use tributary_upstream::{identifier, literal, put_message};
+
+use super::Conversation;
+use crate::relay::vet::BEARINGS;
+
+/// The name of our own statement and portal upstream, which no client would choose for one of its own.
+pub const OURS: &[u8] = b"tributary\x01relay\0";
+/// That of [`BEARINGS`], which stays prepared.
+const TAKING_BEARINGS: &[u8] = b"tributary\x01bearings\0";
+/// How many messages PostgreSQL sends in reply to [`put_own_statement`].
+pub const OWN_STATEMENT_REPLIES: usize = 6;
+
+pub fn put_own_statement(out: &mut BytesMut, sql: &[u8]) {
+    put_message(out, b'C', &[b"S", OURS]);
+    put_message(out, b'P', &[OURS, sql, b"\0\0\0"]);
+    put_message(out, b'B', &[OURS, OURS, &[0; 6]]);
+    put_execution(out);
+    put_message(out, b'C', &[b"S", OURS]);
+}
+
+/// Describes a statement, or with a `binding` describes and runs it. Each is a message's body, from after its names.
+pub fn put_own_definition(out: &mut BytesMut, definition: &[u8], binding: Option<&[u8]>) {
+    put_message(out, b'C', &[b"S", OURS]);
+    put_message(out, b'P', &[OURS, definition]);
+    if let Some(binding) = binding {
+        put_message(out, b'B', &[OURS, OURS, binding]);
+        put_message(out, b'D', &[b"P", OURS]);
+        put_execution(out);
+    } else {
+        put_message(out, b'D', &[b"S", OURS]);
+    }
+    put_message(out, b'C', &[b"S", OURS]);
+}
+
+/// One statement for each, which lasts until the transaction ends.
+pub fn put_settings(out: &mut BytesMut, settings: &[(String, String)]) {
+    for (name, value) in settings {
+        let set = format!("SET LOCAL {} = {}", identifier(name), literal(value));
+        put_own_statement(out, set.as_bytes());
+    }
+}
+
+fn put_execution(out: &mut BytesMut) {
+    put_message(out, b'E', &[OURS, &[0; 4]]);
+    close_own_portal(out);
+}
+
+/// Also for after a statement of ours has failed in a transaction. Its portal lasts until the rollback.
+pub fn close_own_portal(out: &mut BytesMut) {
+    put_message(out, b'C', &[b"P", OURS]);
+}
+
+impl Conversation {
+    /// Adds [`BEARINGS`] to a batch of ours.
+    pub fn take_bearings(&mut self) {
+        let out = &mut self.to_send;
+        if !std::mem::replace(&mut self.has_bearings, true) {
+            put_message(out, b'C', &[b"S", TAKING_BEARINGS]);
+            put_message(out, b'P', &[TAKING_BEARINGS, BEARINGS.as_bytes(), b"\0\0\0"]);
+        }
+        put_message(out, b'B', &[OURS, TAKING_BEARINGS, &[0; 6]]);
+        put_execution(out);
+    }
+}

@@ -1,0 +1,64 @@
+//! What `now()` would be, for a read that PostgreSQL does not run.
+//!
+//! Each vetting reads PostgreSQL's clock, and this node's own counts on from there. In a transaction
+//! `now()` stands still, so PostgreSQL is sent the `BEGIN` and asked when that was.
+//!
+//! Invariant: the range holds PostgreSQL's time, unless its clock was set within the last second.
+
+use std::ops::RangeInclusive;
+
+use bytes::BytesMut;
+
+use super::{Attempt, Draft, OrRelay, Stop, require};
+use crate::relay::conversation::put_own_statement;
+use crate::relay::{Client, RelayedSession, vet};
+
+/// Two clocks that are being slewed differ by less than one part in this many.
+const DRIFT: i64 = 500;
+
+impl<C: Client> RelayedSession<'_, C> {
+    /// Where PostgreSQL's clock is, in microseconds since 1970.
+    pub(super) fn postgres_time(&self) -> Option<RangeInclusive<i64>> {
+        let (vetted, now) = (self.reader.vetted.as_ref()?, self.freshness().now());
+        let [least, most] =
+            [vetted.answered, vetted.asked].map(|it| now.since(it).as_micros() as i64);
+        Some(vetted.time? + least - least / DRIFT..=vetted.time? + most + most / DRIFT + 1)
+    }
+
+    /// The same for `now()`, in the batch that has made this `draft`.
+    pub(super) async fn transaction_time(
+        &mut self,
+        draft: &mut Draft,
+    ) -> Attempt<RangeInclusive<i64>> {
+        if draft.begin.is_none() && !self.talk.in_upstream_block() {
+            return self.postgres_time().or_relay();
+        }
+        if self.reader.block_time.is_none() {
+            self.reader.block_time = Box::pin(self.ask_block_time(draft)).await?;
+        }
+        self.reader.block_time.map(|time| time..=time).or_relay()
+    }
+
+    async fn ask_block_time(&mut self, draft: &mut Draft) -> Attempt<Option<i64>> {
+        let (question, mut aside) = (format!("SELECT {}", vet::time("now")), BytesMut::new());
+        let answer = match draft.begin.take() {
+            Some(begin) => {
+                // One of this batch would be sent again if the batch were relayed.
+                require(!draft.has_begun)?;
+                self.talk.withheld_begin = None;
+                put_own_statement(&mut self.talk.to_send, &begin);
+                self.ask(&question, &mut aside).await?
+            }
+            None => self.inquire(&question, &mut aside).await?,
+        };
+        self.reader.unshown.extend_from_slice(&aside);
+        match (answer, self.talk.status()) {
+            (answer, b'T') => {
+                Ok(answer.ok().and_then(|rows| vet::micros(rows.first()?.first()?.as_ref()?)))
+            }
+            // A vetting calls the same functions, so only a cancellation or a timeout leads here.
+            (Err(error), b'E') => Err(Stop::Cancelled(error)),
+            _ => Err(Stop::Ended),
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! Having PostgreSQL compute a result, and find what it depends on, in one round trip.
+//!
+//! Invariant: the client gets a fill's reply only if it is all that the query alone would have sent. After an
+//! error or a notice the query is relayed, which is safe since it changes nothing.
+
+use std::sync::Arc;
+
+use bytes::{BufMut, Bytes, BytesMut};
+use tokio::time::Instant;
+use tributary_follow::{Floor, digest, glimpse};
+use tributary_kept::{Findings, Grounds, Kept, Key, Ticket};
+use tributary_upstream::{Message, put_message};
+use tributary_value::wire::Format;
+
+use super::Keepable;
+use super::aside::{Ending, Replies};
+use crate::codec::Body;
+use crate::relay::conversation::{put_own_definition, put_own_statement};
+use crate::relay::lifting::names_a_moment;
+use crate::relay::local::{Attempt, Draft, OrRelay, require};
+use crate::relay::{Client, RelayedSession};
+
+/// A fill is sent whole before any of its reply is read, so it has to fit in the sockets' buffers.
+const MAX_BINDING_BYTES: usize = 16 << 10;
+
+/// What a fill has brought.
+struct Filled {
+    kept: Kept,
+    /// If it can be kept: what it rests on, and the values that its recipe's settings had.
+    grounds: Option<(Grounds, Vec<Option<String>>)>,
+}
+
+impl Keepable<'_> {
+    fn needs_scout(&self) -> bool {
+        self.question.binding.is_some() && !self.recipe.scout.is_empty()
+    }
+
+    /// For its `Parse` and its `Bind`. It is given the client's parameters as they came, and then the literals.
+    fn scout(&self) -> Option<[Vec<u8>; 2]> {
+        let mut definition = [self.recipe.scout.as_bytes(), b"\0"].concat();
+        let total = u16::try_from(self.types.len()).ok()?;
+        definition.put_u16(total);
+        self.types.iter().for_each(|ty| definition.put_u32(*ty));
+
+        let (mut body, mut binding) = (Body(self.question.binding?), Vec::new());
+        let given = self.types.len().checked_sub(self.lifted.values().len())?;
+        let formats = body.formats(given, "parameters").ok()?;
+        binding.put_u16(total);
+        (0..total.into()).for_each(|at| {
+            binding.put_u16((at < given && formats.get(at) == Format::Binary).into())
+        });
+        binding.put_u16(total);
+        for _ in 0..body.count().ok()? {
+            let length = body.int().ok()?;
+            binding.put_i32(length);
+            binding.put_slice(body.take(length.max(0) as usize).ok()?);
+        }
+        for value in self.lifted.values() {
+            binding.put_u32(value.len() as u32);
+            binding.put_slice(&value);
+        }
+        binding.put_u16(0);
+        Some([definition, binding])
+    }
+
+    fn may_be_given_the_time(&self) -> bool {
+        self.recipe.is_given_dates
+            && (self.lifted.may_name_a_moment()
+                || self.question.binding.is_some_and(names_a_moment))
+    }
+}
+
+/// In memory of their own, which is no larger than they are.
+fn joined(messages: &[Message], tags: &[u8]) -> Bytes {
+    let chosen = || messages.iter().filter(|it| tags.contains(&it.tag));
+    let mut out = BytesMut::with_capacity(chosen().map(|it| 5 + it.body.len()).sum());
+    chosen().for_each(|it| put_message(&mut out, it.tag, &[&it.body]));
+    out.freeze()
+}
+
+impl<C: Client> RelayedSession<'_, C> {
+    pub(super) async fn fill(
+        &mut self,
+        query: &Keepable<'_>,
+        key: Key,
+        ticket: Ticket,
+        draft: &mut Draft,
+    ) -> Attempt<Arc<Kept>> {
+        let (keeper, began) = (self.keeper(), Instant::now());
+        let usual = keeper.sighting(key.asked).or_relay()?;
+        require(query.question.binding.is_none_or(|it| it.len() <= MAX_BINDING_BYTES))?;
+        require(!query.shape.is_resting() && !query.may_be_given_the_time())?;
+        if query.recipe.reads_clock {
+            // The fill then has the time of the client's own transaction.
+            self.transaction_time(draft).await?;
+        }
+        let shares_snapshot = !query.recipe.glimpsed.is_empty();
+        require(
+            keeper.has_glimpsed(query.recipe)
+                && !(shares_snapshot && self.talk.in_upstream_block()),
+        )?;
+        let landmark = keeper.landmark.expected(self.freshness()).or_relay()?;
+        let replies = self.send_fill(query, draft).await?;
+        let filled = replies.and_then(|replies| self.read_fill(query, replies, &landmark));
+        query.shape.note_fill(began.elapsed().saturating_sub(usual * u32::from(filled.is_some())));
+        let Some(Filled { kept, grounds }) = filled else {
+            keeper.forget_sighting(key.asked);
+            self.reader.sighted = None;
+            return None.or_relay();
+        };
+        self.seen = kept.floor.clone();
+        self.freshness().look_ahead(&self.seen);
+        self.shared().relaying.relayed_reads.add(query.question.binding.is_some().into());
+        let kept = Arc::new(Kept { saves: usual, ..kept });
+        let is_as_keyed = |values: &[Option<String>]| {
+            let mut values = query.recipe.settings.iter().zip(values);
+            values.all(|(name, value)| self.setting(name, draft) == Some(value.as_deref()))
+        };
+        match grounds.filter(|it| is_as_keyed(&it.1) && kept.rows.len() <= keeper.largest_reply) {
+            Some((grounds, _)) => keeper.keep(key.clone(), kept.clone(), ticket, grounds),
+            None => keeper.forget_sighting(key.asked),
+        }
+        if shares_snapshot {
+            // That is older than its locks, and a table that was rewritten in between would have looked empty.
+            return self
+                .look_up(&key, &query.question.route)
+                .await?
+                .ok()
+                .filter(|it| Arc::ptr_eq(it, &kept))
+                .or_relay();
+        }
+        Ok(kept)
+    }
+
+    async fn send_fill(&mut self, query: &Keepable<'_>, draft: &Draft) -> Attempt<Option<Replies>> {
+        let scout = query.needs_scout().then(|| query.scout().or_relay()).transpose()?;
+        let mut opening = self.open_aside(draft);
+        if !query.recipe.glimpsed.is_empty() {
+            put_own_statement(
+                &mut self.talk.to_send,
+                b"SET TRANSACTION ISOLATION LEVEL REPEATABLE READ",
+            );
+            opening += 1;
+        }
+        self.talk.take_bearings();
+        for table in query.recipe.glimpsed.values() {
+            put_own_statement(&mut self.talk.to_send, glimpse(table).as_bytes());
+        }
+        if let Some([definition, binding]) = scout {
+            put_own_definition(&mut self.talk.to_send, &definition, Some(&binding));
+        }
+        put_own_definition(
+            &mut self.talk.to_send,
+            &query.question.definition,
+            query.question.binding,
+        );
+        self.talk.take_bearings();
+        let ending = if query.recipe.assignments == 0 { Ending::Commit } else { Ending::Rollback };
+        let replies = self.close_aside(opening, ending).await?;
+        Ok(replies.inspect_err(|error| tracing::debug!(%error, "a fill failed")).ok())
+    }
+
+    /// `None` if the client cannot be given it.
+    fn read_fill(
+        &mut self,
+        query: &Keepable,
+        mut replies: Replies,
+        landmark: &str,
+    ) -> Option<Filled> {
+        let before = self.check_bearings(&replies.next(), landmark);
+        let glimpsed =
+            query.recipe.glimpsed.keys().map(|oid| (*oid, digest(&replies.next()))).collect();
+        let scouted = if query.needs_scout() { replies.next_rows()? } else { Vec::new() };
+        let reply = replies.next();
+        let mut kept = Kept { description: joined(&reply, b"tT"), ..Kept::default() };
+        // A statement that is only described has no end of its own, so the bearings are among its replies.
+        let (after, mut found) = match query.question.binding {
+            None => (self.check_bearings(&reply, landmark), Some(Findings::default())),
+            Some(_) => {
+                kept.rows = joined(&reply, b"D");
+                kept.count = reply.iter().filter(|it| it.tag == b'D').count() as u64;
+                (self.check_bearings(&replies.next(), landmark), query.recipe.findings(&scouted))
+            }
+        };
+        match &mut found {
+            _ if reply.iter().any(|it| it.tag == b'N') => return None,
+            Some(found) => {
+                (kept.assigned, kept.lasts) =
+                    (std::mem::take(&mut found.assigned), found.lasts.take())
+            }
+            // What it set has been rolled back.
+            None if query.recipe.assignments > 0 => return None,
+            None => {}
+        }
+        let grounds = before.filter(|_| after.is_some()).zip(found).map(|(snapshot, found)| {
+            (Grounds { snapshot, signs: found.signs, glimpsed }, found.settings)
+        });
+        kept.floor = Floor { moment: self.freshness().now(), snapshot: after };
+        Some(Filled { kept, grounds })
+    }
+}

@@ -1,0 +1,70 @@
+//! The messages of a batch that are about a query with no native cache.
+//!
+//! Invariant: such a statement's `Parse` is answered only if its batch goes on to use a kept result of it,
+//! which shows that PostgreSQL accepts it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tributary_kept::Kept;
+
+use super::Question;
+use crate::codec::messages;
+use crate::relay::conversation::{Keeping, Statement};
+use crate::relay::local::{Attempt, Draft, require};
+use crate::relay::routes::Route;
+use crate::relay::{Client, RelayedSession};
+
+/// The end of a `Bind` that has no parameters, and asks for text.
+const UNBOUND: &[u8] = &[0; 6];
+
+impl Draft {
+    /// For the unnamed statement that this batch has parsed, if any.
+    pub(super) fn prove(&mut self, shape: u64, kept: &Kept) {
+        self.is_unproven = false;
+        if let Some((_, statement)) = self.parsed.iter_mut().find(|it| it.0.is_empty()) {
+            let columns =
+                messages(&kept.description).last().map(|it| kept.description.slice_ref(&it[5..]));
+            (statement.keeping, statement.told) = (Keeping::Agreed(shape), columns);
+        }
+    }
+}
+
+impl<C: Client> RelayedSession<'_, C> {
+    /// For a simple query.
+    pub(in crate::relay::local) async fn kept_query(
+        &mut self,
+        route: Arc<Route>,
+        text: &str,
+        draft: &mut Draft,
+    ) -> Attempt<Arc<Kept>> {
+        let definition = Bytes::from([text.as_bytes(), &[0; 3]].concat());
+        self.kept(&Question { route, definition, binding: Some(UNBOUND), prepared_as: None }, draft)
+            .await
+    }
+
+    /// For a statement's `Bind`, or without a `binding` for its `Describe`. `None` if it is of another kind.
+    pub(in crate::relay::local) async fn kept_statement(
+        &mut self,
+        name: &[u8],
+        binding: Option<&[u8]>,
+        draft: &mut Draft,
+    ) -> Attempt<Option<Arc<Kept>>> {
+        let drafted = draft.parsed.iter().find(|it| *it.0 == *name).map(|it| &it.1);
+        let prepared_as = drafted.is_none().then_some(name);
+        let ask = |statement: &Statement| {
+            let route = statement.route.as_ref().filter(|it| it.may_be_kept)?.clone();
+            Some(Question { route, definition: statement.definition.clone(), binding, prepared_as })
+        };
+        let question = match drafted {
+            Some(statement) => ask(statement),
+            None => self
+                .route_statement(name)
+                .filter(|it| it.may_be_kept)
+                .and_then(|_| ask(self.talk.statement(name)?)),
+        };
+        let Some(question) = question else { return Ok(None) };
+        require(binding.is_none_or(|it| !it.is_empty()))?;
+        Box::pin(self.kept(&question, draft)).await.map(Some)
+    }
+}

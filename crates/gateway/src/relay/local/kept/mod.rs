@@ -1,0 +1,224 @@
+//! Answering a query that has no native cache with a [kept result](tributary_kept).
+//!
+//! A query is relayed the first time that it is seen. The next time its shape is [studied](study), if that
+//! is still needed, and its result is [filled](fill).
+//!
+//! Invariant: a result is shared only by sessions with the same role and settings. It is served only once
+//! this node has heard of every commit that the result or the session may show.
+
+mod aside;
+mod fill;
+mod messages;
+mod study;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::{BufMut, Bytes};
+use tributary_follow::Reading;
+use tributary_host::Bug;
+use tributary_kept::{Keeper, Kept, Key, Recipe, Shape, Ticket, Verdict};
+use tributary_upstream::literal;
+
+use super::{Attempt, Draft, OrRelay, Stop, require};
+use crate::relay::lifting::Lifted;
+use crate::relay::routes::Route;
+use crate::relay::{Client, RelayedSession};
+
+/// What a client wants to know.
+struct Question<'b> {
+    route: Arc<Route>,
+    /// As in a `Parse`, from after the name.
+    definition: Bytes,
+    /// As in a `Bind`, from after the names. `None` if the statement is only described.
+    binding: Option<&'b [u8]>,
+    /// The statement's name, if it was prepared before this batch.
+    prepared_as: Option<&'b [u8]>,
+}
+
+/// A question whose shape can be kept.
+struct Keepable<'q> {
+    question: &'q Question<'q>,
+    lifted: &'q Lifted<'q>,
+    shape: &'q Shape,
+    recipe: &'q Recipe,
+    /// Of its parameters, and then of its literals.
+    types: &'q [u32],
+}
+
+impl Question<'_> {
+    fn hash(&self) -> u64 {
+        tributary_kept::hash_of_question(&self.definition, self.binding.unwrap_or_default())
+    }
+}
+
+impl<'a, C: Client> RelayedSession<'a, C> {
+    fn keeper(&self) -> &'a Keeper {
+        &self.shared().relaying.keeper
+    }
+
+    /// PostgreSQL's reply: one that is kept, or a fill's.
+    async fn kept(&mut self, question: &Question<'_>, draft: &mut Draft) -> Attempt<Arc<Kept>> {
+        let asked = question.hash();
+        (self.reader.missed, self.reader.sighted) = (Some(question.route.clone()), Some(asked));
+        require(self.keeper().knows(asked) && self.lost.is_none() && self.freshness().is_leased())?;
+        require(self.talk.is_plain() && !self.talk.has_live_portal())?;
+        let (lifted, shape) = self.shape_of(question, draft).await?;
+        let Verdict::Keep(recipe, types) = &shape.verdict else { return Err(Stop::RelayedSession) };
+        let query = Keepable { question, lifted: &lifted, shape: &shape, recipe, types };
+        let kept = self.hit_or_fill(&query, asked, draft).await?;
+        if question.prepared_as.is_none() {
+            draft.prove(shape.number, &kept);
+        }
+        if !question.route.is_kept.load(Relaxed) {
+            question.route.is_kept.store(true, Relaxed);
+        }
+        (self.reader.missed, self.reader.sighted) = (None, None);
+        Ok(kept)
+    }
+
+    /// A session is vetted for it only if that may lead to something.
+    async fn shape_of<'q>(
+        &mut self,
+        question: &'q Question<'_>,
+        draft: &Draft,
+    ) -> Attempt<(Lifted<'q>, Arc<Shape>)> {
+        let catalog = self.shared().cluster.catalog();
+        let list = &catalog.upstream.as_ref().or_relay()?.watched;
+        for lift in [Lifted::of, Lifted::as_it_is] {
+            let lifted = lift(&question.definition).or_relay()?;
+            let vetted =
+                self.reader.vetted.as_ref().filter(|_| catalog.version == question.route.version);
+            let mut name = vetted.ok_or(Stop::Unvetted)?.session.name();
+            lifted.put_shape(&mut name);
+            let known = self.keeper().shapes.get(&name, catalog.version, list);
+            if known.as_ref().is_none_or(|it| matches!(it.verdict, Verdict::Keep(..)))
+                || self.reader.is_altered
+            {
+                require(self.vetted(&question.route)?.is_fit())?;
+            }
+            let shape = match known {
+                Some(shape) => shape,
+                None => Box::pin(self.study(&name, &lifted, list, draft)).await?,
+            };
+            if !matches!(shape.verdict, Verdict::NeedsLiterals) {
+                return Ok((lifted, shape));
+            }
+        }
+        Err(Stop::RelayedSession)
+    }
+
+    async fn hit_or_fill(
+        &mut self,
+        query: &Keepable<'_>,
+        asked: u64,
+        draft: &mut Draft,
+    ) -> Attempt<Arc<Kept>> {
+        let Keepable { question, shape, recipe, .. } = query;
+        require(recipe.assignments == 0 || draft.begin.is_some() || self.talk.in_upstream_block())?;
+        if let Some(name) = question.prepared_as {
+            self.agree_on(name, query, draft).await?;
+        }
+        if recipe.settings.iter().any(|name| self.setting(name, draft).is_none()) {
+            Box::pin(self.ask_settings(&recipe.settings)).await?;
+        }
+        let key = self.key(query, asked, draft).or_relay()?;
+        let ticket = match self.look_up(&key, &question.route).await? {
+            Ok(kept) if self.is_timely(&kept, draft).await? => {
+                self.assign(&kept, draft).await?;
+                self.keeper().note_hit(shape, &kept);
+                draft.reads += u64::from(question.binding.is_some() && kept.assigned.is_empty());
+                return Ok(kept);
+            }
+            Ok(_) => self.keeper().ticket(),
+            Err(ticket) => ticket,
+        };
+        let kept = Box::pin(self.fill(query, key, ticket, draft)).await?;
+        self.assign(&kept, draft).await.map(|()| kept)
+    }
+
+    fn key(&self, query: &Keepable, asked: u64, draft: &Draft) -> Option<Key> {
+        let mut exact = Vec::with_capacity(64);
+        exact.put_u64(query.shape.number);
+        for name in &query.recipe.settings {
+            match self.setting(name, draft)? {
+                Some(value) => exact.extend([b"=", value.as_bytes(), b"\0"].concat()),
+                None => exact.put_u8(0),
+            }
+        }
+        query.lifted.put_literals(&mut exact);
+        exact.put_slice(query.question.binding.unwrap_or_default());
+        Some(Key { asked, exact })
+    }
+
+    /// A result that holds at the session's floor, which it has raised to its own. It waits for no miss.
+    async fn look_up(
+        &mut self,
+        key: &Key,
+        route: &Arc<Route>,
+    ) -> Attempt<Result<Arc<Kept>, Ticket>> {
+        let (shared, freshness) = (self.shared(), self.freshness());
+        let look_up = || {
+            let is_in_touch = shared.cluster.holds_lease() && freshness.is_leased();
+            let catalog = Some(shared.cluster.catalog()).filter(|it| it.version == route.version);
+            let term = catalog.ok_or(Stop::Unvetted)?.upstream.as_ref().or_relay()?.term;
+            shared.relaying.keeper.look_up(key, term).filter(|_| is_in_touch).or_relay()
+        };
+        let kept = match look_up()? {
+            Ok(kept) => kept,
+            miss => return Ok(miss),
+        };
+        self.seen.raise(&kept.floor);
+        // No commit is pending for a kept result, since an announcement is made only once it has been heard of.
+        let reading = Reading { version: route.version, tables: &[] };
+        if freshness.epoch_above(&self.seen, reading).is_none()
+            && !shared.host.has_bug(Bug::KeptFloorIgnored)
+        {
+            Box::pin(self.catch_up(route, reading)).await?;
+        }
+        match look_up()? {
+            Ok(other) if !Arc::ptr_eq(&kept, &other) => Ok(Err(self.keeper().ticket())),
+            outcome => Ok(outcome),
+        }
+    }
+
+    async fn is_timely(&mut self, kept: &Kept, draft: &mut Draft) -> Attempt<bool> {
+        let Some(lasts) = &kept.lasts else { return Ok(true) };
+        let now = self.transaction_time(draft).await?;
+        Ok(lasts.contains(now.start()) && lasts.contains(now.end()))
+    }
+
+    /// One of the application's own, which may be undefined. `None` if PostgreSQL has to be asked.
+    fn setting<'s>(&'s self, name: &str, draft: &'s Draft) -> Option<Option<&'s str>> {
+        let withheld = draft.settings.iter().rfind(|it| it.0 == name).map(|it| Some(&*it.1));
+        withheld.or_else(|| self.reader.settings.get(name).map(Option::as_deref))
+    }
+
+    async fn ask_settings(&mut self, names: &[String]) -> Attempt<()> {
+        let rows =
+            names.iter().map(|it| format!("(pg_catalog.current_setting({}, true))", literal(it)));
+        let question = format!("VALUES {}", Vec::from_iter(rows).join(","));
+        let mut unshown = std::mem::take(&mut self.reader.unshown);
+        let answer = self.inquire(&question, &mut unshown).await?;
+        self.reader.unshown = unshown;
+        for (name, value) in names.iter().zip(answer.or_relay()?.into_iter().flatten()) {
+            self.reader.defined_settings.extend(value.is_some().then(|| name.clone()));
+            self.reader.settings.insert(name.clone(), value);
+        }
+        Ok(())
+    }
+
+    /// Withholds what a call of `set_config` has set. The first for each name is relayed, since that leaves the
+    /// name defined for as long as the session lasts.
+    async fn assign(&mut self, kept: &Kept, draft: &mut Draft) -> Attempt<()> {
+        for (name, value) in &kept.assigned {
+            if !self.reader.defined_settings.contains(name) {
+                Box::pin(self.ask_settings(std::slice::from_ref(name))).await?;
+                require(self.reader.defined_settings.contains(name))?;
+            }
+            draft.settings.retain(|it| it.0 != *name);
+            draft.settings.push((name.clone(), value.clone()));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,131 @@
+//! Having PostgreSQL say what a shape of query reads, and what a prepared statement takes.
+//!
+//! Invariant: a query is only parsed here, and in the client's own session, so its role, its
+//! `search_path` and its policies all count.
+
+use std::sync::Arc;
+
+use tributary_kept::{Shape, Study, Verdict};
+use tributary_schema::Watchlist;
+use tributary_upstream::{Message, put_message};
+
+use super::Keepable;
+use super::aside::Ending;
+use crate::relay::conversation::{Keeping, put_own_definition, put_own_statement};
+use crate::relay::lifting::Lifted;
+use crate::relay::local::{Attempt, Draft, OrRelay, require};
+use crate::relay::{Client, RelayedSession};
+
+/// Any role may set these. PostgreSQL then sends each statement's tree as a notice, and logs it too.
+const SHOW_TREES: [&str; 3] = [
+    "SET LOCAL debug_pretty_print = off",
+    "SET LOCAL client_min_messages = log",
+    "SET LOCAL debug_print_rewritten = on",
+];
+const HIDE_TREES: &str = "SET LOCAL debug_print_rewritten = off";
+
+/// From the `ParameterDescription` among them.
+fn parameter_types(replies: &[Message]) -> Option<Vec<u32>> {
+    let (oids, _) = replies.iter().find(|it| it.tag == b't')?.body.get(2..)?.as_chunks();
+    Some(oids.iter().map(|oid| u32::from_be_bytes(*oid)).collect())
+}
+
+/// The second is that of [`HIDE_TREES`]. Any other means that a function has run, which could have forged one.
+fn tree(replies: &[Message]) -> Option<String> {
+    let notices = replies.iter().filter(|it| it.tag == b'N').map(Message::error);
+    let trees = Vec::from_iter(notices.filter(|it| it.message == "rewritten parse tree:"));
+    <[_; 2]>::try_from(trees).ok().and_then(|[ours, _]| ours.detail)
+}
+
+impl<C: Client> RelayedSession<'_, C> {
+    /// `list` is from before this call.
+    pub(super) async fn study(
+        &mut self,
+        name: &[u8],
+        lifted: &Lifted<'_>,
+        list: &Watchlist,
+        draft: &Draft,
+    ) -> Attempt<Arc<Shape>> {
+        let keeper = self.keeper();
+        let landmark = keeper.landmark.expected(self.freshness());
+        let landmark = landmark.filter(|_| keeper.allowance.is_left()).or_relay()?;
+        // Other sessions relay it meanwhile.
+        keeper.conclude(name, Verdict::Unknown, list);
+        let verdict = self.judge(lifted, &landmark, draft).await?;
+        Ok(keeper.conclude(name, verdict, list))
+    }
+
+    async fn judge(
+        &mut self,
+        lifted: &Lifted<'_>,
+        landmark: &str,
+        draft: &Draft,
+    ) -> Attempt<Verdict> {
+        let (opening, definition) = (self.open_aside(draft), lifted.definition());
+        self.talk.take_bearings();
+        SHOW_TREES.iter().for_each(|it| put_own_statement(&mut self.talk.to_send, it.as_bytes()));
+        put_own_definition(&mut self.talk.to_send, &definition, None);
+        put_own_statement(&mut self.talk.to_send, HIDE_TREES.as_bytes());
+        self.keeper().allowance.spend(definition.len());
+        let mut replies = match self.close_aside(opening, Ending::Commit).await? {
+            Ok(replies) => replies,
+            Err(error) if error.state.as_str().starts_with("42") && lifted.values().len() > 0 => {
+                return Ok(Verdict::NeedsLiterals);
+            }
+            Err(_) => return Ok(Verdict::Unknown),
+        };
+        let is_steady = self.check_bearings(&replies.next(), landmark).is_some();
+        SHOW_TREES.iter().for_each(|_| drop(replies.next()));
+        let replies = replies.next();
+        self.keeper().allowance.spend(replies.iter().map(|it| it.body.len()).sum());
+        let Some((tree, types)) = tree(&replies).zip(parameter_types(&replies)) else {
+            return Ok(Verdict::Refuse("PostgreSQL did not show one tree for it".into()));
+        };
+        let recipe = match Study::of(&tree, &types) {
+            Ok(study) => study.recipe(&self.ask_facts(&study.question(), draft).await?),
+            Err(why) => Err(why),
+        };
+        Ok(match recipe {
+            Ok(recipe) if is_steady => Verdict::Keep(Box::new(recipe), types),
+            Ok(recipe) => Verdict::Await(recipe.relations),
+            Err(why) => Verdict::Refuse(why),
+        })
+    }
+
+    async fn ask_facts(&mut self, question: &str, draft: &Draft) -> Attempt<String> {
+        let opening = self.open_aside(draft);
+        let settings = ["SET LOCAL search_path = pg_catalog, pg_temp", "SET LOCAL jit = off"];
+        for statement in settings.into_iter().chain([question]) {
+            put_own_statement(&mut self.talk.to_send, statement.as_bytes());
+        }
+        let replies = self.close_aside(opening + settings.len(), Ending::Commit).await?;
+        let replies =
+            replies.inspect_err(|error| tracing::debug!(%error, "a query could not be studied"));
+        replies.or_relay()?.next_rows().and_then(|mut rows| rows.pop()?.pop()?).or_relay()
+    }
+
+    /// Fails unless a statement that was prepared earlier means what its text would now. PostgreSQL keeps the
+    /// types that its parameters first had, and refuses to describe it if its columns have changed.
+    pub(super) async fn agree_on(
+        &mut self,
+        name: &[u8],
+        query: &Keepable<'_>,
+        draft: &Draft,
+    ) -> Attempt<()> {
+        let (is_withheld, number) = (self.talk.is_withheld(name), query.shape.number);
+        let statement = self.talk.statement(name).or_relay()?;
+        require(!statement.predates_settings)?;
+        match statement.keeping {
+            Keeping::Agreed(known) if known == number => return Ok(()),
+            known => require(!is_withheld && known != Keeping::Disagreed(number))?,
+        }
+        let opening = self.open_aside(draft);
+        put_message(&mut self.talk.to_send, b'D', &[b"S", name, b"\0"]);
+        let replies = Box::pin(self.close_aside(opening, Ending::Commit)).await?;
+        let types = replies.ok().and_then(|mut replies| parameter_types(&replies.next()));
+        let agrees = types.is_some_and(|types| query.types.starts_with(&types));
+        self.talk.statement(name).or_relay()?.keeping =
+            if agrees { Keeping::Agreed(number) } else { Keeping::Disagreed(number) };
+        require(agrees)
+    }
+}

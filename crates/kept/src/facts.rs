@@ -1,0 +1,85 @@
+//! What PostgreSQL's catalogs say of the things in a [`Census`].
+//!
+//! Invariant: a function is admitted only if it is compiled or built in. The word `IMMUTABLE` on
+//! any other is its author's claim, which PostgreSQL does not check.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Deserialize;
+use tributary_follow::is_signed_type;
+
+use crate::census::Census;
+
+#[derive(Deserialize)]
+pub struct Facts {
+    /// Why the query's results cannot be kept.
+    pub doubt: Option<String>,
+    /// Whether a constant or a parameter could be `'now'`.
+    pub is_given_dates: bool,
+    /// With their partitions, and the tables that inherit from them.
+    pub relations: BTreeMap<u32, Relation>,
+}
+
+#[derive(Deserialize)]
+pub struct Relation {
+    /// In SQL, with its schema.
+    pub name: String,
+    pub has_rows: bool,
+    pub is_ordinary: bool,
+    /// By the session's role, all of its columns.
+    pub may_read: bool,
+    pub has_policies: bool,
+    pub bytes: u64,
+    /// Itself and all beneath it, if the query names it.
+    pub family: Vec<u32>,
+    pub columns: BTreeMap<u32, Column>,
+}
+
+#[derive(Deserialize)]
+pub struct Column {
+    pub name: String,
+    /// Zero if it is generated, and so is not in the stream.
+    #[serde(rename = "type")]
+    pub ty: u32,
+    /// Whether the stream has its old value whenever that changes.
+    pub is_key: bool,
+    pub is_indexed: bool,
+    pub rows_per_value: Option<f64>,
+}
+
+impl Relation {
+    /// Whether it cannot be published.
+    pub fn is_keyless(&self) -> bool {
+        let key = self.columns.values().filter(|it| it.is_key);
+        self.has_rows && key.map(|it| it.ty).min().unwrap_or(0) == 0
+    }
+
+    /// The columns that go into the sign of one of its rows.
+    pub fn signed_key(&self) -> BTreeSet<&str> {
+        let signed = self.columns.values().filter(|it| it.is_key && is_signed_type(it.ty));
+        signed.map(|it| &*it.name).collect()
+    }
+}
+
+impl Facts {
+    /// It must run with only `pg_catalog` on the `search_path`.
+    pub fn question(census: &Census) -> String {
+        let lists = [
+            ("RELATIONS", &census.relations),
+            ("FUNCTIONS", &census.functions),
+            ("OPERATORS", &census.operators),
+            ("TYPES", &census.types),
+            ("GIVEN", &census.given_types),
+            ("PARSED", &census.parsed_types),
+        ];
+        lists.iter().fold(include_str!("facts.sql").into(), |sql: String, (name, oids)| {
+            sql.replace(name, &format!("'{oids:?}'::oid[]"))
+        })
+    }
+
+    /// The tables that hold the rows of one that the query names.
+    pub fn leaves(&self, table: u32) -> impl Iterator<Item = (u32, &Relation)> {
+        let family = self.relations.get(&table).into_iter().flat_map(|it| &it.family);
+        family.filter_map(|oid| Some((*oid, self.relations.get(oid).filter(|it| it.has_rows)?)))
+    }
+}

@@ -1,0 +1,68 @@
+-- What the catalogs say of the things that a query names, as JSON. It runs in the client's session.
+WITH RECURSIVE
+family (root, member) AS (
+    SELECT r, r FROM unnest(RELATIONS) r
+    UNION SELECT root, inhrelid FROM family JOIN pg_inherits ON inhparent = member),
+-- With those that they are made of.
+types (oid, is_given) AS (
+    SELECT unnest(TYPES), false UNION SELECT unnest(GIVEN), true
+    UNION SELECT part, is_given FROM types, LATERAL (
+        SELECT unnest(ARRAY[typelem, typbasetype]
+            || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)
+            || ARRAY(SELECT rngsubtype FROM pg_range WHERE rngtypid = t.oid OR typtype = 'm'))
+        FROM pg_type t WHERE t.oid = types.oid) parts (part)),
+called AS MATERIALIZED (
+    SELECT oid, proname, provolatile, prolang, prokind, proconfig FROM pg_proc
+    WHERE oid = ANY (FUNCTIONS || ARRAY(SELECT oprcode::oid FROM pg_operator WHERE oid = ANY (OPERATORS)))),
+doubts (why) AS (
+    -- These stable ones read only their arguments, the settings in a result's key, and catalogs that are watched.
+    SELECT format('it calls %s, which may read more than its arguments', oid::regprocedure) FROM called
+    WHERE NOT CASE WHEN oid >= 16384 THEN provolatile = 'i' AND prolang IN (12, 13) AND prokind = 'f' AND proconfig IS NULL
+        ELSE provolatile = 'i' OR provolatile = 's' AND proname ~ ('^(concat|concat_ws|format|anytextcat|textanycat'
+            '|quote_literal|quote_nullable|array_to_string|convert_from|convert_to|enum_(first|last|range)'
+            '|to_(char|date|number|timestamp)|date|time|timestamp|timestamptz|timezone|extract|date_(part|trunc)'
+            '|(date|timestamp|timestamptz)_(eq|ne|lt|le|gt|ge|pl|mi)_[a-z]+|make_timestamptz|generate_series|overlaps'
+            '|(row_|array_)?to_jsonb?|jsonb?_(agg|object_agg|build_array|build_object)'
+            '|(jsonb?_)?to_tsvector|(plain|phrase|websearch_)?to_tsquery|ts_headline|ts_match_t[tq])$') END
+    UNION ALL
+    SELECT format('it may call %s, to make JSON', castfunc::regprocedure) FROM pg_cast
+    WHERE casttarget = 114 AND (SELECT prolang NOT IN (12, 13) FROM pg_proc p WHERE p.oid = castfunc)
+        AND EXISTS (SELECT FROM called WHERE proname ~ 'json')
+    UNION ALL
+    SELECT format('it has a value of the type %s', types.oid::regtype) FROM types, LATERAL (
+        SELECT FROM pg_type t WHERE t.oid = types.oid AND (
+            t.oid < 16384 AND typname ~ '^(reg(?!config)|aclitem|timetz)'
+            OR typrelid <> 0 AND typrelid <> ALL (RELATIONS)
+            OR typtype = 'd' AND is_given
+            OR t.oid = ANY (PARSED) AND typtype <> 'e'
+                AND (SELECT provolatile <> 'i' FROM pg_proc p WHERE p.oid = typinput)) OFFSET 0) odd
+    UNION ALL
+    SELECT 'the database is not in UTF-8' WHERE getdatabaseencoding() <> 'UTF8')
+SELECT json_build_object(
+    'doubt', (SELECT min(why) FROM doubts),
+    'is_given_dates', EXISTS (SELECT FROM types WHERE is_given AND oid IN (1082, 1083, 1114, 1184)),
+    'relations', (SELECT coalesce(json_object_agg(c.oid, json_build_object(
+        'name', format('%s.%I', relnamespace::regnamespace, relname),
+        'has_rows', relkind NOT IN ('v', 'p'),
+        'is_ordinary', c.oid >= 16384 AND relkind IN ('r', 'v', 'p') AND relpersistence = 'p',
+        'may_read', has_table_privilege(c.oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE'),
+        'has_policies', relrowsecurity,
+        'bytes', pg_relation_size(c.oid),
+        'family', ARRAY(SELECT member::int8 FROM family WHERE root = c.oid),
+        'columns', (SELECT coalesce(json_object_agg(attnum, json_build_object(
+            'name', attname,
+            'type', CASE attgenerated WHEN '' THEN atttypid::int8 ELSE 0 END,
+            'is_key', relreplident = 'f' OR is_key IS TRUE,
+            'is_indexed', is_indexed IS TRUE,
+            'rows_per_value', CASE WHEN is_unique THEN 1 WHEN is_indexed OR is_key THEN (
+                SELECT max(CASE WHEN n_distinct < 0 THEN -1 / n_distinct ELSE greatest(reltuples, 1) / nullif(n_distinct, 0) END)
+                FROM pg_stats s WHERE (s.tablename, s.attname) = (relname, a.attname)
+                    AND schemaname = (SELECT nspname FROM pg_namespace n WHERE n.oid = relnamespace)) END)), '{}')
+            FROM pg_attribute a, LATERAL (
+                SELECT bool_or(indkey[0] = attnum) AS is_indexed,
+                    bool_or(indkey[0] = attnum AND indisunique AND indnkeyatts = 1) AS is_unique,
+                    bool_or(attnum = ANY ((indkey::int2[])[0:indnkeyatts - 1]) AND indimmediate
+                        AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'd' THEN indisprimary END) AS is_key
+                FROM pg_index WHERE indrelid = c.oid AND indisvalid AND indpred IS NULL) indexes
+            WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped))), '{}')
+        FROM pg_class c WHERE c.oid = ANY (ARRAY(SELECT member FROM family))))

@@ -1,0 +1,211 @@
+//! What is known of each *shape*: a query apart from its values, in sessions of one role and settings.
+//!
+//! Invariant: a verdict is used only while the watchlist says of its relations what it said before the
+//! query was studied. A later study makes another shape, which shares no result with the first.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use tokio::time::Instant;
+use tributary_schema::{Watched, Watching, Watchlist};
+
+use crate::recipe::Recipe;
+
+/// A shape is judged by what this many fills have saved.
+const TRIAL_FILLS: u32 = 100;
+/// One that has not paid is not filled for this long, which doubles each time.
+const REST: Duration = Duration::from_secs(1);
+/// Nor is one studied again sooner that was refused for something that is not watched.
+const LONGEST_REST: Duration = Duration::from_secs(600);
+/// The same after a study that failed or never ended, or whose relations were never put on the watchlist.
+const RETRY: Duration = Duration::from_secs(5);
+
+pub enum Verdict {
+    /// With the types of the statement's parameters, those that stand for literals included.
+    Keep(Box<Recipe>, Vec<u32>),
+    /// Until these relations are all watched.
+    Await(Vec<u32>),
+    Refuse(String),
+    /// PostgreSQL cannot read it with parameters in place of its literals.
+    NeedsLiterals,
+    /// It is being studied, or that has failed.
+    Unknown,
+}
+
+pub struct Shape {
+    /// No other on this node has had it.
+    pub number: u64,
+    pub verdict: Verdict,
+    /// The part of the watchlist that it rests on.
+    basis: Watchlist,
+    /// The last version of the catalog that was seen to have that.
+    checked: AtomicU64,
+    made: Instant,
+    /// In nanoseconds of PostgreSQL's time, since the trial began.
+    saved: AtomicU64,
+    trial: Mutex<Trial>,
+}
+
+#[derive(Default)]
+struct Trial {
+    fills: u32,
+    /// What they took beyond their queries.
+    added: Duration,
+    /// When its last rest began, and how long that is.
+    rest: Option<(Instant, Duration)>,
+}
+
+fn is_settled(watched: &Watched) -> bool {
+    !matches!(watched.state, Watching::Asked | Watching::Admitted(_))
+}
+
+impl Shape {
+    /// `list` is from before the study. A query is kept only if all its relations were watched by then.
+    fn new(number: u64, mut verdict: Verdict, list: &Watchlist) -> Shape {
+        let mut basis = Watchlist::default();
+        if let Verdict::Keep(recipe, _) = &verdict {
+            let settled = |oid: &u32| {
+                Some((*oid, list.relations.get(oid).filter(|it| is_settled(it))?.clone()))
+            };
+            basis.relations = recipe.relations.iter().filter_map(settled).collect();
+            basis.meanings = list.meanings.clone();
+            let refusal = |it: &Watched| {
+                if let Watching::Refused(why) = &it.state { Some(why.clone()) } else { None }
+            };
+            let is_glimpsed = |it: &(_, &Watched)| matches!(it.1.state, Watching::Glimpsed(_));
+            if let Some(why) = basis.relations.values().find_map(refusal) {
+                verdict = Verdict::Refuse(why);
+            } else if basis.relations.len() < recipe.relations.len() || list.meanings.is_empty() {
+                verdict = Verdict::Await(recipe.relations.clone());
+            } else if !basis
+                .relations
+                .iter()
+                .filter(is_glimpsed)
+                .map(|it| it.0)
+                .eq(recipe.glimpsed.keys())
+            {
+                verdict = Verdict::Refuse("the key of one of its tables is being changed".into());
+            }
+        }
+        let (checked, saved, trial) = Default::default();
+        Shape { number, verdict, basis, checked, made: Instant::now(), saved, trial }
+    }
+
+    /// `list` is that of this `version` of the catalog.
+    fn stands(&self, version: u64, list: &Watchlist) -> bool {
+        let is_younger = |age| self.made.elapsed() < age;
+        let is_as_it_was = || {
+            self.basis.meanings == list.meanings
+                && self.basis.relations.iter().all(|(oid, it)| list.relations.get(oid) == Some(it))
+        };
+        match &self.verdict {
+            Verdict::Unknown => is_younger(RETRY),
+            Verdict::Await(_) if list.meanings.is_empty() => is_younger(RETRY),
+            Verdict::Await(oids) => oids.iter().any(|oid| match list.relations.get(oid) {
+                Some(watched) => !is_settled(watched),
+                None => is_younger(RETRY),
+            }),
+            _ if self.basis.meanings.is_empty() => is_younger(LONGEST_REST),
+            _ if self.checked.load(Relaxed) == version => true,
+            _ => is_as_it_was().then(|| self.checked.store(version, Relaxed)).is_some(),
+        }
+    }
+
+    pub fn is_resting(&self) -> bool {
+        self.trial.lock().rest.is_some_and(|(began, length)| began.elapsed() < length)
+    }
+
+    pub(crate) fn note_hit(&self, saved: Duration) {
+        self.saved.fetch_add(saved.as_nanos() as u64, Relaxed);
+    }
+
+    /// `added` is how much longer it took than the query alone, whether or not its result was kept.
+    pub fn note_fill(&self, added: Duration) {
+        let mut trial = self.trial.lock();
+        (trial.fills, trial.added) = (trial.fills + 1, trial.added + added);
+        if trial.fills == TRIAL_FILLS {
+            let has_paid = Duration::from_nanos(self.saved.swap(0, Relaxed)) > trial.added;
+            let length = trial.rest.map_or(REST, |(_, last)| (2 * last).min(LONGEST_REST));
+            *trial =
+                Trial { rest: (!has_paid).then(|| (Instant::now(), length)), ..Trial::default() };
+        }
+    }
+
+    fn bytes(&self) -> usize {
+        1024 + if let Verdict::Keep(recipe, _) = &self.verdict { 2 * recipe.scout.len() } else { 0 }
+    }
+}
+
+/// When the young generation is full it replaces the old one, so only unused shapes are forgotten.
+pub struct Shapes {
+    generations: RwLock<[Generation; 2]>,
+    room_of_each: usize,
+    numbers: AtomicU64,
+}
+
+#[derive(Default)]
+struct Generation {
+    shapes: HashMap<Box<[u8]>, Arc<Shape>>,
+    bytes: usize,
+}
+
+impl Shapes {
+    pub(crate) fn new(room: usize) -> Shapes {
+        Shapes { generations: RwLock::default(), room_of_each: room / 2, numbers: 0.into() }
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.generations.read().iter().map(|it| it.bytes).sum()
+    }
+
+    /// `None` if it has to be studied. `list` is that of this `version` of the catalog.
+    pub fn get(&self, name: &[u8], version: u64, list: &Watchlist) -> Option<Arc<Shape>> {
+        let find = |age: usize| Some((age, self.generations.read()[age].shapes.get(name)?.clone()));
+        let (age, shape) = find(0).or_else(|| find(1)).filter(|it| it.1.stands(version, list))?;
+        if age > 0 {
+            self.keep(name, shape.clone());
+        }
+        Some(shape)
+    }
+
+    pub(crate) fn insert(&self, name: &[u8], verdict: Verdict, list: &Watchlist) -> Arc<Shape> {
+        let shape = Arc::new(Shape::new(self.numbers.fetch_add(1, Relaxed), verdict, list));
+        self.keep(name, shape.clone());
+        shape
+    }
+
+    fn keep(&self, name: &[u8], shape: Arc<Shape>) {
+        let [young, old] = &mut *self.generations.write();
+        if young.bytes > self.room_of_each {
+            *old = std::mem::take(young);
+        }
+        young.bytes += name.len() + shape.bytes();
+        young.bytes -=
+            young.shapes.insert(name.into(), shape).map_or(0, |it| name.len() + it.bytes());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_shape_that_does_not_pay_rests_for_longer_each_time() {
+        let shape = Shape::new(0, Verdict::Unknown, &Watchlist::default());
+        let trial = || (0..TRIAL_FILLS).for_each(|_| shape.note_fill(Duration::from_millis(1)));
+        for length in [REST, 2 * REST] {
+            trial();
+            tokio::time::advance(length - REST / 2).await;
+            assert!(shape.is_resting());
+            tokio::time::advance(REST).await;
+            assert!(!shape.is_resting());
+        }
+        shape.note_hit(Duration::from_millis(101));
+        trial();
+        assert!(!shape.is_resting());
+    }
+}
