@@ -55,8 +55,12 @@ pub enum Bug {
     MirrorGoesStale,
     /// A direct fill reads at the epoch before the one that it answers for.
     DirectFillLags,
+    /// A cached read compares rows with the start of its key's span, and not with its own time.
+    BoundStandsStill,
     /// Writes pass by the store's cached blocks.
     BlockGoesStale,
+    /// Writes do not wait for the lease of a cache node that has been forgotten.
+    LeaseForgottenWithNode,
     /// A node answers by itself whether or not it has a lease.
     LeaseNeverRunsOut,
     /// A lease runs from when it was granted, and not from when the node asked.
@@ -89,7 +93,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 37] = [
+    pub const ALL: [Bug; 39] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -112,7 +116,9 @@ impl Bug {
         Bug::WalkEndsEarly,
         Bug::MirrorGoesStale,
         Bug::DirectFillLags,
+        Bug::BoundStandsStill,
         Bug::BlockGoesStale,
+        Bug::LeaseForgottenWithNode,
         Bug::LeaseNeverRunsOut,
         Bug::LeaseRunsFromAnswer,
         Bug::LeaseFromMinority,
@@ -155,7 +161,9 @@ impl fmt::Display for Bug {
             Bug::WalkEndsEarly => "walk-ends-early",
             Bug::MirrorGoesStale => "mirror-goes-stale",
             Bug::DirectFillLags => "direct-fill-lags",
+            Bug::BoundStandsStill => "bound-stands-still",
             Bug::BlockGoesStale => "block-goes-stale",
+            Bug::LeaseForgottenWithNode => "lease-forgotten-with-node",
             Bug::LeaseNeverRunsOut => "lease-never-runs-out",
             Bug::LeaseRunsFromAnswer => "lease-runs-from-answer",
             Bug::LeaseFromMinority => "lease-from-minority",
