@@ -36,6 +36,17 @@ pub enum Verdict {
     Unknown,
 }
 
+impl Verdict {
+    /// Why no result is kept under it.
+    pub fn objection(&self) -> &str {
+        match self {
+            Verdict::Refuse(why) => why,
+            Verdict::Await(_) => "its tables are not watched yet",
+            _ => "PostgreSQL has yet to say what it reads",
+        }
+    }
+}
+
 pub struct Shape {
     /// No other on this node has had it.
     pub number: u64,

@@ -167,8 +167,12 @@ impl Session {
     }
 
     pub async fn read(&mut self, query: Query, route: Route) -> Reply {
-        let sql = query.shape.sql(route != Route::Uncached);
-        let skip = usize::from(route == Route::Uncached);
+        let (sql, skip) = match self.load.upstream.as_ref().and_then(|it| it.disguise(route)) {
+            Some(column) => (query.shape.sql(true).replacen(' ', &format!(" {column}, "), 1), 1),
+            None => {
+                (query.shape.sql(route != Route::Uncached), usize::from(route == Route::Uncached))
+            }
+        };
         let key = Vec::from_iter(query.key);
         let run = async |this: &mut Self| this.rows(&sql, &key, skip).await;
         self.call(Request::Read { query, route }, Some(1), run).await

@@ -4,8 +4,8 @@
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
 use bytes::{BufMut, Bytes};
 use parking_lot::RwLock;
@@ -22,6 +22,7 @@ use tributary_value::{Expr, Function, JsonOp, SqlError, SqlResult, Type, Value, 
 use super::scan::Traits;
 use crate::codec::{Body, Output, is_instant};
 use crate::prepared::Prepared;
+use crate::{Account, Shared};
 
 /// Longer queries are relayed unread.
 pub const MAX_TEXT_BYTES: usize = 32 << 10;
@@ -40,6 +41,7 @@ pub struct Route {
     pub version: u64,
     /// The same for all queries that one cache would serve.
     pub shape: String,
+    account: OnceLock<Arc<Account>>,
     /// Whether a cache reads the same tables, so that the query may fit it with other literals.
     pub is_near: bool,
     pub reads_zone: bool,
@@ -82,6 +84,7 @@ impl Route {
             zone: zone.cloned(),
             version: catalog.version,
             shape: parsed.as_ref().map(Parsed::normalized).unwrap_or_default(),
+            account: OnceLock::new(),
             is_near: false,
             reads_zone: false,
             cached: None,
@@ -114,6 +117,10 @@ impl Route {
             && catalog.upstream.as_ref().is_some_and(|it| it.automatic.is_on)
             && text.is_some_and(|text| Traits::of(text.as_bytes()).effects.reads);
         route
+    }
+
+    pub fn account(&self, shared: &Shared) -> &Account {
+        self.account.get_or_init(|| shared.ledger.account(&self.shape))
     }
 
     pub fn is_of(&self, definition: &[u8]) -> bool {

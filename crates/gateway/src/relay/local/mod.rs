@@ -6,6 +6,7 @@
 //! Invariant: an answer is given only if, under one version of the catalog, the session was vetted,
 //! the query was routed and the cache was read.
 
+mod accounts;
 mod behind;
 mod clock;
 mod kept;
@@ -61,7 +62,7 @@ pub struct Reader {
     /// The last query that was found to have no cache.
     missed: Option<Arc<Route>>,
     /// A hash of that with its values, if its result might be kept.
-    pub sighted: Option<u64>,
+    sighted: Option<u64>,
     /// Those of the application's own that have been asked for since PostgreSQL last ran anything.
     settings: BTreeMap<String, Option<String>>,
     /// Those that have had a value, and so always will.
@@ -70,6 +71,10 @@ pub struct Reader {
     block_time: Option<i64>,
     /// Notifications and changes of settings that came in mid-batch, when the output may yet be taken back.
     unshown: BytesMut,
+    /// The query whose columns PostgreSQL is about to give.
+    undescribed: Option<Arc<Route>>,
+    /// Whether a statement of this transaction has looked as if it wrote, locked or set something.
+    is_block_spoiled: bool,
     /// Texts of this batch that are in another encoding, each with what it says.
     pub decoded: Vec<(Vec<u8>, String)>,
 }
@@ -111,10 +116,6 @@ impl Reader {
 
     pub fn close_portal(&mut self) {
         self.portal = None;
-    }
-
-    pub fn take_missed(&mut self) -> Option<Arc<Route>> {
-        self.missed.take()
     }
 
     fn zone(&self) -> Option<&Zone> {

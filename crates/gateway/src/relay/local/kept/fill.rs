@@ -89,7 +89,16 @@ impl<C: Client> RelayedSession<'_, C> {
         let (keeper, began) = (self.keeper(), Instant::now());
         let usual = keeper.sighting(key.asked).or_relay()?;
         require(query.question.binding.is_none_or(|it| it.len() <= MAX_BINDING_BYTES))?;
-        require(!query.shape.is_resting() && !query.may_be_given_the_time())?;
+        if query.shape.is_resting() {
+            return Err(self.decline(
+                &query.question.route,
+                "they change before they have saved what they cost",
+            ));
+        } else if query.may_be_given_the_time() {
+            return Err(
+                self.decline(&query.question.route, "one of its values could be 'now' or 'today'")
+            );
+        }
         if query.recipe.reads_clock {
             // The fill then has the time of the client's own transaction.
             self.transaction_time(draft).await?;
@@ -110,7 +119,14 @@ impl<C: Client> RelayedSession<'_, C> {
         };
         self.seen = kept.floor.clone();
         self.freshness().look_ahead(&self.seen);
-        self.shared().relaying.relayed_reads.add(query.question.binding.is_some().into());
+        if query.question.binding.is_some() {
+            self.shared().relaying.relayed_reads.increment();
+            query.question.route.account(self.shared()).note_uncached(
+                key.asked,
+                began.elapsed(),
+                kept.rows.len(),
+            );
+        }
         let kept = Arc::new(Kept { saves: usual, ..kept });
         let is_as_keyed = |values: &[Option<String>]| {
             let mut values = query.recipe.settings.iter().zip(values);

@@ -13,6 +13,7 @@ mod study;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use tributary_follow::Reading;
@@ -24,6 +25,9 @@ use super::{Attempt, Draft, OrRelay, Stop, require};
 use crate::relay::lifting::Lifted;
 use crate::relay::routes::Route;
 use crate::relay::{Client, RelayedSession};
+
+/// About how long PostgreSQL takes to describe a statement.
+const DESCRIBING: Duration = Duration::from_micros(100);
 
 /// What a client wants to know.
 struct Question<'b> {
@@ -61,10 +65,17 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     async fn kept(&mut self, question: &Question<'_>, draft: &mut Draft) -> Attempt<Arc<Kept>> {
         let asked = question.hash();
         (self.reader.missed, self.reader.sighted) = (Some(question.route.clone()), Some(asked));
-        require(self.keeper().knows(asked) && self.lost.is_none() && self.freshness().is_leased())?;
+        let is_known = self.keeper().knows(asked);
+        if !is_known && question.binding.is_none() {
+            // A batch that only describes is not timed.
+            self.keeper().note_sighting(asked, DESCRIBING, 0);
+        }
+        require(is_known && self.lost.is_none() && self.freshness().is_leased())?;
         require(self.talk.is_plain() && !self.talk.has_live_portal())?;
         let (lifted, shape) = self.shape_of(question, draft).await?;
-        let Verdict::Keep(recipe, types) = &shape.verdict else { return Err(Stop::RelayedSession) };
+        let Verdict::Keep(recipe, types) = &shape.verdict else {
+            return Err(self.decline(&question.route, shape.verdict.objection()));
+        };
         let query = Keepable { question, lifted: &lifted, shape: &shape, recipe, types };
         let kept = self.hit_or_fill(&query, asked, draft).await?;
         if question.prepared_as.is_none() {
@@ -72,9 +83,16 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         }
         if !question.route.is_kept.load(Relaxed) {
             question.route.is_kept.store(true, Relaxed);
+            question.route.account(self.shared()).note_unkept(None);
         }
         (self.reader.missed, self.reader.sighted) = (None, None);
         Ok(kept)
+    }
+
+    fn decline(&self, route: &Route, why: &str) -> Stop {
+        route.is_kept.store(false, Relaxed);
+        route.account(self.shared()).note_unkept(Some(why));
+        Stop::RelayedSession
     }
 
     /// A session is vetted for it only if that may lead to something.
@@ -127,7 +145,10 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             Ok(kept) if self.is_timely(&kept, draft).await? => {
                 self.assign(&kept, draft).await?;
                 self.keeper().note_hit(shape, &kept);
-                draft.reads += u64::from(question.binding.is_some() && kept.assigned.is_empty());
+                if question.binding.is_some() {
+                    question.route.account(self.shared()).note_kept_hit(&self.user);
+                    draft.reads += u64::from(kept.assigned.is_empty());
+                }
                 return Ok(kept);
             }
             Ok(_) => self.keeper().ticket(),
