@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::time::sleep;
-use tributary_store::{Batch, Cursor, Error, MemoryStore, Reader, Result, Store};
+use tributary_store::{Batch, Cursor, Error, MemoryStore, Packer, ParcelId, Reader, Result, Store};
 
 use super::cluster::{Cluster, Disk, MS, SECOND, simulate};
 use super::history::Recorder;
@@ -212,6 +212,26 @@ impl Store for Filmed {
         self.flush()
     }
 
+    fn pack(&self) -> Result<Box<dyn Packer>> {
+        self.store().pack()
+    }
+
+    fn install(&self, parcel: ParcelId, ranges: &[tributary_store::KeyRange]) -> Result<()> {
+        self.frames.lock().push(self.disk.image());
+        self.store().install(parcel, ranges)
+    }
+
+    fn discard(&self, parcel: ParcelId) -> Result<()> {
+        self.frames.lock().push(self.disk.image());
+        self.store().discard(parcel)?;
+        self.frames.lock().push(self.disk.image());
+        Ok(())
+    }
+
+    fn parcels(&self) -> Result<Vec<ParcelId>> {
+        self.store().parcels()
+    }
+
     fn for_lookups(&self) -> &dyn Reader {
         self
     }
@@ -248,7 +268,8 @@ fn a_crash_at_any_step_of_a_snapshot_leaves_a_whole_state() {
         assert_eq!(host.metrics().total("tributary_raft_snapshots_total"), 1.0);
 
         let frames = std::mem::take(&mut *film.frames.lock());
-        assert!(frames.len() > 8, "staging and copying both take several batches");
+        // Opening, the manifest, making room, installing, the record, and either side of discarding.
+        assert!(frames.len() >= 7, "every step was filmed");
         for frame in frames {
             cluster.restart_on(0, frame);
             cluster.settle().await;
