@@ -22,6 +22,7 @@ requests! {
     Barrier("follow.barrier", Data) -> Epoch;
     Glance("follow.glance", Control) -> Announcement;
     Listen("follow.listen", Data) -> Bulletin;
+    Savings("follow.savings", Data) -> ();
     AskReport("follow.report", Data) -> Report;
     Start("follow.start", Data) -> SqlResult<Vec<String>>;
     Stop("follow.stop", Data) -> SqlResult<()>;
@@ -86,6 +87,10 @@ pub struct Bulletin {
     /// Of the tables that have no key, after them.
     pub contents: Contents,
 }
+
+/// What a node's kept results of each relation have lately saved PostgreSQL.
+#[derive(Serialize, Deserialize)]
+pub struct Savings(pub BTreeMap<u32, Duration>);
 
 #[derive(Serialize, Deserialize)]
 pub struct AskReport;

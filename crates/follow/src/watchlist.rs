@@ -4,14 +4,16 @@
 //! while one of them changes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::Deserialize;
 use tributary_schema::{Catalog, Upstream, Watched, Watching, Watchlist};
 use tributary_upstream::{INCARNATION, identifier};
 use tributary_value::SqlResult;
 
+use crate::messages::Savings;
 use crate::survey::{CODE, MEANINGS};
-use crate::{Follow, upstream_mut};
+use crate::{Follow, REPORT_PATIENCE, upstream_mut};
 
 const KIN: &str = include_str!("sql/watched_kin.sql");
 const DEFINING: &str = include_str!("sql/watched_rows.sql");
@@ -86,6 +88,7 @@ pub fn reconcile(upstream: &Upstream, seen: &Sightings) -> Watchlist {
         let name = || [&it.schema, &it.name].map(|it| identifier(it)).join(".");
         match (upstream.automatic.bars(&it.schema, &it.name).or(it.obstacle.as_deref()), streamed) {
             (Some(why), _) => Watching::Refused(format!("{}.{}: {why}", it.schema, it.name)),
+            _ if before == Some(Watching::Resting) => Watching::Resting,
             _ if !it.has_rows => Watching::Rowless,
             _ if !it.is_keyed => Watching::Glimpsed(name()),
             (_, Some(streamed)) => streamed,
@@ -99,6 +102,13 @@ pub fn reconcile(upstream: &Upstream, seen: &Sightings) -> Watchlist {
 }
 
 impl Follow {
+    /// Tells the follower how much of PostgreSQL's time the results of each relation have saved, since this was last called.
+    pub async fn report_savings(&self, savings: BTreeMap<u32, Duration>) {
+        if !savings.is_empty() {
+            self.0.freshness.ask_follower(Savings(savings), REPORT_PATIENCE).await;
+        }
+    }
+
     /// Asks the follower to watch these relations, as far as there is room.
     pub async fn watch(&self, oids: &BTreeSet<u32>) -> SqlResult<()> {
         let add = |catalog: &Catalog| {

@@ -143,7 +143,7 @@ impl Gateway {
         host.spawn(session::renew_older_plans(cluster.clone()));
         let shared = Arc::new(Shared {
             engine: Engine::new(host.clone(), cluster.clone(), shards.clone()),
-            relaying: relay::Relaying::new(&host, follow, views.clone()),
+            relaying: relay::Relaying::new(&host, cluster.clone(), follow, views.clone()),
             statements: prepared::Statements::default(),
             ledger: ledger::Ledger::default(),
             unfillable: Default::default(),

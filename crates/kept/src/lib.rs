@@ -29,7 +29,8 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
+use tributary_epoch::Cluster;
 use tributary_follow::{Bulletin, Follow};
 use tributary_host::{Bug, Counter, Gauge, Host};
 use tributary_schema::Watchlist;
@@ -46,6 +47,8 @@ pub use self::store::{Grounds, Kept, Key, Ticket, hash_of_question};
 const MAX_REPLY_BYTES: usize = 1 << 20;
 /// A shape asks again for any that are left out.
 const MAX_WANTED: usize = 1024;
+
+const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 
 /// One node's kept results.
 pub struct Keeper {
@@ -76,6 +79,7 @@ impl Keeper {
     /// It takes about `room` bytes at most, and does nothing until a query is sighted.
     pub fn start(
         host: &Host,
+        cluster: Cluster,
         follow: Follow,
         room: usize,
         account: impl Fn(usize) + Send + Sync + 'static,
@@ -106,7 +110,7 @@ impl Keeper {
         host.spawn(async move {
             let listen =
                 follow.freshness().listen(|bulletin, until| listener.hear(bulletin, until));
-            tokio::join!(listen, have_watched(&follow, wishes));
+            tokio::join!(listen, have_watched(&follow, wishes), listener.review(&cluster, &follow));
         });
         keeper
     }
@@ -116,6 +120,20 @@ impl Keeper {
         self.metrics.ended.add(store.hear(bulletin) as u64);
         *usable_until = until;
         self.report(store);
+    }
+
+    /// Frees what a migration has outdated, and tells the follower what has been saved. It never ends.
+    async fn review(&self, cluster: &Cluster, follow: &Follow) {
+        _ = cluster.watch_schema().wait_for(|it| it.catalog.upstream.is_some()).await;
+        loop {
+            sleep(REVIEW_PERIOD).await;
+            let (catalog, none) = (cluster.catalog(), Watchlist::default());
+            let list = catalog.upstream.as_ref().map_or(&none, |it| &it.watched);
+            let (standing, savings) = self.shapes.review(catalog.version, list);
+            self.store.write().0.keep_only(&standing);
+            self.report(&self.store.read().0);
+            follow.report_savings(savings).await;
+        }
     }
 
     fn report(&self, store: &Store) {

@@ -3,7 +3,7 @@
 //! Invariant: a verdict is used only while the watchlist says of its relations what it said before the
 //! query was studied. A later study makes another shape, which shares no result with the first.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -58,6 +58,8 @@ pub struct Shape {
     made: Instant,
     /// In nanoseconds of PostgreSQL's time, since the trial began.
     saved: AtomicU64,
+    /// The same since the follower was last told.
+    unreported: AtomicU64,
     trial: Mutex<Trial>,
 }
 
@@ -84,8 +86,12 @@ impl Shape {
             };
             basis.relations = recipe.relations.iter().filter_map(settled).collect();
             basis.meanings = list.meanings.clone();
-            let refusal = |it: &Watched| {
-                if let Watching::Refused(why) = &it.state { Some(why.clone()) } else { None }
+            let refusal = |it: &Watched| match &it.state {
+                Watching::Refused(why) => Some(why.clone()),
+                Watching::Resting => {
+                    Some("one of its tables changes too often to be worth watching".into())
+                }
+                _ => None,
             };
             let is_glimpsed = |it: &(_, &Watched)| matches!(it.1.state, Watching::Glimpsed(_));
             if let Some(why) = basis.relations.values().find_map(refusal) {
@@ -102,8 +108,8 @@ impl Shape {
                 verdict = Verdict::Refuse("the key of one of its tables is being changed".into());
             }
         }
-        let (checked, saved, trial) = Default::default();
-        Shape { number, verdict, basis, checked, made: Instant::now(), saved, trial }
+        let (checked, saved, unreported, trial) = Default::default();
+        Shape { number, verdict, basis, checked, made: Instant::now(), saved, unreported, trial }
     }
 
     /// `list` is that of this `version` of the catalog.
@@ -131,7 +137,9 @@ impl Shape {
     }
 
     pub(crate) fn note_hit(&self, saved: Duration) {
-        self.saved.fetch_add(saved.as_nanos() as u64, Relaxed);
+        for total in [&self.saved, &self.unreported] {
+            total.fetch_add(saved.as_nanos() as u64, Relaxed);
+        }
     }
 
     /// `added` is how much longer it took than the query alone, whether or not its result was kept.
@@ -187,6 +195,23 @@ impl Shapes {
         let shape = Arc::new(Shape::new(self.numbers.fetch_add(1, Relaxed), verdict, list));
         self.keep(name, shape.clone());
         shape
+    }
+
+    /// Returns the numbers of those that stand, and what they have saved for each relation since the last review.
+    pub(crate) fn review(
+        &self,
+        version: u64,
+        list: &Watchlist,
+    ) -> (BTreeSet<u64>, BTreeMap<u32, Duration>) {
+        let (mut standing, mut savings) = (BTreeSet::new(), BTreeMap::new());
+        for shape in self.generations.read().iter().flat_map(|it| it.shapes.values()) {
+            standing.extend(shape.stands(version, list).then_some(shape.number));
+            let saved = Duration::from_nanos(shape.unreported.swap(0, Relaxed));
+            for oid in shape.basis.relations.keys().filter(|_| !saved.is_zero()) {
+                *savings.entry(*oid).or_default() += saved;
+            }
+        }
+        (standing, savings)
     }
 
     fn keep(&self, name: &[u8], shape: Arc<Shape>) {

@@ -50,7 +50,9 @@ pub struct Kept {
 pub struct Key {
     /// From [`hash_of_question`].
     pub asked: u64,
-    /// All that tells it from any other: its shape's number, its values and its settings.
+    /// Its shape's number.
+    pub shape: u64,
+    /// All that tells it from any other of that shape: its values and its settings.
     pub exact: Vec<u8>,
 }
 
@@ -64,7 +66,7 @@ type Slot = (u64, u64);
 
 impl Key {
     fn slot(&self) -> Slot {
-        (self.asked, xxh3_64(&self.exact))
+        (self.asked, xxh3_64_with_seed(&self.exact, self.shape))
     }
 }
 
@@ -90,6 +92,7 @@ fn lacks(snapshot: &Snapshot, commit: &Imprint) -> bool {
 }
 
 struct Entry {
+    shape: u64,
     exact: Box<[u8]>,
     kept: Arc<Kept>,
     signs: Box<[Sign]>,
@@ -111,6 +114,8 @@ pub struct Store {
     entries: BTreeMap<Slot, Entry>,
     by_sign: BTreeSet<(Sign, Slot)>,
     entry_bytes: usize,
+    /// At least those that have a result.
+    shapes: BTreeSet<u64>,
     /// Where eviction goes on from.
     hand: Slot,
     recent: Recent,
@@ -161,7 +166,10 @@ impl Store {
     }
 
     pub fn get(&self, key: &Key) -> Option<&Arc<Kept>> {
-        let entry = self.entries.get(&key.slot()).filter(|it| *it.exact == *key.exact)?;
+        let entry = self
+            .entries
+            .get(&key.slot())
+            .filter(|it| it.shape == key.shape && *it.exact == *key.exact)?;
         entry.is_read.store(true, Relaxed);
         Some(&entry.kept)
     }
@@ -187,9 +195,10 @@ impl Store {
         self.remove(slot);
         self.by_sign.extend(signs.iter().map(|sign| (*sign, slot)));
         let (exact, signs) = (key.exact.into(), signs.into());
-        let entry = Entry { exact, kept, signs, snapshot, is_read: false.into() };
+        let entry = Entry { shape: key.shape, exact, kept, signs, snapshot, is_read: false.into() };
         self.entry_bytes += entry.bytes();
         self.entries.insert(slot, entry);
+        self.shapes.insert(key.shape);
         self.make_room();
     }
 
@@ -220,6 +229,15 @@ impl Store {
             self.recent.first += 1;
         }
         before - self.len()
+    }
+
+    /// Frees the results of all other shapes, which nobody could ask for again.
+    pub fn keep_only(&mut self, shapes: &BTreeSet<u64>) {
+        if !self.shapes.is_subset(shapes) {
+            let orphans = self.entries.iter().filter(|it| !shapes.contains(&it.1.shape));
+            Vec::from_iter(orphans.map(|it| *it.0)).into_iter().for_each(|slot| self.remove(slot));
+            self.shapes.retain(|it| shapes.contains(it));
+        }
     }
 
     fn room_for_recent(&self) -> usize {
@@ -253,7 +271,7 @@ mod tests {
     const ROOM: usize = 64 << 10;
 
     fn key(number: u64) -> Key {
-        Key { asked: number, exact: number.to_be_bytes().into() }
+        Key { asked: number, shape: 0, exact: number.to_be_bytes().into() }
     }
 
     fn sign(table: u32) -> Vec<Sign> {

@@ -38,6 +38,8 @@ pub enum Watching {
     Glimpsed(String),
     /// It has no rows of its own, as with a view or a partitioned table.
     Rowless,
+    /// Its changes have cost PostgreSQL more than its results saved, so for a while it is not published.
+    Resting,
     Refused(String),
 }
 

@@ -24,7 +24,7 @@ use super::backlog::{Cut, FLUSHING};
 use super::flush;
 use super::herald::Herald;
 use super::start::promptly;
-use super::stream::Transaction;
+use super::stream::{MAX_CHANGES, Transaction};
 use super::watch::Watch;
 use crate::messages::{Announcement, Glance};
 use crate::signs::Imprint;
@@ -60,6 +60,11 @@ impl Ledger {
     pub fn note_arrival(&self, node: &Node, transaction: &Transaction) {
         let Transaction { xid, changes, spoils, end, .. } = transaction;
         if let Some(xid) = xid.filter(|_| !transaction.is_news()) {
+            // A table whose rows were let go had very many, unless it was truncated.
+            let rows = changes.iter().map(|it| (it.layout.table, 1));
+            node.desk
+                .takings
+                .note_rows(rows.chain(spoils.iter().map(|it| (*it, MAX_CHANGES / 10))));
             let catalog = node.cluster.catalog();
             let is_watched = |table| catalog.upstream.iter().any(|it| it.watched.needs(table));
             self.herald

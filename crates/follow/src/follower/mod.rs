@@ -23,6 +23,7 @@ mod spool;
 mod start;
 mod stream;
 mod tables;
+mod thrift;
 mod watch;
 
 use std::sync::Arc;
@@ -40,7 +41,7 @@ use tributary_value::{SqlError, SqlState};
 
 pub(crate) use self::publishing::outlast_transactions;
 pub(crate) use self::start::drop_slot;
-use crate::messages::{AskReport, Barrier, Glance, Listen, Report};
+use crate::messages::{AskReport, Barrier, Glance, Listen, Report, Savings};
 use crate::{Follow, Node, catalog, follower_of, until_following, upstream_mut};
 
 /// How often a node looks whether following has fallen to it. That reads only memory.
@@ -58,6 +59,7 @@ pub struct Desk {
     /// With its term.
     ledger: Mutex<Option<(u64, Arc<announcer::Ledger>)>>,
     report: Mutex<Report>,
+    takings: thrift::Takings,
     pace: pace::Pace,
     /// How often PostgreSQL has failed to send the stream since the position last moved.
     stream_failures: AtomicU32,
@@ -99,6 +101,11 @@ pub fn answer_peers(node: &Arc<Node>) {
         {
             follower.host.spawn(async move { responder.reply(ledger.herald.answer(listen).await) });
         }
+    });
+    let follower = node.clone();
+    node.host.on_request(move |_, Savings(savings), responder| {
+        follower.desk.takings.note_savings(savings);
+        responder.reply(());
     });
     let follower = node.clone();
     node.host.on_request(move |_, AskReport, responder| {

@@ -28,6 +28,7 @@ use super::slot::Slot;
 use super::start::{Bookmark, WRITE_PATIENCE, mark_lineage, promptly, slot_bytes};
 use super::stream::{Stream, Transaction};
 use super::tables::Tables;
+use super::thrift::economise;
 use super::watch::Watch;
 use super::{Task, flush, superseded};
 use crate::catalog;
@@ -131,6 +132,7 @@ impl Follower {
         let term = self.position.term;
         self.surveyor.glimpses = self.stream.ledger.herald.glimpses.clone();
         let _publisher = Task(self.node.host.spawn(publish_watched(self.node.clone(), term)));
+        let _thrift = Task(self.node.host.spawn(economise(self.node.clone())));
         *self.node.desk.ledger.lock() = Some((term, self.stream.ledger.clone()));
         loop {
             self.gather().await?;

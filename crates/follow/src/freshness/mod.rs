@@ -233,7 +233,7 @@ impl Freshness {
         Some(epoch)
     }
 
-    async fn ask_follower<R: Request>(
+    pub(crate) async fn ask_follower<R: Request>(
         &self,
         request: R,
         patience: Duration,

@@ -35,7 +35,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
-use tributary_epoch::Epoch;
+use tributary_epoch::{Cluster, Epoch};
 use tributary_follow::{Floor, Follow, Freshness, LocalTime, Need, Obstruction};
 use tributary_host::workers::HangUp;
 use tributary_host::{Counter, Host, MetricName};
@@ -100,11 +100,12 @@ pub struct Relaying {
 }
 
 impl Relaying {
-    pub fn new(host: &Host, follow: Follow, views: Views) -> Relaying {
+    pub fn new(host: &Host, cluster: Cluster, follow: Follow, views: Views) -> Relaying {
         // Native caches get whatever kept results leave of their half.
         let room = views.budget() / 2;
-        let keeper =
-            Keeper::start(host, follow.clone(), room, move |bytes| views.leave_room(bytes));
+        let keeper = Keeper::start(host, cluster, follow.clone(), room, move |bytes| {
+            views.leave_room(bytes)
+        });
         let reads = |by: &str| {
             let name = MetricName::labelled("tributary_follow_reads_total", &[("by", by)]);
             host.metrics().counter(name, "Queries in front of a PostgreSQL, by who answered them.")

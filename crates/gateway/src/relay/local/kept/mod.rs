@@ -160,7 +160,6 @@ impl<'a, C: Client> RelayedSession<'a, C> {
 
     fn key(&self, query: &Keepable, asked: u64, draft: &Draft) -> Option<Key> {
         let mut exact = Vec::with_capacity(64);
-        exact.put_u64(query.shape.number);
         for name in &query.recipe.settings {
             match self.setting(name, draft)? {
                 Some(value) => exact.extend([b"=", value.as_bytes(), b"\0"].concat()),
@@ -169,7 +168,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         }
         query.lifted.put_literals(&mut exact);
         exact.put_slice(query.question.binding.unwrap_or_default());
-        Some(Key { asked, exact })
+        Some(Key { asked, shape: query.shape.number, exact })
     }
 
     /// A result that holds at the session's floor, which it has raised to its own. It waits for no miss.

@@ -185,6 +185,20 @@ async fn kept_results_stay_within_the_memory_for_caches() {
     .await;
 }
 
+#[tokio::test]
+async fn a_table_that_is_excluded_is_unpublished_and_its_results_are_freed() {
+    let (pair, client) = with_blog().await;
+    let sql = unnative("SELECT name FROM users WHERE id = 1");
+    expect_kept(&pair, &client, &sql, "(a)").await;
+    succeed(pair.cluster.up_command().args(["--exclude", "users"]));
+    until("the table to be let go", async || {
+        assert_eq!(answer(&client, &sql).await, "(a)");
+        pair.cluster.metric(0, "tributary_kept_results") == 0.0
+            && answer(&client, "TABLE pg_publication_tables").await.is_empty()
+    })
+    .await;
+}
+
 /// Each time, more of it is answered without PostgreSQL.
 #[tokio::test]
 async fn a_conversation_is_the_same_whether_relayed_filled_or_kept() {
