@@ -1,6 +1,5 @@
 -- What else can change a kept result, beyond what can change a native cache's.
-(SELECT sum(hashnameextended(rolname, oid::int8 * 8 + rolbypassrls::int * 4 + rolsuper::int * 2 + rolinherit::int))
- FROM pg_roles),
+(SELECT sum(hashtextextended(concat(rolname, rolsuper, rolinherit, rolbypassrls), oid::int8)) FROM pg_roles),
 (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM (
     SELECT xmin FROM pg_namespace WHERE nspname NOT LIKE 'pg\_t%'
     UNION ALL SELECT xmin FROM pg_enum

@@ -202,8 +202,8 @@ impl Reports<'_> {
             let [keys, bytes, hits, misses] = stats.map_or([0; 4], |stats| {
                 [stats.keys as i64, stats.bytes as i64, stats.hits as i64, stats.misses as i64]
             });
-            let too_large = stats.and_then(|stats| stats.too_large);
             let wanted = catalog.upstream.as_ref().and_then(|it| it.caches.get(&cache.name));
+            let too_large = stats.and_then(|stats| stats.too_large);
             vec![
                 Value::text(&cache.name),
                 Value::text(

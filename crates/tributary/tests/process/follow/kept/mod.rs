@@ -5,6 +5,7 @@ mod random;
 use tokio_postgres::Client;
 use tributary_testkit::Postgres;
 
+use super::automatic::follow_again;
 use super::{Pair, answer, run, until};
 use crate::cluster::{Cluster, succeed};
 use crate::protocol::compare;
@@ -190,7 +191,7 @@ async fn a_table_that_is_excluded_is_unpublished_and_its_results_are_freed() {
     let (pair, client) = with_blog().await;
     let sql = unnative("SELECT name FROM users WHERE id = 1");
     expect_kept(&pair, &client, &sql, "(a)").await;
-    succeed(pair.cluster.up_command().args(["--exclude", "users"]));
+    follow_again(&pair, "--exclude users");
     until("the table to be let go", async || {
         assert_eq!(answer(&client, &sql).await, "(a)");
         pair.cluster.metric(0, "tributary_kept_results") == 0.0
