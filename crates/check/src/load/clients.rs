@@ -55,6 +55,31 @@ pub async fn switcher(mut client: Client) {
     }
 }
 
+/// Reads one query again and again, in a form that only a kept result can answer, and between times from
+/// PostgreSQL or its cache. The others' results change too soon for many to be kept.
+pub async fn rereader(mut client: Client) {
+    const DISGUISE: Option<&str> = Some("length(strip(to_tsvector('simple', '')))::bigint");
+    while client.load.is_running() {
+        let Some(mut session) = client.connect(None, Settings::default()).await else { continue };
+        let mut query = some_query(&mut client);
+        while client.load.is_running() && client.stays(&session) {
+            match client.rng.random_range(0..20) {
+                0 => query = some_query(&mut client),
+                1..10 => drop(session.read(query, Route::Uncached).await),
+                _ => drop(session.read_disguised(query, Route::Cached, None).await),
+            }
+            for _ in 0..8 {
+                if !session.is_usable()
+                    || !session.read_disguised(query, Route::Cached, DISGUISE).await.succeeded()
+                {
+                    break;
+                }
+            }
+            client.rest(3).await;
+        }
+    }
+}
+
 async fn adopt_newest(client: &Client, session: &mut Session) {
     let newest = client.load.newest_token.lock().clone();
     if let Some(token) = newest {

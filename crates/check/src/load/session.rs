@@ -167,7 +167,18 @@ impl Session {
     }
 
     pub async fn read(&mut self, query: Query, route: Route) -> Reply {
-        let (sql, skip) = match self.load.upstream.as_ref().and_then(|it| it.disguise(route)) {
+        let disguise = self.load.upstream.as_ref().and_then(|it| it.disguise(route));
+        self.read_disguised(query, route, disguise).await
+    }
+
+    /// `disguise` is one more column, in front.
+    pub async fn read_disguised(
+        &mut self,
+        query: Query,
+        route: Route,
+        disguise: Option<&str>,
+    ) -> Reply {
+        let (sql, skip) = match disguise {
             Some(column) => (query.shape.sql(true).replacen(' ', &format!(" {column}, "), 1), 1),
             None => {
                 (query.shape.sql(route != Route::Uncached), usize::from(route == Route::Uncached))
