@@ -16,12 +16,25 @@ const BULK: Query = Query { shape: Shape::Bulk, key: None };
 /// Well within the shortest fault.
 const CLOCK_READING: Duration = Duration::from_millis(250);
 
+/// As many as the native caches must have.
+const LEAST_KEPT_HITS: u64 = 200;
+
 pub struct Upstream {
     pub target: Target,
     pub bulk_rows: i64,
+    pub keeps_results: bool,
 }
 
 impl Upstream {
+    /// A column to put in front of a read. With the first nothing can cache it, and with the second only a kept result.
+    pub(super) fn disguise(&self, route: Route) -> Option<&'static str> {
+        match route {
+            _ if !self.keeps_results => None,
+            Route::Uncached => Some("pg_backend_pid()::bigint"),
+            _ => rand::random_bool(0.5).then_some("length(to_tsvector('simple', ''))::bigint"),
+        }
+    }
+
     pub(super) async fn prepare(&self, connection: &Connection, recorder: &Recorder) -> Result<()> {
         let bulk_rows = self.bulk_rows;
         recorder.record(Event::Follows { bulk_rows });
@@ -49,6 +62,18 @@ impl Load {
         {
             let plan = explain(connection, shape, true).await?.concat().concat();
             ensure!(plan.starts_with("Served by"), "{shape:?} to be cached, and not: {plan}");
+        }
+        Ok(())
+    }
+
+    /// Nor does one with kept results, unless they have answered.
+    pub async fn check_results_were_kept(&self) -> Result<()> {
+        if self.upstream.as_ref().is_some_and(|it| it.keeps_results) {
+            let sql = "SELECT hits FROM tributary.queries WHERE query LIKE '%to_tsvector%'";
+            let hits = Connection::open(&self.target(0)).await?.text(sql).await?.concat();
+            let hits = hits.iter().map(|it| it.parse::<u64>()).sum::<Result<u64, _>>()?;
+            eprintln!("kept results answered {hits} reads");
+            ensure!(hits >= LEAST_KEPT_HITS, "kept results to answer more than {hits} reads");
         }
         Ok(())
     }

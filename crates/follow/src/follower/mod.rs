@@ -9,10 +9,12 @@ mod backlog;
 mod barriers;
 mod copy;
 mod flush;
+mod herald;
 mod load;
 mod pace;
 mod parts;
 mod pieces;
+mod publisher;
 mod publishing;
 mod rounds;
 mod rows;
@@ -21,6 +23,7 @@ mod spool;
 mod start;
 mod stream;
 mod tables;
+mod thrift;
 mod watch;
 
 use std::sync::Arc;
@@ -38,8 +41,8 @@ use tributary_value::{SqlError, SqlState};
 
 pub(crate) use self::publishing::outlast_transactions;
 pub(crate) use self::start::drop_slot;
-use crate::messages::{AskReport, Barrier, Glance, Report};
 use crate::{Follow, Node, catalog, failover, follower_of, until_following, upstream_mut};
+use crate::messages::{AskReport, Barrier, Glance, Listen, Report, Savings};
 
 /// How often a node looks whether following has fallen to it. That reads only memory.
 const TURN_CHECK: Duration = Duration::from_millis(50);
@@ -53,7 +56,10 @@ const RETRY: Duration = Duration::from_millis(250);
 pub struct Desk {
     barriers: Mutex<Option<mpsc::Sender<Asked>>>,
     glances: Mutex<Option<mpsc::Sender<Responder<Glance>>>>,
+    /// With its term.
+    ledger: Mutex<Option<(u64, Arc<announcer::Ledger>)>>,
     report: Mutex<Report>,
+    takings: thrift::Takings,
     pace: pace::Pace,
     /// How often PostgreSQL has failed to send the stream since the position last moved.
     stream_failures: AtomicU32,
@@ -87,6 +93,19 @@ pub fn answer_peers(node: &Arc<Node>) {
         if let Some(glances) = &*follower.desk.glances.lock() {
             _ = glances.try_send(responder);
         }
+    });
+    let follower = node.clone();
+    node.host.on_request(move |_, listen: Listen, responder| {
+        if let Some((_, ledger)) =
+            follower.desk.ledger.lock().clone().filter(|it| it.0 == listen.term)
+        {
+            follower.host.spawn(async move { responder.reply(ledger.herald.answer(listen).await) });
+        }
+    });
+    let follower = node.clone();
+    node.host.on_request(move |_, Savings(savings), responder| {
+        follower.desk.takings.note_savings(savings);
+        responder.reply(());
     });
     let follower = node.clone();
     node.host.on_request(move |_, AskReport, responder| {

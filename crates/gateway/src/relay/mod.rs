@@ -13,6 +13,7 @@ mod caches;
 mod completion;
 mod conversation;
 mod encoding;
+mod lifting;
 mod local;
 mod login;
 mod own;
@@ -34,14 +35,16 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
-use tributary_epoch::Epoch;
+use tributary_epoch::{Cluster, Epoch};
 use tributary_follow::{Floor, Follow, Freshness, LocalTime, Need, Obstruction};
 use tributary_host::workers::HangUp;
 use tributary_host::{Counter, Host, MetricName};
+use tributary_kept::Keeper;
 use tributary_schema::{Server, TableId, Upstream};
 use tributary_upstream::{Message, Rows, Wire, is_listening, put_message};
 use tributary_value::wire::{Format, write_data_row};
 use tributary_value::{SqlError, SqlResult, SqlState, Type, Value};
+use tributary_view::Views;
 
 use self::buffers::{Inbound, poll_drain, size_of_message};
 use self::completion::Completion;
@@ -60,6 +63,8 @@ const LOGIN_PATIENCE: Duration = Duration::from_secs(30);
 const BACKLOG_BYTES: usize = 128 << 10;
 /// A larger batch is relayed, and a larger message is passed on as it arrives.
 const HELD_BYTES: usize = 256 << 10;
+/// No more is held of the reply to a batch of ours, as when a result has grown since it was sighted.
+const COLLECTED_BYTES: usize = 16 << 20;
 /// PostgreSQL's machine takes this much even while the server reads nothing.
 const SURELY_RECEIVED: usize = 16 << 10;
 /// For this long, a large request may make no progress, and then a new connection go unanswered.
@@ -84,6 +89,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Client for S {}
 pub struct Relaying {
     pub follow: Follow,
     routes: routes::Routes,
+    keeper: Arc<Keeper>,
     zones: zones::Verdicts,
     proven: login::Proven,
     spillway: Spillway,
@@ -94,7 +100,12 @@ pub struct Relaying {
 }
 
 impl Relaying {
-    pub fn new(host: &Host, follow: Follow) -> Relaying {
+    pub fn new(host: &Host, cluster: Cluster, follow: Follow, views: Views) -> Relaying {
+        // Native caches get whatever kept results leave of their half.
+        let room = views.budget() / 2;
+        let keeper = Keeper::start(host, cluster, follow.clone(), room, move |bytes| {
+            views.leave_room(bytes)
+        });
         let reads = |by: &str| {
             let name = MetricName::labelled("tributary_follow_reads_total", &[("by", by)]);
             host.metrics().counter(name, "Queries in front of a PostgreSQL, by who answered them.")
@@ -102,6 +113,7 @@ impl Relaying {
         let (cached_reads, relayed_reads) = (reads("cache"), reads("postgres"));
         Relaying {
             follow,
+            keeper,
             routes: Default::default(),
             zones: Default::default(),
             proven: Default::default(),
@@ -692,7 +704,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     /// gain notifications meanwhile, but is not sent.
     async fn ask(&mut self, sql: &str, aside: &mut BytesMut) -> Result<SqlResult<Rows>, Ended> {
         conversation::put_own_statement(&mut self.talk.to_send, sql.as_bytes());
-        let rows = self.collect(b'D', aside).await?;
+        let rows = self.collect(b"D", aside).await?;
         Ok(rows.and_then(|rows| rows.iter().map(Message::row).collect()))
     }
 
@@ -730,10 +742,10 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         if self.talk.status() == b'E' { Ok(()) } else { Err(Ended) }
     }
 
-    /// Ends a batch of ours, and returns its replies that have this tag.
+    /// Ends a batch of ours, and returns its replies that have one of these tags.
     async fn collect(
         &mut self,
-        tag: u8,
+        tags: &[u8],
         aside: &mut BytesMut,
     ) -> Result<SqlResult<Vec<Message>>, Ended> {
         if self.lost.is_some() {
@@ -742,7 +754,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         put_message(&mut self.talk.to_send, b'S', &[]);
         self.upstream.write_all(&self.talk.to_send.split()).await.map_err(|_| Ended)?;
         self.upstream.flush().await.map_err(|_| Ended)?;
-        let mut found = Ok(Vec::new());
+        let (mut found, mut bytes) = (Ok(Vec::new()), 0);
         loop {
             let size = size_of_message(&self.replies.buffer)?;
             let Some(size) = size.filter(|size| *size <= self.replies.buffer.len()) else {
@@ -757,8 +769,12 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             };
             let whole = self.replies.buffer.split_to(size).freeze();
             let message = Message { tag: whole[0], body: whole.slice(5..) };
+            bytes += size + size_of::<Message>();
             match (message.tag, &mut found) {
-                (_, Ok(found)) if message.tag == tag => found.push(message),
+                (b'D', Ok(_)) if bytes > COLLECTED_BYTES => {
+                    found = Err(SqlError::unsupported("so large a reply"))
+                }
+                (tag, Ok(found)) if tags.contains(&tag) => found.push(message),
                 (b'E', _) => (found, self.last_words) = (Err(message.error()), Some(whole)),
                 (b'A' | b'S', _) => {
                     self.seen = self.freshness().floor();
