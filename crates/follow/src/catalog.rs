@@ -305,6 +305,17 @@ fn unchanged_tables(new: &Catalog, old: &Catalog) -> SqlResult<BTreeSet<String>>
     Ok(same.map(|(name, _)| name.clone()).collect())
 }
 
+/// Whether a query of `tables` that was matched to its cache under `old` need not be again under `new`.
+pub fn still_serves(old: &Catalog, new: &Catalog, tables: &[u32]) -> bool {
+    let (Ok(then), Ok(unchanged)) = (upstream_of(old), unchanged_tables(new, old)) else {
+        return false;
+    };
+    let mut read = then.tables.iter().filter(|(_, it)| tables.contains(&it.relation.oid));
+    let stays =
+        |(id, cache)| new.caches.get(id).is_some_and(|it| Arc::ptr_eq(it, cache) || it == cache);
+    read.all(|(name, _)| unchanged.contains(name)) && old.caches.iter().all(stays)
+}
+
 fn reconcile_caches(mut catalog: Catalog, unchanged: &BTreeSet<String>) -> SqlResult<Catalog> {
     let mut wanted = upstream_of(&catalog)?.caches.clone();
     let mut new = Vec::new();

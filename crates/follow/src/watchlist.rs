@@ -61,8 +61,8 @@ pub fn stamps(oids: &str) -> [String; 2] {
 
 /// Gives another value whenever PostgreSQL has parsed it again, as it does once it has heard of a change to
 /// one of the relations. It locks none of them.
-pub fn tripwire(list: &Watchlist) -> String {
-    let named = String::from_iter(list.relations.keys().map(|oid| format!(", '{oid}'::regclass")));
+pub fn tripwire(relations: impl Iterator<Item = u32>) -> String {
+    let named = String::from_iter(relations.map(|oid| format!(", '{oid}'::regclass")));
     format!("SELECT 'now'::timestamptz WHERE num_nulls(0{named}) = 0")
 }
 

@@ -26,12 +26,17 @@ pub struct Upstream {
 }
 
 impl Upstream {
-    /// A column to put in front of a read. With the first nothing can cache it, and with the second only a kept result.
+    /// A column to put in front of a read. With the first nothing can cache it, and with the last only a kept result.
+    /// Each constant makes a shape for which a cache is made unasked. A rarer one comes later in the run.
     pub(super) fn disguise(&self, route: Route) -> Option<&'static str> {
+        const CONSTANTS: [&str; 5] =
+            ["1::bigint", "2::bigint", "3::bigint", "4::bigint", "5::bigint"];
         match route {
             _ if !self.keeps_results => None,
             Route::Uncached => Some("pg_backend_pid()::bigint"),
-            _ => rand::random_bool(0.5).then_some("length(to_tsvector('simple', ''))::bigint"),
+            _ if rand::random_bool(0.5) => Some("length(to_tsvector('simple', ''))::bigint"),
+            _ if rand::random_bool(0.5) => None,
+            _ => CONSTANTS.get(rand::random::<u32>().trailing_zeros() as usize).copied(),
         }
     }
 

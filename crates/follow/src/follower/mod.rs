@@ -41,8 +41,8 @@ use tributary_value::{SqlError, SqlState};
 
 pub(crate) use self::publishing::outlast_transactions;
 pub(crate) use self::start::drop_slot;
-use crate::{Follow, Node, catalog, failover, follower_of, until_following, upstream_mut};
 use crate::messages::{AskReport, Barrier, Glance, Listen, Report, Savings};
+use crate::{Follow, Node, catalog, failover, follower_of, until_following, upstream_mut};
 
 /// How often a node looks whether following has fallen to it. That reads only memory.
 const TURN_CHECK: Duration = Duration::from_millis(50);

@@ -2,7 +2,7 @@
 //!
 //! A *check* reads the catalogs' rows for the followed tables and for whatever has their names, in the cut's
 //! own snapshot. So it shows a migration exactly when the cut does, and takes no lock on those tables.
-//! Functions and operators are many, so it reads them only if a *tripwire* says that one may have changed.
+//! Columns, functions and operators are many, so it reads them only if a *tripwire* says that one may have changed.
 //!
 //! Invariant: under one version of our catalog, two checks have the same stamp only if every query of the
 //! followed tables means the same at both, to every role.
@@ -23,7 +23,8 @@ use crate::{upstream_of, watchlist};
 const CUT: &str =
     "SELECT pg_current_snapshot(), pg_current_wal_insert_lsn(), pg_current_wal_flush_lsn()";
 const CHECK: &str = include_str!("../sql/check.sql");
-/// With `$2`, it leaves the locks alone.
+const TABLES: &str = include_str!("../sql/check_tables.sql");
+/// With `$1`, it leaves the locks alone.
 const TRIPWIRE: &str = include_str!("../sql/tripwire.sql");
 /// Listing this many, as during a dump, costs about what reading the functions does.
 const MANY_LOCKS: u64 = 500;
@@ -35,7 +36,7 @@ const RESPITE: Duration = Duration::from_secs(1);
 pub struct Watch {
     version: Option<u64>,
     statement: String,
-    /// The stamp of functions and operators, and of the watched relations' definitions.
+    /// The stamp of functions and operators, and of the relations' definitions.
     code: String,
     /// What the [tripwire](watchlist::tripwire) of those relations last gave.
     parsed: String,
@@ -62,7 +63,7 @@ impl Watch {
         }
     }
 
-    /// `None` if it should have read the watched relations' definitions, as the next then does.
+    /// `None` if it should have read all definitions, as the next then does.
     async fn attempt(
         &mut self,
         connection: &mut Connection,
@@ -71,13 +72,14 @@ impl Watch {
         let asked = Instant::now();
         let is_crowded = self.crowded_until.is_some_and(|until| asked < until);
         let must_read = !std::mem::take(&mut self.is_armed) || is_crowded;
+        let statement = if must_read { "whole_cut" } else { "cut" };
         // The plan is kept however much the catalogs grow.
         let sql = format!(
-            "SET LOCAL enable_seqscan = off; EXECUTE cut({must_read}, {is_crowded}); EXECUTE wire"
+            "SET LOCAL enable_seqscan = off; EXECUTE {statement}({is_crowded}); EXECUTE wire"
         );
         let [cut @ .., rows, code, is_tripped, locks, parsed] =
             promptly(glimpses.cut::<8>(connection, &sql)).await?;
-        if !code.is_empty() {
+        if must_read {
             self.code = code;
         }
         if locks.parse().is_ok_and(|locks: u64| locks > MANY_LOCKS) {
@@ -85,7 +87,7 @@ impl Watch {
         }
         let is_as_parsed = std::mem::replace(&mut self.parsed, parsed) == self.parsed;
         self.is_armed = is_tripped == "f" && is_as_parsed;
-        Ok((must_read || is_as_parsed)
+        Ok((must_read || self.is_armed)
             .then_some((read_cut(cut, asked)?, rows + self.code.as_str())))
     }
 
@@ -93,24 +95,33 @@ impl Watch {
         let tables = &upstream_of(catalog)?.tables;
         let array = |oids: Vec<u32>| format!("ARRAY{oids:?}::oid[]");
         let names = Vec::from_iter(tables.keys().map(|name| literal(name))).join(",");
+        let oids = Vec::from_iter(tables.values().map(|it| it.relation.oid));
         // The names go in last, so that nothing is put into them.
-        let check = CHECK
-            .replace("MEANINGS", MEANINGS)
-            .replace("TABLES", &array(tables.values().map(|it| it.relation.oid).collect()))
-            .replace("ENUMS", &array(catalog.enums.keys().copied().collect()))
-            .replace("NAMES", &format!("ARRAY[{names}]::name[]"));
+        let [check, followed] = [CHECK, TABLES].map(|sql| {
+            sql.replace("MEANINGS", MEANINGS)
+                .replace("TABLES", &array(oids.clone()))
+                .replace("ENUMS", &array(catalog.enums.keys().copied().collect()))
+                .replace("NAMES", &format!("ARRAY[{names}]::name[]"))
+        });
         let list = &upstream_of(catalog)?.watched;
-        let ([defined, watched], wire) =
-            (watchlist::stamps(&watchlist::oids(list)), watchlist::tripwire(list));
+        let [defined, watched] = watchlist::stamps(&watchlist::oids(list));
+        let wire = watchlist::tripwire(list.relations.keys().copied().chain(oids));
+        let reading = |code: &str| {
+            format!(
+                "{CUT}, ROW({check}, {watched}), {code}, is_tripped OR is_news_due, locks FROM ({TRIPWIRE}) it"
+            )
+        };
         let statement = format!(
-            "PREPARE cut (bool, bool) AS {CUT}, ROW({check}, {watched}),
-                CASE WHEN $1 OR is_tripped OR is_news_due THEN concat_ws('|', {CODE}, {defined}) ELSE '' END, is_tripped, locks
-             FROM ({TRIPWIRE}) tripwire;
-             PREPARE wire AS {wire}"
+            "PREPARE cut (bool) AS {}; PREPARE whole_cut (bool) AS {}; PREPARE wire AS {wire}",
+            reading("''"),
+            reading(&format!("ROW({CODE}, {followed}, {defined})"))
         );
         if statement != self.statement {
-            let free =
-                if self.statement.is_empty() { "" } else { "DEALLOCATE cut; DEALLOCATE wire" };
+            let free = if self.statement.is_empty() {
+                ""
+            } else {
+                "DEALLOCATE cut; DEALLOCATE whole_cut; DEALLOCATE wire"
+            };
             promptly(connection.query(&format!("{free}; {statement}"))).await?;
             self.statement = statement;
         }

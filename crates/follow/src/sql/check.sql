@@ -1,11 +1,7 @@
--- All that the reading of a followed table's rows rests on, and a role's right to them.
-(SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_class WHERE oid = ANY(TABLES)),
+-- What else the reading of a followed table's rows rests on, and a role's right to them. No tripwire covers it.
 (SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_enum WHERE enumtypid = ANY(ENUMS)),
-(SELECT sum(xmin::text::int8) FROM pg_attribute WHERE attrelid = ANY(TABLES) AND attnum > 0),
-(SELECT sum(xmin::text::int8) FROM pg_index WHERE indrelid = ANY(TABLES) AND (indisprimary OR indisreplident)),
 (SELECT sum(xmin::text::int8) FROM pg_seclabel WHERE objoid = ANY(TABLES)),
 (SELECT sum(xmin::text::int8) FROM pg_publication),
-(SELECT sum(xmin::text::int8) FROM pg_publication_rel WHERE prrelid = ANY(TABLES)),
 -- Whatever has the name of a table or an enum, and so may hide it, with its schema.
 (SELECT concat(count(*), '.', sum(hashoidextended(named.oid, n.xmin::text::int8) # writer::text::int8))
  FROM (SELECT oid, xmin, relnamespace FROM pg_class WHERE relname = ANY(NAMES)

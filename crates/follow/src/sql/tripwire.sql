@@ -14,5 +14,5 @@ FROM (
     SELECT count(*) AS locks, coalesce(bool_or(mode = 'ExclusiveLock'
         AND age(transactionid) > age(xid(pg_snapshot_xmax(pg_current_snapshot())))
         AND transactionid <> ALL (ARRAY(SELECT xid(pg_snapshot_xip(pg_current_snapshot()))))), false) AS is_news_due
-    FROM pg_locks WHERE NOT $2) held
+    FROM pg_locks WHERE NOT $1) held
 OFFSET 0

@@ -45,7 +45,7 @@ pub struct Route {
     /// Whether a cache reads the same tables, so that the query may fit it with other literals.
     pub is_near: bool,
     pub reads_zone: bool,
-    pub cached: Option<Cached>,
+    pub cached: Option<Arc<Cached>>,
     /// Whether it has no cache, and PostgreSQL's replies to it might be kept.
     pub may_be_kept: bool,
     /// Whether one has been.
@@ -108,7 +108,7 @@ impl Route {
             route.reads_zone = prepared.reads_zone;
             if prepared.matches_a_cache() {
                 match Cached::new(text, &declared, prepared, &tables) {
-                    Ok(cached) => route.cached = Some(cached),
+                    Ok(cached) => route.cached = Some(Arc::new(cached)),
                     Err(why) => route.objection = Some(why),
                 }
             }
@@ -117,6 +117,25 @@ impl Route {
             && catalog.upstream.as_ref().is_some_and(|it| it.automatic.is_on)
             && text.is_some_and(|text| Traits::of(text.as_bytes()).effects.reads);
         route
+    }
+
+    /// The same under another catalog, without parsing or binding it again. `None` unless it has a cache, and
+    /// all that has changed is other tables and new caches.
+    fn carried_over(&self, catalog: &Catalog) -> Option<Route> {
+        let cached = self.cached.clone()?;
+        tributary_follow::still_serves(&cached.prepared.catalog, catalog, &cached.tables).then(
+            || Route {
+                definition: self.definition.clone(),
+                zone: self.zone.clone(),
+                version: catalog.version,
+                shape: self.shape.clone(),
+                account: self.account.clone(),
+                cached: Some(cached),
+                is_kept: false.into(),
+                objection: None,
+                ..*self
+            },
+        )
     }
 
     pub fn account(&self, shared: &Shared) -> &Account {
@@ -308,8 +327,15 @@ impl Routes {
             return route;
         }
         let old = find(&generations.old);
+        let earlier = generations.young.get(&hash).or(generations.old.get(&hash));
+        let earlier =
+            earlier.filter(|it| it.suits(it.version, zone) && it.is_of(definition)).cloned();
         drop(generations);
-        let route = old.unwrap_or_else(|| Arc::new(Route::new(definition, zone, catalog())));
+        let route = old.unwrap_or_else(|| {
+            let catalog = catalog();
+            let carried = earlier.and_then(|it| it.carried_over(&catalog));
+            Arc::new(carried.unwrap_or_else(|| Route::new(definition, zone, catalog)))
+        });
         let mut generations = self.0.write();
         generations.young.insert(hash, route.clone());
         generations.young_bytes += definition.len();

@@ -330,7 +330,7 @@ impl<C: Client> RelayedSession<'_, C> {
 
 impl Action {
     fn cached(&self) -> Option<&Cached> {
-        if let Action::Read(route) = self { route.cached.as_ref() } else { None }
+        if let Action::Read(route) = self { route.cached.as_deref() } else { None }
     }
 
     /// The types of its parameters, and how many columns it has.
