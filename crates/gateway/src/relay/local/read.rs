@@ -35,7 +35,7 @@ impl<C: Client> RelayedSession<'_, C> {
         formats: &[Format],
     ) -> Attempt<u64> {
         let (shared, freshness) = (self.shared(), self.freshness());
-        let Cached { prepared, admitted, tables, .. } = route.cached.as_ref().or_relay()?;
+        let Cached { prepared, admitted, tables, .. } = route.cached.as_deref().or_relay()?;
         let is_binary = formats.iter().map(|format| *format == Format::Binary);
         let is_text_only = admitted.origins.iter().map(|it| it.is_some_and(|it| it.is_text_only));
         require(!is_binary.clone().zip(is_text_only).any(|(a, b)| a && b))?;
