@@ -20,7 +20,7 @@ use crate::sequences::Lines;
 use crate::steering::Steering;
 use crate::{
     CatalogError, ClusterTime, Epoch, FetchError, Frame, Gone, Horizon, Membership, Moment, NodeId,
-    Pending, Position, Reporter, Schema, ShardId, Status, Token, TokenError, Touch, Transaction,
+    Pending, Position, Reporter, Schema, ShardId, Status, Token, TokenError, Transaction,
     Unreachable, keepers, lease, token,
 };
 
@@ -506,11 +506,7 @@ impl Cluster {
         let fetched = fetch::frames(node, &node.archives(), request).await;
         let mut page = fetched
             .map_err(|_| if expired() { FetchError::Gone } else { FetchError::Unreachable })?;
-        node.timeline.write().prepend(
-            &page,
-            tokio::time::Instant::now(),
-            node.config.timeline_bytes,
-        );
+        node.timeline.write().prepend(&page, tokio::time::Instant::now(), &node.config);
         page.retain(|frame| frame.epoch <= through);
         Ok(page)
     }
@@ -531,7 +527,7 @@ impl Cluster {
         through <= self.newest() && self.node().touched.last(source, hash).min(through) <= after
     }
 
-    /// The advances in `(after, through]` that may have changed a key, oldest first. Usually there
+    /// The frames in `(after, through]` that may have changed a key, oldest first. Usually there
     /// are none, which takes no lock. `through` must not be past `newest`.
     pub fn touches(
         &self,
@@ -539,7 +535,7 @@ impl Cluster {
         hash: KeyHash,
         after: Epoch,
         through: Epoch,
-    ) -> Result<Vec<Touch>, Gone> {
+    ) -> Result<Vec<Arc<Frame>>, Gone> {
         if through > self.newest() {
             return Err(Gone);
         }
@@ -557,7 +553,7 @@ impl Cluster {
         hash: KeyHash,
         mut after: Epoch,
         through: Epoch,
-    ) -> Result<Vec<Touch>, FetchError> {
+    ) -> Result<Vec<Arc<Frame>>, FetchError> {
         self.wait_epoch(through).await;
         let mut touches = Vec::new();
         loop {
@@ -566,8 +562,8 @@ impl Cluster {
                 return Ok(touches);
             }
             for frame in self.frames(after, through).await? {
-                touches.extend(Touch::find(&frame, source, hash));
                 after = frame.epoch;
+                touches.extend(frame.digest.may_name(source, hash).then_some(frame));
             }
         }
     }

@@ -18,7 +18,8 @@ pub struct Config {
     /// The most that the sequencer keeps on disk of old frames for indexes that lag. It
     /// overrides `retention`, except for the last second.
     pub retained_bytes: u64,
-    /// The most that this node keeps in memory of recent frames.
+    /// The most that this node keeps in memory of recent frames. If those of the whole `retention` fit, an
+    /// index that has stalled need not fetch any from the sequencer.
     pub timeline_bytes: usize,
     /// The most bytes of one key's changes that ride in its notice, if some nodes lack a replica of
     /// its shard. Every node hears of them, and none has to pull them.
@@ -67,6 +68,11 @@ impl Config {
     /// Enough for a change to a count, which is always worth sending to every node.
     pub const INLINE_COUNT_BYTES: usize = 48;
 
+    /// How much of the timeline may be for what is seldom read again: rosters, and frames past their retention.
+    pub(crate) fn idle_timeline_bytes(&self) -> usize {
+        self.timeline_bytes.min(32 << 20)
+    }
+
     /// The tick's period in a cluster of this size. An epoch costs messages on every node however
     /// little it says, so a large cluster has fewer.
     pub(crate) fn period(&self, nodes: usize) -> Duration {
@@ -92,7 +98,7 @@ impl Default for Config {
             settle_deadline: Duration::from_millis(150),
             retention: Duration::from_secs(10),
             retained_bytes: 1 << 30,
-            timeline_bytes: 32 << 20,
+            timeline_bytes: 512 << 20,
             inline_bytes: Config::INLINE_COUNT_BYTES,
             naming: Naming::default(),
             fully_connected: 128,

@@ -40,10 +40,9 @@ pub(crate) struct FetchFrames {
 impl FetchFrames {
     /// What to send of the frames that were found.
     pub fn answer(self, mut page: Frames) -> Frames {
-        let is_listing =
-            |frame: &Frame| frame.advances.iter().any(|it| !it.notices.rosters().is_empty());
+        let is_listing = |frame: &Frame| frame.digest.listed_weight() > 0;
         for frame in page.iter_mut().filter(|it| !self.wants_rosters && is_listing(it)) {
-            Arc::make_mut(frame).advances.iter_mut().for_each(|it| it.notices.drop_rosters());
+            Arc::make_mut(frame).digest = frame.digest.without_rosters();
         }
         page
     }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tributary_replica::GroupId;
 use tributary_schema::{Delta, SequenceId, SourceId};
 
-use crate::{Amendment, Decision, NodeId, Notices};
+use crate::{Amendment, Decision, Digest, NodeId};
 
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -47,8 +47,10 @@ impl Epoch {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Frame {
     pub epoch: Epoch,
-    /// At most one for each shard, in order of shard.
-    pub advances: Vec<Advance>,
+    /// What it makes visible: at most one for each shard, in order of shard.
+    pub spans: Vec<Span>,
+    /// Names every source key that those changed.
+    pub digest: Digest,
     /// The transactions that this epoch commits or aborts.
     pub decisions: Vec<Decision>,
     /// The prepares whose outcome entries this cut has reached.
@@ -68,7 +70,7 @@ impl Frame {
 
     /// The shards whose place or unresolved outcomes this frame may change, some more than once.
     pub(crate) fn shards(&self) -> impl Iterator<Item = ShardId> {
-        let advanced = self.advances.iter().map(|advance| advance.span.shard);
+        let advanced = self.spans.iter().map(|span| span.shard);
         let decided = self.decisions.iter().flat_map(|it| &it.prepares).map(|(shard, _)| *shard);
         let added = self.events.iter().filter_map(|event| match event {
             Event::Membership(Amendment::Shard(info)) => Some(info.id),
@@ -97,9 +99,8 @@ impl Frame {
 
     /// Roughly how much memory it takes.
     pub(crate) fn weight(&self) -> usize {
-        /// A guess at what one advance, decision or event takes with its allocations.
+        /// A guess at what one span, decision or event takes with its allocations.
         const ITEM: usize = 128;
-        let notices = self.advances.iter().map(|advance| advance.notices.weight());
         let events = self.events.iter().map(|event| match event {
             Event::Catalog(delta) => {
                 (delta.definitions.tables.len() + delta.definitions.caches.len()) * ITEM * 8
@@ -107,8 +108,8 @@ impl Frame {
             Event::Announcement(message) => message.len(),
             _ => 0,
         });
-        let items = 1 + self.advances.len() + self.decisions.len() + self.events.len();
-        items * ITEM + notices.sum::<usize>() + events.sum::<usize>()
+        let items = 1 + self.spans.len() + self.decisions.len() + self.events.len();
+        items * ITEM + self.digest.weight() + events.sum::<usize>()
     }
 }
 
@@ -155,14 +156,6 @@ pub struct Horizon {
     pub epoch: Epoch,
     /// They need no changes at or below this position, not even a prepare's.
     pub position: Position,
-}
-
-/// All that one epoch makes visible on one shard.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Advance {
-    pub span: Span,
-    /// Every source key that changed in the span has at least one notice.
-    pub notices: Notices,
 }
 
 /// A piece of a shard's change log. It stands on its own, so a replica that is asked for a span's

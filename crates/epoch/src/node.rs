@@ -36,7 +36,7 @@ use crate::revocations::Revocations;
 use crate::sequencer::service::Sequencer;
 use crate::state::State;
 use crate::stoppage::Standstills;
-use crate::timeline::{Frames, Indexed, Timeline};
+use crate::timeline::{Frames, Timeline};
 use crate::touched::TouchTable;
 use crate::{
     ClusterTime, Config, Epoch, Frame, Membership, NodeId, Outcome, Position, Schema, ShardId,
@@ -181,6 +181,7 @@ pub(crate) struct Node {
     core: Mutex<Core>,
     tick_sooner: Notify,
     epochs: Counter,
+    notices: Counter,
     pub freshness: Histogram,
     view_delay: Histogram,
     late_views: Counter,
@@ -211,7 +212,7 @@ impl Node {
         let node = Arc::new(Node {
             host: host.clone(),
             id,
-            touched: TouchTable::new(epoch, config.timeline_bytes / 4, now),
+            touched: TouchTable::new(epoch, config.idle_timeline_bytes() / 4, now),
             config,
             sequencer,
             newest: Watermark::default(),
@@ -240,6 +241,9 @@ impl Node {
             core: Mutex::new(core),
             tick_sooner: Notify::new(),
             epochs: host.metrics().counter("tributary_epochs_total", "Epochs received."),
+            notices: host
+                .metrics()
+                .counter("tributary_notices_total", "Changed keys that epochs named."),
             view_delay: host.metrics().histogram(
                 "tributary_view_delay_seconds",
                 "From an epoch's arrival until this node's caches show it.",
@@ -573,18 +577,18 @@ impl Node {
     }
 
     fn apply(&self, core: &Core, frame: &Arc<Frame>, now: Instant) {
-        let indexed = Indexed::new(frame.clone(), now);
         self.touched.note(frame, now);
         let mut timeline = self.timeline.write();
-        timeline.push(indexed);
+        timeline.push(frame, now);
         self.sequencer.witness.note(timeline.state());
-        timeline.trim(self.settled.get(), core.relay.done(), self.config.timeline_bytes);
+        timeline.trim(self.settled.get(), core.relay.done(), &self.config);
         drop(timeline);
         if frame.is_memorable() {
             self.memorable.notify_one();
         }
         self.announce_newest();
         self.epochs.increment();
+        self.notices.add(frame.digest.notices() as u64);
         for decision in &frame.decisions {
             if let Some(waiter) = self.undecided.lock().remove(&decision.transaction) {
                 _ = waiter.send(decision.outcome(frame.epoch));

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tributary_host::Address;
 use tributary_schema::SourceId;
 
-use crate::{Epoch, NodeId, Notices, Position, ShardId, Split};
+use crate::{Digest, Epoch, NodeId, Position, ShardId, Split};
 
 /// A reading of the sequencer's clock, in milliseconds.
 ///
@@ -80,8 +80,8 @@ pub struct Report {
     /// The run is `(after, through]`, and is not empty.
     pub after: Position,
     pub through: Position,
-    /// For the plain writes, in the order in which they apply.
-    pub notices: Notices,
+    /// Of the plain writes.
+    pub digest: Digest,
     pub votes: Vec<Vote>,
     /// The transactions whose outcome entries are in the run.
     pub resolved: Vec<TransactionId>,
@@ -102,9 +102,9 @@ pub struct Birth {
 impl Report {
     /// Roughly how much memory it takes.
     pub(crate) fn weight(&self) -> usize {
-        let held = self.votes.iter().flat_map(|vote| &vote.prepare).map(|it| &it.notices);
-        let notices = held.chain([&self.notices]).map(Notices::weight).sum::<usize>();
-        size_of::<Report>() + size_of_val(&self.votes[..]) + notices
+        let held = self.votes.iter().flat_map(|vote| &vote.prepare).map(|it| &it.digest);
+        let digests = held.chain([&self.digest]).map(Digest::weight).sum::<usize>();
+        size_of::<Report>() + size_of_val(&self.votes[..]) + digests
     }
 }
 
@@ -120,8 +120,8 @@ pub struct Vote {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Prepare {
     pub position: Position,
-    /// The sequencer holds these back until the epoch that commits the transaction.
-    pub notices: Notices,
+    /// The sequencer holds this back until the epoch that commits the transaction.
+    pub digest: Digest,
 }
 
 /// How far one index has got on one shard.

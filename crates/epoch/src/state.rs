@@ -140,11 +140,11 @@ impl State {
     pub fn apply(&mut self, frame: &Frame) {
         assert_eq!(frame.epoch, self.epoch.next(), "frames are applied in order");
         self.epoch = frame.epoch;
-        for advance in &frame.advances {
-            let shard = self.shard(advance.span.shard);
-            assert_eq!(shard.position, advance.span.after, "spans are contiguous");
-            assert!(advance.span.after <= advance.span.through, "a cut never goes back");
-            shard.position = advance.span.through;
+        for span in &frame.spans {
+            let shard = self.shard(span.shard);
+            assert_eq!(shard.position, span.after, "spans are contiguous");
+            assert!(span.after <= span.through, "a cut never goes back");
+            shard.position = span.through;
         }
         for (shard, prepare) in &frame.resolved {
             self.shard(*shard).unresolved.retain(|it| it.prepare != *prepare);

@@ -10,77 +10,25 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use tributary_schema::{KeyHash, SourceId};
 
-use crate::membership::mix;
 use crate::state::State;
 use crate::withdrawals::Withdrawals;
-use crate::{Advance, Epoch, Frame, Gone, Moment, ShardId};
+use crate::{Config, Epoch, Frame, Gone, Moment, ShardId};
 
-/// Views that fall behind by more than so many timelines' worth of frames start again.
+/// Views that fall behind by more than so many idle timelines' worth of frames start again.
 const SPARED_BUDGETS: usize = 4;
 
-/// An advance with a notice that may name some key.
-#[derive(Clone, Debug)]
-pub struct Touch {
+struct Kept {
     frame: Arc<Frame>,
-    advance: usize,
-}
-
-impl Touch {
-    /// The epoch at which the key may have changed.
-    pub fn epoch(&self) -> Epoch {
-        self.frame.epoch
-    }
-
-    /// Its notices say whether the key did change, and its span where to pull that from.
-    pub fn advance(&self) -> &Advance {
-        &self.frame.advances[self.advance]
-    }
-
-    /// Searches a frame that is not in the timeline.
-    pub(crate) fn find(frame: &Arc<Frame>, source: SourceId, hash: KeyHash) -> Vec<Touch> {
-        let touches = |advance: &Advance| advance.notices.iter().any(|n| n.may_name(source, hash));
-        let advances = (0..frame.advances.len()).filter(|at| touches(&frame.advances[*at]));
-        advances.map(|advance| Touch { frame: frame.clone(), advance }).collect()
-    }
-}
-
-/// Stands for a key, or with `None` for a whole source.
-pub(crate) fn fingerprint(source: SourceId, hash: Option<KeyHash>) -> u64 {
-    let source = mix(source.0.into());
-    hash.map_or(source, |hash| mix(source ^ hash.0))
-}
-
-/// A frame, ready to be searched.
-pub(crate) struct Indexed {
-    frame: Arc<Frame>,
-    /// Each notice's fingerprint and advance, sorted.
-    index: Box<[(u64, usize)]>,
     weight: usize,
     arrived: Instant,
 }
 
-impl Indexed {
-    pub fn new(frame: Arc<Frame>, arrived: Instant) -> Indexed {
-        let mut index = Vec::new();
-        for (at, advance) in frame.advances.iter().enumerate() {
-            index.extend(advance.notices.iter().map(|n| (fingerprint(n.source(), n.hash()), at)));
-        }
-        index.sort_unstable();
-        index.dedup();
-        let weight = frame.weight() + size_of_val(&index[..]);
-        Indexed { frame, index: index.into(), weight, arrived }
-    }
-
-    fn advances(&self, fingerprint: u64) -> impl Iterator<Item = usize> {
-        let first = self.index.partition_point(|(other, _)| *other < fingerprint);
-        self.index[first..].iter().take_while(move |it| it.0 == fingerprint).map(|it| it.1)
-    }
-}
-
 pub(crate) struct Timeline {
     state: State,
-    frames: VecDeque<Indexed>,
+    frames: VecDeque<Kept>,
     weight: usize,
+    /// How much of that is rosters.
+    listed_weight: usize,
     oldest: Epoch,
     /// For each shard, its moment at every epoch that changed it, and the last before `oldest`.
     moments: BTreeMap<ShardId, VecDeque<Moment>>,
@@ -97,6 +45,7 @@ impl Timeline {
             state,
             frames: VecDeque::new(),
             weight: 0,
+            listed_weight: 0,
             oldest,
             moments: BTreeMap::new(),
             spared: BTreeMap::new(),
@@ -120,12 +69,19 @@ impl Timeline {
         Epoch(self.state.epoch.0 - self.frames.len() as u64)
     }
 
-    pub fn push(&mut self, indexed: Indexed) {
-        self.state.apply(&indexed.frame);
-        self.withdrawals.note(&indexed.frame);
-        indexed.frame.shards().for_each(|shard| self.record_moment(shard));
-        self.weight += indexed.weight;
-        self.frames.push_back(indexed);
+    pub fn push(&mut self, frame: &Arc<Frame>, now: Instant) {
+        self.state.apply(frame);
+        self.withdrawals.note(frame);
+        frame.shards().for_each(|shard| self.record_moment(shard));
+        let kept = self.weigh_in(frame, now);
+        self.frames.push_back(kept);
+    }
+
+    fn weigh_in(&mut self, frame: &Arc<Frame>, arrived: Instant) -> Kept {
+        let weight = frame.weight();
+        self.weight += weight;
+        self.listed_weight += frame.digest.listed_weight();
+        Kept { frame: frame.clone(), weight, arrived }
     }
 
     fn record_moment(&mut self, shard: ShardId) {
@@ -138,23 +94,32 @@ impl Timeline {
     }
 
     /// Keeps older frames too, as far as they adjoin the timeline and fit.
-    pub fn prepend(&mut self, frames: &[Arc<Frame>], now: Instant, budget: usize) {
+    pub fn prepend(&mut self, frames: &[Arc<Frame>], now: Instant, config: &Config) {
         for frame in frames.iter().rev() {
-            if frame.epoch == self.start() && self.weight < budget {
-                let indexed = Indexed::new(frame.clone(), now);
-                self.weight += indexed.weight;
-                self.frames.push_front(indexed);
+            if frame.epoch == self.start() && self.weight < config.idle_timeline_bytes() {
+                let kept = self.weigh_in(frame, now);
+                self.frames.push_front(kept);
             }
         }
     }
 
+    fn is_over_budget(&self, config: &Config) -> bool {
+        let ends = self.frames.front().zip(self.frames.back());
+        let is_old =
+            ends.is_some_and(|(first, last)| first.arrived + config.retention < last.arrived);
+        let idle = if is_old { self.weight } else { self.listed_weight };
+        self.weight > config.timeline_bytes || idle > config.idle_timeline_bytes()
+    }
+
     /// Drops the frames that the horizon has passed, and the oldest while over budget. Those after
     /// `settled` stay, since reads are being answered there. Those after `done` are spared.
-    pub fn trim(&mut self, settled: Epoch, done: Epoch, budget: usize) {
-        while self.start() < settled && (self.start() < self.state.horizon || self.weight > budget)
+    pub fn trim(&mut self, settled: Epoch, done: Epoch, config: &Config) {
+        while self.start() < settled
+            && (self.start() < self.state.horizon || self.is_over_budget(config))
         {
-            let Some(Indexed { frame, weight, .. }) = self.frames.pop_front() else { return };
+            let Some(Kept { frame, weight, .. }) = self.frames.pop_front() else { return };
             self.weight -= weight;
+            self.listed_weight -= frame.digest.listed_weight();
             self.oldest = self.oldest.max(frame.epoch);
             for shard in frame.shards() {
                 let Some(moments) = self.moments.get_mut(&shard) else { continue };
@@ -166,7 +131,7 @@ impl Timeline {
                 self.spared_weight += weight;
             }
         }
-        if self.spared_weight > budget.saturating_mul(SPARED_BUDGETS) {
+        if self.spared_weight > config.idle_timeline_bytes() * SPARED_BUDGETS {
             self.release(self.state.epoch);
         }
     }
@@ -189,7 +154,7 @@ impl Timeline {
         epochs.map(|epoch| self.frame(epoch).or_else(|Gone| spared(epoch))).collect()
     }
 
-    fn range(&self, after: Epoch, through: Epoch) -> Result<impl Iterator<Item = &Indexed>, Gone> {
+    fn range(&self, after: Epoch, through: Epoch) -> Result<impl Iterator<Item = &Kept>, Gone> {
         if after < self.start() || after > through || through > self.state.epoch {
             return Err(Gone);
         }
@@ -197,28 +162,28 @@ impl Timeline {
         Ok(self.frames.range(offset(after)..offset(through)))
     }
 
-    fn get(&self, epoch: Epoch) -> Option<&Indexed> {
+    fn get(&self, epoch: Epoch) -> Option<&Kept> {
         self.frames.get(usize::try_from(epoch.0.checked_sub(self.start().0 + 1)?).ok()?)
     }
 
     pub fn frame(&self, epoch: Epoch) -> Result<Arc<Frame>, Gone> {
-        self.get(epoch).map(|indexed| indexed.frame.clone()).ok_or(Gone)
+        self.get(epoch).map(|kept| kept.frame.clone()).ok_or(Gone)
     }
 
     /// When a frame arrived, or for one that was dropped, when the oldest did.
     pub fn arrival(&self, epoch: Epoch) -> Option<Instant> {
-        self.get(epoch.max(self.oldest.next())).map(|indexed| indexed.arrived)
+        self.get(epoch.max(self.oldest.next())).map(|kept| kept.arrived)
     }
 
     /// The first frames of `(after, through]`, stopping once they weigh `limit`.
     pub fn page(&self, after: Epoch, through: Epoch, limit: usize) -> Result<Frames, Gone> {
         let mut weight = 0;
-        let fitting = self.range(after, through)?.take_while(|indexed| {
+        let fitting = self.range(after, through)?.take_while(|kept| {
             let fits = weight < limit;
-            weight += indexed.weight;
+            weight += kept.weight;
             fits
         });
-        Ok(fitting.map(|indexed| indexed.frame.clone()).collect())
+        Ok(fitting.map(|kept| kept.frame.clone()).collect())
     }
 
     pub fn moment(&self, shard: ShardId, epoch: Epoch) -> Result<Moment, Gone> {
@@ -242,28 +207,20 @@ impl Timeline {
 
     /// The transactions that these frames have aborted.
     pub fn aborted(&self) -> impl Iterator<Item = crate::TransactionId> {
-        let decisions = self.frames.iter().flat_map(|indexed| &indexed.frame.decisions);
+        let decisions = self.frames.iter().flat_map(|kept| &kept.frame.decisions);
         decisions.filter(|it| !it.committed).map(|it| it.transaction)
     }
 
+    /// The frames of `(after, through]` that may have changed a key.
     pub fn touches(
         &self,
         source: SourceId,
         hash: KeyHash,
         after: Epoch,
         through: Epoch,
-    ) -> Result<Vec<Touch>, Gone> {
-        let (key, all) = (fingerprint(source, Some(hash)), fingerprint(source, None));
-        let (mut touches, mut advances) = (Vec::new(), Vec::new());
-        for indexed in self.range(after, through)? {
-            advances.extend(indexed.advances(key).chain(indexed.advances(all)));
-            advances.sort_unstable();
-            advances.dedup();
-            let frame = &indexed.frame;
-            touches
-                .extend(advances.drain(..).map(|advance| Touch { frame: frame.clone(), advance }));
-        }
-        Ok(touches)
+    ) -> Result<Frames, Gone> {
+        let frames = self.range(after, through)?.map(|kept| &kept.frame);
+        Ok(frames.filter(|frame| frame.digest.may_name(source, hash)).cloned().collect())
     }
 }
 

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tributary_schema::{KeyHash, SourceId};
 
-use crate::timeline::fingerprint;
+use crate::membership::mix;
 use crate::{Epoch, Frame};
 
 /// Buckets are allocated this many at a time, and kept, since readers take no lock.
@@ -71,7 +71,7 @@ impl TouchTable {
     }
 
     fn of_key(&self, source: SourceId, hash: KeyHash) -> &AtomicU64 {
-        self.bucket(fingerprint(source, Some(hash)) as usize & (self.size.load(Acquire) - 1))
+        self.bucket(mix(hash.0 ^ u64::from(source.0)) as usize & (self.size.load(Acquire) - 1))
     }
 
     fn of_source(&self, source: SourceId) -> &AtomicU64 {
@@ -79,8 +79,7 @@ impl TouchTable {
     }
 
     pub fn note(&self, frame: &Frame, now: Instant) {
-        let notices = frame.advances.iter().flat_map(|advance| advance.notices.iter());
-        self.note_keys(frame.epoch, notices.map(|it| (it.source(), it.hash())), now);
+        self.note_keys(frame.epoch, frame.digest.names(), now);
     }
 
     fn note_keys(
@@ -90,11 +89,11 @@ impl TouchTable {
         now: Instant,
     ) {
         let mut window = self.window.lock();
-        for (source, hash) in keys {
+        keys.for_each(|(source, hash)| {
             let bucket = hash.map_or_else(|| self.of_source(source), |it| self.of_key(source, it));
             window.touched += usize::from(bucket.load(Relaxed) <= window.after.0);
             bucket.store(epoch.0, Relaxed);
-        }
+        });
         if now >= window.started + WINDOW {
             self.fit(window.touched);
             *window = Tenure { after: epoch, started: now, touched: 0 };
@@ -132,7 +131,6 @@ impl TouchTable {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::membership::mix;
 
     const SOURCE: SourceId = SourceId(1);
     const EPOCHS_A_SECOND: u64 = 16;

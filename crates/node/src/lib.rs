@@ -30,6 +30,7 @@ pub struct Config {
     pub lookup_memory: usize,
     /// See [`MirrorConfig`].
     pub survey_every: Duration,
+    pub keys_in_a_turn: usize,
     pub cluster: tributary_fleet::Config,
     pub replicas: tributary_replica::Options,
     pub gateway: tributary_gateway::Config,
@@ -43,6 +44,7 @@ impl Default for Config {
             thresholds: Default::default(),
             lookup_memory: 256 << 10,
             survey_every: MirrorConfig::default().survey_every,
+            keys_in_a_turn: MirrorConfig::default().keys_in_a_turn,
             cluster: Default::default(),
             replicas: Default::default(),
             gateway: Default::default(),
@@ -91,7 +93,11 @@ impl Node {
         let cluster = fleet.cluster().clone();
         // The cache's own table takes a sixteenth. It also gets the room that mirrors leave to grow in.
         let memory = config.lookup_memory / 16 * 15;
-        let mirrors = MirrorConfig { memory, survey_every: config.survey_every };
+        let mirrors = MirrorConfig {
+            memory,
+            survey_every: config.survey_every,
+            keys_in_a_turn: config.keys_in_a_turn,
+        };
         let shards = Shards::start(host.clone(), &fleet, store, replicas.clone(), mirrors);
         cluster.admitted().await;
         admitted(replicas.clone());

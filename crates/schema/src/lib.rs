@@ -18,7 +18,6 @@ mod map;
 mod mutation;
 mod names;
 mod ordering;
-mod pack;
 mod plan;
 mod rel;
 mod renew;
@@ -33,6 +32,7 @@ mod tagged;
 mod texts;
 mod unfinished;
 mod upstream;
+pub mod varint;
 mod walk;
 
 pub use blob::Blob;
@@ -52,7 +52,6 @@ pub use names::{
     schema_among, schema_name,
 };
 pub use ordering::Ordering;
-pub use pack::{Unpacked, pack};
 pub use plan::*;
 pub use rel::*;
 pub use restoring::Restoring;

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
-use tributary_epoch::{Epoch, FetchError, Frame, Notice, Span};
+use tributary_epoch::{Column, Epoch, FetchError, Frame, Span};
 use tributary_node::Node;
 use tributary_schema::{Catalog, SourceId};
 use tributary_shard::{KeyChanges, KeyRange, ReadClass, ReadError, Selection, Shards};
@@ -151,9 +151,11 @@ impl<'a> Observer<'a> {
     }
 
     fn take(&mut self, frame: &Frame) {
-        let is_ours = |notice: &Notice| self.sources.contains(&notice.source());
-        let ours = frame.advances.iter().filter(|advance| advance.notices.iter().any(is_ours));
-        let wanted = ours.map(|advance| advance.span.clone()).collect();
+        let noticed = frame.digest.columns().flat_map(Column::iter).map(|it| (it.source, it.span));
+        let named = noticed.chain(frame.digest.sweeps().iter().map(|it| (it.source, it.span)));
+        let ours = named.filter(|(source, _)| self.sources.contains(source)).map(|(_, span)| span);
+        let ours = BTreeSet::from_iter(ours);
+        let wanted = ours.into_iter().map(|span| frame.spans[span].clone()).collect();
         self.partial.insert(frame.epoch, Partial { wanted, ..Partial::default() });
         self.taken = frame.epoch;
     }

@@ -290,6 +290,7 @@ fn draw_layout(dice: &mut Dice) -> Layout {
     // From no room for mirrors, through slices of them and gaps, to all of them whole.
     config.lookup_memory = [256 << 10, 0, 256 << 10, 2 << 10, 6 << 10][(nodes + 2 * shards) % 5];
     config.survey_every = Duration::from_millis(100);
+    config.keys_in_a_turn = 1;
     Layout {
         nodes,
         voters: 0,

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::heavy::HEAVY_BYTES;
-use crate::{Config, Epoch, Frame, Notice, Schema};
+use crate::{Config, Epoch, Frame, Schema};
 
 /// Lateness is a moving average over about this many samples, of which there are ten a second.
 const SMOOTHING: u32 = 8;
@@ -44,6 +44,8 @@ const STRIKES_TO_COMPLAIN: u8 = 20;
 const STRIKES_BETWEEN_COMPLAINTS: u8 = 10;
 /// Bounds the epochs that are being timed while the views are stuck. It is seconds of them.
 const MOST_UNDONE: usize = 1024;
+/// About what a hundred small writes add to a frame.
+const BUSY_SPAN_BYTES: usize = 8 << 10;
 
 /// It leaves the node time to say so, before the root gives up on it.
 pub(crate) const LONGEST_RESPITE: Duration = Duration::from_millis(2900);
@@ -51,12 +53,11 @@ pub(crate) const LONGEST_RESPITE: Duration = Duration::from_millis(2900);
 /// Whether a frame lists very many keys, or has too many to list, which each node then has to ask a shard for.
 /// No result reads a source that is not published, so nobody asks about its backfill.
 pub(super) fn is_large(frame: &Frame, schema: &Schema) -> bool {
-    let is_unnamed = |notice: &Notice| match *notice {
-        Notice::All { source } => schema.published(&[source]).is_some(),
-        _ => false,
-    };
-    let mut notices = frame.advances.iter().flat_map(|advance| advance.notices.iter());
-    frame.weight() >= HEAVY_BYTES || notices.any(is_unnamed)
+    let is_published = |source| schema.published(&[source]).is_some();
+    // A frame of very many shards is heavy without any large write.
+    frame.weight() >= HEAVY_BYTES.max(frame.spans.len() * BUSY_SPAN_BYTES)
+        || frame.digest.listed_weight() >= HEAVY_BYTES
+        || frame.digest.unlisted().any(|sweep| is_published(sweep.source))
 }
 
 /// The lateness of some nodes, in a form that adds up.

@@ -5,6 +5,7 @@
 //! that wrote it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::iter::repeat;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,8 +23,8 @@ use super::transactions::Transactions;
 use crate::state::State;
 use crate::timeline::Frames;
 use crate::{
-    Advance, Amendment, Birth, ClusterTime, Epoch, Event, Frame, Member, Membership, NodeId,
-    NodeRole, NodeState, Notices, Position, ShardId, Span, Tenure, Transaction,
+    Amendment, Birth, ClusterTime, Digest, Epoch, Event, Frame, Member, Membership, NodeId,
+    NodeRole, NodeState, Position, ShardId, Span, Tenure, Transaction,
 };
 
 /// Old frames are trimmed from one mark to another, so retention is kept to within this.
@@ -72,6 +73,12 @@ pub struct Ledger {
     floors: BTreeMap<ShardId, Position>,
 }
 
+/// What an epoch makes visible on one shard, with the digests of that in the order in which they apply.
+struct Advance {
+    span: Span,
+    digests: Vec<Digest>,
+}
+
 /// An epoch in the making.
 struct Draft<'a> {
     frame: Frame,
@@ -87,7 +94,7 @@ impl Draft<'_> {
         self.advances.entry(shard).or_insert_with(|| {
             let place = state.position(shard);
             let span = Span { shard, after: place, through: place, prepares: Vec::new() };
-            Advance { span, notices: Notices::default() }
+            Advance { span, digests: Vec::new() }
         })
     }
 
@@ -280,7 +287,7 @@ impl Ledger {
         draft.frame.resolved.extend(resolved.map(|it| (*shard, it.prepare)));
         let advance = draft.advance(*shard, &self.state);
         advance.span.through = report.through;
-        advance.notices.append(&report.notices);
+        advance.digests.push(report.digest.clone());
         for vote in &report.votes {
             self.transactions.vote(*shard, vote, self.counters.clock);
         }
@@ -329,7 +336,7 @@ impl Ledger {
         for (shard, prepare) in verdicts.committed {
             let advance = draft.advance(shard, &self.state);
             advance.span.prepares.push(prepare.position);
-            advance.notices.append(&prepare.notices);
+            advance.digests.push(prepare.digest);
         }
     }
 
@@ -444,7 +451,9 @@ impl Ledger {
 
     fn seal(&mut self, draft: Draft, horizon: Epoch) -> Arc<Frame> {
         let Draft { mut frame, advances, batch, .. } = draft;
-        frame.advances = advances.into_values().collect();
+        let numbered = advances.values().enumerate();
+        frame.digest = Digest::merge(numbered.flat_map(|(at, it)| repeat(at).zip(&it.digests)));
+        frame.spans = advances.into_values().map(|advance| advance.span).collect();
         frame.events.splice(..0, self.state.lineage.mark_at(self.state.epoch).map(Event::Extends));
         frame.events.extend(self.move_horizon(horizon, batch));
         self.state.apply(&frame);

@@ -19,7 +19,7 @@ use tributary_replica::GroupId;
 
 /// What the sequencer logs and stores, for whoever converts a data directory.
 pub mod stored {
-    pub use super::command::{Command, Request, Stake};
+    pub use super::command::{Command, Request, ShardReport, Stake};
     pub use super::doubt::Doubt;
     pub use super::ledger::{Counters, Ledger, Mark};
     pub use super::rebuild::Rebuilt;

@@ -122,8 +122,8 @@ async fn fault(harness: &Harness, nodes: usize, old: &BTreeMap<usize, Disk>) {
 async fn check(harness: &Harness, record: &Record) {
     let mut noticed = BTreeMap::new();
     for frame in harness.frames.lock().values() {
-        for notice in frame.advances.iter().flat_map(|advance| advance.notices.iter()) {
-            assert_eq!(noticed.insert(notice.hash().unwrap(), frame.epoch), None, "noticed twice");
+        for (_, hash) in frame.digest.names() {
+            assert_eq!(noticed.insert(hash.unwrap(), frame.epoch), None, "noticed twice");
         }
     }
     let seen = |epoch: &Epoch| harness.frames.lock().contains_key(epoch);

@@ -29,9 +29,8 @@ async fn commit_among(harness: &Harness, nodes: &[usize], shard: ShardId, key: u
 }
 
 fn was_sequenced(harness: &Harness, key: u64) -> bool {
-    let notice = Notice::Key { source: SOURCE, hash: KeyHash(key) };
     let frames = harness.frames.lock();
-    frames.values().flat_map(|frame| &frame.advances).any(|it| it.notices.contains(&notice))
+    frames.values().any(|frame| !frame.digest.column(SOURCE).of(KeyHash(key)).is_empty())
 }
 
 /// Returns false if the first move off `leaver` takes too many of the sequencer's voters with it.

@@ -20,12 +20,13 @@ async fn a_settled_write_has_reached_every_node() {
         let epoch = within(30, harness.write(nodes, 2, 7)).await;
         for cluster in harness.running().into_iter().map(|node| harness.cluster(node)) {
             let touches = cluster.touches(SOURCE, KeyHash(7), before, epoch).unwrap();
-            assert_eq!(touches.iter().map(Touch::epoch).collect::<Vec<_>>(), [epoch]);
+            assert_eq!(touches.iter().map(|it| it.epoch).collect::<Vec<_>>(), [epoch]);
             assert!(
                 cluster.touches(SOURCE, KeyHash(6), before, cluster.newest()).unwrap().is_empty()
             );
             let position = cluster.moment(ShardId(2), epoch).unwrap().position;
-            assert_eq!(position, touches[0].advance().span.through);
+            let notice = touches[0].digest.column(SOURCE).of(KeyHash(7)).iter().next().unwrap();
+            assert_eq!(position, touches[0].spans[notice.span].through);
             assert_eq!(cluster.parse_token(&harness.cluster(1).token(epoch)), Ok(epoch));
         }
     }
@@ -65,7 +66,7 @@ async fn a_transaction_commits_with_its_last_prepare_or_aborts() {
     let (_, last) = prepare(&pending, 2).await;
     assert_eq!(pending.abort().await, Ok(Outcome::Committed(last)));
     assert_eq!(cluster.moment(ShardId(1), last).unwrap().committed, [first]);
-    assert_eq!(cluster.touches(SOURCE, KeyHash(1), start, last).unwrap()[0].epoch(), last);
+    assert_eq!(cluster.touches(SOURCE, KeyHash(1), start, last).unwrap()[0].epoch, last);
 
     let mut forced = cluster.begin(shards.clone(), millis(1000));
     assert_eq!(within(50, forced.abort()).await, Ok(Outcome::Aborted));
@@ -178,7 +179,7 @@ async fn old_frames_come_from_the_sequencer_until_the_horizon_passes_them() {
     }
     assert!(cluster.touches(SOURCE, KeyHash(3), start, epochs[99]).is_err());
     let touches = cluster.fetch_touches(SOURCE, KeyHash(3), start, epochs[99]).await.unwrap();
-    assert_eq!(touches.iter().map(Touch::epoch).collect::<Vec<_>>(), [epochs[3], epochs[53]]);
+    assert_eq!(touches.iter().map(|it| it.epoch).collect::<Vec<_>>(), [epochs[3], epochs[53]]);
     for _ in 0..20 {
         sleep(millis(1000)).await;
         harness.write(2, 2, 0).await;

@@ -49,11 +49,13 @@ impl Log {
         for (&position, entries) in self.entries.lock().range((Excluded(after), Unbounded)) {
             report.through = position;
             for entry in entries.iter().cloned() {
-                let notices = |hash| Notices::from(Notice::Key { source: SOURCE, hash });
+                let digest = |hash| Digest::new(&Default::default(), [(SOURCE, hash)], []);
                 match entry {
-                    Entry::Write(hash) => report.notices.append(&notices(hash)),
+                    Entry::Write(hash) => {
+                        report.digest = Digest::merge([(0, &report.digest), (0, &digest(hash))])
+                    }
                     Entry::Prepare(transaction, hash) => {
-                        let prepare = Some(Prepare { position, notices: notices(hash) });
+                        let prepare = Some(Prepare { position, digest: digest(hash) });
                         report.votes.push(Vote { transaction, prepare });
                     }
                     Entry::Outcome(id) => report.resolved.push(id),

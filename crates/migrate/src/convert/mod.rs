@@ -6,6 +6,8 @@
 //! Invariant: a result depends on nothing but the arguments, so it is the same on every node.
 
 mod catalog;
+mod digest;
+mod pack;
 pub(crate) mod sequencer;
 pub(crate) mod shard;
 
@@ -21,6 +23,7 @@ use tributary_value::Rules;
 use crate::v8;
 
 pub use catalog::{catalog, source, table};
+pub use digest::report;
 
 /// Recodes by the names of fields and variants. The working type may have them in another order, lack fields,
 /// and have more variants or optional fields.

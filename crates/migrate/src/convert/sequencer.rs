@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use tributary_epoch::stored::{
-    Command, Counters, Doubt, Ledger, Mark, Open, Rebuilt, Request, Stake, State,
+    Command, Counters, Doubt, Ledger, Mark, Open, Rebuilt, Request, ShardReport, Stake, State,
 };
 use tributary_epoch::{Epoch, Event, Frame, Schema, ShardId};
 use tributary_replica::GroupId;
@@ -24,7 +24,8 @@ use tributary_store::{Batch, MemoryStore, Store};
 use tributary_value::Rules;
 
 use super::{
-    Births, Converter, Entries, by_name, catalog, decode, each, encode, recode, source_edits,
+    Births, Converter, Entries, by_name, catalog, decode, digest, each, encode, recode,
+    source_edits,
 };
 use crate::v8::sequencer::kind;
 use crate::v8::{self, sequencer as old};
@@ -100,7 +101,10 @@ impl Converter for Sequencer {
                 self.complete_frames()?;
                 let mut open: old::Open = decode(stored)?;
                 let stake = open.stake.take().map(|it| self.stake(it)).transpose()?;
-                encode(&Open { stake, ..by_name(&open)? })?
+                let prepares = each(std::mem::take(&mut open.prepares), |(shard, it)| {
+                    Ok((ShardId(shard), digest::prepare(it)?))
+                })?;
+                encode(&Open { stake, prepares, ..by_name(&open)? })?
             }
             kind::BACKFILL => recode::<(u32, u32), (SourceId, ShardId)>(stored)?,
             kind::SEQUENCE => recode::<(u32, u64), (SequenceId, u64)>(stored)?,
@@ -140,7 +144,7 @@ impl Sequencer {
             }
             Ok(Event::Catalog(Arc::new(outline)))
         })?;
-        let frame = Frame { events, ..by_name(&frame)? };
+        let frame = Frame { events, ..digest::frame(frame)? };
         let converted = encode(&frame)?;
         if self.current.old.version != version {
             self.last_change = Some((suffix.into(), frame));
@@ -175,7 +179,15 @@ impl Sequencer {
             _ => None,
         };
         let requests = each(std::mem::take(&mut old.requests), |it| self.request(it))?;
-        let command = Command { requests, ..by_name(&old)? };
+        let reports =
+            each(std::mem::take(&mut old.reports), |old::ShardReport { shard, term, report }| {
+                Ok(Arc::new(ShardReport {
+                    shard: ShardId(shard),
+                    term,
+                    report: digest::report(report)?,
+                }))
+            })?;
+        let command = Command { requests, reports, ..by_name(&old)? };
         let frame = ledger.apply(command.clone(), &mut Batch::new()).frame;
         if let Some(rebuilt) = rebuilt {
             (self.current, self.rivals) = (Version::of(rebuilt)?, Vec::new());

@@ -49,7 +49,7 @@ fn every_variant_of_what_the_sequencer_stores_converts() {
     converts::<Request, epoch::Request>(|it| {
         !matches!(it, Request::SwapCatalog { .. } | Request::Stake(..) | Request::Rebuild(_))
     });
-    converts::<sequencer::Report, tributary_epoch::Report>(|_| true);
+    samples().into_iter().for_each(|it| _ = convert::report(it).unwrap());
     converts::<sequencer::Membership, tributary_epoch::Membership>(|_| true);
     converts::<sequencer::Doubt, epoch::Doubt>(|_| true);
 }

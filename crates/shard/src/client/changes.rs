@@ -1,10 +1,10 @@
 //! Turning notices into changes.
 //!
-//! Invariant: for one key and one shard, changes come either all from inline notices or all from
+//! Invariant: for one key and one shard, changes come either all from bodies or all from
 //! one pull, so none is counted twice.
 
-use rustc_hash::FxHashSet;
-use tributary_epoch::{Advance, Notice, Span};
+use smallvec::SmallVec;
+use tributary_epoch::{Body, Column, Notice, Span, Sweep};
 use tributary_schema::{KeyHash, SourceId};
 
 use super::{Fetcher, ReadClass, ReadError};
@@ -14,9 +14,29 @@ use crate::{KeyChanges, Selection, Sieve};
 /// The size of a portion that needs no more time than any bulky read.
 pub(super) const USUAL_ROOM: usize = 8 << 20;
 
-/// What successive advances of one shard say about some keys.
+/// A notice, or without a hash a sweep.
+pub(crate) struct Mention<'a> {
+    /// Its position among the frame's.
+    pub span: usize,
+    pub hash: Option<KeyHash>,
+    pub body: Option<Body<'a>>,
+}
+
+/// Some notices and sweeps of one frame, by span. Those of one key are in the order in which they apply.
+pub(crate) fn mentions<'a>(
+    column: Column<'a>,
+    sweeps: impl IntoIterator<Item = &'a Sweep>,
+) -> SmallVec<[Mention<'a>; 2]> {
+    let swept = sweeps.into_iter().map(|it| Mention { span: it.span, hash: None, body: None });
+    let noticed = |Notice { span, hash, body, .. }| Mention { span, hash: Some(hash), body };
+    let mut all = SmallVec::from_iter(swept.chain(column.iter().map(noticed)));
+    all.sort_by_key(|it: &Mention| it.span);
+    all
+}
+
+/// What successive spans of one shard say about some keys.
 pub(crate) struct Trail {
-    /// Covers them all. The advances in between have no notice for the keys, so it does no harm
+    /// Covers them all. The spans in between have no notice for the keys, so it does no harm
     /// that it covers their plain writes too.
     pub span: Span,
     /// `None` once a notice has called for a pull.
@@ -30,22 +50,18 @@ impl Trail {
         Self { span, inline: Some(Vec::new()) }
     }
 
-    /// Adds a later advance. `named` picks those of its notices that may name the keys. Changes at
-    /// places after `last` may be left out.
-    pub fn extend(
-        &mut self,
-        Advance { span, notices }: &Advance,
-        named: impl Fn(&Notice) -> bool,
-        last: Option<&[u8]>,
-    ) {
+    /// Adds a [`Mention`] by the last span or a later one. Changes at places after `last` may be left out.
+    pub fn extend(&mut self, span: &Span, body: Option<Body>, last: Option<&[u8]>) {
         self.span.through = span.through;
-        self.span.prepares.extend(&span.prepares);
-        self.span.prepares.sort_unstable();
-        self.inline = self.inline.take().and_then(|mut inline| {
-            let riders = notices.riders_through(named, last)?.into_iter();
-            inline.extend(riders.filter(|rider| !rider.changes.is_empty()));
-            Some(inline)
-        });
+        // No two spans have the same prepare.
+        if span.prepares.first().is_some_and(|it| self.span.prepares.binary_search(it).is_err()) {
+            self.span.prepares.extend(&span.prepares);
+            self.span.prepares.sort_unstable();
+        }
+        match self.inline.as_mut().zip(body) {
+            Some((inline, body)) => inline.extend(body.open_through(last)),
+            None => self.inline = None,
+        }
     }
 }
 
@@ -54,33 +70,6 @@ impl Answer {
         let Answer::Changes(changes) = self else { return Err(ReadError::Unavailable) };
         Ok(changes)
     }
-}
-
-/// See [`Shards::advance_changes`](super::Shards::advance_changes).
-pub(super) async fn of_advance(
-    fetcher: &Fetcher,
-    advance: &Advance,
-    wanted: &[(SourceId, KeyHash)],
-) -> Result<Vec<KeyChanges>, ReadError> {
-    let name = |notice: &Notice| (notice.source(), notice.hash());
-    let bare = advance.notices.iter().filter(|notice| !notice.is_inline());
-    let bare: FxHashSet<_> = bare.map(name).collect();
-    let (mut hashes, mut inline): (Vec<_>, Vec<_>) = wanted.iter().partition(|(source, hash)| {
-        bare.contains(&(*source, Some(*hash))) || bare.contains(&(*source, None))
-    });
-    inline.sort_unstable();
-    let is_riding = |notice: &Notice| {
-        notice.hash().is_some_and(|hash| inline.binary_search(&(notice.source(), hash)).is_ok())
-    };
-    let mut changes = advance.notices.riders(is_riding).unwrap_or_else(|| {
-        hashes.extend(&inline);
-        Vec::new()
-    });
-    if !hashes.is_empty() {
-        let selection = Selection::Named { hashes, sources: Vec::new() };
-        changes.extend(pull(fetcher, &advance.span, selection).await?);
-    }
-    Ok(changes)
 }
 
 /// Pulls what `span` changed of `selection`, without looking at notices.

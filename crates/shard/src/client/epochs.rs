@@ -1,9 +1,10 @@
 //! What a read needs of this node's timeline, with its waits bounded and its failures as a read's.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use tributary_epoch::{Cluster, Epoch, FetchError, Moment, ShardId, Touch};
+use tributary_epoch::{Cluster, Epoch, FetchError, Frame, Moment, ShardId};
 use tributary_schema::{KeyHash, SourceId};
 
 use super::ReadError;
@@ -24,14 +25,14 @@ pub(super) fn moment(cluster: &Cluster, shard: ShardId, epoch: Epoch) -> Result<
     cluster.moment(shard, epoch).map_err(|_| ReadError::TooOld)
 }
 
-/// The advances in `(after, through]` that may have changed a key, oldest first.
+/// The frames in `(after, through]` that may have changed a key, oldest first.
 pub(super) async fn touches(
     cluster: &Cluster,
     source: SourceId,
     hash: KeyHash,
     after: Epoch,
     through: Epoch,
-) -> Result<Vec<Touch>, ReadError> {
+) -> Result<Vec<Arc<Frame>>, ReadError> {
     if let Ok(touches) = cluster.touches(source, hash, after, through) {
         return Ok(touches);
     }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tributary_epoch::{Advance, Cluster, Epoch, Notice, ShardId};
+use tributary_epoch::{Cluster, Epoch, ShardId};
 use tributary_schema::{
     Change, Definition, Entry, Input, KeyHash, Source, SourceId, SourceKind, Window,
 };
@@ -21,6 +21,7 @@ use tributary_store::Store;
 use tributary_store::disk_reads;
 use tributary_value::key;
 
+use super::changes::{Mention, mentions};
 use super::epochs::{moment, reach, touches};
 use super::gather::ask_gatherers;
 use super::mirror::{Mirror, Mirrors, Probed, Prober};
@@ -403,16 +404,21 @@ impl Lookup<'_> {
         let hash = KeyHash::of(*source, key);
         let (after, through) = (label.min(self.epoch), label.max(self.epoch));
         let (first, mut positions) = (rolls.len(), FxHashMap::default());
-        for touch in touches(self.cluster(), *source, hash, after, through).await? {
-            let Advance { span, notices } = touch.advance();
-            let at = *positions.entry(span.shard).or_insert(rolls.len());
-            if at == rolls.len() {
-                rolls.push(Roll { slot, backward: label > self.epoch, trail: Trail::before(span) });
+        let backward = label > self.epoch;
+        for frame in touches(self.cluster(), *source, hash, after, through).await? {
+            let sweeps = frame.digest.sweeps_of(*source).iter().filter(|it| it.may_name(hash));
+            for Mention { span, body, .. } in
+                mentions(frame.digest.column(*source).of(hash), sweeps)
+            {
+                let span = &frame.spans[span];
+                let at = *positions.entry(span.shard).or_insert(rolls.len());
+                if at == rolls.len() {
+                    rolls.push(Roll { slot, backward, trail: Trail::before(span) });
+                }
+                rolls[at].trail.extend(span, body, window.boundary.as_deref());
             }
-            let named = |notice: &Notice| notices.may_name(notice, *source, hash);
-            rolls[at].trail.extend(touch.advance(), named, window.boundary.as_deref());
         }
-        if label > self.epoch {
+        if backward {
             rolls[first..].reverse();
         }
         Ok(())

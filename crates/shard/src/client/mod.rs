@@ -39,7 +39,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use tributary_epoch::{Advance, Epoch, Span};
+use tributary_epoch::{Epoch, Span};
 use tributary_fleet::Fleet;
 use tributary_host::Host;
 use tributary_replica::Replicas;
@@ -213,18 +213,6 @@ impl Shards {
         epochs: (Epoch, Epoch),
     ) -> Result<Vec<bytes::Bytes>, ReadError> {
         touched::touched(&self.0.fetcher, table, epochs).await
-    }
-
-    /// What `advance` changed of the keys with the `wanted` hashes.
-    ///
-    /// Inline notices answer for themselves. All other keys that it may have changed are pulled
-    /// with one request.
-    pub fn advance_changes(
-        &self,
-        advance: &Advance,
-        wanted: &[(SourceId, KeyHash)],
-    ) -> impl Future<Output = Result<Vec<KeyChanges>, ReadError>> {
-        changes::of_advance(&self.0.fetcher, advance, wanted)
     }
 
     /// Asks which keys of `source` may differ across `span`, of those that pass `among`. Some may be named twice.

@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
-use tributary_epoch::{Naming, Notice, Notices, Position, Prepare, Report, Roster, Vote};
+use tributary_epoch::{Digest, Naming, Position, Prepare, Report, Roster, Vote};
 use tributary_schema::{
     Catalog, ChangeList, ChangeRef, KeyChangesRef, KeyHash, Source, SourceId, SourceKind,
 };
@@ -29,7 +29,7 @@ const FEW_KEYS: usize = 8;
 const CHANGES_TO_A_LIMIT: usize = 4;
 /// Every node gets what rides, so even the hottest key has a bound.
 const MOST_LIMITS: usize = 64;
-/// What a change adds to a pack that has an equal one.
+/// What a change adds to a digest that has an equal one.
 const REPEAT_BYTES: usize = 2;
 
 /// What one entry of the log changed.
@@ -99,7 +99,7 @@ impl ReportMaker {
         Report {
             after: self.after,
             through: self.through,
-            notices: notices(&entries.collect::<Vec<_>>(), &bulk, lapsed, untold, telling),
+            digest: digest(&entries.collect::<Vec<_>>(), &bulk, lapsed, untold, telling),
             votes: records().flat_map(|record| votes(record, telling)).collect(),
             resolved: records().flat_map(|it| it.resolved.iter().copied()).collect(),
             backfilled: records().flat_map(|it| it.backfilled.iter().copied()).collect(),
@@ -113,8 +113,8 @@ fn votes(record: &Record, mut telling: Telling) -> impl Iterator<Item = Vote> {
         // All the shards' rosters come together in the frame that commits it.
         telling.naming.listed /= prepared.transaction.participants.len().max(1);
         let entry = Entry { changes: &prepared.changes, loading: record.loading };
-        let notices = notices(&[entry], &[], prepared.lapsed.iter(), record.untold.iter(), telling);
-        let prepare = Some(Prepare { position: record.position, notices });
+        let digest = digest(&[entry], &[], prepared.lapsed.iter(), record.untold.iter(), telling);
+        let prepare = Some(Prepare { position: record.position, digest });
         Vote { transaction: prepared.transaction.clone(), prepare }
     });
     let refusals = record.refused.iter().cloned();
@@ -215,9 +215,9 @@ impl Noticed {
         }
     }
 
-    /// The riders, and a notice for each other key. One that is over its limit may fit after all, if the riders
+    /// The riders, and the name of each other key. One that is over its limit may fit after all, if the riders
     /// already have most of its changes: the moves in one ranking of everything repeat those in the rankings by group.
-    fn finish(self) -> (ChangeList, Vec<Notice>) {
+    fn finish(self) -> (ChangeList, Vec<(SourceId, KeyHash)>) {
         let Self { mut riders, large, limits } = self;
         let riding = riders.iter().filter(|_| !large.is_empty());
         let riding: FxHashSet<ChangeRef> = riding.flat_map(|it| it.changes()).collect();
@@ -227,58 +227,52 @@ impl Noticed {
                 it.key.len() + it.changes().map(cost).sum::<usize>() <= *limit
             });
         riders.extend(fitting.into_iter().map(|(it, _)| it));
-        let notice = |(KeyChangesRef { source, key, .. }, _)| Notice::Key {
-            source,
-            hash: KeyHash::of(source, key),
-        };
-        (riders, bare.into_iter().map(notice).collect())
+        let name = |(KeyChangesRef { source, key, .. }, _)| (source, KeyHash::of(source, key));
+        (riders, bare.into_iter().map(name).collect())
     }
 }
 
-fn notices<'a>(
+fn digest<'a>(
     entries: &[Entry],
     bulk: &[SourceId],
     lapsed: impl Iterator<Item = &'a SourceId>,
     untold: impl Iterator<Item = &'a Untold>,
     telling: Telling,
-) -> Notices {
+) -> Digest {
     let Naming { noticed: most, listed: mut room, .. } = telling.naming;
-    let (mut notices, mut rosters) = (Vec::new(), Vec::new());
+    let mut swept = Vec::new();
     let changes = entries.iter().map(|it| it.changes.change_count()).sum();
     let riders = ChangeList::with_capacity(most.min(changes));
     let mut noticed = Noticed { riders, ..Noticed::default() };
     for (source, mut changed) in by_source(entries, most) {
         let Some(known) = telling.catalog.sources.get(&source) else { continue };
         if bulk.contains(&source) {
-            notices.push(Notice::All { source });
+            swept.push((source, None));
             continue;
         }
         if has_more_keys(&changed, most) {
             let roster = set_apart(&mut changed, most);
             let Some(left) = room.checked_sub(roster.hashes().len()) else {
-                notices.push(Notice::All { source });
+                swept.push((source, None));
                 continue;
             };
             room = left;
-            rosters.push((source, roster));
+            swept.push((source, Some(roster)));
         }
         noticed.add(known, changed, telling);
     }
-    let (riders, bare) = noticed.finish();
-    notices.extend(bare);
+    let (riders, mut bare) = noticed.finish();
     for &(source, ref keys) in untold {
         let hashes = keys.hashes();
         if hashes.len() <= most {
-            notices.extend(hashes.iter().map(|&hash| Notice::Key { source, hash }));
+            bare.extend(hashes.iter().map(|&hash| (source, hash)));
         } else if let Some(left) = room.checked_sub(hashes.len()) {
             room = left;
-            rosters.push((source, keys.clone()));
+            swept.push((source, Some(keys.clone())));
         } else {
-            notices.push(Notice::All { source });
+            swept.push((source, None));
         }
     }
-    notices.extend(lapsed.map(|&source| Notice::All { source }));
-    let mut notices = Notices::of_list(&riders, notices);
-    rosters.into_iter().for_each(|(source, roster)| notices.list(source, roster));
-    notices
+    swept.extend(lapsed.map(|&source| (source, None)));
+    Digest::new(&riders, bare, swept)
 }

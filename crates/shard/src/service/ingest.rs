@@ -17,13 +17,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use tributary_epoch::{
-    Advance, Epoch, FetchError, Frame, Ingestion, Notice, ShardId, SourceState, Span,
-};
+use tributary_epoch::{Epoch, FetchError, Frame, Ingestion, ShardId, SourceState, Span};
 use tributary_host::watch;
 use tributary_schema::{KeyHash, SourceId, SourceKind};
 
 use super::{Context, spares};
+use crate::client::changes::{Mention, mentions};
 use crate::client::{Trail, changes};
 use crate::messages::encoded_size;
 use crate::{Command, Debt, Ingest, KeyChanges, Progress, ReadError, Selection};
@@ -41,7 +40,7 @@ const FRAME_WAIT: Duration = Duration::from_secs(2);
 
 /// A batch ends at about this many notices and frames.
 const MAX_WEIGHT: usize = 16 * 1024;
-/// What a notice for a whole source counts as.
+/// What a sweep counts as.
 const BULK_WEIGHT: usize = 2048;
 /// A debt for more keys than this stands for all of them.
 const MAX_DEBT_KEYS: usize = 1024;
@@ -341,10 +340,8 @@ impl Ingester {
     ) -> Result<Gleaning, PastRetention> {
         let mut survey = Gleaning { through: indexes[0].start, ..Gleaning::default() };
         let hashes = self.hashes();
-        let concerns = |notice: &Notice| {
-            indexes.binary_search_by_key(&notice.source(), |index| index.source).is_ok()
-                && notice.hash().is_none_or(|hash| hashes.contains(&hash.shard_hash()))
-        };
+        let is_ours =
+            |source: &SourceId| indexes.binary_search_by_key(source, |index| index.source).is_ok();
         while survey.through < settled && survey.weight < MAX_WEIGHT {
             let frames = self.context.cluster.frames(survey.through, settled);
             let frames = match timeout(FRAME_WAIT, frames).await {
@@ -354,7 +351,7 @@ impl Ingester {
             };
             for frame in frames {
                 if survey.weight < MAX_WEIGHT {
-                    survey.add(&frame, concerns);
+                    survey.add(&frame, is_ours, &hashes);
                 }
             }
         }
@@ -471,35 +468,38 @@ impl News {
 }
 
 impl Gleaning {
-    fn add(&mut self, frame: &Frame, concerns: impl Fn(&Notice) -> bool) {
-        self.through = frame.epoch;
+    fn add(
+        &mut self,
+        frame: &Frame,
+        is_ours: impl Fn(&SourceId) -> bool,
+        hashes: &RangeInclusive<u32>,
+    ) {
+        let Frame { epoch, spans, digest, .. } = frame;
+        self.through = *epoch;
         self.weight += 1;
-        for advance in &frame.advances {
-            let sources =
-                advance.notices.iter().filter(|it| concerns(it)).map(|notice| notice.source());
-            for source in sources.collect::<BTreeSet<_>>() {
-                let findings = self.findings.entry(source).or_default();
-                findings.add(frame.epoch, advance, |it| it.source() == source && concerns(it));
-                self.weight = self.weight.max(findings.weight);
+        for source in BTreeSet::from_iter(digest.sources().filter(is_ours)) {
+            let findings = self.findings.entry(source).or_default();
+            for mention in mentions(digest.column(source).within(hashes), digest.sweeps_of(source))
+            {
+                findings.add(*epoch, &spans[mention.span], mention);
             }
+            self.weight = self.weight.max(findings.weight);
         }
     }
 }
 
 impl Findings {
-    fn add(&mut self, epoch: Epoch, advance: &Advance, concerns: impl Fn(&Notice) -> bool) {
-        let news = self.news.entry(advance.span.shard).or_insert_with(|| News {
+    fn add(&mut self, epoch: Epoch, span: &Span, Mention { hash, body, .. }: Mention) {
+        let news = self.news.entry(span.shard).or_insert_with(|| News {
             first: epoch,
-            trail: Trail::before(&advance.span),
+            trail: Trail::before(span),
             keys: Some(BTreeSet::new()),
         });
-        for hash in advance.notices.iter().filter(|it| concerns(it)).map(|notice| notice.hash()) {
-            self.weight += if hash.is_some() { 1 } else { BULK_WEIGHT };
-            match (hash, &mut news.keys) {
-                (Some(hash), Some(keys)) if keys.len() < MAX_DEBT_KEYS => _ = keys.insert(hash),
-                _ => news.keys = None,
-            }
+        self.weight += if hash.is_some() { 1 } else { BULK_WEIGHT };
+        match (hash, &mut news.keys) {
+            (Some(hash), Some(keys)) if keys.len() < MAX_DEBT_KEYS => _ = keys.insert(hash),
+            _ => news.keys = None,
         }
-        news.trail.extend(advance, &concerns, None);
+        news.trail.extend(span, body, None);
     }
 }

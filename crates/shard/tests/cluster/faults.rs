@@ -138,12 +138,24 @@ impl Clients {
     async fn follow_a_while(&self, source: &Source, branch: i64) -> Option<()> {
         let TestNode { cluster, shards, .. } = &self.node;
         let (key, mut epoch) = ([whole_key(&[branch])], cluster.newest().max(self.opened));
-        let wanted = [(source.id, KeyHash::of(source.id, &key[0].key))];
+        let hash = KeyHash::of(source.id, &key[0].key);
         let mut window = shards.lookup(source, epoch, &key, ReadClass::Fill).await.ok()?.remove(0);
         for _ in 0..20 {
             let frame = cluster.next_frame(epoch).await.ok()?;
-            for advance in &frame.advances {
-                let changes = shards.advance_changes(advance, &wanted).await.ok()?;
+            for (at, span) in frame.spans.iter().enumerate() {
+                let sweeps = frame.digest.sweeps_of(source.id);
+                let is_swept = sweeps.iter().any(|it| it.span == at && it.may_name(hash));
+                let notices = frame.digest.column(source.id).of(hash).iter();
+                let riders: Option<Vec<_>> =
+                    notices.filter(|it| it.span == at).map(|it| Some(it.body?.open())).collect();
+                let wanted = tributary_shard::Selection::Named {
+                    hashes: vec![(source.id, hash)],
+                    sources: Vec::new(),
+                };
+                let changes = match riders.filter(|_| !is_swept) {
+                    Some(riders) => riders,
+                    None => shards.changes(span, wanted).await.ok()?,
+                };
                 let changes = changes.iter().flat_map(|key| &key.changes);
                 changes.for_each(|change| window.apply(&source.definition, change));
             }

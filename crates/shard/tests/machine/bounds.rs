@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tributary_epoch::{
-    Epoch, Moment, Naming, Notice, Outcome, Position, ShardId, Span, Unresolved,
+    Digest, Epoch, Moment, Naming, Outcome, Position, ShardId, Span, Unresolved,
 };
 use tributary_schema::*;
 use tributary_shard::*;
@@ -103,8 +103,8 @@ fn a_row_that_too_many_depend_on_changes_at_once_and_its_sources_are_built_again
     let before = replica.last();
     replica.write(vec![update(&threads, 7, None, vec![(1, Expr::Const(Value::Int(3)))])]).unwrap();
     let (now, changed) = (moment(replica.last()), span(before, replica.last(), &[]));
-    let notices = replica.reader.report(before, 0, Naming::default()).unwrap().unwrap().notices;
-    assert_eq!(*notices, [4, 5].map(|id| Notice::All { source: SourceId(id) }));
+    let digest = replica.reader.report(before, 0, Naming::default()).unwrap().unwrap().digest;
+    assert_eq!(digest, Digest::new(&Default::default(), [], [4, 5].map(|id| (SourceId(id), None))));
     for _ in 0..2 {
         assert_eq!(read(&replica, 3, &now), Ok(vec![ints(&[7, MANY])]));
         for source in [4, 5] {
@@ -195,9 +195,9 @@ fn a_truncation_names_every_key_that_it_changes_if_it_can_read_the_rows() {
     let remove = Op::new(&votes, Verb::Delete { key: ints(&[8, 1]), filter: None });
     replica.write(vec![remove, vote(9), truncate(&votes), vote(7), vote(10)]).unwrap();
     assert_eq!(lapsed(&replica), [4, 5].map(SourceId));
-    let notices = replica.reader.report(before, 0, Naming::default()).unwrap().unwrap().notices;
+    let digest = replica.reader.report(before, 0, Naming::default()).unwrap().unwrap().digest;
     let hash = |thread| KeyHash::of(source, &whole_key(&[thread]).key);
-    let is_named = |thread| notices.iter().any(|it| notices.may_name(it, source, hash(thread)));
+    let is_named = |thread| digest.may_name(source, hash(thread));
     assert_eq!(Vec::from_iter((1..20).filter(|it| is_named(*it))), [7, 8, 10]);
     assert_eq!(pull(&replica, 3, &span(before, replica.last(), &[])), Err(ReadFailure::Untold));
     assert_eq!(read(&replica, 3, &moment(replica.last())), Err(ReadFailure::Untold));

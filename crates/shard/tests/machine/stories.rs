@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tributary_epoch::{
-    ClusterTime, Epoch, Naming, Notice, Outcome, Position, ShardId, Span, Unresolved,
+    ClusterTime, Digest, Epoch, Naming, Outcome, Position, ShardId, Span, Unresolved,
 };
 use tributary_schema::*;
 use tributary_shard::*;
@@ -145,6 +145,13 @@ fn a_replica_does_not_answer_for_what_it_has_not_applied() {
     assert_eq!(pull, Err(ReadFailure::Behind));
 }
 
+/// Whether each notice has a body, and how many keys each sweep lists.
+fn told(digest: &Digest) -> (Vec<bool>, Vec<Option<usize>>) {
+    assert!(digest.sources().all(|source| source == TALLY));
+    let listed = digest.sweeps().iter().map(|it| Some(it.roster.as_ref()?.hashes().len()));
+    (digest.column(TALLY).iter().map(|it| it.body.is_some()).collect(), listed.collect())
+}
+
 #[test]
 fn a_burst_on_one_key_is_one_inline_notice_and_a_bulk_load_is_one_roster() {
     let (votes, catalog) = votes();
@@ -152,15 +159,16 @@ fn a_burst_on_one_key_is_one_inline_notice_and_a_bulk_load_is_one_roster() {
     let cut = replica.last();
     (0..50).for_each(|user| drop(replica.write(vec![insert(&votes, &[7, user, 2])])));
     let report = replica.reader.report(cut, INLINE_BYTES, Naming::default()).unwrap().unwrap();
-    let riders = report.notices.riders(|_| true).unwrap();
+    let riders =
+        Vec::from_iter(report.digest.column(TALLY).iter().map(|it| it.body.unwrap().open()));
+    assert_eq!(told(&report.digest), (vec![true], vec![]));
     let [tributary_shard::KeyChanges { changes, .. }] = &riders[..] else { panic!("{report:?}") };
     assert_eq!(row::decode(changes[0].new.as_ref().unwrap()), Ok(ints(&[7, 50, 100])));
 
     replica.write((100..5100).map(|thread| insert(&votes, &[thread, 1, 0])).collect()).unwrap();
     let report =
         replica.reader.report(report.through, INLINE_BYTES, Naming::default()).unwrap().unwrap();
-    assert_eq!(*report.notices, [Notice::Many { source: TALLY }]);
-    assert_eq!(report.notices.rosters()[0].1.hashes().len(), 5000);
+    assert_eq!(told(&report.digest), (vec![], vec![Some(5000)]));
 }
 
 #[test]
@@ -172,12 +180,9 @@ fn a_small_write_beside_a_load_still_rides_unless_the_load_has_its_key() {
     replica.write((100..2100).map(load).collect()).unwrap();
     replica.write([7, 100].map(|thread| insert(&votes, &[thread, 2, 0])).into()).unwrap();
     let report = |naming| replica.reader.report(cut, INLINE_BYTES, naming).unwrap().unwrap();
-    assert!(matches!(
-        *report(Naming::default()).notices,
-        [Notice::Inline { .. }, Notice::Many { .. }]
-    ));
+    assert_eq!(told(&report(Naming::default()).digest), (vec![true], vec![Some(2000)]));
     let cramped = Naming { listed: 1999, ..Naming::default() };
-    assert_eq!(*report(cramped).notices, [Notice::All { source: TALLY }]);
+    assert_eq!(told(&report(cramped).digest), (vec![], vec![None]));
 }
 
 #[test]
@@ -188,10 +193,7 @@ fn a_loads_keys_are_named_but_its_rows_do_not_ride_along() {
     let load = |thread| Op { loading: true, ..insert(&votes, &[thread, 1, 0]) };
     replica.write((0..3).map(load).collect()).unwrap();
     let report = replica.reader.report(cut, INLINE_BYTES, Naming::default()).unwrap().unwrap();
-    assert!(matches!(
-        *report.notices,
-        [Notice::Key { .. }, Notice::Key { .. }, Notice::Key { .. }]
-    ));
+    assert_eq!(told(&report.digest), (vec![false; 3], vec![]));
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::prelude::*;
 use tributary_epoch::{
-    ClusterTime, Epoch, Moment, Naming, Notice, Notices, Outcome, Position, Report, ShardId, Span,
+    ClusterTime, Digest, Epoch, Moment, Naming, Outcome, Position, Report, ShardId, Span,
     Transaction, Unresolved,
 };
 use tributary_schema::*;
@@ -30,7 +30,7 @@ type Diff = Vec<((TableId, Row), Option<Row>)>;
 struct Era {
     moment: Moment,
     span: Span,
-    notices: Notices,
+    digest: Digest,
     tables: Tables,
     backfilled: BTreeSet<SourceId>,
 }
@@ -40,8 +40,13 @@ struct Open {
     locks: BTreeSet<Option<u32>>,
     diff: Diff,
     /// Known once the cut has passed the prepare.
-    notices: Option<Notices>,
+    digest: Option<Digest>,
     outcome: Option<Outcome>,
+}
+
+fn calls_for_pull(digest: &Digest, source: tributary_schema::SourceId, hash: KeyHash) -> bool {
+    digest.column(source).of(hash).iter().any(|notice| notice.body.is_none())
+        || digest.sweeps_of(source).iter().any(|sweep| sweep.may_name(hash))
 }
 
 pub struct World {
@@ -102,7 +107,7 @@ impl World {
         let keys = (0..).filter(owned).take(3 + seed as usize % 6).collect();
         let (start, shard) = (Position(0), ShardId(1));
         let span = Span { shard, after: start, through: start, prepares: Vec::new() };
-        let (notices, tables, backfilled) = Default::default();
+        let (digest, tables, backfilled) = Default::default();
         Self {
             generator: Generator { rng: StdRng::seed_from_u64(seed), keys },
             replica: Replica::with_naming(1, HASHES, store, naming),
@@ -111,7 +116,7 @@ impl World {
             tables: Tables::new(),
             uncut: VecDeque::new(),
             reports: VecDeque::new(),
-            eras: vec![Era { moment: moment(start), span, notices, tables, backfilled }],
+            eras: vec![Era { moment: moment(start), span, digest, tables, backfilled }],
             open: BTreeMap::new(),
             committed: BTreeMap::new(),
             requests: Vec::new(),
@@ -275,7 +280,7 @@ impl World {
         let Applied::Voted { result, .. } = reply else { panic!("{reply:?}") };
         if let Some(diff) = self.judge(&prepare.ops, &result) {
             let locks = self.hashes(&prepare.ops);
-            let open = Open { transaction, locks, diff, notices: None, outcome: None };
+            let open = Open { transaction, locks, diff, digest: None, outcome: None };
             self.open.insert(self.replica.last(), open);
         }
         if last_try || !matches!(result, Err(Failure::Locked { .. })) {
@@ -323,7 +328,7 @@ impl World {
         let last = self.eras.last().unwrap();
         let (mut tables, mut backfilled) = (last.tables.clone(), last.backfilled.clone());
         let report = self.reports.pop_front();
-        let Report { through, mut notices, votes, resolved, backfilled: ended, .. } =
+        let Report { through, mut digest, votes, resolved, backfilled: ended, .. } =
             report.unwrap_or(Report { through: after, ..Report::default() });
         backfilled.extend(ended);
         self.committed.retain(|_, transaction| !resolved.contains(&transaction.id));
@@ -331,18 +336,18 @@ impl World {
             patch(&mut tables, &diff);
         }
         for prepare in votes.into_iter().filter_map(|vote| vote.prepare) {
-            self.open.get_mut(&prepare.position).unwrap().notices = Some(prepare.notices);
+            self.open.get_mut(&prepare.position).unwrap().digest = Some(prepare.digest);
         }
         let mut prepares = Vec::new();
         for (position, open) in self.open.iter_mut().filter(|(_, open)| open.outcome.is_none()) {
-            let Some(held) = open.notices.as_ref().filter(|_| self.generator.chance(0.7)) else {
+            let Some(held) = open.digest.as_ref().filter(|_| self.generator.chance(0.7)) else {
                 continue;
             };
             open.outcome = Some(Outcome::Aborted);
             if self.generator.chance(0.8) {
                 open.outcome = Some(Outcome::Committed(epoch));
                 patch(&mut tables, &open.diff);
-                notices.append(held);
+                digest = Digest::merge([(0, &digest), (0, held)]);
                 prepares.push(*position);
                 self.committed.insert(*position, open.transaction.clone());
             }
@@ -350,7 +355,7 @@ impl World {
         let committed = self.committed.keys().copied().collect();
         let moment = Moment { epoch, position: through, committed };
         let span = Span { shard: ShardId(1), after, through, prepares };
-        self.eras.push(Era { moment, span, notices, tables, backfilled });
+        self.eras.push(Era { moment, span, digest, tables, backfilled });
     }
 
     fn alter(&mut self) {
@@ -402,8 +407,8 @@ impl World {
             return;
         }
         let debt = |era: &Era| {
-            let notices = era.notices.iter().filter(|notice| notice.source() == source.id);
-            let keys = notices.map(Notice::hash).collect();
+            let names = era.digest.names().filter(|(named, _)| *named == source.id);
+            let keys = names.map(|(_, hash)| hash).collect();
             Debt { epoch: era.moment.epoch, span: era.span.clone(), keys }
         };
         let owed = eras.iter().filter(|_| !reachable).map(debt);
@@ -524,7 +529,7 @@ impl World {
     /// Every key that differs has a notice. Its pull fails, or is right.
     fn check_untold(&self, Source { id, definition }: &Source, at: usize) {
         assert!(self.is_strained);
-        let Era { span, notices, .. } = &self.eras[at];
+        let Era { span, digest, .. } = &self.eras[at];
         let (before, after) = (self.entries(definition, at - 1), self.entries(definition, at));
         for key in before.keys().chain(after.keys()) {
             let (key, hash) = (Bytes::copy_from_slice(key), KeyHash::of(*id, key));
@@ -535,16 +540,14 @@ impl World {
                 pulled
             );
             if pulled == Err(ReadFailure::Untold) {
-                assert!(
-                    notices.iter().any(|it| !it.is_inline() && notices.may_name(it, *id, hash))
-                );
+                assert!(calls_for_pull(digest, *id, hash));
                 let range = hash.shard_hash()..=hash.shard_hash();
                 assert_eq!(pull(Selection::Hashes { sources: vec![*id], range }), pulled);
                 continue;
             }
             let mut rolled = before.clone();
             for it in pulled.unwrap() {
-                assert!(notices.iter().any(|it| notices.may_name(it, *id, hash)));
+                assert!(digest.may_name(*id, hash));
                 model::roll(&mut rolled, definition, &it.key, &it.changes);
             }
             assert_eq!(rolled.get(&key[..]), after.get(&key[..]));
@@ -567,14 +570,14 @@ impl World {
         assert_eq!(rows, expected);
     }
 
-    /// A span's changes, and its notices, take a source from one epoch to the next.
+    /// A span's changes, and its digest, take a source from one epoch to the next.
     fn check_span(&mut self) {
         let (at, index) = (self.some_era(), self.generator.chance(0.3));
         let Some(source) = self.some_source(index) else { return };
         if at == 0 || !self.eras[at - 1].backfilled.contains(&source.id) {
             return;
         }
-        let (Source { id, definition }, Era { span, notices, .. }) = (&*source, &self.eras[at]);
+        let (Source { id, definition }, Era { span, digest, .. }) = (&*source, &self.eras[at]);
         let (before, after) = (self.entries(definition, at - 1), self.entries(definition, at));
         let pull = |selection| self.replica.reader.changes(span, &selection);
         let pulled = match pull(Selection::Named { hashes: Vec::new(), sources: vec![*id] }) {
@@ -592,19 +595,12 @@ impl World {
         }
         assert_eq!(by_pull, after);
 
-        let must_pull = |key: &[u8]| {
-            let mut named =
-                notices.iter().filter(|it| notices.may_name(it, *id, KeyHash::of(*id, key)));
-            named.any(|notice| !matches!(notice, Notice::Inline { .. }))
-        };
+        let must_pull = |key: &[u8]| calls_for_pull(digest, *id, KeyHash::of(*id, key));
         for it in pulled.iter().filter(|it| must_pull(&it.key)) {
             model::roll(&mut by_notice, definition, &it.key, &it.changes);
         }
-        let riders = notices.riders(|notice| notice.source() == *id && notice.is_inline());
-        for tributary_shard::KeyChanges { key, changes, .. } in riders.unwrap() {
-            if !must_pull(&key) {
-                model::roll(&mut by_notice, definition, &key, &changes);
-            }
+        for rider in digest.column(*id).iter().filter_map(|notice| Some(notice.body?.open())) {
+            model::roll(&mut by_notice, definition, &rider.key, &rider.changes);
         }
         assert_eq!(by_notice, after);
     }

@@ -19,11 +19,11 @@ const WHOLE: usize = 4 << 20;
 const SLICED: usize = 48 << 10;
 
 /// Nothing stays resident, so every read is a fill.
-async fn mirrored(memory: usize) -> Stage {
-    let mut layout = Layout { nodes: NODES, shards: NODES, ..Layout::default() };
+async fn cached(mut layout: Layout, memory: usize) -> Stage {
     let config = &mut layout.config;
     (config.cache_memory, config.lookup_memory) = (4 << 10, memory);
     config.survey_every = Duration::from_millis(100);
+    config.keys_in_a_turn = 1;
     let stage = Stage::with(layout).await;
     stage
         .run(
@@ -35,6 +35,11 @@ async fn mirrored(memory: usize) -> Stage {
         )
         .await;
     stage.run(&format!("CREATE CACHE c AS {FEED}")).await;
+    stage
+}
+
+async fn mirrored(memory: usize) -> Stage {
+    let stage = cached(Layout { nodes: NODES, shards: NODES, ..Layout::default() }, memory).await;
     until_mirrored(&stage).await;
     stage
 }
@@ -172,4 +177,17 @@ async fn a_restart_of_the_node_that_plans_them_takes_no_other_nodes_mirrors_away
         }
         assert_eq!(held(), before, "after {tenth} tenths of a second");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_cluster_mirrors_an_index_soon_after_building_it_on_however_many_shards() {
+    let stage = cached(Layout { nodes: 42, shards: 168, ..Layout::default() }, WHOLE).await;
+    sleep(Duration::from_secs(1)).await;
+    let (seeds, bytes) = (calls(&stage, "seed.share"), stage.total("tributary_mirror_bytes"));
+    sleep(Duration::from_secs(4)).await;
+    assert!(seeds >= 3 * 41, "{seeds}");
+    assert_eq!(
+        (calls(&stage, "seed.share"), stage.total("tributary_mirror_bytes")),
+        (seeds, bytes)
+    );
 }

@@ -5,16 +5,16 @@
 //!
 //! Invariant: of one key, either all the changes are gathered, in order, or all of them are late.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, FutureExt, MaybeDone, join_all, maybe_done};
 use rustc_hash::FxHashSet;
 use tokio::time::{Instant, timeout, timeout_at};
-use tributary_epoch::{Advance, Epoch, Frame, Notice};
+use tributary_epoch::{Body, Column, Epoch, Frame, Notice, Sweep};
 use tributary_schema::{KeyHash, SourceId};
-use tributary_shard::{KeyChanges, Shards, Sieve};
+use tributary_shard::{KeyChanges, Selection, Shards, Sieve};
 
 use super::changes::{Changes, Name};
 use crate::Thresholds;
@@ -35,7 +35,7 @@ pub trait Interest: Sync {
 /// The changes of the keys that were late.
 pub type Late = BoxFuture<'static, Changes>;
 
-/// Some of one advance's changes.
+/// Some of one epoch's changes.
 struct Part {
     epoch: Epoch,
     /// Those that are pulled, which are lost if that fails.
@@ -43,8 +43,8 @@ struct Part {
     changes: MaybeDone<BoxFuture<'static, Option<Vec<KeyChanges>>>>,
 }
 
-/// For each source of which an advance names no keys: the wanted ones that changed and some others, if that could be learned.
-type Asked = Vec<(SourceId, Option<Vec<KeyHash>>)>;
+/// For each span and source of which a frame names no keys: the wanted ones that changed and some others, if that could be learned.
+type Asked = BTreeMap<(usize, SourceId), Option<Vec<KeyHash>>>;
 
 pub async fn gather(
     shards: &Shards,
@@ -52,23 +52,16 @@ pub async fn gather(
     interest: &impl Interest,
     Thresholds { pull_patience, longest_debt, sieve_bytes, .. }: Thresholds,
 ) -> (Changes, Option<Late>) {
-    let advances = || frames.iter().flat_map(|it| (0..it.advances.len()).map(move |at| (it, at)));
-    let advances: Vec<_> = advances().collect();
     let made = OnceLock::new();
     let sieve = || made.get_or_init(|| interest.sieve(sieve_bytes)).clone();
-    let asking = advances
-        .iter()
-        .map(|(frame, at)| ask_keys(shards, &frame.advances[*at], interest, &sieve, longest_debt));
-    let asking: Vec<_> = asking.collect();
+    let asking = Vec::from_iter(
+        frames.iter().map(|it| ask_keys(shards, it, interest, &sieve, longest_debt)),
+    );
     let (mut gathered, mut parts) = (Changes::default(), Vec::new());
-    for (asked, (frame, at)) in join_all(asking).await.into_iter().zip(advances) {
+    for (asked, frame) in join_all(asking).await.into_iter().zip(frames) {
         let unknown = asked.iter().filter(|(_, hashes)| hashes.is_none());
-        gathered.lost_sources.extend(unknown.map(|(source, _)| *source));
-        let (epoch, advance) = (frame.epoch, &frame.advances[at]);
-        let mut pulled = to_pull(advance, &asked, epoch, interest).await;
-        let riders = riders(advance, &asked, epoch, interest, &mut pulled);
-        parts.extend((!riders.is_empty()).then(|| Part::known(epoch, riders)));
-        parts.extend((!pulled.is_empty()).then(|| Part::pull(shards, (frame, at), pulled)));
+        gathered.lost_sources.extend(unknown.map(|((_, source), _)| *source));
+        add_parts(shards, frame, &wanted(frame, &asked, interest).await, &mut parts);
     }
     let has_crowd = |(_, hash): &Name| interest.has_crowd(*hash);
     let started = Instant::now();
@@ -90,119 +83,97 @@ pub async fn gather(
     (gathered, (!late.is_empty()).then(|| finish_late(late, rest, longest_debt).boxed()))
 }
 
-/// Asks the shard about the sources for which a notice stands for every key. Each is asked by
+/// Asks the shard about the sources whose sweeps have no roster. Each is asked by
 /// itself, since there is no answer for one that has lapsed. The step waits for this, and readers
 /// fill their keys meanwhile, since to give up is to evict every result of the source. The `sieve` keeps
 /// the answer short.
 async fn ask_keys(
     shards: &Shards,
-    advance: &Advance,
+    frame: &Frame,
     interest: &impl Interest,
     sieve: &(impl Fn() -> Sieve + Sync),
     patience: Duration,
 ) -> Asked {
-    let whole = advance.notices.iter().filter(|it| matches!(it, Notice::All { .. }));
-    let mut sources: Vec<_> = whole.map(Notice::source).collect();
-    sources.retain(|source| interest.wants_source(*source));
-    sources.sort_unstable();
-    sources.dedup();
-    let ask = async |source| {
-        let hashes = timeout(patience, shards.changed_keys(&advance.span, source, sieve())).await;
-        (source, hashes.ok().and_then(Result::ok))
+    let unlisted = frame.digest.unlisted().filter(|it| interest.wants_source(it.source));
+    let unlisted = BTreeSet::from_iter(unlisted.map(|it| (it.span, it.source)));
+    let ask = async |(span, source): (usize, SourceId)| {
+        let hashes =
+            timeout(patience, shards.changed_keys(&frame.spans[span], source, sieve())).await;
+        ((span, source), hashes.ok().and_then(Result::ok))
     };
-    let asking: Vec<_> = sources.into_iter().map(ask).collect();
-    join_all(asking).await
+    let asking: Vec<_> = unlisted.into_iter().map(ask).collect();
+    join_all(asking).await.into_iter().collect()
 }
 
-/// The shard's answer about a source covers the whole advance, so it replaces all else that is said.
-fn was_asked(asked: &Asked, source: SourceId) -> bool {
-    asked.iter().any(|(other, _)| *other == source)
-}
-
-/// The wanted keys whose changes do not all ride along, in order.
-async fn to_pull(
-    advance: &Advance,
-    asked: &Asked,
-    epoch: Epoch,
-    interest: &impl Interest,
-) -> Vec<Name> {
-    let mut pulled = Vec::new();
-    for notice in advance.notices.iter() {
-        if let Notice::Key { source, hash } = *notice
-            && !was_asked(asked, source)
-            && interest.wants_key(source, hash, epoch)
+/// A notice for each wanted key that a frame changed, by span and then in the order in which they apply.
+async fn wanted<'a>(frame: &'a Frame, asked: &Asked, interest: &impl Interest) -> Vec<Notice<'a>> {
+    // The shard's answer about a source covers the whole span, so it replaces all else that is said.
+    let was_asked = |span, source| !asked.is_empty() && asked.contains_key(&(span, source));
+    let is_wanted = |it: &Notice| interest.wants_key(it.source, it.hash, frame.epoch);
+    let mut wanted = Vec::new();
+    for column in frame.digest.columns().filter(|it| interest.wants_source(it.source)) {
+        wanted.extend(column.iter().filter(|it| is_wanted(it) && !was_asked(it.span, it.source)));
+    }
+    for &Sweep { source, span, ref roster } in frame.digest.sweeps() {
+        if let Some(roster) = roster
+            && interest.wants_source(source)
+            && !was_asked(span, source)
         {
-            pulled.push((source, hash));
+            sift((span, source), roster.hashes(), is_wanted, &mut wanted).await;
         }
     }
-    for (source, roster) in advance.notices.rosters() {
-        if interest.wants_source(*source) && !was_asked(asked, *source) {
-            sift((*source, roster.hashes()), epoch, interest, &mut pulled).await;
-        }
+    for (swept, hashes) in asked {
+        sift(*swept, hashes.as_deref().unwrap_or_default(), is_wanted, &mut wanted).await;
     }
-    for (source, hashes) in asked {
-        sift((*source, hashes.as_deref().unwrap_or_default()), epoch, interest, &mut pulled).await;
-    }
-    pulled.sort_unstable();
-    pulled.dedup();
-    pulled
-}
-
-/// The epochs in which any of these keys is named with a change that does not ride along.
-pub fn pulls_of(frames: &[Arc<Frame>], hashes: &FxHashSet<KeyHash>) -> BTreeSet<(KeyHash, Epoch)> {
-    let mut pulls = BTreeSet::new();
-    for frame in frames.iter().take_while(|_| !hashes.is_empty()) {
-        for notices in frame.advances.iter().map(|advance| &advance.notices) {
-            let noticed = notices.iter().filter_map(|notice| match *notice {
-                Notice::Key { hash, .. } if hashes.contains(&hash) => Some(hash),
-                _ => None,
-            });
-            pulls.extend(noticed.map(|hash| (hash, frame.epoch)));
-            for (_, roster) in notices.rosters() {
-                let listed = hashes.iter().filter(|hash| roster.contains(**hash));
-                pulls.extend(listed.map(|hash| (*hash, frame.epoch)));
-            }
-        }
-    }
-    pulls
+    wanted.sort_by_key(|notice| notice.span);
+    wanted
 }
 
 async fn sift(
-    (source, hashes): (SourceId, &[KeyHash]),
-    epoch: Epoch,
-    interest: &impl Interest,
-    wanted: &mut Vec<Name>,
+    (span, source): (usize, SourceId),
+    hashes: &[KeyHash],
+    is_wanted: impl Fn(&Notice) -> bool,
+    wanted: &mut Vec<Notice<'_>>,
 ) {
     for turn in hashes.chunks(TURN) {
-        let hashes = turn.iter().filter(|hash| interest.wants_key(source, **hash, epoch));
-        wanted.extend(hashes.map(|hash| (source, *hash)));
+        let notices = turn.iter().map(|&hash| Notice { source, hash, span, body: None });
+        wanted.extend(notices.filter(&is_wanted));
         if turn.len() == TURN {
             tokio::task::yield_now().await;
         }
     }
 }
 
-/// The changes of the other wanted keys. If they cannot be unpacked, those are `pulled` too.
-fn riders(
-    advance: &Advance,
-    asked: &Asked,
-    epoch: Epoch,
-    interest: &impl Interest,
-    pulled: &mut Vec<Name>,
-) -> Vec<KeyChanges> {
-    let name = |notice: &Notice| {
-        let Notice::Inline { source, hash } = *notice else { return None };
-        let rides = interest.wants_key(source, hash, epoch)
-            && !was_asked(asked, source)
-            && pulled.binary_search(&(source, hash)).is_err();
-        rides.then_some((source, hash))
-    };
-    if let Some(riders) = advance.notices.riders(|notice| name(notice).is_some()) {
-        return riders;
+/// Opens the bodies of the `wanted` notices, and makes one pull for the others of each span.
+fn add_parts(shards: &Shards, frame: &Frame, wanted: &[Notice], parts: &mut Vec<Part>) {
+    let mut riders = Vec::new();
+    for notices in wanted.chunk_by(|a, b| a.span == b.span) {
+        riders.extend(notices.iter().filter_map(|it| it.body).map(Body::open));
+        let bare = notices.iter().filter(|it| it.body.is_none());
+        let mut pulled = Vec::from_iter(bare.map(|it| (it.source, it.hash)));
+        if !pulled.is_empty() {
+            pulled.sort_unstable();
+            pulled.dedup();
+            parts.push(Part::known(frame.epoch, std::mem::take(&mut riders)));
+            parts.push(Part::pull(shards, (frame, notices[0].span), pulled));
+        }
     }
-    let names: Vec<_> = advance.notices.iter().filter_map(name).collect();
-    pulled.extend(names);
-    Vec::new()
+    parts.extend((!riders.is_empty()).then(|| Part::known(frame.epoch, riders)));
+}
+
+/// The epochs in which any of these keys is named with a change that does not ride along.
+pub fn pulls_of(frames: &[Arc<Frame>], hashes: &FxHashSet<KeyHash>) -> BTreeSet<(KeyHash, Epoch)> {
+    let mut pulls = BTreeSet::new();
+    for frame in frames.iter().take_while(|_| !hashes.is_empty()) {
+        let notices = frame.digest.columns().flat_map(Column::iter);
+        let bare = notices.filter(|it| it.body.is_none() && hashes.contains(&it.hash));
+        pulls.extend(bare.map(|it| (it.hash, frame.epoch)));
+        for roster in frame.digest.sweeps().iter().flat_map(|sweep| &sweep.roster) {
+            let listed = hashes.iter().filter(|hash| roster.contains(**hash));
+            pulls.extend(listed.map(|hash| (*hash, frame.epoch)));
+        }
+    }
+    pulls
 }
 
 /// Waits for those of the `parts` that are `awaited`.
@@ -221,9 +192,10 @@ impl Part {
         Self { epoch, pulled: Vec::new(), changes: MaybeDone::Done(Some(changes)) }
     }
 
-    fn pull(shards: &Shards, (frame, at): (&Arc<Frame>, usize), pulled: Vec<Name>) -> Self {
-        let (shards, held, keys) = (shards.clone(), frame.clone(), pulled.clone());
-        let pull = async move { shards.advance_changes(&held.advances[at], &keys).await.ok() };
+    fn pull(shards: &Shards, (frame, at): (&Frame, usize), pulled: Vec<Name>) -> Self {
+        let (shards, span) = (shards.clone(), frame.spans[at].clone());
+        let keys = Selection::Named { hashes: pulled.clone(), sources: Vec::new() };
+        let pull = async move { shards.changes(&span, keys).await.ok() };
         Self { epoch: frame.epoch, pulled, changes: maybe_done(pull.boxed()) }
     }
 

@@ -34,7 +34,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, timeout_at};
-use tributary_epoch::{Epoch, Frame, Gone, Notice, Schema};
+use tributary_epoch::{Epoch, Frame, Gone, Schema};
 use tributary_host::workers::{COSTLY, aside_if_costly};
 use tributary_host::{Bug, watch};
 use tributary_host::{Counter, Gauge};
@@ -382,13 +382,11 @@ impl Maintainer {
     fn decline_outrun(&self, candidates: &mut Vec<Candidate>, done: Epoch) {
         let earliest = candidates.iter().map(|it| it.epoch).fold(done, Epoch::min);
         for frame in self.frames(earliest, done).unwrap_or_default() {
-            let notices = frame.advances.iter().flat_map(|advance| advance.notices.iter());
-            let mut unnamed = notices.filter(|it| matches!(it, Notice::All { .. }));
             let is_used = |source| {
                 self.inventory.uses(source)
                     || candidates.iter().any(|it| it.cache.definition.sources.contains(&source))
             };
-            if unnamed.any(|it| is_used(it.source())) {
+            if frame.digest.unlisted().any(|it| is_used(it.source)) {
                 candidates.retain(|candidate| candidate.epoch >= frame.epoch);
             }
         }

@@ -6,9 +6,9 @@ use tributary_schema::KeyHash;
 use tributary_store::{MemoryStore, Store};
 
 use super::*;
-use crate::timeline::{Indexed, Timeline, Touch};
+use crate::timeline::Timeline;
 use crate::touched::TouchTable;
-use crate::{Group, Notice, Outcome, Prepare, Report, Transaction, TransactionId, Vote};
+use crate::{Group, Outcome, Prepare, Report, Transaction, TransactionId, Vote};
 use crate::{Replication, ShardInfo};
 
 const SHARDS: usize = 3;
@@ -175,14 +175,14 @@ impl Model {
         let mut report =
             Report { after: Position(after), through: Position(through), ..Report::default() };
         for position in after + 1..=through {
-            let notices = Notice::Key { source: SOURCE, hash: key(shard, position) }.into();
+            let digest = Digest::new(&Default::default(), [(SOURCE, key(shard, position))], []);
             let vote = |id, prepare| Vote { transaction: transaction(id), prepare };
             match self.logs[shard][position as usize - 1] {
-                Entry::Write => report.notices.append(&notices),
+                Entry::Write => report.digest = Digest::merge([(0, &report.digest), (0, &digest)]),
                 Entry::Prepare(id) => {
                     report
                         .votes
-                        .push(vote(id, Some(Prepare { position: Position(position), notices })));
+                        .push(vote(id, Some(Prepare { position: Position(position), digest })));
                 }
                 Entry::Refusal(id) => report.votes.push(vote(id, None)),
                 Entry::Outcome(id) => report.resolved.push(id),
@@ -207,20 +207,16 @@ impl Model {
                 self.outcomes.entry(decision.transaction).or_insert(decision.outcome(frame.epoch));
             }
             self.touched.note(&frame, Instant::now());
-            self.timeline.push(Indexed::new(frame.clone(), Instant::now()));
-            self.timeline.trim(frame.epoch, frame.epoch, usize::MAX);
+            self.timeline.push(&frame, Instant::now());
+            self.timeline.trim(frame.epoch, frame.epoch, &Default::default());
             self.frames.push(frame);
         }
         applied.answers
     }
 
     fn cut(&self, shard: usize, epoch: Epoch) -> u64 {
-        let advances = self.frames[..epoch.0 as usize].iter().flat_map(|frame| &frame.advances);
-        advances
-            .filter(|it| it.span.shard == shard_id(shard))
-            .map(|it| it.span.through.0)
-            .max()
-            .unwrap_or(0)
+        let spans = self.frames[..epoch.0 as usize].iter().flat_map(|frame| &frame.spans);
+        spans.filter(|it| it.shard == shard_id(shard)).map(|it| it.through.0).max().unwrap_or(0)
     }
 
     fn covering(&self, shard: usize, position: u64) -> Option<Epoch> {
@@ -265,13 +261,20 @@ impl Model {
 
     fn check_entry(&self, shard: usize, position: u64) {
         let (hash, visible) = (key(shard, position), self.visible(shard, position));
-        let found = self.frames.iter().flat_map(|frame| Touch::find(frame, SOURCE, hash));
-        assert_eq!(found.map(|it| it.epoch()).collect::<Vec<_>>(), Vec::from_iter(visible));
+        let found = self.frames.iter().flat_map(|frame| {
+            frame
+                .digest
+                .column(SOURCE)
+                .of(hash)
+                .iter()
+                .map(move |it| (frame.epoch, frame.spans[it.span].shard))
+        });
+        assert_eq!(Vec::from_iter(found), Vec::from_iter(visible.zip(Some(shard_id(shard)))));
         assert!(Some(self.touched.last(SOURCE, hash)) >= visible);
         let State { epoch: newest, horizon, shards, .. } = &self.ledger.state;
         let touches = self.timeline.touches(SOURCE, hash, *horizon, *newest).unwrap();
         let recent = visible.filter(|epoch| epoch > horizon);
-        assert_eq!(touches.iter().map(Touch::epoch).collect::<Vec<_>>(), Vec::from_iter(recent));
+        assert_eq!(touches.iter().map(|it| it.epoch).collect::<Vec<_>>(), Vec::from_iter(recent));
         let trimmed = position <= shards[&shard_id(shard)].horizon.0;
         assert!(!trimmed || recent.is_none(), "a change after the horizon is kept");
         let Entry::Prepare(id) = self.logs[shard][position as usize - 1] else { return };

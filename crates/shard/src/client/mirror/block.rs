@@ -19,7 +19,8 @@ use std::ops::{ControlFlow, Range};
 use bytes::Bytes;
 use rustc_hash::FxHasher;
 use smallvec::SmallVec;
-use tributary_schema::{Blob, Change, Definition, Entry, Window};
+use tributary_schema::varint::{put, put_number, take, take_number};
+use tributary_schema::{Blob, Change, ChangeRef, Definition, Entry, Window};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::KeyRange;
@@ -34,7 +35,7 @@ const WHOLE: usize = 0;
 const UNKNOWN: usize = 1;
 /// Added to the length of the boundary up to which they are.
 const BOUNDED: usize = 2;
-/// Every change to a key rewrites its block, and every lookup reads all of it.
+/// Most changes to a large key rewrite its block, and every lookup reads all of it.
 const MOST_KEY_BYTES: usize = 8 << 10;
 /// A block that is larger than this is not kept, and its keys are asked of the shards.
 pub const MOST_BYTES: usize = 32 << 10;
@@ -51,44 +52,24 @@ fn checksum(chunk: &[u8]) -> [u8; CHECKSUM] {
     (xxh3_64(chunk) as u32).to_le_bytes()
 }
 
+/// How many of a block's bytes are checksums.
+#[inline]
+fn sums_in(block: &[u8]) -> usize {
+    block.len().div_ceil(CHUNK + CHECKSUM) * CHECKSUM
+}
+
+/// The chunks that have these bytes of the data.
+#[inline]
+fn chunks_of(bytes: Range<usize>) -> Range<usize> {
+    bytes.start / CHUNK..bytes.end.div_ceil(CHUNK)
+}
+
 /// Tells nearly all the keys of a block apart.
 #[inline]
 fn tag_of(key: &[u8]) -> u8 {
     let mut hasher = FxHasher::default();
     hasher.write(key);
     hasher.finish() as u8
-}
-
-fn put_number(out: &mut Vec<u8>, mut number: usize) {
-    while number >= 0x80 {
-        out.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    out.push(number as u8);
-}
-
-fn put(out: &mut Vec<u8>, bytes: &[u8]) {
-    put_number(out, bytes.len());
-    out.extend_from_slice(bytes);
-}
-
-#[inline]
-fn take_number(rest: &mut &[u8]) -> Option<usize> {
-    let mut number = 0;
-    for shift in [0, 7, 14] {
-        let byte = *rest.split_off_first()?;
-        number |= usize::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Some(number);
-        }
-    }
-    None
-}
-
-#[inline]
-fn take<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let length = take_number(rest)?;
-    rest.split_off(..length)
 }
 
 /// Places and rows, in order.
@@ -239,8 +220,7 @@ struct Parts<'a> {
 impl<'a> Parts<'a> {
     #[inline]
     fn of(block: &'a [u8]) -> Option<Self> {
-        let (sums, data) =
-            block.split_at_checked(block.len().div_ceil(CHUNK + CHECKSUM) * CHECKSUM)?;
+        let (sums, data) = block.split_at_checked(sums_in(block))?;
         let (count, rest) = data.split_first_chunk()?;
         let (tags, rest) = rest.split_at_checked(u16::from_le_bytes(*count).into())?;
         let (ends, records) = rest.split_at_checked(2 * tags.len())?;
@@ -256,7 +236,7 @@ impl<'a> Parts<'a> {
     /// Checks the chunks that have these bytes of the data.
     #[inline]
     fn is_sound(&self, bytes: Range<usize>) -> bool {
-        (bytes.start / CHUNK..bytes.end.div_ceil(CHUNK)).all(|at| {
+        chunks_of(bytes).all(|at| {
             self.data.chunks(CHUNK).nth(at).is_some_and(|it| checksum(it) == self.sums[at])
         })
     }
@@ -273,6 +253,29 @@ impl<'a> Parts<'a> {
             let mut record = self.records.get(self.start_of(at)..self.start_of(at + 1))?;
             (take(&mut record)? == key).then_some((at, record))
         })
+    }
+
+    /// Checks what was read to find the key at this position, and its record but for the last bytes.
+    /// Returns where in the data those begin.
+    #[inline]
+    fn check_record(&self, key: usize, unread: usize) -> Option<usize> {
+        let directory = self.data.len() - self.records.len();
+        let start = (directory + self.start_of(key)).max(directory.next_multiple_of(CHUNK));
+        let end = directory + self.start_of(key + 1) - unread;
+        (self.is_sound(0..directory) && self.is_sound(start..end)).then_some(end)
+    }
+
+    /// The row at a place, and where in the data it is.
+    #[inline]
+    fn sound_row(&self, key: &[u8], place: &[u8]) -> Option<(&'a [u8], Range<usize>)> {
+        let (at, body) = self.find(key)?;
+        let mut rest = Body::parse(body)?.entries;
+        loop {
+            let (found, row) = (take(&mut rest)?, take(&mut rest)?);
+            if found == place {
+                return self.check_record(at, rest.len()).map(|end| (row, end - row.len()..end));
+            }
+        }
     }
 
     /// `None` if nothing is kept of the key.
@@ -294,10 +297,7 @@ pub fn visit(
         return parts.is_sound(0..parts.data.len());
     };
     let Some(mut body) = Body::parse(body) else { return false };
-    let (is_all, directory) = (body.visit(range, visit), parts.data.len() - parts.records.len());
-    let start = (directory + parts.start_of(at)).max(directory.next_multiple_of(CHUNK));
-    let end = directory + parts.start_of(at + 1) - body.entries.len();
-    is_all && parts.is_sound(0..directory) && parts.is_sound(start..end)
+    body.visit(range, visit) && parts.check_record(at, body.entries.len()).is_some()
 }
 
 /// Fills in the empty `window`, and says whether it could. The window may be short of its limit,
@@ -328,6 +328,36 @@ pub fn read(
         false => unknown.map(Blob::copy),
     };
     Ok(true)
+}
+
+/// Makes a change where the row lies, if that keeps its length, as a count nearly always does. Otherwise, or if
+/// anything is amiss, it returns false and leaves the change to [`apply`].
+#[inline]
+pub fn overwrite(
+    block: &mut [u8],
+    definition: &Definition,
+    (key, change): (&[u8], ChangeRef),
+    scratch: &mut Vec<u8>,
+) -> bool {
+    let Some((held, bytes)) = Parts::of(block).and_then(|it| it.sound_row(key, change.place))
+    else {
+        return false;
+    };
+    let new = match definition.tally {
+        None => change.new.filter(|_| change.old == Some(held)),
+        Some(_) => definition.total(Some(held), change).map(|total| {
+            scratch.clear();
+            total.write(scratch);
+            &scratch[..]
+        }),
+    };
+    let Some(new) = new.filter(|new| new.len() == bytes.len()) else { return false };
+    let (sums, data) = block.split_at_mut(sums_in(block));
+    data[bytes.clone()].copy_from_slice(new);
+    for at in chunks_of(bytes) {
+        sums.as_chunks_mut().0[at] = checksum(&data[at * CHUNK..data.len().min((at + 1) * CHUNK)]);
+    }
+    true
 }
 
 /// A row of a key that is being changed.
@@ -435,6 +465,37 @@ mod tests {
             }
         }
         assert!(answered > 10_000, "{answered}");
+    }
+
+    #[test]
+    fn a_row_is_overwritten_as_it_would_be_replaced_and_damage_stays_noticed() {
+        use tributary_value::{Value, row};
+        let counts = Definition { tally: Some(Vec::new()), ..definition() };
+        let add = |count| Change {
+            place: "p".into(),
+            old: None,
+            new: Some(row::encode(&[Value::Int(count)]).into()),
+        };
+        let window = |block: &[u8], key: u8| {
+            let (mut window, range) = (Window::default(), KeyRange::all(Blob::copy(&[key])));
+            read(block, &range, &mut window, &mut Arena::default()).map(|_| window)
+        };
+        let (mut block, mut overwritten) = (Builder::default().finish(), 0);
+        let rng = &mut SmallRng::seed_from_u64(1);
+        for _ in 0..2000 {
+            let (key, change) = ([rng.random_range(0..50)], [add(rng.random_range(-20..40))]);
+            let replaced = apply(&block, &counts, &key, &change).unwrap().unwrap();
+            let (mut damaged, change) = (block.clone(), (&key[..], (&change[0]).into()));
+            damaged[rng.random_range(0..block.len())] ^= 1 << rng.random_range(0..8);
+            overwrite(&mut damaged, &counts, change, &mut Vec::new());
+            assert_eq!(window(&damaged, 0), Err(Corrupt));
+            match overwrite(&mut block, &counts, change, &mut Vec::new()) {
+                true => overwritten += 1,
+                false => block = replaced.clone(),
+            }
+            assert!((0..50).all(|key| window(&block, key) == window(&replaced, key)));
+        }
+        assert!(overwritten > 1000, "{overwritten}");
     }
 
     #[test]

@@ -1,16 +1,15 @@
-//! A run of blocks, and the epoch at which they are exact. It does no I/O.
+//! A run of blocks, and the epoch at which each key is exact. It does no I/O.
 //!
-//! A writer works out its [`Edits`] while readers carry on, and shuts them out only to swap
-//! pointers. So there must be only one writer.
+//! Its one writer takes the [`News`] in order of hash, a few keys at a time, and shuts readers out only
+//! for those. So in between, the keys are at two epochs, and the [`Label`] says which is at which.
 
-use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use prefetch_index::prefetch_index;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tributary_epoch::Epoch;
+use tributary_epoch::{Body, Epoch};
 use tributary_schema::{Definition, Window};
-use tributary_value::key;
 
 use super::block::{self, Block, Corrupt};
 use super::plan::Layout;
@@ -27,10 +26,32 @@ pub struct Copy {
     /// The layout's number for `blocks[0]`.
     first: usize,
     blocks: Vec<Option<Block>>,
-    pub label: Epoch,
+    pub label: Label,
     size: Size,
     /// How many blocks are empty for want of room.
     overgrown: usize,
+}
+
+/// The keys whose shard hashes are below the `frontier` are exact at `ahead`, and the others at `behind`.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    pub behind: Epoch,
+    pub ahead: Epoch,
+    pub frontier: u32,
+}
+
+impl Label {
+    /// The epoch at which keys with this shard hash are exact.
+    #[inline]
+    pub fn of(self, hash: u32) -> Epoch {
+        if hash < self.frontier { self.ahead } else { self.behind }
+    }
+}
+
+impl From<Epoch> for Label {
+    fn from(epoch: Epoch) -> Self {
+        Self { behind: epoch, ahead: epoch, frontier: 0 }
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -42,18 +63,24 @@ pub struct Size {
 
 /// What some epochs did to a source.
 #[derive(Default)]
-pub struct News {
-    /// In the order in which they apply.
-    pub changes: Vec<KeyChanges>,
+pub struct News<'a> {
+    /// By shard hash, and then in the order in which they apply.
+    pub edits: Vec<Edit<'a>>,
     /// Hashes that changed in ways that could not be learned.
     pub lost: Vec<RangeInclusive<u32>>,
 }
 
-/// Blocks that are to replace a copy's, by number.
-#[derive(Default)]
-pub struct Edits {
-    pub blocks: BTreeMap<usize, Option<Block>>,
-    pub corrupt: u64,
+/// What one span did to one key.
+pub struct Edit<'a> {
+    pub hash: u32,
+    /// The span's position among all those of the news.
+    pub span: usize,
+    pub changes: Changes<'a>,
+}
+
+pub enum Changes<'a> {
+    Riding(Body<'a>),
+    Pulled(Box<KeyChanges>),
 }
 
 /// What a lookup left undone.
@@ -74,7 +101,7 @@ impl Copy {
     pub fn new(layout: Layout, numbers: Range<usize>, label: Epoch) -> Self {
         let blocks = vec![None; numbers.len()];
         let size = Size { bytes: size_of_val(&blocks[..]), missing: blocks.len() };
-        Self { layout, first: numbers.start, blocks, label, size, overgrown: 0 }
+        Self { layout, first: numbers.start, blocks, label: label.into(), size, overgrown: 0 }
     }
 
     pub fn size(&self) -> Size {
@@ -146,56 +173,50 @@ impl Copy {
         }
     }
 
-    /// Blocks that would grow by more than `room` in all are dropped instead.
-    pub fn edits_for(&self, definition: &Definition, news: &News, mut room: usize) -> Edits {
-        let mut edits = Edits::default();
-        for hashes in &news.lost {
-            let (first, last) = (*hashes.start(), *hashes.end());
-            let numbers = self.layout.block_of(first)..=self.layout.block_of(last);
-            edits
-                .blocks
-                .extend(numbers.filter(|it| self.block(*it).is_some()).map(|it| (it, None)));
-        }
-        for KeyChanges { key, changes, .. } in &news.changes {
-            let number = self.layout.block_of(key::shard_hash_encoded(key));
-            let edited = edits.blocks.get(&number).map(Option::as_ref);
-            let Some(old) = edited.unwrap_or_else(|| self.block(number)) else { continue };
-            let new = match block::apply(old, definition, key, changes) {
-                Ok(None) => continue,
-                Ok(Some(new)) => {
-                    (room + weight(old.len())).checked_sub(weight(new.len())).map(|left| {
-                        room = left;
-                        new
-                    })
-                }
+    /// Throws away the blocks that have any of these hashes.
+    pub fn lose(&mut self, hashes: &RangeInclusive<u32>) {
+        let numbers = self.layout.block_of(*hashes.start())..=self.layout.block_of(*hashes.end());
+        numbers.for_each(|number| self.set(number, None));
+    }
+
+    /// A block that would take the copy past `most_bytes` is dropped instead. So is one that is
+    /// corrupt, and it returns how many were. The caller moves the label.
+    pub fn edit(&mut self, definition: &Definition, edits: &[Edit], most_bytes: usize) -> u64 {
+        self.prefetch(&SmallVec::<[u32; 64]>::from_iter(edits.iter().map(|edit| edit.hash)));
+        let (mut scratch, mut corrupt) = (Vec::new(), 0);
+        for Edit { hash, changes, .. } in edits {
+            let number = self.layout.block_of(*hash);
+            let Some(old) = &mut self.blocks[number - self.first] else { continue };
+            let room = most_bytes.saturating_sub(self.size.bytes) + weight(old.len());
+            match changes.apply(old, definition, &mut scratch) {
+                Ok(None) => {}
+                Ok(new) => self.set(number, new.filter(|new| weight(new.len()) <= room)),
                 Err(Corrupt) => {
-                    edits.corrupt += 1;
-                    None
+                    corrupt += 1;
+                    self.set(number, None);
                 }
-            };
-            edits.blocks.insert(number, new);
+            }
         }
-        edits
+        corrupt
     }
 
-    /// Leaves the old blocks in `edits`, to be freed once readers are let in again.
-    pub fn swap(&mut self, edits: &mut Edits) {
-        for (number, block) in &mut edits.blocks {
-            let held = &mut self.blocks[number - self.first];
-            let bytes = |it: &Option<Block>| it.as_ref().map_or(0, |block| weight(block.len()));
-            self.size.bytes = self.size.bytes + bytes(block) - bytes(held);
-            self.size.missing += usize::from(block.is_none());
-            self.size.missing -= usize::from(held.is_none());
-            let is_overgrown = |it: &Option<Block>| it.as_ref().is_some_and(|it| it.is_empty());
-            self.overgrown += usize::from(is_overgrown(block));
-            self.overgrown -= usize::from(is_overgrown(held));
-            std::mem::swap(held, block);
-        }
+    /// The block must be exact at the label.
+    pub fn set(&mut self, number: usize, block: Option<Block>) {
+        let held = &mut self.blocks[number - self.first];
+        let bytes = |it: &Option<Block>| it.as_ref().map_or(0, |block| weight(block.len()));
+        self.size.bytes = self.size.bytes + bytes(&block) - bytes(held);
+        self.size.missing += usize::from(block.is_none());
+        self.size.missing -= usize::from(held.is_none());
+        let is_overgrown = |it: &Option<Block>| it.as_ref().is_some_and(|it| it.is_empty());
+        self.overgrown += usize::from(is_overgrown(&block));
+        self.overgrown -= usize::from(is_overgrown(held));
+        *held = block;
     }
 
-    pub fn into_edits(self) -> Edits {
-        let blocks = self.numbers().zip(self.blocks).filter(|(_, block)| block.is_some());
-        Edits { blocks: blocks.collect(), corrupt: 0 }
+    /// Takes over the blocks that a seed has.
+    pub fn absorb(&mut self, seed: Copy) {
+        let blocks = seed.numbers().zip(seed.blocks).filter(|(_, block)| block.is_some());
+        blocks.for_each(|(number, block)| self.set(number, block));
     }
 
     /// The first run of at most `most` missing blocks from `from` on.
@@ -203,5 +224,23 @@ impl Copy {
         let is_missing = |number: &usize| self.block(*number).is_none();
         let start = (from.max(self.first)..self.numbers().end).find(is_missing)?;
         Some(start..start + (start..self.numbers().end).take(most).take_while(is_missing).count())
+    }
+}
+
+impl Changes<'_> {
+    /// Returns the block that is to replace this one, unless it can stay.
+    fn apply(
+        &self,
+        block: &mut [u8],
+        definition: &Definition,
+        scratch: &mut Vec<u8>,
+    ) -> Result<Option<Block>, Corrupt> {
+        let mut overwrite = |change| block::overwrite(block, definition, change, scratch);
+        let KeyChanges { key, changes, .. } = match self {
+            Changes::Riding(body) if body.borrow().is_some_and(&mut overwrite) => return Ok(None),
+            Changes::Riding(body) => &body.open(),
+            Changes::Pulled(pulled) => &**pulled,
+        };
+        block::apply(block, definition, key, changes)
     }
 }

@@ -5,31 +5,26 @@
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::RwLock;
-use tokio::time::{Instant, sleep_until, timeout};
-use tributary_epoch::{Advance, Epoch, Notice};
+use tokio::time::{Instant, sleep_until};
+use tributary_epoch::{Epoch, Frame};
 use tributary_host::Bug;
 use tributary_schema::Source;
-use tributary_value::key;
 
 use super::Mirrors;
-use super::copy::{Copy, Edits, News, Size};
+use super::copy::{Copy, Edit, Label, News, Size};
+use super::news::Wanted;
 use super::plan::{BLOCK_BYTES, Layout};
 use super::seed::{Seed, Seeder};
+use crate::client::Fetcher;
 use crate::client::epochs::reach;
-use crate::client::{Fetcher, changes};
-use crate::{KeyChanges, Selection};
 
-/// Meanwhile the label stands still, and lookups have further to roll.
-const PULL_PATIENCE: Duration = Duration::from_millis(200);
-/// All the mirrors of a source pull the same changes at once. Beyond this many calls between them,
-/// it is better to drop the blocks, which come back down the tree of donors.
-const MOST_PULLS_IN_ALL: usize = 512;
+/// Readers are shut out while about this many keys are changed, which is a few microseconds. It is enough
+/// for their blocks to come from memory together.
+const KEYS_AT_ONCE: usize = 32;
 /// One seed takes a thread for well under a millisecond.
 const SEED_BLOCKS: usize = (64 << 10) / BLOCK_BYTES;
 /// Enough to hide the round trips.
@@ -104,15 +99,17 @@ impl Feeder {
         let through = cluster.newest().min(Epoch(label.0 + FRAMES_AT_ONCE));
         self.check_source()?;
         let hashes = self.layout.hashes_of(&numbers);
-        let news = self.news(&hashes, label, through).await;
-        if news.lost.contains(&hashes) {
+        let frames: Result<Vec<_>, _> =
+            (label.0 + 1..=through.0).map(|it| cluster.frame(Epoch(it))).collect();
+        if let Ok(frames) = &frames
+            && let Some(news) = self.news(&hashes, frames).await
+        {
+            self.take(news, Label { ahead: through, ..label.into() }).await;
+        } else {
             // Nothing is left to keep, so there is nothing to catch up with.
             let empty = Copy::new(self.layout, numbers, cluster.newest());
             let old = std::mem::replace(&mut *self.copy.write(), empty);
             self.fetcher.host.blocking(move || drop(old)).await;
-        } else {
-            let edits = self.edits(&self.copy.read(), &news);
-            self.commit(edits, through);
         }
         if through < cluster.newest() {
             tokio::task::yield_now().await;
@@ -128,21 +125,41 @@ impl Feeder {
 
     fn extent(&self) -> (Epoch, Range<usize>) {
         let copy = self.copy.read();
-        (copy.label, copy.numbers())
+        (copy.label.behind, copy.numbers())
     }
 
-    fn edits(&self, copy: &Copy, news: &News) -> Edits {
-        let mirrors = &self.mirrors;
-        let edits = copy.edits_for(&self.source.definition, news, mirrors.room());
-        mirrors.meters.corrupt.add(edits.corrupt);
-        edits
+    /// Moves the frontier of `label` over all the hashes.
+    async fn take(&self, News { edits, lost }: News<'_>, label: Label) {
+        assert!(label.behind <= label.ahead, "a mirror never goes back");
+        lost.iter().for_each(|hashes| self.copy.write().lose(hashes));
+        let (turn, most_bytes) =
+            (self.mirrors.config.keys_in_a_turn, self.accounted.bytes + self.mirrors.room());
+        let (mut rest, mut taken) = (&edits[..], 0);
+        while !rest.is_empty() {
+            // A frontier cannot part the edits of one hash.
+            let last = rest[KEYS_AT_ONCE.min(turn).clamp(1, rest.len()) - 1].hash;
+            let (now, later) = rest.split_at(rest.iter().take_while(|it| it.hash <= last).count());
+            let reached = later.first().map(|next| Label { frontier: next.hash, ..label });
+            self.edit(
+                &mut self.copy.write(),
+                now,
+                most_bytes,
+                reached.unwrap_or(label.ahead.into()),
+            );
+            (rest, taken) = (later, taken + now.len());
+            if taken >= turn && !rest.is_empty() {
+                taken = 0;
+                tokio::task::yield_now().await;
+            }
+        }
+        if edits.is_empty() {
+            self.copy.write().label = label.ahead.into();
+        }
     }
 
-    fn commit(&self, mut edits: Edits, label: Epoch) {
-        let mut copy = self.copy.write();
-        copy.swap(&mut edits);
-        assert!(copy.label <= label, "a mirror never goes back");
-        copy.label = label;
+    fn edit(&self, copy: &mut Copy, edits: &[Edit], most_bytes: usize, reached: Label) {
+        self.mirrors.meters.corrupt.add(copy.edit(&self.source.definition, edits, most_bytes));
+        copy.label = reached;
     }
 
     /// Brings a seed and the copy to one epoch, and then makes it part of the copy.
@@ -159,81 +176,40 @@ impl Feeder {
         // There may be hundreds of parts, so each frame is read once for them all.
         let hashes = self.layout.hashes_of(&blocks.numbers());
         let earliest = parts.iter().map(|(_, label)| *label).min().unwrap_or(label);
-        for before in (earliest.0..label.0).map(Epoch) {
-            let mut news = self.news(&hashes, before, before.next()).await;
-            news.changes.retain(|it| {
-                let hash = key::shard_hash_encoded(&it.key);
-                let part = parts.get(parts.partition_point(|(part, _)| *part.end() < hash));
-                part.is_some_and(|(_, exact_at)| *exact_at <= before)
-            });
-            if news.lost.contains(&hashes) {
+        for epoch in (earliest.0 + 1..=label.0).map(Epoch) {
+            let Ok(frames) = self.fetcher.cluster.frame(epoch).map(|it| [it]) else {
                 return Some(());
-            }
-            blocks.swap(&mut self.edits(&blocks, &news));
+            };
+            let Some(News { mut edits, lost }) = self.news(&hashes, &frames).await else {
+                return Some(());
+            };
+            edits.retain(|edit| {
+                let part = parts.get(parts.partition_point(|(part, _)| *part.end() < edit.hash));
+                part.is_some_and(|(_, exact_at)| *exact_at < epoch)
+            });
+            lost.iter().for_each(|hashes| blocks.lose(hashes));
+            self.edit(&mut blocks, &edits, self.mirrors.room(), epoch.into());
         }
         if blocks.size().bytes <= self.mirrors.room() {
-            self.commit(blocks.into_edits(), label);
+            self.copy.write().absorb(blocks);
         }
         Some(())
     }
 
-    /// What the epochs in `(after, through]` changed of the keys with these hashes.
-    async fn news(&self, hashes: &RangeInclusive<u32>, after: Epoch, through: Epoch) -> News {
-        let frames = (after.0 + 1..=through.0).map(|it| self.fetcher.cluster.frame(Epoch(it)));
-        let Ok(frames) = frames.collect::<Result<Vec<_>, _>>() else {
-            return News { changes: Vec::new(), lost: vec![hashes.clone()] };
-        };
-        let concerns = |notice: &Notice| {
-            notice.source() == self.source.id
-                && notice.hash().is_none_or(|hash| hashes.contains(&hash.shard_hash()))
-        };
-        let advances = frames.iter().flat_map(|frame| &frame.advances);
-        let advances: Vec<_> = advances.map(|it| (it, it.notices.riders(concerns))).collect();
-        let bare = advances.iter().filter(|(_, riders)| riders.is_none());
-        let is_far = |advance: &Advance| !self.fetcher.service.has_replica(advance.span.shard);
-        let far = bare.clone().filter(|(advance, _)| is_far(advance)).count();
-        let may_call = far * self.fetcher.cluster.membership().nodes().len() <= MOST_PULLS_IN_ALL;
-        let pull = |&(it, _): &(_, _)| self.pull(it, hashes, &concerns, may_call || !is_far(it));
-        let pulls: Vec<_> = bare.map(pull).collect();
-        let (mut pulled, mut news) = (join_all(pulls).await.into_iter(), News::default());
-        for (_, riders) in advances {
-            match riders.map_or_else(|| pulled.next().expect("one pull for each"), Ok) {
-                Ok(changes) => news.changes.extend(changes),
-                Err(lost) => news.lost.extend(lost),
-            }
-        }
-        if self.fetcher.host.has_bug(Bug::MirrorGoesStale) && through.0.is_multiple_of(4) {
-            news.changes.clear();
-        }
-        news
-    }
-
-    /// Fails with the hashes whose changes are unknown.
-    async fn pull(
+    /// What some frames changed of the keys with these hashes. `None` if that may be any of them.
+    async fn news<'a>(
         &self,
-        advance: &Advance,
         hashes: &RangeInclusive<u32>,
-        concerns: &impl Fn(&Notice) -> bool,
-        is_allowed: bool,
-    ) -> Result<Vec<KeyChanges>, Vec<RangeInclusive<u32>>> {
-        let (source, notices) = (self.source.id, advance.notices.iter().filter(|it| concerns(it)));
-        let keys: Option<Vec<_>> = notices.map(|it| Some((source, it.hash()?))).collect();
-        let (lost, selection) = match keys {
-            Some(keys) => (
-                keys.iter().map(|(_, hash)| hash.shard_hash()..=hash.shard_hash()).collect(),
-                Selection::Named { hashes: keys, sources: Vec::new() },
-            ),
-            None => (
-                vec![hashes.clone()],
-                Selection::Hashes { sources: vec![source], range: hashes.clone() },
-            ),
-        };
-        if !is_allowed {
-            return Err(lost);
+        frames: &'a [Arc<Frame>],
+    ) -> Option<News<'a>> {
+        let wanted = Wanted { fetcher: &self.fetcher, source: self.source.id, hashes };
+        let mut news = wanted.news(frames).await?;
+        if self.fetcher.host.has_bug(Bug::MirrorGoesStale)
+            && frames.last()?.epoch.0.is_multiple_of(4)
+        {
+            news.edits.clear();
         }
-        let pulled =
-            timeout(PULL_PATIENCE, changes::pull(&self.fetcher, &advance.span, selection)).await;
-        pulled.ok().and_then(Result::ok).ok_or(lost)
+        Some(news)
     }
 }
 

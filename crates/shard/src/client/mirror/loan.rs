@@ -50,7 +50,7 @@ impl Mirrors {
         }
         copy.prefetch(&hashes);
         for (slot, (range, hash)) in ranges.iter().zip(hashes).enumerate() {
-            let is_exact = is_unchanged(cluster, source, &range.key, (copy.label, epoch))
+            let is_exact = is_unchanged(cluster, source, &range.key, (copy.label.of(hash), epoch))
                 && copy
                     .block_for(hash)
                     .is_some_and(|it| block::visit(it, range, |place, row| taker.take(place, row)));

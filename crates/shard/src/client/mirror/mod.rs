@@ -13,7 +13,7 @@
 //!     └──> the shards, for whatever a mirror does not have
 //! ```
 //!
-//! Invariant: every block of a mirror is exact at the mirror's *label*, or is not there. A lookup
+//! Invariant: every key of a mirror is exact at the epoch that its *label* gives, or its block is not there. A lookup
 //! rolls from that epoch to its own, as it does for an index. Nobody waits for a mirror, and it has
 //! no log and no vote, so whatever is in doubt is thrown away and seeded again.
 
@@ -21,6 +21,7 @@ mod block;
 mod copy;
 mod feed;
 mod loan;
+mod news;
 mod plan;
 mod pod;
 mod probe;
@@ -57,11 +58,13 @@ pub struct MirrorConfig {
     pub memory: usize,
     /// How often a node says what it has been looking up, and learns what to mirror.
     pub survey_every: Duration,
+    /// A mirror lets other tasks run after changing this many keys. A simulation lowers it, so that they see it half changed.
+    pub keys_in_a_turn: usize,
 }
 
 impl Default for MirrorConfig {
     fn default() -> Self {
-        Self { memory: 0, survey_every: Duration::from_secs(1) }
+        Self { memory: 0, survey_every: Duration::from_secs(1), keys_in_a_turn: 1024 }
     }
 }
 

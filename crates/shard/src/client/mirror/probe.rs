@@ -14,7 +14,7 @@ use tributary_host::{self as host, Address, Responder};
 use tributary_schema::{SourceId, Window};
 use tributary_value::key;
 
-use super::copy::{Edits, Unanswered};
+use super::copy::{Label, Unanswered};
 use super::{MOST_ROLLED, Mirror, Mirrors};
 use crate::client::Fetcher;
 use crate::{KeyRange, ReadClass};
@@ -34,7 +34,7 @@ impl host::Message for Probe {
 
 impl host::Request for Probe {
     /// The label, the windows, and the positions of those that are not answers.
-    type Response = Option<(Epoch, Vec<Window>, Vec<usize>)>;
+    type Response = Option<(Label, Vec<Window>, Vec<usize>)>;
 }
 
 /// What mirrors have made of some ranges.
@@ -65,8 +65,7 @@ impl Prober<'_> {
         let mut windows: Vec<_> = ranges.iter().map(|_| Window::default()).collect();
         let (label, open) = self.read_copy(mirror, epoch, ranges, &mut windows, class);
         let answered = (0..ranges.len()).filter(|slot| open.binary_search(slot).is_err());
-        let elsewhen =
-            if label == epoch { Vec::new() } else { answered.map(|it| (it, label)).collect() };
+        let elsewhen = answered.filter_map(|slot| elsewhen(label, epoch, ranges, slot)).collect();
         Probed { windows, elsewhen, open }
     }
 
@@ -78,21 +77,19 @@ impl Prober<'_> {
         ranges: &[KeyRange],
         windows: &mut [Window],
         class: ReadClass,
-    ) -> (Epoch, SmallVec<[usize; 8]>) {
+    ) -> (Label, SmallVec<[usize; 8]>) {
         let hashes: SmallVec<[u32; 64]> = ranges.iter().map(hash_of).collect();
         let copy = mirror.copy.read();
         let label = copy.label;
-        if label.0.abs_diff(epoch.0) > MOST_ROLLED {
+        if label.behind.0.abs_diff(epoch.0) > MOST_ROLLED {
             return (label, (0..ranges.len()).collect());
         }
         let Unanswered { slots, corrupt } = copy.look_up(ranges, &hashes, windows);
         drop(copy);
-        if !corrupt.is_empty() {
-            // The feeder may put back one that it is just editing, but only if it found that sound.
-            let blocks = corrupt.into_iter().map(|number| (number, None)).collect();
-            let mut edits = Edits { blocks, corrupt: 0 };
-            self.mirrors.meters.corrupt.add(edits.blocks.len() as u64);
-            mirror.copy.write().swap(&mut edits);
+        for number in corrupt {
+            let mut copy = mirror.copy.write();
+            self.mirrors.meters.corrupt.add(copy.block(number).is_some().into());
+            copy.set(number, None);
         }
         let answered = ranges.len() - slots.len();
         self.mirrors.meters.lookups.add(answered as u64);
@@ -136,7 +133,7 @@ impl Prober<'_> {
                     probed.open.push(*slot);
                 } else {
                     probed.windows[*slot] = window;
-                    probed.elsewhen.extend((label != epoch).then_some((*slot, label)));
+                    probed.elsewhen.extend(elsewhen(label, epoch, ranges, *slot));
                 }
             }
         }
@@ -162,6 +159,18 @@ impl Prober<'_> {
         let mut holders = holders.filter_map(|holder| membership.address(*holder));
         holders.find(|holder| !self.fetcher.health.is_suspect(holder)).cloned()
     }
+}
+
+/// An item of [`Probed::elsewhen`], unless the range at `slot` was read at `epoch`.
+fn elsewhen(
+    label: Label,
+    epoch: Epoch,
+    ranges: &[KeyRange],
+    slot: usize,
+) -> Option<(usize, Epoch)> {
+    let exact_at =
+        if label.frontier == 0 { label.behind } else { label.of(hash_of(&ranges[slot])) };
+    (exact_at != epoch).then_some((slot, exact_at))
 }
 
 fn hash_of(range: &KeyRange) -> u32 {

@@ -22,7 +22,7 @@ use tributary_value::key;
 
 use super::Mirrors;
 use super::block::{Block, Builder};
-use super::copy::{Copy, Edits};
+use super::copy::{Copy, Label};
 use super::plan::Layout;
 use crate::client::Fetcher;
 use crate::client::epochs::moment;
@@ -69,7 +69,7 @@ impl host::Request for Share {
 #[derive(Serialize, Deserialize)]
 enum Shared {
     /// All of them, and their label.
-    Blocks(Epoch, Vec<Bytes>),
+    Blocks(Label, Vec<Bytes>),
     /// The donor has such a mirror, and room for the blocks, but has yet to get them.
     Seeding,
     Nothing,
@@ -138,7 +138,7 @@ impl Seeder {
             match self.fetcher.host.call(&self.address(donor)?, share, CALL_PATIENCE).await {
                 Ok(Shared::Blocks(label, blocks)) if blocks.len() == numbers.len() => {
                     let blocks = numbers.clone().zip(blocks.iter().map(|it| Block::from(&it[..])));
-                    let parts = vec![(layout.hashes_of(numbers), label)];
+                    let parts = parts_of(layout.hashes_of(numbers), label);
                     return Some(self.assemble(numbers, blocks, parts));
                 }
                 Ok(Shared::Seeding) => patience = SEEDING_PATIENCE,
@@ -205,10 +205,18 @@ impl Seeder {
         blocks: impl Iterator<Item = (usize, Block)>,
         parts: Vec<(RangeInclusive<u32>, Epoch)>,
     ) -> Seed {
-        let blocks = blocks.map(|(number, block)| (number, Some(block))).collect();
         let mut copy = Copy::new(self.layout, numbers.clone(), Epoch::default());
-        copy.swap(&mut Edits { blocks, corrupt: 0 });
+        blocks.for_each(|(number, block)| copy.set(number, Some(block)));
         Seed { blocks: copy, parts }
+    }
+}
+
+/// The [`Seed::parts`] of what a donor has at `label`.
+fn parts_of(hashes: RangeInclusive<u32>, label: Label) -> Vec<(RangeInclusive<u32>, Epoch)> {
+    let ((first, last), Label { behind, ahead, frontier }) = (hashes.into_inner(), label);
+    match label.of(first) == label.of(last) {
+        true => vec![(first..=last, label.of(first))],
+        false => vec![(first..=frontier - 1, ahead), (frontier..=last, behind)],
     }
 }
 

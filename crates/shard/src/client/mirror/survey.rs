@@ -40,7 +40,7 @@ const CHANGE_MEMORY: f64 = 4.0;
 const FORGOTTEN: f64 = 0.001;
 /// The size of a source that is not mirrored is measured again after this many surveys.
 const SAMPLE_EVERY: u64 = 64;
-/// What a notice for a whole source counts as: the least number of keys that causes one.
+/// What a sweep counts as: the least number of keys that causes one.
 const BULK_KEYS: f64 = 1024.0;
 /// The usual length of a batch, by which calls are priced.
 const BATCH: usize = 32;
@@ -177,10 +177,15 @@ impl Surveyor {
         let after = after.max(cluster.oldest());
         let epochs = (after.0 + 1..=self.last.1.0).filter(|_| !self.usages.is_empty());
         for frame in epochs.filter_map(|epoch| cluster.frame(Epoch(epoch)).ok()) {
-            for notice in frame.advances.iter().flat_map(|advance| advance.notices.iter()) {
-                let keys = if notice.hash().is_some() { 1.0 } else { BULK_KEYS };
-                *changes.entry(notice.source()).or_default() += keys;
-            }
+            let noticed = frame.digest.columns().map(|it| (it.source, it.len() as f64));
+            // Each shard sweeps a source as it builds it. No mirror ever hears that, and it will not recur.
+            let was_built = |id| {
+                std::env::var_os("DGOLD").is_some()
+                    || cluster.schema().published(&[id]).is_some_and(|it| it < frame.epoch)
+            };
+            let swept = frame.digest.sweeps().iter().filter(|it| was_built(it.source));
+            let swept = swept.map(|it| (it.source, BULK_KEYS));
+            noticed.chain(swept).for_each(|(id, keys)| *changes.entry(id).or_default() += keys);
         }
         let catalog = cluster.catalog();
         self.usages.retain(|id, usage| {

@@ -1,0 +1,104 @@
+//! Learning what some frames did to a mirror's keys.
+//!
+//! Invariant: each change is in the news once, or its hash is among those that are lost.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::timeout;
+use tributary_epoch::{Frame, Notice, Span};
+use tributary_schema::{KeyHash, SourceId};
+use tributary_value::key;
+
+use super::copy::{Changes, Edit, News};
+use crate::client::{Fetcher, changes};
+use crate::{KeyChanges, Selection};
+
+/// Meanwhile the label stands still, and lookups have further to roll.
+const PULL_PATIENCE: Duration = Duration::from_millis(200);
+/// All the mirrors of a source pull the same changes at once. Beyond this many calls between them,
+/// it is better to drop the blocks, which come back down the tree of donors.
+const MOST_PULLS_IN_ALL: usize = 512;
+
+/// The keys of a source that have some shard hashes.
+pub struct Wanted<'a> {
+    pub fetcher: &'a Fetcher,
+    pub source: SourceId,
+    pub hashes: &'a RangeInclusive<u32>,
+}
+
+/// A span, and the keys whose changes did not ride along. `None` is all that are wanted.
+type Pull<'a> = (&'a Span, Option<Vec<KeyHash>>);
+/// By [`Edit::span`].
+type Pulls<'a> = BTreeMap<usize, Pull<'a>>;
+
+impl Wanted<'_> {
+    /// `None` if any of the keys may have changed in a way that could not be learned.
+    pub async fn news<'a>(&self, frames: &'a [Arc<Frame>]) -> Option<News<'a>> {
+        let ((mut edits, pulls), mut lost) = (self.read(frames), Vec::new());
+        let is_far = |(span, _): &Pull| !self.fetcher.service.has_replica(span.shard);
+        let far = pulls.values().filter(|it| is_far(it)).count();
+        let may_call = far * self.fetcher.cluster.membership().nodes().len() <= MOST_PULLS_IN_ALL;
+        let pulling =
+            Vec::from_iter(pulls.values().map(|it| self.pull(it, may_call || !is_far(it))));
+        for (pulled, (&span, (_, keys))) in join_all(pulling).await.into_iter().zip(&pulls) {
+            let edit = |it: KeyChanges| {
+                let hash = key::shard_hash_encoded(&it.key);
+                Edit { hash, span, changes: Changes::Pulled(Box::new(it)) }
+            };
+            match pulled {
+                Some(changes) => edits.extend(changes.into_iter().map(edit)),
+                None => {
+                    lost.extend(keys.as_ref()?.iter().map(|it| it.shard_hash()..=it.shard_hash()))
+                }
+            }
+        }
+        edits.sort_by_key(|edit| (edit.hash, edit.span));
+        Some(News { edits, lost })
+    }
+
+    fn read<'a>(&self, frames: &'a [Arc<Frame>]) -> (Vec<Edit<'a>>, Pulls<'a>) {
+        let (mut edits, mut pulls, mut first) = (Vec::new(), Pulls::new(), 0);
+        for Frame { spans, digest, .. } in frames.iter().map(|frame| &**frame) {
+            let (sweeps, column) =
+                (digest.sweeps_of(self.source), digest.column(self.source).within(self.hashes));
+            pulls.extend(sweeps.iter().map(|it| (first + it.span, (&spans[it.span], None))));
+            edits.reserve(column.len());
+            for Notice { hash, span: at, body, .. } in column.iter() {
+                let (span, is_swept) =
+                    (first + at, sweeps.binary_search_by_key(&at, |it| it.span).is_ok());
+                // The pull for a sweep brings the keys that rode along too.
+                if let Some(body) = body.filter(|_| !is_swept) {
+                    edits.push(Edit {
+                        hash: hash.shard_hash(),
+                        span,
+                        changes: Changes::Riding(body),
+                    });
+                } else if let (_, Some(keys)) =
+                    pulls.entry(span).or_insert((&spans[at], Some(Vec::new())))
+                {
+                    keys.push(hash);
+                }
+            }
+            first += spans.len();
+        }
+        (edits, pulls)
+    }
+
+    async fn pull(&self, (span, keys): &Pull<'_>, is_allowed: bool) -> Option<Vec<KeyChanges>> {
+        if !is_allowed {
+            return None;
+        }
+        let selection = match keys {
+            Some(keys) => {
+                let hashes = keys.iter().map(|hash| (self.source, *hash)).collect();
+                Selection::Named { hashes, sources: Vec::new() }
+            }
+            None => Selection::Hashes { sources: vec![self.source], range: self.hashes.clone() },
+        };
+        timeout(PULL_PATIENCE, changes::pull(self.fetcher, span, selection)).await.ok()?.ok()
+    }
+}
