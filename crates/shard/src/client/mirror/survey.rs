@@ -179,10 +179,8 @@ impl Surveyor {
         for frame in epochs.filter_map(|epoch| cluster.frame(Epoch(epoch)).ok()) {
             let noticed = frame.digest.columns().map(|it| (it.source, it.len() as f64));
             // Each shard sweeps a source as it builds it. No mirror ever hears that, and it will not recur.
-            let was_built = |id| {
-                std::env::var_os("DGOLD").is_some()
-                    || cluster.schema().published(&[id]).is_some_and(|it| it < frame.epoch)
-            };
+            let was_built =
+                |id| cluster.schema().published(&[id]).is_some_and(|it| it < frame.epoch);
             let swept = frame.digest.sweeps().iter().filter(|it| was_built(it.source));
             let swept = swept.map(|it| (it.source, BULK_KEYS));
             noticed.chain(swept).for_each(|(id, keys)| *changes.entry(id).or_default() += keys);
