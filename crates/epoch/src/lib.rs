@@ -37,6 +37,7 @@ mod lease;
 mod line;
 mod membership;
 mod node;
+mod node_set;
 mod owners;
 mod pending;
 mod relay;
@@ -52,6 +53,7 @@ mod stoppage;
 mod timeline;
 mod token;
 mod touched;
+mod turnover;
 mod withdrawals;
 mod witness;
 

@@ -97,7 +97,7 @@ pub(super) async fn run(
     ready: oneshot::Sender<()>,
 ) -> Result<()> {
     let settings = &shared.settings;
-    let nodes = settings.target.sql.len();
+    let nodes = settings.target.sql.len().min(shared.mix.near);
     let count = settings.connections.div_ceil(settings.cpus.len()).max(2);
     let pool = Pool {
         free: vec![Vec::new(); nodes.min(count)],
@@ -106,7 +106,7 @@ pub(super) async fn run(
     };
     let rng = RefCell::new(SmallRng::from_os_rng());
     let worker = Rc::new(Worker { shared: shared.clone(), gauges, pool: pool.into(), rng });
-    let open = |connection| Link::open(&settings.target, index * count + connection);
+    let open = |connection| Link::open(&settings.target, (index * count + connection) % nodes);
     let mut links = stream::iter(0..count).map(open).buffered(OPENED_AT_ONCE).enumerate();
     while let Some((connection, link)) = links.next().await {
         let link = Rc::new(link?);
@@ -247,7 +247,7 @@ impl Worker {
         let verdict = model.judge(before, &answer.lines()?, thorough);
         let mut sample = self.gauges.sample.lock();
         sample.reads[read.query as usize].record(latency);
-        sample.retries += u64::from(effort.retries);
+        sample.count(effort);
         sample.note(read, verdict);
         Ok(())
     }
@@ -261,7 +261,7 @@ impl Worker {
         model.acknowledge(&write, effort.in_doubt);
         let mut sample = self.gauges.sample.lock();
         sample.writes.record(latency);
-        sample.retries += u64::from(effort.retries);
+        sample.count(effort);
         if !changed && !effort.in_doubt && model.knows(write.row()) {
             sample.note(write, Verdict::Wrong("it changed no row".into()));
         }
