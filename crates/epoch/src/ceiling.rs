@@ -84,7 +84,7 @@ impl Ceiling {
     }
 }
 
-pub(crate) async fn run(node: Arc<Node>) {
+pub(crate) async fn run(node: Arc<Node>, ceiling: Arc<Ceiling>) {
     let this = node.clone();
     node.host.on_request(move |_, AskTime, responder| {
         let (pulse, time) = (this.pulse(), this.steady_clock());
@@ -94,39 +94,39 @@ pub(crate) async fn run(node: Arc<Node>) {
     loop {
         let term = node.pulse().term;
         let round = async {
-            let is_prompt = ask(&node).await;
-            let longest = if node.ceiling.read(term).is_some() { LONGEST_PAUSE } else { TIMEOUT };
+            let is_prompt = ask(&node, &ceiling).await;
+            let longest = if ceiling.read(term).is_some() { LONGEST_PAUSE } else { TIMEOUT };
             pause = if is_prompt { longest } else { longest.min(2 * pause) };
             sleep(pause).await;
         };
         // A question to a leader that has died must not hold up the first one to its successor.
         tokio::select! {
             biased;
-            () = outlast(&node, term) => pause = HEARTBEAT / 2,
+            () = outlast(&node, &ceiling, term) => pause = HEARTBEAT / 2,
             () = round => {}
         }
     }
 }
 
 /// Each new leader changes the membership, but its pulse may be heard after that.
-async fn outlast(node: &Node, term: u64) {
+async fn outlast(node: &Node, ceiling: &Ceiling, term: u64) {
     let mut memberships = node.membership.watchers.subscribe();
     while node.pulse().term == term {
         tokio::select! {
             biased;
             Ok(()) = memberships.changed() => {}
-            () = node.ceiling.missed.notified() => {}
+            () = ceiling.missed.notified() => {}
         }
     }
 }
 
 /// Returns whether the answer was prompt.
-async fn ask(node: &Node) -> bool {
+async fn ask(node: &Node, ceiling: &Ceiling) -> bool {
     let (root, asked) = (node.pulse().root, Instant::now());
     let Some(root) = node.membership.current.load().address(root).cloned() else { return false };
     let Ok(Some((term, time))) = node.host.call(&root, AskTime, TIMEOUT).await else {
         return false;
     };
-    node.ceiling.note(Reading { term, time, asked });
+    ceiling.note(Reading { term, time, asked });
     asked.elapsed() <= PROMPT
 }

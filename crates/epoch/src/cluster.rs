@@ -11,13 +11,13 @@ use tokio::time::{Instant, sleep, timeout};
 use tributary_host::{Buckets, watch};
 use tributary_schema::{Catalog, Delta, KeyHash, SequenceId, SourceId};
 
+use crate::ceiling::Ceiling;
 use crate::fetch::{self, PAGE_WEIGHT};
 use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::sequencer::command::{Answer, Census, Request, Stake};
 use crate::sequencer::service::Reply;
 use crate::sequences::Lines;
-use crate::steering::Steering;
 use crate::{
     CatalogError, ClusterTime, Epoch, FetchError, Frame, Gone, Horizon, Membership, Moment, NodeId,
     Pending, Position, Reporter, Schema, ShardId, Status, Token, TokenError, Transaction,
@@ -41,6 +41,7 @@ struct Inner {
     is_doubtful: AtomicBool,
     is_admitted: AtomicBool,
     lines: Lines,
+    ceiling: Arc<Ceiling>,
 }
 
 /// A node's handle on the cluster. Cloning it is cheap. No method that waits has a deadline unless
@@ -66,7 +67,15 @@ impl Cluster {
         node.host.metrics().gauge_fn("tributary_lease_held", help, held);
         let is_doubtful = (was_doubtful || unanswered.is_some()).into();
         let (is_admitted, lines) = (false.into(), Lines::new(&node.host));
-        Cluster(Arc::new(Inner { id, node, unanswered, is_doubtful, is_admitted, lines }))
+        Cluster(Arc::new(Inner {
+            id,
+            node,
+            unanswered,
+            is_doubtful,
+            is_admitted,
+            lines,
+            ceiling: Arc::default(),
+        }))
     }
 
     /// Waits until the node may serve clients. That is at once, unless it was started for the sake of
@@ -165,11 +174,6 @@ impl Cluster {
     /// For a task that has to act on each change of the membership.
     pub fn watch_membership(&self) -> watch::Receiver<Arc<Membership>> {
         self.node().membership.watchers.subscribe()
-    }
-
-    /// For whoever manages the nodes and their replicas.
-    pub fn steering(&self) -> Steering<'_> {
-        Steering(self)
     }
 
     /// What this node knows of the cluster now.
@@ -297,6 +301,10 @@ impl Cluster {
     /// Has a sequence that nobody uses yet go on `count` numbers later, as one that is restored does.
     pub async fn skip_numbers(&self, sequence: SequenceId, count: u64) -> Result<(), Unreachable> {
         self.ask(Request::Allocate { sequence, count }).await.map(drop)
+    }
+
+    pub(crate) fn ceiling(&self) -> &Arc<Ceiling> {
+        &self.0.ceiling
     }
 
     pub(crate) fn lines(&self) -> &Lines {
@@ -677,7 +685,7 @@ impl Cluster {
     /// The latest that it can be on the clock of a term, however long this node has heard the sequencer
     /// late. `None` unless the leader of that term has lately told it the time.
     pub fn latest_in(&self, term: u64) -> Option<ClusterTime> {
-        let (ceiling, (heard, steady)) = (self.node().ceiling.read(term)?, self.steady_now());
+        let (ceiling, (heard, steady)) = (self.ceiling().read(term)?, self.steady_now());
         Some(if heard == term { ceiling.max(steady) } else { ceiling })
     }
 

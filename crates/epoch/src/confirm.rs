@@ -11,35 +11,14 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep;
 use tributary_host::Address;
 
+use crate::Epoch;
 use crate::node::Node;
+use crate::questions::Questions;
 use crate::relay::HEARTBEAT;
 use crate::sequencer::command::{Answer, Request};
-use crate::{Epoch, Unreachable};
-
-/// Those who wait for an answer that the sequencer gives after they have begun to.
-pub(crate) struct Questions<T> {
-    /// For the next question. One for each statement that waits.
-    waiting: Mutex<Vec<oneshot::Sender<T>>>,
-    is_wanted: Notify,
-}
-
-impl<T> Questions<T> {
-    pub fn new() -> Self {
-        Self { waiting: Mutex::default(), is_wanted: Notify::new() }
-    }
-
-    pub async fn next(&self) -> Result<T, Unreachable> {
-        let (sender, answer) = oneshot::channel();
-        self.waiting.lock().push(sender);
-        self.is_wanted.notify_one();
-        answer.await.map_err(|_| Unreachable)
-    }
-}
 
 pub(crate) async fn confirm_epochs(node: Arc<Node>) {
     let ask = |voter| {

@@ -19,7 +19,7 @@ use crate::relay::messages::Pulse;
 use crate::sequencer::command::{Answer, Request};
 use crate::sequencer::service::Sequencer;
 use crate::steering::Policy;
-use crate::{Amendment, Cluster, Config, NodeId, NodeRole, ceiling, keepers, witness};
+use crate::{Amendment, Cluster, Config, NodeId, NodeRole, ceiling, keepers, mementos, tasks};
 
 /// Nodes fall behind together, and each read of old frames takes a thread and megabytes.
 const ARCHIVE_READERS: usize = 2;
@@ -137,6 +137,7 @@ impl Entrance {
         let (config, sequencer) = (self.config.clone(), self.sequencer.clone());
         let unanswered = unanswered.map(|request| (state.epoch, request));
         let node = Node::start(host.clone(), id, config, sequencer, state, pulse);
+        tasks::start(&node);
         Some(Cluster::new(cluster, node, unanswered, reply.is_doubtful))
     }
 
@@ -144,9 +145,9 @@ impl Entrance {
     /// and gives others its own.
     pub fn enter(&self, cluster: &Cluster) {
         self.host.spawn(fetch::fill_gaps(cluster.node().clone()));
-        self.host.spawn(witness::keep_mementos(cluster.node().clone()));
-        self.host.spawn(witness::report_forks(cluster.node().clone()));
-        self.host.spawn(ceiling::run(cluster.node().clone()));
+        self.host.spawn(mementos::keep_mementos(cluster.node().clone()));
+        self.host.spawn(mementos::report_forks(cluster.node().clone()));
+        self.host.spawn(ceiling::run(cluster.node().clone(), cluster.ceiling().clone()));
         keepers::serve(cluster.node());
         crate::sequences::serve(cluster);
         assert!(self.cluster.set(cluster.clone()).is_ok(), "a node joins once in each boot");

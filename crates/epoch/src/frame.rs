@@ -8,40 +8,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tributary_replica::GroupId;
 use tributary_schema::{Delta, SequenceId, SourceId};
 
-use crate::{Amendment, Decision, Digest, NodeId};
-
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-/// Names one state of the whole database. Every answer is its query at one of these.
-pub struct Epoch(pub u64);
-
-/// Names a shard for good. A split gives the upper half a new one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ShardId(pub u32);
-
-impl ShardId {
-    /// Shards are numbered from 1, since group 0 is the sequencer.
-    pub fn group(self) -> GroupId {
-        GroupId(self.0)
-    }
-}
-
-/// An index in a shard's Raft log.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Position(pub u64);
-
-impl Epoch {
-    /// There are no gaps between epochs.
-    pub fn next(self) -> Epoch {
-        Epoch(self.0 + 1)
-    }
-}
+use crate::{Amendment, Decision, Digest, Epoch, NodeId, Position, ShardId};
 
 /// All that one epoch changes. Every node applies every frame, in order.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -15,12 +15,7 @@ use tributary_host::Address;
 use tributary_replica::GroupId;
 
 use crate::owners::{self, Owners};
-use crate::{Position, ShardId};
-
-/// Given out from 1 upwards and never again: one for each address that joins with a disk, and one for
-/// each start of a cache node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct NodeId(pub u32);
+use crate::{NodeId, Position, ShardId};
 
 /// Whether a node can be counted on, as far as the sequencer knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,7 +109,7 @@ impl Group {
     /// As its replicas know it.
     pub fn id(self) -> GroupId {
         match self {
-            Group::Sequencer => crate::sequencer::GROUP,
+            Group::Sequencer => crate::ids::SEQUENCER,
             Group::Shard(shard) => shard.group(),
         }
     }
@@ -480,11 +475,4 @@ impl Membership {
             Arc::make_mut(&mut self.proven).remove(&id);
         }
     }
-}
-
-/// The SplitMix64 finalizer: a bijection in which every bit affects every other.
-pub fn mix(mut bits: u64) -> u64 {
-    bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    bits ^ (bits >> 31)
 }

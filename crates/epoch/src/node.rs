@@ -13,7 +13,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until};
@@ -22,17 +22,15 @@ use tributary_host::workers::wake_at;
 use tributary_host::{Address, Bug, Counter, Histogram, Host, Responder};
 use tributary_replica::Postmark;
 
-use crate::ceiling::Ceiling;
-use crate::confirm::{self, Questions};
-use crate::grid::Grid;
-use crate::lease::floor::{self, HowFar};
-use crate::lease::holders::{self, Holders};
+use crate::lease::holders::Holders;
 use crate::lease::register::{Note, Roll};
-use crate::lease::{Lease, aside, renewal};
+use crate::lease::{HowFar, Lease};
 use crate::line::Line;
+use crate::questions::Questions;
 use crate::relay::messages::{Down, NodeSet, Parcel, Pulse, Up};
 use crate::relay::{Bundle, CUT_OFF, HEARTBEAT, Output, Relay};
 use crate::revocations::Revocations;
+use crate::sequencer::local::Local;
 use crate::sequencer::service::Sequencer;
 use crate::state::State;
 use crate::stoppage::Standstills;
@@ -161,7 +159,6 @@ pub(crate) struct Node {
     /// Those who have asked it what has settled since it last did.
     pub askers: Mutex<Vec<Responder<HowFar>>>,
     pub confirmations: Questions<Epoch>,
-    pub ceiling: Ceiling,
     /// See [`Pulse::everywhere`].
     pub everywhere: Watermark,
     pub membership: Shared<Membership>,
@@ -225,7 +222,6 @@ impl Node {
             roll_changed: Notify::new(),
             askers: Mutex::default(),
             confirmations: Questions::new(),
-            ceiling: Ceiling::default(),
             everywhere: Watermark::default(),
             membership: Shared::new(&state.membership),
             schema: Shared::new(&state.schema),
@@ -273,16 +269,6 @@ impl Node {
         let this = node.clone();
         host.spawn(async move {
             this.standstills.watch(id, || this.sequencer.replicas.obstacles()).await
-        });
-        renewal::start(&node);
-        floor::start(&node);
-        host.spawn(aside::suspect_link(node.clone()));
-        host.spawn(holders::call_rolls(node.clone()));
-        host.spawn(confirm::confirm_epochs(node.clone()));
-        node.sequencer.attach(&node);
-        let (this, grid) = (Arc::downgrade(&node), Grid::new(id, node.config.fully_connected));
-        host.route_casual_calls(move |to| {
-            grid.go_between(to, &this.upgrade()?.membership.current.load())
         });
         node
     }
@@ -513,15 +499,6 @@ impl Node {
         });
     }
 
-    /// Takes a frame that this node's sequencer has just made.
-    pub fn publish(&self, frame: Arc<Frame>) {
-        self.act(|core, now| {
-            let epoch = frame.epoch;
-            self.receive(core, vec![frame].into(), false, now);
-            self.note_gap(core, self.host.address(), epoch, now);
-        });
-    }
-
     /// Takes frames that were fetched to fill a gap.
     pub fn fill(&self, frames: Frames) {
         self.act(|core, now| self.receive(core, frames.into(), false, now));
@@ -644,35 +621,6 @@ impl Node {
         });
     }
 
-    /// This node leads the sequencer, which is at the epoch `newest`.
-    pub fn lead(
-        &self,
-        (term, newest): (u64, Epoch),
-        clock: ClusterTime,
-        everywhere: Epoch,
-        voters: Vec<Address>,
-    ) {
-        self.act(|core, now| {
-            if core.relay.lead(term, clock, everywhere, now) {
-                let (last, membership) = (core.holders.as_ref(), self.membership.current.load());
-                let settled = core.relay.pulse().settled;
-                let holders = Holders::new((term, newest), settled, last, &membership, now);
-                let holders = core.holders.insert(holders);
-                if self.host.has_bug(Bug::NewRootIgnoresLeases) {
-                    holders.keep_only(|_| false);
-                }
-            }
-            if let Some(holders) = &mut core.holders {
-                holders.follow_voters(voters);
-            }
-            self.note_gap(core, self.host.address(), newest, now);
-        });
-    }
-
-    pub fn resign(&self) {
-        self.act(|core, now| core.relay.resign(now));
-    }
-
     pub fn send(&self, parcel: Parcel) {
         self.act(|core, now| {
             if let Parcel::Report(it, _) = &parcel {
@@ -765,5 +713,59 @@ impl Node {
         }
         voters.sort_by_key(|it| membership.node_at(it).is_none_or(|it| !membership.is_live(it.id)));
         voters
+    }
+}
+
+impl Local for Node {
+    fn id(&self) -> NodeId {
+        self.id
+    }
+
+    fn timeline(&self) -> RwLockReadGuard<'_, Timeline> {
+        self.timeline.read()
+    }
+
+    fn clock(&self) -> ClusterTime {
+        Node::clock(self)
+    }
+
+    fn is_cut_off(&self) -> bool {
+        Node::is_cut_off(self)
+    }
+
+    fn lead(
+        &self,
+        (term, newest): (u64, Epoch),
+        clock: ClusterTime,
+        everywhere: Epoch,
+        voters: Vec<Address>,
+    ) {
+        self.act(|core, now| {
+            if core.relay.lead(term, clock, everywhere, now) {
+                let (last, membership) = (core.holders.as_ref(), self.membership.current.load());
+                let settled = core.relay.pulse().settled;
+                let holders = Holders::new((term, newest), settled, last, &membership, now);
+                let holders = core.holders.insert(holders);
+                if self.host.has_bug(Bug::NewRootIgnoresLeases) {
+                    holders.keep_only(|_| false);
+                }
+            }
+            if let Some(holders) = &mut core.holders {
+                holders.follow_voters(voters);
+            }
+            self.note_gap(core, self.host.address(), newest, now);
+        });
+    }
+
+    fn resign(&self) {
+        self.act(|core, now| core.relay.resign(now));
+    }
+
+    fn publish(&self, frame: Arc<Frame>) {
+        self.act(|core, now| {
+            let epoch = frame.epoch;
+            self.receive(core, vec![frame].into(), false, now);
+            self.note_gap(core, self.host.address(), epoch, now);
+        });
     }
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use crate::NodeId;
-use crate::membership::mix;
+use crate::ids::mix;
 
 /// With 1,000 nodes each has about 65, so their shares differ by about an eighth.
 const SLOTS: usize = 1 << 16;

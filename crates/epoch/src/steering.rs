@@ -10,14 +10,14 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use tributary_host::{Address, Message};
-use tributary_replica::EntryId;
+use tributary_replica::{EntryId, Errand};
 
 pub use crate::entrance::{Entrance, Rebuff};
-pub use crate::membership::mix;
+pub use crate::ids::SEQUENCER;
+pub use crate::ids::mix;
 pub use crate::relay::HEARTBEAT;
 pub use crate::relay::messages::Correction;
 use crate::relay::messages::Parcel;
-pub use crate::sequencer::GROUP as SEQUENCER;
 use crate::sequencer::command::{Answer, Request};
 use crate::sequencer::service::Ask;
 pub use crate::sequencer::service::Sequencer;
@@ -62,6 +62,13 @@ pub trait Placer: Send {
 /// The part of a [`Cluster`] that only the fleet's management needs.
 #[derive(Clone, Copy)]
 pub struct Steering<'a>(pub(crate) &'a Cluster);
+
+impl Cluster {
+    /// For whoever manages the nodes and their replicas.
+    pub fn steering(&self) -> Steering<'_> {
+        Steering(self)
+    }
+}
 
 impl Steering<'_> {
     /// The newest epoch, and the membership at exactly that one.
@@ -127,5 +134,23 @@ impl Steering<'_> {
     /// As [`drain`](Self::drain), for halving a shard whose last hash is `end`.
     pub async fn split(self, shard: ShardId, end: u32) -> bool {
         !matches!(self.0.ask(Request::Split { shard, end }).await, Ok(Answer::Rejected(_)))
+    }
+
+    /// Asks the sequencer once, as [the notary](crate::withdrawals). `None` if that cannot say for now.
+    pub async fn notarize(self, errand: &Errand) -> Option<bool> {
+        let node = self.0.node();
+        let request = match errand {
+            Errand::Withdraw => Request::Withdraw(node.id),
+            Errand::Stands(..) => Request::Newest,
+        };
+        let reply = node.sequencer.ask(&node.voters(), &request).await?;
+        let Answer::Done(epoch) = reply.answer else { return None };
+        // Whatever is logged after a withdrawal then has a postmark that would show its loss.
+        node.obtain(&reply.leader, epoch).await;
+        let Errand::Stands(giver, time) = errand else { return Some(true) };
+        let timeline = node.timeline.read();
+        let giver = timeline.state().membership.node_at(giver);
+        let stands = giver.is_some_and(|it| timeline.withdrawals.latest(it.id).0 <= *time);
+        (!reply.is_doubtful).then_some(stands)
     }
 }

@@ -5,7 +5,7 @@
 //!
 //! The checksum is preceded by part of the epoch's [mark](crate::history), since its number may be used again.
 
-use crate::membership::mix;
+use crate::ids::mix;
 use crate::{Epoch, TokenError};
 
 /// What a client has seen.

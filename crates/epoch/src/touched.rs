@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tributary_schema::{KeyHash, SourceId};
 
-use crate::membership::mix;
+use crate::ids::mix;
 use crate::{Epoch, Frame};
 
 /// Buckets are allocated this many at a time, and kept, since readers take no lock.

@@ -5,10 +5,6 @@
 
 use std::collections::BTreeMap;
 
-use tributary_replica::Errand;
-
-use crate::sequencer::command::{Answer, Request};
-use crate::steering::Steering;
 use crate::{Epoch, Event, Frame, NodeId};
 
 /// When each node last withdrew.
@@ -33,25 +29,5 @@ impl Withdrawals {
 
     fn latest(&self, node: NodeId) -> Epoch {
         self.latest.get(&node).copied().unwrap_or(self.unknown_through)
-    }
-}
-
-impl Steering<'_> {
-    /// Asks the sequencer once. `None` if that cannot say for now.
-    pub async fn notarize(self, errand: &Errand) -> Option<bool> {
-        let node = self.0.node();
-        let request = match errand {
-            Errand::Withdraw => Request::Withdraw(node.id),
-            Errand::Stands(..) => Request::Newest,
-        };
-        let reply = node.sequencer.ask(&node.voters(), &request).await?;
-        let Answer::Done(epoch) = reply.answer else { return None };
-        // Whatever is logged after a withdrawal then has a postmark that would show its loss.
-        node.obtain(&reply.leader, epoch).await;
-        let Errand::Stands(giver, time) = errand else { return Some(true) };
-        let timeline = node.timeline.read();
-        let giver = timeline.state().membership.node_at(giver);
-        let stands = giver.is_some_and(|it| timeline.withdrawals.latest(it.id).0 <= *time);
-        (!reply.is_doubtful).then_some(stands)
     }
 }

@@ -10,27 +10,17 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tributary_host::{Address, Lane, Message, Request};
 use tributary_replica::{Postmark, Replicas};
 use tributary_schema::Catalog;
 
-use crate::node::Node;
-use crate::relay::HEARTBEAT;
 use crate::sequencer::command::{self, Answer};
+use crate::sequencer::local::Local;
 use crate::state::State;
 use crate::{ClusterTime, Epoch, NodeId, Position, ShardId, Split, Transaction, TransactionId};
-
-/// Well within the time for which shards remember their votes, so that the outcome of a prepare
-/// is always in one place or the other.
-const MEMENTO_INTERVAL: Duration = Duration::from_secs(10);
-/// A long run of DDL on a large catalog writes no more mementos than this, after a first burst.
-const BYTES_PER_SECOND: f64 = 1e6;
-const BURST: Duration = Duration::from_secs(8);
 
 /// Why a node stays out of the cluster, and what to do about it.
 pub const FORKED: &str = "this node knows of epochs that the sequencer has lost, and both have \
@@ -71,8 +61,8 @@ pub(crate) struct Recall;
 pub(crate) struct Recollect(pub BTreeSet<TransactionId>);
 
 impl Recollect {
-    pub fn answer(&self, node: Option<&Node>) -> Vec<TransactionId> {
-        let Some(timeline) = node.map(|node| node.timeline.read()) else { return Vec::new() };
+    pub fn answer(&self, node: Option<&dyn Local>) -> Vec<TransactionId> {
+        let Some(timeline) = node.map(|node| node.timeline()) else { return Vec::new() };
         timeline.aborted().filter(|id| self.0.contains(id)).collect()
     }
 }
@@ -167,32 +157,36 @@ impl Witness {
         self.replicas.raise_postmark(state.postmark());
     }
 
-    fn with_latest<T>(&self, node: Option<&Node>, read: impl FnOnce(&State) -> T) -> Option<T> {
-        let timeline = node.map(|node| node.timeline.read());
+    fn with_latest<T>(
+        &self,
+        node: Option<&dyn Local>,
+        read: impl FnOnce(&State) -> T,
+    ) -> Option<T> {
+        let timeline = node.map(|node| node.timeline());
         let memento = self.memento.lock();
         let states = memento.iter().chain(timeline.as_ref().map(|it| it.state()));
         states.max_by_key(|state| state.epoch).map(read)
     }
 
-    pub fn testify(&self, node: Option<&Node>, opened_at: Option<u64>) -> Testimony {
+    pub fn testify(&self, node: Option<&dyn Local>, opened_at: Option<u64>) -> Testimony {
         Testimony {
             postmark: self.replicas.postmark(),
             remembers: self.with_latest(node, State::postmark),
-            clock: node.map(Node::clock).unwrap_or_default(),
+            clock: node.map(Local::clock).unwrap_or_default(),
             is_sound: self.is_sound.load(Relaxed),
             is_short: self.replicas.is_short(),
             opened_at,
         }
     }
 
-    pub fn postmarks(&self, node: Option<&Node>) -> Vec<Postmark> {
+    pub fn postmarks(&self, node: Option<&dyn Local>) -> Vec<Postmark> {
         self.with_latest(node, State::postmark)
             .into_iter()
             .chain([self.replicas.postmark()])
             .collect()
     }
 
-    pub fn recall(&self, node: Option<&Node>) -> Option<State> {
+    pub fn recall(&self, node: Option<&dyn Local>) -> Option<State> {
         self.with_latest(node, State::clone)
     }
 
@@ -203,46 +197,19 @@ impl Witness {
 
     /// Keeps the node's state, unless the memento is as late as `wanted`. Returns the size of what was
     /// written, with its catalog before compression. A node that has been retired keeps the last state that says who it was.
-    fn keep(&self, node: &Node, wanted: Epoch) -> usize {
-        let state = node.timeline.read().state().clone();
+    pub fn keep(&self, node: &dyn Local, wanted: Epoch) -> usize {
+        let state = node.timeline().state().clone();
         let mut memento = self.memento.lock();
         let is_kept = memento.as_ref().is_some_and(|kept| kept.epoch >= wanted.min(state.epoch));
-        if is_kept || state.membership.node(node.id).is_none() {
+        if is_kept || state.membership.node(node.id()).is_none() {
             return 0;
         }
         state.schema.catalog.weight() + self.replicas.keep_memento(&*memento.insert(state))
     }
 
-    /// Returns once the disk has a memento of this epoch or a later one.
-    pub async fn remember(&self, node: &Node, epoch: Epoch) {
-        node.newest.reach(epoch).await;
+    /// Returns once the disk has a memento of this epoch, which the node must have, or a later one.
+    pub async fn remember(&self, node: &dyn Local, epoch: Epoch) {
         self.keep(node, epoch);
         self.replicas.sync_memento().await;
-    }
-}
-
-pub(crate) async fn keep_mementos(node: Arc<Node>) {
-    let mut paid_until = Instant::now();
-    loop {
-        let size = node.sequencer.witness.keep(&node, Epoch(u64::MAX));
-        let cost = Duration::from_secs_f64(size as f64 / BYTES_PER_SECOND);
-        paid_until = paid_until.max(Instant::now()) + cost;
-        if paid_until > Instant::now() + BURST {
-            sleep_until(paid_until - BURST).await;
-        }
-        _ = timeout(MEMENTO_INTERVAL, node.memorable.notified()).await;
-    }
-}
-
-/// When the node meets epochs of another history, it lets the sequencer judge which one goes on.
-/// Any request will do, since each carries the node's postmarks.
-pub(crate) async fn report_forks(node: Arc<Node>) {
-    loop {
-        node.fork_found.notified().await;
-        let reply = node.sequencer.ask(&node.voters(), &command::Request::Census).await;
-        if reply.is_some_and(|reply| reply.answer == Answer::Forked) {
-            return node.host.fail(FORKED);
-        }
-        sleep(5 * HEARTBEAT).await;
     }
 }

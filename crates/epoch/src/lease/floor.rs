@@ -6,27 +6,13 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
-use tributary_host::{Address, Responder, requests};
+use tributary_host::Responder;
 
-use super::{LONGEST_QUIET, Lease};
+use super::{HowFar, LONGEST_QUIET, Lease};
 use crate::node::Node;
 use crate::relay::{CUT_OFF, HEARTBEAT};
 use crate::{Epoch, Unreachable, confirm};
-
-/// A voter that is not the root passes it on, so a node needs a link to any one of them.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct HowFar {
-    is_forwarded: bool,
-}
-
-/// No later epoch had settled, and that root has it.
-pub(crate) type Floor = (Epoch, Address);
-
-requests! {
-    HowFar("epoch.how_far", Control) -> Floor;
-}
 
 pub(crate) fn start(node: &Arc<Node>) {
     let this = node.clone();

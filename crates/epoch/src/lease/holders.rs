@@ -9,19 +9,15 @@
 //! voters have noted, and the time that they said was left has passed.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::{FuturesUnordered, StreamExt};
-use tokio::time::{Instant, sleep, timeout_at};
-use tributary_host::{Address, Bug, Responder};
+use tokio::time::Instant;
+use tributary_host::Address;
 
 use super::LEASE;
-use super::floor::HowFar;
 use super::register::{Note, Roll};
-use crate::node::Node;
 use crate::relay::messages::{Account, NodeSet};
-use crate::relay::{CUT_OFF, HEARTBEAT, LONGEST_RESPITE};
+use crate::relay::{HEARTBEAT, LONGEST_RESPITE};
 use crate::{Epoch, Membership, NodeId};
 
 /// The writes that waited are still answered within a statement's default timeout.
@@ -32,8 +28,6 @@ const _: () = assert!(LONGEST_RESPITE.as_millis() < LONGEST_WAIT.as_millis());
 const PROBATION: Duration = Duration::from_secs(30);
 /// While an epoch is held up, the voters are asked this often for news of those it waits for.
 const INQUIRY: Duration = Duration::from_millis(20);
-/// The least time between two calls of the roll, however many nodes ask what has settled.
-const SPACING: Duration = Duration::from_millis(1);
 /// Stands for whoever was on an earlier root's roll and is not on this one's. No node has this id.
 const STRANGERS: NodeId = NodeId(0);
 
@@ -257,39 +251,5 @@ impl Holders {
             Standing::OnRoll => None,
         });
         ends.fold(now + if self.is_held_up() { INQUIRY } else { HEARTBEAT }, Instant::min)
-    }
-}
-
-/// Tells the voters the roll, whenever this node is the root. Their notes also show [that it still is](super::floor).
-pub(crate) async fn call_rolls(node: Arc<Node>) {
-    loop {
-        let askers = std::mem::take(&mut *node.askers.lock());
-        let Some((roll, next)) = node.roll() else {
-            drop(askers);
-            node.roll_changed.notified().await;
-            continue;
-        };
-        let is_asked = !askers.is_empty();
-        node.host.spawn(call_roll(node.clone(), roll, askers));
-        if is_asked {
-            sleep(SPACING).await;
-        }
-        _ = timeout_at(next, node.roll_changed.notified()).await;
-    }
-}
-
-async fn call_roll(node: Arc<Node>, roll: Roll, mut askers: Vec<Responder<HowFar>>) {
-    let call = |voter: &Address| {
-        let (voter, call) = (voter.clone(), node.host.call(voter, roll.clone(), CUT_OFF));
-        async { (voter, call.await) }
-    };
-    let (mut calls, mut noted) = (FuturesUnordered::from_iter(roll.voters.iter().map(call)), 0);
-    while let Some((voter, answer)) = calls.next().await {
-        let Ok(Some(note)) = answer else { continue };
-        node.take_note(voter, &roll, note);
-        noted += 1;
-        if 2 * noted > roll.voters.len() || node.host.has_bug(Bug::FloorFromAnyRoot) {
-            askers.drain(..).for_each(|it| it.reply((roll.floor, node.host.address().clone())));
-        }
     }
 }

@@ -25,16 +25,18 @@ pub(crate) mod floor;
 pub(crate) mod holders;
 pub(crate) mod register;
 pub(crate) mod renewal;
+pub(crate) mod rolls;
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tributary_host::{Bug, Counter, Host};
+use tributary_host::{Address, Bug, Counter, Host, requests};
 
-use crate::confirm::Questions;
+use crate::questions::Questions;
 use crate::relay::CUT_OFF;
 use crate::relay::messages::NodeSet;
 use crate::{NodeId, Unreachable};
@@ -63,6 +65,19 @@ impl Time {
     }
 }
 
+/// A voter that is not the root passes it on, so a node needs a link to any one of them.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HowFar {
+    is_forwarded: bool,
+}
+
+/// No later epoch had settled, and that root has it.
+pub(crate) type Floor = (Epoch, Address);
+
+requests! {
+    HowFar("epoch.how_far", Control) -> Floor;
+}
+
 /// This node's own.
 pub(crate) struct Lease {
     host: Host,
@@ -76,7 +91,7 @@ pub(crate) struct Lease {
     present: ArcSwap<NodeSet>,
     changed: Notify,
     should_ask: Notify,
-    questions: Questions<floor::Floor>,
+    questions: Questions<Floor>,
     asked: Counter,
 }
 

@@ -10,13 +10,11 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::pace::LONGEST_RESPITE;
+use super::pace::{HEAVY_BYTES, LONGEST_RESPITE};
 use crate::Epoch;
 use crate::timeline::Frames;
 
-/// Less than this, to each of eight children, takes a link of 200 Mbit/s under half a heartbeat.
-pub(super) const HEAVY_BYTES: usize = 128 << 10;
-/// Of that many bytes, at 20 Mbit/s. A frame that takes longer is taken to be lost, and is fetched.
+/// Of [`HEAVY_BYTES`], at 20 Mbit/s. A frame that takes longer is taken to be lost, and is fetched.
 const SLOWEST_PASSAGE: Duration = Duration::from_millis(50);
 /// Every pulse names the frames that are on their way, so only the latest of them.
 const MOST_IN_TRANSIT: usize = 64;

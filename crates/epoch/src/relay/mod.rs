@@ -14,6 +14,7 @@ mod heavy;
 mod hold;
 pub(crate) mod messages;
 mod pace;
+mod parents;
 mod steady;
 mod tick;
 mod tree;
@@ -26,14 +27,14 @@ use tributary_host::{Address, Tick};
 
 use self::children::Children;
 pub(crate) use self::compressed::Bundle;
-use self::heavy::{HEAVY_BYTES, InTransit};
+use self::heavy::InTransit;
 use self::hold::Hold;
-use self::messages::{Account, Attendance, Down, Hops, News, NodeSet, Parcel, Pulse, Stamp, Up};
-use self::pace::Pace;
+use self::messages::{Account, Attendance, Down, Hops, News, NodeSet, Parcel, Pulse, Up};
+use self::pace::{HEAVY_BYTES, Pace};
 pub(crate) use self::pace::{LONGEST_RESPITE, leeway};
+use self::parents::{Mending, Parents};
 use self::steady::SteadyClock;
 use self::tick::{Metronome, Phase};
-use self::tree::Tree;
 use crate::state::State;
 use crate::{ClusterTime, Config, Epoch, Membership, NodeId};
 
@@ -42,11 +43,6 @@ use crate::{ClusterTime, Config, Epoch, Membership, NodeId};
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
 /// After this much silence a parent or a child is given up.
 const SILENCE: Duration = Duration::from_millis(350);
-/// How long a first choice that is alive but out of touch gets to mend its own path.
-const PATIENCE: Duration = Duration::from_millis(1200);
-/// How often a node that has fallen back on another parent tries its first choice. It is in no
-/// hurry.
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// After this long without a pulse, a node is cut off, and stops guessing at the sequencer's clock.
 pub(crate) const CUT_OFF: Duration = Duration::from_secs(2);
 const MAX_HOPS: Hops = 12;
@@ -63,23 +59,18 @@ pub(crate) enum Output {
     Rerouted,
 }
 
-struct Parent {
-    id: NodeId,
-    address: Address,
-    /// Its place among the choices.
-    rank: usize,
-    chosen: Instant,
-    heard: Option<Instant>,
-    /// Of the last that was heard, until it has been echoed.
-    stamp: Option<Stamp>,
-    /// When to try the first choice again, if this is not it.
-    next_probe: Instant,
+/// How far this node's timeline goes.
+struct Reach {
+    newest: Epoch,
+    /// That epoch's [mark](crate::history).
+    history: u64,
+    /// The last epoch that changed the schema.
+    schema: Epoch,
 }
 
-impl Parent {
-    fn new(id: NodeId, address: Address, rank: usize, now: Instant) -> Parent {
-        let next_probe = now + PROBE_INTERVAL;
-        Parent { id, address, rank, chosen: now, heard: None, stamp: None, next_probe }
+impl Reach {
+    fn of(state: &State) -> Reach {
+        Reach { newest: state.epoch, history: state.postmark().history, schema: state.schema.epoch }
     }
 }
 
@@ -101,18 +92,13 @@ pub(crate) struct Relay {
     me: NodeId,
     config: Config,
     membership: Arc<Membership>,
-    newest: Epoch,
-    history: u64,
-    schema: Epoch,
+    at: Reach,
     pulse: Pulse,
     /// When `pulse` was new.
     pulsed: Instant,
     steady: SteadyClock,
     leading: bool,
-    parent: Option<Parent>,
-    tree: Tree,
-    /// Whom it would have as its parent under the present root, best first.
-    choices: Vec<NodeId>,
+    parents: Parents,
     children: Children,
     in_transit: InTransit,
     pace: Pace,
@@ -133,16 +119,12 @@ impl Relay {
             me,
             config: config.clone(),
             membership: state.membership.clone(),
-            newest: state.epoch,
-            history: state.postmark().history,
-            schema: state.schema.epoch,
+            at: Reach::of(state),
             pulse,
             pulsed: now,
             steady: SteadyClock::new(pulse.term, pulse.now, now),
             leading: false,
-            parent: None,
-            tree: Tree::of(&state.membership, config.flat_nodes),
-            choices: Vec::new(),
+            parents: Parents::new(me, &state.membership, config.flat_nodes),
             children: Children::new(state.epoch, now),
             in_transit: InTransit::default(),
             pace: Pace::default(),
@@ -168,12 +150,12 @@ impl Relay {
     }
 
     pub fn done(&self) -> Epoch {
-        self.pace.done().map_or(self.newest, |done| done.min(self.newest))
+        self.pace.done().map_or(self.at.newest, |done| done.min(self.at.newest))
     }
 
     /// Reads must be answered at this epoch or later, since it may have been reported done.
     pub fn floor(&self) -> Epoch {
-        self.pace.floor().max(self.pulse.settled).min(self.newest)
+        self.pace.floor().max(self.pulse.settled).min(self.at.newest)
     }
 
     /// The newest epoch that this node may have reported done, and so one that may have settled.
@@ -191,7 +173,7 @@ impl Relay {
     }
 
     pub fn parent(&self) -> Option<(NodeId, &Address)> {
-        self.parent.as_ref().map(|parent| (parent.id, &parent.address))
+        self.parents.current()
     }
 
     pub fn in_touch(&self, now: Instant) -> bool {
@@ -234,7 +216,8 @@ impl Relay {
         (self.pulsed, self.leading) = (now, true);
         self.steady.hear(term, clock, now);
         if elected {
-            self.leave_parent();
+            self.outputs
+                .extend(self.parents.replace(None).map(|it| Output::Up(it, Up::Leave(self.me))));
             self.beat(now);
             self.greet_children(now);
             self.outputs.push(Output::Rerouted);
@@ -292,9 +275,7 @@ impl Relay {
     /// Takes in all of a [`Down`] but its frames. The caller applies those, and then calls
     /// [`Relay::advance`] if there were any or this returned true.
     pub fn hear(&mut self, down: &Down, now: Instant) -> bool {
-        if let Some(parent) = self.parent.as_mut().filter(|parent| parent.id == down.from) {
-            (parent.heard, parent.stamp) = (Some(now), Some(down.sent));
-        } else if !down.frames.frames().is_empty() {
+        if !self.parents.hear(down.from, down.sent, now) && !down.frames.frames().is_empty() {
             // It still takes this node for its child, and would hold up epochs for it.
             let former = self.membership.address(down.from);
             self.outputs.extend(former.map(|it| Output::Up(it.clone(), Up::Leave(self.me))));
@@ -315,13 +296,11 @@ impl Relay {
         if fresh {
             self.metronome.follow(down.tick, now);
         }
-        let astray = !self.leading
-            && self.parent.as_ref().is_none_or(|it| it.rank > 0 && it.id != down.from);
         if down.pulse.term > old.term {
             self.leading = false;
             self.start_over(now);
             self.greet_children(now);
-        } else if astray && down.in_touch && self.choices.first() == Some(&down.from) {
+        } else if !self.leading && down.in_touch && self.parents.would_rather_have(down.from) {
             self.choose_parent(0, now);
         }
         if fresh && (!was_in_touch || down.pulse.term > old.term) {
@@ -336,20 +315,19 @@ impl Relay {
     /// Whether the frame of `epoch` may yet come from a relay that has those `in_transit`. Only the parent
     /// has sent them here.
     pub fn expects(&self, epoch: Epoch, from: NodeId, in_transit: &[Epoch]) -> bool {
-        self.parent.as_ref().is_some_and(|parent| parent.id == from)
+        self.parent().is_some_and(|(id, _)| id == from)
             && self.in_transit.expects(epoch, in_transit)
     }
 
     /// The node is now at `state`. Passes on the pulse, with whatever `frames` children may lack.
     pub fn advance(&mut self, state: &State, frames: Bundle, now: Instant) {
-        if state.epoch > self.newest {
+        if state.epoch > self.at.newest {
             self.children.arrived(state.epoch, now);
             self.pace.arrived(state.epoch, now);
             if frames.frames().iter().any(|frame| pace::is_large(frame, &state.schema)) {
                 self.pace.grant_respite(state.epoch, now);
             }
-            (self.newest, self.schema) = (state.epoch, state.schema.epoch);
-            self.history = state.postmark().history;
+            self.at = Reach::of(state);
             if self.leading {
                 self.metronome.conduct(self.period(), now);
             }
@@ -362,13 +340,11 @@ impl Relay {
     }
 
     fn follow_membership(&mut self, membership: &Arc<Membership>, now: Instant) {
-        let first = self.choices.first().copied();
         let old = std::mem::replace(&mut self.membership, membership.clone());
         if !old.shares_members(membership) || old.sequencer() != membership.sequencer() {
-            self.tree = Tree::of(membership, self.config.flat_nodes);
+            self.parents.reshape(membership, self.config.flat_nodes);
         }
-        self.choices = self.tree.parents(self.me, self.pulse.root, membership);
-        if !self.leading && self.choices.first().copied() != first {
+        if self.parents.rank(self.pulse.root, membership) && !self.leading {
             self.choose_parent(0, now);
         }
     }
@@ -453,7 +429,7 @@ impl Relay {
 
     /// Finds its place under a new root.
     fn start_over(&mut self, now: Instant) {
-        self.choices = self.tree.parents(self.me, self.pulse.root, &self.membership);
+        self.parents.rank(self.pulse.root, &self.membership);
         self.choose_parent(0, now);
     }
 
@@ -461,52 +437,37 @@ impl Relay {
         if self.leading {
             return;
         }
-        let silence = self.longest_silence();
-        let Some(parent) = &mut self.parent else { return self.choose_parent(0, now) };
-        let alive = parent.heard.is_some_and(|heard| now < heard + silence);
-        let waited = now - self.pulsed.max(parent.chosen);
-        let deaf = !alive && now >= parent.chosen + silence;
-        if deaf || waited >= if parent.rank == 0 { PATIENCE.max(2 * silence) } else { silence } {
-            let next = parent.rank + 1;
-            self.choose_parent(next, now);
-        } else if parent.rank > 0 && now >= parent.next_probe {
-            parent.next_probe = now + PROBE_INTERVAL;
-            let first = self.choices.first().and_then(|id| self.membership.address(*id));
-            self.outputs.extend(first.map(|address| Output::Up(address.clone(), Up::Probe)));
+        match self.parents.review(self.pulsed, self.longest_silence(), now) {
+            Some(Mending::Choose(rank)) => self.choose_parent(rank, now),
+            Some(Mending::Probe(first)) => {
+                let first = self.membership.address(first);
+                self.outputs.extend(first.map(|address| Output::Up(address.clone(), Up::Probe)));
+            }
+            None => {}
         }
     }
 
     /// Goes round a parent that was renewing its lease `before`, and is no longer among those `present`. That
     /// is known well before its silence shows it, and writes are waiting. A root is replaced by an election.
     pub fn avoid_failed_parent(&mut self, before: &NodeSet, present: &NodeSet, now: Instant) {
-        let parent = self.parent.as_ref().map(|it| it.id).filter(|id| *id != self.pulse.root);
+        let parent = self.parent().map(|(id, _)| id).filter(|id| *id != self.pulse.root);
         if parent.is_some_and(|id| before.contains(id) && !present.contains(id))
-            && let Some(rank) = self.choices.iter().position(|id| present.contains(*id))
+            && let Some(rank) = self.parents.best_of(present)
         {
             self.choose_parent(rank, now);
         }
     }
 
     fn choose_parent(&mut self, rank: usize, now: Instant) {
-        let choices = &self.choices;
-        let rank = if rank < choices.len() { rank } else { 0 };
-        let chosen = choices.get(rank).and_then(|id| Some((*id, self.membership.address(*id)?)));
-        let Some((id, address)) = chosen.map(|(id, address)| (id, address.clone())) else { return };
-        if self.parent.as_ref().is_some_and(|parent| parent.id != id) {
-            self.leave_parent();
-        }
-        self.parent = Some(Parent::new(id, address, rank, now));
+        let Some(parent) = self.parents.candidate(rank, &self.membership, now) else { return };
+        let left = self.parents.replace(Some(parent));
+        self.outputs.extend(left.map(|it| Output::Up(it, Up::Leave(self.me))));
         self.pass_up(true, now);
-    }
-
-    fn leave_parent(&mut self) {
-        let parent = self.parent.take();
-        self.outputs.extend(parent.map(|parent| Output::Up(parent.address, Up::Leave(self.me))));
     }
 
     /// A new leader's pulse goes also to those who ought to be children, and may have wandered off.
     fn greet_children(&mut self, now: Instant) {
-        let usual = self.tree.children(self.me, self.pulse.root).into_iter();
+        let usual = self.parents.usual_children(self.pulse.root).into_iter();
         let mut to: Vec<_> = usual.filter_map(|id| self.membership.address(id)).cloned().collect();
         to.extend(self.children.addresses());
         to.sort_unstable();
@@ -515,13 +476,13 @@ impl Relay {
     }
 
     fn down(&self, frames: Bundle, now: Instant) -> Down {
-        let (from, pulse, newest) = (self.me, self.pulse, self.newest);
+        let (from, pulse, newest) = (self.me, self.pulse, self.at.newest);
         Down {
             from,
             pulse,
             in_touch: self.in_touch(now),
             newest,
-            history: self.history,
+            history: self.at.history,
             sent: self.children.stamp(now),
             tick: self.metronome.tick().map(|it| Phase::of(it, now + self.children.usual_delay())),
             is_for_waiters: false,
@@ -550,12 +511,10 @@ impl Relay {
 
     fn carry(&mut self, hops: Hops, parcel: Parcel, now: Instant) {
         if !self.leading {
-            let parent = self.parent.as_ref().filter(|_| hops < MAX_HOPS && self.in_touch(now));
-            let Some(parent) = parent else { return };
+            let parent = self.parents.current().filter(|_| hops < MAX_HOPS && self.in_touch(now));
+            let Some((_, parent)) = parent else { return };
             if matches!(&parcel, Parcel::Report(it, _) if it.report.weight() >= HEAVY_BYTES) {
-                return self
-                    .outputs
-                    .push(Output::Up(parent.address.clone(), Up::Heavy(hops, parcel)));
+                return self.outputs.push(Output::Up(parent.clone(), Up::Heavy(hops, parcel)));
             }
         }
         if let Parcel::Report(_, demand) = parcel {
@@ -604,7 +563,7 @@ impl Relay {
     fn account(&mut self, now: Instant) -> Account {
         self.pace.raise_floor(self.grace(), now);
         if self.is_excused {
-            return self.children.account(self.newest, self.patience(), now);
+            return self.children.account(self.at.newest, self.patience(), now);
         }
         let mut account = self.children.account(self.shown(), self.patience(), now);
         account.covers.insert(self.me);
@@ -615,9 +574,9 @@ impl Relay {
     /// messages get through.
     fn attendance(&self, now: Instant) -> Attendance {
         if !self.in_touch(now) {
-            return Attendance::nobody(self.schema);
+            return Attendance::nobody(self.at.schema);
         }
-        let mut attendance = Attendance::of(self.me, self.schema, self.pace.standard());
+        let mut attendance = Attendance::of(self.me, self.at.schema, self.pace.standard());
         self.children.rolls().for_each(|other| attendance.merge(other));
         attendance
     }
@@ -641,8 +600,11 @@ impl Relay {
     /// Passes on what has changed, or with `heartbeat` everything.
     fn pass_up(&mut self, heartbeat: bool, now: Instant) {
         let account = self.account(now);
-        let schema =
-            self.children.rolls().map(|attendance| attendance.schema).fold(self.schema, Epoch::min);
+        let schema = self
+            .children
+            .rolls()
+            .map(|attendance| attendance.schema)
+            .fold(self.at.schema, Epoch::min);
         let reached = (account.done, account.covers.count());
         let progressed = reached > (self.told.done, self.told.covered);
         if progressed {
@@ -674,12 +636,11 @@ impl Relay {
     fn send_up(&mut self, account: Account, attendance: Option<Attendance>, now: Instant) {
         let (is_excused, parcels) =
             (self.is_excused && self.children.is_empty(), self.hold.take(now));
-        let Some(parent) = &mut self.parent else { return };
-        let echo = parent.stamp.take().zip(parent.heard).map(|(it, heard)| it.plus(now - heard));
+        let Some((parent, echo)) = self.parents.echo(now) else { return };
         let (from, height, awaited) = (self.me, self.children.height(), self.awaited);
         self.told.awaited = awaited;
         let news = News { from, account, awaited, height, is_excused, echo, attendance, parcels };
-        self.outputs.push(Output::Up(parent.address.clone(), Up::News(news)));
+        self.outputs.push(Output::Up(parent, Up::News(news)));
     }
 }
 
@@ -710,8 +671,8 @@ mod tests {
             let (config, state) = (Config::default(), State::default());
             let mut relay = Relay::new(NodeId(me), &config, &state, pulse, now);
             let (id, address) = (NodeId(other), address.clone());
-            relay.parent = Some(Parent::new(id, address, 1, now));
-            relay.schema = Epoch(9);
+            relay.parents.replace(Some(parents::Parent::new(id, address, 1, now)));
+            relay.at.schema = Epoch(9);
             relay
         });
         let mut mail = vec![news(NodeId(2), 4), news(NodeId(2), 5)];

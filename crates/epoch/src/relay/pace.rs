@@ -21,7 +21,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::heavy::HEAVY_BYTES;
 use crate::{Config, Epoch, Frame, Schema};
 
 /// Lateness is a moving average over about this many samples, of which there are ten a second.
@@ -44,6 +43,8 @@ const STRIKES_TO_COMPLAIN: u8 = 20;
 const STRIKES_BETWEEN_COMPLAINTS: u8 = 10;
 /// Bounds the epochs that are being timed while the views are stuck. It is seconds of them.
 const MOST_UNDONE: usize = 1024;
+/// Less than this, to each of eight children, takes a link of 200 Mbit/s under half a heartbeat.
+pub(super) const HEAVY_BYTES: usize = 128 << 10;
 /// About what a hundred small writes add to a frame.
 const BUSY_SPAN_BYTES: usize = 8 << 10;
 

@@ -58,7 +58,7 @@ impl Tree {
     /// Starting from one that depends on `orphan`, so that orphans spread out.
     fn siblings(&self, node: NodeId, orphan: NodeId) -> Vec<NodeId> {
         let mut siblings: Vec<_> = self.below(self.above(node)).filter(|it| *it != node).collect();
-        let turn = crate::membership::mix(orphan.0.into()) as usize % siblings.len().max(1);
+        let turn = crate::ids::mix(orphan.0.into()) as usize % siblings.len().max(1);
         siblings.rotate_left(turn);
         siblings
     }

@@ -3,16 +3,20 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tributary_host::Address;
 use tributary_schema::{Delta, SequenceId, SourceId};
 
-use super::rebuild::Rebuilt;
+use crate::state::State;
 use crate::{
     Amendment, ClusterTime, Epoch, Frame, NodeId, NodeRole, Report, ShardId, Tenure, Transaction,
 };
+
+/// The clock is logged at least this often, even when there is nothing else to say.
+pub(super) const CLOCK_LEASE: Duration = Duration::from_secs(5);
 
 /// Makes at most one epoch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -161,4 +165,15 @@ pub struct Applied {
     pub frame: Option<Arc<Frame>>,
     /// One for each request.
     pub answers: Vec<Answer>,
+}
+
+/// What a [rebuild](super::rebuild) goes on from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rebuilt {
+    pub state: State,
+    pub clock: ClusterTime,
+    /// The state has the ledger's changes of the catalog through this epoch.
+    pub shared: Epoch,
+    /// The transactions that may have had either outcome, and whether each is now committed.
+    pub guesses: Vec<(Transaction, bool)>,
 }

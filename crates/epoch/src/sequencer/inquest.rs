@@ -28,7 +28,8 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep};
 use tributary_host::{Address, Host};
 
-use super::rebuild::{self, Evidence, Rebuilt};
+use super::command::Rebuilt;
+use super::rebuild::{self, Evidence};
 use crate::relay::HEARTBEAT;
 use crate::state::State;
 use crate::witness::{Audit, Findings, Recall, Recollect, Testify, Testimony};

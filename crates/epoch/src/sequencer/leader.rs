@@ -10,7 +10,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tributary_schema::SourceId;
 
-use super::command::{Command, Orders, Request, ShardReport};
+use super::command::{CLOCK_LEASE, Command, Orders, Request, ShardReport};
 use super::ledger::Ledger;
 use super::stragglers::Stragglers;
 use crate::relay::messages::{Attendance, Correction, Parcel};
@@ -25,8 +25,6 @@ use crate::{
 
 /// How long a node may be out of attendance. Mending the tree round a dead relay takes about half that.
 const DOWN_AFTER: Duration = Duration::from_millis(800);
-/// The clock is logged at least this often, even when there is nothing else to say.
-pub(super) const CLOCK_LEASE: Duration = Duration::from_secs(5);
 /// Twice as often as shards report their indexes' labels. An audit visits every index on every
 /// shard.
 const AUDIT_INTERVAL: Duration = Duration::from_millis(500);

@@ -15,9 +15,8 @@ use tributary_schema::{Delta, SequenceId, SourceId};
 use tributary_store::{Batch, Reader, Result};
 use tributary_value::Rules;
 
-use super::command::{Answer, Applied, Census, Command, Orders, Request, ShardReport};
+use super::command::{Answer, Applied, Census, Command, Orders, Rebuilt, Request, ShardReport};
 use super::doubt::Doubt;
-use super::rebuild::Rebuilt;
 use super::records::Kind;
 use super::transactions::Transactions;
 use crate::state::State;

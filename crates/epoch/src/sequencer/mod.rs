@@ -9,23 +9,20 @@ mod doubt;
 mod inquest;
 mod leader;
 mod ledger;
+pub(crate) mod local;
 mod rebuild;
 mod records;
 pub(crate) mod service;
 mod stragglers;
 mod transactions;
 
-use tributary_replica::GroupId;
+use crate::ids::SEQUENCER as GROUP;
 
 /// What the sequencer logs and stores, for whoever converts a data directory.
 pub mod stored {
-    pub use super::command::{Command, Request, ShardReport, Stake};
+    pub use super::command::{Command, Rebuilt, Request, ShardReport, Stake};
     pub use super::doubt::Doubt;
     pub use super::ledger::{Counters, Ledger, Mark};
-    pub use super::rebuild::Rebuilt;
     pub use super::transactions::Open;
     pub use crate::state::State;
 }
-
-/// The sequencer's Raft group. Shards' are numbered from 1.
-pub const GROUP: GroupId = GroupId(0);

@@ -12,10 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tributary_schema::{Catalog, Delta, LEASED, Sequence, SourceId};
 
-use super::leader::CLOCK_LEASE;
+use super::command::{CLOCK_LEASE, Rebuilt};
 use crate::history::Lineage;
 use crate::state::{ShardState, State};
 use crate::witness::Findings;
@@ -52,16 +51,6 @@ pub(super) struct Evidence {
     /// Those that the ledger, or the node that began them, knows to have been aborted.
     pub aborted: BTreeSet<TransactionId>,
     pub accepts_loss: bool,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Rebuilt {
-    pub state: State,
-    pub clock: ClusterTime,
-    /// The state has the ledger's changes of the catalog through this epoch.
-    pub shared: Epoch,
-    /// The transactions that may have had either outcome, and whether each is now committed.
-    pub guesses: Vec<(Transaction, bool)>,
 }
 
 /// Adds to `basis` what a state of another history has given out or decided.

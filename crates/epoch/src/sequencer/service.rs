@@ -19,13 +19,13 @@ use tributary_replica::{EntryId, Group, Machine, Obstacle, Postmark, Replicas, S
 use tributary_store::{Batch, KeyRange, Store};
 
 use super::GROUP;
-use super::command::{Answer, Applied, Command, Orders, Request};
+use super::command::{Answer, Applied, CLOCK_LEASE, Command, Orders, Rebuilt, Request};
 use super::inquest::{Inquest, Verdict};
-use super::leader::{CLOCK_LEASE, Leader};
+use super::leader::Leader;
 use super::ledger::{Ledger, stored_frames};
-use super::rebuild::{Rebuilt, absorb};
+use super::local::Local;
+use super::rebuild::absorb;
 use crate::lease::register::{Extend, Extension, Plea, Register, Roll};
-use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::relay::messages::{Attendance, Parcel};
 use crate::state::State;
@@ -170,7 +170,7 @@ pub struct Sequencer {
     /// Those that have, and that the ledger did not list.
     strangers: Mutex<BTreeSet<Address>>,
     /// The sequencer has to run before its own node can join.
-    node: OnceLock<std::sync::Weak<Node>>,
+    node: OnceLock<std::sync::Weak<dyn Local>>,
 }
 
 impl Sequencer {
@@ -252,12 +252,12 @@ impl Sequencer {
         self.ruling.lock().complaint.clone()
     }
 
-    pub(crate) fn attach(&self, node: &Arc<Node>) {
-        _ = self.node.set(Arc::downgrade(node));
+    pub(crate) fn attach(&self, node: Arc<dyn Local>) {
+        _ = self.node.set(Arc::downgrade(&node));
         self.wake.notify_one();
     }
 
-    fn node(&self) -> Option<Arc<Node>> {
+    fn node(&self) -> Option<Arc<dyn Local>> {
         self.node.get()?.upgrade()
     }
 

@@ -1,0 +1,28 @@
+//! A line of callers who share [one question](crate::confirm) to the sequencer.
+//!
+//! Invariant: a caller is in the line before it wakes whoever asks.
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+
+use crate::Unreachable;
+
+/// Those who wait for an answer that the sequencer gives after they have begun to.
+pub(crate) struct Questions<T> {
+    /// For the next question. One for each statement that waits.
+    pub waiting: Mutex<Vec<oneshot::Sender<T>>>,
+    pub is_wanted: Notify,
+}
+
+impl<T> Questions<T> {
+    pub fn new() -> Self {
+        Self { waiting: Mutex::default(), is_wanted: Notify::new() }
+    }
+
+    pub async fn next(&self) -> Result<T, Unreachable> {
+        let (sender, answer) = oneshot::channel();
+        self.waiting.lock().push(sender);
+        self.is_wanted.notify_one();
+        answer.await.map_err(|_| Unreachable)
+    }
+}
