@@ -17,7 +17,7 @@ use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::sequencer::command::{Answer, Census, Request, Stake};
 use crate::sequencer::service::Reply;
-use crate::sequences::Lines;
+use crate::sequences::numbers::Lines;
 use crate::{
     CatalogError, ClusterTime, Epoch, FetchError, Frame, Gone, Horizon, Membership, Moment, NodeId,
     Pending, Position, Reporter, Schema, ShardId, Status, Token, TokenError, Transaction,
@@ -40,7 +40,7 @@ struct Inner {
     /// The sequencer had yet to hear some shard when the node joined, and may not have yet.
     is_doubtful: AtomicBool,
     is_admitted: AtomicBool,
-    lines: Lines,
+    lines: Arc<Lines>,
     ceiling: Arc<Ceiling>,
 }
 
@@ -66,7 +66,7 @@ impl Cluster {
         let help = "Whether this node may answer reads without asking the sequencer.";
         node.host.metrics().gauge_fn("tributary_lease_held", help, held);
         let is_doubtful = (was_doubtful || unanswered.is_some()).into();
-        let (is_admitted, lines) = (false.into(), Lines::new(&node.host));
+        let (is_admitted, lines) = (false.into(), Arc::new(Lines::new(&node.host)));
         Cluster(Arc::new(Inner {
             id,
             node,
@@ -309,7 +309,7 @@ impl Cluster {
         &self.0.ceiling
     }
 
-    pub(crate) fn lines(&self) -> &Lines {
+    pub(crate) fn lines(&self) -> &Arc<Lines> {
         &self.0.lines
     }
 

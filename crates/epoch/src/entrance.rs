@@ -17,8 +17,8 @@ use crate::fetch::{self, FetchFrames, FetchState, PAGE_WEIGHT};
 use crate::node::Node;
 use crate::relay::messages::Pulse;
 use crate::sequencer::command::{Answer, Request};
+use crate::sequencer::policy::Policy;
 use crate::sequencer::service::Sequencer;
-use crate::steering::Policy;
 use crate::{Amendment, Cluster, Config, NodeId, NodeRole, ceiling, keepers, mementos, tasks};
 
 /// Nodes fall behind together, and each read of old frames takes a thread and megabytes.

@@ -41,7 +41,10 @@ pub(crate) fn serve(node: &Arc<Node>) {
     node.host.on_request(move |_, Remember(epoch), responder| {
         let node = this.clone();
         this.host.spawn(async move {
-            let remembered = node.sequencer.witness.remember(&node, epoch);
+            let remembered = async {
+                node.newest.reach(epoch).await;
+                node.sequencer.witness.remember(&*node, epoch).await
+            };
             if timeout(LONGEST_TIMEOUT, remembered).await.is_ok() {
                 responder.reply(());
             }

@@ -27,7 +27,7 @@ impl Withdrawals {
         }
     }
 
-    fn latest(&self, node: NodeId) -> Epoch {
+    pub fn latest(&self, node: NodeId) -> Epoch {
         self.latest.get(&node).copied().unwrap_or(self.unknown_through)
     }
 }

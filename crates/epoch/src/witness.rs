@@ -17,7 +17,6 @@ use tributary_host::{Address, Lane, Message, Request};
 use tributary_replica::{Postmark, Replicas};
 use tributary_schema::Catalog;
 
-use crate::sequencer::command::{self, Answer};
 use crate::sequencer::local::Local;
 use crate::state::State;
 use crate::{ClusterTime, Epoch, NodeId, Position, ShardId, Split, Transaction, TransactionId};

@@ -12,7 +12,7 @@ use tributary_host::Responder;
 use super::{HowFar, LONGEST_QUIET, Lease};
 use crate::node::Node;
 use crate::relay::{CUT_OFF, HEARTBEAT};
-use crate::{Epoch, Unreachable, confirm};
+use crate::{Unreachable, confirm};
 
 pub(crate) fn start(node: &Arc<Node>) {
     let this = node.clone();

@@ -17,7 +17,7 @@ use tributary_host::Address;
 use super::LEASE;
 use super::register::{Note, Roll};
 use crate::relay::messages::{Account, NodeSet};
-use crate::relay::{HEARTBEAT, LONGEST_RESPITE};
+use crate::relay::{CUT_OFF, HEARTBEAT, LONGEST_RESPITE};
 use crate::{Epoch, Membership, NodeId};
 
 /// The writes that waited are still answered within a statement's default timeout.

@@ -39,7 +39,7 @@ use tributary_host::{Address, Bug, Counter, Host, requests};
 use crate::questions::Questions;
 use crate::relay::CUT_OFF;
 use crate::relay::messages::NodeSet;
-use crate::{NodeId, Unreachable};
+use crate::{Epoch, NodeId, Unreachable};
 
 /// Writes wait this long for a node that has failed, and a node that stalls for less loses nothing.
 pub const LEASE: Duration = Duration::from_millis(250);

@@ -12,11 +12,11 @@ use tributary_schema::SourceId;
 
 use super::command::{CLOCK_LEASE, Command, Orders, Request, ShardReport};
 use super::ledger::Ledger;
+use super::policy::Placer;
 use super::stragglers::Stragglers;
 use crate::relay::messages::{Attendance, Correction, Parcel};
 use crate::relay::{HEARTBEAT, leeway};
 use crate::state::State;
-use crate::steering::Placer;
 use crate::turnover::Turnover;
 use crate::{
     Amendment, ClusterTime, Config, Epoch, Group, Ingestion, Member, NodeId, NodeState, Position,

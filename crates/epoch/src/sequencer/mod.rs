@@ -10,6 +10,7 @@ mod inquest;
 mod leader;
 mod ledger;
 pub(crate) mod local;
+pub(crate) mod policy;
 mod rebuild;
 mod records;
 pub(crate) mod service;

@@ -3,18 +3,16 @@
 //! Invariants: a line has one such task at most, and it takes the waiting before it does anything on their
 //! behalf. A line has a [`Run`] only of an appointment that has settled.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
-use tributary_host::{Bug, Counter, Host};
+use tributary_host::{Bug, requests};
 use tributary_schema::SequenceId;
 
-use super::run::{Grant, Receipt, Run, block_size};
-use super::{Numbers, Take};
+use super::numbers::{Line, Numbers};
+use super::run::{Grant, Run, block_size};
 use crate::sequencer::command::{Answer, Request};
 use crate::{Cluster, Epoch, Tenure, Unreachable};
 
@@ -24,46 +22,18 @@ const HOLDER_PATIENCE: Duration = Duration::from_millis(500);
 /// After this, those who wait are refused. Several elections fit in it.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
-struct Line {
-    /// How many numbers each wants. At most one for each statement, and for each other node.
-    waiting: Vec<(u64, oneshot::Sender<Numbers>)>,
-    is_served: bool,
-    /// If this node is the holder, or was.
-    run: Option<Run>,
+/// Asks the holder for numbers.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Take {
+    pub sequence: SequenceId,
+    pub count: u64,
+    /// What the caller knows, and an epoch that shows it.
+    pub tenure: Tenure,
+    pub epoch: Epoch,
 }
 
-pub(crate) struct Lines {
-    lines: Mutex<BTreeMap<SequenceId, Line>>,
-    appointments: Counter,
-    requests: Counter,
-}
-
-impl Lines {
-    pub fn new(host: &Host) -> Lines {
-        let help = "Times that this node became the holder of a sequence.";
-        let appointments = host.metrics().counter("tributary_sequence_appointments_total", help);
-        let help = "Requests that this node sent to the holders of sequences.";
-        let requests = host.metrics().counter("tributary_sequence_requests_total", help);
-        Lines { lines: Mutex::default(), appointments, requests }
-    }
-
-    fn with_run<T>(
-        &self,
-        (sequence, tenure): (SequenceId, Tenure),
-        act: impl FnOnce(&mut Run) -> T,
-    ) -> Option<T> {
-        let mut lines = self.lines.lock();
-        lines.get_mut(&sequence)?.run.as_mut().filter(|run| run.tenure == tenure).map(act)
-    }
-
-    pub(super) fn take_back(&self, sequence: SequenceId, receipt: Receipt, unused: Range<u64>) {
-        self.with_run((sequence, receipt.tenure), |run| run.take_back(receipt, unused));
-    }
-
-    fn with_served<T>(&self, sequence: SequenceId, act: impl FnOnce(&mut Line) -> T) -> T {
-        act(self.lines.lock().get_mut(&sequence).expect("a line stays while it is served"))
-    }
+requests! {
+    Take("epoch.take_numbers", Control) -> Grant;
 }
 
 /// Who holds the sequence at this node's newest epoch, and that epoch.
@@ -132,7 +102,7 @@ async fn serve(cluster: Cluster, sequence: SequenceId) {
         let Ok(Ok(mut all)) = obtained else { continue };
         for (count, sender) in batch {
             let grant = all.split_off_first(count);
-            _ = sender.send(Numbers { cluster: cluster.clone(), sequence, grant });
+            _ = sender.send(cluster.lines().numbers(cluster.node(), sequence, grant));
         }
     }
 }

@@ -15,82 +15,15 @@
 //! [keepers](crate::keepers), before any of it is used.
 
 mod line;
+pub(crate) mod numbers;
 mod run;
 
-use std::ops::Range;
-
-use serde::{Deserialize, Serialize};
-use tributary_host::{Lane, Message, requests};
 use tributary_schema::SequenceId;
 
-pub(crate) use self::line::Lines;
-use self::run::{Grant, Receipt};
-use crate::{Cluster, Epoch, Tenure, Unreachable};
-
-/// Asks the holder for numbers.
-#[derive(Serialize, Deserialize)]
-struct Take {
-    sequence: SequenceId,
-    count: u64,
-    /// What the caller knows, and an epoch that shows it.
-    tenure: Tenure,
-    epoch: Epoch,
-}
-
-requests! {
-    Take("epoch.take_numbers", Control) -> Grant;
-}
-
-/// Tells the holder of numbers that were not needed after all.
-#[derive(Serialize, Deserialize)]
-struct GiveBack(SequenceId, Receipt, Range<u64>);
-
-impl Message for GiveBack {
-    const NAME: &str = "epoch.give_back_numbers";
-    const LANE: Lane = Lane::Control;
-}
-
-/// Consecutive numbers of a sequence, which count from 0. Those that are left when it is dropped go
-/// back to the holder. They leave no gap, unless it has given out others meanwhile.
-pub struct Numbers {
-    cluster: Cluster,
-    sequence: SequenceId,
-    grant: Grant,
-}
-
-impl Numbers {
-    /// Those that have not been used.
-    pub fn left(&self) -> Range<u64> {
-        self.grant.numbers.clone()
-    }
-
-    /// Uses the first that is left.
-    pub fn advance(&mut self) {
-        self.grant.numbers.next();
-    }
-
-    /// The same numbers, of which none will go back.
-    pub fn for_good(mut self) -> Numbers {
-        self.grant.receipt = None;
-        self
-    }
-
-    fn into_grant(mut self) -> Grant {
-        self.grant.split_off_first(self.grant.count())
-    }
-}
-
-impl Drop for Numbers {
-    fn drop(&mut self) {
-        let Some(receipt) = self.grant.receipt.filter(|_| self.grant.count() > 0) else { return };
-        let (cluster, holder) = (&self.cluster, receipt.tenure.node);
-        if holder == cluster.node_id() {
-            cluster.lines().take_back(self.sequence, receipt, self.left());
-        } else if let Some(address) = cluster.membership().address(holder) {
-            cluster.node().host.send(address, GiveBack(self.sequence, receipt, self.left()));
-        }
-    }
-}
+use self::line::Take;
+use self::numbers::GiveBack;
+pub use self::numbers::Numbers;
+use crate::{Cluster, Unreachable};
 
 /// Sequences.
 impl Cluster {
@@ -116,7 +49,7 @@ impl Cluster {
     /// The same, if this node is the holder and need not wait for anything.
     pub fn take_numbers_here(&self, sequence: SequenceId, count: u64) -> Option<Numbers> {
         let grant = line::give_at_once(self, sequence, count)?;
-        Some(Numbers { cluster: self.clone(), sequence, grant })
+        Some(self.lines().numbers(self.node(), sequence, grant))
     }
 }
 
