@@ -1,8 +1,8 @@
 //! One key's changes, in bytes that can be read without reading any other key's.
 //!
 //! ```text
-//! body   = key, how many changes, the changes in order of place
-//! change = which rows it has, place, rows | REPEAT, distance back to an equal change
+//! body   = key, how many changes unless it is one, the changes in order of place
+//! change = which parts it has, place, rows | REPEAT, distance back to an equal change
 //! row    = bytes | middle, distance back to a model row, how much of its start, how much of its end
 //! ```
 //!
@@ -16,12 +16,14 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tributary_schema::varint::{put, put_number, take, take_number};
-use tributary_schema::{Change, ChangeRef, KeyChanges, KeyChangesRef, SourceId};
+use tributary_schema::{Change, ChangeRef, KeyChanges, KeyChangesRef, KeyHash, SourceId};
 
 /// A change opens with a number: the sum of these for the rows that it has.
 const HAS: [usize; 2] = [1, 2];
-/// Or this, plus the distance.
-const REPEAT: usize = 4;
+/// Plus this, unless its place is empty.
+const HAS_PLACE: usize = 4;
+/// Or it opens with this, plus the distance.
+const REPEAT: usize = 8;
 /// Fewer bytes than this are written again, which is quicker than finding and following a reference.
 const WORTH_SHARING: usize = 16;
 /// A row's model is among the last so many that were written whole.
@@ -48,8 +50,10 @@ impl<'a> Writer<'a> {
         let (start, mut changes) = (self.out.len(), SmallVec::<[_; 4]>::from_iter(rider.changes()));
         // Only changes to one place depend on their order, and the sort is stable.
         changes.sort_by_key(|change| change.place);
-        put(&mut self.out, rider.key);
-        put_number(&mut self.out, changes.len());
+        put_flagged(&mut self.out, rider.key, changes.len() != 1);
+        if changes.len() != 1 {
+            put_number(&mut self.out, changes.len());
+        }
         changes.into_iter().for_each(|change| self.change(change));
         start
     }
@@ -62,16 +66,15 @@ impl<'a> Writer<'a> {
         {
             return put_number(&mut self.out, REPEAT + here - first);
         }
-        let rows = [change.old, change.new];
-        put_number(
-            &mut self.out,
-            rows.iter().zip(HAS).filter_map(|(it, has)| it.and(Some(has))).sum(),
-        );
-        put(&mut self.out, change.place);
+        let (rows, has_place) = ([change.old, change.new], !change.place.is_empty());
+        let parts = rows.iter().zip(HAS).filter_map(|(row, has)| row.and(Some(has)));
+        put_number(&mut self.out, parts.sum::<usize>() + HAS_PLACE * usize::from(has_place));
+        if has_place {
+            put(&mut self.out, change.place);
+        }
         rows.into_iter().flatten().for_each(|row| self.row(row));
     }
 
-    /// It opens with twice the length of what is written of it, plus one if it has a model.
     fn row(&mut self, row: &'a [u8]) {
         let (here, is_long) = (self.out.len(), row.len() >= WORTH_SHARING);
         let models = self.models.iter().rev().take(if is_long { MODELS } else { 0 });
@@ -79,8 +82,7 @@ impl<'a> Writer<'a> {
         let model =
             likenesses.find(|(_, (start, end))| start + end >= WORTH_SHARING.max(row.len() / 2));
         let middle = model.map_or(row, |(_, (start, end))| &row[start..row.len() - end]);
-        put_number(&mut self.out, 2 * middle.len() + usize::from(model.is_some()));
-        self.out.extend_from_slice(middle);
+        put_flagged(&mut self.out, middle, model.is_some());
         match model {
             Some((distance, (start, end))) => {
                 [distance, start, end].into_iter().for_each(|it| put_number(&mut self.out, it));
@@ -92,6 +94,18 @@ impl<'a> Writer<'a> {
     pub fn finish(self) -> Vec<u8> {
         self.out
     }
+}
+
+/// Like [`put`], with one more bit in the length.
+fn put_flagged(out: &mut Vec<u8>, bytes: &[u8], flag: bool) {
+    put_number(out, 2 * bytes.len() + usize::from(flag));
+    out.extend_from_slice(bytes);
+}
+
+#[inline]
+fn take_flagged<'a>(rest: &mut &'a [u8]) -> Option<(&'a [u8], bool)> {
+    let opening = take_number(rest)?;
+    Some((rest.split_off(..opening / 2)?, opening % 2 == 1))
 }
 
 /// How many bytes two rows share at their start, and of the rest at their end.
@@ -122,6 +136,11 @@ impl<'a> Body<'a> {
     #[inline]
     pub(super) fn new(source: SourceId, all: &'a [u8], start: u32) -> Self {
         Self { source, start, all }
+    }
+
+    #[inline]
+    pub(super) fn hash(self) -> KeyHash {
+        KeyHash::of(self.source, self.head().expect(SOUND).0)
     }
 
     /// The key and its change, if there is just one and it lies in one piece, as a count's does.
@@ -183,7 +202,8 @@ impl<'a> Body<'a> {
     #[inline]
     fn head(self) -> Option<(&'a [u8], usize, &'a [u8])> {
         let mut rest = self.all.get(self.start as usize..)?;
-        Some((take(&mut rest)?, take_number(&mut rest)?, rest))
+        let (key, is_counted) = take_flagged(&mut rest)?;
+        Some((key, if is_counted { take_number(&mut rest)? } else { 1 }, rest))
     }
 
     /// The bytes from `distance` before `rest` on.
@@ -198,7 +218,8 @@ impl<'a> Body<'a> {
             opening = take_number(first.insert(self.back(here, distance)?))?;
         }
         let rest = first.as_mut().unwrap_or(rest);
-        let (place, mut rows) = (take(rest)?, [None; 2]);
+        let place = if opening & HAS_PLACE == 0 { &[] } else { take(rest)? };
+        let mut rows = [None; 2];
         for (row, has) in rows.iter_mut().zip(HAS) {
             if opening & has != 0 {
                 *row = Some(self.row(rest)?);
@@ -209,14 +230,12 @@ impl<'a> Body<'a> {
 
     #[inline]
     fn row(self, rest: &mut &'a [u8]) -> Option<[&'a [u8]; 3]> {
-        let (here, opening) = (*rest, take_number(rest)?);
-        let middle = rest.split_off(..opening / 2)?;
-        if opening % 2 == 0 {
+        let (here, (middle, has_model)) = (*rest, take_flagged(rest)?);
+        if !has_model {
             return Some([&[], middle, &[]]);
         }
-        let mut model = self.back(here, take_number(rest)?)?;
-        let length = take_number(&mut model)? / 2;
+        let (model, _) = take_flagged(&mut self.back(here, take_number(rest)?)?)?;
         let start = model.get(..take_number(rest)?)?;
-        Some([start, middle, model.get(length.checked_sub(take_number(rest)?)?..length)?])
+        Some([start, middle, model.get(model.len().checked_sub(take_number(rest)?)?..)?])
     }
 }

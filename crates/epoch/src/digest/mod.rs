@@ -17,11 +17,13 @@
 
 mod body;
 mod roster;
+mod rows;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -30,19 +32,28 @@ use tributary_schema::{ChangeList, KeyHash, SourceId};
 pub use self::body::Body;
 use self::body::Writer;
 pub use self::roster::Roster;
-
-/// In place of where a body is.
-const NO_BODY: u32 = u32::MAX;
+use self::rows::{NO_BODY, Row, Unpacker};
 
 /// All the keys that some spans changed. A report's has one span, whose number is 0.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Digest {
     /// In order of source, each with where its rows end.
     columns: Vec<(SourceId, u32)>,
-    rows: Bytes,
+    /// Those rows, [packed](rows).
+    notices: Bytes,
     bodies: Bytes,
     /// In order of source, and then of span.
     sweeps: Vec<Sweep>,
+    /// Made by the first to read them, which for a report is the sequencer.
+    #[serde(skip)]
+    rows: OnceLock<Arc<[Row]>>,
+}
+
+impl PartialEq for Digest {
+    fn eq(&self, other: &Digest) -> bool {
+        (&self.columns, &self.notices, &self.bodies, &self.sweeps)
+            == (&other.columns, &other.notices, &other.bodies, &other.sweeps)
+    }
 }
 
 /// Says that a span changed more keys of a source than get notices.
@@ -80,30 +91,6 @@ pub struct Column<'a> {
     bodies: &'a [u8],
 }
 
-/// A notice as it lies. What neighbours have in common is in the middle, where it compresses as one piece.
-type Row = [u8; 16];
-
-#[derive(Clone, Copy)]
-struct Fields {
-    hash: KeyHash,
-    span: u32,
-    body: u32,
-}
-
-impl Fields {
-    #[inline]
-    fn of(row: &Row) -> Fields {
-        let bits = u128::from_be_bytes(*row);
-        let body = ((bits >> 96) as u32).swap_bytes();
-        Fields { hash: KeyHash(bits as u64), span: (bits >> 64) as u32, body }
-    }
-
-    fn row(self) -> Row {
-        let high = u64::from(self.body.swap_bytes()) << 32 | u64::from(self.span);
-        (u128::from(high) << 64 | u128::from(self.hash.0)).to_be_bytes()
-    }
-}
-
 impl<'a> Column<'a> {
     /// How many notices it has.
     pub fn len(self) -> usize {
@@ -129,8 +116,8 @@ impl<'a> Column<'a> {
     }
 
     fn between(self, first: KeyHash, last: KeyHash) -> Column<'a> {
-        let rest = &self.rows[self.rows.partition_point(|row| Fields::of(row).hash < first)..];
-        let is_within = |row: &Row| Fields::of(row).hash <= last;
+        let rest = &self.rows[self.rows.partition_point(|row| row.hash < first)..];
+        let is_within = |row: &Row| row.hash <= last;
         // Most searches find nothing, and need no second one.
         let count =
             rest.first().filter(|it| is_within(it)).map(|_| rest.partition_point(is_within));
@@ -141,7 +128,7 @@ impl<'a> Column<'a> {
     #[inline]
     pub fn iter(self) -> impl ExactSizeIterator<Item = Notice<'a>> + Clone {
         let Column { source, rows, bodies } = self;
-        rows.iter().map(Fields::of).map(move |Fields { hash, span, body }| {
+        rows.iter().copied().map(move |Row { hash, span, body }| {
             let body = (body != NO_BODY).then(|| Body::new(source, bodies, body));
             Notice { source, hash, span: span as usize, body }
         })
@@ -158,10 +145,10 @@ impl Digest {
         let (mut draft, mut writer) = (Draft::default(), Writer::new(riders.change_count()));
         for rider in riders.iter() {
             let (hash, body) = (KeyHash::of(rider.source, rider.key), offset(writer.add(rider)));
-            draft.columns.entry(rider.source).or_default().push(Fields { hash, span: 0, body });
+            draft.columns.entry(rider.source).or_default().push(Row { hash, span: 0, body });
         }
         for (source, hash) in bare {
-            draft.columns.entry(source).or_default().push(Fields { hash, span: 0, body: NO_BODY });
+            draft.columns.entry(source).or_default().push(Row { hash, span: 0, body: NO_BODY });
         }
         let sweeps = swept.into_iter().map(|(source, roster)| Sweep { source, span: 0, roster });
         Draft { bodies: writer.finish(), sweeps: sweeps.collect(), ..draft }.finish()
@@ -173,13 +160,13 @@ impl Digest {
         let mut draft = Draft::default();
         for (span, part) in parts {
             let start = draft.bodies.len();
-            let moved = |Fields { hash, body, .. }| {
+            let moved = |Row { hash, body, .. }| {
                 let body = if body == NO_BODY { body } else { offset(start + body as usize) };
-                Fields { hash, span: offset(span), body }
+                Row { hash, span: offset(span), body }
             };
             for Column { source, rows, .. } in part.columns() {
                 let column = draft.columns.entry(source).or_default();
-                column.extend(rows.iter().map(Fields::of).map(moved));
+                column.extend(rows.iter().copied().map(moved));
             }
             draft.bodies.extend_from_slice(&part.bodies);
             draft.sweeps.extend(part.sweeps.iter().map(|it| Sweep { span, ..it.clone() }));
@@ -200,10 +187,23 @@ impl Digest {
         }
     }
 
+    fn rows(&self) -> &[Row] {
+        self.rows.get_or_init(|| {
+            let (mut packed, mut columns) = (Unpacker::new(&self.notices), &self.columns[..]);
+            let row = |at: usize| {
+                // No column is empty.
+                columns = &columns[usize::from(at == columns[0].1 as usize)..];
+                let hash_at = |body| Body::new(columns[0].0, &self.bodies, body).hash();
+                packed.next(hash_at).expect("rows are as they were packed")
+            };
+            (0..self.notices()).map(row).collect()
+        })
+    }
+
     fn column_at(&self, at: usize) -> Column<'_> {
         let start = at.checked_sub(1).map_or(0, |before| self.columns[before].1);
         let (source, end) = self.columns[at];
-        let rows = &self.rows.as_chunks().0[start as usize..end as usize];
+        let rows = &self.rows()[start as usize..end as usize];
         Column { source, rows, bodies: &self.bodies }
     }
 
@@ -236,7 +236,7 @@ impl Digest {
 
     /// How many notices it has.
     pub(crate) fn notices(&self) -> usize {
-        self.rows.len() / size_of::<Row>()
+        self.columns.last().map_or(0, |(_, end)| *end as usize)
     }
 
     /// Whether a key may have changed.
@@ -247,7 +247,7 @@ impl Digest {
 
     /// Says less in far fewer bytes: any key of a swept source may have changed.
     pub(crate) fn without_rosters(&self) -> Digest {
-        let fields = |it: Column| (it.source, it.rows.iter().map(Fields::of).collect());
+        let fields = |it: Column| (it.source, it.rows.to_vec());
         let sweeps = self.sweeps.iter().map(|it| Sweep { roster: None, ..*it }).collect();
         let (columns, bodies) = (self.columns().map(fields).collect(), self.bodies.to_vec());
         Draft { columns, bodies, sweeps }.finish()
@@ -255,7 +255,8 @@ impl Digest {
 
     /// Roughly how much memory it takes.
     pub(crate) fn weight(&self) -> usize {
-        self.rows.len() + self.bodies.len() + size_of_val(&self.sweeps[..]) + self.listed_weight()
+        let notices = self.notices() * size_of::<Row>() + self.notices.len();
+        notices + self.bodies.len() + size_of_val(&self.sweeps[..]) + self.listed_weight()
     }
 
     /// How much of that is rosters.
@@ -267,7 +268,7 @@ impl Digest {
 /// A digest in the making. Each column is in order of span.
 #[derive(Default)]
 struct Draft {
-    columns: BTreeMap<SourceId, Vec<Fields>>,
+    columns: BTreeMap<SourceId, Vec<Row>>,
     bodies: Vec<u8>,
     sweeps: Vec<Sweep>,
 }
@@ -281,16 +282,16 @@ impl Draft {
         for (source, mut column) in drafts {
             column.sort_by_key(|it| it.hash);
             drop_partial_bodies(&mut column, run_of(&sweeps, source, |sweep| sweep.source));
-            rows.extend(column.into_iter().map(Fields::row));
+            rows.extend(column);
             columns.push((source, offset(rows.len())));
         }
-        let (rows, bodies) = (rows.into_flattened().into(), bodies.into_boxed_slice().into());
-        Digest { columns, rows, bodies, sweeps }
+        let [notices, bodies] = [rows::pack(&rows), bodies].map(|it| it.into_boxed_slice().into());
+        Digest { columns, notices, bodies, sweeps, rows: Arc::<[Row]>::from(rows).into() }
     }
 }
 
 /// Keeps the invariant. A pull brings all that a span did to a key, so it replaces that span's bodies.
-fn drop_partial_bodies(column: &mut [Fields], sweeps: &[Sweep]) {
+fn drop_partial_bodies(column: &mut [Row], sweeps: &[Sweep]) {
     for run in column.chunk_by_mut(|a, b| (a.hash, a.span) == (b.hash, b.span)) {
         let sweeps = run_of(sweeps, run[0].span as usize, |sweep| sweep.span);
         let is_swept = sweeps.iter().any(|sweep| sweep.may_name(run[0].hash));
