@@ -34,6 +34,8 @@ pub(super) struct Children {
     /// Whoever is not done with this epoch has been waited for long enough.
     overdue: Epoch,
     has_new_roll: bool,
+    /// When they were all last sent something.
+    pub told: Instant,
     /// What stamps count from.
     started: Instant,
 }
@@ -45,6 +47,7 @@ impl Children {
             arrivals: VecDeque::new(),
             overdue: epoch,
             has_new_roll: false,
+            told: now,
             started: now,
         }
     }

@@ -98,6 +98,11 @@ impl Hold {
         self.loose.add(parcel, sent.map_or(now, |sent| sent + gap));
     }
 
+    /// Keeps a parcel that no write waits for. In a busy cluster, a *done* will take it along before it is `due`.
+    pub fn add_passenger(&mut self, parcel: (Hops, Parcel), due: Instant) {
+        self.loose.add(parcel, due);
+    }
+
     /// When some have to leave.
     pub fn due(&self) -> Option<Instant> {
         self.reports.due.into_iter().chain(self.loose.due).min()

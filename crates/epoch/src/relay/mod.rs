@@ -409,8 +409,9 @@ impl Relay {
             if self.leading {
                 self.metronome.heartbeat();
             }
-            // A relay that is in touch speaks when its parent does.
-            if self.leading || !self.in_touch(now) || self.silence(now) > 2 * HEARTBEAT {
+            // A relay that is in touch speaks when its parent does. A busy root's last frame stands for its heartbeat.
+            let has_spoken = self.cluster_tick().is_some_and(|it| now < self.children.told + it.period * 3 / 2);
+            if self.leading && !has_spoken || !self.in_touch(now) || self.silence(now) > 2 * HEARTBEAT {
                 self.send_down(Bundle::default(), now);
             }
             self.mend(now);
@@ -504,6 +505,7 @@ impl Relay {
         }
         if !self.children.is_empty() {
             self.in_transit.note_sent(frames.frames(), self.children.len(), now);
+            self.children.told = now;
             let all = self.children.tell(self.pulse.settled, false);
             self.outputs.push(Output::Down(all, self.down(frames, now)));
         }
@@ -530,6 +532,11 @@ impl Relay {
             {
                 return self.hold.add_report((hops, parcel), tick, is_deep, now);
             }
+        }
+        if let Some(tick) = self.cluster_tick().filter(|_| !self.leading)
+            && matches!(parcel, Parcel::Ingested(..) | Parcel::Load(..))
+        {
+            return self.hold.add_passenger((hops, parcel), now + tick.period);
         }
         let gap = if self.leading || hops == 0 { Duration::ZERO } else { self.period() / 4 };
         self.hold.add_loose((hops, parcel), gap, now);
