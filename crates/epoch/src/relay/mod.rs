@@ -410,8 +410,12 @@ impl Relay {
                 self.metronome.heartbeat();
             }
             // A relay that is in touch speaks when its parent does. A busy root's last frame stands for its heartbeat.
-            let has_spoken = self.cluster_tick().is_some_and(|it| now < self.children.told + it.period * 3 / 2);
-            if self.leading && !has_spoken || !self.in_touch(now) || self.silence(now) > 2 * HEARTBEAT {
+            let has_spoken =
+                self.cluster_tick().is_some_and(|it| now < self.children.told + it.period * 3 / 2);
+            if self.leading && !has_spoken
+                || !self.in_touch(now)
+                || self.silence(now) > 2 * HEARTBEAT
+            {
                 self.send_down(Bundle::default(), now);
             }
             self.mend(now);

@@ -22,6 +22,7 @@ use tributary_schema::CacheId;
 use tributary_value::{SqlError, SqlResult, SqlState, row};
 
 use super::Answer;
+use super::direct::Direct;
 use super::filler::{Filler, Standing};
 use super::owners::{Handover, Home};
 use crate::caches::Caches;
@@ -238,6 +239,7 @@ impl Forwarder {
 pub(super) struct Owner {
     pub keeping: Arc<Keeping>,
     pub caches: Arc<Caches>,
+    pub direct: Arc<Direct>,
     pub filler: Arc<Filler>,
 }
 
@@ -262,6 +264,10 @@ impl Owner {
         if let Some(served) = self.keeping.residents.read(&request, &key, epoch, &mut out) {
             let answer = Ok(Answer { served, was_resident: true });
             return responder.reply(reply(answer, as_of, out).or_else(|| decline(true)));
+        }
+        // An owner has the shard at which the fill starts, so the rest is usually at hand too.
+        if let Some(served) = self.direct.read(&request, &key, epoch, &mut out) {
+            return responder.reply(reply(Ok(Answer { served, was_resident: false }), as_of, out));
         }
         self.keeping.policy.record(key.hash);
         let filler = self.filler.clone();

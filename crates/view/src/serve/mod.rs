@@ -47,7 +47,7 @@ struct Answer {
 /// Decides where a read that missed is answered.
 pub struct Misses {
     keeping: Arc<Keeping>,
-    direct: Direct,
+    direct: Arc<Direct>,
     filler: Arc<Filler>,
     forwarder: Forwarder,
     elsewhere: Elsewhere,
@@ -58,9 +58,11 @@ impl Misses {
     pub fn start(keeping: Arc<Keeping>, caches: Arc<Caches>, budget: usize) -> Self {
         let filler = Arc::new(Filler::new(keeping.clone(), budget));
         keeping.host.spawn(keeping.absences.clone().follow(keeping.cluster.clone()));
-        Owner { keeping: keeping.clone(), caches, filler: filler.clone() }.start();
         let forwarder = Forwarder::start(keeping.clone(), filler.clone());
         let (direct, elsewhere) = (Direct::new(keeping.clone()), Elsewhere::start(keeping.clone()));
+        let direct = Arc::new(direct);
+        Owner { keeping: keeping.clone(), caches, direct: direct.clone(), filler: filler.clone() }
+            .start();
         Self { keeping, direct, filler, forwarder, elsewhere }
     }
 
