@@ -80,12 +80,15 @@ async fn run(
             let check_some = async || {
                 let nodes = 0..target.sql.len();
                 let links = try_join_all(nodes.map(|node| Link::open_any(&target, node))).await?;
-                while let Some(check) = work.0.get(work.1.fetch_add(1, Relaxed)) {
-                    if let Some(complaint) = check.run(&links, &model, deadline).await? {
-                        findings.borrow_mut().complain(complaint);
+                let check_in_turn = async || {
+                    while let Some(check) = work.0.get(work.1.fetch_add(1, Relaxed)) {
+                        if let Some(complaint) = check.run(&links, &model, deadline).await? {
+                            findings.borrow_mut().complain(complaint);
+                        }
                     }
-                }
-                anyhow::Ok(())
+                    anyhow::Ok(())
+                };
+                try_join_all(links.iter().map(|_| check_in_turn())).await
             };
             let tasks = CONNECTIONS_PER_THREAD.div_ceil(target.sql.len());
             try_join_all((0..tasks).map(|_| check_some())).await?;

@@ -108,9 +108,7 @@ impl Entrance {
         };
         let reply = self.sequencer.ask(&peers, &request).await?;
         on_reply(match reply.answer {
-            Answer::Unnamed | Answer::Rejected(_) if role == NodeRole::Cache => {
-                Some(Rebuff::Unwanted)
-            }
+            Answer::Unnamed | Answer::Unwanted if role == NodeRole::Cache => Some(Rebuff::Unwanted),
             Answer::Unnamed => Some(Rebuff::Unnamed(&reply.leader)),
             Answer::Forked => Some(Rebuff::Forked),
             _ => None,

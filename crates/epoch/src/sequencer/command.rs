@@ -142,6 +142,8 @@ pub enum Answer {
     Census(Census),
     /// Nothing happened: the sequencer's only voter does not name the joining node in `--join`.
     Unnamed,
+    /// Nothing happened: the joining cache node [cannot be admitted](crate::turnover::admit).
+    Unwanted,
     /// Nothing happened: the sequencer is being rebuilt, and needs the joining node's shards.
     Rebuilding,
     /// Nothing happened: the node is of another history.

@@ -549,7 +549,9 @@ fn join_as_cache(
             amendments.into_iter().for_each(|amendment| draft.amend(amendment));
             Answer::Admitted(draft.frame.epoch, id)
         }
-        None => Answer::Rejected(Epoch(draft.frame.epoch.0 - 1)),
+        // The cluster has yet to be founded.
+        None if next == NodeId(1) => Answer::Rejected(Epoch(0)),
+        None => Answer::Unwanted,
     }
 }
 
