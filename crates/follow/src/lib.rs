@@ -22,12 +22,15 @@ mod exact;
 mod extensions;
 mod follower;
 mod freshness;
+mod glimpses;
 mod guard;
 mod holding;
 mod messages;
 mod reasons;
+mod signs;
 mod sparing;
 mod survey;
+mod watchlist;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -46,7 +49,9 @@ pub use catalog::begin;
 pub use exact::{Admitted, Origin, admit, check_names, is_array_of_enum};
 pub use extensions::{LIBRARIES, objection as objection_to_extensions};
 pub use freshness::{Floor, Freshness, LocalTime, Reading};
-pub use messages::{Choices, Need, Progress, Status, TableStatus};
+pub use glimpses::{Contents, MAX_GLIMPSED_BYTES, digest, glimpse};
+pub use messages::{Bulletin, Choices, Need, Progress, Status, TableStatus};
+pub use signs::{Imprint, Sign, is_signed_type};
 pub use sparing::Obstruction;
 
 /// When there is no follower, it falls to the node that owns this key.

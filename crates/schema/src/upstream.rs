@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Secret, TableId};
+use crate::{Catalog, Secret, TableId, Watchlist};
 
 /// The PostgreSQL that a cluster follows, and which of its tables.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,6 +39,8 @@ pub struct Upstream {
     pub caches: BTreeMap<String, Wanted>,
     #[serde(default)]
     pub automatic: Automatic,
+    #[serde(default)]
+    pub watched: Watchlist,
 }
 
 impl Upstream {
@@ -85,6 +87,7 @@ impl Catalog {
     pub fn drop_copies(&mut self) {
         let Some(upstream) = &mut self.upstream else { return };
         Arc::make_mut(upstream).tables.clear();
+        Arc::make_mut(upstream).watched = Watchlist::default();
         self.tables.retain(|_, table| table.hidden);
         self.caches.clear();
         self.drop_unused_sources();

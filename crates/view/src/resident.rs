@@ -155,6 +155,9 @@ pub struct Residents {
     reply_bytes: Arc<AtomicUsize>,
     /// How many bytes of replies the budget has room for.
     reply_allowance: AtomicUsize,
+    pub budget: usize,
+    /// How much of that is taken by results that are kept elsewhere.
+    pub foreign_bytes: AtomicUsize,
 }
 
 impl Residents {
@@ -168,6 +171,8 @@ impl Residents {
             members_in_demand: papaya::HashSet::default(),
             reply_bytes: Arc::default(),
             reply_allowance: AtomicUsize::new(0),
+            budget,
+            foreign_bytes: AtomicUsize::new(0),
         }
     }
 

@@ -50,6 +50,7 @@ pub struct Config {
     /// Where a secure cluster's certificates are, or are to be made.
     pub certs: Option<PathBuf>,
     pub follows: bool,
+    pub keeps_results: bool,
 }
 
 impl Config {
@@ -208,8 +209,9 @@ impl Cluster {
         output(cluster.config.tool("init", 1).args(sizes)).await?;
         if cluster.config.follows {
             cluster.postgres = Some(Postgres::start(&cluster.config.dir).await?);
-            output(cluster.config.tool("follow", 1).arg(Postgres::url()).arg("--auto-cache=off"))
-                .await?;
+            let auto_cache =
+                ["--auto-cache", if cluster.config.keeps_results { "on" } else { "off" }];
+            output(cluster.config.tool("follow", 1).arg(Postgres::url()).args(auto_cache)).await?;
         }
         Ok(cluster)
     }
