@@ -17,7 +17,7 @@ use tributary_value::{Enum, SqlError, SqlResult, Type, Value};
 
 use crate::holding::{Decoder, Holding, enum_of, limitation, stored_type};
 use crate::survey::Survey;
-use crate::{exact, upstream_mut, upstream_of};
+use crate::{exact, upstream_mut, upstream_of, watchlist};
 
 /// What the follower has learned that a survey does not say.
 #[derive(Default)]
@@ -54,6 +54,7 @@ pub fn begin(catalog: &Catalog, server: Server) -> Catalog {
         tables: BTreeMap::new(),
         obstacles: BTreeMap::new(),
         caches: BTreeMap::new(),
+        watched: Default::default(),
         automatic: Automatic { is_on: true, ..Automatic::default() },
     }));
     catalog
@@ -128,6 +129,7 @@ pub fn reconcile(catalog: &Catalog, survey: &Survey, findings: &Findings) -> Sql
     }
     next.enums = enums_of(&tables);
     record(upstream_mut(&mut next)?, survey, tables, obstacles);
+    upstream_mut(&mut next)?.watched = watchlist::reconcile(old, &survey.watched);
     let unchanged = if findings.has_judged_caches {
         unchanged_tables(&next, catalog)?
     } else {

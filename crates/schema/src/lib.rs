@@ -35,6 +35,7 @@ mod unfinished;
 mod upstream;
 pub mod varint;
 mod walk;
+mod watched;
 
 pub use blob::Blob;
 pub use catalog::*;
@@ -67,3 +68,4 @@ pub use tagged::Tagged;
 pub use texts::*;
 pub use unfinished::Addition;
 pub use upstream::*;
+pub use watched::*;
