@@ -45,6 +45,9 @@ struct Ask {
     args: Vec<u8>,
     formats: Formats,
     at: At,
+    /// The caller has no replica of the shard where the fill starts. Otherwise it could fill the key as
+    /// cheaply as the owner, and asks so that the key may be kept.
+    lacks_start: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -208,7 +211,9 @@ impl Forwarder {
             At::Earliest(_) => At::Earliest(floor),
             At::Exactly(_) => request.at,
         };
-        Ask { cache, args: key.args.to_vec(), formats, at }
+        let (cluster, home) = (&self.keeping.cluster, Home::of(request.cache, request.args, key));
+        let lacks_start = home.starts_elsewhere(&cluster.membership(), cluster.node_id());
+        Ask { cache, args: key.args.to_vec(), formats, at, lacks_start }
     }
 
     async fn call(&self, owner: &Address, request: &Request<'_>, key: &Key, epoch: Epoch) -> Heard {
@@ -256,7 +261,7 @@ impl Owner {
         }) else {
             return responder.reply(None);
         };
-        let Ask { formats, at, .. } = ask;
+        let Ask { formats, at, lacks_start, .. } = ask;
         let request = Request { cache: &cache, args: &args, formats, at };
         let (key, epoch) = (Key::new(&cache, &args), request.earliest(&self.keeping.cluster));
         let (mut out, as_of) =
@@ -266,7 +271,7 @@ impl Owner {
             return responder.reply(reply(answer, as_of, out).or_else(|| decline(true)));
         }
         // An owner has the shard at which the fill starts, so the rest is usually at hand too.
-        if let Some(served) = self.direct.read(&request, &key, epoch, &mut out) {
+        if lacks_start && let Some(served) = self.direct.read(&request, &key, epoch, &mut out) {
             return responder.reply(reply(Ok(Answer { served, was_resident: false }), as_of, out));
         }
         self.keeping.policy.record(key.hash);

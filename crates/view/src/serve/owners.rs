@@ -47,9 +47,18 @@ impl Home {
         Self { hash: key.hash, start }
     }
 
+    /// Those of the shard where its fill starts, if that is one shard.
+    fn replicas(self, membership: &Membership) -> Option<&[NodeId]> {
+        Some(&membership.shard(membership.shard_of(self.start?))?.replication.replicas)
+    }
+
+    /// Whether its fill starts at one shard, of which `node` has no replica.
+    pub(super) fn starts_elsewhere(self, membership: &Membership, node: NodeId) -> bool {
+        self.replicas(membership).is_some_and(|replicas| !replicas.contains(&node))
+    }
+
     pub(super) fn owner(self, membership: &Membership) -> Option<NodeId> {
-        let shard = self.start.and_then(|hash| membership.shard(membership.shard_of(hash)));
-        let replicas = shard.into_iter().flat_map(|shard| &shard.replication.replicas);
+        let replicas = self.replicas(membership).into_iter().flatten();
         let draw = |node: &&NodeId| xxh3_64_with_seed(&node.0.to_le_bytes(), self.hash);
         let stand_ins = (0..STAND_INS).filter_map(|turn| membership.owner(self.hash ^ turn));
         let first = membership.cache_node_for(self.hash).into_iter();
