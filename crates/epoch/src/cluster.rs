@@ -11,16 +11,16 @@ use tokio::time::{Instant, sleep, timeout};
 use tributary_host::{Buckets, watch};
 use tributary_schema::{Catalog, Delta, KeyHash, SequenceId, SourceId};
 
+use crate::ceiling::Ceiling;
 use crate::fetch::{self, PAGE_WEIGHT};
 use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::sequencer::command::{Answer, Census, Request, Stake};
 use crate::sequencer::service::Reply;
-use crate::sequences::Lines;
-use crate::steering::Steering;
+use crate::sequences::numbers::Lines;
 use crate::{
     CatalogError, ClusterTime, Epoch, FetchError, Frame, Gone, Horizon, Membership, Moment, NodeId,
-    Pending, Position, Reporter, Schema, ShardId, Status, Token, TokenError, Touch, Transaction,
+    Pending, Position, Reporter, Schema, ShardId, Status, Token, TokenError, Transaction,
     Unreachable, keepers, lease, token,
 };
 
@@ -40,7 +40,8 @@ struct Inner {
     /// The sequencer had yet to hear some shard when the node joined, and may not have yet.
     is_doubtful: AtomicBool,
     is_admitted: AtomicBool,
-    lines: Lines,
+    lines: Arc<Lines>,
+    ceiling: Arc<Ceiling>,
 }
 
 /// A node's handle on the cluster. Cloning it is cheap. No method that waits has a deadline unless
@@ -65,8 +66,16 @@ impl Cluster {
         let help = "Whether this node may answer reads without asking the sequencer.";
         node.host.metrics().gauge_fn("tributary_lease_held", help, held);
         let is_doubtful = (was_doubtful || unanswered.is_some()).into();
-        let (is_admitted, lines) = (false.into(), Lines::new(&node.host));
-        Cluster(Arc::new(Inner { id, node, unanswered, is_doubtful, is_admitted, lines }))
+        let (is_admitted, lines) = (false.into(), Arc::new(Lines::new(&node.host)));
+        Cluster(Arc::new(Inner {
+            id,
+            node,
+            unanswered,
+            is_doubtful,
+            is_admitted,
+            lines,
+            ceiling: Arc::default(),
+        }))
     }
 
     /// Waits until the node may serve clients. That is at once, unless it was started for the sake of
@@ -165,11 +174,6 @@ impl Cluster {
     /// For a task that has to act on each change of the membership.
     pub fn watch_membership(&self) -> watch::Receiver<Arc<Membership>> {
         self.node().membership.watchers.subscribe()
-    }
-
-    /// For whoever manages the nodes and their replicas.
-    pub fn steering(&self) -> Steering<'_> {
-        Steering(self)
     }
 
     /// What this node knows of the cluster now.
@@ -301,7 +305,11 @@ impl Cluster {
         self.ask(Request::Allocate { sequence, count }).await.map(drop)
     }
 
-    pub(crate) fn lines(&self) -> &Lines {
+    pub(crate) fn ceiling(&self) -> &Arc<Ceiling> {
+        &self.0.ceiling
+    }
+
+    pub(crate) fn lines(&self) -> &Arc<Lines> {
         &self.0.lines
     }
 
@@ -508,11 +516,7 @@ impl Cluster {
         let fetched = fetch::frames(node, &node.archives(), request).await;
         let mut page = fetched
             .map_err(|_| if expired() { FetchError::Gone } else { FetchError::Unreachable })?;
-        node.timeline.write().prepend(
-            &page,
-            tokio::time::Instant::now(),
-            node.config.timeline_bytes,
-        );
+        node.timeline.write().prepend(&page, tokio::time::Instant::now(), &node.config);
         page.retain(|frame| frame.epoch <= through);
         Ok(page)
     }
@@ -533,7 +537,7 @@ impl Cluster {
         through <= self.newest() && self.node().touched.last(source, hash).min(through) <= after
     }
 
-    /// The advances in `(after, through]` that may have changed a key, oldest first. Usually there
+    /// The frames in `(after, through]` that may have changed a key, oldest first. Usually there
     /// are none, which takes no lock. `through` must not be past `newest`.
     pub fn touches(
         &self,
@@ -541,7 +545,7 @@ impl Cluster {
         hash: KeyHash,
         after: Epoch,
         through: Epoch,
-    ) -> Result<Vec<Touch>, Gone> {
+    ) -> Result<Vec<Arc<Frame>>, Gone> {
         if through > self.newest() {
             return Err(Gone);
         }
@@ -559,7 +563,7 @@ impl Cluster {
         hash: KeyHash,
         mut after: Epoch,
         through: Epoch,
-    ) -> Result<Vec<Touch>, FetchError> {
+    ) -> Result<Vec<Arc<Frame>>, FetchError> {
         self.wait_epoch(through).await;
         let mut touches = Vec::new();
         loop {
@@ -568,8 +572,8 @@ impl Cluster {
                 return Ok(touches);
             }
             for frame in self.frames(after, through).await? {
-                touches.extend(Touch::find(&frame, source, hash));
                 after = frame.epoch;
+                touches.extend(frame.digest.may_name(source, hash).then_some(frame));
             }
         }
     }
@@ -683,7 +687,7 @@ impl Cluster {
     /// The latest that it can be on the clock of a term, however long this node has heard the sequencer
     /// late. `None` unless the leader of that term has lately told it the time.
     pub fn latest_in(&self, term: u64) -> Option<ClusterTime> {
-        let (ceiling, (heard, steady)) = (self.node().ceiling.read(term)?, self.steady_now());
+        let (ceiling, (heard, steady)) = (self.ceiling().read(term)?, self.steady_now());
         Some(if heard == term { ceiling.max(steady) } else { ceiling })
     }
 
