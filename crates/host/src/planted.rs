@@ -101,7 +101,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: &[Bug] = &[
+    pub const ALL: [Bug; 43] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -206,8 +206,8 @@ impl FromStr for Bug {
         if !cfg!(feature = "planted-bugs") {
             return Err("this build has none; build with --features planted-bugs".into());
         }
-        let names = || Vec::from_iter(Bug::ALL.iter().map(Bug::to_string)).join(", ");
-        let bug = Bug::ALL.iter().copied().find(|bug| bug.to_string() == name);
+        let names = || Bug::ALL.map(|bug| bug.to_string()).join(", ");
+        let bug = Bug::ALL.into_iter().find(|bug| bug.to_string() == name);
         bug.ok_or_else(|| format!("expected one of {}", names()))
     }
 }
