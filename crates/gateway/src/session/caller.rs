@@ -41,6 +41,7 @@ pub struct Caller {
     pub clock: SessionClock,
     pub locals: Locals,
     pub interrupts: Interrupts,
+    pub viewer: crate::queries::Viewer,
 }
 
 /// The part of a session that the engine sees.
@@ -71,6 +72,7 @@ impl Caller {
             host,
             max_staleness,
             is_assured: false,
+            viewer: None,
             cluster,
             shards,
             progress: Progress::default(),
