@@ -35,6 +35,7 @@ mod texts;
 mod unfinished;
 mod upstream;
 mod walk;
+mod watched;
 
 pub use blob::Blob;
 pub use catalog::*;
@@ -68,3 +69,4 @@ pub use tagged::Tagged;
 pub use texts::*;
 pub use unfinished::Addition;
 pub use upstream::*;
+pub use watched::*;

@@ -167,8 +167,23 @@ impl Session {
     }
 
     pub async fn read(&mut self, query: Query, route: Route) -> Reply {
-        let sql = query.shape.sql(route != Route::Uncached);
-        let skip = usize::from(route == Route::Uncached);
+        let disguise = self.load.upstream.as_ref().and_then(|it| it.disguise(route));
+        self.read_disguised(query, route, disguise).await
+    }
+
+    /// `disguise` is one more column, in front.
+    pub async fn read_disguised(
+        &mut self,
+        query: Query,
+        route: Route,
+        disguise: Option<&str>,
+    ) -> Reply {
+        let (sql, skip) = match disguise {
+            Some(column) => (query.shape.sql(true).replacen(' ', &format!(" {column}, "), 1), 1),
+            None => {
+                (query.shape.sql(route != Route::Uncached), usize::from(route == Route::Uncached))
+            }
+        };
         let key = Vec::from_iter(query.key);
         let run = async |this: &mut Self| this.rows(&sql, &key, skip).await;
         self.call(Request::Read { query, route }, Some(1), run).await

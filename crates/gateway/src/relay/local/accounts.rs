@@ -34,8 +34,14 @@ impl<C: Client> RelayedSession<'_, C> {
         if self.talk.is_idle() && count(b"DQ") == 1 && count(b"EQ") <= 1 {
             self.reader.undescribed = Some(route.clone());
         }
-        let arguments = hash_of_arguments(batch);
-        (count(b"EQ") > 0).then(|| Timed { route, sent: Instant::now(), arguments, bytes: 0 })
+        let (arguments, asked) = (hash_of_arguments(batch), self.reader.sighted.take());
+        (count(b"EQ") > 0).then(|| Timed {
+            route,
+            sent: Instant::now(),
+            arguments,
+            asked,
+            bytes: 0,
+        })
     }
 
     fn first_query(&mut self, batch: &[u8]) -> Option<Arc<Route>> {
@@ -68,9 +74,14 @@ impl<C: Client> RelayedSession<'_, C> {
         self.reader.is_block_spoiled = self.talk.in_upstream_block()
             && (self.reader.is_block_spoiled || writes || isolates || alters_session);
         self.reader.undescribed = None;
+        if let Some(Timed { asked: Some(asked), sent, bytes, .. }) =
+            finished.timed.as_ref().filter(|_| !finished.has_failed)
+        {
+            self.shared().relaying.keeper.note_sighting(*asked, sent.elapsed(), *bytes);
+        }
         let timed =
             finished.timed.as_ref().filter(|_| finished.effects.reads && !finished.has_failed);
-        let Some(Timed { route, sent, arguments, bytes }) = timed else { return };
+        let Some(Timed { route, sent, arguments, bytes, .. }) = timed else { return };
         let account = route.account(self.shared());
         match self.hindrance(route, finished) {
             Some(reason) => account.note_hindered(&self.user, reason, sent.elapsed()),
