@@ -28,21 +28,33 @@ pub struct Candidate {
     /// Their names and types.
     pub columns: Vec<(String, u32)>,
     query: Query,
+    tick: Option<i64>,
 }
 
 impl Candidate {
     /// `scratch` is from [`Follow::scratch`]. It fails as `CREATE CACHE` would on own tables.
     pub fn of(sql: &str, scratch: &Catalog) -> SqlResult<Candidate> {
+        Self::with_tick(sql, None, scratch)
+    }
+
+    fn with_tick(sql: &str, tick: Option<i64>, scratch: &Catalog) -> SqlResult<Candidate> {
         let bind =
             || catalog::bind_cache(sql, scratch).map_err(|error| reword(error, sql, scratch));
-        let query = planning::within(exact::BINDING, bind)?;
+        let mut query = planning::within(exact::BINDING, bind)?;
+        tributary_sql::set_clock_tick(&mut query, tick);
         let tables = tables_of(&query.rel, scratch);
         let admitted = exact::check_names(sql, &tables, upstream_of(scratch)?)
             .and_then(|()| exact::admit(sql, &[], None, scratch));
         let admitted = match admitted {
             Ok(admitted) => admitted,
             Err(why) => {
-                return Ok(Candidate { tables, problem: Some(why), columns: Vec::new(), query });
+                return Ok(Candidate {
+                    tables,
+                    problem: Some(why),
+                    columns: Vec::new(),
+                    query,
+                    tick,
+                });
             }
         };
         let columns = query.columns.iter().zip(admitted.origins).map(|(field, origin)| {
@@ -50,7 +62,7 @@ impl Candidate {
         });
         let columns = columns.collect();
         tributary_plan::create_cache(scratch, "", sql, query.clone())?;
-        Ok(Candidate { tables, problem: None, columns, query })
+        Ok(Candidate { tables, problem: None, columns, query, tick })
     }
 
     /// The cache that has been asked for with this shape, be it in use or not.
@@ -105,6 +117,7 @@ impl Follow {
     pub async fn examine(
         &self,
         sql: &str,
+        tick: Option<i64>,
         described: SqlResult<Vec<(String, u32)>>,
     ) -> SqlResult<Candidate> {
         // A migration's lock, or a schema that the caller may not use, is no fault of the query.
@@ -116,7 +129,7 @@ impl Follow {
             return Err(error.clone());
         }
         let scratch = self.scratch(sql).await?;
-        let candidate = Candidate::of(sql, &scratch).map_err(|error| SqlError {
+        let candidate = Candidate::with_tick(sql, tick, &scratch).map_err(|error| SqlError {
             state: SqlState::NOT_SUPPORTED,
             message: format!("this query cannot be cached: {}", error.message),
             position: None,
@@ -144,6 +157,7 @@ impl Follow {
                 tables: candidate.tables.clone(),
                 problem: None,
                 motive: None,
+                tick: candidate.tick,
             };
             if upstream_mut(&mut next)?.caches.insert(name.into(), wanted).is_some() {
                 let message = format!("cache \"{name}\" already exists");

@@ -379,7 +379,8 @@ fn query_for(wanted: &Wanted, catalog: &Catalog) -> Result<Option<Query>, String
     if !is_ready && wanted.motive.is_some() {
         return Ok(None);
     }
-    let query = bind_cache(&wanted.sql, catalog).map_err(|error| error.message)?;
+    let mut query = bind_cache(&wanted.sql, catalog).map_err(|error| error.message)?;
+    tributary_sql::set_clock_tick(&mut query, wanted.tick);
     exact::admit(&wanted.sql, &[], None, catalog)?;
     Ok(is_ready.then_some(query))
 }

@@ -407,6 +407,7 @@ mod tests {
                 tables: ["t".into()].into(),
                 problem: None,
                 motive: None,
+                tick: None,
             };
             crate::upstream_mut(&mut catalog).unwrap().caches.insert(name.into(), wanted);
         }

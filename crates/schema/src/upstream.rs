@@ -149,6 +149,9 @@ pub struct Wanted {
     /// `None` if it was made by hand.
     #[serde(default)]
     pub motive: Option<Motive>,
+    /// Its `clock_tick`, in microseconds.
+    #[serde(default)]
+    pub tick: Option<i64>,
 }
 
 /// The calls for whose sake an automatic cache was made.

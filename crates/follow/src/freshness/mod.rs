@@ -318,7 +318,7 @@ mod tests {
         let mut catalog = crate::catalog::begin(catalog, nowhere());
         let (sql, tables, problem, motive) = Default::default();
         let upstream = Arc::make_mut(catalog.upstream.as_mut().unwrap());
-        upstream.caches.insert("c".into(), Wanted { sql, tables, problem, motive });
+        upstream.caches.insert("c".into(), Wanted { sql, tables, problem, motive, tick: None });
         let query = crate::catalog::bind_cache("SELECT 1", &catalog).unwrap();
         tributary_plan::create_cache(&catalog, "c", "SELECT 1", query).unwrap()
     }

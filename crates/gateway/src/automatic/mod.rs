@@ -187,6 +187,6 @@ impl Steward {
         let (Proposal { name, tables, .. }, mean_time) = (proposal?, usage.mean_time()?);
         let motive = Some(Motive { senders: usage.senders.into_keys().collect(), mean_time });
         let name = advice::claim_name(&format!("auto_{name}"), names);
-        Some((name, Wanted { sql: shape.into(), tables, problem: None, motive }))
+        Some((name, Wanted { sql: shape.into(), tables, problem: None, motive, tick: None }))
     }
 }

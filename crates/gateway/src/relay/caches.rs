@@ -44,6 +44,8 @@ pub struct Edit {
     pub sql: Option<String>,
     /// `IF EXISTS` or `IF NOT EXISTS`.
     pub may_skip: bool,
+    /// Its `clock_tick`, in microseconds.
+    pub tick: Option<i64>,
 }
 
 impl Edit {
@@ -122,7 +124,7 @@ impl<C: Client> RelayedSession<'_, C> {
         // What can be found wrong now is an error, where later it is only a warning.
         match (&edit.sql, upstream.caches.get(&edit.name)) {
             (Some(sql), _) if !self.talk.has_defined() => {
-                ownership.check(&self.examine(sql).await?.tables)?;
+                ownership.check(&self.examine(sql, edit.tick).await?.tables)?;
             }
             (None, Some(wanted)) if self.talk.is_plain() => ownership.check(&wanted.tables)?,
             _ => {}
@@ -174,13 +176,13 @@ impl<C: Client> RelayedSession<'_, C> {
 
     async fn make(
         &mut self,
-        Edit { name, sql, may_skip }: &Edit,
+        Edit { name, sql, may_skip, tick }: &Edit,
         ownership: &Ownership,
     ) -> Attempt<()> {
         let Some(sql) = sql else {
             return self.drop_cache(name, ownership).await;
         };
-        let candidate = self.examine(sql).await?;
+        let candidate = self.examine(sql, *tick).await?;
         ownership.check(&candidate.tables)?;
         match self.follow().create_cache(name, sql, &candidate).await {
             // This node had not heard of it yet.
@@ -210,9 +212,9 @@ impl<C: Client> RelayedSession<'_, C> {
         Ok(())
     }
 
-    async fn examine(&mut self, sql: &str) -> Attempt<Candidate> {
+    async fn examine(&mut self, sql: &str, tick: Option<i64>) -> Attempt<Candidate> {
         let described = self.describe_upstream(sql).await?;
-        Ok(self.follow().examine(sql, described).await?)
+        Ok(self.follow().examine(sql, tick, described).await?)
     }
 
     /// The columns of a cache's query. Parsing a literal can run any function, as for a domain's check,

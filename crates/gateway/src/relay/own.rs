@@ -99,6 +99,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                     name: name.into(),
                     sql: Some(sql.into()),
                     may_skip: if_not_exists,
+                    tick: parsed.as_ref().and_then(|it| it.clock_tick()),
                 }),
                 None,
             ));
@@ -110,7 +111,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             planning::within(LIMITS, || Prepared::bind(parsed, &[], catalog.clone(), None))?;
         let command = match statement {
             Statement::DropCache { name, if_exists } => {
-                Command::Edit(Edit { name, sql: None, may_skip: if_exists })
+                Command::Edit(Edit { name, sql: None, may_skip: if_exists, tick: None })
             }
             Statement::ShowCaches => Command::ShowCaches,
             Statement::ShowUncachedQueries => Command::ShowUncached,

@@ -21,6 +21,16 @@ pub const SURVEYED_FUNCTIONS: &str = "abs age array_agg array_append array_cat a
      sign split_part sqrt starts_with string_agg string_to_array strpos substr substring sum timezone \
      to_char to_json to_jsonb to_timestamp translate trunc unnest upper";
 
+/// No survey can compare these. They are all the start of the transaction, which is asked of PostgreSQL itself.
+const CLOCKS: [&str; 6] = [
+    "now",
+    "current_timestamp",
+    "transaction_timestamp",
+    "current_date",
+    "localtime",
+    "localtimestamp",
+];
+
 fn is_surveyed(name: &str) -> bool {
     SURVEYED_OPERATORS.split(' ').chain(SURVEYED_FUNCTIONS.split(' ')).any(|it| it == name)
 }
@@ -60,7 +70,10 @@ impl Notes {
     /// The arguments were written with the types `given`, and are to be converted to those `taken`.
     pub fn call(&mut self, name: &str, given: &[Type], taken: &[Type], args: &[Expr]) {
         use Type::{Bytea, Float4, Float8, Interval, Numeric, Text, Unknown};
-        self.add_if(name != "nullif" && !is_surveyed(name), Feature::Unsurveyed);
+        self.add_if(
+            name != "nullif" && !CLOCKS.contains(&name) && !is_surveyed(name),
+            Feature::Unsurveyed,
+        );
         self.add_if(is_loose(name, given), Feature::LooseTypes);
         self.add_if(name == "extract", Feature::Extract);
         match (name, taken) {

@@ -87,6 +87,10 @@ impl<'a> Descent<'a> {
     fn start(request: &'a Request<'a>, latest: Option<&[Value]>, host: &Host) -> Option<Self> {
         let slider = request.cache.slider.as_ref()?;
         let sliding = request.cache.definition.clock.sliding.as_deref()?;
+        let is_settled = |at: usize| {
+            latest.is_none_or(|it| it[at] == request.args[at]) || sliding.moving.contains(&at)
+        };
+        (0..request.args.len()).all(is_settled).then_some(())?;
         let spans = Spans::around(sliding, request.args, latest, &clock(host))?;
         let arguments = slider.held.arguments();
         let mut env =

@@ -37,7 +37,7 @@ impl World {
             let motive = Some(Motive { senders: BTreeSet::new(), mean_time: gain });
             self.upstream
                 .caches
-                .insert(table.into(), Wanted { sql, tables, problem: None, motive });
+                .insert(table.into(), Wanted { sql, tables, problem: None, motive, tick: None });
             let (relation, numbers) = Default::default();
             let followed = Followed { id: TableId(9), relation, numbers, is_copied: true };
             self.upstream.tables.insert(table.into(), followed);

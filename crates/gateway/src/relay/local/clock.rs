@@ -31,7 +31,9 @@ impl<C: Client> RelayedSession<'_, C> {
         draft: &mut Draft,
     ) -> Attempt<RangeInclusive<i64>> {
         if draft.begin.is_none() && !self.talk.in_upstream_block() {
-            return self.postgres_time().or_relay();
+            // A batch is one transaction.
+            draft.time = draft.time.take().or_else(|| self.postgres_time());
+            return draft.time.clone().or_relay();
         }
         if self.reader.block_time.is_none() {
             self.reader.block_time = Box::pin(self.ask_block_time(draft)).await?;

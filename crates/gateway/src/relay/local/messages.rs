@@ -274,7 +274,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let tag = match action {
             Action::Read(route) => {
                 let start = self.out.0.len();
-                let rows = self.read(&route, &params, &formats).await?;
+                let rows = self.read(&route, &params, &formats, draft).await?;
                 draft.reads += 1;
                 draft.is_suspended |= self.end_rows(start, rows, limit);
                 return Ok(());

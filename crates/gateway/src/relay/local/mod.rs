@@ -179,6 +179,8 @@ fn require(condition: bool) -> Attempt<()> {
 /// What a batch has done, which is kept only if all of it is answered.
 #[derive(Default)]
 struct Draft {
+    /// Its `now()`, once a read outside a block has needed that.
+    time: Option<std::ops::RangeInclusive<i64>>,
     parsed: SmallVec<[(Name, Statement); 1]>,
     begin: Option<Bytes>,
     /// Whether that is this batch's own.

@@ -10,10 +10,10 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout};
 use tributary_follow::Reading;
 use tributary_value::wire::{Format, write_data_row};
-use tributary_value::{Scope, SqlResult, Type, Value};
+use tributary_value::{Scope, SqlResult, SqlState, Type, Value};
 use tributary_view::{At, Formats, Request};
 
-use super::{Attempt, OrRelay, Stop, require};
+use super::{Attempt, Draft, OrRelay, Stop, require};
 use crate::codec::{Body, Output, messages};
 use crate::prepared::Prepared;
 use crate::relay::routes::{Cached, Route};
@@ -33,6 +33,7 @@ impl<C: Client> RelayedSession<'_, C> {
         route: &Arc<Route>,
         params: &[Value],
         formats: &[Format],
+        draft: &mut Draft,
     ) -> Attempt<u64> {
         let (shared, freshness) = (self.shared(), self.freshness());
         let Cached { prepared, admitted, tables, .. } = route.cached.as_ref().or_relay()?;
@@ -48,8 +49,15 @@ impl<C: Client> RelayedSession<'_, C> {
                 Cow::Owned(values.collect::<Result<_, _>>().or_relay()?)
             }
         };
-        // PostgreSQL's time is not known here.
-        require(matched.cache.clock.readings.is_empty())?;
+        let (args, latest) = match &matched.cache.clock {
+            clock if clock.readings.is_empty() => (args, None),
+            clock => {
+                let (first, last) = self.transaction_time(draft).await?.into_inner();
+                let at = |time| clock.arguments(&args, &Value::from_unix_micros(time)).or_relay();
+                (Cow::Owned(at(first)?), Some(at(last)?))
+            }
+        };
+        let latest = latest.as_deref();
         let reading = Reading { version: route.version, tables };
         let announced =
             || freshness.epoch_above(&self.seen, reading).filter(|_| self.staleness().is_zero());
@@ -73,7 +81,8 @@ impl<C: Client> RelayedSession<'_, C> {
         };
         let sample = shared.sampler.start(&mut self.next_sample);
         let is_ready = at <= shared.cluster.newest();
-        let hit = is_ready.then(|| shared.views.hit(&request, &mut self.out.0)).flatten();
+        let hit =
+            is_ready.then(|| shared.views.hit_through(&request, latest, &mut self.out.0)).flatten();
         // The results may be a moment ahead of the epoch, and so of the catalog, that readers are shown.
         let hit = hit.filter(|served| served.epoch <= shared.cluster.newest());
         if let Some(started) = sample {
@@ -86,14 +95,19 @@ impl<C: Client> RelayedSession<'_, C> {
                 let started = Instant::now();
                 let miss = async {
                     shared.cluster.wait_epoch(at).await;
-                    let served = shared.views.read(&request, &mut self.out.0).await.ok()?;
+                    let served =
+                        shared.views.read_through(&request, latest, &mut self.out.0).await?;
                     // Another node may have answered from beyond a change of the catalog.
                     shared.cluster.wait_epoch(served.epoch).await;
-                    Some(served)
+                    SqlResult::Ok(served)
                 };
                 let served = Box::pin(timeout(MISS_PATIENCE, miss)).await.ok();
                 shared.metrics.slow_reads.observe(started.elapsed());
-                served.or_relay()?.ok_or(Stop::Unready)?
+                match served.or_relay()? {
+                    // The answer is just changing with the time, and only PostgreSQL knows whether it has.
+                    Err(error) if error.state == SqlState::NOT_SUPPORTED => None.or_relay()?,
+                    served => served.map_err(|_| Stop::Unready)?,
+                }
             }
         };
         if !shared.cluster.describes(route.version, served.epoch) {

@@ -6,6 +6,7 @@
 mod access;
 mod automatic;
 mod binding;
+mod clock;
 mod copying;
 mod drivers;
 mod exactness;
