@@ -128,7 +128,9 @@ impl Import {
                 execute(&client, [LOOKASIDE_INDEX]).await?;
             }
             execute(&client, ["VACUUM (FREEZE, ANALYZE)", "CHECKPOINT"]).await?;
-        } else if !caches_first && !self.is_automatic {
+        } else if self.is_automatic {
+            execute(&client, ["ANALYZE"]).await?;
+        } else if !caches_first {
             execute(&client, schema("CREATE CACHE")).await?;
         }
         let build_seconds = started.elapsed().as_secs_f64() - copy_seconds;

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tributary_follow::Candidate;
 use tributary_plan::Excess;
@@ -22,6 +23,8 @@ const LIMITS: Limits = Limits { nodes: 1 << 23, bytes: 64 << 20 };
 const TELLING_CALLS: u64 = 50;
 /// The share of calls that must repeat an earlier one's arguments.
 pub const LEAST_REPEATS: f64 = 0.2;
+/// A query that PostgreSQL takes this long over lacks an index or a free core there, so even a miss gains.
+const SLOW: Duration = Duration::from_millis(10);
 /// Results that are larger than this would soon crowd out all others.
 const MOST_BYTES_PER_KEY: u64 = 1 << 20;
 /// What a resident result weighs beside its rows.
@@ -57,6 +60,10 @@ impl Proposal {
 /// The share of calls that had an earlier one's arguments.
 pub fn repeats(cost: &Cost) -> f64 {
     cost.calls.saturating_sub(cost.keys) as f64 / cost.calls.max(1) as f64
+}
+
+pub fn is_slow(cost: &Cost) -> bool {
+    cost.time.div_f64(cost.calls.max(1) as f64) >= SLOW
 }
 
 pub fn bytes_per_key(cost: &Cost) -> u64 {
@@ -127,9 +134,11 @@ impl<'a> Adviser<'a> {
         };
         let excess = tributary_plan::excess(&catalog, &cache);
         // Even a miss is then a lookup where the query is a scan, so every call gains.
-        let spares_a_scan = self.catalog.upstream.is_none()
-            && !matches!(excess, Some(Excess::Everything(_)))
-            && tributary_query::scans_a_table(&query.rel, self.catalog);
+        let scans = match self.catalog.upstream {
+            Some(_) => is_slow(cost),
+            None => tributary_query::scans_a_table(&query.rel, self.catalog),
+        };
+        let spares_a_scan = scans && !matches!(excess, Some(Excess::Everything(_)));
         let gaining = if spares_a_scan { 1.0 } else { repeats(cost) };
         let warning = match excess {
             _ if cost.calls >= TELLING_CALLS && gaining < LEAST_REPEATS => {

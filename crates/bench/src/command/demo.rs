@@ -19,6 +19,9 @@ use crate::keys::Season;
 use crate::model::Model;
 use crate::servers::Counters;
 
+/// Requests a second that PostgreSQL can bear by itself, until every query has a cache.
+const GENTLE: f64 = 40.0;
+
 #[derive(clap::Args)]
 pub struct Demo {
     /// End after this many seconds of traffic [default: at Ctrl-C]
@@ -66,7 +69,8 @@ impl Demo {
         let (target, connections) = (servers.target.clone(), facts.connections);
         let settings = Settings { target, cpus: generator, connections, pipeline: 1, polls: false };
         let mut engine = Engine::start(settings, model).await?;
-        engine.set_rate(self.rate.get() as f64);
+        let full = self.rate.get() as f64;
+        engine.set_rate(if self.follow { GENTLE.min(full) } else { full });
         let mut before = servers.counters().await;
         let (watcher, mut known) = (connect(&servers.target.sql[0]).await?, BTreeSet::new());
         for _ in 0..self.seconds.unwrap_or(u64::MAX) {
@@ -75,6 +79,10 @@ impl Demo {
             ensure!(sample.wrong == 0, "{}", sample.complaints.join("\n"));
             if self.follow {
                 print_new_caches(&watcher, &mut known).await;
+                let answered = sample.per_second(sample.reads.iter().map(Latencies::count).sum());
+                if known.len() >= Query::ALL.len() {
+                    engine.set_rate((2.0 * answered).max(GENTLE).min(full));
+                }
             }
             print_line(&sample, counters.since(std::mem::replace(&mut before, counters)))?;
         }

@@ -314,7 +314,8 @@ impl Reader {
         connection.start(&self.statement(&followed.relation, order.as_ref())).await?;
         let mut line = connection.next_line().await?;
         if order.is_some() {
-            holder.query("COMMIT").await?;
+            // The query is planned. If the guard has ended both sessions since, what was sent still counts.
+            _ = holder.query("COMMIT").await;
         }
         let (layout, before) = (Layout::of(&followed), self.rows);
         let (mut unpaid, is_paced) = (Duration::ZERO, !self.is_asked_for());

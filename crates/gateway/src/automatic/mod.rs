@@ -60,8 +60,9 @@ impl Prospect {
 
     fn is_due(&self) -> bool {
         let demand = self.usage.demand();
-        let is_repeated = demand.calls >= LEAST_CALLS && advice::repeats(&demand) >= LEAST_REPEATS;
-        is_repeated && !self.unspent.is_zero() && self.retrial <= Instant::now()
+        let could_gain = advice::repeats(&demand) >= LEAST_REPEATS || advice::is_slow(&demand);
+        let is_costing = demand.calls >= LEAST_CALLS && !self.unspent.is_zero();
+        could_gain && is_costing && self.retrial <= Instant::now()
     }
 
     fn hear(&mut self, verdict: Verdict) {
@@ -115,8 +116,6 @@ pub async fn tend(shared: Arc<Shared>) {
         let catalog = shared.cluster.catalog();
         match catalog.upstream.as_ref().filter(|it| it.automatic.is_on && follow.is_follower()) {
             None => steward = Steward::default(),
-            // Caches that are behind save nothing, and more of them would not help.
-            Some(_) if !follow.freshness().is_leased() => steward.appraiser = None,
             Some(upstream) => {
                 if let Ok(Err(error)) =
                     timeout(PATIENCE, steward.turn(&shared, &catalog, upstream)).await

@@ -76,6 +76,25 @@ async fn a_cache_appears_by_default_and_outlives_a_restart_and_a_migration() {
 }
 
 #[tokio::test]
+async fn a_slow_query_gets_a_cache_although_its_arguments_never_repeat() {
+    let pair = Pair::start_automatic(1).await;
+    let (client, locker) = (pair.through(0, "app").await, pair.direct("app").await);
+    run(&client, &table("t")).await;
+    for id in 2..12 {
+        run(&locker, "BEGIN; LOCK t").await;
+        let waiting = "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted";
+        let release = async {
+            until("the read to wait", async || answer(&locker, waiting).await == "t").await;
+            run(&locker, "SELECT pg_sleep(0.03); COMMIT").await;
+        };
+        let sql = format!("SELECT n FROM t WHERE id = {id}");
+        tokio::join!(run(&client, &sql), release);
+    }
+    let states = "SELECT state FROM tributary.caches";
+    until("its cache", async || answer(&client, states).await == "ready").await;
+}
+
+#[tokio::test]
 async fn an_excluded_table_is_neither_published_nor_held() {
     let pair = Pair::start_with(1, &["--auto-cache", "on", "--exclude", "Public.secret"]).await;
     let client = pair.through(0, "app").await;
