@@ -2,7 +2,7 @@
 //!
 //! Any node records what is wanted in the catalog. The follower sees that, and does the rest.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::timeout;
@@ -30,6 +30,10 @@ pub struct Candidate {
     query: Query,
     tick: Option<i64>,
 }
+
+/// The caches' queries that have been bound to one scratch catalog so far.
+#[derive(Default)]
+pub struct WantedQueries(BTreeMap<String, Option<Query>>);
 
 impl Candidate {
     /// `scratch` is from [`Follow::scratch`]. It fails as `CREATE CACHE` would on own tables.
@@ -66,11 +70,17 @@ impl Candidate {
     }
 
     /// The cache that has been asked for with this shape, be it in use or not.
-    pub fn wanted_as<'c>(&self, scratch: &'c Catalog) -> Option<(&'c String, &'c Wanted)> {
-        scratch.upstream.as_ref()?.caches.iter().find(|(_, wanted)| {
-            wanted.tables == self.tables
-                && catalog::bind_cache(&wanted.sql, scratch)
-                    .is_ok_and(|cached| tributary_sql::match_query(&cached, &self.query).is_some())
+    pub fn wanted_as<'c>(
+        &self,
+        scratch: &'c Catalog,
+        known: &mut WantedQueries,
+    ) -> Option<(&'c String, &'c Wanted)> {
+        let mut caches =
+            scratch.upstream.as_ref()?.caches.iter().filter(|(_, it)| it.tables == self.tables);
+        caches.find(|(name, wanted)| {
+            let bind = || catalog::bind_cache(&wanted.sql, scratch).ok();
+            let cached = known.0.entry((*name).clone()).or_insert_with(bind).as_ref();
+            cached.is_some_and(|cached| tributary_sql::match_query(cached, &self.query).is_some())
         })
     }
 }

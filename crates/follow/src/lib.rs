@@ -45,7 +45,7 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 
 pub use admin::{follow, status, unfollow};
 pub use automatic::{Appraisal, Appraiser, Circumstances};
-pub use caches::{Candidate, tables_of};
+pub use caches::{Candidate, WantedQueries, tables_of};
 pub use catalog::{begin, still_serves};
 pub use exact::{Admitted, Origin, admit, check_names, is_array_of_enum};
 pub use extensions::{LIBRARIES, objection as objection_to_extensions};

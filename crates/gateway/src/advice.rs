@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tributary_follow::Candidate;
+use tributary_follow::{Candidate, WantedQueries};
 use tributary_plan::Excess;
 use tributary_schema::{Cache, Catalog, Query, Rel, TableId};
 use tributary_sql::Statement;
@@ -74,6 +74,7 @@ pub fn bytes_per_key(cost: &Cost) -> u64 {
 pub struct Adviser<'a> {
     catalog: &'a Catalog,
     names: BTreeSet<String>,
+    wanted: WantedQueries,
 }
 
 impl<'a> Adviser<'a> {
@@ -81,7 +82,7 @@ impl<'a> Adviser<'a> {
     pub fn new(catalog: &'a Catalog) -> Self {
         let wanted = catalog.upstream.iter().flat_map(|upstream| upstream.caches.keys());
         let names = catalog.caches.values().map(|cache| &cache.name).chain(wanted);
-        Self { catalog, names: names.cloned().collect() }
+        Self { catalog, names: names.cloned().collect(), wanted: WantedQueries::default() }
     }
 
     pub fn judge(&mut self, shape: &str, usage: &Usage) -> Verdict {
@@ -110,7 +111,7 @@ impl<'a> Adviser<'a> {
             Err(error) => return Verdict::Against(error.message),
         };
         let described = Message { tag: b'T', body: usage.description.clone().into() }.columns();
-        match (candidate.wanted_as(self.catalog), candidate.problem) {
+        match (candidate.wanted_as(self.catalog, &mut self.wanted), candidate.problem) {
             (Some((name, _)), _) => Verdict::Has(name.clone()),
             (_, Some(why)) => Verdict::Against(why),
             _ if !usage.description.is_empty() && described.ok() != Some(candidate.columns) => {

@@ -73,7 +73,7 @@ pub struct Usage {
     pub senders: BTreeMap<String, Option<String>>,
     /// The body of the last `RowDescription` that PostgreSQL gave it.
     pub description: Vec<u8>,
-    /// Why it has no automatic cache yet, though it could have one.
+    /// Why it was last given no automatic cache.
     pub delay: Option<String>,
 }
 

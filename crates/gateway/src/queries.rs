@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::Serialize;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tributary_schema::Catalog;
 
 use crate::Shared;
@@ -14,7 +14,9 @@ use crate::advice::{Adviser, Verdict};
 use crate::ledger::{self, AskUsage, Usage, Usages};
 
 /// The report is given without its reasons if PostgreSQL takes longer.
-const SURVEY_PATIENCE: Duration = Duration::from_secs(5);
+const SURVEY_PATIENCE: Duration = Duration::from_millis(1500);
+/// For planning shapes. The lightest of hundreds get only the reason that the ledger has.
+const PLANNING: Duration = Duration::from_millis(1500);
 
 /// The logins whose queries a session may see, since a text can hold literals. `None` for all.
 pub type Viewer = Option<BTreeSet<String>>;
@@ -62,7 +64,10 @@ pub fn report_queries<'a>(
     let mut adviser = scratch.or(catalog.upstream.is_none().then_some(catalog)).map(Adviser::new);
     let ranked =
         ledger::weightiest_first(usages).into_iter().filter(|(shape, _)| !shape.is_empty());
-    ranked.map(move |(shape, usage)| describe(shape, &usage, catalog, adviser.as_mut()))
+    let began = Instant::now();
+    ranked.map(move |(shape, usage)| {
+        describe(shape, &usage, catalog, adviser.as_mut().filter(|_| began.elapsed() < PLANNING))
+    })
 }
 
 fn describe(
@@ -71,12 +76,14 @@ fn describe(
     catalog: &Catalog,
     adviser: Option<&mut Adviser>,
 ) -> QueryReport {
-    let verdict = match (usage.cache.and_then(|id| catalog.caches.get(&id)), adviser) {
-        (Some(cache), _) => Verdict::Has(cache.name.clone()),
-        (None, Some(adviser)) => adviser.judge(&query, usage),
-        (None, None) => Verdict::Against("PostgreSQL could not be asked about its tables".into()),
-    };
     let upstream = catalog.upstream.as_ref();
+    let last_used = usage.cache.and_then(|id| Some(&catalog.caches.get(&id)?.name));
+    let made_for_it = || Some(upstream?.caches.iter().find(|(_, it)| it.sql == query)?.0);
+    let verdict = match (last_used.or_else(made_for_it), adviser) {
+        (Some(name), _) => Verdict::Has(name.clone()),
+        (None, Some(adviser)) => adviser.judge(&query, usage),
+        (None, None) => Verdict::Against(usage.delay.as_deref().unwrap_or(UNEXAMINED).into()),
+    };
     let wanted = |name: &String| upstream?.caches.get(name);
     let (cache, obstacle, proposal) = match verdict {
         Verdict::Has(name) if catalog.cache_named(&name).is_some() => (Some(name), None, None),
@@ -121,3 +128,4 @@ fn describe(
 }
 
 const TOO_RARE: &str = "it has not been repeated often enough for a cache yet";
+const UNEXAMINED: &str = "it could not be examined in time";

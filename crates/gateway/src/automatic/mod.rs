@@ -145,7 +145,7 @@ impl Steward {
             Some(appraiser) => appraiser,
             None => shared.relaying.follow.appraiser().await?,
         };
-        self.judge(&mut appraiser).await?;
+        self.judge(shared, &mut appraiser).await?;
         let proposed = self.prospects.values().flat_map(|it| &it.proposal).map(|it| &it.tables);
         let tables =
             upstream.caches.values().map(|it| &it.tables).chain(proposed).flatten().collect();
@@ -206,15 +206,20 @@ impl Steward {
         shared.views.stats().await.into_iter().filter_map(burden).collect()
     }
 
-    async fn judge(&mut self, appraiser: &mut Appraiser) -> SqlResult<()> {
+    async fn judge(&mut self, shared: &Shared, appraiser: &mut Appraiser) -> SqlResult<()> {
         let due = Vec::from_iter(self.prospects.iter_mut().filter(|(_, it)| it.is_due()));
         if due.is_empty() {
             return Ok(());
         }
         let text = String::from_iter(due.iter().map(|(shape, _)| shape.as_str()));
         let scratch = appraiser.scratch(&text).await?;
+        let mut adviser = Adviser::new(&scratch);
         for (shape, prospect) in due {
-            prospect.hear(Adviser::new(&scratch).judge(shape, &prospect.usage));
+            let verdict = adviser.judge(shape, &prospect.usage);
+            if let Verdict::Against(why) = &verdict {
+                shared.ledger.account(shape).note_delay(Some(why.clone()));
+            }
+            prospect.hear(verdict);
             tokio::task::yield_now().await;
         }
         Ok(())

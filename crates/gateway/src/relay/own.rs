@@ -382,13 +382,16 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         match scratch.and_then(|scratch| Ok((Candidate::of(sql, &scratch)?, scratch))) {
             Err(error) => format!("it cannot be cached: {}", error.message),
             Ok((Candidate { problem: Some(problem), .. }, _)) => problem,
-            Ok((candidate, scratch)) => match candidate.wanted_as(&scratch) {
-                Some((name, wanted)) => {
-                    let state = wanted.problem.as_deref().unwrap_or("its tables are being copied");
-                    format!("cache {name} is not in use: {state}")
+            Ok((candidate, scratch)) => {
+                match candidate.wanted_as(&scratch, &mut Default::default()) {
+                    Some((name, wanted)) => {
+                        let state =
+                            wanted.problem.as_deref().unwrap_or("its tables are being copied");
+                        format!("cache {name} is not in use: {state}")
+                    }
+                    None => "no cache has its shape".into(),
                 }
-                None => "no cache has its shape".into(),
-            },
+            }
         }
     }
 }
