@@ -42,6 +42,9 @@ pub struct Caller {
     pub locals: Locals,
     pub interrupts: Interrupts,
     pub viewer: crate::queries::Viewer,
+    /// The rows of `tributary.queries`, for the statement that has this deadline. It starts again whenever the
+    /// catalog changes, which may be more often than they can be made.
+    pub queries: Option<(Instant, Vec<tributary_value::Row>)>,
 }
 
 /// The part of a session that the engine sees.
@@ -73,6 +76,7 @@ impl Caller {
             max_staleness,
             is_assured: false,
             viewer: None,
+            queries: None,
             cluster,
             shards,
             progress: Progress::default(),

@@ -245,7 +245,12 @@ impl Reports<'_> {
     }
 
     async fn show_queries(&mut self, catalog: &Catalog) -> SqlResult<Vec<Row>> {
-        let Caller { interrupts, locals, viewer, .. } = &mut *self.caller;
+        let Caller { interrupts, locals, viewer, queries: listed, .. } = &mut *self.caller;
+        if let Some((_, rows)) =
+            listed.as_ref().filter(|(deadline, _)| *deadline == locals.deadline)
+        {
+            return Ok(rows.clone());
+        }
         let gathering = queries::gather(self.shared, viewer);
         let (usages, scratch) = interrupts.guard(locals.deadline, gathering).await?;
         let mut reports = queries::report_queries(usages, catalog, scratch.as_ref());
@@ -254,7 +259,7 @@ impl Reports<'_> {
             rows.push(query_row(report));
             tokio::task::yield_now().await;
         }
-        Ok(rows)
+        Ok(listed.insert((locals.deadline, rows)).1.clone())
     }
 
     fn state_of(&self, cache: &Cache, catalog: &Catalog) -> &'static str {
