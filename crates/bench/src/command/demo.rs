@@ -20,7 +20,7 @@ use crate::model::Model;
 use crate::servers::Counters;
 
 /// Requests a second that PostgreSQL can bear by itself, until every query has a cache.
-const GENTLE: f64 = 40.0;
+const GENTLE: f64 = 80.0;
 
 #[derive(clap::Args)]
 pub struct Demo {
@@ -30,8 +30,8 @@ pub struct Demo {
     /// Requests per second
     #[arg(long, value_name = "R", default_value = "10000")]
     rate: NonZeroU64,
-    /// The size of the data; 1 is 60 million users
-    #[arg(long, default_value_t = 0.001)]
+    /// The size of the data; 1 is 60 million users. With --follow the default is 0.0002
+    #[arg(long, default_value_t = 0.001, default_value_if("follow", "true", "0.0002"))]
     scale: f64,
     /// Start a PostgreSQL with the site's tables, and put the nodes in front of it
     #[arg(long)]
