@@ -46,12 +46,13 @@ impl Words {
         phrases.iter().any(|phrase| self.has(phrase))
     }
 
-    /// For a row of [`PUBLISHED`].
+    /// For a row of [`PUBLISHED`]. Renaming counts, since only its own transaction would know the new name.
     fn threaten(&self, table: &str, index: &str, column: &str) -> bool {
-        let drops_key = self.has("drop") && self.has(index);
-        let changes = ["set unlogged", "replica identity", &format!("drop {column}")];
-        drops_key
-            || self.has(table) && self.has_any(&changes[..2 + usize::from(!column.is_empty())])
+        let takes =
+            |column| self.has_any(&[&format!("drop {column}"), &format!("rename {column}")]);
+        let changes_table = self.has_any(&["set unlogged", "replica identity", "rename to"])
+            || !column.is_empty() && takes(column);
+        self.has_any(&["drop", "rename"]) && self.has(index) || self.has(table) && changes_table
     }
 }
 
@@ -63,7 +64,7 @@ impl Obstruction {
     /// Whether [`Follow::give_way`] has to see a statement. It is asked of every write, so it is cheap.
     pub fn concerns(&self, text: &[u8]) -> bool {
         let has = |word: &[u8]| text.windows(word.len()).any(|it| it.eq_ignore_ascii_case(word));
-        !self.0.is_empty() || has(b"alter") && has(b"table") || has(b"drop") && has(b"index")
+        !self.0.is_empty() || (has(b"alter") || has(b"drop")) && (has(b"table") || has(b"index"))
     }
 }
 
@@ -71,15 +72,16 @@ impl Follow {
     /// For a statement that is about to be relayed.
     pub async fn give_way(&self, text: &str, obstruction: &mut Obstruction) {
         let words = Words::of(text);
-        if words.has_any(&["alter table", "drop index"])
-            && words.has_any(&["drop", "set unlogged", "replica identity"])
+        if words.has_any(&["alter table", "alter index", "drop index"])
+            && words.has_any(&["drop", "rename", "set unlogged", "replica identity"])
             && let Ok(Err(error)) = timeout(4 * PATIENCE, self.spare(&words, obstruction)).await
         {
             tracing::warn!(%error, "a table could not be unpublished for a migration");
         }
-        if obstruction.0.iter().any(|table| words.has(table))
-            && words.has_any(&["set unlogged", "update", "delete from", "merge into"])
-        {
+        let is_named = obstruction.0.iter().any(|table| words.has(table));
+        let renamings = words.0.split(" rename to ").skip(1).filter(|_| is_named);
+        obstruction.0.extend(renamings.filter_map(|rest| rest.split(' ').next().map(String::from)));
+        if is_named && words.has_any(&["set unlogged", "update", "delete from", "merge into"]) {
             obstruction.0.clear();
             _ = timeout(PATIENCE, self.drop_publication()).await;
         }
@@ -164,6 +166,8 @@ mod tests {
             r#"DO $$ BEGIN ALTER TABLE "Posts" DROP COLUMN IF EXISTS "id"; END $$"#,
             r#"ALTER TABLE "Posts" REPLICA IDENTITY NOTHING"#,
             "DROP INDEX posts_pkey",
+            "ALTER INDEX posts_pkey RENAME TO old",
+            r#"ALTER TABLE "Posts" RENAME COLUMN id TO old"#,
         ] {
             assert!(threatens(sql), "{sql}");
         }

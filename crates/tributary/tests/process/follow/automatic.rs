@@ -119,18 +119,29 @@ async fn an_excluded_table_is_neither_published_nor_held() {
 #[tokio::test]
 async fn no_migration_fails_for_a_table_that_was_published_unasked() {
     const DROP: &str = "ALTER TABLE t DROP CONSTRAINT t_pkey";
+    const BACK: &str = "ALTER TABLE u SET LOGGED; ALTER TABLE u RENAME TO t; COMMIT";
     const ADD: &str = "ALTER TABLE t ADD PRIMARY KEY (id)";
     let pair = Pair::start_automatic(2).await;
     let (client, migrator) = (pair.through(0, "app").await, pair.through(1, "app").await);
     run(&client, &table("t")).await;
     let (script, publication) =
         (format!("{DROP}; UPDATE t SET n = 1; {ADD}"), "SELECT oid FROM pg_publication");
-    let migrations: [(&[&str], _); 4] = [
+    let migrations: [(&[&str], _); 5] = [
         (&[&script], true),
         (&["ALTER TABLE t SET UNLOGGED", "UPDATE t SET n = 2", "ALTER TABLE t SET LOGGED"], true),
         // Once the migration has locked the table, only dropping the publication can free it.
         (&["BEGIN", "LOCK t", "UPDATE t SET n = 3", DROP, ADD, "COMMIT"], true),
         (&["BEGIN", "LOCK t", DROP, "UPDATE t SET n = 4", ADD, "COMMIT"], false),
+        (
+            &[
+                "BEGIN",
+                "ALTER TABLE t RENAME TO u",
+                "ALTER TABLE u SET UNLOGGED",
+                "UPDATE u SET n = 5",
+                BACK,
+            ],
+            true,
+        ),
     ];
     earn_cache(&client, &read("t"), "0").await;
     for (n, (statements, keeps_publication)) in (1..).zip(migrations) {
