@@ -40,7 +40,7 @@ pub struct Cell {
 }
 
 pub enum Content {
-    /// From before the cell was made.
+    /// From before the cell was made, or since it was [reset](Cells::reset).
     AsCopied,
     Row(Option<Bytes>),
     /// A change could not be learned, so no page that shows it can be read. It is the last version.
@@ -54,9 +54,13 @@ impl Cell {
     pub fn row(&self) -> Option<Bytes> {
         match &self.history.latest().value {
             Content::Row(row) => row.clone(),
-            Content::Lost => None,
-            Content::AsCopied => unreachable!("a cell is made with a row"),
+            Content::Lost | Content::AsCopied => None,
         }
+    }
+
+    /// If not, it is as if there were no cell.
+    pub fn overrides(&self) -> bool {
+        !matches!(self.history.latest().value, Content::AsCopied)
     }
 
     fn size(&self) -> usize {
@@ -110,6 +114,12 @@ impl Cells {
         // A step may end where it began, and a reply from that epoch must not outlast it either.
         self.bucket(id.1).fetch_max(step.end.0 + 1, Release);
         lost
+    }
+
+    /// The same for a key that has a cell, and whose copies are right again from `step` on.
+    pub fn reset(&self, id: CellId, step: Step) -> Option<(Arc<Version<Content>>, isize)> {
+        let overrides = self.get(id, &self.guard()).is_some_and(Cell::overrides);
+        overrides.then(|| self.push(id, &[], step, Content::AsCopied))
     }
 
     fn push(

@@ -167,7 +167,8 @@ impl<'a> Applier<'a> {
         if self.keep(edits, Some(&self.shared.undo)) || outcomes.any(disturbs_a_row) {
             self.state.status.visible = self.position;
         }
-        self.give_up(missed);
+        let unnamed = self.give_up(missed);
+        self.record.lapsed.extend(unnamed);
         let position = self.state.status.visible;
         Ok(results.into_iter().map(|results| Applied::Written { position, results }).collect())
     }

@@ -27,7 +27,8 @@ impl Applier<'_> {
     pub(super) fn fill_instantly(&mut self) -> Result<()> {
         for deriver in self.state.derivers.in_order(self.state.status.unready.iter()) {
             let (id, definition) = (deriver.source.id, &deriver.source.definition);
-            if !self.is_filling(id) || tallies(definition).any(|tally| self.is_filling(tally)) {
+            let waits = tallies(definition).any(|tally| self.is_filling(tally));
+            if !self.is_filling(id) || waits || self.state.status.reads_hollow(id) {
                 continue;
             }
             if definition.kind == SourceKind::Table || self.is_vacant(&deriver.base.range)? {
@@ -39,7 +40,8 @@ impl Applier<'_> {
 
     pub(super) fn backfill(&mut self, most: usize) -> Result<()> {
         let State { status, derivers, .. } = &mut *self.state;
-        let unready = derivers.in_order(status.unready.iter());
+        let unready =
+            derivers.in_order(status.unready.iter().filter(|id| !status.reads_hollow(**id)));
         let next = unready.iter().find_map(|it| match &status.sources[&it.source.id].stage {
             Stage::Filling { through } => Some((it, through, false)),
             Stage::Refilling { through } => Some((it, through, true)),

@@ -5,6 +5,7 @@
 //! the cost does not depend on how many rows it counts. A tally's own entries join the edits, where
 //! the sources that read it find them, so sources are derived in dependency order.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -244,6 +245,24 @@ impl Deriver {
         keys.sort_unstable();
         keys.dedup();
         Ok(Some(keys))
+    }
+
+    /// The keys of the base rows that share their shard key with a changed row of these `tables`, unless they
+    /// are too many. They include all that are [affected](Self::affected), and no tally is read to find them.
+    pub fn neighbours(
+        &self,
+        tables: impl Iterator<Item = KeyRange>,
+        edits: &Edits,
+        fan_out: &mut usize,
+    ) -> Result<Option<Keys>> {
+        let (mut keys, mut prefixes) = (Keys::new(), BTreeSet::new());
+        for table in tables {
+            let changed = edits.changed_in(&table);
+            prefixes.extend(changed.map(|key| Blob::copy(&self.base.matching(key, 1))));
+        }
+        keys.extend(edits.changed_in(&self.base.range).map(Blob::copy));
+        Ok(fan(prefixes.into_iter().collect(), Stage::WHOLE, edits, fan_out, &mut keys)?
+            .then_some(keys))
     }
 
     /// The row of each input for the base row at `key`, which is read unless it is given.

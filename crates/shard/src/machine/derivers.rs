@@ -24,7 +24,11 @@ pub(super) struct Derivers {
 }
 
 /// Adds the tables that `definition` reads, and returns the first part of its rank.
-fn trace(definition: &Definition, catalog: &Catalog, tables: &mut BTreeSet<u32>) -> usize {
+pub(super) fn trace(
+    definition: &Definition,
+    catalog: &Catalog,
+    tables: &mut BTreeSet<u32>,
+) -> usize {
     tables.extend(inputs(definition).filter_map(|input| match input {
         Input::Table { table, .. } => Some(table.0),
         Input::Tally(_) => None,
@@ -78,12 +82,9 @@ impl Derivers {
         self.in_order(self.by_id.keys())
     }
 
-    /// Whether another source reads this one.
-    pub fn is_read(&self, source: SourceId) -> bool {
-        self.tallies
-            .range((source, SourceId(0))..)
-            .next()
-            .is_some_and(|(tally, _)| *tally == source)
+    /// The sources that read this one.
+    pub fn readers_of(&self, tally: SourceId) -> impl Iterator<Item = SourceId> {
+        self.tallies.range((tally, SourceId(0))..=(tally, SourceId(u32::MAX))).map(|it| it.1)
     }
 
     /// Those that read any of `tables`, each after the tallies that it reads.

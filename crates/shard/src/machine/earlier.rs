@@ -17,6 +17,11 @@ pub(super) fn tells_all() -> bool {
     !Rules::V7.hold()
 }
 
+/// Whether a source lapses if another reads it, or if not even its keys can be named.
+pub(super) fn lapses_readily() -> bool {
+    !Rules::V9.hold()
+}
+
 pub(super) fn decodes_for_free() -> bool {
     !Rules::V8.hold()
 }

@@ -1,13 +1,15 @@
 //! Keeping every source in step with a write, or giving one up when that is too much for one entry.
 //!
 //! A small write can change millions of a source's entries: it may empty their table, or change a
-//! row that they are all attached to. Unless their keys [can be named](super::untold), the source then *lapses*.
+//! row that they are all attached to. Unless its changes [may go untold](super::untold), the source then *lapses*.
 //! The write goes ahead without it, and the shard's leader replaces it in the catalog with an equal one (`service/renew.rs`), which is
 //! filled in small steps like any new source.
 //!
 //! Invariant: nobody learns anything from a source that has lapsed. The entry's report has a notice
 //! for all of its keys, and both a pull of that span and a lookup wait until the source is dropped,
 //! and then fail. So it does not matter that later writes leave it alone and send no notices.
+
+use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tributary_epoch::Naming;
@@ -23,6 +25,7 @@ use super::layout::Layout;
 use super::log::Untold;
 use super::status::{Stage, Status};
 use super::untold::{WipedRows, may_go_untold};
+use super::{State, earlier};
 
 /// One pass of the sources over some edits.
 pub(super) struct Following<'f, 'a> {
@@ -83,7 +86,7 @@ impl<'f, 'a> Following<'f, 'a> {
     }
 
     /// Takes each source in turn whose stage is `wanted`, and returns the changes of those that are `told`. Those that
-    /// would lapse go first, so that the others do not use up the effort. None of them reads those.
+    /// would lapse go first, so that the others do not use up the effort. None of them reads those, unless it is idle.
     pub fn follow_all(
         &mut self,
         derivers: &Derivers,
@@ -117,12 +120,21 @@ impl<'f, 'a> Following<'f, 'a> {
 }
 
 impl Applier<'_> {
-    /// For edits that have been kept.
-    pub(super) fn give_up(&mut self, Missed { lapsed, emptied, .. }: Missed) {
+    /// For edits that have been kept. Returns the sources that keep their ids, although their keys were not named.
+    pub(super) fn give_up(&mut self, Missed { lapsed, mut emptied, .. }: Missed) -> Vec<SourceId> {
+        let State { status, derivers, .. } = &*self.state;
+        let keeps_id = |id: &SourceId| {
+            let may = |source: &Arc<_>| may_go_untold(source, status, derivers);
+            !earlier::lapses_readily() && status.catalog.sources.get(id).is_some_and(may)
+        };
+        let (unnamed, lapsed): (Vec<_>, Vec<_>) = lapsed.into_iter().partition(keeps_id);
+        let stored = derivers.in_order(unnamed.iter()).into_iter().filter(|it| it.is_stored_here());
+        emptied.extend(stored.map(|it| it.source.id));
         emptied.into_iter().for_each(|it| self.hollow(it, Stage::Refilling { through: None }));
         if !lapsed.is_empty() {
             self.lapse(&lapsed);
         }
+        unnamed
     }
 
     /// Gives up these sources, and those that read one that has lapsed.

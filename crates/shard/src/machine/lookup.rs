@@ -70,13 +70,11 @@ impl<'a> AsOf<'a> {
         self.committed.iter().flat_map(|record| &record.prepared)
     }
 
-    /// Fails if a transaction that has committed is about to make the source lapse, or lacks the
-    /// changes to its stored entries.
+    /// Fails if a transaction that has committed lacks the changes to the source's stored entries.
     pub fn check_derived(&self, source: SourceId, shape: &Shape) -> Answer<()> {
-        let mut untold = self.committed.iter().flat_map(|record| &record.untold);
-        if self.prepared().any(|prepared| prepared.lapsed.contains(&source)) {
-            Err(ReadFailure::Behind)
-        } else if matches!(shape, Shape::Stored(_)) && untold.any(|(id, _)| *id == source) {
+        let untold = self.committed.iter().flat_map(|record| &record.untold).map(|(id, _)| id);
+        let mut lacking = untold.chain(self.prepared().flat_map(|prepared| &prepared.lapsed));
+        if matches!(shape, Shape::Stored(_)) && lacking.any(|id| *id == source) {
             Err(ReadFailure::Untold)
         } else {
             Ok(())

@@ -332,7 +332,9 @@ impl Reader {
             let lapsed = prepares.iter().flat_map(|it| &it.prepared).flat_map(|it| &it.lapsed);
             let mut lapsed = lapsed.chain(plain.iter().flat_map(|it| &it.lapsed));
             if let Some(source) = lapsed.find(|source| selection.reads(**source)) {
-                return known(*source, status).and(Err(ReadFailure::Behind));
+                known(*source, status)?;
+                let has_lapsed = status.sources[source].stage == Stage::Lapsed;
+                return Err(if has_lapsed { ReadFailure::Behind } else { ReadFailure::Untold });
             }
             // A span may join those of several epochs. A prepare follows the earlier writes to its
             // keys and later ones wait for its outcome, so the order of the log is right throughout.

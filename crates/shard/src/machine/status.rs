@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tributary_epoch::{ClusterTime, Epoch, Position, ShardId, Split, Transaction};
-use tributary_schema::{Catalog, Map, SourceId};
+use tributary_schema::{Catalog, Definition, Input, Map, SourceId};
 
 use super::mend::Mending;
 use crate::{Debt, Registration, TenancyId};
@@ -114,8 +114,16 @@ impl Status {
     /// Whether [`Command::Backfill`](crate::Command::Backfill) has work to do.
     pub fn is_backfilling(&self) -> bool {
         let halves = self.division.iter().flat_map(|it| it.halves.values()).flatten();
-        let mut stages = self.unready.iter().map(|id| &self.sources[id].stage).chain(halves);
+        let free = self.unready.iter().filter(|id| !self.reads_hollow(**id));
+        let mut stages = free.map(|id| &self.sources[id].stage).chain(halves);
         stages.any(|stage| matches!(stage, Stage::Filling { .. } | Stage::Refilling { .. }))
+    }
+
+    /// Whether a source reads a tally that is [hollow](super::untold), and so can be neither derived nor filled.
+    pub(super) fn reads_hollow(&self, source: SourceId) -> bool {
+        let Definition { base, attachments, .. } = &self.catalog.sources[&source].definition;
+        let mut inputs = attachments.iter().map(|it| &it.input).chain([base]);
+        inputs.any(|it| matches!(it, Input::Tally(id) if self.sources[id].stage.is_hollow()))
     }
 
     /// The oldest prepare that locks `hash`, or any hash if that is `None`.
@@ -176,6 +184,9 @@ impl Locks {
 }
 
 impl Stage {
+    /// One that covers every row.
+    pub(super) const WHOLE: &Stage = &Stage::Ready { at: Position(0) };
+
     pub(super) fn is_filling(&self) -> bool {
         matches!(self, Stage::Filling { .. })
     }

@@ -152,7 +152,8 @@ impl Applier<'_> {
             None => self.derive(prepare)?,
         };
         self.keep(edited, Some(&self.shared.undo));
-        self.give_up(missed);
+        // The prepare has told of these, in one way or another.
+        _ = self.give_up(missed);
         Ok(())
     }
 

@@ -8,30 +8,31 @@
 //! - An index is [mended](super::mend) on the shards that cannot pull their part.
 //! - Any other is emptied here, and is *hollow* until it has been refilled in small steps.
 //!
-//! A miss that needs what is missing runs uncached. Nothing else could do without, so a source that a
-//! table's index, another source or a split needs [lapses](super::lapse) instead.
+//! A source that reads a hollow tally has all its changes untold, and is put right after that tally. If not even the keys
+//! can be named, the record lists the source as lapsed, which says that any may have changed. But it keeps its id.
 //!
-//! Invariants: every key whose entries differ across an entry has its changes in the record, or is
-//! untold there. A hollow source is never read, and stores exactly the rows that its stage covers.
+//! A miss that needs what is missing runs uncached. Nothing else could do without, so a source that a
+//! table's index, a new cache or a split needs does [lapse](super::lapse).
+//!
+//! Invariants: every key whose entries differ across an entry has its changes in the record, is untold there, or
+//! is of a source that it lists as lapsed. A hollow source is never read, and stores exactly the rows that its stage covers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use tributary_epoch::{Position, Roster};
+use tributary_epoch::Roster;
 use tributary_schema::{Definition, Input, Source, SourceId, SourceKind};
 use tributary_store::{KeyRange, Result};
 
 use super::apply::Applier;
-use super::derive::{Derivation, Deriver};
-use super::derivers::Derivers;
+use super::derive::{Derivation, Deriver, tallies};
+use super::derivers::{Derivers, trace};
 use super::earlier;
 use super::edits::Stored;
 use super::lapse::Following;
 use super::layout::Layout;
 use super::status::{Stage, Status};
-
-/// The stage that covers every row.
-const WHOLE: &Stage = &Stage::Ready { at: Position(0) };
 
 /// What holding a row takes apart from its bytes.
 const WIPED_ROW: usize = size_of::<Stored>();
@@ -59,9 +60,32 @@ pub(super) fn may_go_untold(source: &Source, status: &Status, derivers: &Deriver
     let is_split = status.division.is_some()
         && (source.definition.kind == SourceKind::Scattered
             || matches!(stage, Stage::Stuck { .. }));
+    let can_wait = |reader| {
+        let reader = &status.catalog.sources[&reader];
+        !earlier::lapses_readily()
+            && (may_go_untold(reader, status, derivers) || is_idle_spare(reader, status))
+    };
     !earlier::tells_all()
         && (matches!(stage, Stage::Ready { .. }) || stage.is_hollow())
-        && !(is_index || is_split || derivers.is_read(source.id))
+        && !(is_index || is_split)
+        && derivers.readers_of(source.id).all(can_wait)
+}
+
+/// A shard knows no caches, but only a spare is equal to another source.
+fn is_idle_spare(source: &Source, status: &Status) -> bool {
+    let mut others = status.catalog.sources.values().filter(|it| it.id != source.id);
+    status.sources[&source.id].stage == Stage::Filling { through: None }
+        && others.any(|it| it.definition == source.definition)
+}
+
+/// A source with the same id that has at least the same keys, and reads only the base table.
+fn keys_alone(Source { id, definition }: &Source) -> Option<Source> {
+    let Input::Table { width, .. } = definition.base else { return None };
+    let (attachments, filter, order, columns, tally) = Default::default();
+    let definition =
+        Definition { attachments, filter, order, columns, tally, ..definition.clone() };
+    let is_possible = definition.key.iter().flat_map(|it| it.columns()).all(|it| it < width);
+    is_possible.then_some(Source { id: *id, definition })
 }
 
 /// The rows of the tables that some edits empty, by the start of each. `None` if they were too many.
@@ -105,8 +129,10 @@ impl Following<'_, '_> {
         }
         // An outcome does not try again what was too much for its prepare.
         if self.missed.untold.iter().all(|(source, _)| *source != id) {
-            let keys = if self.edits.has_wiped(&deriver.base.range) {
+            let keys = if self.edits.has_wiped(&deriver.base.range) && !self.lacks_tally(deriver) {
                 self.try_to_list_wiped(deriver, layout, wiped)?
+            } else if self.lacks_tally(deriver) {
+                self.try_to_list_neighbours(deriver, layout)?
             } else if self.try_to_derive(deriver, stage, layout)? {
                 return Ok(());
             } else {
@@ -122,11 +148,37 @@ impl Following<'_, '_> {
         Ok(())
     }
 
+    /// Whether one of its tallies is hollow, or is about to be.
+    fn lacks_tally(&self, deriver: &Deriver) -> bool {
+        tallies(&deriver.source.definition).any(|tally| {
+            self.missed.emptied.contains(&tally) || self.status.sources[&tally].stage.is_hollow()
+        })
+    }
+
+    fn try_to_list_neighbours(
+        &mut self,
+        deriver: &Deriver,
+        layout: &Layout,
+    ) -> Result<Option<Roster>> {
+        let (catalog, mut tables) = (&self.status.catalog, BTreeSet::new());
+        trace(&deriver.source.definition, catalog, &mut tables);
+        let tables = tables.iter().map(|table| layout.space(*table));
+        let is_wiped = tables.clone().any(|table| self.edits.has_wiped(&table));
+        let keyed = keys_alone(&deriver.source).filter(|_| !is_wiped);
+        let Some(keyed) = keyed.and_then(|it| Deriver::new(&Arc::new(it), catalog, layout)) else {
+            return Ok(None);
+        };
+        self.effort.list(false, |fan_out| {
+            let rows = keyed.neighbours(tables, self.edits, fan_out)?;
+            rows.map_or(Ok(None), |rows| keyed.keys(&rows, &[], false, self.edits))
+        })
+    }
+
     /// The filter may be what is costly, and it does no harm to name more keys than have changed.
     fn try_to_list(&mut self, deriver: &Deriver) -> Result<Option<Roster>> {
         let mut list = |is_filtered| {
             self.effort.list(is_filtered, |fan_out| {
-                let affected = deriver.affected(WHOLE, self.edits, fan_out)?;
+                let affected = deriver.affected(Stage::WHOLE, self.edits, fan_out)?;
                 affected.map_or(Ok(None), |rows| deriver.keys(&rows, &[], is_filtered, self.edits))
             })
         };
@@ -143,7 +195,7 @@ impl Following<'_, '_> {
         let most = share_of_wiped(self.naming.wiped, layout);
         let Some(wiped) = wiped.read(&deriver.base.range, most, self)? else { return Ok(None) };
         self.effort.list_wiped(most, |fan_out| {
-            let affected = deriver.affected(WHOLE, self.edits, fan_out)?;
+            let affected = deriver.affected(Stage::WHOLE, self.edits, fan_out)?;
             affected.map_or(Ok(None), |rows| deriver.keys(&rows, wiped, true, self.edits))
         })
     }
@@ -157,7 +209,7 @@ impl Following<'_, '_> {
             if !stage.is_hollow() {
                 return deriver.follow(stage, layout, self.edits, &mut self.derivation, fan_out);
             }
-            let Some(rows) = deriver.affected(WHOLE, self.edits, fan_out)? else {
+            let Some(rows) = deriver.affected(Stage::WHOLE, self.edits, fan_out)? else {
                 return Ok(false);
             };
             if !deriver.derive(&rows, self.edits, &mut self.derivation)? {
@@ -182,8 +234,11 @@ impl Following<'_, '_> {
 impl Applier<'_> {
     /// Deletes a source's entries. `stage` covers no rows.
     pub(super) fn hollow(&mut self, source: SourceId, stage: Stage) {
-        self.shared.close();
-        self.batch.delete_range(self.shared.layout.space(source.0));
+        // One that waits for a tally is emptied by every write.
+        if self.state.status.sources[&source].stage != (Stage::Refilling { through: None }) {
+            self.shared.close();
+            self.batch.delete_range(self.shared.layout.space(source.0));
+        }
         self.set_stage(source, stage);
         self.lapse_needed_hollows();
     }

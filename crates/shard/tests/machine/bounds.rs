@@ -66,15 +66,32 @@ fn renew(replica: &mut Replica) {
     let catalog = replica.reader.status().catalog.clone();
     let renewed = catalog.with_sources_renewed(&lapsed(replica)).unwrap();
     replica.commit(Command::Catalog(Arc::new(Catalog { version: catalog.version + 1, ..renewed })));
-    while replica.reader.status().is_backfilling() {
-        replica.commit(Command::Backfill { rows: 8192 });
-    }
+    refill(replica);
 }
 
 /// Many votes for thread 7. Source 3 counts them, 4 adds up the thread's weight for each, and 5
 /// reads 4. They count as too many to read when they are truncated.
 fn crowded() -> (Replica, Table, Table) {
     crowded_with(Naming { wiped: 1 << 20, ..Naming::default() })
+}
+
+/// The same under the rules by which such sources lapse, as a table's index still does.
+fn crowded_and_lapsing() -> (Replica, Table, Table) {
+    let mut crowded = crowded();
+    crowded.0.rules = Rules::V8;
+    crowded
+}
+
+/// The sources of which any key may have changed since `before`.
+fn unnamed(replica: &Replica, before: Position) -> Vec<SourceId> {
+    let notices = replica.reader.report(before, 0, Naming::default()).unwrap().unwrap().notices;
+    notices.iter().filter(|it| matches!(it, Notice::All { .. })).map(Notice::source).collect()
+}
+
+fn refill(replica: &mut Replica) {
+    while replica.reader.status().is_backfilling() {
+        replica.commit(Command::Backfill { rows: 8192 });
+    }
 }
 
 fn crowded_with(naming: Naming) -> (Replica, Table, Table) {
@@ -99,7 +116,7 @@ fn crowded_with(naming: Naming) -> (Replica, Table, Table) {
 
 #[test]
 fn a_row_that_too_many_depend_on_changes_at_once_and_its_sources_are_built_again() {
-    let (mut replica, _, threads) = crowded();
+    let (mut replica, _, threads) = crowded_and_lapsing();
     let before = replica.last();
     replica.write(vec![update(&threads, 7, None, vec![(1, Expr::Const(Value::Int(3)))])]).unwrap();
     let (now, changed) = (moment(replica.last()), span(before, replica.last(), &[]));
@@ -119,8 +136,24 @@ fn a_row_that_too_many_depend_on_changes_at_once_and_its_sources_are_built_again
 }
 
 #[test]
+fn sources_whose_keys_cannot_be_named_are_filled_again_under_their_ids() {
+    let (mut replica, _, threads) = crowded();
+    let before = replica.last();
+    replica.write(vec![update(&threads, 7, None, vec![(1, Expr::Const(Value::Int(3)))])]).unwrap();
+    let (now, changed) = (moment(replica.last()), span(before, replica.last(), &[]));
+    assert_eq!(unnamed(&replica, before), [4, 5].map(SourceId));
+    replica.restart();
+    refill(&mut replica);
+    for source in [4, 5] {
+        assert_eq!(read(&replica, source, &now), Err(ReadFailure::Untold));
+        assert_eq!(pull(&replica, source, &changed), Err(ReadFailure::Untold));
+    }
+    assert_eq!(read(&replica, 5, &moment(replica.last())), Ok(vec![ints(&[3 * MANY])]));
+}
+
+#[test]
 fn a_new_source_over_one_that_has_lapsed_is_never_ready() {
-    let (mut replica, votes, threads) = crowded();
+    let (mut replica, votes, threads) = crowded_and_lapsing();
     replica.write(vec![truncate(&votes)]).unwrap();
     let mut catalog = Catalog { version: 2, ..Catalog::clone(&replica.reader.status().catalog) };
     let attachments =
@@ -149,8 +182,8 @@ fn truncating_a_large_table_is_part_of_its_write() {
     assert_eq!(rows(&replica, &votes, &before), Err(ReadFailure::TooOld));
     let left = vec![ints(&[7, 2, 0]), ints(&[7, 3, 0])];
     assert_eq!(rows(&replica, &votes, &moment(replica.last())), Ok(left));
-    renew(&mut replica);
-    assert_eq!(read(&replica, 6, &moment(replica.last())), Ok(vec![ints(&[7, 2])]));
+    refill(&mut replica);
+    assert_eq!(read(&replica, 3, &moment(replica.last())), Ok(vec![ints(&[7, 2])]));
 }
 
 #[test]
@@ -164,10 +197,10 @@ fn a_prepared_truncation_shows_only_where_it_has_committed() {
         let prepare = replica.last();
         let committed = Moment { committed: vec![prepare], ..moment(prepare) };
         assert_eq!(rows(&replica, &votes, &moment(prepare)).unwrap().len(), MANY as usize);
-        assert_eq!(read(&replica, 3, &committed), Err(ReadFailure::Behind));
+        assert_eq!(read(&replica, 3, &committed), Err(ReadFailure::Untold));
         assert_eq!(
             pull(&replica, 3, &span(prepare, prepare, &[prepare])),
-            Err(ReadFailure::Behind)
+            Err(ReadFailure::Untold)
         );
         let frozen = replica.reader.freeze(&committed, &[votes.id]).unwrap();
         assert_eq!(frozen.page(votes.id, None, MIB).unwrap().rows.len(), 1);
@@ -181,7 +214,12 @@ fn a_prepared_truncation_shows_only_where_it_has_committed() {
         for moment in [committed, now] {
             assert_eq!(rows(&replica, &votes, &moment), Ok(vec![ints(&[7, 1, 9])]));
         }
-        assert_eq!(lapsed(&replica), [3, 4, 5].map(SourceId));
+        assert!(
+            (3..=5).all(|source| read(&replica, source, &moment(replica.last()))
+                == Err(ReadFailure::Untold))
+        );
+        refill(&mut replica);
+        assert_eq!(read(&replica, 5, &moment(replica.last())), Ok(vec![ints(&[1])]));
     }
 }
 
@@ -194,7 +232,7 @@ fn a_truncation_names_every_key_that_it_changes_if_it_can_read_the_rows() {
     let (before, source) = (replica.last(), SourceId(3));
     let remove = Op::new(&votes, Verb::Delete { key: ints(&[8, 1]), filter: None });
     replica.write(vec![remove, vote(9), truncate(&votes), vote(7), vote(10)]).unwrap();
-    assert_eq!(lapsed(&replica), [4, 5].map(SourceId));
+    assert_eq!(unnamed(&replica, before), [4, 5].map(SourceId));
     let notices = replica.reader.report(before, 0, Naming::default()).unwrap().unwrap().notices;
     let hash = |thread| KeyHash::of(source, &whole_key(&[thread]).key);
     let is_named = |thread| notices.iter().any(|it| notices.may_name(it, source, hash(thread)));
@@ -223,8 +261,8 @@ fn an_index_that_is_being_mended_sends_its_readers_to_the_tables() {
     assert_eq!(look(&replica), Some(ReadFailure::Untold));
 }
 
-/// How many of so many sources lapse when a shard with these hashes empties a table of about 2 MiB.
-fn lapsed_by_a_truncation(sources: usize, hashes: RangeInclusive<u32>) -> usize {
+/// How many of so many sources go unnamed when a shard with these hashes empties a table of about 2 MiB.
+fn unnamed_by_a_truncation(sources: usize, hashes: RangeInclusive<u32>) -> usize {
     let (votes, naming) = (table(1, 2, 3), Naming { wiped: 3 * MIB, ..Naming::default() });
     let is_here = |id: &i64| hashes.contains(&key::shard_hash_encoded(&whole_key(&[*id]).key));
     let thread = (0..).find(is_here).unwrap();
@@ -232,21 +270,22 @@ fn lapsed_by_a_truncation(sources: usize, hashes: RangeInclusive<u32>) -> usize 
     let catalog = catalog(std::slice::from_ref(&votes), &vec![tally_of(&votes, &[]); sources]);
     replica.commit(Command::Catalog(Arc::new(catalog)));
     replica.write((0..MANY / 2).map(|user| insert(&votes, &[thread, user, 0])).collect()).unwrap();
+    let before = replica.last();
     replica.write(vec![truncate(&votes)]).unwrap();
-    lapsed(&replica).len()
+    unnamed(&replica, before).len()
 }
 
 #[test]
 fn a_truncation_goes_through_its_rows_only_for_a_few_sources() {
-    assert_eq!(lapsed_by_a_truncation(3, 0..=u32::MAX), 0);
-    assert!(lapsed_by_a_truncation(20, 0..=u32::MAX) >= 14);
+    assert_eq!(unnamed_by_a_truncation(3, 0..=u32::MAX), 0);
+    assert!(unnamed_by_a_truncation(20, 0..=u32::MAX) >= 14);
 }
 
 /// A node may hold them all.
 #[test]
 fn many_shards_together_read_no_more_of_a_truncated_table_than_a_few() {
-    assert_eq!(lapsed_by_a_truncation(1, 0..=u32::MAX / 4), 0);
-    assert_eq!(lapsed_by_a_truncation(1, 0..=u32::MAX / 16), 1);
+    assert_eq!(unnamed_by_a_truncation(1, 0..=u32::MAX / 4), 0);
+    assert_eq!(unnamed_by_a_truncation(1, 0..=u32::MAX / 16), 1);
 }
 
 /// Another replica may have applied these entries before the upgrade. There the count lapsed, so the

@@ -54,9 +54,7 @@ async fn a_row_that_is_too_much_for_a_filter_leaves_other_keys_resident() {
     assert_eq!(evictions_by_a_huge_post(&query).await, 0);
 }
 
-/// An open bug, in the README's known issues. The ranking reads the counts, which therefore lapse.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "keys were evicted")]
 async fn a_row_that_is_too_much_for_a_tally_that_orders_a_cache_leaves_its_other_keys_resident() {
     let count = format!("SELECT count(*) FROM posts WHERE thread = t.id AND {}", costly_filter());
     let query =
@@ -79,6 +77,12 @@ async fn evictions_by_a_huge_post(query: &str) -> u64 {
     warm(&stage, &query.replace("$1", "1"), "1").await;
     stage.run("INSERT INTO posts VALUES (9, 9, repeat('x', 30000000))").await;
     sleep(1000 * MS).await;
+    stage.expect_resident(&query.replace("$1", "1"), "1").await;
+    stage.run("DELETE FROM posts WHERE thread = 9 AND id = 9").await;
+    sleep(5000 * MS).await;
+    stage.expect_resident(&query.replace("$1", "1"), "1").await;
+    let ninth = query.replace("$1", "9");
+    warm(&stage, &ninth, &stage.run(&ninth).await).await;
     stage.total(EVICTIONS)
 }
 
@@ -168,5 +172,45 @@ async fn a_large_truncation_evicts_only_the_keys_that_it_touches() {
         for query in &queries[..QUERIES.len()] {
             warm(&stage, &of(query, 3), "5").await;
         }
+    }
+}
+
+/// No row of the table is read, as if it were huge. One count has a cell by then, and one cache is ordered by the counts.
+#[tokio::test(start_paused = true)]
+async fn a_truncation_that_names_no_keys_evicts_none() {
+    const SHOWN: &str = "SELECT (SELECT count(*) FROM t WHERE c = h.id) FROM threads h WHERE author = $1 ORDER BY id";
+    const RANKED: &str = "SELECT id FROM threads h WHERE author = $1 \
+        ORDER BY (SELECT count(*) FROM t WHERE a = h.id) DESC, id LIMIT 2";
+    for shards in [1, 4] {
+        let mut layout = Layout { shards, ..Layout::default() };
+        let naming = &mut layout.config.cluster.epochs.naming;
+        (naming.small_table, naming.wiped) = (0, 0);
+        let stage = Stage::with(layout).await;
+        stage.run("CREATE TABLE t (a int, b int, c int, d int, PRIMARY KEY (a, b))").await;
+        stage.run("INSERT INTO threads VALUES (1, 2, 0), (2, 2, 0)").await;
+        let queries = Vec::from_iter(QUERIES.iter().map(|it| it.0).chain([SHOWN, RANKED]));
+        let mut empty = Vec::new();
+        for (n, query) in queries.iter().enumerate() {
+            stage.run(&format!("CREATE CACHE c{n} AS {query}")).await;
+            empty.push(stage.run(&query.replace("$1", "2")).await);
+            warm(&stage, &query.replace("$1", "2"), &empty[n]).await;
+        }
+        for _ in 0..2 {
+            stage.run("INSERT INTO t VALUES (2, 5, 2, 5)").await;
+            for (query, full) in queries.iter().zip(["5", "5", "5", "5", "5", "0 1", "2 1"]) {
+                warm(&stage, &query.replace("$1", "2"), full).await;
+            }
+            stage.run("TRUNCATE t").await;
+            for (query, empty) in queries.iter().zip(&empty) {
+                stage.expect(&query.replace("$1", "2"), empty).await;
+            }
+            sleep(3000 * MS).await;
+            for (query, empty) in queries.iter().zip(&empty) {
+                stage.expect(&query.replace("$1", "2"), empty).await;
+                sleep(50 * MS).await;
+                stage.expect_resident(&query.replace("$1", "2"), empty).await;
+            }
+        }
+        assert_eq!(stage.total(EVICTIONS), 0, "on {shards} shards");
     }
 }

@@ -99,7 +99,9 @@ impl Straggler {
     /// Whether a cell overrides all its copies of a key, so that it does not matter how old they are.
     fn is_covered(&self, id: CellId, inventory: &Inventory) -> bool {
         let (guard, plan) = (inventory.cells().guard(), &self.resident.cache.definition.plan);
-        let Some(cell) = inventory.cells().get(id, &guard) else { return false };
+        let Some(cell) = inventory.cells().get(id, &guard).filter(|it| it.overrides()) else {
+            return false;
+        };
         let args = row::decode(&self.resident.key.args);
         let keys = args.and_then(|args| self.page.keys_of(id, plan, &args));
         keys.is_ok_and(|keys| keys.iter().all(|key| key.as_deref() == Some(&*cell.key)))
@@ -137,7 +139,9 @@ impl Maintainer {
     ) -> Showings {
         let (cells, guard) = (self.inventory.cells(), self.inventory.cells().guard());
         let is_new = |id: &CellId| {
-            self.inventory.is_watched(*id) && cells.get(*id, &guard).is_none() && !changes.has(*id)
+            self.inventory.is_watched(*id)
+                && cells.get(*id, &guard).is_none_or(|it| !it.overrides())
+                && !changes.has(*id)
         };
         let mut showings = behind.showing(&arrears.names().filter(is_new).collect());
         showings.retain(|id, stragglers| self.is_shown_beside(*id, stragglers));

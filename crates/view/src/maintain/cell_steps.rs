@@ -125,7 +125,7 @@ impl CellSteps {
                 continue;
             };
             let definition = &definition.definition;
-            let first = match cell {
+            let first = match cell.filter(|cell| cell.overrides()) {
                 Some(cell) => {
                     let new = all.iter().filter(|(epoch, _)| *epoch > step.start);
                     let place = inventory.place_of_cell(id);

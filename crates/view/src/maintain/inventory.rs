@@ -87,6 +87,8 @@ pub struct Held {
     /// Those of `keys` whose crowds it is in, each with its cursor.
     crowds: Vec<(KeyHash, Epoch)>,
     lag: Option<Box<Lag>>,
+    /// If it is [stale](super::stale): the first epoch at which it is worth computing afresh.
+    pub stale_since: Option<Epoch>,
     saving: Saving,
     /// Its recent steps, and what one for a single row takes, once it has had any.
     pub steps: Frequency,
@@ -345,6 +347,15 @@ impl Inventory {
         self.results[slot].state.take()
     }
 
+    /// For a stale result, whose state is only kept for its size.
+    pub fn put_state(&mut self, slot: Slot, state: Resting) {
+        self.results[slot].state = Some(state);
+    }
+
+    pub fn set_stale(&mut self, slot: Slot, since: Option<Epoch>) {
+        self.results[slot].stale_since = since;
+    }
+
     /// Has a result that is exact at `after`, or is behind on that key already, [follow](super::feed::Feed::follow) it.
     pub fn follow(&mut self, slot: Slot, news: &News, hash: KeyHash, after: Epoch) -> bool {
         let has_news = news.has_after(hash, after);
@@ -459,6 +470,7 @@ impl Inventory {
             keys: Sorted::Flat(keys.into_vec().into()),
             crowds,
             lag: None,
+            stale_since: None,
             saving,
             steps: Frequency::default(),
             price: None,
@@ -555,6 +567,14 @@ impl Inventory {
             }
             let row = first.as_ref().map(|first| &*first.row);
             self.note_cell(self.residents.cells.set(id, key, step, row));
+        }
+    }
+
+    /// Has the cells of some sources override nothing after `step`. Every page that shows one must be stale.
+    pub fn reset_cells(&mut self, is_lost: impl Fn(SourceId) -> bool, step: Step) {
+        let ids = self.watched.keys().filter(|id| is_lost(id.0) && self.is_watched(**id));
+        for id in Vec::from_iter(ids.copied()) {
+            self.residents.cells.reset(id, step).into_iter().for_each(|it| self.note_cell(it));
         }
     }
 

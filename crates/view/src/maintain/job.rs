@@ -37,6 +37,8 @@ pub struct Job {
     /// what the result was in between is then unknown.
     pub is_blurred: bool,
     pub is_busy: bool,
+    /// Whether the result is [stale](super::stale).
+    pub is_stale: bool,
     /// Whether the maintainer waits for it.
     pub is_awaited: bool,
     /// Of the meter, if it is awaited.
@@ -77,7 +79,8 @@ impl From<Refilled> for Update {
 impl Job {
     pub async fn run(self) -> JobResult {
         let (slot, resident, step) = (self.slot, self.resident.clone(), self.step);
-        let (rows, is_typical) = (self.backlog.rows(), self.state.unusual_bytes() == 0);
+        let (rows, is_typical) =
+            (self.backlog.rows(), self.state.unusual_bytes() == 0 && !self.is_stale);
         let refiller = self.refiller.clone();
         let (mut update, took) = timed(self.update()).await;
         if update.as_ref().is_err_and(|error| error.state == SqlState::PROGRAM_LIMIT_EXCEEDED) {
@@ -86,7 +89,17 @@ impl Job {
         JobResult { slot, resident, step, rows, price: took.price(), is_typical, update }
     }
 
+    async fn refill_if_possible(self) -> Update {
+        let Job { refiller, resident, state, step, .. } = self;
+        let reroutes = Reroutes::new();
+        let unchanged = Update { state, reroutes, page: None, stands_alone: false, afresh: None };
+        refiller.refill(resident, step.end).await.map_or(unchanged, Update::from)
+    }
+
     async fn update(self) -> SqlResult<Update> {
+        if self.is_stale {
+            return Ok(self.refill_if_possible().await);
+        }
         let (plan, old) = (
             &self.resident.cache.definition.plan,
             self.resident.history.latest().value.page.clone(),

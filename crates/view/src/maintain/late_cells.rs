@@ -90,7 +90,7 @@ impl LateCell {
         }
         let (after, base) = match (std::mem::take(&mut self.base), cell) {
             (Base::Found(epoch, first), _) => (epoch, first),
-            (Base::Cell, Some(cell)) => {
+            (Base::Cell, Some(cell)) if cell.overrides() => {
                 let place = inventory.place_of_cell(id);
                 (Epoch(0), cell.row().map(|row| Entry { place, row: row.into() }))
             }

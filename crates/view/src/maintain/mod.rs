@@ -22,6 +22,7 @@ pub mod races;
 mod resting;
 mod routes;
 mod schedule;
+mod stale;
 mod step;
 mod tables;
 mod tidy;

@@ -134,6 +134,8 @@ enum When {
     OnCredit,
     InBackground,
     OnceWanted,
+    /// It is [stale](super::stale), so its changes are of no use.
+    Afresh,
     /// It is cheaper to fill it again, if that is ever needed.
     Never,
     /// The same, because its changes have outrun its reads. So those no longer speak for keeping it.
@@ -160,6 +162,7 @@ impl Maintainer {
                     self.evict(slot);
                     self.keeping.policy.forget(hash);
                 }
+                When::Afresh => self.refill_if_wanted(slot, &work, end, upqueries),
                 When::OnceWanted if host.has_bug(Bug::ParkedChangesLost) => {
                     self.inventory.catch_up(slot, end);
                     self.inventory.park(slot, work.start);
@@ -271,6 +274,25 @@ impl Maintainer {
         }
     }
 
+    fn refill_if_wanted(
+        &mut self,
+        slot: Slot,
+        work: &Work,
+        end: Epoch,
+        upqueries: &Arc<Upqueries>,
+    ) {
+        if !work.is_wanted {
+            self.inventory.catch_up(slot, end);
+            return self.inventory.park(slot, work.start);
+        }
+        // It is not known at any earlier epoch.
+        let step = Step { start: Epoch(0), end };
+        let job =
+            Job { is_stale: true, ..self.job(slot, work, (step, Backlog::default()), upqueries) };
+        self.leave_behind(slot, end);
+        self.elsewhere.run(&self.keeping.host, run_all(vec![job]));
+    }
+
     fn most_awaited(&self) -> Price {
         Price(USUAL_PRICE.0 * self.config.eager_results as f32)
     }
@@ -288,6 +310,7 @@ impl Maintainer {
         let price = held.price_of(state, rows);
         match put_off {
             _ if held.resident.parking.is_spoiled() => When::Never,
+            _ if held.stale_since.is_some() => When::Afresh,
             0 if !held.resident.parking.has_signal() && !work.has_crowd_news => When::Now,
             _ if work.is_wanted => When::Now,
             _ if held.is_in_use() && price <= self.most_awaited() => When::Perhaps,
@@ -321,6 +344,7 @@ impl Maintainer {
             is_blurred: was_parked || backlog.first_epoch() < Some(step.end),
             backlog,
             is_busy,
+            is_stale: false,
             is_awaited: true,
             most_steps: self.config.thresholds.most_steps,
             upqueries: upqueries.clone(),
@@ -396,7 +420,8 @@ impl Maintainer {
     pub(super) fn take_back(&mut self, outcome: JobResult, step: Step, arrivals: &mut Arrivals) {
         let (slot, resident, own) = (outcome.slot, outcome.resident.clone(), outcome.step);
         resident.parking.set_away(None);
-        let Some(mut update) = self.account_for(outcome) else { return };
+        let update = self.account_for(outcome).and_then(|it| self.unless_stale(slot, own.end, it));
+        let Some(mut update) = update else { return };
         let page = update.page.get_or_insert_with(|| resident.history.latest().value.page.clone());
         let page = page.clone();
         if update.stands_alone {

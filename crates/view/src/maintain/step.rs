@@ -132,7 +132,7 @@ impl Maintainer {
         let (mut work, signals) = self.hear(step, gathered, arrivals, &waiting_cells);
         changes.put_after(arrears);
         if !changes.lost_sources.is_empty() {
-            self.lose_sources(|source| changes.lost_sources.contains(&source));
+            self.make_stale(&mut changes, step);
         }
         self.take_deliveries(step, &mut work);
         work.retain(|slot, work| self.may_go_on(*slot, work, self.inventory.standing(*slot)));
