@@ -13,12 +13,15 @@ use super::Output;
 use super::saturate::{Pressure, Throughput, Work};
 use super::setup::{Facts, Setup, Stage};
 use crate::client::{Link, System, Target, connect};
-use crate::job::{Query, Write};
+use crate::engine::{Engine, Mix, Reads, Settings};
+use crate::job::{Query, Read, Write};
 use crate::model::Model;
 use crate::verify::verify;
 
 const SETTLE: Duration = Duration::from_secs(2);
 const COLD_KEYS_CHECKED: u64 = 1000;
+const THE_THREAD: i64 = 1;
+const READS_PER_SECOND: f64 = 2000.0;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -43,6 +46,8 @@ struct Report {
     /// With the caches filled by the read mix.
     hot_votes: Throughput,
     uniform_votes: Throughput,
+    /// While its count and the front page are read.
+    votes_on_one: Throughput,
     wrong: u64,
 }
 
@@ -69,7 +74,12 @@ impl Options {
         many.apply(traffic(Kind::Reads)).await?;
         let hot_votes = many.apply(traffic(Kind::HotVotes)).await?;
         let uniform_votes = many.apply(traffic(Kind::UniformVotes)).await?;
-        let findings = verify(target, model, COLD_KEYS_CHECKED, generator.len()).await?.findings;
+        let mut readers = start_readers(&stage).await?;
+        let votes_on_one = many.apply(traffic(Kind::VotesOnOne)).await?;
+        readers.drain().await?;
+        let mut findings =
+            verify(target, model, COLD_KEYS_CHECKED, generator.len()).await?.findings;
+        findings.add(&readers.take());
         findings.complaints.iter().for_each(|complaint| println!("wrong: {complaint}"));
 
         let (setup, wrong) = (facts.clone(), findings.wrong);
@@ -81,6 +91,7 @@ impl Options {
             inserts,
             hot_votes,
             uniform_votes,
+            votes_on_one,
             wrong,
         };
         report.print_table();
@@ -100,6 +111,17 @@ impl Options {
     }
 }
 
+/// Of what shows [`THE_THREAD`]'s votes. Their answers are judged.
+async fn start_readers(Stage { servers, model, generator, .. }: &Stage) -> Result<Engine> {
+    let reads = [(Query::VoteCount, THE_THREAD), (Query::FrontPage, 1)];
+    let mix = Mix::reading(Reads::Among(reads.map(|(query, key)| Read { query, key }).into()));
+    let (target, cpus) = (servers.target.clone(), generator.slice(0, 1).expect("there is a core"));
+    let settings = Settings { target, cpus, connections: 24, pipeline: 1, polls: false };
+    let readers = Engine::start_with(mix, settings, model.clone()).await?;
+    readers.set_rate(READS_PER_SECOND);
+    Ok(readers)
+}
+
 impl Report {
     fn copied_per_second(&self) -> f64 {
         self.setup.load.map_or(0.0, |load| load.rows as f64 / load.copy_seconds)
@@ -113,6 +135,7 @@ impl Report {
             ("inserts", &self.inserts),
             ("votes, Zipf", &self.hot_votes),
             ("votes, uniform", &self.uniform_votes),
+            ("votes, one thread", &self.votes_on_one),
         ] {
             let Throughput { per_second, server_cores_busy, p50_ms, p99_ms, .. } = row;
             let per_core = per_second / self.setup.server_cores as f64;
@@ -167,6 +190,7 @@ enum Kind {
     Reads,
     HotVotes,
     UniformVotes,
+    VotesOnOne,
 }
 
 struct Traffic {
@@ -187,6 +211,7 @@ impl Work for Traffic {
         let thread = match self.kind {
             Kind::Reads => return link.read(keys.read(data, rng)).await.map(drop),
             Kind::HotVotes => keys.draw(data, Query::VoteCount, rng),
+            Kind::VotesOnOne => THE_THREAD,
             Kind::UniformVotes => rand::random_range(1..=data.threads as i64),
         };
         let vote = Write::Vote { thread, user: self.model.new_id() };

@@ -5,6 +5,9 @@
 //! find even one such request are *held*, and go together just before the tick. A request is repeated,
 //! under the same id, until each of its writes has a final result.
 //!
+//! In a busy cluster, each caller would then be woken again at every epoch until its write had settled. So a request
+//! waits for that on behalf of its successful writes, and each of their callers is woken once.
+//!
 //! Invariant: a write is refused only if no call that carried it can have reached a log, or if the
 //! log says that it failed.
 
@@ -15,7 +18,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 use tributary_epoch::{ClusterTime, Revocations, ShardId};
 use tributary_host::workers::wake_at;
 use tributary_host::{Bug, Tick};
@@ -48,6 +51,9 @@ const PATIENCE: Duration = Duration::from_millis(250);
 
 /// The most by which a leader stops proposing a write before its caller's deadline.
 const MAX_CUTOFF_MARGIN: Duration = Duration::from_millis(500);
+
+/// Callers that have been kept asleep for this many ticks go on waiting by themselves.
+const MOST_TICKS_ASLEEP: u32 = 4;
 
 /// One outbox for each shard that this node has written to.
 pub(super) struct Outboxes {
@@ -220,6 +226,8 @@ struct Delivery {
     bytes: usize,
     /// For each write that has no final result yet, its deadline and its caller.
     waiting: Vec<Option<(Instant, oneshot::Sender<Routed>)>>,
+    /// The results that are kept until they have settled.
+    unsettled: Vec<(oneshot::Sender<Routed>, Written)>,
     started: Instant,
     /// Whether it still counts among the outbox's leading flights.
     leading: bool,
@@ -253,6 +261,7 @@ impl Delivery {
             passes,
             bytes,
             waiting,
+            unsettled: Vec::new(),
             started: Instant::now(),
             leading: true,
             exposed: false,
@@ -266,12 +275,34 @@ impl Delivery {
         for (_, caller) in self.waiting.iter_mut().filter_map(Option::take) {
             _ = caller.send(Ok(error.clone().into()));
         }
+        self.close();
+        self.wait_until_settled().await;
+        self.wake_callers();
+    }
+
+    fn close(&mut self) {
         let mut outbox = self.outbox.lock();
         let was_open = outbox.open_sequences.remove(&self.request.id.sequence);
         assert!(was_open, "a shard may forget a request only once it has ended");
         outbox.flying -= self.waiting.len();
         drop(outbox);
         self.make_way();
+    }
+
+    /// This only saves work: whoever needs a write to have settled still makes sure of that.
+    async fn wait_until_settled(&self) {
+        let Leaders { host, cluster, .. } = &*self.outboxes.leaders;
+        if let ([_, .., (_, last)], Some(tick)) = (&self.unsettled[..], host.tick())
+            && let Some(Commit::Logged { shard, position }) = last.commit
+        {
+            let settled =
+                async { cluster.keep_pace(cluster.wait_covered(shard, position).await).await };
+            _ = timeout(MOST_TICKS_ASLEEP * tick.period, settled).await;
+        }
+    }
+
+    fn wake_callers(&mut self) {
+        self.unsettled.drain(..).for_each(|(caller, written)| _ = caller.send(Ok(written)));
     }
 
     /// Calls until it is pointless, and returns the error for any write that is left.
@@ -347,8 +378,8 @@ impl Delivery {
         self.make_way();
         self.locked = 0;
         let commit = Some(Commit::Logged { shard: self.shard, position });
-        for ((waiting, ops), result) in
-            self.waiting.iter_mut().zip(&self.request.writes).zip(results)
+        for (at, ((waiting, ops), result)) in
+            self.waiting.iter_mut().zip(&self.request.writes).zip(results).enumerate()
         {
             let failed = |error| Written { result: Err(error), commit };
             let written = match result {
@@ -378,9 +409,16 @@ impl Delivery {
                 Err(Failure::Expired) if self.exposed => WriteError::Unknown.into(),
                 Err(Failure::Expired) => WriteError::Refused("this node is far behind").into(),
             };
-            if let Some((_, caller)) = waiting.take() {
-                _ = caller.send(Ok(written));
+            let Some((_, caller)) = waiting.take() else { continue };
+            // A load sends its next batch at once, and a holder of locks gives them up.
+            let goes_on = ops.iter().take(1).any(|op| op.loading) || self.passes.contains_key(&at);
+            match written.result.is_ok() && !goes_on {
+                true => self.unsettled.push((caller, written)),
+                false => _ = caller.send(Ok(written)),
             }
+        }
+        if self.locked > 0 {
+            self.wake_callers();
         }
         self.exposed = true;
     }

@@ -143,6 +143,8 @@ impl<'a> Applier<'a> {
         let State { status, requests, derivers, halves, .. } = &mut *self.state;
         let layout = &self.shared.layout;
         let mut edits = Edits::new(self.batch, &*self.shared.store);
+        let writes = commands.iter().flatten().flat_map(|request| &request.writes);
+        edits.expect(writes.clone().flatten(), &status.catalog)?;
         let mut run =
             |it: &[Op]| ops::run(it, &[], status, self.shared, &mut edits, &mut self.allowance);
         let mut answer = |request| requests.answer(request, self.position, &mut run);
@@ -157,12 +159,10 @@ impl<'a> Applier<'a> {
         halves.follow(&mut following)?;
         let mut missed = following.missed;
         self.record.untold.append(&mut missed.untold);
-        let mut writes = commands.iter().flatten().flat_map(|request| &request.writes);
-        self.record.loading |= writes.any(|ops| ops.first().is_some_and(|op| op.loading));
+        self.record.loading |= writes.clone().any(|ops| ops.first().is_some_and(|op| op.loading));
         let edits = edits.finish();
         // A write that leaves its row as it was is still one that earlier snapshots have missed. So
         // it needs a position of its own, which later ones have.
-        let writes = commands.iter().flatten().flat_map(|request| &request.writes);
         let mut outcomes = writes.zip(results.iter().flatten().flatten());
         if self.keep(edits, Some(&self.shared.undo)) || outcomes.any(disturbs_a_row) {
             self.state.status.visible = self.position;

@@ -11,13 +11,13 @@ use std::ops::{Bound, ControlFlow, Index};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tributary_schema::{Blob, Stretch, Strip, TableId};
-use tributary_store::{
-    Batch, KeyRange, Order, Overlay, PREFIX_LEN, Reader, Result, Store, successor,
-};
+use tributary_schema::{Blob, Catalog, Stretch, Strip, TableId};
+use tributary_store::{Batch, KeyRange, Order, Overlay, Reader, Result, Store};
 
 use super::layout::space_of;
 use super::pad::Pad;
+use super::vacancies::Vacancies;
+use crate::Op;
 
 /// Past this, the rows that were only read are forgotten.
 const READ_BYTES: usize = 1 << 20;
@@ -121,7 +121,7 @@ pub(super) struct Edits<'a> {
     /// How many of those the current write cannot take back.
     confirmed_wipes: usize,
     /// Keys that had no rows before the edits.
-    vacant: Option<KeyRange>,
+    vacant: Vacancies,
 }
 
 impl Index<Stretch> for Edits<'_> {
@@ -145,7 +145,7 @@ impl<'a> Edits<'a> {
             confirmed_bytes: 0,
             wiped: Vec::new(),
             confirmed_wipes: 0,
-            vacant: None,
+            vacant: Vacancies::default(),
         }
     }
 
@@ -165,10 +165,10 @@ impl<'a> Edits<'a> {
 
     fn get_from(&mut self, store: Overlay, key: Stretch) -> Result<Option<Stretch>> {
         let key = &self[key];
-        let mut empty = self.vacant.iter().chain(self.wiped.iter().map(|wipe| &wipe.range));
+        let is_wiped = || self.wiped.iter().any(|wipe| wipe.range.contains(key));
         match self.edits.find(key) {
             Some(slot) => Ok(self.edits.get(slot).1.new),
-            None if empty.any(|range| range.contains(key)) => Ok(None),
+            None if self.vacant.contain(key) || is_wiped() => Ok(None),
             None => read(store, &SmallVec::<[u8; 64]>::from_slice(key), self.strip()),
         }
     }
@@ -304,18 +304,13 @@ impl<'a> Edits<'a> {
         self.edits.strip.cut(self.confirmed_bytes);
     }
 
-    /// Finds how far from `key` on its bucket has no rows, so that a run of inserts in order of key
-    /// costs one seek, rather than a search of every level for each row.
-    pub fn look_ahead(&mut self, key: Stretch) -> Result<()> {
-        let key = Bytes::copy_from_slice(&self[key]);
-        let mut vacant = KeyRange::new(key.clone(), successor(&key[..PREFIX_LEN]));
-        let end = vacant.end.clone();
-        self.below.scan(&key, &end, Order::Forward, &mut |stored, _| {
-            vacant.end = Bytes::copy_from_slice(stored);
-            ControlFlow::Break(())
-        })?;
-        self.vacant = Some(vacant);
-        Ok(())
+    /// Before `ops` are run: reads at once what their inserts would each have to.
+    pub fn expect<'o>(
+        &mut self,
+        ops: impl Iterator<Item = &'o Op> + Clone,
+        catalog: &Catalog,
+    ) -> Result<()> {
+        Vacancies::find(ops, catalog, &self.below).map(|found| self.vacant = found)
     }
 
     /// The rows in `range` as they were before the edits, in order, until `visit` breaks.

@@ -18,9 +18,9 @@ use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
 use tributary_epoch::{ClusterTime, Position, TransactionId};
 use tributary_replica::GroupId;
-use tributary_schema::{Source, SourceId, SourceKind, TableId};
+use tributary_schema::{Source, SourceId, SourceKind, Table, TableId};
 use tributary_store::{Error, KeyRange, PREFIX_LEN, Reader, Result};
-use tributary_value::key;
+use tributary_value::{Value, key};
 
 /// A space and a shard hash: the first bytes of a key.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -199,4 +199,18 @@ pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 
 pub(super) fn corrupt(error: impl std::fmt::Display) -> Error {
     Error::Corrupt(format!("a shard's state does not decode: {error}"))
+}
+
+/// Appends the key in the store of the rows whose primary keys start with these values.
+pub(super) fn write_row_key<'v>(
+    out: &mut Vec<u8>,
+    table: &Table,
+    values: impl IntoIterator<Item = &'v Value>,
+) {
+    let start = out.len();
+    out.extend_from_slice(&[0; PREFIX_LEN]);
+    key::write_all(out, values);
+    let (prefix, key) = out[start..].split_at_mut(PREFIX_LEN);
+    prefix
+        .copy_from_slice(&BucketId::new(table.id.0, key::shard_hash_encoded(key)).0.to_be_bytes());
 }

@@ -44,6 +44,7 @@ mod transaction;
 mod transcript;
 mod undo;
 mod untold;
+mod vacancies;
 mod visit;
 
 use std::collections::BTreeMap;

@@ -7,18 +7,16 @@ use smallvec::SmallVec;
 use tributary_epoch::{Naming, ShardId};
 use tributary_schema::{Catalog, Stretch, Table, Upsert};
 use tributary_store::{self as store, KeyRange, PREFIX_LEN};
-use tributary_value::{Expr, Row, Scope, SqlError, SqlState, Value, key, meter, row, wire};
+use tributary_value::{Expr, Row, Scope, SqlError, SqlState, Value, meter, row, wire};
 
 use super::allowance::{Allowance, ROW, decode_row, hold_row, read_row};
 use super::earlier;
 use super::edits::{Edits, Wipe};
-use super::layout::{BucketId, Layout, corrupt};
+use super::layout::{BucketId, Layout, corrupt, write_row_key};
 use super::reader::Shared;
 use super::status::{Extent, Locks, Status};
 use crate::{Expect, Failure, OnDuplicate, Op, Reply, Verb, WriteResult};
 
-/// For this many inserts under one shard key, one seek is cheaper than a lookup for each.
-const LONG_RUN: usize = 4;
 /// How much of each value an error shows.
 const SHOWN_BYTES: usize = 64;
 
@@ -67,11 +65,8 @@ fn run_admitted(
     let mut replies = Vec::with_capacity(ops.len());
     for (at, op) in ops.iter().enumerate() {
         let table = &status.catalog.tables[&op.table];
-        let shares = |other: Option<&Op>| other.is_some_and(|it| insert_together(op, it, table));
-        let starts_run = shares(ops.get(at + LONG_RUN - 1)) && !shares(ops[..at].last());
         let reply = Reply::default();
-        let run =
-            Run { op, catalog: &status.catalog, table, layout, naming, edits, starts_run, reply };
+        let run = Run { op, catalog: &status.catalog, table, layout, naming, edits, reply };
         let failure = match run.finish() {
             Ok(reply) => {
                 replies.push(reply);
@@ -86,14 +81,6 @@ fn run_admitted(
     }
     edits.confirm();
     Ok(Ok(replies))
-}
-
-fn insert_together(a: &Op, b: &Op, table: &Table) -> bool {
-    let (Verb::Insert { row: ours, .. }, Verb::Insert { row: theirs, .. }) = (&a.verb, &b.verb)
-    else {
-        return false;
-    };
-    a.table == b.table && table.key.first().is_some_and(|&it| ours.get(it) == theirs.get(it))
 }
 
 /// What ops that have run must lock.
@@ -142,7 +129,6 @@ struct Run<'r, 'a> {
     layout: &'r Layout,
     naming: &'r Naming,
     edits: &'r mut Edits<'a>,
-    starts_run: bool,
     reply: Reply,
 }
 
@@ -221,9 +207,6 @@ impl Run<'_, '_> {
             }
             _ => self.check(row)?,
         };
-        if self.starts_run {
-            self.edits.look_ahead(key)?;
-        }
         let Some(stored) = self.edits.get(key)? else {
             return self.put(key, None, row);
         };
@@ -393,20 +376,6 @@ impl Run<'_, '_> {
         }
         Ok(())
     }
-}
-
-/// Appends the key in the store of the rows whose primary keys start with these values.
-pub(super) fn write_row_key<'v>(
-    out: &mut Vec<u8>,
-    table: &Table,
-    values: impl IntoIterator<Item = &'v Value>,
-) {
-    let start = out.len();
-    out.extend_from_slice(&[0; PREFIX_LEN]);
-    key::write_all(out, values);
-    let (prefix, key) = out[start..].split_at_mut(PREFIX_LEN);
-    prefix
-        .copy_from_slice(&BucketId::new(table.id.0, key::shard_hash_encoded(key)).0.to_be_bytes());
 }
 
 fn passes(filter: Option<&Expr>, row: &[Value]) -> Result<bool, SqlError> {

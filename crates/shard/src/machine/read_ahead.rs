@@ -11,7 +11,7 @@ use tributary_schema::Table;
 use tributary_store::{Reader, without_waiting};
 
 use super::State;
-use super::ops::write_row_key;
+use super::layout::write_row_key;
 use crate::{Command, Op, Verb};
 
 /// A few times what a disk serves at once. It bounds the work for a table that many sources read.

@@ -56,6 +56,7 @@ impl Applier<'_> {
         let State { status, derivers, rehearsal, .. } = &mut *self.state;
         let layout = &self.shared.layout;
         let mut edits = Edits::new(self.batch, &*self.shared.store);
+        edits.expect(ops.iter(), &status.catalog)?;
         let (shards, allowance) = (&transaction.participants, &mut self.allowance);
         let result = ops::run(&ops, shards, status, self.shared, &mut edits, allowance)?;
         if matches!(result, Err(Failure::Locked { .. })) && !last_try {
