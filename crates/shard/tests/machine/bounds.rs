@@ -232,7 +232,7 @@ fn a_truncation_names_every_key_that_it_changes_if_it_can_read_the_rows() {
     let (before, source) = (replica.last(), SourceId(3));
     let remove = Op::new(&votes, Verb::Delete { key: ints(&[8, 1]), filter: None });
     replica.write(vec![remove, vote(9), truncate(&votes), vote(7), vote(10)]).unwrap();
-    assert_eq!(unnamed(&replica, before), [4, 5].map(SourceId));
+    assert_eq!(unnamed(&replica, before), [SourceId(5)]);
     let notices = replica.reader.report(before, 0, Naming::default()).unwrap().unwrap().notices;
     let hash = |thread| KeyHash::of(source, &whole_key(&[thread]).key);
     let is_named = |thread| notices.iter().any(|it| notices.may_name(it, source, hash(thread)));

@@ -5,6 +5,7 @@
 //! Invariant: a job changes nothing that a reader or the maintainer can see. It only has an outcome.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt};
 use tributary_schema::KeyHash;
@@ -25,6 +26,8 @@ const LEEWAY: u64 = 8;
 const MOST_AT_ONCE: usize = 256;
 /// Other tasks get to run after this many jobs.
 const TURN: usize = 8;
+/// After a stale result could not be filled. Its readers would have it tried again at once.
+const REFILL_PAUSE: Duration = Duration::from_millis(10);
 
 pub struct Job {
     pub slot: Slot,
@@ -91,9 +94,11 @@ impl Job {
 
     async fn refill_if_possible(self) -> Update {
         let Job { refiller, resident, state, step, .. } = self;
-        let reroutes = Reroutes::new();
-        let unchanged = Update { state, reroutes, page: None, stands_alone: false, afresh: None };
-        refiller.refill(resident, step.end).await.map_or(unchanged, Update::from)
+        if let Ok(refilled) = refiller.refill(resident, step.end).await {
+            return refilled.into();
+        }
+        tokio::time::sleep(REFILL_PAUSE).await;
+        Update { state, reroutes: Reroutes::new(), page: None, stands_alone: false, afresh: None }
     }
 
     async fn update(self) -> SqlResult<Update> {
