@@ -29,6 +29,7 @@ mod mirror;
 mod nearby;
 mod outbox;
 mod planted;
+mod ration;
 mod route;
 mod scan;
 mod touched;

@@ -24,6 +24,7 @@ use tributary_host::workers::wake_at;
 use tributary_host::{Bug, Tick};
 use tributary_replica::AMPLE_BYTES;
 
+use super::ration::Ration;
 use super::route::{Leaders, Miss, Route};
 use super::write::{LOST, REVOKED, Returned, Routed};
 use super::{Commit, WriteError, Written};
@@ -35,8 +36,6 @@ use crate::{Failure, Op, Request, RequestId};
 const MAX_LEADING_FLIGHTS: usize = 2;
 /// Held writes leave one part in this many of the period before the tick, to reach the leader in time.
 const HEAD_START: u32 = 4;
-/// A request is one entry of the log, which holds up the shard while it is applied.
-const MAX_OPS_PER_FLIGHT: usize = 4096;
 /// A write that is larger than this goes alone.
 const MAX_BYTES_PER_FLIGHT: usize = 4 << 20;
 /// Writes beyond this many for one shard, queued or in flight, are refused.
@@ -44,6 +43,9 @@ const MAX_WRITES: usize = 16_384;
 /// Behind a queue that is this long, and has stood for this long, a write is refused at once rather
 /// than at its deadline. An election takes less.
 const STANDING_QUEUE: (usize, Duration) = (64, Duration::from_millis(1500));
+/// From such a queue, a write is also refused once this many requests have left without it, and it has waited for this
+/// long. The shard is then at work, but has more than it can do.
+const PASSED_OVER: (u64, Duration) = (4, Duration::from_millis(400));
 /// How long to look for a leader before refusing, unless an election can be expected to end.
 const MAX_SEARCH: Duration = Duration::from_secs(2);
 /// How long a leader may queue a call on a lock, which is less than the call's timeout.
@@ -72,6 +74,7 @@ struct Outbox {
     leading: usize,
     /// While the queue waits for the tick: its bytes.
     held: Option<usize>,
+    ration: Ration,
     next_sequence: u64,
     open_sequences: BTreeSet<u64>,
 }
@@ -82,6 +85,8 @@ struct Queued {
     bytes: usize,
     catalog: u64,
     arrived: Instant,
+    /// The last request that had left by then.
+    after: u64,
     deadline: Instant,
     caller: oneshot::Sender<Routed>,
 }
@@ -117,12 +122,14 @@ impl Outboxes {
             if let Some(due) = state.hold(bytes, self.leaders.host.tick(), now) {
                 self.leaders.host.spawn(self.clone().release(due, shard, outbox.clone()));
             }
+            let after = state.next_sequence;
             state.queue.push_back(Queued {
                 ops,
                 pass,
                 bytes,
                 catalog,
                 arrived: now,
+                after,
                 deadline,
                 caller,
             });
@@ -187,10 +194,23 @@ impl Outbox {
         Some(due)
     }
 
+    /// Refuses the writes that have been [passed over](PASSED_OVER).
+    fn shed(&mut self, now: Instant) {
+        let (requests, age) = PASSED_OVER;
+        let is_late =
+            |it: &mut Queued| self.next_sequence >= it.after + requests && now > it.arrived + age;
+        while self.queue.len() >= STANDING_QUEUE.0
+            && let Some(write) =
+                self.queue.pop_front_if(|it| is_late(it) && !goes_on(&it.ops, it.pass))
+        {
+            self.departed += 1;
+            _ = write.caller.send(Ok(WriteError::Refused("a shard is overloaded").into()));
+        }
+    }
+
     fn take_batch(&mut self, revocations: &Revocations) -> Option<(u64, Vec<Queued>)> {
         let (mut batch, mut ops, mut bytes) = (Vec::new(), 0, 0);
-        while self.held.is_none() && self.leading < MAX_LEADING_FLIGHTS && ops < MAX_OPS_PER_FLIGHT
-        {
+        while self.held.is_none() && self.leading < MAX_LEADING_FLIGHTS && ops < self.ration.ops {
             let fits =
                 |it: &mut Queued| batch.is_empty() || bytes + it.bytes <= MAX_BYTES_PER_FLIGHT;
             let Some(write) = self.queue.pop_front_if(fits) else { break };
@@ -213,6 +233,11 @@ impl Outbox {
         self.open_sequences.insert(self.next_sequence);
         Some((self.next_sequence, batch))
     }
+}
+
+/// Whether a write is part of something longer: a load, or a transaction that holds locks.
+fn goes_on(ops: &[Op], pass: Option<Pass>) -> bool {
+    pass.is_some() || ops.first().is_some_and(|op| op.loading)
 }
 
 /// One request, from its first call to its last.
@@ -308,8 +333,7 @@ impl Delivery {
     /// Calls until it is pointless, and returns the error for any write that is left.
     async fn deliver(&mut self) -> WriteError {
         let outboxes = self.outboxes.clone();
-        let ops = self.request.writes.iter().map(Vec::len).sum();
-        let mut route = Route::new(&outboxes.leaders, self.shard, ops, self.bytes);
+        let mut route = Route::new(&outboxes.leaders, self.shard, self.ops(), self.bytes);
         while let Some(first_deadline) = self.deadlines().min() {
             // Early enough for the caller to be told for certain.
             let last_call = self.started + first_deadline.duration_since(self.started) * 4 / 5;
@@ -339,6 +363,10 @@ impl Delivery {
             }
         }
         WriteError::Unknown
+    }
+
+    fn ops(&self) -> usize {
+        self.request.writes.iter().map(Vec::len).sum()
     }
 
     /// Of the writes whose callers still wait.
@@ -410,9 +438,7 @@ impl Delivery {
                 Err(Failure::Expired) => WriteError::Refused("this node is far behind").into(),
             };
             let Some((_, caller)) = waiting.take() else { continue };
-            // A load sends its next batch at once, and a holder of locks gives them up.
-            let goes_on = ops.iter().take(1).any(|op| op.loading) || self.passes.contains_key(&at);
-            match written.result.is_ok() && !goes_on {
+            match written.result.is_ok() && !goes_on(ops, self.passes.get(&at).copied()) {
                 true => self.unsettled.push((caller, written)),
                 false => _ = caller.send(Ok(written)),
             }
@@ -426,7 +452,11 @@ impl Delivery {
     /// Lets the next batch go.
     fn make_way(&mut self) {
         if std::mem::take(&mut self.leading) {
-            self.outbox.lock().leading -= 1;
+            let (mut outbox, now) = (self.outbox.lock(), Instant::now());
+            outbox.leading -= 1;
+            outbox.ration.note(self.ops(), now - self.started);
+            outbox.shed(now);
+            drop(outbox);
             self.outboxes.launch(self.shard, &self.outbox);
         }
     }
@@ -448,6 +478,7 @@ mod tests {
                 bytes,
                 catalog: 0,
                 arrived: now,
+                after: 0,
                 deadline: now,
                 caller,
             });

@@ -56,6 +56,32 @@ async fn writes_behind_a_standing_queue_are_refused_at_once_until_it_moves() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn writes_that_a_slow_shard_has_no_time_for_are_refused_within_a_second() {
+    let (cluster, bank) = Bank::open(Setup::default(), 24, Vec::new()).await;
+    let shard = ShardId(1);
+    let node = cluster.node((leader(&cluster.node(0).await, shard) + 1) % 3).await;
+    let account = bank.accounts_on(&node, shard)[0];
+    bank.commit(&node, bank.relocate(9000, account, 0)).await;
+    let delay = Duration::from_millis(45);
+    cluster.network.set_conditions(Conditions { delay, ..Conditions::default() });
+    let write = async |n: i64| {
+        sleep(Duration::from_millis(n as u64)).await;
+        let sent = Instant::now();
+        let result = bank.write(&node, bank.relocate(n, account, 0)).await.result;
+        assert!(sent.elapsed() < Duration::from_secs(1), "{n}: {:?}", sent.elapsed());
+        assert!(matches!(result, Ok(_) | Err(WriteError::Refused(_))));
+        result.is_ok().then_some(n)
+    };
+    let done = Vec::from_iter(join_all((0..4000).map(write)).await.into_iter().flatten());
+    assert!((1000..4000).contains(&done.len()), "{} done", done.len());
+
+    cluster.network.set_conditions(Conditions::default());
+    let epoch = bank.commit(&node, bank.relocate(9001, account, 0)).await;
+    let shown = Books::read(&node, epoch).await.unwrap().writes(&bank);
+    assert!(shown.into_iter().eq(done.into_iter().chain([9000, 9001])));
+}
+
+#[tokio::test(start_paused = true)]
 async fn what_is_left_of_a_lost_shard_answers_or_refuses_without_waiting() {
     let mut refusals = 0;
     for seed in 0..4 {
