@@ -140,6 +140,7 @@ impl Options {
         connections: usize,
     ) -> Result<Servers> {
         let resources = Resources {
+            cache_nodes: None,
             nodes: 1,
             cpus,
             view_memory: 1 << 30,
@@ -155,12 +156,14 @@ impl Options {
             program: None,
             redis_servers: None,
             log_filter: None,
+            rebuild_after: None,
         };
         if redis {
             return Servers::start_redis(&resources).await;
         }
         let servers = Servers::start(System::Tributary, &resources).await?;
-        let import = Import { part: Part::WHOLE, connections: 2, caches_first: false };
+        let import =
+            Import { part: Part::WHOLE, connections: 2, caches_first: false, is_automatic: false };
         import.run(&servers.target, model).await?;
         Ok(servers)
     }

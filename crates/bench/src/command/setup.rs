@@ -37,6 +37,8 @@ const LOADED_FILE: &str = "quillhouse.json";
 pub struct Setup {
     #[arg(skip)]
     pub log_filter: Option<&'static str>,
+    #[arg(skip)]
+    pub rebuild_after: Option<u64>,
     /// The size of the data; 1 is 60 million users
     #[arg(long, default_value_t = 0.01)]
     pub scale: f64,
@@ -52,6 +54,9 @@ pub struct Setup {
     /// Nodes of the local cluster
     #[arg(long, value_name = "N", default_value = "3")]
     pub nodes: NonZeroUsize,
+    /// How many of those are cache nodes
+    #[arg(long, value_name = "N", conflicts_with_all = ["hosts", "target", "on_disk"])]
+    pub cache_nodes: Option<usize>,
     /// Cores of each node; with --hosts, how many they have
     #[arg(long, value_name = "N", default_value = "2")]
     pub cores_per_node: NonZeroUsize,
@@ -100,6 +105,9 @@ pub struct Setup {
     /// Put the local cluster in front of a PostgreSQL, which takes the writes
     #[arg(long, conflicts_with_all = ["hosts", "target", "secure", "on_disk"])]
     pub follow: bool,
+    /// Send no CREATE CACHE, and leave the caches to the cluster
+    #[arg(long, requires = "follow", conflicts_with = "caches_first")]
+    pub automatic: bool,
     /// That PostgreSQL's cores [default: the nodes']
     #[arg(long, value_name = "LIST", requires = "follow")]
     pub postgres_cpus: Option<Cpus>,
@@ -242,7 +250,12 @@ impl Setup {
     async fn import(&self, Stage { servers, model, facts, .. }: &mut Stage) -> Result<()> {
         let part = self.part.unwrap_or(Part::WHOLE);
         let connections = (2 * facts.server_cores / part.of as usize).clamp(1, 64);
-        let import = Import { part, connections, caches_first: self.caches_first };
+        let import = Import {
+            part,
+            connections,
+            caches_first: self.caches_first,
+            is_automatic: self.automatic,
+        };
         let imported = import.run(&servers.target, model).await?;
         // A small load leaves little behind.
         servers.settle(Duration::from_secs_f64(imported.copy_seconds / 3.0).min(QUIET)).await;
@@ -287,6 +300,7 @@ impl Setup {
     fn resources(&self, facts: &Facts, cpus: Option<Cpus>) -> Resources {
         Resources {
             nodes: facts.nodes,
+            cache_nodes: self.cache_nodes,
             cpus,
             view_memory: facts.view_memory_bytes,
             storage_cache: facts.storage_cache_bytes,
@@ -301,6 +315,7 @@ impl Setup {
             program: self.server.clone(),
             redis_servers: self.redis_servers.map(NonZeroUsize::get),
             log_filter: self.log_filter,
+            rebuild_after: self.rebuild_after,
         }
     }
 }

@@ -25,6 +25,7 @@ mod block;
 mod bounds;
 mod caller;
 mod catalog;
+mod clock;
 mod control;
 mod copy;
 mod cursors;
@@ -76,7 +77,7 @@ use self::read::Reader;
 pub(crate) use self::read::Unfillable;
 pub(crate) use self::replan::renew_older_plans;
 use self::report::Reports;
-pub(crate) use self::report::{reads_tables, report_fields, uncached_rows};
+pub(crate) use self::report::{reads_tables, report_fields, text_of, uncached_rows};
 use self::roles::change_roles;
 pub(crate) use self::set::set_at_startup;
 use self::settings::Settings;
@@ -150,9 +151,10 @@ impl Done {
 impl Session {
     pub(crate) fn new(shared: Arc<Shared>) -> Session {
         let Shared { host, cluster, shards, engine, max_staleness, .. } = &*shared;
+        let caller = Caller::new(host.clone(), cluster.clone(), shards.clone(), *max_staleness);
         Session {
-            caller: Caller::new(host.clone(), cluster.clone(), shards.clone(), *max_staleness),
-            blocks: Blocks::new(engine.clone(), cluster.clone()),
+            blocks: Blocks::new(engine.clone(), cluster.clone(), caller.clock.clone()),
+            caller,
             out: Output::default(),
             unsent: Unsent::new(shared.results.clone()),
             named: Named::default(),

@@ -88,6 +88,10 @@ impl Reader<'_> {
         };
         let formats = Formats::of(call.formats.iter().map(|format| *format == Format::Binary))?;
         let at = self.time_of_read(&matched.cache, &args, &call.prepared.catalog)?;
+        let args = match &matched.cache.clock {
+            clock if clock.readings.is_empty() => args,
+            clock => Cow::Owned(clock.arguments(&args, &self.blocks.started()).ok()?),
+        };
         Some(CachedRead { cache, definition: &matched.cache, args, formats, at })
     }
 
@@ -299,7 +303,7 @@ impl Reader<'_> {
             let (shape, hash) = (call.prepared.shape(), call.prepared.hash_of_call(call.params));
             let values = rows.iter().flat_map(|(_, rows)| rows).flatten();
             let bytes = values.map(|value| value.heap_size().max(8)).sum();
-            self.shared.uncached.record(shape, hash, time, bytes);
+            self.shared.ledger.account(shape).note_uncached(hash, time, bytes);
         }
         rows
     }

@@ -166,6 +166,7 @@ impl Options {
         eprintln!("{app} on {}: scale {}, seed {seed}, {cores} cores", system.name(), self.scale);
         let name = format!("{}-{}", app.replace('/', "-"), system.name());
         let resources = Resources {
+            cache_nodes: None,
             nodes: self.nodes.get(),
             cpus,
             view_memory: self.cache_memory.0,
@@ -181,6 +182,7 @@ impl Options {
             program: self.server.clone(),
             redis_servers: None,
             log_filter: None,
+            rebuild_after: None,
         };
         all.confine()?;
         let servers = Servers::start(system, &resources).await?;

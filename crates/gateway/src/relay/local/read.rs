@@ -48,6 +48,8 @@ impl<C: Client> RelayedSession<'_, C> {
                 Cow::Owned(values.collect::<Result<_, _>>().or_relay()?)
             }
         };
+        // PostgreSQL's time is not known here.
+        require(matched.cache.clock.readings.is_empty())?;
         let reading = Reading { version: route.version, tables };
         let announced =
             || freshness.epoch_above(&self.seen, reading).filter(|_| self.staleness().is_zero());
@@ -104,6 +106,7 @@ impl<C: Client> RelayedSession<'_, C> {
         self.unsent.cover(self.out.0.len()).or_relay()?;
         self.epoch = self.epoch.max(served.epoch);
         self.out.localize(start, prepared.fields(), formats, self.reader.zone()).or_relay()?;
+        route.account(shared).note_cached_hit(&self.user, matched.cache.id);
         Ok(served.rows)
     }
 }
