@@ -82,10 +82,18 @@ refused 34,000, and held some reads for over 2 s. `ff84a342` is the last commit 
 | No early refusals at all (reasoned) | Simpler. But an early one frees a small pool's connection for its hits. |
 | **Chosen** | A fill waits for at most about 1 ms of the line, and those that are overdue get slices of 1 ms, so each side is sure of about half. An early refusal has to be earned by 1 ms of work. All else is refused after half a second. |
 
-`bench overload --by requests`, at scale 0.001 with `--peak 70000`, in one run of an optimised build with no profile: 89,000 requests answered a second, 300 refused, and the longest wait was 0.57 s.
-With `--by writes` it took 21,000 writes a second, and the longest wait was 0.79 s.
+`bench overload --by requests`, at scale 0.001 with `--peak 70000`, in one run each of optimised builds with no profile:
+
+| | before | after |
+| --- | --- | --- |
+| requests answered a second | 52,000 | 89,000 |
+| refused a second | 13,000 | 300 |
+| the longest wait for either, s | 3.7 | 0.57 |
+
+With `--by writes` the longest wait was 0.79 s, also through 19,000 connections. Larger writes would wait for longer in the logs, where none can be refused. So a node's requests to a shard now shrink while their answers are
+slow (`shard/src/client/ration.rs`), and the excess is refused at that node. One limit for the whole node was rejected (reasoned): writes to a shard that has no leader would use it up.
 
 Logins went last in the same queue as fills, so in a storm a fill could be behind thousands of them. They now pass a door one at a time first, and so do a new client's `Parse`s and its departure.
-While 10,000 clients connected within 1.4 s, the others' p99 was 1.3 ms, against 1.5 ms before they came.
+While 10,000 clients connected within 1.4 s, the others' p99 went from 1.5 to 1.3 ms. With the earlier build it went from 1.3 to 34 ms.
 
 Other queues have [bounds of their own](queue-bounds.md).

@@ -12,12 +12,13 @@ which already evicted just its readers. Later writes' changes are derived from t
 
 Meanwhile a miss that needs it runs uncached. Sources that would still lapse are derived first, so that the others cannot use up the entry's effort. The two cases above now evict nothing.
 
-**Still open.** A source lapses as before in these cases. The first has an expected failure, `a_row_that_is_too_much_for_a_tally_that_orders_a_cache_leaves_its_other_keys_resident`.
+**A count that a ranking reads** at first still lapsed, since the ranking's changes cannot be derived while the count is refilled. They now go untold for that time. Their keys are found without the count: they are those of the
+ranked rows that share a shard key with any changed row. The ranking, or its spare, is filled once the count is. If even naming the keys is too much, the results [become stale](x55-a-truncate-took-a-caches-keys.md).
 
-- Another source reads it, as a ranking reads a count. That one's changes could not be derived while the count is refilled.
+**Still open.** A source lapses as before in these cases:
+
 - It is also a table's index. Writes search those, and would be refused meanwhile.
-- It comes to be one of those while it is refilled. Or its shard splits, and it is scattered or waits for a row.
-- Even naming the keys is too much, at over ten million rows times caches. An entry's work [has to have a bound](../bounded-entries.md).
+- It comes to be one, or a new cache comes to read it, while it is refilled. Or its shard splits, and it is scattered, is read by one that is, or waits for a row.
 
 **Test.** `crates/sim/tests/sim/untold.rs`, with the real limits and with low ones. `random_histories_agree_with_the_model_when_changes_go_untold`, in `crates/shard/tests/machine/`, holds a replica against the model.
 Seeds from 5,000,000,000 on make a write of a few rows too much.
