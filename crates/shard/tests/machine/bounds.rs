@@ -151,6 +151,22 @@ fn sources_whose_keys_cannot_be_named_are_filled_again_under_their_ids() {
     assert_eq!(read(&replica, 5, &moment(replica.last())), Ok(vec![ints(&[3 * MANY])]));
 }
 
+/// The scan that checks them all at once is given up, comes to the last of them, or runs out of rows.
+#[test]
+fn each_duplicate_among_the_many_inserts_of_an_entry_fails() {
+    let (mut replica, votes, _) = crowded();
+    let mut taken = std::collections::BTreeSet::from_iter(0..MANY);
+    let far_apart = [-1, 5, MANY / 2, MANY - 1, MANY + 9, -1];
+    let last = [MANY + 1, MANY - 2, MANY + 9, MANY + 10, MANY + 1, MANY + 8];
+    for (sequence, users) in (1..).zip([far_apart, [-3, -2, -1, 0, 1, -2], last]) {
+        let writes = users.map(|user| vec![insert(&votes, &[7, user, 0])]);
+        let results = replica.request(request(1, sequence, writes.into()));
+        let expected =
+            users.map(|user| (!taken.insert(user)).then_some(SqlState::UNIQUE_VIOLATION));
+        assert_eq!(Vec::from_iter(results.iter().map(state)), expected);
+    }
+}
+
 #[test]
 fn a_new_source_over_one_that_has_lapsed_is_never_ready() {
     let (mut replica, votes, threads) = crowded_and_lapsing();
