@@ -48,4 +48,4 @@ and each of those misses the processor's cache. More than half of a vote's CPU i
 | --- | --- |
 | Keep the buffers from one entry to the next | An entry makes about a dozen, and each of thousands of replicas would hold its own. Reasoned, not measured. |
 | Share a row's decoding between sources with the same inputs | Each source has its own meter, and all of the formula is about 5% of applying. |
-| Look for all of an entry's duplicates at once | The best next step: that search was most of the cost of a vote on one hot thread, and is a large part of a load's. |
+| Look for all of an entry's duplicates at once | It was [built later](write-cost.md#a-whole-write-after-the-tick). |

@@ -52,3 +52,31 @@ after the write is durable. View maintenance was 18% of that profile, and was on
 through a worker's queue about a dozen times, behind hits, and waits for two syncs in turn; those are the first things to look at.
 
 [Shorter rounds](stalls.md) came of that. [The benchmarks](../docs/benchmarks.md) have the current figure.
+
+## A whole write, after the tick
+
+The aims were three times `bbb366f`'s writes for each core, 7 µs to apply a vote, and 100,000 votes a second on one thread. **The first is missed by far, the second is met only on one thread, and the third was not shown.**
+
+`tributary bench writes` on three one-core nodes at scale 0.001, one run each. The cores' neighbours were busy, and one build's rate varied by 30% between runs.
+
+| votes a second (µs of CPU for each, on all nodes) | connections | Zipf | uniform | one thread, while it is read |
+| --- | --- | --- | --- | --- |
+| `bbb366f`, with a profile | 384 | 20,100 (125) | 14,800 (187) | |
+| `ff84a342`, with a profile | 384 | 23,300 (89) | 19,200 (137) | |
+| the same way of writing, with no profile | 3,000 | 23,700 (118) | 14,300 (187) | 43,000 (60) |
+| with one wake-up for each writer, and one seek for each bucket | 3,000 | 24,400 (118) | 17,800 (165) | 38,700 (63) |
+
+With 384 connections each write takes two ticks, so no saving can take that run past 24,000 unless a write fits in one.
+
+The profile is flat. Under Zipf votes the workers are 55% of it, a fifth of that in the kernel, applying is 37%, and the log 4%. No function of ours has 2%.
+A vote on one thread takes 6 µs to apply, since an entry's votes are netted, and 45% of that was RocksDB's search for a duplicate. The rest of such a vote is its session's, and divides among cores.
+
+| change | gain by itself |
+| --- | --- |
+| A request waits for its epoch to settle on behalf of its writes, so each session is woken once and not three times or more | Within the noise of the table. |
+| One seek from the least of a bucket's new keys, whichever writes they are in | None: the searches stayed in the profile. *Wrong guess:* that rising ids arrive in order. They come through several nodes, so the least is usually below some that are stored. |
+| One scan along those keys, which is given up if it meets too many other rows (`machine/vacancies.rs`) | Not measured. It can save at most that 45%, and nothing for random ids. |
+
+*Wrong guess:* that hand-offs between the worker, the log and the applier were worth cutting. Switching was under 1% of the samples, since a tick has only a few. So was allocating, on the applying thread.
+
+What is left for a large gain is fewer stored keys for each vote, of which four in six are moves in rankings, and a way through the session that builds no deep future.

@@ -111,9 +111,8 @@ async fn hits_go_on_while_a_node_takes_over_three_seconds_to_learn_the_keys() {
     stage.expect_resident(VOTES, "2").await;
 }
 
-/// An open bug, in the README's known issues. The writes cannot wait for longer, and go on without the node.
+/// The writes cannot wait for longer, and go on without the node. Its results become stale, and stay.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "hits took")]
 async fn hits_go_on_behind_a_slow_link_on_a_node_that_reads_too_many_keys_to_say_which() {
     let (stage, holder) = slow_to_ask().await;
     longest_hit(&stage, holder, 32_000).await;
