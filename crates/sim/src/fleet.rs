@@ -282,6 +282,11 @@ impl Fleet {
         self.swap_disk(index, Disk::default());
     }
 
+    /// The disk itself, with what the machine's memory has of it. To put it back later is to start a machine that was replaced.
+    pub fn disk(&self, index: usize) -> Disk {
+        self.machine(index).disk.borrow().clone()
+    }
+
     /// What a snapshot of the machine's disk would hold now.
     pub fn copy_disk(&self, index: usize) -> Disk {
         self.machine(index).disk.borrow().image()

@@ -138,8 +138,14 @@ impl Replica {
         {
             let (seating, meeting) = (self.applied.membership.entry, (0, self.last_entry()));
             let (shared_at, withdrawal) = (self.now, None);
+            self.give_up_vouchers_but(partner);
             self.pact.given = Some(Given { partner, seating, meeting, shared_at, withdrawal });
         }
+    }
+
+    /// The voter to which we are pledged.
+    pub(super) fn partner(&mut self) -> Option<u64> {
+        self.pledge().map(|given| given.partner)
     }
 
     /// The one that still binds us.

@@ -114,6 +114,12 @@ impl Cluster {
 
     pub fn start(&mut self, node: usize) {
         self.crash(node);
+        self.restart_process(node);
+    }
+
+    /// The machine keeps running, with all that it has in memory.
+    pub fn restart_process(&mut self, node: usize) {
+        self.network.kill(self.address(node));
         let Member { address, disk, .. } = &self.nodes[node];
         let host = self.network.start(address);
         let (store, log) = (Arc::new(disk.store.clone()), Arc::new(disk.log.clone()));

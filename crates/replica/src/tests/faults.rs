@@ -18,13 +18,24 @@ use crate::recovery::Rule;
 
 const GROUPS: usize = 2;
 
+/// How nodes restart, besides by losing power.
+#[derive(Clone, Copy, PartialEq)]
+enum Manner {
+    Abrupt,
+    /// They may say farewell first.
+    Polite,
+    /// The same. And only their processes may restart, even on a machine that had been replaced.
+    Restless,
+}
+
 struct Storm {
     cluster: Cluster,
     rng: StdRng,
     voters: usize,
     moves: bool,
-    /// Whether nodes say farewell before they restart.
-    is_polite: bool,
+    manner: Manner,
+    /// The machines that each node has run on, with their disks. None has restarted since.
+    machines: Vec<Vec<Disk>>,
     old_disks: Vec<Vec<Disk>>,
     /// The nodes that have lost data, and not recovered since.
     damaged: BTreeSet<usize>,
@@ -32,14 +43,14 @@ struct Storm {
 
 impl Storm {
     async fn run(seed: u64, voters: usize, spares: usize) -> Vec<(u64, Vec<u64>)> {
-        Storm::run_with(seed, voters, spares, false).await
+        Storm::run_with(seed, voters, spares, Manner::Abrupt).await
     }
 
     async fn run_with(
         seed: u64,
         voters: usize,
         spares: usize,
-        is_polite: bool,
+        manner: Manner,
     ) -> Vec<(u64, Vec<u64>)> {
         let mut cluster = Cluster::new(seed, voters, spares, GROUPS);
         (0..voters + spares).for_each(|node| cluster.start(node));
@@ -49,7 +60,8 @@ impl Storm {
             old_disks: vec![Vec::new(); voters + spares],
             damaged: BTreeSet::new(),
             moves: spares > 0,
-            is_polite,
+            machines: vec![Vec::new(); voters + spares],
+            manner,
             cluster,
             voters,
         };
@@ -89,8 +101,14 @@ impl Storm {
         let (node, other) = (self.victim(), self.victim());
         let (network, address) = (self.cluster.network.clone(), self.cluster.address(node).clone());
         let everyone = 0..self.cluster.nodes.len();
+        if self.manner == Manner::Restless {
+            self.machines[node].push(self.cluster.nodes[node].disk.clone());
+            if self.rng.random_bool(0.4) {
+                return self.restart_process(node);
+            }
+        }
         let blow = self.rng.random_range(0..22);
-        if self.is_polite && blow <= 6 && self.rng.random_bool(0.6) {
+        if self.manner != Manner::Abrupt && blow <= 6 && self.rng.random_bool(0.6) {
             self.cluster.stop(node).await;
         }
         match blow {
@@ -126,8 +144,22 @@ impl Storm {
         }
     }
 
+    fn may_damage(&self, node: usize) -> bool {
+        self.damaged.contains(&node) || 2 * (self.damaged.len() + 1) < self.voters
+    }
+
+    fn restart_process(&mut self, node: usize) {
+        if self.may_damage(node) && self.rng.random_bool(0.5) {
+            self.damaged.insert(node);
+            let machines = &self.machines[node];
+            let recent = &machines[machines.len().saturating_sub(4)..];
+            self.cluster.nodes[node].disk = recent.choose(&mut self.rng).unwrap().clone();
+        }
+        self.cluster.restart_process(node);
+    }
+
     fn damage(&mut self, node: usize) {
-        if self.damaged.contains(&node) || 2 * (self.damaged.len() + 1) < self.voters {
+        if self.may_damage(node) {
             self.damaged.insert(node);
             let old =
                 self.old_disks[node].choose(&mut self.rng).filter(|_| self.rng.random_bool(0.7));
@@ -207,7 +239,17 @@ fn three_voters_moving_over_six_nodes() {
 
 #[test]
 fn three_voters_that_say_farewell() {
-    let run = |seed| simulate(Storm::run_with(seed, 3, 3 * (seed as usize % 2), true));
+    let run = |seed| simulate(Storm::run_with(seed, 3, 3 * (seed as usize % 2), Manner::Polite));
+    let failed: Vec<_> = seeds().filter(|&seed| catch_unwind(|| run(seed)).is_err()).collect();
+    assert!(failed.is_empty(), "replay with REPLICA_SEEDS=n..n+1 for n in {failed:?}");
+}
+
+#[test]
+fn voters_whose_processes_restart_on_any_machine_that_they_have_had() {
+    let run = |seed| {
+        let (voters, spares) = [(3, 0), (3, 3), (5, 0)][seed as usize % 3];
+        simulate(Storm::run_with(seed, voters, spares, Manner::Restless))
+    };
     let failed: Vec<_> = seeds().filter(|&seed| catch_unwind(|| run(seed)).is_err()).collect();
     assert!(failed.is_empty(), "replay with REPLICA_SEEDS=n..n+1 for n in {failed:?}");
 }

@@ -60,3 +60,4 @@ mod ticks;
 mod ties;
 mod untold;
 mod upgrades;
+mod vouchers;

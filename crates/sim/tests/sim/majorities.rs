@@ -13,7 +13,7 @@ const LONG: Duration = Duration::from_secs(20);
 const COUNT: &str = "SELECT count(*) FROM users";
 
 /// Enough rows to reach every shard.
-async fn insert(stage: &Stage, node: usize, batch: usize) {
+pub async fn insert(stage: &Stage, node: usize, batch: usize) {
     for id in 20 * batch..20 * (batch + 1) {
         stage.on(node, &format!("INSERT INTO users VALUES ({id}, 'a')")).await;
     }
@@ -138,7 +138,7 @@ async fn the_operators_word_is_taken_for_a_shard_that_was_being_born() {
 }
 
 /// The sequencer's leader first.
-fn by_rank(stage: &Stage) -> Vec<usize> {
+pub fn by_rank(stage: &Stage) -> Vec<usize> {
     let sequencer = stage.fleet.membership().unwrap().sequencer().clone();
     let mut voters = sequencer.replicas;
     voters.sort_by_key(|voter| Some(*voter) != sequencer.leader);
