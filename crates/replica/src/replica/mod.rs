@@ -267,7 +267,7 @@ impl Replica {
             peer.in_touch(now, SILENCE_TICKS) || seated(newest) || seated(applied)
         });
         self.tick_pact(turn);
-        self.collect_vouchers(turn);
+        self.tick_vouchers(turn);
         if self.is_leader() {
             self.last_led = now;
             return self.tick_leader(turn);

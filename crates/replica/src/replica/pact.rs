@@ -127,12 +127,13 @@ impl Replica {
     }
 
     /// Only a boot that has recovered speaks for the earlier ones. The urgent group is the notary's own,
-    /// and could not record a withdrawal while it waited for that.
+    /// and could not record a withdrawal while it waited for that. A node that is stopping keeps its [vouchers](super::voucher) instead.
     fn give_pledge(&mut self, partner: u64) {
         let may_pledge =
             self.recovery.is_over() && !self.has_departed && self.node.notary.is_open();
         if may_pledge
             && !self.group.urgent
+            && !self.node.is_leaving()
             && self.other_voters().is_some()
             && self.pledge().is_none()
         {

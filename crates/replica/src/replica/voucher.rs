@@ -19,7 +19,7 @@ use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
 use tributary_host::Bug;
 
-use super::Replica;
+use super::{Peer, Replica, SILENCE_TICKS};
 use crate::driver::Turn;
 use crate::membership::{Seat, raft_id};
 use crate::recovery::{Voucher, Vouchers};
@@ -97,26 +97,38 @@ impl Replica {
         (self.peers.get(&id)?.boot == *boot).then_some(*vouchers)
     }
 
-    /// Keeps the vouchers that the other voters have issued to this boot, and asks for those that it lacks.
-    pub(super) fn collect_vouchers(&mut self, turn: &mut Turn) {
-        if !self.recovery.is_over() && !self.node.host.has_bug(Bug::VouchersBeforeRecovery) {
+    /// A report brings a voucher, so it surveys those voters from which it has none.
+    pub(super) fn tick_vouchers(&mut self, turn: &mut Turn) {
+        let seats = &self.recovery.newest;
+        let is_due = |peer: &Peer| {
+            peer.vouchers.is_none()
+                && (peer.in_touch(self.now, 1) || self.now.is_multiple_of(ASKING_TICKS))
+        };
+        for id in seats.with(Seat::Voter).map(raft_id) {
+            if self.recovery.is_over() && self.peers.get(&id).is_some_and(is_due) {
+                self.send(id, Body::Survey(seats.clone()), turn);
+            }
+        }
+        self.keep_vouchers();
+    }
+
+    /// Keeps those that the other voters have issued to this boot.
+    pub(super) fn keep_vouchers(&mut self) {
+        let is_hasty =
+            self.node.host.has_bug(Bug::VouchersBeforeRecovery) && self.now > SILENCE_TICKS;
+        if self.has_departed || !self.recovery.is_over() && !is_hasty {
             return;
         }
         let (partner, seats) = (self.partner(), &self.recovery.newest);
         let voters =
             seats.with(Seat::Voter).map(raft_id).filter(|id| partner.is_none_or(|it| it == *id));
-        let (seating, mut held) = (seats.entry, BTreeMap::new());
-        for (id, peer) in voters.filter_map(|id| Some((id, self.peers.get(&id)?))) {
+        let voucher = |id| {
             // One that has not heard of this boot still honours what it issued to an earlier one.
             let inherited =
-                self.keepsake.held.get(&id).filter(|_| self.keepsake.seating == seating);
-            held.extend(
-                peer.vouchers.map(|it| it.issued).or(inherited.copied()).map(|it| (id, it)),
-            );
-            if peer.vouchers.is_none() && self.now.is_multiple_of(ASKING_TICKS) {
-                self.send(id, Body::Survey(seats.clone()), turn);
-            }
-        }
+                self.keepsake.held.get(&id).filter(|_| self.keepsake.seating == seats.entry);
+            Some((id, self.peers.get(&id)?.vouchers.map(|it| it.issued).or(inherited.copied())?))
+        };
+        let (seating, held) = (seats.entry, BTreeMap::from_iter(voters.filter_map(voucher)));
         if (seating, &held) != (self.keepsake.seating, &self.keepsake.held) {
             self.edit_keepsake(|it| (it.seating, it.held) = (seating, held));
         }

@@ -153,9 +153,9 @@ async fn waits_after_a_withdrawal(order: [usize; 3], bug: Option<Bug>) -> bool {
 async fn waits_after_a_boot_in_between(order: [usize; 3], bug: Option<Bug>) -> bool {
     let play = Play::new(order, bug).await;
     let fleet = &play.stage.fleet;
-    fleet.kill(play.absentee);
+    fleet.cut_power(play.absentee);
     sleep(3 * SECOND).await;
-    fleet.kill(play.crasher);
+    fleet.cut_power(play.crasher);
     fleet.boot(play.absentee);
     sleep(3 * SECOND).await;
     play.expect_every_row().await;

@@ -47,6 +47,7 @@ async fn all_but_one_go_on_after_all_were_stopped_or_killed_together() {
     for (nodes, missing, is_clean) in
         [(3, 0, true), (3, 1, true), (3, 2, false), (5, 0, true), (5, 3, false)]
     {
+        println!("{nodes} nodes, without {missing}");
         let stage = settled(nodes, None).await;
         let fleet = &stage.fleet;
         join_all((0..nodes).filter(|_| is_clean).map(|node| fleet.stop(node))).await;

@@ -67,8 +67,8 @@ async fn two_of_three_serve_after_a_clean_restart_or_a_crash_and_on_request_afte
     let mut second = cluster.start_node(1);
     assert_eq!(write_and_count(&cluster, 1, 1).await, 40);
 
-    // Replicas keep their vouchers within a tick of recovering.
-    sleep(Duration::from_secs(3)).await;
+    let status = || succeed(&mut tributary(&format!("status --json --peer {peer}")));
+    eventually(async || status().matches("\"state\": \"up\"").count() == 2).await;
     second.kill().and_then(|()| second.wait()).unwrap();
     second = cluster.start_node(1);
     assert_eq!(write_and_count(&cluster, 1, 1).await, 40);

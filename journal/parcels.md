@@ -1,0 +1,1 @@
+# Moving a replica as files
