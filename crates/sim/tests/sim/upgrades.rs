@@ -128,7 +128,7 @@ async fn an_upgrade_that_cannot_end_yet_refuses_only_what_needs_it() {
     let mut replicas = membership.shards().flat_map(|shard| holders(&stage, shard.id));
     let missing = replicas.find(|node| !voters.contains(node)).unwrap();
     tamper(&stage, |_| {}).await;
-    fleet.members().into_iter().for_each(|node| fleet.kill(node));
+    fleet.members().into_iter().for_each(|node| fleet.cut_power(node));
     fleet.members().into_iter().filter(|it| *it != missing).for_each(|node| fleet.boot(node));
     sleep(30 * SECOND).await;
     let insert = "INSERT INTO people VALUES (70, 70)";
@@ -151,7 +151,7 @@ async fn a_node_stops_cleanly_while_an_upgrade_keeps_its_clients_waiting() {
     let other = shards.iter().find(|it| !it.contains(&missing) && !it.contains(&0)).unwrap();
     let (dead, stopped) = (other[0], other[1]);
     tamper(&stage, |_| {}).await;
-    fleet.members().into_iter().for_each(|node| fleet.kill(node));
+    fleet.members().into_iter().for_each(|node| fleet.cut_power(node));
     fleet.members().into_iter().filter(|it| *it != missing).for_each(|node| fleet.boot(node));
     sleep(5 * SECOND).await;
     fleet.kill(dead);

@@ -226,8 +226,13 @@ fn writes_and_hits_go_on_through_each_kind_of_failover() {
 
 #[test]
 fn a_dead_nodes_replicas_are_rebuilt_and_given_back_under_load() {
-    let exact = ["replicas that were not rebuilt", "replicas that were given back"];
-    play("rebuild --rebuild-after 2 --shards 10 --patience 120 --peak 2000 --warmup 1", &exact);
+    let exact = [
+        "replicas that were not rebuilt",
+        "replicas that were given back",
+        "reads of resident keys refused",
+    ];
+    let scenario = "rebuild --rebuild-after 2 --shards 10 --patience 240";
+    play(&format!("{scenario} --peak 2000 --warmup 1 --view-memory 256MiB"), &exact);
 }
 
 #[test]

@@ -6,10 +6,10 @@ use anyhow::{Result, ensure};
 use tokio_postgres::Client;
 
 use super::scene::{Background, Common, Scene, TENTH, p99};
+use super::watch::Watch;
 use crate::client::connect;
 use crate::engine::{Engine, Mix, Sample};
 use crate::series::{Series, brief, highest, median};
-use crate::servers::Servers;
 
 const SHARE_OF_PEAK: f64 = 0.7;
 const USUAL_SECONDS: usize = 10;
@@ -38,7 +38,8 @@ pub struct Options {
 struct Trial<'a> {
     scene: Scene<'a>,
     load: Engine,
-    survivors: Servers,
+    /// It reads from the survivors.
+    watch: Watch,
     /// Their [`COUNTERS`], a second ago.
     counted: [f64; 3],
     /// At a survivor.
@@ -51,8 +52,10 @@ struct Trial<'a> {
 struct Second {
     p99: f64,
     refused: usize,
-    /// The survivors', in percent.
+    resident_refused: u64,
+    /// The survivors', in percent: of all reads, and of those of resident keys.
     hits: f64,
+    resident_hits: f64,
     copied_mib: f64,
     /// How many replicas the victim had at its end.
     held: usize,
@@ -65,13 +68,13 @@ impl Options {
         ensure!(scene.facts.nodes >= 4, "it takes a fourth node to rebuild on");
         (scene.series, scene.servers.target.spreads) = (Series::with_step(TENTH), true);
         let victim = (scene.servers.placement().await?.sequencer + 1) % scene.facts.nodes;
-        let (survivors, victim_id) =
-            (scene.servers.only(|it| it != victim), scene.servers.id(victim)?);
-        let client = connect(&survivors.target.sql[0]).await?;
+        let (watch, victim_id) =
+            (Watch::start(&mut scene, Some(victim)).await?, scene.servers.id(victim)?);
+        let client = connect(&watch.nodes.target.sql[0]).await?;
         let mix = Mix { notes_refusals: true, ..Mix::QUILLHOUSE };
         let (load, _) = self.background.start_with(mix, &mut scene, SHARE_OF_PEAK).await?;
         let (counted, seconds) = Default::default();
-        let mut trial = Trial { scene, load, survivors, counted, client, victim_id, seconds };
+        let mut trial = Trial { scene, load, watch, counted, client, victim_id, seconds };
 
         let held = trial.begin().await;
         let usual = trial.observe(USUAL_SECONDS, USUAL_SECONDS, |_| true).await;
@@ -84,7 +87,7 @@ impl Options {
         let (revived, back) = tokio::join!(reviving, back);
         revived?;
 
-        let Trial { mut scene, load, .. } = trial;
+        let Trial { mut scene, load, watch, .. } = trial;
         let last = |seconds: &[Second]| seconds.last().map_or(0, |it| it.held) as f64;
         scene.at_most("replicas that were not rebuilt", last(&away), 0.0);
         scene.insist();
@@ -92,6 +95,9 @@ impl Options {
         scene.insist();
         judge(&mut scene, &usual, &away, &back);
         scene.stop(load).await?;
+        scene.stop(watch.engine).await?;
+        let refused = away.iter().chain(&back).map(|it| it.resident_refused).sum();
+        Watch::judge(&watch.nodes, &mut scene, refused).await;
         scene.close().await
     }
 }
@@ -113,12 +119,10 @@ fn judge(scene: &mut Scene, usual: &[Second], away: &[Second], back: &[Second]) 
     scene.at_most("worst p99 after 1 s, times the usual", highest(&p99s) / usual_p99, 2.0);
     let refused = away.iter().chain(back).map(|it| it.refused).sum::<usize>();
     scene.at_most("reads refused", refused as f64, 0.0);
-    let least_hits = later.iter().map(|it| it.hits).fold(100.0, f64::min);
-    scene.at_most(
-        "worst fall of hits, points",
-        median(&each(usual, |it| it.hits)) - least_hits,
-        1.0,
-    );
+    let fall =
+        |hits| median(&each(usual, hits)) - each(&later, hits).into_iter().fold(100.0, f64::min);
+    scene.at_most("worst fall of hits, points", fall(|it| it.hits), 1.0);
+    scene.at_most("the same for resident keys", fall(|it| it.resident_hits), 1.0);
 }
 
 impl Trial<'_> {
@@ -171,14 +175,17 @@ impl Trial<'_> {
     }
 
     async fn end_second(&mut self, sample: &Sample) {
-        let before = std::mem::replace(&mut self.counted, self.survivors.totals(COUNTERS).await);
+        let before = std::mem::replace(&mut self.counted, self.watch.nodes.totals(COUNTERS).await);
         let [hits, misses, copied] = [0, 1, 2].map(|at| self.counted[at] - before[at]);
         let sql = format!(
             "SELECT count(*) FROM tributary.shards WHERE {} = ANY(replicas)",
             self.victim_id
         );
         let held = self.client.query_one(&sql, &[]).await.map(|row| row.get::<_, i64>(0) as usize);
+        let (resident, resident_hits) = self.watch.take(&mut self.scene).await;
         self.seconds.push(Second {
+            resident_hits,
+            resident_refused: resident.retries,
             p99: p99(sample),
             refused: sample.refused.len(),
             hits: 100.0 * hits / (hits + misses).max(1.0),
