@@ -41,6 +41,9 @@ pub struct Options {
     /// Each node's budget for cached results
     #[arg(long, default_value = "2MiB", value_name = "SIZE")]
     pub cache_memory: String,
+    /// Have the nodes repeat replies and fill parked results directly, as they do under load
+    #[arg(long, conflicts_with = "hosts")]
+    pub thrifty: bool,
     /// Use TLS and passwords everywhere, and try to get past them
     #[arg(long, conflicts_with = "hosts")]
     pub secure: bool,
@@ -151,6 +154,7 @@ async fn on_processes(options: &Options, dir: PathBuf, recorder: &Arc<Recorder>)
         nodes: options.nodes.into(),
         shards: options.shards,
         cache_memory: options.cache_memory.clone(),
+        thrifty: options.thrifty,
         follows: options.follow,
         proxied: kinds.contains(&Kind::Delay),
     };

@@ -55,6 +55,8 @@ pub enum Bug {
     MirrorGoesStale,
     /// A direct fill reads at the epoch before the one that it answers for.
     DirectFillLags,
+    /// The keys that every other epoch changed are not stamped, so their memos go on answering.
+    StampsMissed,
     /// A cached read compares rows with the start of its key's span, and not with its own time.
     BoundStandsStill,
     /// Writes pass by the store's cached blocks.
@@ -112,6 +114,7 @@ impl Bug {
         Bug::WalkEndsEarly,
         Bug::MirrorGoesStale,
         Bug::DirectFillLags,
+        Bug::StampsMissed,
         Bug::BoundStandsStill,
         Bug::BlockGoesStale,
         Bug::LeaseForgottenWithNode,
@@ -155,6 +158,7 @@ impl fmt::Display for Bug {
             Bug::WalkEndsEarly => "walk-ends-early",
             Bug::MirrorGoesStale => "mirror-goes-stale",
             Bug::DirectFillLags => "direct-fill-lags",
+            Bug::StampsMissed => "stamps-missed",
             Bug::BoundStandsStill => "bound-stands-still",
             Bug::BlockGoesStale => "block-goes-stale",
             Bug::LeaseForgottenWithNode => "lease-forgotten-with-node",

@@ -602,17 +602,21 @@ async fn results_that_nobody_reads_cost_nothing_and_are_right_when_someone_does(
     for user in 1..=USERS {
         run(session, &profile(&user.to_string())).await;
     }
+    tokio::time::sleep(Duration::from_millis(1250)).await;
     for plan in 1..=5 {
         run(session, &format!("UPDATE firms SET plan = {plan} WHERE id = 1")).await;
     }
     run(session, "UPDATE users SET firm = 2 WHERE id % 100 = 0").await;
     assert_eq!(figure(session, "upkeep_ms * 1000").await, 0);
-    let misses = figure(session, "misses").await;
+    let fills = || {
+        nodes.iter().map(|it| it.host.metrics().total("tributary_cache_fills_total")).sum::<f64>()
+    };
+    let filled = fills();
     for user in (10..=USERS).step_by(10) {
         let plan = if user % 100 == 0 { 7 } else { 5 };
         assert_eq!(run(session, &profile(&user.to_string())).await, Value::Int(plan + user));
     }
-    assert_eq!(figure(session, "misses").await, misses, "each caught up, and none was filled");
+    assert_eq!(fills(), filled, "each caught up, and none was filled");
 
     // Further behind than anything is kept for, they are filled again.
     for plan in 6..=300 {

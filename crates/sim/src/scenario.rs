@@ -32,6 +32,8 @@ const WIPED: u64 = 6_000_000_000;
 const SWAMPED: u64 = 7_000_000_000;
 const CONTESTED: u64 = 8_000_000_000;
 const ELASTIC: u64 = 20_000_000_000;
+/// The upper half of each of those ranges.
+const THRIFTY: u64 = 500_000_000;
 const LARGE_ONE_IN: u64 = 30;
 
 #[derive(Debug)]
@@ -71,7 +73,10 @@ pub struct Scenario {
 
 impl Scenario {
     pub fn draw(seed: u64, dice: &mut Dice) -> Scenario {
-        let scenario = Scenario::draw_any(dice);
+        let mut scenario = Scenario::draw_any(dice);
+        if seed % UPHEAVALS >= THRIFTY {
+            scenario.layout.config.thresholds.keeping_burst = Duration::ZERO;
+        }
         match seed {
             ELASTIC.. => scenario.into_elastic(seed, dice),
             CONTESTED.. => scenario.into_contested(seed, dice),

@@ -8,8 +8,8 @@
 //!                        dataflow::step
 //! ```
 //!
-//! [`Views`] answers hits itself. In `serve`, `Misses` decides where any other read goes: `Direct` fills it
-//! on the spot, or a `Forwarder` asks another node, whose `Owner` answers, or the `Filler` answers here.
+//! [`Views`] answers hits itself. In `serve`, `Misses` decides where any other read goes: `Direct` repeats a
+//! memo or fills it on the spot, or a `Forwarder` asks another node, whose `Owner` answers, or the `Filler` answers here.
 //! `Caches` knows which caches can be read, and the `Maintainer` is a task of its own.
 //!
 //! Invariant: an answer is the cache's query at the epoch that it is labelled with. Anything that
@@ -21,6 +21,7 @@ mod cells;
 mod dataflow;
 mod history;
 mod maintain;
+mod memos;
 mod parking;
 mod policy;
 mod render;
@@ -28,6 +29,7 @@ mod resident;
 mod serve;
 mod sliding;
 mod stats;
+mod thrift;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -46,13 +48,15 @@ use tributary_value::{SqlError, SqlResult, Value};
 
 use crate::caches::Caches;
 use crate::maintain::{Eviction, Inbox, Maintainer};
+use crate::memos::Memos;
 use crate::parking::Quarter;
 use crate::policy::{FillCost, Policy, Upkeep, Wagers};
-use crate::resident::{Key, Residents};
+use crate::resident::{Key, Resident, Residents};
 pub use crate::serve::TooLarge;
 use crate::serve::{Absences, Misses, Oversized};
 use crate::sliding::Slider;
 pub use crate::stats::CacheStats;
+use crate::thrift::{Debt, Thrift};
 
 /// How much a node keeps in memory, and how much of that it keeps current at once.
 #[derive(Clone, Copy, Debug)]
@@ -88,6 +92,8 @@ pub struct Thresholds {
     pub most_steps: u64,
     /// The most that a node sends of the keys that it reads, when it asks which of them a write changed.
     pub sieve_bytes: usize,
+    /// How long each thread may spend at once on keeping results, before the node is thrifty.
+    pub keeping_burst: Duration,
     /// A test holds the maintainer still for so long before each step.
     pub before_steps: Duration,
 }
@@ -105,6 +111,7 @@ impl Default for Thresholds {
             longest_debt: Duration::from_secs(4),
             most_steps: 1 << 25,
             sieve_bytes: 128 << 10,
+            keeping_burst: Duration::from_secs(1),
             before_steps: Duration::ZERO,
         }
     }
@@ -130,9 +137,41 @@ struct Keeping {
     cluster: Cluster,
     shards: Shards,
     residents: Arc<Residents>,
+    memos: Memos,
     policy: Policy,
+    thrift: Thrift,
     absences: Arc<Absences>,
     inbox: Arc<Inbox>,
+}
+
+impl Keeping {
+    fn is_thrifty_with(&self, cache: &Published) -> bool {
+        self.thrift.applies_to(&cache.debt, self.residents.quarter())
+    }
+
+    /// Whether this node does without a cache's owners. While a cache is quiet, a hop costs nothing that is
+    /// scarce, and saves memory.
+    fn is_self_sufficient(&self, cache: &Published) -> bool {
+        cache.fill_cost.is_at_hand() && (cache.wagers.are_spent() || self.is_thrifty_with(cache))
+    }
+
+    /// Whether a result's readers fill it directly while it is parked, so that no step has to wait for it.
+    fn reassembles(&self, Resident { cache, reassembly, .. }: &Resident) -> bool {
+        let price = reassembly.get().unwrap_or(cache.fill_cost.direct());
+        self.is_thrifty_with(cache) && cache.fill_cost.is_at_hand() && cache.upkeep.exceeds(price)
+    }
+
+    async fn keep_time(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(Quarter::LENGTH).await;
+            self.residents.begin_quarter();
+            // Memos may have earned more room, though no write or offer comes.
+            if self.thrift.applies_to_any(self.residents.quarter()) {
+                self.inbox.nudge();
+            }
+            self.memos.sweep().await;
+        }
+    }
 }
 
 /// A published cache. Keep it with the prepared statement.
@@ -153,6 +192,7 @@ pub struct Published {
     fill_cost: FillCost,
     upkeep: Upkeep,
     wagers: Wagers,
+    debt: Debt,
     oversized: Oversized,
     hits: Counter,
     misses: Counter,
@@ -175,6 +215,7 @@ impl Published {
             fill_cost: FillCost::default(),
             upkeep: Upkeep::default(),
             wagers: Wagers::default(),
+            debt: Debt::default(),
             oversized: Oversized::default(),
             hits: Counter::default(),
             misses: Counter::default(),
@@ -192,12 +233,6 @@ impl Published {
         if let Some(at) = self.definition.sources.iter().position(|id| *id == source) {
             self.upqueries[at].add(keys as u64);
         }
-    }
-
-    /// Whether this node does without its keys' owners. While a cache is quiet, a hop costs nothing that is
-    /// scarce, and saves memory.
-    fn is_self_sufficient(&self) -> bool {
-        self.fill_cost.is_at_hand() && self.wagers.are_spent()
     }
 
     /// How many its plan takes.
@@ -289,13 +324,6 @@ impl Formats {
     }
 }
 
-async fn keep_time(residents: Arc<Residents>) {
-    loop {
-        tokio::time::sleep(Quarter::LENGTH).await;
-        residents.begin_quarter();
-    }
-}
-
 impl Views {
     /// Also starts the maintainer, and answering other nodes.
     pub fn start(host: Host, cluster: Cluster, shards: Shards, config: Config) -> Self {
@@ -313,14 +341,16 @@ impl Views {
             cluster: cluster.clone(),
             shards,
             residents: residents.clone(),
+            memos: Memos::new(budget),
             policy,
+            thrift: Thrift::new(config.thresholds.keeping_burst, host.threads() as u32),
             absences: Arc::default(),
             inbox: inbox.clone(),
         });
         let misses = Misses::start(keeping.clone(), caches.clone(), budget);
         stats::answer(&host, caches.clone());
         barrier::answer(&host, inbox.clone());
-        host.spawn(keep_time(residents.clone()));
+        host.spawn(keeping.clone().keep_time());
         let refiller = misses.refiller(budget);
         host.spawn(Maintainer::new(keeping, caches.clone(), config, offers, refiller).run());
         Views(Arc::new(Parts { host, cluster, caches, residents, inbox, misses }))

@@ -251,6 +251,33 @@ impl Price {
     pub fn time(self) -> Duration {
         Duration::from_micros(self.0 as u64)
     }
+
+    /// What sparing it saves for each byte. Two of the `reads` are not believed, or a scan of cold keys would count.
+    pub fn worth(self, reads: u8, bytes: usize) -> f32 {
+        f32::from(reads.saturating_sub(2)) * self.0 / bytes as f32
+    }
+}
+
+/// What it last took to fill a resident key directly.
+#[derive(Default)]
+pub struct Reassembly(Average);
+
+impl Reassembly {
+    /// What an attempt that has failed is taken to cost.
+    const FAILURE: Price = Price(10_000.0);
+
+    pub fn get(&self) -> Option<Price> {
+        Some(Price(self.0.get())).filter(|price| price.0 > 0.0)
+    }
+
+    pub fn record(&self, price: Option<Price>) {
+        self.0.set(price.unwrap_or(Self::FAILURE).0);
+    }
+
+    /// That may have been bad luck, so each step that is taken instead brings another try nearer.
+    pub fn fade(&self) {
+        self.0.set(self.0.get() * 0.9);
+    }
 }
 
 /// What some work took while it was not waiting.
@@ -319,6 +346,12 @@ impl Upkeep {
     /// None until some result has been stepped.
     pub fn typical(&self) -> Option<Price> {
         Some(Price(self.typical.get())).filter(|price| price.0 > 0.0)
+    }
+
+    /// Whether a step, with waking the maintainer for it, costs more than a `fill`.
+    pub fn exceeds(&self, fill: Price) -> bool {
+        let around = Saving::of_hop(0).0;
+        fill.0 <= around + self.typical().map_or(around, |step| step.0)
     }
 
     pub fn record(&self, spent: Price, typical: Option<Price>) {
@@ -498,6 +531,27 @@ impl FillCost {
         self.direct_share.get() > 0.5 && self.may_be_direct()
     }
 
+    /// The same for nearly all of them.
+    pub fn is_always_at_hand(&self) -> bool {
+        self.direct_share.get() > 0.85 && self.may_be_direct()
+    }
+
+    pub fn direct(&self) -> Price {
+        Price(self.direct_time.get())
+    }
+
+    /// What it takes a typical machine to fill a key with its state and let it in.
+    pub fn of_keeping(&self) -> Duration {
+        Price(self.work.get() + Saving::of_fill(1, 0).0).time()
+    }
+
+    /// Whether a key that has had so many `reads` should try to become resident, though its node is thrifty.
+    /// Each try has been paid for: by many reads, or by fills where a step `would_have_done` for less.
+    pub fn has_earned_a_try(&self, reads: u8, would_have_done: bool) -> bool {
+        let every = if would_have_done { self.reads_to_repay() } else { MOST_DIRECT_READS };
+        reads == u8::MAX || reads.is_multiple_of(every)
+    }
+
     /// How many direct fills take as long as it does to fill a key with its state and let it in.
     fn reads_to_repay(&self) -> u8 {
         match self.direct_time.get() {
@@ -652,8 +706,8 @@ impl Policy {
         if self.bar(Rank::Own) == 0.0 {
             return reads >= 2 || !wagers.are_spent() || is_allowed();
         }
-        let is_paid_for = || reads == u8::MAX || reads.is_multiple_of(fill_cost.reads_to_repay());
-        self.admits_usual(Rank::Own, cache, reads) && (is_allowed() || is_paid_for())
+        self.admits_usual(Rank::Own, cache, reads)
+            && (is_allowed() || fill_cost.has_earned_a_try(reads, true))
     }
 
     /// Whether a key that is about to be filled has to be read again first, although there is room.

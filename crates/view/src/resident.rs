@@ -19,7 +19,7 @@ use crate::cells::{Cells, Content};
 use crate::dataflow::Page;
 use crate::history::History;
 use crate::parking::{Parking, Quarter};
-use crate::policy::{Popularity, Tick};
+use crate::policy::{Popularity, Reassembly, Tick};
 use crate::render::{Overrides, render};
 use crate::{At, CacheHandle, Formats, Request, Served};
 
@@ -58,6 +58,7 @@ pub struct Resident {
     pub reads: Popularity,
     pub history: History<Shown>,
     pub parking: Parking,
+    pub reassembly: Reassembly,
     /// Whether its fill was.
     pub is_costly: bool,
 }
@@ -209,10 +210,9 @@ impl Residents {
     }
 
     /// Notes a read that did not hit. It counts as a miss if its result was parked, and not in demand.
-    pub fn was_left_behind(&self, key: &Key) -> bool {
-        let Some(resident) = self.find(key) else { return false };
+    pub fn was_left_behind(&self, resident: &Resident) -> bool {
         let was_cold = !resident.parking.is_in_demand(self.quarter());
-        self.note_read(&resident);
+        self.note_read(resident);
         was_cold && resident.parking.is_parked()
     }
 

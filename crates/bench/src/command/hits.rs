@@ -155,7 +155,7 @@ impl Options {
             postgres_cpus: None,
             program: None,
             redis_servers: None,
-            log_filter: None,
+            variable: None,
         };
         if redis {
             return Servers::start_redis(&resources).await;

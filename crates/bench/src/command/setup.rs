@@ -36,7 +36,7 @@ const LOADED_FILE: &str = "quillhouse.json";
 #[derive(Clone, clap::Args)]
 pub struct Setup {
     #[arg(skip)]
-    pub log_filter: Option<&'static str>,
+    pub variable: Option<(&'static str, &'static str)>,
     /// The size of the data; 1 is 60 million users
     #[arg(long, default_value_t = 0.01)]
     pub scale: f64,
@@ -304,7 +304,7 @@ impl Setup {
             postgres_cpus: self.postgres_cpus.clone(),
             program: self.server.clone(),
             redis_servers: self.redis_servers.map(NonZeroUsize::get),
-            log_filter: self.log_filter,
+            variable: self.variable,
         }
     }
 }

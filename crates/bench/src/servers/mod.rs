@@ -53,8 +53,8 @@ pub struct Resources {
     pub program: Option<PathBuf>,
     /// How many Redis servers the rival has. `None` is one for every two cores.
     pub redis_servers: Option<usize>,
-    /// What Tributary's nodes log, if not the usual.
-    pub log_filter: Option<&'static str>,
+    /// One more for the environment of Tributary's nodes.
+    pub variable: Option<(&'static str, &'static str)>,
 }
 
 pub struct Servers {

@@ -32,14 +32,14 @@ struct Node {
 pub struct Local {
     program: PathBuf,
     dir: PathBuf,
-    log_filter: Option<&'static str>,
+    variable: Option<(&'static str, &'static str)>,
 }
 
 impl Local {
     fn command(&self, verb: &str) -> Command {
         let mut command = Command::new(&self.program);
         command.args(["cluster", verb, "--dir"]).arg(&self.dir);
-        command.envs(self.log_filter.map(|filter| ("TRIBUTARY_LOG", filter)));
+        command.envs(self.variable);
         command
     }
 
@@ -53,7 +53,7 @@ impl Local {
 
 pub async fn start(servers: &mut Servers, resources: &Resources, dir: &Path) -> Result<()> {
     let program = resources.program.clone().map_or_else(std::env::current_exe, Ok)?;
-    let cluster = Local { program, dir: dir.into(), log_filter: resources.log_filter };
+    let cluster = Local { program, dir: dir.into(), variable: resources.variable };
     // One that we did not start is not ours to stop.
     if !cluster.is_running() {
         servers.on_exit(resources, &cluster.command("down"))?;

@@ -113,13 +113,17 @@ fn random_caches_with_times_as_parameters_agree_with_postgres() {
 #[test]
 fn direct_fills_agree_with_postgres_unless_they_are_faulty() {
     let postgres = Postgres::start();
-    let agrees = |seed, bug| {
-        let script = Script { cache_memory: 8_000, ..Script::generate(seed) };
-        run::check_with(&script, bug, postgres.port(), "direct").is_ok()
-    };
-    let seeds = [100, 101, dice::APP_SEEDS, dice::ORM_SEEDS];
-    assert_eq!(seeds.map(|seed| agrees(seed, None)), [true; 4]);
-    assert!(seeds.iter().any(|seed| !agrees(*seed, Some(Bug::DirectFillLags))));
+    for (cache_memory, bug) in
+        [(8_000, Bug::DirectFillLags), (run::THRIFTY_MEMORY, Bug::StampsMissed)]
+    {
+        let agrees = |seed, bug| {
+            let script = Script { cache_memory, ..Script::generate(seed) };
+            run::check_with(&script, bug, postgres.port(), "direct").is_ok()
+        };
+        let seeds = [100, 101, dice::APP_SEEDS, dice::ORM_SEEDS];
+        assert_eq!(seeds.map(|seed| agrees(seed, None)), [true; 4]);
+        assert!(seeds.iter().any(|seed| !agrees(*seed, Some(bug))), "{bug} goes unnoticed");
+    }
 }
 
 /// Prints a reproduction if the seed fails.

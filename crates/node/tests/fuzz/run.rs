@@ -99,6 +99,9 @@ pub struct Cluster {
     informed: BTreeSet<usize>,
 }
 
+/// A script with this much cache runs on nodes that are always thrifty.
+pub const THRIFTY_MEMORY: usize = 32 << 20;
+
 impl Cluster {
     pub async fn start(script: &Script) -> Cluster {
         Self::start_with(script, None).await
@@ -110,6 +113,9 @@ impl Cluster {
             let host = network.start(format!("n{index}:1").as_str());
             bug.into_iter().for_each(|bug| host.plant(bug));
             let mut config = Config { cache_memory: script.cache_memory, ..Config::default() };
+            if script.cache_memory == THRIFTY_MEMORY {
+                config.thresholds.keeping_burst = std::time::Duration::ZERO;
+            }
             config.cluster.join = vec!["n0:1".into()];
             let (store, log) = (Arc::new(MemoryStore::new()), Arc::new(MemoryLog::new()));
             host.run(Node::start(host.clone(), store, log, config))

@@ -55,6 +55,7 @@ mod stoppages;
 mod stragglers;
 mod sweeps;
 mod tenancies;
+mod thrift;
 mod ticks;
 mod ties;
 mod untold;

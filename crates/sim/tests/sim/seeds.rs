@@ -55,6 +55,18 @@ fn fills_that_are_kept_late_and_truncations_change_no_answer() {
 }
 
 #[test]
+fn thrift_changes_no_answer_unless_stamps_are_missed() {
+    let (mut failures, threads) = (Vec::new(), available_parallelism().map_or(1, NonZero::get));
+    for first in [0, 2, 4, 5, 6].map(|kind| kind * 1_000_000_000 + 500_000_000) {
+        run_all(first..first + 9, None, threads, |it| failures.extend(it.failure()));
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    let verdict = |seed| run(seed, Some(Bug::StampsMissed)).verdict;
+    let is_caught = |seed| verdict(seed).is_err_and(|why| why.contains("a wrong answer"));
+    assert!((500_000_000..500_000_009).any(is_caught));
+}
+
+#[test]
 fn overload_changes_no_answer() {
     let (mut failures, threads) = (Vec::new(), available_parallelism().map_or(1, NonZero::get));
     run_all(7_000_000_000..7_000_000_016, None, threads, |it| failures.extend(it.failure()));

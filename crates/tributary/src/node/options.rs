@@ -21,6 +21,14 @@ use crate::size::Size;
 /// More would mostly wait for each other in the store.
 const MAX_APPLY_THREADS: usize = 8;
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Thrift {
+    /// While keeping every key would take over a tenth of its time
+    Auto,
+    Always,
+    Never,
+}
+
 #[derive(clap::Args)]
 pub struct Options {
     /// A TOML file with any of these flags as its keys. Flags and variables override it
@@ -47,6 +55,10 @@ pub struct Options {
     /// The hard budget for cached results and all that is kept to maintain them
     #[arg(long, value_name = "SIZE", default_value = "256MiB", env = "TRIBUTARY_CACHE_MEMORY")]
     cache_memory: Size,
+    /// When a node makes only hot or costly keys resident, and computes the others from its own data. That is
+    /// faster under load, but only resident keys are sure of an answer during overload and rebuilds
+    #[arg(long, value_name = "WHEN", default_value = "auto", env = "TRIBUTARY_THRIFT")]
+    thrift: Thrift,
     /// Memory for caching the tables on disk, and for buffering writes to them
     #[arg(long, value_name = "SIZE", default_value = "256MiB", env = "TRIBUTARY_STORAGE_CACHE")]
     storage_cache: Size,
@@ -164,6 +176,11 @@ impl Options {
         let lookup_memory = self.storage_cache.0 - self.block_cache();
         let mut config =
             Config { cache_memory: self.cache_memory.0, lookup_memory, ..Config::default() };
+        match self.thrift {
+            Thrift::Auto => {}
+            Thrift::Always => config.thresholds.keeping_burst = Duration::ZERO,
+            Thrift::Never => config.thresholds.keeping_burst = Duration::MAX,
+        }
         config.cluster.join = self.join.clone();
         config.cluster.role = self.role;
         config.cluster.zone = self.zone.clone().unwrap_or_default();

@@ -46,6 +46,8 @@ const OLD_CELL_SIZE: usize = 112;
 const ROWS_TO_A_STEP: f32 = 8.0;
 /// Packing, or unpacking and indexing, in microseconds. It only has to tell large from small.
 const PRICE_OF_A_BYTE: f32 = 0.02;
+/// A guess at the share of its reads that would find a memo stale.
+const STALE_SHARE: f32 = 0.25;
 /// A result that has of late taken this many steps is busy.
 const BUSY: u8 = 8;
 /// So many versions are dropped at once, and as many more as have been made since the last time.
@@ -141,6 +143,16 @@ impl Held {
     /// What a read would take without it.
     pub fn price_without(&self) -> Price {
         self.resident.cache.fill_cost.price_of(self.saving)
+    }
+
+    /// What it saves for each byte, beside a memo that would save as much until the next change.
+    pub fn worth_beside_memos(&self, now: Tick, is_thrifty: bool) -> f32 {
+        let cost = &self.resident.cache.fill_cost;
+        let price = match is_thrifty && cost.is_at_hand() {
+            true => Price(cost.direct().0 * STALE_SHARE),
+            false => self.price_without(),
+        };
+        price.worth(self.resident.reads.get(now), with_watches(self.size, self.slots))
     }
 
     /// Whether it is read often enough to take steps that no reader has asked for.
@@ -453,6 +465,7 @@ impl Inventory {
                 reads,
                 history,
                 parking,
+                reassembly: Default::default(),
                 is_costly: saving.is_costly(),
             }),
             state: Some(state),

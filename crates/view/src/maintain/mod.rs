@@ -191,6 +191,11 @@ impl Inbox {
         }
     }
 
+    /// Has the maintainer tidy up.
+    pub fn nudge(&self) {
+        self.is_wanted.notify_one();
+    }
+
     /// Changes after every step.
     pub fn steps(&self) -> watch::Receiver<Epoch> {
         self.done.subscribe()
@@ -339,8 +344,11 @@ impl Maintainer {
         let mut announced = Vec::new();
         let has_lost_changes = match frames {
             Ok(frames) => {
-                announced =
-                    evictions(&frames[frames.partition_point(|it| it.epoch <= step.start)..]);
+                let news = &frames[frames.partition_point(|it| it.epoch <= step.start)..];
+                announced = evictions(news);
+                if !(keeping.host.has_bug(Bug::StampsMissed) && step.end.0.is_multiple_of(2)) {
+                    keeping.memos.hear(news);
+                }
                 late.into_iter().for_each(|outcome| self.take_back(outcome, step, &mut arrivals));
                 candidates
                     .into_iter()
@@ -352,6 +360,7 @@ impl Maintainer {
                 tracing::warn!("fell behind the retained epochs, so every view starts again");
                 self.lose_sources(|_| true);
                 self.evict_caches(|_| true);
+                keeping.memos.forget_before(step.end);
                 true
             }
         };
@@ -481,6 +490,7 @@ impl Maintainer {
             self.evict_caches(|cache| !schema.catalog.caches.contains_key(&cache.id));
             self.lose_sources(|source| !schema.catalog.sources.contains_key(&source));
             self.inventory.forget_before(self.keeping.residents.done());
+            self.keeping.memos.forget_before(Epoch(schema.catalog.since));
             self.caches.forget_dropped(&schema.catalog);
         }
         self.schema = schema;
@@ -488,9 +498,11 @@ impl Maintainer {
 
     fn obey(&mut self, Eviction { cache, hashes }: Eviction) {
         let Some(hashes) = hashes else {
+            self.keeping.memos.forget_before(self.keeping.residents.done());
             return self.evict_caches(|it| it.id == cache);
         };
         for hash in hashes {
+            self.keeping.memos.remove(hash);
             self.inventory.slot_of(hash).into_iter().for_each(|slot| self.evict(slot));
         }
     }

@@ -213,7 +213,10 @@ impl Maintainer {
     /// Whether a result's readers must go on getting its old version until it has taken its changes.
     pub(super) fn is_owed_a_step(&self, held: &Held) -> bool {
         let (parking, now) = (&held.resident.parking, self.keeping.residents.quarter());
-        self.config.eager_results > 0 && parking.is_in_demand(now) && !parking.is_parked()
+        self.config.eager_results > 0
+            && parking.is_in_demand(now)
+            && !parking.is_parked()
+            && !self.keeping.reassembles(&held.resident)
     }
 
     /// How much longer a step takes for a result. Cheap ones are shared among the threads.
@@ -286,11 +289,12 @@ impl Maintainer {
             return if put_off > 2 * most_put_off { When::Never } else { When::OnceWanted };
         };
         let price = held.price_of(state, rows);
+        let is_eager = || held.is_in_use() && !self.keeping.reassembles(&held.resident);
         match put_off {
             _ if held.resident.parking.is_spoiled() => When::Never,
             0 if !held.resident.parking.has_signal() && !work.has_crowd_news => When::Now,
             _ if work.is_wanted => When::Now,
-            _ if held.is_in_use() && price <= self.most_awaited() => When::Perhaps,
+            _ if is_eager() && price <= self.most_awaited() => When::Perhaps,
             _ if put_off <= few_put_off => When::OnceWanted,
             _ if held.resident.parking.is_in_demand(self.keeping.residents.quarter()) => {
                 When::InBackground
@@ -412,6 +416,12 @@ impl Maintainer {
     fn account_for(&mut self, outcome: JobResult) -> Option<Update> {
         let JobResult { slot, resident, rows, price, is_typical, update, .. } = outcome;
         self.inventory.charge(slot, price, is_typical.then_some(rows));
+        self.keeping.thrift.charge(
+            &resident.cache.debt,
+            price.time(),
+            self.keeping.residents.quarter(),
+        );
+        resident.reassembly.fade();
         if let Err(error) = &update
             && error.state == SqlState::INTERNAL_ERROR
         {

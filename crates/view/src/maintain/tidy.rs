@@ -9,6 +9,7 @@
 use super::Maintainer;
 use super::inventory::Inventory;
 use super::tables::Slot;
+use crate::Keeping;
 use crate::policy::Rank;
 use crate::resident::HOT;
 
@@ -34,6 +35,10 @@ const GUESTS_SHARE: usize = 32;
 /// A guest is taken to need this many times its own size, with its reply, its cells and its changes.
 const GUESTS_MARGIN: usize = 2;
 
+/// Resident results cede their room to memos in parts of this share of the budget, and at most so many.
+const CEDED_SHARE: usize = 32;
+const MOST_CEDED: usize = 24;
+
 /// Work that has been begun.
 #[derive(Default)]
 pub struct Chores {
@@ -44,6 +49,8 @@ pub struct Chores {
     halving_sketch: Option<usize>,
     /// If the last slice ended over the budget: the bytes in use, and how many results it evicted.
     over_budget: Option<(usize, usize)>,
+    /// How many parts of the budget the memos have earned, and the quarter in which that was last judged.
+    ceded: (usize, u32),
 }
 
 impl Chores {
@@ -77,12 +84,19 @@ impl Pass {
     }
 }
 
+/// The next 31 random bits.
+fn draw(state: &mut u64) -> u64 {
+    *state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+    *state >> 33
+}
+
 impl Maintainer {
     /// Whether [`Self::tidy`] has more to do at once.
     pub(super) fn has_chores(&self) -> bool {
-        let Chores { search, halving, halving_sketch, over_budget } = &self.chores;
+        let Chores { search, halving, halving_sketch, over_budget, .. } = &self.chores;
         [search.next, halving.next, *halving_sketch].iter().any(Option::is_some)
             || over_budget.is_some()
+            || self.keeping.memos.is_overfull()
             || self.inventory.has_leftovers()
     }
 
@@ -92,7 +106,38 @@ impl Maintainer {
         self.inventory.forget_before(self.keeping.cluster.settled().min(residents.done()));
         self.sweep(slice);
         self.age(slice);
+        self.cede_room();
         self.make_room();
+    }
+
+    /// Memos have all the room that is free. They get more while the worst of them is worth more than the
+    /// worst resident result. Not under overload, when each result that went would add its readers to the flood.
+    fn cede_room(&mut self) {
+        let keeping = self.keeping.clone();
+        let (Keeping { residents, memos, policy, thrift, .. }, now) =
+            (&*keeping, keeping.residents.quarter());
+        if std::mem::replace(&mut self.chores.ceded.1, now.0) == now.0 {
+            return;
+        }
+        let is_wanted = thrift.applies_to_any(now) && !keeping.shards.admission().is_overloaded();
+        let wins = |_: &usize| {
+            let least = memos.least_worth(policy, || draw(&mut self.random));
+            let worst = self.sample_worst(Rank::Own).map(|(it, _)| &self.inventory.results()[it]);
+            worst.is_some_and(|it| {
+                least
+                    > it.worth_beside_memos(
+                        residents.now(),
+                        keeping.is_thrifty_with(&it.resident.cache),
+                    )
+            })
+        };
+        let wins = (0..SAMPLE).take_while(|_| is_wanted).filter(wins).count();
+        let parts = &mut self.chores.ceded.0;
+        if memos.is_full() && wins > SAMPLE / 2 {
+            *parts = MOST_CEDED.min(*parts + 1);
+        } else if !is_wanted || memos.is_full() && wins == 0 && now.0.is_multiple_of(4) {
+            *parts = parts.saturating_sub(1);
+        }
     }
 
     fn sweep(&mut self, slice: usize) {
@@ -142,7 +187,8 @@ impl Maintainer {
     }
 
     fn fixed_size(&self) -> usize {
-        self.keeping.policy.fixed_size() + self.keeping.residents.cells.fixed_size()
+        let Keeping { policy, residents, memos, .. } = &*self.keeping;
+        policy.fixed_size() + residents.cells.fixed_size() + memos.fixed_size()
     }
 
     fn used(&self) -> usize {
@@ -153,7 +199,8 @@ impl Maintainer {
         let keeping = self.keeping.clone();
         let (residents, policy, budget) = (&keeping.residents, &keeping.policy, self.config.budget);
         // What is left over is for the replies that readers keep before the next step.
-        let limit = budget - budget / 64;
+        let shared = budget - budget / 64;
+        let limit = shared - self.chores.ceded.0 * (budget / CEDED_SHARE);
         // A post that reaches many feeds doubles them until it is settled. Letting their readers see
         // it a little early is cheaper than evicting for that moment.
         if self.used() > limit - self.vacant_for_guests()
@@ -174,9 +221,12 @@ impl Maintainer {
         self.adjust_bar(Rank::Own, rivals);
         self.adjust_bar(Rank::Guest, if is_full { &[Rank::Guest] } else { &[] });
         policy.set_guests_room(limit.saturating_sub(own));
-        let held = self.fixed_size() + self.inventory.bytes();
+        let (room, most) =
+            (shared.saturating_sub(self.used()), EVICTIONS_OVER_BUDGET * VISITS_TO_A_FREEING);
+        keeping.memos.fit(room, most, policy, || draw(&mut self.random));
+        let held = self.fixed_size() + self.inventory.bytes() + keeping.memos.bytes();
         residents.allow_replies(budget.saturating_sub(held).min(budget / 4));
-        self.bytes.set(self.used() as f64);
+        self.bytes.set((self.used() + keeping.memos.bytes()) as f64);
     }
 
     /// Moves a bar towards the worst of its `rivals`. There are none while there is room.
@@ -257,9 +307,7 @@ impl Maintainer {
         let (results, guests) = (self.inventory.results(), self.inventory.guests());
         let (first, last) = (results.first_from(0)?, results.last()?);
         let draw = |_| {
-            self.random =
-                self.random.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
-            let random = (self.random >> 33) as usize;
+            let random = draw(&mut self.random) as usize;
             match rank {
                 Rank::Own => Some(first + random % (last - first + 1)),
                 Rank::Guest => guests.draw(random),

@@ -3,7 +3,8 @@
 //! If a key's sources are all in this node's mirrors and replicas, its [flat](crate::dataflow::flat) fill takes
 //! less than asking its owner would, or sharing the fill, or keeping the result. So it is run on the spot and
 //! written straight into the reply. Whenever that cannot be done, the read takes the slow way, which also
-//! reports any error. So does each read that the policy picks to make its key resident.
+//! reports any error. So does each read that the policy picks to make its key resident, unless the node is
+//! [thrifty](crate::thrift). The reply is kept as a [memo](crate::memos), which may spare the next fill.
 //!
 //! Invariant: a direct fill never waits, and takes a bounded number of steps. It appends a whole result that is
 //! exact at one epoch, or nothing.
@@ -12,25 +13,32 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 use futures::FutureExt;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
 use tributary_epoch::Epoch;
 use tributary_host::{Bug, Counter};
-use tributary_schema::{Change, Source, SourceId, Window};
+use tributary_schema::{Change, KeyHash, Source, SourceId, Window};
 use tributary_shard::{KeyRange, Lacking, Shards, Taker, Work, Worth};
 use tributary_value::{Meter, SqlError, SqlResult};
 
+use super::filler::{Answer, Filler};
 use crate::dataflow::Sources;
 use crate::dataflow::flat::Bench;
-use crate::policy::{MOST_DIRECT_STEPS, POPULAR, Took};
+use crate::memos::{Lack, Made, Mark, mark_of};
+use crate::policy::{MOST_DIRECT_STEPS, POPULAR, Price, Took};
 use crate::render::render_table;
-use crate::resident::Key;
-use crate::{Keeping, Published, Request, Served};
+use crate::resident::{Key, Resident};
+use crate::{At, Keeping, Published, Request, Served};
 
 /// No lookup may be able to bring more entries than these, since it is counted only afterwards.
 const MOST_LOOKED_UP: usize = 1 << 14;
 
 pub struct Direct {
     keeping: Arc<Keeping>,
+    /// For a key that has earned a circuit.
+    filler: Arc<Filler>,
     fills: Counter,
+    repeats: Counter,
 }
 
 /// This node's mirrors and replicas at one epoch.
@@ -38,6 +46,16 @@ struct AtHand<'a> {
     shards: &'a Shards,
     cache: &'a Published,
     epoch: Epoch,
+    /// Of every key that has been asked for, if the reply may be kept.
+    marks: Option<Mutex<SmallVec<[Mark; 256]>>>,
+}
+
+impl AtHand<'_> {
+    fn mark(&self, source: SourceId, ranges: &[KeyRange]) {
+        if let Some(marks) = &self.marks {
+            marks.lock().extend(ranges.iter().map(|it| mark_of(KeyHash::of(source, &it.key))));
+        }
+    }
 }
 
 fn elsewhere() -> SqlError {
@@ -54,6 +72,7 @@ impl Sources for AtHand<'_> {
         let windows = is_small.then(|| self.shards.lookup_at_once(source, self.epoch, ranges));
         let windows = windows.flatten().ok_or_else(elsewhere)?;
         self.cache.count_upqueries(source.id, ranges.len());
+        self.mark(source.id, ranges);
         Ok(windows)
     }
 
@@ -66,6 +85,7 @@ impl Sources for AtHand<'_> {
         let lacking =
             self.shards.lend_nearby(source, self.epoch, ranges, taker).ok_or_else(elsewhere)?;
         self.cache.count_upqueries(source.id, ranges.len() - lacking.len());
+        self.mark(source.id, ranges);
         Ok(lacking)
     }
 
@@ -75,36 +95,81 @@ impl Sources for AtHand<'_> {
 }
 
 impl Direct {
-    pub fn new(keeping: Arc<Keeping>) -> Self {
-        let help = "Misses answered on the spot, from this node's mirrors and replicas.";
-        Self {
-            fills: keeping.host.metrics().counter("tributary_direct_fills_total", help),
-            keeping,
-        }
+    pub fn new(keeping: Arc<Keeping>, filler: Arc<Filler>) -> Self {
+        let counter = |name, help| keeping.host.metrics().counter(name, help);
+        let fills = counter(
+            "tributary_direct_fills_total",
+            "Misses answered on the spot, from this node's mirrors and replicas.",
+        );
+        let repeats = counter(
+            "tributary_repeated_replies_total",
+            "Reads answered with the reply of an earlier direct fill.",
+        );
+        Self { keeping, filler, fills, repeats }
     }
 
-    /// Appends the result of a key that is not resident here, at `floor` or later.
+    /// Appends the result of a key that did not hit, at `floor` or later.
     pub fn read(
         &self,
         request: &Request,
         key: &Key,
         floor: Epoch,
         out: &mut BytesMut,
-    ) -> Option<Served> {
-        if !self.suits(request.cache, key) {
+    ) -> Option<Answer> {
+        let (Keeping { residents, thrift, .. }, cache) = (&*self.keeping, request.cache);
+        let is_thrifty =
+            thrift.charge(&cache.debt, cache.fill_cost.of_keeping(), residents.quarter());
+        if let Some(resident) = residents.find(key) {
+            return self.reassemble(request, &resident, floor, out);
+        }
+        if !self.suits(cache, key, is_thrifty) {
             return None;
         }
-        if self.must_wait(request.cache) {
-            request.cache.wagers.place(request.cache.fill_cost.usual_saving());
+        let start = out.len();
+        let (served, is_dear) = match self.repeat(request, key, floor, out) {
+            Ok(served) => (served, false),
+            Err(_) if self.must_wait(cache) => {
+                (!is_thrifty).then(|| cache.wagers.place(cache.fill_cost.usual_saving()));
+                return None;
+            }
+            Err(lack) => {
+                let (served, price) = self.fill(request, key, floor, out)?;
+                (served, lack == Lack::Stale && !cache.upkeep.exceeds(price))
+            }
+        };
+        self.count(request, key, is_dear, out.len() - start);
+        Some(Answer { served, was_resident: false })
+    }
+
+    /// Answers for a result that is parked. A resident key waits for no turn.
+    fn reassemble(
+        &self,
+        request: &Request,
+        resident: &Resident,
+        floor: Epoch,
+        out: &mut BytesMut,
+    ) -> Option<Answer> {
+        let (residents, key) = (&self.keeping.residents, &resident.key);
+        if !self.keeping.reassembles(resident) {
             return None;
         }
-        self.fill(request, key, request.earliest_shared(floor, &self.keeping.residents), out)
+        let served = self.repeat(request, key, floor, out).ok().or_else(|| {
+            let (served, price) = self.fill(request, key, floor, out).unzip();
+            resident.reassembly.record(price);
+            served
+        })?;
+        // Its memo is judged by the count that keys have while they are not resident.
+        self.keeping.policy.remember(key.hash, resident.reads.record(residents.now()));
+        Some(Answer { served, was_resident: !residents.was_left_behind(resident) })
     }
 
     /// Whether a read that missed should be [tried again](Self::read_in_turn). The keys of a quiet cache
     /// may be resident at their owners, so its reads must not wait among the misses before asking there.
     pub fn wants_turn(&self, cache: &Published, key: &Key) -> bool {
-        cache.is_self_sufficient() && self.must_wait(cache) && self.suits(cache, key)
+        self.keeping.is_self_sufficient(cache)
+            && self.must_wait(cache)
+            && !self.keeping.residents.contains(key)
+            && self.suits(cache, key, self.keeping.is_thrifty_with(cache))
     }
 
     /// [`Self::read`], once hits have had their turn. It may be refused for overload, like any fill.
@@ -114,13 +179,16 @@ impl Direct {
         key: &Key,
         floor: Epoch,
         out: &mut BytesMut,
-    ) -> SqlResult<Option<Served>> {
-        let Keeping { cluster, shards, policy, residents, .. } = &*self.keeping;
+    ) -> SqlResult<Option<Answer>> {
+        let (Keeping { cluster, shards, policy, .. }, start) = (&*self.keeping, out.len());
         let worth =
             if policy.estimate(key.hash) >= POPULAR { Worth::ManyReads } else { Worth::OneRead };
         let filling = async {
-            let epoch = request.earliest_shared(floor.max(request.earliest(cluster)), residents);
-            self.fill_now(request, key, epoch, out).0
+            let floor = floor.max(request.earliest(cluster));
+            let repeated = self.repeat(request, key, floor, out).ok();
+            let served = repeated.or_else(|| self.fill_now(request, key, floor, out).0)?;
+            self.count(request, key, false, out.len() - start);
+            Some(Answer { served, was_resident: false })
         };
         Ok(shards.admission().run(Work::Read(worth), filling).await?)
     }
@@ -143,14 +211,24 @@ impl Direct {
         {
             return None;
         }
-        self.fill(request, key, epoch, out)
+        let (served, _) =
+            self.fill(&Request { at: At::Exactly(epoch), ..*request }, key, epoch, out)?;
+        policy.record(key.hash);
+        Some(served)
     }
 
-    fn suits(&self, cache: &Published, key: &Key) -> bool {
-        let Keeping { residents, policy, .. } = &*self.keeping;
+    fn suits(&self, cache: &Published, key: &Key, is_thrifty: bool) -> bool {
+        let policy = &self.keeping.policy;
         cache.fill_cost.may_be_direct()
-            && !residents.contains(key)
-            && !policy.is_due(cache, policy.estimate(key.hash).saturating_add(1))
+            && (is_thrifty || !policy.is_due(cache, policy.estimate(key.hash).saturating_add(1)))
+    }
+
+    /// Notes a read. On a thrifty node, this is how a key becomes resident: if it is hot, or its changes are `dear`.
+    fn count(&self, request: &Request, key: &Key, is_dear: bool, reply_bytes: usize) {
+        let (reads, cost) = (self.keeping.policy.record(key.hash), &request.cache.fill_cost);
+        if cost.has_earned_a_try(reads, is_dear) && self.keeping.is_thrifty_with(request.cache) {
+            self.filler.adopt(request, key, cost.usual_saving(), reply_bytes);
+        }
     }
 
     /// As on the slow way, a fill that costs less than waiting would is let through.
@@ -158,52 +236,81 @@ impl Direct {
         !cache.fill_cost.is_below_a_hop() && self.keeping.shards.admission().must_wait()
     }
 
+    fn repeat(
+        &self,
+        request: &Request,
+        key: &Key,
+        floor: Epoch,
+        out: &mut BytesMut,
+    ) -> Result<Served, Lack> {
+        let Keeping { cluster, residents, memos, .. } = &*self.keeping;
+        let epochs = (request.earliest_shared(floor, residents), residents.done());
+        let Served { epoch, rows } = memos.read(cluster, (request, key), epochs, out)?;
+        self.repeats.increment();
+        Ok(Served { epoch: epoch.max(floor), rows })
+    }
+
     /// A fill that has not waited for a turn, but counts against the present one.
     fn fill(
         &self,
         request: &Request,
         key: &Key,
-        epoch: Epoch,
+        floor: Epoch,
         out: &mut BytesMut,
-    ) -> Option<Served> {
-        let (served, took) = self.fill_now(request, key, epoch, out);
+    ) -> Option<(Served, Price)> {
+        let (served, took) = self.fill_now(request, key, floor, out);
         if !request.cache.fill_cost.is_below_a_hop() {
             self.keeping.shards.admission().charge_for_work(took.time());
         }
-        served
+        Some((served?, took.price()))
     }
 
     fn fill_now(
         &self,
         request: &Request,
         key: &Key,
-        epoch: Epoch,
+        floor: Epoch,
         out: &mut BytesMut,
     ) -> (Option<Served>, Took) {
-        let (Keeping { cluster, policy, .. }, cache, start) =
-            (&*self.keeping, request.cache, out.len());
+        let Keeping { host, cluster, shards, residents, memos, policy, .. } = &*self.keeping;
+        let (cache, start, epoch) =
+            (&**request.cache, out.len(), request.earliest_shared(floor, residents));
         if !(cache.published..=cluster.newest()).contains(&epoch) {
             return (None, Took::default());
         }
-        let (rows, took) = Took::by(|| self.evaluate(request, epoch, out));
+        let may_be_kept = !memos.is_full() || policy.estimate(key.hash) > 2;
+        let sources = AtHand {
+            shards,
+            cache,
+            epoch: Epoch(epoch.0 - u64::from(host.has_bug(Bug::DirectFillLags))),
+            marks: may_be_kept.then(Mutex::default),
+        };
+        let (rows, took) = Took::by(|| evaluate(request, &sources, out));
         cache.fill_cost.record_direct(rows.is_ok(), took);
         let Ok(rows) = rows.inspect_err(|_| out.truncate(start)) else { return (None, took) };
-        policy.record(key.hash);
         [&self.fills, &cache.fills].into_iter().for_each(Counter::increment);
-        (Some(Served { epoch, rows }), took)
+        let served = Served { epoch, rows };
+        if let Some(marks) = &sources.marks {
+            let made = Made {
+                served,
+                price: cache.fill_cost.direct(),
+                marks: &marks.lock(),
+                reply: &out[start..],
+            };
+            memos.keep(cluster, policy, (request, key), made);
+        }
+        (Some(served), took)
     }
+}
 
-    fn evaluate(&self, request: &Request, epoch: Epoch, out: &mut BytesMut) -> SqlResult<u64> {
-        let (Keeping { host, shards, .. }, cache) = (&*self.keeping, &**request.cache);
-        let epoch = Epoch(epoch.0 - u64::from(host.has_bug(Bug::DirectFillLags)));
-        let (sources, mut bench) = (AtHand { shards, cache, epoch }, Bench::take());
-        // Under a watch, an evaluation that ran out of steps cannot be taken for a null.
-        let rows = Meter::new(MOST_DIRECT_STEPS).watch(&|_| Ok(()), || {
-            let filling = bench.fill(&cache.definition.plan, request.args, &sources);
-            let table = filling.now_or_never().expect("nothing that is at hand is waited for")?;
-            render_table(request, &bench, table, out).map(|()| table.len as u64)
-        });
-        bench.put_back();
-        rows?
-    }
+fn evaluate(request: &Request, sources: &AtHand, out: &mut BytesMut) -> SqlResult<u64> {
+    let mut bench = Bench::take();
+    // Under a watch, an evaluation that ran out of steps cannot be taken for a null.
+    let rows = Meter::new(MOST_DIRECT_STEPS).watch(&|_| Ok(()), || {
+        let filling = bench.fill(&request.cache.definition.plan, request.args, sources);
+        let table = filling.now_or_never().expect("nothing that is at hand is waited for")?;
+        render_table(request, &bench, table, out).map(|()| table.len as u64)
+    });
+    bench.put_back();
+    rows?
 }

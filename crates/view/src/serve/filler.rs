@@ -29,7 +29,6 @@ use tributary_host::flights::{Flight, Flights, Passenger, Role};
 use tributary_shard::Worth;
 use tributary_value::{Row, SqlResult, SqlState, Value};
 
-use super::Answer;
 use super::fill::{Evaluated, Evaluator, Order, Piece};
 use crate::dataflow::Page;
 use crate::maintain::{Candidate, LARGEST_SHARE, Resting, least_size};
@@ -48,6 +47,12 @@ const OFFER_PATIENCE: Duration = Duration::from_millis(100);
 const LAST_PATIENCE: Duration = Duration::from_secs(1);
 /// A fill for an older snapshot is not kept. Every write would wait while it was rolled forward.
 const MOST_EPOCHS_OLD: u64 = 256;
+
+/// A read's answer, and whether a resident result gave it.
+pub struct Answer {
+    pub served: Served,
+    pub was_resident: bool,
+}
 
 /// What came of one key's fill.
 #[derive(Clone)]
@@ -127,7 +132,7 @@ enum Purpose {
 }
 
 /// Answers reads on this node, from its memory or by filling their keys.
-pub(super) struct Filler {
+pub struct Filler {
     keeping: Arc<Keeping>,
     evaluator: Evaluator,
     answers: Flights<(Key, Epoch), Filled>,
@@ -185,7 +190,9 @@ impl Filler {
         standing: &Standing,
         out: &mut BytesMut,
     ) -> SqlResult<Answer> {
-        let mut was_resident = !self.keeping.residents.was_left_behind(key);
+        let residents = &self.keeping.residents;
+        let mut was_resident =
+            !residents.find(key).is_some_and(|it| residents.was_left_behind(&it));
         let fresh = request.earliest_shared(epoch, &self.keeping.residents);
         loop {
             if let Some(served) =
@@ -314,6 +321,13 @@ impl Filler {
             At::Exactly(epoch) if is_owed || !self.is_recent(epoch) => true,
             _ if is_owed => false,
             _ if !cache.oversized.may_keep(key) => true,
+            // Its direct fill has failed, but the next is unlikely to.
+            _ if cache.is_flat
+                && cache.fill_cost.is_always_at_hand()
+                && self.keeping.is_thrifty_with(cache) =>
+            {
+                policy.estimate(key.hash) < POPULAR
+            }
             _ => {
                 cache.is_flat
                     && !policy.may_admit(self.rank(cache, request.args, key), cache, key.hash)
@@ -412,7 +426,9 @@ impl Filler {
     ) {
         let (policy, rank) = (&self.keeping.policy, self.rank(request.cache, request.args, key));
         let reads = policy.estimate(key.hash);
-        if !policy.admits_copy(rank, saving, reads, reply_bytes) {
+        if !policy.admits_copy(rank, saving, reads, reply_bytes)
+            || !request.cache.oversized.may_keep(key)
+        {
             return;
         }
         let epoch = request.cache.published.max(self.keeping.cluster.settled());

@@ -112,8 +112,8 @@ impl Forwarder {
         out: &mut BytesMut,
     ) -> Result<Option<SqlResult<Answer>>, Unheard> {
         let is_adrift = self.keeping.cluster.is_adrift();
-        let is_better_here =
-            request.cache.fill_cost.is_below_a_hop() || request.cache.is_self_sufficient();
+        let is_better_here = request.cache.fill_cost.is_below_a_hop()
+            || self.keeping.is_self_sufficient(request.cache);
         if is_better_here || request.formats.has_ranks || is_adrift {
             return Ok(None);
         }

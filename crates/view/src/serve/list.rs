@@ -5,7 +5,8 @@
 //! [together](super::together), unless another reader is filling them, and each is kept only once doing
 //! without it has cost as much as keeping it does. Costly parts, and those that are resident but
 //! behind, are read like any other key. A list of cheap parts that keeps coming back, as the children
-//! of a popular page do, is also kept whole, and is then one hit.
+//! of a popular page do, is also kept whole, and is then one hit. A [thrifty](crate::thrift) node fills
+//! such a list directly, as one key.
 //!
 //! If the query has an order, each part's rows come with their ranks, and are merged by those.
 //!
@@ -83,6 +84,21 @@ impl List<'_> {
         filler.is_done_soon(floor).await;
         if keeping.residents.contains(&whole) {
             return filler.read_here(request, &whole, floor, &Standing::default(), out).await;
+        }
+        let is_here = |args: Row| keeping.residents.contains(&Key::new(request.cache, &args));
+        if !misses.takes_lists_whole(request.cache) {
+            let cache = request.cache;
+            keeping.thrift.charge(
+                &cache.debt,
+                cache.fill_cost.of_keeping(),
+                keeping.residents.quarter(),
+            );
+        } else if !self.is_owed
+            && misses.direct.wants_turn(request.cache, &whole)
+            && !self.parts().all(is_here)
+            && let Some(answer) = misses.direct.read_in_turn(request, &whole, floor, out).await?
+        {
+            return Ok(answer);
         }
         let (start, mut epoch) = (out.len(), request.earliest_shared(floor, &keeping.residents));
         let mut at = if request.is_exact() { request.at } else { At::Earliest(epoch) };

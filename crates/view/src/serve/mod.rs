@@ -27,7 +27,7 @@ use tributary_value::{Cause, SqlError, SqlResult, SqlState};
 use self::direct::Direct;
 use self::elsewhere::Elsewhere;
 pub use self::filler::FillFlight;
-use self::filler::{Filler, Standing};
+use self::filler::{Answer, Filler, Standing};
 use self::forward::{Forwarder, Owner, Unheard};
 pub use self::guests::Absences;
 pub use self::list::List;
@@ -36,13 +36,7 @@ pub use self::owners::{Home, start_of};
 pub use self::refill::{Refilled, Refiller};
 use crate::caches::Caches;
 use crate::resident::Key;
-use crate::{Keeping, Request, Served};
-
-/// A read's answer, and whether a resident result gave it.
-struct Answer {
-    served: Served,
-    was_resident: bool,
-}
+use crate::{Keeping, Published, Request, Served};
 
 /// Decides where a read that missed is answered.
 pub struct Misses {
@@ -60,7 +54,8 @@ impl Misses {
         keeping.host.spawn(keeping.absences.clone().follow(keeping.cluster.clone()));
         Owner { keeping: keeping.clone(), caches, filler: filler.clone() }.start();
         let forwarder = Forwarder::start(keeping.clone(), filler.clone());
-        let (direct, elsewhere) = (Direct::new(keeping.clone()), Elsewhere::start(keeping.clone()));
+        let (direct, elsewhere) =
+            (Direct::new(keeping.clone(), filler.clone()), Elsewhere::start(keeping.clone()));
         Self { keeping, direct, filler, forwarder, elsewhere }
     }
 
@@ -68,7 +63,8 @@ impl Misses {
         Refiller::new(self.keeping.clone(), self.filler.clone(), budget)
     }
 
-    /// Answers without waiting, if that is cheap. A list's parts are keys of their own, so a list is not.
+    /// Answers without waiting, if that is cheap. A list's parts are keys of their own, so a list is not,
+    /// unless there is no time for those.
     pub fn read_at_once(
         &self,
         request: &Request,
@@ -76,10 +72,17 @@ impl Misses {
         floor: Epoch,
         out: &mut BytesMut,
     ) -> Option<Served> {
-        if List::of(request.cache, request.args).is_some() {
+        if !self.takes_lists_whole(request.cache) && List::of(request.cache, request.args).is_some()
+        {
             return None;
         }
-        self.direct.read(request, key, floor, out).inspect(|_| request.cache.misses.increment())
+        let Answer { served, was_resident } = self.direct.read(request, key, floor, out)?;
+        (if was_resident { &request.cache.hits } else { &request.cache.misses }).increment();
+        Some(served)
+    }
+
+    fn takes_lists_whole(&self, cache: &Published) -> bool {
+        self.keeping.is_thrifty_with(cache) && !cache.fill_cost.has_costly_parts()
     }
 
     pub async fn read(&self, request: &Request<'_>, out: &mut BytesMut) -> SqlResult<Served> {
@@ -146,10 +149,10 @@ impl Misses {
     ) -> SqlResult<Answer> {
         let (key, standing) = (Key::new(request.cache, request.args), Standing::default());
         if self.direct.wants_turn(request.cache, &key)
-            && let Some(served) =
+            && let Some(answer) =
                 Box::pin(self.direct.read_in_turn(request, &key, epoch, out)).await?
         {
-            return Ok(Answer { served, was_resident: false });
+            return Ok(answer);
         }
         let mut asked = Ok(None);
         if !(self.keeping.residents.contains(&key) && self.filler.is_done_soon(epoch).await) {

@@ -181,7 +181,7 @@ impl Options {
             postgres_cpus: None,
             program: self.server.clone(),
             redis_servers: None,
-            log_filter: None,
+            variable: None,
         };
         all.confine()?;
         let servers = Servers::start(system, &resources).await?;

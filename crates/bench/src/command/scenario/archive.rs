@@ -16,7 +16,7 @@ use futures::future::{BoxFuture, FutureExt, try_join_all};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_postgres::{Client, Statement};
 
-use super::scene::{Scene, execute, has_code};
+use super::scene::{Common, Scene, execute, has_code};
 use crate::client::connect;
 use crate::machine::spawn_local_thread;
 use crate::servers::Servers;
@@ -89,6 +89,12 @@ impl Reader {
 }
 
 impl Order {
+    pub fn prepare(&self, common: &mut Common) {
+        if self.archive.is_some() {
+            common.keep_every_key();
+        }
+    }
+
     /// The cluster must be idle. Takes one of the generator's cores for itself, if there are several.
     pub async fn start(&self, scene: &mut Scene<'_>, doomed: usize) -> Result<Option<Archive>> {
         let Some(percent) = self.archive else { return Ok(None) };

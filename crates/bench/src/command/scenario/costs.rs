@@ -60,7 +60,8 @@ async fn insert(client: &Client, table: &str, columns: &str, ids: Range<i64>) ->
 }
 
 impl FanOut {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run(mut self) -> Result<()> {
+        self.common.keep_every_key();
         let mut scene = self.common.open("fan-out").await?;
         let client = connect(&scene.servers.target.sql[0]).await?;
         let few = FIRST_ID..FIRST_ID + 100;

@@ -48,7 +48,8 @@ struct Outage<'a> {
 }
 
 impl Options {
-    pub async fn crash(self) -> Result<()> {
+    pub async fn crash(mut self) -> Result<()> {
+        self.archive.prepare(&mut self.common);
         let mut scene = self.play("crash", false).await?;
         let (fullness, hits) =
             (scene.series.column("memory_%"), scene.series.column("resident_hit_%"));
@@ -66,7 +67,8 @@ impl Options {
         scene.close().await
     }
 
-    pub async fn lose_sequencer(self) -> Result<()> {
+    pub async fn lose_sequencer(mut self) -> Result<()> {
+        self.archive.prepare(&mut self.common);
         let mut scene = self.play("lost-sequencer", true).await?;
         let longest = highest(&scene.series.column("longest_write_ms")[USUAL_SECONDS..]);
         judge_residents(&mut scene, self.duration);

@@ -66,7 +66,7 @@ struct Overload<'a> {
 
 impl Options {
     pub async fn run(mut self) -> Result<()> {
-        self.common.setup.log_filter = Some(LOG_FILTER);
+        self.common.setup.variable = Some(("TRIBUTARY_LOG", LOG_FILTER));
         let (name, mix) = match self.by {
             Excess::Misses => return self.flood_with_misses().await,
             Excess::Connections => {

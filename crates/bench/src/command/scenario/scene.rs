@@ -82,6 +82,11 @@ pub struct Scene<'a> {
 }
 
 impl Common {
+    /// For a scenario that needs many keys to be resident, each after a read or two.
+    pub fn keep_every_key(&mut self) {
+        self.setup.variable = Some(("TRIBUTARY_THRIFT", "never"));
+    }
+
     pub async fn open(&self, name: &'static str) -> Result<Scene<'_>> {
         ensure!(self.setup.target == System::Tributary, "scenarios are only for Tributary");
         let is_fresh_or_remote = !self.setup.skip_load || !self.setup.hosts.is_empty();

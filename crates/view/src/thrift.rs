@@ -1,0 +1,113 @@
+//! When a node has no time to make every key resident that has room, or to step every result.
+//!
+//! Building a circuit and letting it in costs several direct fills, and for a cheap plan so does a step. A node that
+//! would spend over a tenth of its time so becomes *thrifty* with the caches that ask most of it. Their keys get
+//! [memos](crate::memos), and only hot or costly ones become resident. A write parks their cheap results, whose readers
+//! then *reassemble* them with a direct fill. The circuit is still there for when that fails.
+//!
+//! The accounts are charged what the other way would have cost, so thrift ends only when the load does.
+//!
+//! Invariant: no answer depends on any of this.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use crate::parking::Quarter;
+
+/// A node may spend this fraction of its threads' time,
+const NODES_SHARE: u32 = 10;
+/// and any one cache this fraction of one thread's, whatever the others do.
+const CACHES_SHARE: u32 = 200;
+/// At once, a cache may spend this fraction of what a thread may.
+const CACHES_BURST: u32 = 10;
+
+/// How many microseconds will have been forgiven by the time that nothing is owed. Racing charges may be lost.
+#[derive(Default)]
+pub struct Debt(AtomicU64);
+
+/// In microseconds.
+#[derive(Clone, Copy)]
+struct Terms {
+    burst: u64,
+    each_quarter: u64,
+}
+
+impl Terms {
+    fn new(burst: Duration, each_quarter: Duration) -> Self {
+        Self {
+            burst: burst.as_micros().min(1 << 60) as u64,
+            each_quarter: each_quarter.as_micros() as u64,
+        }
+    }
+
+    /// Returns whether the burst is used up. A debt of twice that is only read, so that threads can share it.
+    #[inline]
+    fn charge(self, Debt(debt): &Debt, micros: u64, Quarter(now): Quarter) -> bool {
+        let forgiven = u64::from(now) * self.each_quarter;
+        let owed = debt.load(Relaxed).saturating_sub(forgiven);
+        if micros > 0 && owed < 2 * self.burst {
+            debt.store(forgiven + (owed + micros).min(2 * self.burst), Relaxed);
+        }
+        owed >= self.burst
+    }
+}
+
+pub struct Thrift {
+    debt: Debt,
+    of_node: Terms,
+    of_cache: Terms,
+}
+
+impl Thrift {
+    /// Each thread may spend a `burst` at once.
+    pub fn new(burst: Duration, threads: u32) -> Self {
+        Self {
+            debt: Debt::default(),
+            of_node: Terms::new(
+                burst.saturating_mul(threads),
+                Quarter::LENGTH * threads / NODES_SHARE,
+            ),
+            of_cache: Terms::new(burst / CACHES_BURST, Quarter::LENGTH / CACHES_SHARE),
+        }
+    }
+
+    /// Notes what a cache would take if the node were not thrifty with it, and returns whether it is.
+    #[inline]
+    pub fn charge(&self, cache: &Debt, time: Duration, now: Quarter) -> bool {
+        let micros = time.as_micros() as u64;
+        self.of_node.charge(&self.debt, micros, now) & self.of_cache.charge(cache, micros, now)
+    }
+
+    #[inline]
+    pub fn applies_to(&self, cache: &Debt, now: Quarter) -> bool {
+        self.charge(cache, Duration::ZERO, now)
+    }
+
+    pub fn applies_to_any(&self, now: Quarter) -> bool {
+        self.of_node.charge(&self.debt, 0, now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_lasting_load_makes_a_node_thrifty_and_only_with_its_busy_caches() {
+        let (thrift, [busy, quiet]) =
+            (Thrift::new(Duration::from_secs(1), 2), <[Debt; 2]>::default());
+        let mut quarters = (0..).map(Quarter);
+        let mut after = |seconds: usize, percent: u32| {
+            let charge = |now| {
+                [(&busy, percent * 10), (&quiet, 1)]
+                    .map(|(cache, mille)| thrift.charge(cache, Quarter::LENGTH * mille / 1000, now))
+            };
+            quarters.by_ref().take(4 * seconds).map(charge).fold([false; 2], |_, last| last)
+        };
+        assert_eq!(after(600, 19), [false, false]);
+        assert_eq!(after(2, 100), [false, false]);
+        assert_eq!(after(600, 100), [true, false]);
+        assert_eq!(after(11, 0), [false, false]);
+    }
+}
