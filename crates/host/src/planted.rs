@@ -57,6 +57,8 @@ pub enum Bug {
     DirectFillLags,
     /// The keys that every other epoch changed are not stamped, so their memos go on answering.
     StampsMissed,
+    /// A shared subplan is taken to be exact at every later epoch.
+    SubplanGoesStale,
     /// A cached read compares rows with the start of its key's span, and not with its own time.
     BoundStandsStill,
     /// Writes pass by the store's cached blocks.
@@ -91,7 +93,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 36] = [
+    pub const ALL: &[Bug] = &[
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -115,6 +117,7 @@ impl Bug {
         Bug::MirrorGoesStale,
         Bug::DirectFillLags,
         Bug::StampsMissed,
+        Bug::SubplanGoesStale,
         Bug::BoundStandsStill,
         Bug::BlockGoesStale,
         Bug::LeaseForgottenWithNode,
@@ -160,6 +163,7 @@ impl fmt::Display for Bug {
             Bug::DirectFillLags => "direct-fill-lags",
             Bug::StampsMissed => "stamps-missed",
             Bug::BoundStandsStill => "bound-stands-still",
+            Bug::SubplanGoesStale => "subplan-goes-stale",
             Bug::BlockGoesStale => "block-goes-stale",
             Bug::LeaseForgottenWithNode => "lease-forgotten-with-node",
             Bug::LeaseNeverRunsOut => "lease-never-runs-out",

@@ -68,7 +68,10 @@ impl Caches {
         let caches = self.published.pin();
         let stats = caches.iter().map(|(id, cache)| {
             let keys = cache.plans().map(|it| it.keys.load(Relaxed) as u64).sum();
-            let bytes = cache.plans().map(|it| it.bytes.load(Relaxed) as u64).sum();
+            let bytes = cache
+                .plans()
+                .map(|it| (it.bytes.load(Relaxed) + it.shared_bytes.load(Relaxed)) as u64)
+                .sum();
             let (hits, misses) = (cache.hits.get(), cache.misses.get());
             let fill = cache.plans().map(|it| it.fill_cost.usual()).max().unwrap_or_default();
             let (saved, upkeep) =

@@ -29,6 +29,7 @@ mod resident;
 mod serve;
 mod sliding;
 mod stats;
+mod subplans;
 mod thrift;
 
 use std::collections::BTreeMap;
@@ -47,6 +48,7 @@ use tributary_value::wire::Format;
 use tributary_value::{SqlError, SqlResult, Value};
 
 use crate::caches::Caches;
+use crate::dataflow::shared::{Sharing, Subplans};
 use crate::maintain::{Eviction, Inbox, Maintainer};
 use crate::memos::Memos;
 use crate::parking::Quarter;
@@ -92,6 +94,8 @@ pub struct Thresholds {
     pub most_steps: u64,
     /// The most that a node sends of the keys that it reads, when it asks which of them a write changed.
     pub sieve_bytes: usize,
+    /// A subplan may be shared if its state packs into so many bytes, for each kibibyte of its rows.
+    pub least_shared: usize,
     /// How long each thread may spend at once on keeping results, before the node is thrifty.
     pub keeping_burst: Duration,
     /// A test holds the maintainer still for so long before each step.
@@ -111,6 +115,7 @@ impl Default for Thresholds {
             longest_debt: Duration::from_secs(4),
             most_steps: 1 << 25,
             sieve_bytes: 128 << 10,
+            least_shared: 4 << 10,
             keeping_burst: Duration::from_secs(1),
             before_steps: Duration::ZERO,
         }
@@ -138,6 +143,7 @@ struct Keeping {
     shards: Shards,
     residents: Arc<Residents>,
     memos: Memos,
+    subplans: Arc<Subplans>,
     policy: Policy,
     thrift: Thrift,
     absences: Arc<Absences>,
@@ -201,6 +207,8 @@ pub struct Published {
     upqueries: Vec<Counter>,
     keys: AtomicUsize,
     bytes: AtomicUsize,
+    /// Of the subplans that its results share.
+    shared_bytes: Arc<AtomicUsize>,
 }
 
 impl Published {
@@ -223,10 +231,15 @@ impl Published {
             upqueries: definition.sources.iter().map(|_| Counter::default()).collect(),
             keys: AtomicUsize::new(0),
             bytes: AtomicUsize::new(0),
+            shared_bytes: Arc::default(),
             definition,
         };
         cache.slider = Slider::of(&cache);
         cache
+    }
+
+    fn sharing<'a>(&'a self, subplans: &'a Subplans, epoch: Epoch) -> Sharing<'a> {
+        Sharing { subplans, cache: &self.definition, bytes: &self.shared_bytes, epoch }
     }
 
     fn count_upqueries(&self, source: SourceId, keys: usize) {
@@ -342,6 +355,12 @@ impl Views {
             shards,
             residents: residents.clone(),
             memos: Memos::new(budget),
+            subplans: Arc::new(Subplans::new(
+                host.clone(),
+                cluster.clone(),
+                budget,
+                config.thresholds.least_shared,
+            )),
             policy,
             thrift: Thrift::new(config.thresholds.keeping_burst, host.threads() as u32),
             absences: Arc::default(),

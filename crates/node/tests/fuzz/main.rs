@@ -27,6 +27,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use tributary_host::Bug;
 use tributary_testkit::Postgres;
+use tributary_view::Thresholds;
 
 use run::{Counts, Difference, Passed, check};
 use script::Script;
@@ -99,7 +100,9 @@ fn random_caches_that_read_the_clock_agree_with_postgres_and_mostly_hit() {
     let total = |name| passed.iter().map(|it| it.counts[name]).sum::<usize>();
     assert!(total("hits") > total("misses"), "{} hits of {}", total("hits"), total("reads"));
     let (script, bug) = (Script::generate(dice::CLOCK_SEEDS), Some(Bug::BoundStandsStill));
-    assert!(run::check_with(&script, bug, postgres.port(), "planted").is_err());
+    assert!(
+        run::check_with(&script, (bug, Thresholds::default()), postgres.port(), "planted").is_err()
+    );
 }
 
 #[test]
@@ -113,17 +116,32 @@ fn random_caches_with_times_as_parameters_agree_with_postgres() {
 #[test]
 fn direct_fills_agree_with_postgres_unless_they_are_faulty() {
     let postgres = Postgres::start();
-    for (cache_memory, bug) in
-        [(8_000, Bug::DirectFillLags), (run::THRIFTY_MEMORY, Bug::StampsMissed)]
-    {
+    let thrifty = Thresholds { keeping_burst: Default::default(), ..Thresholds::default() };
+    for (cache_memory, thresholds, bug) in [
+        (8_000, Thresholds::default(), Bug::DirectFillLags),
+        (64 << 20, thrifty, Bug::StampsMissed),
+    ] {
         let agrees = |seed, bug| {
             let script = Script { cache_memory, ..Script::generate(seed) };
-            run::check_with(&script, bug, postgres.port(), "direct").is_ok()
+            run::check_with(&script, (bug, thresholds), postgres.port(), "direct").is_ok()
         };
         let seeds = [100, 101, dice::APP_SEEDS, dice::ORM_SEEDS];
         assert_eq!(seeds.map(|seed| agrees(seed, None)), [true; 4]);
         assert!(seeds.iter().any(|seed| !agrees(*seed, Some(bug))), "{bug} goes unnoticed");
     }
+}
+
+#[test]
+fn shared_subplans_agree_with_postgres_unless_they_are_faulty() {
+    let (postgres, thresholds) =
+        (Postgres::start(), Thresholds { least_shared: 0, ..Thresholds::default() });
+    let agrees = |seed, bug| {
+        let script = Script { cache_memory: 64 << 20, ..Script::generate(seed) };
+        run::check_with(&script, (bug, thresholds), postgres.port(), "shared").is_ok()
+    };
+    let seeds = [100, 101, dice::APP_SEEDS, dice::ORM_SEEDS];
+    assert_eq!(seeds.map(|seed| agrees(seed, None)), [true; 4]);
+    assert!(seeds.iter().any(|seed| !agrees(*seed, Some(Bug::SubplanGoesStale))));
 }
 
 /// Prints a reproduction if the seed fails.

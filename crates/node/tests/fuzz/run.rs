@@ -15,6 +15,7 @@ use tributary_node::{Config, Node};
 use tributary_replica::MemoryLog;
 use tributary_store::MemoryStore;
 use tributary_value::Value;
+use tributary_view::Thresholds;
 
 use crate::client::{Client, Reply};
 use crate::cost::Cost;
@@ -50,12 +51,12 @@ pub struct Difference {
 
 /// `schema` is a name that no other run on that PostgreSQL is using.
 pub fn check(script: &Script, postgres: u16, schema: &str) -> Result<Passed, Box<Difference>> {
-    check_with(script, None, postgres, schema)
+    check_with(script, Default::default(), postgres, schema)
 }
 
 pub fn check_with(
     script: &Script,
-    bug: Option<Bug>,
+    setup: (Option<Bug>, Thresholds),
     postgres: u16,
     schema: &str,
 ) -> Result<Passed, Box<Difference>> {
@@ -63,7 +64,7 @@ pub fn check_with(
     let expected = real_time.block_on(ask_postgres(script, postgres, schema)).unwrap();
     let simulated = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
     simulated.block_on(async {
-        let mut cluster = Cluster::start_with(script, bug).await;
+        let mut cluster = Cluster::start_with(script, setup).await;
         let outcome = cluster.compare(script, expected).await;
         cluster.network.shut_down();
         outcome
@@ -99,23 +100,18 @@ pub struct Cluster {
     informed: BTreeSet<usize>,
 }
 
-/// A script with this much cache runs on nodes that are always thrifty.
-pub const THRIFTY_MEMORY: usize = 32 << 20;
-
 impl Cluster {
     pub async fn start(script: &Script) -> Cluster {
-        Self::start_with(script, None).await
+        Self::start_with(script, Default::default()).await
     }
 
-    async fn start_with(script: &Script, bug: Option<Bug>) -> Cluster {
+    async fn start_with(script: &Script, (bug, thresholds): (Option<Bug>, Thresholds)) -> Cluster {
         let network = Network::new(script.seed);
         let start = |index| {
             let host = network.start(format!("n{index}:1").as_str());
             bug.into_iter().for_each(|bug| host.plant(bug));
             let mut config = Config { cache_memory: script.cache_memory, ..Config::default() };
-            if script.cache_memory == THRIFTY_MEMORY {
-                config.thresholds.keeping_burst = std::time::Duration::ZERO;
-            }
+            config.thresholds = thresholds;
             config.cluster.join = vec!["n0:1".into()];
             let (store, log) = (Arc::new(MemoryStore::new()), Arc::new(MemoryLog::new()));
             host.run(Node::start(host.clone(), store, log, config))

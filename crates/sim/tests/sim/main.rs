@@ -53,6 +53,7 @@ mod spares;
 mod stage;
 mod stoppages;
 mod stragglers;
+mod subplans;
 mod sweeps;
 mod tenancies;
 mod thrift;

@@ -20,7 +20,7 @@ use tributary_value::{Scope, SqlError, SqlResult, SqlState, Value, meter, row};
 
 use super::rows::{Bag, Builder, Decoder, Rows, consolidate, require_present};
 use super::rows::{size_of_rows, write_nulls};
-use super::{Cutoff, Env, Opened, Sorted, Sources, State, Stepping};
+use super::{Cutoff, Env, Opened, Sorted, Sources, State, Stepping, beneath_maps, shared};
 
 /// More right rows than this are not kept for one key, if they can simply be read again.
 const MOST_RIGHT_ROWS: usize = if cfg!(test) { 2 } else { 32 };
@@ -65,10 +65,6 @@ fn keeps_right_rows(join: &Join, count: usize) -> bool {
     !(join.right.is_windowed()
         || is_constant(beneath_maps(&join.left))
         || count > MOST_RIGHT_ROWS && is_plain_scan(beneath_maps(&join.right)))
-}
-
-pub fn beneath_maps(operator: &Operator) -> &Operator {
-    if let Operator::Map { input, .. } = operator { beneath_maps(input) } else { operator }
 }
 
 pub fn right_env(env: &[Value], key: &[u8]) -> Env {
@@ -267,7 +263,7 @@ pub async fn open(
         inner.extend(groups.iter().map(|(key, _)| right_env(env, key)));
         grouped.push((left.state, groups));
     }
-    let mut rights = super::open(&join.right, &inner, cutoff, sources).await?.into_iter();
+    let mut rights = shared::open(&join.right, &inner, cutoff, sources).await?.into_iter();
     let mut pairing = Pairing::new(join);
     let mut instances = Vec::with_capacity(envs.len());
     for ((left, groups), env) in grouped.into_iter().zip(envs) {
@@ -342,7 +338,7 @@ impl JoinState {
         let lacking = deltas.iter().filter(|(key, _)| !has_rows(key));
         let inner: Vec<Env> = lacking.map(|(key, _)| right_env(env, key)).collect();
         let mut opened =
-            super::open(&join.right, &inner, cutoff, stepping.sources).await?.into_iter();
+            shared::open(&join.right, &inner, cutoff, stepping.sources).await?.into_iter();
         let mut next_opened = || opened.next().expect("one instance for each key that lacks rows");
         for (key, delta) in deltas {
             let mark = stepping.reroutes.len();

@@ -1,4 +1,4 @@
-//! The operators. They know nothing of epochs, threads or peers.
+//! The operators. They know nothing of threads or peers, and only [`shared`] knows of epochs.
 //!
 //! Each resident result has its own instance of its cache's operator tree, and an operator has
 //! three rules:
@@ -31,6 +31,7 @@ mod leaders;
 mod map;
 mod rows;
 mod scan;
+pub mod shared;
 mod sorted;
 #[cfg(test)]
 mod tests;
@@ -41,6 +42,7 @@ use std::sync::Arc;
 use futures::future::{BoxFuture, FutureExt};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use tributary_epoch::Epoch;
 use tributary_schema::{Change, KeyHash, Operator, Source, SourceId, Window};
 use tributary_shard::{KeyRange, Lacking, Taker};
 use tributary_value::{SqlResult, Value, meter};
@@ -52,15 +54,19 @@ pub use self::decorations::first_entry;
 use self::rows::Rows;
 pub use self::rows::evaluate;
 pub use self::scan::key_of;
+use self::shared::{Share, Sharing};
 pub use self::sorted::Sorted;
 use self::top::Cutoff;
 pub use self::top::shown_range;
+
+/// How many times larger a live state of short rows is than a packed one.
+pub const INFLATION: usize = 12;
 
 /// What an instance's expressions read as their parameters.
 type Env = SmallVec<[Value; 3]>;
 
 /// The sources, at the epoch that an open or a step leads to.
-pub trait Sources: Sync {
+pub trait Sources: Send + Sync + Sized {
     fn lookup(
         &self,
         source: &Arc<Source>,
@@ -91,6 +97,15 @@ pub trait Sources: Sync {
     /// The hashes of all the keys that have [`changes`](Self::changes), in order. A fill has none.
     fn changed(&self) -> &[KeyHash] {
         &[]
+    }
+
+    /// With only the changes after an epoch. Those that are stepped with [`Self::sharing`] must have that.
+    fn after(&self, _epoch: Epoch) -> Option<Self> {
+        None
+    }
+
+    fn sharing(&self) -> Option<Sharing<'_>> {
+        None
     }
 }
 
@@ -126,6 +141,8 @@ enum State {
     Groups(Box<aggregate::Groups>),
     Top(Box<top::Top>),
     Union(Vec<State>),
+    /// Of a join's whole right side.
+    Shared(Box<Share>),
 }
 
 /// A new instance.
@@ -133,6 +150,10 @@ enum State {
 struct Opened {
     state: State,
     rows: Rows,
+}
+
+fn beneath_maps(operator: &Operator) -> &Operator {
+    if let Operator::Map { input, .. } = operator { beneath_maps(input) } else { operator }
 }
 
 /// Opens one instance for each environment.
@@ -198,6 +219,9 @@ fn step<'a>(
 ) -> BoxFuture<'a, SqlResult<Rows>> {
     async move {
         match (operator, state) {
+            (_, state @ State::Shared(_)) => {
+                shared::step(operator, state, env, stepping).boxed().await
+            }
             (Operator::Scan(scan), state) => scan::step(scan, state, env, cutoff, stepping.sources),
             (Operator::Values { .. } | Operator::Unnest { .. } | Operator::Numbered { .. }, _) => {
                 Ok(Rows::new())
@@ -235,6 +259,7 @@ fn step<'a>(
 /// Visits the hash of every source key that an instance reads, once for each scan that does.
 fn keys(operator: &Operator, state: &State, env: &[Value], visit: &mut impl FnMut(KeyHash)) {
     match (operator, state) {
+        (_, State::Shared(share)) => share.keys.iter().for_each(|hash| visit(*hash)),
         (Operator::Scan(scan), _) => {
             // The key was evaluated without an error when the instance was opened.
             if let Ok(Some(key)) = key_of(scan, &[], env) {

@@ -21,10 +21,9 @@ use serde::{Deserialize, Serialize};
 use tributary_schema::{Blob, KeyHash, Operator, Ranking};
 use tributary_value::{Expr, Scope, SqlResult, Value, row_count};
 
-use super::join::beneath_maps;
 use super::leaders::reserve_for;
 use super::rows::{Bag, Rows, Sorter, consolidate, count_copies, require_present, total};
-use super::{Env, Opened, Sources, State, Stepping};
+use super::{Env, Opened, Sources, State, Stepping, beneath_maps};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Cutoff {

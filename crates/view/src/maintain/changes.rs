@@ -14,6 +14,7 @@ use tributary_schema::{Change, KeyHash, Source, SourceId, Window};
 use tributary_shard::{KeyChanges, KeyRange, ReadClass, ReadError, Shards};
 use tributary_value::{SqlError, SqlResult, meter};
 
+use crate::dataflow::shared::Sharing;
 use crate::dataflow::{Sources, count_read};
 
 /// What a row that was looked up may keep alive beside itself.
@@ -204,14 +205,15 @@ pub struct Since<'a> {
     backlog: Vec<(KeyHash, Dated)>,
     changed: Vec<KeyHash>,
     upqueries: &'a Upqueries,
+    sharing: Sharing<'a>,
 }
 
 impl<'a> Since<'a> {
-    pub fn new(backlog: Backlog, upqueries: &'a Upqueries) -> Self {
+    pub fn new(backlog: Backlog, upqueries: &'a Upqueries, sharing: Sharing<'a>) -> Self {
         let backlog = backlog.into_sorted();
         let mut changed: Vec<_> = backlog.iter().map(|(hash, _)| *hash).collect();
         changed.dedup();
-        Self { backlog, changed, upqueries }
+        Self { backlog, changed, upqueries, sharing }
     }
 
     fn of(&self, hash: KeyHash) -> impl Iterator<Item = &KeyChanges> {
@@ -243,6 +245,15 @@ impl Sources for Since<'_> {
 
     fn changed(&self) -> &[KeyHash] {
         &self.changed
+    }
+
+    fn after(&self, epoch: Epoch) -> Option<Self> {
+        let later = self.backlog.iter().filter(|(_, (at, _))| *at > epoch);
+        Some(Self::new(Backlog(later.cloned().collect()), self.upqueries, self.sharing))
+    }
+
+    fn sharing(&self) -> Option<Sharing<'_>> {
+        Some(self.sharing)
     }
 }
 

@@ -13,6 +13,7 @@ use tributary_value::{Meter, SqlResult, SqlState, row};
 use super::Resting;
 use super::changes::{Backlog, Since, Upqueries};
 use super::tables::Slot;
+use crate::dataflow::shared::Subplans;
 use crate::dataflow::{Page, Reroutes, Sources};
 use crate::history::Step;
 use crate::policy::{Price, Saving, timed};
@@ -42,6 +43,7 @@ pub struct Job {
     /// Of the meter, if it is awaited.
     pub most_steps: u64,
     pub upqueries: Arc<Upqueries>,
+    pub subplans: Arc<Subplans>,
     pub refiller: Arc<Refiller>,
 }
 
@@ -93,7 +95,8 @@ impl Job {
         );
         let args = row::decode(&self.resident.key.args)?;
         let (mut circuit, weight) = self.state.wake(self.is_busy);
-        let since = Since::new(self.backlog, &self.upqueries);
+        let sharing = self.resident.cache.sharing(&self.subplans, self.step.end);
+        let since = Since::new(self.backlog, &self.upqueries, sharing);
         // By the time that nobody has waited for a job, the cells may have forgotten its epoch.
         let redecorates = !self.is_awaited && !plan.decorations.is_empty();
         let stepping = async {

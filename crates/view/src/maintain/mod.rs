@@ -426,7 +426,7 @@ impl Maintainer {
     /// A fill that this step had no room for must not outlive an eviction that came after it.
     fn decline_offers(&mut self) {
         let offers: Vec<_> = std::iter::from_fn(|| self.offers.0.try_recv().ok()).collect();
-        self.keeping.host.spawn(aside_if_costly(COSTLY, Box::pin(async { drop(offers) })));
+        self.drop_aside(offers);
     }
 
     /// Those whose results are still here.
@@ -509,7 +509,7 @@ impl Maintainer {
 
     fn evict(&mut self, slot: Slot) {
         if let Some(state) = self.inventory.take_state(slot).filter(Resting::is_slow_to_free) {
-            self.keeping.host.spawn(aside_if_costly(COSTLY, Box::pin(async { drop(state) })));
+            self.drop_aside(vec![state]);
         }
         let resident = self.inventory.remove(slot);
         self.keeping
@@ -520,7 +520,15 @@ impl Maintainer {
 
     /// Evicts all the results of some caches, in a time that does not depend on how many they are.
     fn evict_caches(&mut self, is_doomed: impl Fn(&Cache) -> bool) {
+        self.drop_aside(self.keeping.subplans.remove(&is_doomed));
         self.evictions.add(self.inventory.kill(is_doomed) as u64);
+    }
+
+    /// For what may take long to free.
+    fn drop_aside(&self, all: Vec<impl Send + 'static>) {
+        if !all.is_empty() {
+            self.keeping.host.spawn(aside_if_costly(COSTLY, Box::pin(async { drop(all) })));
+        }
     }
 
     /// Evicts all that depends on the sources whose changes are no longer known.

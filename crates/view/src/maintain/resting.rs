@@ -9,14 +9,12 @@
 use tributary_value::meter::STEPS_PER_BYTE;
 
 use super::allocated;
-use crate::dataflow::Circuit;
+use crate::dataflow::{Circuit, INFLATION};
 
 /// A circuit that packs into more bytes than these stays live: if it is often stepped, or anyway.
 const LIVE_IF_BUSY: usize = 4 << 10;
 /// Unpacking more than this would hold up a step, however seldom it comes.
 const ALWAYS_LIVE: usize = 64 << 10;
-/// How many times larger a live circuit of short rows is than a packed one.
-const INFLATION: usize = 12;
 
 pub enum Resting {
     Packed(Box<[u8]>),

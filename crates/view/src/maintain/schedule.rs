@@ -328,6 +328,7 @@ impl Maintainer {
             is_awaited: true,
             most_steps: self.config.thresholds.most_steps,
             upqueries: upqueries.clone(),
+            subplans: self.keeping.subplans.clone(),
             refiller: self.refiller.clone(),
         }
     }

@@ -10,6 +10,7 @@ use super::Maintainer;
 use super::inventory::Inventory;
 use super::tables::Slot;
 use crate::Keeping;
+use crate::parking::Quarter;
 use crate::policy::Rank;
 use crate::resident::HOT;
 
@@ -49,8 +50,10 @@ pub struct Chores {
     halving_sketch: Option<usize>,
     /// If the last slice ended over the budget: the bytes in use, and how many results it evicted.
     over_budget: Option<(usize, usize)>,
-    /// How many parts of the budget the memos have earned, and the quarter in which that was last judged.
-    ceded: (usize, u32),
+    /// How many parts of the budget the memos have earned.
+    ceded: usize,
+    /// Some chores are done once in each.
+    quarter: u32,
 }
 
 impl Chores {
@@ -106,7 +109,12 @@ impl Maintainer {
         self.inventory.forget_before(self.keeping.cluster.settled().min(residents.done()));
         self.sweep(slice);
         self.age(slice);
-        self.cede_room();
+        let Quarter(now) = self.keeping.residents.quarter();
+        if std::mem::replace(&mut self.chores.quarter, now) != now {
+            self.cede_room();
+            let is_read = |hash| self.inventory.routes.is_read(hash);
+            self.drop_aside(self.keeping.subplans.remove_unused(is_read));
+        }
         self.make_room();
     }
 
@@ -116,9 +124,6 @@ impl Maintainer {
         let keeping = self.keeping.clone();
         let (Keeping { residents, memos, policy, thrift, .. }, now) =
             (&*keeping, keeping.residents.quarter());
-        if std::mem::replace(&mut self.chores.ceded.1, now.0) == now.0 {
-            return;
-        }
         let is_wanted = thrift.applies_to_any(now) && !keeping.shards.admission().is_overloaded();
         let wins = |_: &usize| {
             let least = memos.least_worth(policy, || draw(&mut self.random));
@@ -132,7 +137,7 @@ impl Maintainer {
             })
         };
         let wins = (0..SAMPLE).take_while(|_| is_wanted).filter(wins).count();
-        let parts = &mut self.chores.ceded.0;
+        let parts = &mut self.chores.ceded;
         if memos.is_full() && wins > SAMPLE / 2 {
             *parts = MOST_CEDED.min(*parts + 1);
         } else if !is_wanted || memos.is_full() && wins == 0 && now.0.is_multiple_of(4) {
@@ -186,13 +191,15 @@ impl Maintainer {
         }
     }
 
-    fn fixed_size(&self) -> usize {
-        let Keeping { policy, residents, memos, .. } = &*self.keeping;
-        policy.fixed_size() + residents.cells.fixed_size() + memos.fixed_size()
+    /// All but replies and memos.
+    fn held(&self) -> usize {
+        let Keeping { policy, residents, memos, subplans, .. } = &*self.keeping;
+        let fixed = policy.fixed_size() + residents.cells.fixed_size() + memos.fixed_size();
+        fixed + self.inventory.bytes() + subplans.bytes()
     }
 
     fn used(&self) -> usize {
-        self.fixed_size() + self.inventory.bytes() + self.keeping.residents.reply_bytes()
+        self.held() + self.keeping.residents.reply_bytes()
     }
 
     fn make_room(&mut self) {
@@ -200,7 +207,7 @@ impl Maintainer {
         let (residents, policy, budget) = (&keeping.residents, &keeping.policy, self.config.budget);
         // What is left over is for the replies that readers keep before the next step.
         let shared = budget - budget / 64;
-        let limit = shared - self.chores.ceded.0 * (budget / CEDED_SHARE);
+        let limit = shared - self.chores.ceded * (budget / CEDED_SHARE);
         // A post that reaches many feeds doubles them until it is settled. Letting their readers see
         // it a little early is cheaper than evicting for that moment.
         if self.used() > limit - self.vacant_for_guests()
@@ -224,7 +231,7 @@ impl Maintainer {
         let (room, most) =
             (shared.saturating_sub(self.used()), EVICTIONS_OVER_BUDGET * VISITS_TO_A_FREEING);
         keeping.memos.fit(room, most, policy, || draw(&mut self.random));
-        let held = self.fixed_size() + self.inventory.bytes() + keeping.memos.bytes();
+        let held = self.held() + keeping.memos.bytes();
         residents.allow_replies(budget.saturating_sub(held).min(budget / 4));
         self.bytes.set((self.used() + keeping.memos.bytes()) as f64);
     }

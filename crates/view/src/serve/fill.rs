@@ -24,6 +24,7 @@ use tributary_value::{Cause, SqlError, SqlResult, Value, meter};
 use super::budget::FillBudget;
 use super::commons::Commons;
 use super::together::{Part, Together};
+use crate::dataflow::shared::{Sharing, Subplans};
 use crate::dataflow::{Circuit, Page, Sources, count_read, flat};
 use crate::policy::{Saving, timed};
 use crate::resident::Key;
@@ -46,6 +47,7 @@ struct Upqueries<'a> {
     cache: &'a CacheHandle,
     epoch: Epoch,
     class: ReadClass,
+    subplans: &'a Subplans,
     /// If other fills are likely to make the same lookups.
     commons: Option<&'a Commons>,
     lookups: AtomicUsize,
@@ -111,6 +113,10 @@ impl Sources for Upqueries<'_> {
         self.cache.count_upqueries(source.id, ranges.len() - lacking.len());
         self.lookups.fetch_add(ranges.len() - lacking.len(), Relaxed);
         Ok(lacking)
+    }
+
+    fn sharing(&self) -> Option<Sharing<'_>> {
+        Some(self.cache.sharing(self.subplans, self.epoch))
     }
 
     fn changes(&self, _: SourceId, _: &[u8]) -> impl Iterator<Item = &Change> {
@@ -219,7 +225,9 @@ impl Evaluator {
         let class = if order.is_owed { ReadClass::Maintenance } else { ReadClass::Fill };
         let (lookups, bytes, calls) = Default::default();
         let commons = order.shares_lookups().then_some(&self.commons);
-        let upqueries = Upqueries { shards, cache, epoch, class, commons, lookups, bytes, calls };
+        let subplans = &self.keeping.subplans;
+        let upqueries =
+            Upqueries { shards, cache, epoch, class, subplans, commons, lookups, bytes, calls };
         let together = Together::new(&upqueries);
         let parts: Vec<_> = pieces.iter().map(|_| together.part()).collect();
         let opening = match pieces {

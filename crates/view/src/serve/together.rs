@@ -19,6 +19,7 @@ use tributary_schema::{Change, Source, SourceId, Window};
 use tributary_shard::{KeyRange, Lacking, Taker};
 use tributary_value::SqlResult;
 
+use crate::dataflow::shared::Sharing;
 use crate::dataflow::{Sources, count_read, size_of_windows};
 
 /// What parts have asked of one source, and where each one's answer goes.
@@ -115,6 +116,10 @@ impl<U: Sources> Sources for Part<'_, U> {
         let lacking = self.together.sources.lend(source, ranges, taker)?;
         self.read.lock().0 += ranges.len() - lacking.len();
         Ok(lacking)
+    }
+
+    fn sharing(&self) -> Option<Sharing<'_>> {
+        self.together.sources.sharing()
     }
 
     fn changes(&self, _: SourceId, _: &[u8]) -> impl Iterator<Item = &Change> {
