@@ -35,12 +35,24 @@ pub enum Bug {
     MinorityAcceptsWrites,
     /// A restarted replica trusts its disk, however old or empty.
     RecoverySkipped,
+    /// A snapshot's files are deleted before the store would survive a crash without them.
+    ParcelDiscardedEarly,
     /// A replica that is pledged to one voter deals with the other, and tells nobody.
     PledgeNotKept,
     /// The holder of a pledge vouches without asking whether it was withdrawn.
     NotaryNotAsked,
     /// The holder of a pledge vouches for every later boot of its giver.
     PledgeOutlivesHeir,
+    /// A voucher is honoured for every later boot.
+    VoucherOutlivesNextBoot,
+    /// A replica learns nothing of a boot from the barrier that it takes for it.
+    BarrierNamesNobody,
+    /// A replica keeps vouchers although it has not recovered.
+    VouchersBeforeRecovery,
+    /// A replica keeps every voucher when it says farewell or pledges.
+    VouchersNotGivenUp,
+    /// Vouchers count although the seats have changed.
+    VouchersOutliveSeats,
     /// A lock is granted before the last write to its row shows.
     GrantBeforePublished,
     /// A shard's new leader grants locks without waiting for their holders to claim them.
@@ -93,7 +105,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: &[Bug] = &[
+    pub const ALL: [Bug; 43] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -106,9 +118,15 @@ impl Bug {
         Bug::HitWaitsForEviction,
         Bug::MinorityAcceptsWrites,
         Bug::RecoverySkipped,
+        Bug::ParcelDiscardedEarly,
         Bug::PledgeNotKept,
         Bug::NotaryNotAsked,
         Bug::PledgeOutlivesHeir,
+        Bug::VoucherOutlivesNextBoot,
+        Bug::BarrierNamesNobody,
+        Bug::VouchersBeforeRecovery,
+        Bug::VouchersNotGivenUp,
+        Bug::VouchersOutliveSeats,
         Bug::GrantBeforePublished,
         Bug::ClaimsNotAwaited,
         Bug::LostLockCommits,
@@ -151,9 +169,15 @@ impl fmt::Display for Bug {
             Bug::HitWaitsForEviction => "hit-waits-for-eviction",
             Bug::MinorityAcceptsWrites => "minority-accepts-writes",
             Bug::RecoverySkipped => "recovery-skipped",
+            Bug::ParcelDiscardedEarly => "parcel-discarded-early",
             Bug::PledgeNotKept => "pledge-not-kept",
             Bug::NotaryNotAsked => "notary-not-asked",
             Bug::PledgeOutlivesHeir => "pledge-outlives-heir",
+            Bug::VoucherOutlivesNextBoot => "voucher-outlives-next-boot",
+            Bug::BarrierNamesNobody => "barrier-names-nobody",
+            Bug::VouchersBeforeRecovery => "vouchers-before-recovery",
+            Bug::VouchersNotGivenUp => "vouchers-not-given-up",
+            Bug::VouchersOutliveSeats => "vouchers-outlive-seats",
             Bug::GrantBeforePublished => "grant-before-published",
             Bug::ClaimsNotAwaited => "claims-not-awaited",
             Bug::LostLockCommits => "lost-lock-commits",

@@ -37,6 +37,8 @@ const LOADED_FILE: &str = "quillhouse.json";
 pub struct Setup {
     #[arg(skip)]
     pub variable: Option<(&'static str, &'static str)>,
+    #[arg(skip)]
+    pub rebuild_after: Option<u64>,
     /// The size of the data; 1 is 60 million users
     #[arg(long, default_value_t = 0.01)]
     pub scale: f64,
@@ -305,6 +307,7 @@ impl Setup {
             program: self.server.clone(),
             redis_servers: self.redis_servers.map(NonZeroUsize::get),
             variable: self.variable,
+            rebuild_after: self.rebuild_after,
         }
     }
 }

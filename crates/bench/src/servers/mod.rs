@@ -55,6 +55,8 @@ pub struct Resources {
     pub redis_servers: Option<usize>,
     /// One more for the environment of Tributary's nodes.
     pub variable: Option<(&'static str, &'static str)>,
+    /// Their `--rebuild-after`, if not the usual.
+    pub rebuild_after: Option<u64>,
 }
 
 pub struct Servers {

@@ -182,6 +182,7 @@ impl Options {
             program: self.server.clone(),
             redis_servers: None,
             variable: None,
+            rebuild_after: None,
         };
         all.confine()?;
         let servers = Servers::start(system, &resources).await?;
