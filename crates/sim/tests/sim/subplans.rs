@@ -13,7 +13,7 @@ use crate::stage::{Stage, Statistic, UPQUERIES};
 
 const MS: Duration = Duration::from_millis(1);
 /// No shard keeps that product, since it may overflow.
-const BEST: &str = "SELECT (SELECT max(v.voter * v.thread) FROM votes v WHERE v.thread = t.author) \
+const BEST: &str = "SELECT (SELECT max(v.voter::float8 * v.thread) FROM votes v WHERE v.thread = t.author) \
     FROM threads t WHERE t.id = $1";
 
 fn best(thread: i32) -> String {

@@ -132,7 +132,8 @@ fn namer(operator: &Operator) -> impl Fn(&[Value]) -> Name + use<> {
         });
     }
     let place = std::ptr::from_ref(operator).addr();
-    move |env| (place, row::encode(params.iter().map(|param| &env[*param])))
+    // Any others are added by the joins within it.
+    move |env| (place, row::encode(params.iter().filter_map(|param| env.get(*param))))
 }
 
 /// [Opens](super::open) a join's right side. Only an operator that reads no cutoff from downstream can be shared.

@@ -193,8 +193,8 @@ impl Maintainer {
 
     /// All but replies and memos.
     fn held(&self) -> usize {
-        let Keeping { policy, residents, memos, subplans, .. } = &*self.keeping;
-        let fixed = policy.fixed_size() + residents.cells.fixed_size() + memos.fixed_size();
+        let Keeping { policy, residents, subplans, .. } = &*self.keeping;
+        let fixed = policy.fixed_size() + residents.cells.fixed_size();
         fixed + self.inventory.bytes() + subplans.bytes()
     }
 
@@ -206,11 +206,12 @@ impl Maintainer {
         let keeping = self.keeping.clone();
         let (residents, policy, budget) = (&keeping.residents, &keeping.policy, self.config.budget);
         // What is left over is for the replies that readers keep before the next step.
-        let shared = budget - budget / 64;
-        let limit = shared - self.chores.ceded * (budget / CEDED_SHARE);
+        let stamps = keeping.memos.fixed_size();
+        let shared = budget.saturating_sub(stamps.max(budget / 64));
+        let limit = shared.saturating_sub(self.chores.ceded * (budget / CEDED_SHARE));
         // A post that reaches many feeds doubles them until it is settled. Letting their readers see
         // it a little early is cheaper than evicting for that moment.
-        if self.used() > limit - self.vacant_for_guests()
+        if self.used() + self.vacant_for_guests() > limit
             && self.inventory.superseded_bytes() > budget / 64
         {
             self.inventory.forget_before(residents.done());
@@ -228,12 +229,14 @@ impl Maintainer {
         self.adjust_bar(Rank::Own, rivals);
         self.adjust_bar(Rank::Guest, if is_full { &[Rank::Guest] } else { &[] });
         policy.set_guests_room(limit.saturating_sub(own));
-        let (room, most) =
-            (shared.saturating_sub(self.used()), EVICTIONS_OVER_BUDGET * VISITS_TO_A_FREEING);
+        let (room, most) = (
+            shared.saturating_sub(self.used() + stamps),
+            EVICTIONS_OVER_BUDGET * VISITS_TO_A_FREEING,
+        );
         keeping.memos.fit(room, most, policy, || draw(&mut self.random));
-        let held = self.held() + keeping.memos.bytes();
+        let held = self.held() + stamps + keeping.memos.bytes();
         residents.allow_replies(budget.saturating_sub(held).min(budget / 4));
-        self.bytes.set((self.used() + keeping.memos.bytes()) as f64);
+        self.bytes.set((held + residents.reply_bytes()) as f64);
     }
 
     /// Moves a bar towards the worst of its `rivals`. There are none while there is room.
@@ -260,9 +263,10 @@ impl Maintainer {
             Some((used, evicted)) if self.used() > used => evicted * 2,
             _ => EVICTIONS_OVER_BUDGET,
         };
+        let budget = self.config.budget.saturating_sub(self.keeping.memos.fixed_size());
         for evicted in 0.. {
-            let limit = limit - self.vacant_for_guests();
-            if self.used() <= if evicted < EVICTIONS_AT_ONCE { limit } else { self.config.budget } {
+            let limit = limit.saturating_sub(self.vacant_for_guests());
+            if self.used() <= if evicted < EVICTIONS_AT_ONCE { limit } else { budget } {
                 return;
             }
             if evicted == most {
