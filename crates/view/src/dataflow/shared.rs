@@ -1,6 +1,6 @@
 //! Subplans that several results share.
 //!
-//! A join's right side may hold much for a few rows, as the greatest of an organization's amounts does. Once two keys of a
+//! A join's right side may read or hold much for a few rows, as the greatest of an organization's amounts does. Once two keys of a
 //! cache have opened the same such instance, its state moves to the node's [`Subplans`], and each result keeps a
 //! [`Share`]: the rows, and the source keys. So each still hears of every change. The first to take a change steps the
 //! instance with it, and the others only compare rows. One that finds it gone, or further on, opens it again.
@@ -28,6 +28,8 @@ pub type Subplans = subplans::Subplans<Held>;
 
 /// An entry of the table, and an instance with no state.
 const OVERHEAD: usize = 512;
+/// So many of the meter's steps to open an instance speak for sharing it as much as a byte of its state does.
+const WORK_TO_A_BYTE: usize = 64;
 
 /// What an open or a step needs in order to share.
 #[derive(Clone, Copy)]
@@ -152,9 +154,12 @@ pub(super) fn open<'a>(
         let found = sharing.borrow_all(operator, envs);
         let lacking = envs.iter().zip(&found).filter(|(_, found)| found.is_none());
         let lacking = Vec::from_iter(lacking.map(|(env, _)| env.clone()));
-        let opened = super::open(operator, &lacking, cutoff, sources).await?;
-        let mut own =
-            opened.into_iter().zip(&lacking).map(|(it, env)| sharing.offer(operator, env, it));
+        let (opened, took) = timed(super::open(operator, &lacking, cutoff, sources)).await;
+        let (opened, work) = (opened?, took.steps as usize / WORK_TO_A_BYTE / lacking.len().max(1));
+        let mut own = opened
+            .into_iter()
+            .zip(&lacking)
+            .map(|(it, env)| sharing.offer(operator, env, it, work));
         Ok(found.into_iter().filter_map(|found| found.or_else(|| own.next())).collect())
     }
     .boxed()
@@ -176,11 +181,11 @@ impl Sharing<'_> {
         self.subplans.is_exact(self.cache, instance, self.epoch).then(|| share_of(instance))
     }
 
-    /// Gives up a new instance for a share of it, if it is heavy and another key wants it.
-    fn offer(self, operator: &Operator, env: &[Value], opened: Opened) -> Opened {
+    /// Gives up a new instance for a share of it, if another key wants it, and it is heavy or took much `work`.
+    fn offer(self, operator: &Operator, env: &[Value], opened: Opened, work: usize) -> Opened {
         let counter = postcard::ser_flavors::Size::default();
         let size = postcard::serialize_with_flavor(&opened.state, counter).expect("it only counts");
-        if size < self.subplans.least_bytes * (1 + size_of_rows(&opened.rows) / 1024) {
+        if size.max(work) < self.subplans.least_bytes * (1 + size_of_rows(&opened.rows) / 1024) {
             return opened;
         }
         let (name, key) = (namer(operator)(env), &env[..self.cache.query.params.len()]);

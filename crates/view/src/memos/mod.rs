@@ -12,7 +12,7 @@ mod stamps;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use bytes::BytesMut;
 use hashbrown::HashTable;
@@ -45,6 +45,7 @@ struct Memo {
     checked: AtomicU64,
     /// A dropped source's changes have no notices, so a memo outlasts no change of the catalog.
     catalog: u64,
+    was_repeated: AtomicBool,
     rows: u32,
     /// What its fill took.
     price: Price,
@@ -71,12 +72,17 @@ impl Memo {
 /// By [`Key::hash`]. Of two keys or formats with one hash, only one has a memo.
 type Stripe = HashTable<Memo>;
 
-/// The position and the worth of the worst of a few neighbours, which a `random` number picks.
+/// A few neighbours, which a `random` number picks, with their positions.
+fn sample(stripe: &Stripe, random: u64) -> impl Iterator<Item = (usize, &Memo)> {
+    let places = (0..stripe.num_buckets())
+        .map(move |at| at.wrapping_add(random as usize) & (stripe.num_buckets() - 1));
+    places.filter_map(|at| Some((at, stripe.get_bucket(at)?))).take(SAMPLE)
+}
+
+/// The position and the worth of the worst of those.
 fn sample_worst(stripe: &Stripe, random: u64, policy: &Policy) -> Option<(usize, f32)> {
-    let places =
-        (0..stripe.num_buckets()).map(|at| at.wrapping_add(random as usize) % stripe.num_buckets());
-    let sample = places.filter_map(|at| Some((at, stripe.get_bucket(at)?.worth(policy))));
-    sample.take(SAMPLE).min_by(|a, b| a.1.total_cmp(&b.1))
+    let worths = sample(stripe, random).map(|(at, memo)| (at, memo.worth(policy)));
+    worths.min_by(|a, b| a.1.total_cmp(&b.1))
 }
 
 /// Why no memo has answered.
@@ -160,6 +166,9 @@ impl Memos {
             }
             memo.checked.store(done.0, Relaxed);
         }
+        if !memo.was_repeated.load(Relaxed) {
+            memo.was_repeated.store(true, Relaxed);
+        }
         out.extend_from_slice(reply);
         Ok(Served { epoch: memo.epoch, rows: memo.rows.into() })
     }
@@ -202,6 +211,7 @@ impl Memos {
             epoch,
             checked: epoch.0.into(),
             catalog: catalog.version,
+            was_repeated: false.into(),
             rows: rows as u32,
             price,
             bytes: parts.concat().into(),
@@ -279,9 +289,14 @@ impl Memos {
         }
     }
 
-    /// What the next victim would be worth.
+    /// What the next victim would be worth. Counts can be accidents of the sketch, so that is nothing unless
+    /// another memo, drawn at random, has been of use.
     pub fn least_worth(&self, policy: &Policy, mut random: impl FnMut() -> u64) -> f32 {
         let stripe = self.stripe(random() << 32).read();
-        sample_worst(&stripe, random(), policy).map_or(0.0, |(_, worth)| worth)
+        let is_proven =
+            sample(&stripe, random()).next().is_some_and(|(_, it)| it.was_repeated.load(Relaxed));
+        sample_worst(&stripe, random(), policy)
+            .filter(|_| is_proven)
+            .map_or(0.0, |(_, worth)| worth)
     }
 }

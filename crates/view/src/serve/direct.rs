@@ -32,6 +32,8 @@ use crate::{At, Keeping, Published, Request, Served};
 
 /// No lookup may be able to bring more entries than these, since it is counted only afterwards.
 const MOST_LOOKED_UP: usize = 1 << 14;
+/// One key in so many is tried out of turn, while its cache is not known to be at hand.
+const TRIALS: u64 = 32;
 
 pub struct Direct {
     keeping: Arc<Keeping>,
@@ -125,10 +127,14 @@ impl Direct {
         if !self.suits(cache, key, is_thrifty) {
             return None;
         }
+        // Only a cache that is known to be at hand waits its turn for a direct fill. On a node that is always
+        // overloaded, none would ever be found to be.
+        let is_trial =
+            is_thrifty && !cache.fill_cost.is_at_hand() && key.hash.is_multiple_of(TRIALS);
         let start = out.len();
         let (served, is_dear) = match self.repeat(request, key, floor, out) {
             Ok(served) => (served, false),
-            Err(_) if self.must_wait(cache) => {
+            Err(_) if self.must_wait(cache) && !is_trial => {
                 (!is_thrifty).then(|| cache.wagers.place(cache.fill_cost.usual_saving()));
                 return None;
             }
