@@ -427,6 +427,8 @@ pub struct FillCost {
     direct_time: Average,
     direct_steps: Average,
     direct_share: Average,
+    /// The share of the reads of lukewarm keys' memos that find them stale.
+    stale_share: Average,
 }
 
 #[derive(Default)]
@@ -538,6 +540,18 @@ impl FillCost {
 
     pub fn direct(&self) -> Price {
         Price(self.direct_time.get())
+    }
+
+    pub fn record_memo(&self, is_stale: bool) {
+        // Never zero, which an average takes for having no samples.
+        self.stale_share.record(if is_stale { 1.0 } else { 0.01 });
+    }
+
+    /// What a memo saves a read, and how much more a resident result does. That is never taken for little, since
+    /// only a resident key is sure of an answer.
+    pub fn savings(&self) -> (Price, Price) {
+        let (direct, stale) = (self.direct_time.get(), self.stale_share.get());
+        (Price(direct * (1.0 - stale)), Price(direct * (0.25 + 0.75 * stale)))
     }
 
     /// What it takes a typical machine to fill a key with its state and let it in.

@@ -46,8 +46,6 @@ const OLD_CELL_SIZE: usize = 112;
 const ROWS_TO_A_STEP: f32 = 8.0;
 /// Packing, or unpacking and indexing, in microseconds. It only has to tell large from small.
 const PRICE_OF_A_BYTE: f32 = 0.02;
-/// A guess at the share of its reads that would find a memo stale.
-const STALE_SHARE: f32 = 0.25;
 /// A result that has of late taken this many steps is busy.
 const BUSY: u8 = 8;
 /// So many versions are dropped at once, and as many more as have been made since the last time.
@@ -149,7 +147,7 @@ impl Held {
     pub fn worth_beside_memos(&self, now: Tick, is_thrifty: bool) -> f32 {
         let cost = &self.resident.cache.fill_cost;
         let price = match is_thrifty && cost.is_at_hand() {
-            true => Price(cost.direct().0 * STALE_SHARE),
+            true => cost.savings().1,
             false => self.price_without(),
         };
         price.worth(self.resident.reads.get(now), with_watches(self.size, self.slots))

@@ -32,8 +32,8 @@ use crate::{At, Keeping, Published, Request, Served};
 
 /// No lookup may be able to bring more entries than these, since it is counted only afterwards.
 const MOST_LOOKED_UP: usize = 1 << 14;
-/// One key in so many is tried out of turn, while its cache is not known to be at hand.
-const TRIALS: u64 = 32;
+/// One key in so many serves to learn whether its cache is at hand, and how soon its memos go stale.
+const SAMPLED: u64 = 16;
 
 pub struct Direct {
     keeping: Arc<Keeping>,
@@ -127,12 +127,19 @@ impl Direct {
         if !self.suits(cache, key, is_thrifty) {
             return None;
         }
+        let is_sampled = key.hash.is_multiple_of(SAMPLED);
         // Only a cache that is known to be at hand waits its turn for a direct fill. On a node that is always
         // overloaded, none would ever be found to be.
-        let is_trial =
-            is_thrifty && !cache.fill_cost.is_at_hand() && key.hash.is_multiple_of(TRIALS);
+        let is_trial = is_thrifty && !cache.fill_cost.is_at_hand() && is_sampled;
         let start = out.len();
-        let (served, is_dear) = match self.repeat(request, key, floor, out) {
+        let repeated = self.repeat(request, key, floor, out);
+        if is_sampled
+            && repeated != Err(Lack::Absent)
+            && self.keeping.policy.estimate(key.hash) < 2 * POPULAR
+        {
+            cache.fill_cost.record_memo(repeated.is_err());
+        }
+        let (served, is_dear) = match repeated {
             Ok(served) => (served, false),
             Err(_) if self.must_wait(cache) && !is_trial => {
                 (!is_thrifty).then(|| cache.wagers.place(cache.fill_cost.usual_saving()));
@@ -299,7 +306,7 @@ impl Direct {
         if let Some(marks) = &sources.marks {
             let made = Made {
                 served,
-                price: cache.fill_cost.direct(),
+                price: cache.fill_cost.savings().0,
                 marks: &marks.lock(),
                 reply: &out[start..],
             };
