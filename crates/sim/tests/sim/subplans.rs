@@ -12,20 +12,23 @@ use tributary_sim::Layout;
 use crate::stage::{Stage, Statistic, UPQUERIES};
 
 const MS: Duration = Duration::from_millis(1);
-/// No shard keeps that product, since it may overflow.
-const BEST: &str = "SELECT (SELECT max(v.voter::float8 * v.thread) FROM votes v WHERE v.thread = t.author) \
-    FROM threads t WHERE t.id = $1";
 
-fn best(thread: i32) -> String {
-    BEST.replace("$1", &thread.to_string())
-}
-
+/// No shard keeps these products, since they may overflow. The first holds every one, and the second only reads them.
 #[tokio::test(start_paused = true)]
 async fn a_subquery_that_many_keys_show_is_read_held_and_stepped_once() {
+    share("2 * count(DISTINCT v.voter::float8 * v.thread)", 10_000).await;
+    share("max(v.voter::float8 * v.thread)", 1000).await;
+}
+
+async fn share(value: &str, least_bytes: u64) {
+    let query = format!(
+        "SELECT (SELECT {value} FROM votes v WHERE v.thread = t.author) FROM threads t WHERE t.id = $1"
+    );
+    let best = |thread: i32| query.replace("$1", &thread.to_string());
     let stage = Stage::with(Layout { nodes: 1, replicas: 1, ..Layout::default() }).await;
     stage.run("INSERT INTO threads SELECT n, 2, 0 FROM generate_series(1, 200) n").await;
     stage.run("INSERT INTO votes SELECT 2, n FROM generate_series(1, 3000) n").await;
-    stage.run(&format!("CREATE CACHE c AS {BEST}")).await;
+    stage.run(&format!("CREATE CACHE c AS {query}")).await;
     stage.expect(&best(1), "6000").await;
     let one = stage.statistic(Statistic::Bytes).await;
     stage.expect(&best(2), "6000").await;
@@ -34,7 +37,7 @@ async fn a_subquery_that_many_keys_show_is_read_held_and_stepped_once() {
         assert_eq!(stage.cost_of_miss(&best(thread), "6000").await, 1);
     }
     let all = stage.statistic(Statistic::Bytes).await;
-    assert!(one > 10_000 && two > 2 * one && all < two + 200 * 800, "{one} {two} {all}");
+    assert!(one > least_bytes && two > 2 * one && all < two + 200 * 800, "{one} {two} {all}");
     for voter in (2995..=3000).rev() {
         stage.run(&format!("DELETE FROM votes WHERE thread = 2 AND voter = {voter}")).await;
         let upqueries = stage.total(UPQUERIES);
