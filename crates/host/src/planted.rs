@@ -101,6 +101,10 @@ pub enum Bug {
     PendingTablesUntold,
     /// A node takes any announcement to cover the snapshot that a session has seen.
     SnapshotIgnored,
+    /// A result is kept although a commit that its fill lacks has already been heard of.
+    KeptFillUntested,
+    /// A kept result is served before the node has heard of all that the session has seen.
+    KeptFloorIgnored,
 }
 
 impl Bug {
@@ -151,6 +155,8 @@ impl Bug {
         Bug::HolderIgnoresLease,
         Bug::PendingTablesUntold,
         Bug::SnapshotIgnored,
+        Bug::KeptFillUntested,
+        Bug::KeptFloorIgnored,
     ];
 }
 
@@ -202,6 +208,8 @@ impl fmt::Display for Bug {
             Bug::HolderIgnoresLease => "holder-ignores-lease",
             Bug::PendingTablesUntold => "pending-tables-untold",
             Bug::SnapshotIgnored => "snapshot-ignored",
+            Bug::KeptFillUntested => "kept-fill-untested",
+            Bug::KeptFloorIgnored => "kept-floor-ignored",
         })
     }
 }

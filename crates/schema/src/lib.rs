@@ -19,7 +19,6 @@ mod map;
 mod mutation;
 mod names;
 mod ordering;
-mod pack;
 mod plan;
 mod rel;
 mod renew;
@@ -34,7 +33,9 @@ mod tagged;
 mod texts;
 mod unfinished;
 mod upstream;
+pub mod varint;
 mod walk;
+mod watched;
 
 pub use blob::Blob;
 pub use catalog::*;
@@ -54,7 +55,6 @@ pub use names::{
     schema_among, schema_name,
 };
 pub use ordering::Ordering;
-pub use pack::{Unpacked, pack};
 pub use plan::*;
 pub use rel::*;
 pub use restoring::Restoring;
@@ -68,3 +68,4 @@ pub use tagged::Tagged;
 pub use texts::*;
 pub use unfinished::Addition;
 pub use upstream::*;
+pub use watched::*;

@@ -6,6 +6,8 @@
 //!
 //! Invariant: no answer depends on how far this has got. What has to go is unreadable already.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use super::Maintainer;
 use super::inventory::Inventory;
 use super::tables::Slot;
@@ -195,7 +197,7 @@ impl Maintainer {
     fn held(&self) -> usize {
         let Keeping { policy, residents, subplans, .. } = &*self.keeping;
         let fixed = policy.fixed_size() + residents.cells.fixed_size();
-        fixed + self.inventory.bytes() + subplans.bytes()
+        fixed + self.inventory.bytes() + subplans.bytes() + residents.foreign_bytes.load(Relaxed)
     }
 
     fn used(&self) -> usize {

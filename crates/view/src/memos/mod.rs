@@ -246,9 +246,7 @@ impl Memos {
         for frame in frames {
             match self.bytes() {
                 0 => self.stamps.stamp_all(frame.epoch),
-                _ => {
-                    frame.advances.iter().for_each(|it| self.stamps.hear(&it.notices, frame.epoch))
-                }
+                _ => self.stamps.hear(frame),
             }
         }
     }

@@ -9,7 +9,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-use tributary_epoch::{Epoch, Notice, Notices};
+use tributary_epoch::{Epoch, Frame, Roster};
 use tributary_schema::{KeyHash, SourceId};
 
 /// An entry is an epoch, and then so many bits of a key's [`Mark`].
@@ -63,19 +63,21 @@ impl Stamps {
     }
 
     /// Epochs must come in order.
-    pub fn hear(&self, notices: &Notices, epoch: Epoch) {
-        for notice in notices.iter() {
-            match *notice {
-                Notice::Key { hash, .. } | Notice::Inline { hash, .. } => self.stamp(hash, epoch),
-                Notice::All { source } => self.of_source(source).store(epoch.0, Release),
-                Notice::Many { .. } => {}
-            }
+    pub fn hear(&self, Frame { digest, epoch, .. }: &Frame) {
+        for column in digest.columns() {
+            column.hashes().for_each(|hash| self.stamp(hash, *epoch));
         }
-        for (source, roster) in notices.rosters() {
-            match roster.hashes().len() > LONGEST_ROSTER {
-                true => self.of_source(*source).store(epoch.0, Release),
-                false => roster.hashes().iter().for_each(|hash| self.stamp(*hash, epoch)),
-            }
+        digest
+            .sweeps()
+            .iter()
+            .for_each(|it| self.stamp_many(it.source, it.roster.as_ref(), *epoch));
+    }
+
+    /// Without a roster, any key may have changed.
+    fn stamp_many(&self, source: SourceId, roster: Option<&Roster>, epoch: Epoch) {
+        match roster.map(Roster::hashes).filter(|hashes| hashes.len() <= LONGEST_ROSTER) {
+            Some(hashes) => hashes.iter().for_each(|hash| self.stamp(*hash, epoch)),
+            None => self.of_source(source).store(epoch.0, Release),
         }
     }
 
@@ -120,7 +122,6 @@ impl Stamps {
 mod tests {
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
-    use tributary_epoch::Roster;
 
     use super::*;
 
@@ -140,7 +141,7 @@ mod tests {
         let mut last = vec![0; 20_000];
         for epoch in 1..=100_000 {
             let key = rng.random_range(0..last.len());
-            stamps.hear(&Notice::Key { source: SOURCE, hash: hash(key) }.into(), Epoch(epoch));
+            stamps.stamp(hash(key), Epoch(epoch));
             last[key] = epoch;
         }
         let changed = || last.iter().copied().enumerate().filter(|(_, epoch)| *epoch > 0);
@@ -153,15 +154,14 @@ mod tests {
     fn a_roster_stamps_its_keys_or_if_it_is_long_its_source() {
         let stamps = Stamps::new(1 << 20);
         for (epoch, length) in [(1, LONGEST_ROSTER), (2, LONGEST_ROSTER + 1)] {
-            let mut notices = Notices::default();
-            notices.list(SOURCE, Roster::new((1..=length).map(hash).collect()));
-            stamps.hear(&notices, Epoch(epoch));
+            let roster = Roster::new((1..=length).map(hash).collect());
+            stamps.stamp_many(SOURCE, Some(&roster), Epoch(epoch));
             assert_eq!(
                 [0, length].map(|key| is_unchanged(&stamps, key, epoch - 1)),
                 [epoch == 1, false]
             );
         }
-        stamps.hear(&Notice::All { source: SOURCE }.into(), Epoch(3));
+        stamps.stamp_many(SOURCE, None, Epoch(3));
         assert_eq!([2, 3].map(|since| is_unchanged(&stamps, 0, since)), [false, true]);
     }
 }

@@ -31,7 +31,7 @@ async fn earn_cache(client: &Client, sql: &str, expected: &str) {
     .await;
 }
 
-fn follow_again(pair: &Pair, flags: &str) {
+pub fn follow_again(pair: &Pair, flags: &str) {
     let (url, peer) = (pair.upstream_url("follower"), pair.cluster.describe(0, "peer"));
     succeed(
         tributary(&format!("follow {url} --peer {peer} {flags}"))

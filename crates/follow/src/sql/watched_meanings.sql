@@ -1,0 +1,10 @@
+-- What else can change a kept result, beyond what can change a native cache's.
+(SELECT sum(hashtextextended(concat(rolname, rolsuper, rolinherit, rolbypassrls), oid::int8)) FROM pg_roles),
+(SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM (
+    SELECT xmin FROM pg_namespace WHERE nspname NOT LIKE 'pg\_t%'
+    UNION ALL SELECT xmin FROM pg_enum
+    UNION ALL SELECT xmin FROM pg_type WHERE oid = ANY(ARRAY(SELECT enumtypid FROM pg_enum))
+    UNION ALL SELECT xmin FROM pg_collation WHERE oid >= 16384
+    UNION ALL SELECT xmin FROM pg_ts_config
+    UNION ALL SELECT xmin FROM pg_ts_config_map
+    UNION ALL SELECT xmin FROM pg_ts_dict) AS others)
