@@ -65,7 +65,7 @@ impl Stamps {
     /// Epochs must come in order.
     pub fn hear(&self, Frame { digest, epoch, .. }: &Frame) {
         for column in digest.columns() {
-            column.hashes().for_each(|hash| self.stamp(hash, *epoch));
+            column.iter().for_each(|notice| self.stamp(notice.hash, *epoch));
         }
         digest
             .sweeps()
