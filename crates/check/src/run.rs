@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
+use futures::TryFutureExt;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -41,6 +42,9 @@ pub struct Options {
     /// Each node's budget for cached results
     #[arg(long, default_value = "2MiB", value_name = "SIZE")]
     pub cache_memory: String,
+    /// Have the nodes repeat replies and fill parked results directly, as they do under load
+    #[arg(long, conflicts_with = "hosts")]
+    pub thrifty: bool,
     /// Use TLS and passwords everywhere, and try to get past them
     #[arg(long, conflicts_with = "hosts")]
     pub secure: bool,
@@ -50,6 +54,9 @@ pub struct Options {
     /// Put the cluster in front of a PostgreSQL, to which some writers go directly
     #[arg(long, conflicts_with_all = ["hosts", "secure", "backups"])]
     pub follow: bool,
+    /// Have it keep PostgreSQL's replies, and send half of the cached reads in a form that only those can answer
+    #[arg(long, requires = "follow")]
+    pub kept: bool,
     /// How many rows the one transaction of the fault huge-write changes
     #[arg(long, default_value_t = 1_000_000, value_name = "N")]
     pub huge_rows: i64,
@@ -151,12 +158,18 @@ async fn on_processes(options: &Options, dir: PathBuf, recorder: &Arc<Recorder>)
         nodes: options.nodes.into(),
         shards: options.shards,
         cache_memory: options.cache_memory.clone(),
+        thrifty: options.thrifty,
         follows: options.follow,
+        keeps_results: options.kept,
         proxied: kinds.contains(&Kind::Delay),
     };
     let mut cluster = Cluster::start(config.clone(), recorder.clone()).await?;
     let bulk_rows = if kinds.contains(&Kind::HugeWrite) { options.huge_rows } else { 1 };
-    let upstream = options.follow.then(|| Upstream { target: Postgres::target(), bulk_rows });
+    let upstream = options.follow.then(|| Upstream {
+        target: Postgres::target(),
+        bulk_rows,
+        keeps_results: options.kept,
+    });
     let load =
         Load::prepare(recorder.clone(), cluster.targets(), upstream, options.extras()).await?;
     let clients = load.start(options.seed, options.rush);
@@ -164,7 +177,7 @@ async fn on_processes(options: &Options, dir: PathBuf, recorder: &Arc<Recorder>)
     let backups = (options.backups)
         .then(|| tokio::spawn(backup::take_some(load.clone(), config.clone(), duration)));
     let saboteur = Saboteur::new(&mut cluster, load.clone(), options.seed);
-    match saboteur.run(&kinds, duration).await {
+    match saboteur.run(&kinds, duration).and_then(|()| load.check_results_were_kept()).await {
         Ok(()) => load.finish(clients, options.settling()).await,
         Err(error) => {
             recorder.stuck(format!("{error:#}"));

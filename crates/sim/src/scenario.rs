@@ -32,6 +32,8 @@ const WIPED: u64 = 6_000_000_000;
 const SWAMPED: u64 = 7_000_000_000;
 const CONTESTED: u64 = 8_000_000_000;
 const ELASTIC: u64 = 20_000_000_000;
+/// The upper half of each of those ranges.
+const THRIFTY: u64 = 500_000_000;
 const LARGE_ONE_IN: u64 = 30;
 
 #[derive(Debug)]
@@ -71,7 +73,10 @@ pub struct Scenario {
 
 impl Scenario {
     pub fn draw(seed: u64, dice: &mut Dice) -> Scenario {
-        let scenario = Scenario::draw_any(dice);
+        let mut scenario = Scenario::draw_any(dice);
+        if seed % UPHEAVALS >= THRIFTY {
+            scenario.layout.config.thresholds.keeping_burst = Duration::ZERO;
+        }
         match seed {
             ELASTIC.. => scenario.into_elastic(seed, dice),
             CONTESTED.. => scenario.into_contested(seed, dice),
@@ -308,6 +313,7 @@ fn draw_layout(dice: &mut Dice) -> Layout {
     // From no room for mirrors, through slices of them and gaps, to all of them whole.
     config.lookup_memory = [256 << 10, 0, 256 << 10, 2 << 10, 6 << 10][(nodes + 2 * shards) % 5];
     config.survey_every = Duration::from_millis(100);
+    config.keys_in_a_turn = 1;
     Layout {
         nodes,
         voters: 0,

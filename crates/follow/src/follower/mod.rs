@@ -9,10 +9,12 @@ mod backlog;
 mod barriers;
 mod copy;
 mod flush;
+mod herald;
 mod load;
 mod pace;
 mod parts;
 mod pieces;
+mod publisher;
 mod publishing;
 mod rounds;
 mod rows;
@@ -21,6 +23,7 @@ mod spool;
 mod start;
 mod stream;
 mod tables;
+mod thrift;
 mod watch;
 
 use std::sync::Arc;
@@ -38,8 +41,8 @@ use tributary_value::{SqlError, SqlState};
 
 pub(crate) use self::publishing::outlast_transactions;
 pub(crate) use self::start::drop_slot;
-use crate::messages::{AskReport, Barrier, Glance, Report};
-use crate::{Follow, Node, catalog, follower_of, until_following, upstream_mut};
+use crate::messages::{AskReport, Barrier, Glance, Listen, Report, Savings};
+use crate::{Follow, Node, catalog, failover, follower_of, until_following, upstream_mut};
 
 /// How often a node looks whether following has fallen to it. That reads only memory.
 const TURN_CHECK: Duration = Duration::from_millis(50);
@@ -53,7 +56,10 @@ const RETRY: Duration = Duration::from_millis(250);
 pub struct Desk {
     barriers: Mutex<Option<mpsc::Sender<Asked>>>,
     glances: Mutex<Option<mpsc::Sender<Responder<Glance>>>>,
+    /// With its term.
+    ledger: Mutex<Option<(u64, Arc<announcer::Ledger>)>>,
     report: Mutex<Report>,
+    takings: thrift::Takings,
     pace: pace::Pace,
     /// How often PostgreSQL has failed to send the stream since the position last moved.
     stream_failures: AtomicU32,
@@ -89,6 +95,19 @@ pub fn answer_peers(node: &Arc<Node>) {
         }
     });
     let follower = node.clone();
+    node.host.on_request(move |_, listen: Listen, responder| {
+        if let Some((_, ledger)) =
+            follower.desk.ledger.lock().clone().filter(|it| it.0 == listen.term)
+        {
+            follower.host.spawn(async move { responder.reply(ledger.herald.answer(listen).await) });
+        }
+    });
+    let follower = node.clone();
+    node.host.on_request(move |_, Savings(savings), responder| {
+        follower.desk.takings.note_savings(savings);
+        responder.reply(());
+    });
+    let follower = node.clone();
     node.host.on_request(move |_, AskReport, responder| {
         responder.reply(follower.desk.report.lock().clone());
     });
@@ -118,6 +137,7 @@ pub async fn take_turns(node: &Arc<Node>) {
             () = keep_following(node) => {}
             () = until_turn_is(false) => {}
             () = gauge_tables(node) => {}
+            () = failover::tidy_standbys(node) => {}
         }
         *node.desk.report.lock() = Report::default();
     }
@@ -158,6 +178,7 @@ async fn keep_following(node: &Arc<Node>) {
             tracing::warn!(%error, "not following PostgreSQL; trying again");
         }
         last = Some(error);
+        _ = failover::seek_primary(node).await;
         sleep(RETRY).await;
     }
 }

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use bytes::{BufMut, Bytes};
@@ -18,6 +19,7 @@ use tributary_value::resolve::postgres::{self, Kind};
 use tributary_value::wire::Format;
 use tributary_value::{Expr, Function, JsonOp, SqlError, SqlResult, Type, Value, Zone};
 
+use super::scan::Traits;
 use crate::codec::{Body, Output, is_instant};
 use crate::prepared::Prepared;
 use crate::{Account, Shared};
@@ -43,7 +45,11 @@ pub struct Route {
     /// Whether a cache reads the same tables, so that the query may fit it with other literals.
     pub is_near: bool,
     pub reads_zone: bool,
-    pub cached: Option<Cached>,
+    pub cached: Option<Arc<Cached>>,
+    /// Whether it has no cache, and PostgreSQL's replies to it might be kept.
+    pub may_be_kept: bool,
+    /// Whether one has been.
+    pub is_kept: AtomicBool,
     /// Why it is relayed, if a cache has its shape or a parameter's type is at fault.
     pub objection: Option<String>,
 }
@@ -82,6 +88,8 @@ impl Route {
             is_near: false,
             reads_zone: false,
             cached: None,
+            may_be_kept: false,
+            is_kept: false.into(),
             objection: None,
         };
         if let Some(text) = text
@@ -100,12 +108,34 @@ impl Route {
             route.reads_zone = prepared.reads_zone;
             if prepared.matches_a_cache() {
                 match Cached::new(text, &declared, prepared, &tables) {
-                    Ok(cached) => route.cached = Some(cached),
+                    Ok(cached) => route.cached = Some(Arc::new(cached)),
                     Err(why) => route.objection = Some(why),
                 }
             }
         }
+        route.may_be_kept = route.cached.is_none()
+            && catalog.upstream.as_ref().is_some_and(|it| it.automatic.is_on)
+            && text.is_some_and(|text| Traits::of(text.as_bytes()).effects.reads);
         route
+    }
+
+    /// The same under another catalog, without parsing or binding it again. `None` unless it has a cache, and
+    /// all that has changed is other tables and new caches.
+    fn carried_over(&self, catalog: &Catalog) -> Option<Route> {
+        let cached = self.cached.clone()?;
+        tributary_follow::still_serves(&cached.prepared.catalog, catalog, &cached.tables).then(
+            || Route {
+                definition: self.definition.clone(),
+                zone: self.zone.clone(),
+                version: catalog.version,
+                shape: self.shape.clone(),
+                account: self.account.clone(),
+                cached: Some(cached),
+                is_kept: false.into(),
+                objection: None,
+                ..*self
+            },
+        )
     }
 
     pub fn account(&self, shared: &Shared) -> &Account {
@@ -297,8 +327,15 @@ impl Routes {
             return route;
         }
         let old = find(&generations.old);
+        let earlier = generations.young.get(&hash).or(generations.old.get(&hash));
+        let earlier =
+            earlier.filter(|it| it.suits(it.version, zone) && it.is_of(definition)).cloned();
         drop(generations);
-        let route = old.unwrap_or_else(|| Arc::new(Route::new(definition, zone, catalog())));
+        let route = old.unwrap_or_else(|| {
+            let catalog = catalog();
+            let carried = earlier.and_then(|it| it.carried_over(&catalog));
+            Arc::new(carried.unwrap_or_else(|| Route::new(definition, zone, catalog)))
+        });
         let mut generations = self.0.write();
         generations.young.insert(hash, route.clone());
         generations.young_bytes += definition.len();

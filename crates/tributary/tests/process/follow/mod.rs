@@ -6,6 +6,7 @@
 mod access;
 mod automatic;
 mod binding;
+mod clock;
 mod copying;
 mod drivers;
 mod exactness;
@@ -13,6 +14,7 @@ mod extensions;
 mod failover;
 mod harmless;
 mod history;
+mod kept;
 mod migrations;
 mod operations;
 mod outage;
