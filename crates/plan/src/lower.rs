@@ -195,7 +195,7 @@ impl Lowering<'_, '_> {
         let Some(order) = order.filter(|order| !order.is_empty()) else { return Vec::new() };
         let by_keys = rivals(&mut self.names, &block, (&needed, known), &order).map(|[it, _]| it);
         let in_order =
-            || by_time_or_in_order(&block, (known, self.times), &order).map(|[_, it]| it);
+            || by_time_or_in_order(&block, (known, self.times), &order).map(|[it, _]| it);
         let steps = match by_keys.or_else(in_order) {
             Some(steps) => steps.into_iter().filter(|step| step.leads.is_some()).collect(),
             None => {

@@ -66,7 +66,8 @@ pub fn by_time_or_in_order(
     }
     let mut by_time = in_order.clone();
     by_time[at].leads = None;
-    Some([by_time, in_order])
+    // A first window is small, and shows whether the period has enough of the best.
+    Some([in_order, by_time])
 }
 
 /// Whether what is stored decides how many rows it has.

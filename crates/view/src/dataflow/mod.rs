@@ -35,6 +35,7 @@ mod sorted;
 #[cfg(test)]
 mod tests;
 mod top;
+mod trials;
 
 use std::sync::Arc;
 

@@ -10,9 +10,6 @@
 //! all. When too few are left, the window is read again around a new cutoff. When far too many have
 //! gathered, it picks a last row and drops the rest, which needs no shard. So it does
 //! without a window, but keeps more in [reserve](reserve_for), since it would have to read all again.
-//!
-//! If its input is [either](Operator::Either) of two, each in turn may read four times as much as
-//! before, until one is done. That costs a small multiple of what the better one would alone.
 
 use std::ops::Range;
 
@@ -24,6 +21,7 @@ use tributary_value::{Expr, Scope, SqlResult, Value, row_count};
 use super::join::beneath_maps;
 use super::leaders::reserve_for;
 use super::rows::{Bag, Rows, Sorter, consolidate, count_copies, require_present, total};
+use super::trials::Trials;
 use super::{Env, Opened, Sources, State, Stepping};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -80,22 +78,6 @@ fn capacity_for(length: usize, needed: usize, spare: usize) -> usize {
     length.max(needed).saturating_add(spare.saturating_mul(3))
 }
 
-/// How many entries to read next, if `read` of them gave only `found` of the rows that are needed.
-pub fn widened(read: usize, found: usize, needed: usize) -> usize {
-    let at_that_rate = read.saturating_mul(needed + 2 * spare(needed)).checked_div(found);
-    at_that_rate
-        .map_or(read.saturating_mul(4), |it| it.clamp(read + read / 2, read.saturating_mul(8)))
-}
-
-/// An input without a window may read this many times as much as its rival. Once open, it hears
-/// only of its own rows, where a window over a whole table hears of every write.
-const HEAD_START: usize = if cfg!(test) { 1 } else { 16 };
-
-/// The [`Cutoff::ration`] for each of a ranking's `ways`.
-pub fn ration(ways: &[Operator], wanted: usize) -> Option<usize> {
-    (ways.len() > 1).then(|| wanted.saturating_mul(HEAD_START))
-}
-
 impl Top {
     pub async fn open(
         input: &Operator,
@@ -104,23 +86,27 @@ impl Top {
         sources: &impl Sources,
     ) -> SqlResult<Top> {
         let shown = shown_range(ranking, env)?;
-        let mut wanted = shown.end.saturating_add(spare(shown.end));
         let (envs, ways) = ([env.into()], input.ways());
+        let mut trials = Trials::new(ways, shown.end);
         loop {
-            let mut found = 0;
-            for (way, input) in ways.iter().enumerate() {
-                let ration = ration(ways, wanted);
-                let mut cutoff = Cutoff { wanted, ration, ..Cutoff::default() };
-                let opened = match super::open(input, &envs, &mut cutoff, sources).await {
-                    Err(_) if cutoff.is_crowded => continue,
-                    opened => opened?.remove(0),
-                };
-                found = total(&opened.rows) as usize;
-                if found >= shown.end || cutoff.through.is_none() {
-                    return Top::new((way, input, opened), (wanted, cutoff.through), ranking, env);
+            let (Trials { way, wanted, .. }, mut cutoff) = (&trials, trials.cutoff());
+            let opened = match super::open(&ways[*way], &envs, &mut cutoff, sources).await {
+                Err(_) if cutoff.is_crowded => {
+                    trials.advance(0);
+                    continue;
                 }
+                opened => opened?.remove(0),
+            };
+            let found = total(&opened.rows) as usize;
+            if found >= shown.end || cutoff.through.is_none() {
+                return Top::new(
+                    (*way, &ways[*way], opened),
+                    (*wanted, cutoff.through),
+                    ranking,
+                    env,
+                );
             }
-            wanted = widened(wanted, if ways.len() > 1 { 0 } else { found }, shown.end);
+            trials.advance(found);
         }
     }
 

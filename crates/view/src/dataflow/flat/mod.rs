@@ -19,7 +19,8 @@ use tributary_value::{SqlResult, Value};
 use self::bench::Envs;
 pub use self::bench::{Bench, Table};
 use super::circuit::{calls_for_checking, starts_checked};
-use super::top::{Cutoff, ration, shown_range, spare, widened};
+use super::top::{Cutoff, shown_range};
+use super::trials::Trials;
 use super::{Page, Sources};
 
 /// Whether a flat fill makes as few rounds of lookups as a circuit. It ranks one instance after another.
@@ -81,23 +82,17 @@ impl Bench {
         sources: &impl Sources,
     ) -> SqlResult<Table> {
         let (shown, ways) = (shown_range(ranking, self.env(env, 0))?, input.ways());
-        let (mut wanted, mark) = (shown.end.saturating_add(spare(shown.end)), self.mark());
+        let (mut trials, mark) = (Trials::new(ways, shown.end), self.mark());
         loop {
-            let mut found = 0;
-            for way in ways {
-                self.go_back(mark);
-                let mut cutoff =
-                    Cutoff { wanted, ration: ration(ways, wanted), ..Cutoff::default() };
-                let table = match self.evaluate(way, env, &mut cutoff, sources).await {
-                    Err(_) if cutoff.is_crowded => continue,
-                    table => table?,
-                };
-                found = table.len;
-                if found >= shown.end || cutoff.through.is_none() {
-                    return self.sorted(table, (0, &ranking.order), env, shown);
+            self.go_back(mark);
+            let mut cutoff = trials.cutoff();
+            match self.evaluate(&ways[trials.way], env, &mut cutoff, sources).await {
+                Err(_) if cutoff.is_crowded => trials.advance(0),
+                Ok(table) if table.len < shown.end && cutoff.through.is_some() => {
+                    trials.advance(table.len)
                 }
+                table => return self.sorted(table?, (0, &ranking.order), env, shown),
             }
-            wanted = widened(wanted, if ways.len() > 1 { 0 } else { found }, shown.end);
         }
     }
 
