@@ -36,6 +36,7 @@ mod sorted;
 #[cfg(test)]
 mod tests;
 mod top;
+mod trials;
 
 use std::sync::Arc;
 
