@@ -67,6 +67,10 @@ pub enum Bug {
     MirrorGoesStale,
     /// A direct fill reads at the epoch before the one that it answers for.
     DirectFillLags,
+    /// The keys that every other epoch changed are not stamped, so their memos go on answering.
+    StampsMissed,
+    /// A shared subplan is taken to be exact at every later epoch.
+    SubplanGoesStale,
     /// A cached read compares rows with the start of its key's span, and not with its own time.
     BoundStandsStill,
     /// Writes pass by the store's cached blocks.
@@ -105,7 +109,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 45] = [
+    pub const ALL: [Bug; 47] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -134,6 +138,8 @@ impl Bug {
         Bug::WalkEndsEarly,
         Bug::MirrorGoesStale,
         Bug::DirectFillLags,
+        Bug::StampsMissed,
+        Bug::SubplanGoesStale,
         Bug::BoundStandsStill,
         Bug::BlockGoesStale,
         Bug::LeaseForgottenWithNode,
@@ -185,7 +191,9 @@ impl fmt::Display for Bug {
             Bug::WalkEndsEarly => "walk-ends-early",
             Bug::MirrorGoesStale => "mirror-goes-stale",
             Bug::DirectFillLags => "direct-fill-lags",
+            Bug::StampsMissed => "stamps-missed",
             Bug::BoundStandsStill => "bound-stands-still",
+            Bug::SubplanGoesStale => "subplan-goes-stale",
             Bug::BlockGoesStale => "block-goes-stale",
             Bug::LeaseForgottenWithNode => "lease-forgotten-with-node",
             Bug::LeaseNeverRunsOut => "lease-never-runs-out",
