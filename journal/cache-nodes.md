@@ -35,6 +35,9 @@ One place told the two apart: shards refused a revoked role's late writes only i
 
 Its deputy had passed its last plea on after its death. A deputy now drops a plea whose connection has closed. A machine that vanishes closes nothing, and can still cost 80 ms more than a lease, as can a cache node that relays.
 
+On real processes, 2,000 were started and killed in turn beside three empty stores, each at a new address. The median one was ready in about 70 ms, and the slowest in 490.
+Afterwards the membership had three nodes, and no store's memory had grown since the thousandth.
+
 ## Not built
 
 A cluster of one store takes no cache nodes. After a restart it lets no stranger's message in, since [nobody can vouch for its disk](recovery.md), and a node without a disk cannot either.
