@@ -155,7 +155,7 @@ impl Options {
             postgres_cpus: None,
             program: None,
             redis_servers: None,
-            log_filter: None,
+            variable: None,
             rebuild_after: None,
         };
         if redis {

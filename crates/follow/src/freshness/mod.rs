@@ -310,15 +310,24 @@ mod tests {
     use super::*;
 
     fn nowhere() -> Server {
-        let (host, port, database, user, password) = Default::default();
-        Server { host, port, database, user, password, tls: Tls::Disable, is_bound: false }
+        let (host, port, database, user, password, standbys) = Default::default();
+        Server {
+            host,
+            port,
+            database,
+            user,
+            password,
+            standbys,
+            tls: Tls::Disable,
+            is_bound: false,
+        }
     }
 
     fn with_a_cache(catalog: &Catalog) -> Catalog {
         let mut catalog = crate::catalog::begin(catalog, nowhere());
         let (sql, tables, problem, motive) = Default::default();
         let upstream = Arc::make_mut(catalog.upstream.as_mut().unwrap());
-        upstream.caches.insert("c".into(), Wanted { sql, tables, problem, motive });
+        upstream.caches.insert("c".into(), Wanted { sql, tables, problem, motive, tick: None });
         let query = crate::catalog::bind_cache("SELECT 1", &catalog).unwrap();
         tributary_plan::create_cache(&catalog, "c", "SELECT 1", query).unwrap()
     }

@@ -143,6 +143,16 @@ impl Held {
         self.resident.cache.fill_cost.price_of(self.saving)
     }
 
+    /// What it saves for each byte, beside a memo that would save as much until the next change.
+    pub fn worth_beside_memos(&self, now: Tick, is_thrifty: bool) -> f32 {
+        let cost = &self.resident.cache.fill_cost;
+        let price = match is_thrifty && cost.is_at_hand() {
+            true => cost.savings().1,
+            false => self.price_without(),
+        };
+        price.worth(self.resident.reads.get(now), with_watches(self.size, self.slots))
+    }
+
     /// Whether it is read often enough to take steps that no reader has asked for.
     pub fn is_in_use(&self) -> bool {
         let Resident { reads, parking, cache, .. } = &*self.resident;
@@ -453,6 +463,7 @@ impl Inventory {
                 reads,
                 history,
                 parking,
+                reassembly: Default::default(),
                 is_costly: saving.is_costly(),
             }),
             state: Some(state),
