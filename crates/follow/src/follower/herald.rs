@@ -160,6 +160,9 @@ mod tests {
         };
         assert_eq!(tokio::join!(waited(), deaf).0, HEARING + DRIFT);
         herald.note_applied(Lsn(20));
+        assert_eq!(listen(Some(1)).await.imprints.len(), 1);
+        tokio::time::sleep(2 * HEARING).await;
+        herald.note_applied(Lsn(20));
         assert_eq!(listen(Some(1)).await.first, 2);
     }
 }
