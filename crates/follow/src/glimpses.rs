@@ -89,12 +89,10 @@ impl Glimpses {
         let mut replies = None;
         if !chosen.is_empty() {
             // The division fails if they have grown far beyond what was measured.
-            let bytes =
-                Vec::from_iter(chosen.keys().map(|oid| format!("pg_relation_size({oid}, 'main')")));
             let all = format!(
                 "BEGIN ISOLATION LEVEL REPEATABLE READ; {sql}; {IMPATIENCE};
-                 SELECT WHERE 1 / ({} <= {})::int = 0; {}; COMMIT",
-                bytes.join("+"),
+                 SELECT {} HAVING 1 / (sum(bytes) <= {})::int = 0; {}; COMMIT",
+                sizes(&chosen),
                 2 * TOTAL_BYTES,
                 Vec::from_iter(chosen.values().map(|name| glimpse(name))).join(";")
             );

@@ -771,7 +771,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             let message = Message { tag: whole[0], body: whole.slice(5..) };
             bytes += size + size_of::<Message>();
             match (message.tag, &mut found) {
-                (b'D', Ok(_)) if bytes > COLLECTED_BYTES => {
+                (b'D' | b'd', Ok(_)) if bytes > COLLECTED_BYTES => {
                     found = Err(SqlError::unsupported("so large a reply"))
                 }
                 (tag, Ok(found)) if tags.contains(&tag) => found.push(message),

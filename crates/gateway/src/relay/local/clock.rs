@@ -31,7 +31,8 @@ impl<C: Client> RelayedSession<'_, C> {
         draft: &mut Draft,
     ) -> Attempt<RangeInclusive<i64>> {
         if draft.begin.is_none() && !self.talk.in_upstream_block() {
-            return self.postgres_time().or_relay();
+            // The queries of one batch share a transaction too.
+            return self.postgres_time().filter(|_| self.reader.is_lone_read).or_relay();
         }
         if self.reader.block_time.is_none() {
             self.reader.block_time = Box::pin(self.ask_block_time(draft)).await?;
