@@ -10,6 +10,9 @@ use tributary_follow::is_signed_type;
 
 use crate::census::Census;
 
+/// Asks for them. It must run with only `pg_catalog` on the `search_path`.
+pub const FACTS: &str = include_str!("facts.sql");
+
 #[derive(Deserialize)]
 pub struct Facts {
     /// Why the query's results cannot be kept.
@@ -32,6 +35,7 @@ pub struct Relation {
     pub bytes: u64,
     /// Itself and all beneath it, if the query names it.
     pub family: Vec<u32>,
+    /// At least those of its key, and those that were asked for.
     pub columns: BTreeMap<u32, Column>,
 }
 
@@ -62,19 +66,12 @@ impl Relation {
 }
 
 impl Facts {
-    /// It must run with only `pg_catalog` on the `search_path`.
-    pub fn question(census: &Census) -> String {
-        let lists = [
-            ("RELATIONS", &census.relations),
-            ("FUNCTIONS", &census.functions),
-            ("OPERATORS", &census.operators),
-            ("TYPES", &census.types),
-            ("GIVEN", &census.given_types),
-            ("PARSED", &census.parsed_types),
-        ];
-        lists.iter().fold(include_str!("facts.sql").into(), |sql: String, (name, oids)| {
-            sql.replace(name, &format!("'{oids:?}'::oid[]"))
-        })
+    /// For [`FACTS`], as text.
+    pub fn arguments(census: &Census, columns: &BTreeSet<u32>) -> Vec<String> {
+        let Census { relations, functions, operators, types, given_types, parsed_types, .. } =
+            census;
+        let lists = [relations, functions, operators, types, given_types, parsed_types, columns];
+        lists.map(|list| format!("{list:?}")).into()
     }
 
     /// The tables that hold the rows of one that the query names.

@@ -1,11 +1,13 @@
 -- What the catalogs say of the things that a query names, as JSON. It runs in the client's session.
+-- It takes the relations, functions, operators, types, types of given values, types that are cast to by way of
+-- text, and the numbers of the columns that matter apart from keys.
 WITH RECURSIVE
 family (root, member) AS (
-    SELECT r, r FROM unnest(RELATIONS) r
+    SELECT r, r FROM unnest($1::oid[]) r
     UNION SELECT root, inhrelid FROM family JOIN pg_inherits ON inhparent = member),
 -- With those that they are made of.
 types (oid, is_given) AS (
-    SELECT unnest(TYPES), false UNION SELECT unnest(GIVEN), true
+    SELECT unnest($4::oid[]), false UNION SELECT unnest($5::oid[]), true
     UNION SELECT part, is_given FROM types, LATERAL (
         SELECT unnest(ARRAY[typelem, typbasetype]
             || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)
@@ -13,7 +15,7 @@ types (oid, is_given) AS (
         FROM pg_type t WHERE t.oid = types.oid) parts (part)),
 called AS MATERIALIZED (
     SELECT oid, proname, provolatile, prolang, prokind, proconfig FROM pg_proc
-    WHERE oid = ANY (FUNCTIONS || ARRAY(SELECT oprcode::oid FROM pg_operator WHERE oid = ANY (OPERATORS)))),
+    WHERE oid = ANY ($2::oid[] || ARRAY(SELECT oprcode::oid FROM pg_operator WHERE oid = ANY ($3::oid[])))),
 doubts (why) AS (
     -- These stable ones read only their arguments, the settings in a result's key, and catalogs that are watched.
     SELECT format('it calls %s, which may read more than its arguments', oid::regprocedure) FROM called
@@ -32,9 +34,9 @@ doubts (why) AS (
     SELECT format('it has a value of the type %s', types.oid::regtype) FROM types, LATERAL (
         SELECT FROM pg_type t WHERE t.oid = types.oid AND (
             t.oid < 16384 AND typname ~ '^(reg(?!config)|aclitem|timetz)'
-            OR typrelid <> 0 AND typrelid <> ALL (RELATIONS)
+            OR typrelid <> 0 AND typrelid <> ALL ($1::oid[])
             OR typtype = 'd' AND is_given
-            OR t.oid = ANY (PARSED) AND typtype <> 'e'
+            OR t.oid = ANY ($6::oid[]) AND typtype <> 'e'
                 AND (SELECT provolatile <> 'i' FROM pg_proc p WHERE p.oid = typinput)) OFFSET 0) odd
     UNION ALL
     SELECT 'the database is not in UTF-8' WHERE getdatabaseencoding() <> 'UTF8')
@@ -64,5 +66,6 @@ SELECT json_build_object(
                     bool_or(attnum = ANY ((indkey::int2[])[0:indnkeyatts - 1]) AND indimmediate
                         AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'd' THEN indisprimary END) AS is_key
                 FROM pg_index WHERE indrelid = c.oid AND indisvalid AND indpred IS NULL) indexes
-            WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped))), '{}')
+            WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND (relreplident = 'f' OR attnum = ANY (
+                $7::int2[] || ARRAY(SELECT unnest(indkey) FROM pg_index WHERE indrelid = c.oid AND (indisprimary OR indisreplident))))))), '{}')
         FROM pg_class c WHERE c.oid = ANY (ARRAY(SELECT member FROM family))))

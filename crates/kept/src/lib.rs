@@ -36,6 +36,7 @@ use tributary_host::{Bug, Counter, Gauge, Host};
 use tributary_schema::Watchlist;
 
 pub use self::allowance::Allowance;
+pub use self::facts::FACTS;
 pub use self::landmark::{LANDMARK, Landmark};
 pub use self::recipe::{Findings, Recipe, Study};
 pub use self::shapes::{Shape, Shapes, Verdict};
@@ -48,6 +49,8 @@ const MAX_REPLY_BYTES: usize = 1 << 20;
 /// A shape asks again for any that are left out.
 const MAX_WANTED: usize = 1024;
 
+/// While an application warms up, its first reads of many tables fall within this.
+const WATCHING_PAUSE: Duration = Duration::from_millis(500);
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 
 /// One node's kept results.
@@ -212,5 +215,6 @@ async fn have_watched(follow: &Follow, mut wishes: mpsc::Receiver<u32>) {
     let mut oids = Vec::new();
     while wishes.recv_many(&mut oids, MAX_WANTED).await > 0 {
         _ = follow.watch(&BTreeSet::from_iter(oids.drain(..))).await;
+        sleep(WATCHING_PAUSE).await;
     }
 }

@@ -102,9 +102,12 @@ impl<'t> Study<'t> {
         Ok(Study { query, census })
     }
 
-    /// For the client's session, with only `pg_catalog` on its `search_path`.
-    pub fn question(&self) -> String {
-        Facts::question(&self.census)
+    /// For [`FACTS`](crate::FACTS).
+    pub fn arguments(&self) -> Vec<String> {
+        let Scans { pins, boundaries, .. } = Scans::of(&self.query);
+        let pinned = pins.iter().flat_map(|pin| pin.joined().iter().chain([&pin.place]));
+        let places = pinned.chain(boundaries.iter().map(|it| &it.place));
+        Facts::arguments(&self.census, &places.map(|it| it.column).collect())
     }
 
     /// From the one value that is the `answer` to that.

@@ -292,8 +292,8 @@ pub struct Conversation {
     pub may_have_freed: bool,
     /// If PostgreSQL has the recheck prepared, whether that lists them.
     prepared_recheck: Option<bool>,
-    /// Whether it has the question for the bearings prepared.
-    pub has_bearings: bool,
+    /// The names of our other statements that it has.
+    pub lasting: Vec<&'static [u8]>,
     statements: FxHashMap<Name, Statement>,
     statement_bytes: usize,
     /// Whether PostgreSQL lacks the unnamed statement.
@@ -475,7 +475,7 @@ impl Conversation {
             Frees::None => {}
             Frees::One(name) => self.forget(name),
             Frees::All => {
-                (self.prepared_recheck, self.has_bearings) = (None, false);
+                (self.prepared_recheck, self.lasting) = (None, Vec::new());
                 self.statements.retain(|name, _| name.is_empty());
                 self.statement_bytes = self.statements.values().map(Statement::bytes).sum();
                 self.pending_parses()

@@ -3,6 +3,7 @@
 //! Invariant: none disturbs the client's unnamed statement or portal.
 
 use bytes::BytesMut;
+use tributary_kept::FACTS;
 use tributary_upstream::{identifier, literal, put_message};
 
 use super::Conversation;
@@ -10,8 +11,6 @@ use crate::relay::vet::BEARINGS;
 
 /// The name of our own statement and portal upstream, which no client would choose for one of its own.
 pub const OURS: &[u8] = b"tributary\x01relay\0";
-/// That of [`BEARINGS`], which stays prepared.
-const TAKING_BEARINGS: &[u8] = b"tributary\x01bearings\0";
 /// How many messages PostgreSQL sends in reply to [`put_own_statement`].
 pub const OWN_STATEMENT_REPLIES: usize = 6;
 
@@ -58,12 +57,26 @@ pub fn close_own_portal(out: &mut BytesMut) {
 impl Conversation {
     /// Adds [`BEARINGS`] to a batch of ours.
     pub fn take_bearings(&mut self) {
+        self.put_lasting(b"tributary\x01bearings\0", &BEARINGS, &[]);
+    }
+
+    /// The same for [`FACTS`].
+    pub fn ask_facts(&mut self, arguments: &[String]) {
+        self.put_lasting(b"tributary\x01facts\0", FACTS, arguments);
+    }
+
+    /// Runs a statement that stays prepared, since planning it takes longer than running it.
+    fn put_lasting(&mut self, name: &'static [u8], sql: &str, arguments: &[String]) {
         let out = &mut self.to_send;
-        if !std::mem::replace(&mut self.has_bearings, true) {
-            put_message(out, b'C', &[b"S", TAKING_BEARINGS]);
-            put_message(out, b'P', &[TAKING_BEARINGS, BEARINGS.as_bytes(), b"\0\0\0"]);
+        if !self.lasting.contains(&name) {
+            self.lasting.push(name);
+            put_message(out, b'C', &[b"S", name]);
+            put_message(out, b'P', &[name, sql.as_bytes(), b"\0\0\0"]);
         }
-        put_message(out, b'B', &[OURS, TAKING_BEARINGS, &[0; 6]]);
+        let sized = |it: &String| [&(it.len() as u32).to_be_bytes(), it.as_bytes()].concat();
+        let (count, values) =
+            (arguments.len() as u16, Vec::from_iter(arguments.iter().flat_map(sized)));
+        put_message(out, b'B', &[OURS, name, &[0; 2], &count.to_be_bytes(), &values, &[0; 2]]);
         put_execution(out);
     }
 }

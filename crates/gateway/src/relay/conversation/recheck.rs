@@ -9,7 +9,7 @@ use super::{Batch, Conversation, End, OURS, Reply};
 use crate::relay::is_fatal;
 use crate::relay::vet::{RECHECK, STATEMENTS};
 
-/// The one statement of ours that stays prepared.
+/// Its statement stays prepared.
 const RECHECKING: &[u8] = b"tributary\x01recheck\0";
 
 impl Conversation {

@@ -65,7 +65,7 @@ impl<C: Client> RelayedSession<'_, C> {
             .end_with(if in_block || ending == Ending::Rollback { undo } else { &["COMMIT"] })
             .await?;
         if self.talk.status() == b'E' {
-            self.talk.has_bearings = false;
+            self.talk.lasting.clear();
             close_own_portal(&mut self.talk.to_send);
             _ = self.end_with(undo).await?;
         }

@@ -82,7 +82,7 @@ impl<C: Client> RelayedSession<'_, C> {
             return Ok(Verdict::Refuse("PostgreSQL did not show one tree for it".into()));
         };
         let recipe = match Study::of(&tree, &types) {
-            Ok(study) => study.recipe(&self.ask_facts(&study.question(), draft).await?),
+            Ok(study) => study.recipe(&self.ask_facts(&study.arguments(), draft).await?),
             Err(why) => Err(why),
         };
         Ok(match recipe {
@@ -92,12 +92,17 @@ impl<C: Client> RelayedSession<'_, C> {
         })
     }
 
-    async fn ask_facts(&mut self, question: &str, draft: &Draft) -> Attempt<String> {
+    async fn ask_facts(&mut self, arguments: &[String], draft: &Draft) -> Attempt<String> {
         let opening = self.open_aside(draft);
-        let settings = ["SET LOCAL search_path = pg_catalog, pg_temp", "SET LOCAL jit = off"];
-        for statement in settings.into_iter().chain([question]) {
+        let settings = [
+            "SET LOCAL search_path = pg_catalog, pg_temp",
+            "SET LOCAL jit = off",
+            "SET LOCAL plan_cache_mode = force_generic_plan",
+        ];
+        for statement in settings {
             put_own_statement(&mut self.talk.to_send, statement.as_bytes());
         }
+        self.talk.ask_facts(arguments);
         let replies = self.close_aside(opening + settings.len(), Ending::Commit).await?;
         let replies =
             replies.inspect_err(|error| tracing::debug!(%error, "a query could not be studied"));
