@@ -13,7 +13,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until};
@@ -22,21 +22,19 @@ use tributary_host::workers::wake_at;
 use tributary_host::{Address, Bug, Counter, Histogram, Host, Responder};
 use tributary_replica::Postmark;
 
-use crate::ceiling::Ceiling;
-use crate::confirm::{self, Questions};
-use crate::grid::Grid;
-use crate::lease::floor::{self, HowFar};
-use crate::lease::holders::{self, Holders};
+use crate::lease::holders::Holders;
 use crate::lease::register::{Note, Roll};
-use crate::lease::{Lease, aside, renewal};
+use crate::lease::{HowFar, Lease};
 use crate::line::Line;
+use crate::questions::Questions;
 use crate::relay::messages::{Down, NodeSet, Parcel, Pulse, Up};
 use crate::relay::{Bundle, CUT_OFF, HEARTBEAT, Output, Relay};
 use crate::revocations::Revocations;
+use crate::sequencer::local::Local;
 use crate::sequencer::service::Sequencer;
 use crate::state::State;
 use crate::stoppage::Standstills;
-use crate::timeline::{Frames, Indexed, Timeline};
+use crate::timeline::{Frames, Timeline};
 use crate::touched::TouchTable;
 use crate::{
     ClusterTime, Config, Epoch, Frame, Membership, NodeId, Outcome, Position, Schema, ShardId,
@@ -161,7 +159,6 @@ pub(crate) struct Node {
     /// Those who have asked it what has settled since it last did.
     pub askers: Mutex<Vec<Responder<HowFar>>>,
     pub confirmations: Questions<Epoch>,
-    pub ceiling: Ceiling,
     /// See [`Pulse::everywhere`].
     pub everywhere: Watermark,
     pub membership: Shared<Membership>,
@@ -181,6 +178,7 @@ pub(crate) struct Node {
     core: Mutex<Core>,
     tick_sooner: Notify,
     epochs: Counter,
+    notices: Counter,
     pub freshness: Histogram,
     view_delay: Histogram,
     late_views: Counter,
@@ -211,7 +209,7 @@ impl Node {
         let node = Arc::new(Node {
             host: host.clone(),
             id,
-            touched: TouchTable::new(epoch, config.timeline_bytes / 4, now),
+            touched: TouchTable::new(epoch, config.idle_timeline_bytes() / 4, now),
             config,
             sequencer,
             newest: Watermark::default(),
@@ -224,7 +222,6 @@ impl Node {
             roll_changed: Notify::new(),
             askers: Mutex::default(),
             confirmations: Questions::new(),
-            ceiling: Ceiling::default(),
             everywhere: Watermark::default(),
             membership: Shared::new(&state.membership),
             schema: Shared::new(&state.schema),
@@ -240,6 +237,9 @@ impl Node {
             core: Mutex::new(core),
             tick_sooner: Notify::new(),
             epochs: host.metrics().counter("tributary_epochs_total", "Epochs received."),
+            notices: host
+                .metrics()
+                .counter("tributary_notices_total", "Changed keys that epochs named."),
             view_delay: host.metrics().histogram(
                 "tributary_view_delay_seconds",
                 "From an epoch's arrival until this node's caches show it.",
@@ -269,16 +269,6 @@ impl Node {
         let this = node.clone();
         host.spawn(async move {
             this.standstills.watch(id, || this.sequencer.replicas.obstacles()).await
-        });
-        renewal::start(&node);
-        floor::start(&node);
-        host.spawn(aside::suspect_link(node.clone()));
-        host.spawn(holders::call_rolls(node.clone()));
-        host.spawn(confirm::confirm_epochs(node.clone()));
-        node.sequencer.attach(&node);
-        let (this, grid) = (Arc::downgrade(&node), Grid::new(id, node.config.fully_connected));
-        host.route_casual_calls(move |to| {
-            grid.go_between(to, &this.upgrade()?.membership.current.load())
         });
         node
     }
@@ -509,15 +499,6 @@ impl Node {
         });
     }
 
-    /// Takes a frame that this node's sequencer has just made.
-    pub fn publish(&self, frame: Arc<Frame>) {
-        self.act(|core, now| {
-            let epoch = frame.epoch;
-            self.receive(core, vec![frame].into(), false, now);
-            self.note_gap(core, self.host.address(), epoch, now);
-        });
-    }
-
     /// Takes frames that were fetched to fill a gap.
     pub fn fill(&self, frames: Frames) {
         self.act(|core, now| self.receive(core, frames.into(), false, now));
@@ -576,18 +557,18 @@ impl Node {
     }
 
     fn apply(&self, core: &Core, frame: &Arc<Frame>, now: Instant) {
-        let indexed = Indexed::new(frame.clone(), now);
         self.touched.note(frame, now);
         let mut timeline = self.timeline.write();
-        timeline.push(indexed);
+        timeline.push(frame, now);
         self.sequencer.witness.note(timeline.state());
-        timeline.trim(self.settled.get(), core.relay.done(), self.config.timeline_bytes);
+        timeline.trim(self.settled.get(), core.relay.done(), &self.config);
         drop(timeline);
         if frame.is_memorable() {
             self.memorable.notify_one();
         }
         self.announce_newest();
         self.epochs.increment();
+        self.notices.add(frame.digest.notices() as u64);
         for decision in &frame.decisions {
             if let Some(waiter) = self.undecided.lock().remove(&decision.transaction) {
                 _ = waiter.send(decision.outcome(frame.epoch));
@@ -638,35 +619,6 @@ impl Node {
             self.apply_early(core, &mut applied, now);
             self.pass_on(core, applied, Bundle::default(), now);
         });
-    }
-
-    /// This node leads the sequencer, which is at the epoch `newest`.
-    pub fn lead(
-        &self,
-        (term, newest): (u64, Epoch),
-        clock: ClusterTime,
-        everywhere: Epoch,
-        voters: Vec<Address>,
-    ) {
-        self.act(|core, now| {
-            if core.relay.lead(term, clock, everywhere, now) {
-                let (last, membership) = (core.holders.as_ref(), self.membership.current.load());
-                let settled = core.relay.pulse().settled;
-                let holders = Holders::new((term, newest), settled, last, &membership, now);
-                let holders = core.holders.insert(holders);
-                if self.host.has_bug(Bug::NewRootIgnoresLeases) {
-                    holders.keep_only(|_| false);
-                }
-            }
-            if let Some(holders) = &mut core.holders {
-                holders.follow_voters(voters);
-            }
-            self.note_gap(core, self.host.address(), newest, now);
-        });
-    }
-
-    pub fn resign(&self) {
-        self.act(|core, now| core.relay.resign(now));
     }
 
     pub fn send(&self, parcel: Parcel) {
@@ -761,5 +713,59 @@ impl Node {
         }
         voters.sort_by_key(|it| membership.node_at(it).is_none_or(|it| !membership.is_live(it.id)));
         voters
+    }
+}
+
+impl Local for Node {
+    fn id(&self) -> NodeId {
+        self.id
+    }
+
+    fn timeline(&self) -> RwLockReadGuard<'_, Timeline> {
+        self.timeline.read()
+    }
+
+    fn clock(&self) -> ClusterTime {
+        Node::clock(self)
+    }
+
+    fn is_cut_off(&self) -> bool {
+        Node::is_cut_off(self)
+    }
+
+    fn lead(
+        &self,
+        (term, newest): (u64, Epoch),
+        clock: ClusterTime,
+        everywhere: Epoch,
+        voters: Vec<Address>,
+    ) {
+        self.act(|core, now| {
+            if core.relay.lead(term, clock, everywhere, now) {
+                let (last, membership) = (core.holders.as_ref(), self.membership.current.load());
+                let settled = core.relay.pulse().settled;
+                let holders = Holders::new((term, newest), settled, last, &membership, now);
+                let holders = core.holders.insert(holders);
+                if self.host.has_bug(Bug::NewRootIgnoresLeases) {
+                    holders.keep_only(|_| false);
+                }
+            }
+            if let Some(holders) = &mut core.holders {
+                holders.follow_voters(voters);
+            }
+            self.note_gap(core, self.host.address(), newest, now);
+        });
+    }
+
+    fn resign(&self) {
+        self.act(|core, now| core.relay.resign(now));
+    }
+
+    fn publish(&self, frame: Arc<Frame>) {
+        self.act(|core, now| {
+            let epoch = frame.epoch;
+            self.receive(core, vec![frame].into(), false, now);
+            self.note_gap(core, self.host.address(), epoch, now);
+        });
     }
 }

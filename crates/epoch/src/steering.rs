@@ -4,64 +4,38 @@
 //! order. But what it should become is not decided here. The sequencer asks a [`Policy`], and is
 //! told through [`Steering`] what the nodes have done about it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::Instant;
 use tributary_host::{Address, Message};
-use tributary_replica::EntryId;
+use tributary_replica::{EntryId, Errand};
 
 pub use crate::entrance::{Entrance, Rebuff};
-pub use crate::membership::mix;
+pub use crate::ids::SEQUENCER;
+pub use crate::ids::mix;
 pub use crate::relay::HEARTBEAT;
 pub use crate::relay::messages::Correction;
 use crate::relay::messages::Parcel;
-pub use crate::sequencer::GROUP as SEQUENCER;
 use crate::sequencer::command::{Answer, Request};
+pub use crate::sequencer::policy::{Placer, Policy};
 use crate::sequencer::service::Ask;
 pub use crate::sequencer::service::Sequencer;
 pub use crate::witness::FORKED;
-use crate::{Amendment, Cluster, Epoch, Load, Membership, NodeId, NodeRole, NodeState, ShardId};
+use crate::{Cluster, Epoch, Membership, NodeId, NodeRole, NodeState, ShardId};
 
 /// The name of the message that carries a request to the sequencer.
 pub const SEQUENCER_REQUEST: &str = Ask::NAME;
 
-/// What a replica of the sequencer asks of the node that it is on.
-pub trait Policy: Send + Sync + 'static {
-    /// Whether the operator has named that node here. A sole voter admits no other.
-    fn names(&self, node: &Address) -> bool;
-
-    /// Whether this node must keep to itself, so that the sequencer takes no other's requests.
-    fn is_solo(&self) -> bool;
-
-    /// Where the sequencer is thought to be, for a replica whose own log does not say.
-    fn voters(&self) -> Vec<Address>;
-
-    /// Other nodes that may be of the cluster, for a replica whose list of them is old or lost.
-    fn acquaintances(&self) -> Vec<Address>;
-
-    /// For a term in which this replica leads.
-    fn placer(&self) -> Box<dyn Placer>;
-}
-
-/// Decides where replicas and leaders should be. Nothing that it decides matters for safety.
-pub trait Placer: Send {
-    /// A shard has reported its load, when `end` was its last hash.
-    fn weigh(&mut self, shard: ShardId, end: u32, load: Load);
-
-    /// What to change next, if anything. It is asked only while `membership` is up to date.
-    fn amend(
-        &mut self,
-        membership: &Arc<Membership>,
-        down_since: &BTreeMap<NodeId, Instant>,
-        now: Instant,
-    ) -> Vec<Amendment>;
-}
-
 /// The part of a [`Cluster`] that only the fleet's management needs.
 #[derive(Clone, Copy)]
 pub struct Steering<'a>(pub(crate) &'a Cluster);
+
+impl Cluster {
+    /// For whoever manages the nodes and their replicas.
+    pub fn steering(&self) -> Steering<'_> {
+        Steering(self)
+    }
+}
 
 impl Steering<'_> {
     /// The newest epoch, and the membership at exactly that one.
@@ -127,5 +101,23 @@ impl Steering<'_> {
     /// As [`drain`](Self::drain), for halving a shard whose last hash is `end`.
     pub async fn split(self, shard: ShardId, end: u32) -> bool {
         !matches!(self.0.ask(Request::Split { shard, end }).await, Ok(Answer::Rejected(_)))
+    }
+
+    /// Asks the sequencer once, as [the notary](crate::withdrawals). `None` if that cannot say for now.
+    pub async fn notarize(self, errand: &Errand) -> Option<bool> {
+        let node = self.0.node();
+        let request = match errand {
+            Errand::Withdraw => Request::Withdraw(node.id),
+            Errand::Stands(..) => Request::Newest,
+        };
+        let reply = node.sequencer.ask(&node.voters(), &request).await?;
+        let Answer::Done(epoch) = reply.answer else { return None };
+        // Whatever is logged after a withdrawal then has a postmark that would show its loss.
+        node.obtain(&reply.leader, epoch).await;
+        let Errand::Stands(giver, time) = errand else { return Some(true) };
+        let timeline = node.timeline.read();
+        let giver = timeline.state().membership.node_at(giver);
+        let stands = giver.is_some_and(|it| timeline.withdrawals.latest(it.id).0 <= *time);
+        (!reply.is_doubtful).then_some(stands)
     }
 }

@@ -32,7 +32,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 use tributary_epoch::Cluster;
 use tributary_follow::{Bulletin, Follow};
-use tributary_host::{Bug, Counter, Gauge, Host};
+use tributary_host::{Counter, Gauge, Host};
 use tributary_schema::Watchlist;
 
 pub use self::allowance::Allowance;
@@ -60,7 +60,6 @@ pub struct Keeper {
     pub allowance: Allowance,
     /// No larger one is kept.
     pub largest_reply: usize,
-    host: Host,
     /// With the time until which it may be used.
     store: RwLock<(Store, Instant)>,
     sightings: Sightings,
@@ -102,7 +101,6 @@ impl Keeper {
             landmark: Landmark::default(),
             allowance: Allowance::new(),
             largest_reply: MAX_REPLY_BYTES.min(room / 16),
-            host: host.clone(),
             store: RwLock::new((Store::new(room - for_shapes - for_sightings), Instant::now())),
             sightings: Sightings::new(for_sightings),
             wanted,
@@ -202,7 +200,7 @@ impl Keeper {
     /// Keeps a result, unless a commit that it lacks has already touched it.
     pub fn keep(&self, key: Key, kept: Arc<Kept>, ticket: Ticket, grounds: Grounds) {
         let (store, _) = &mut *self.store.write();
-        if store.is_untouched(ticket, &grounds) || self.host.has_bug(Bug::KeptFillUntested) {
+        if store.is_untouched(ticket, &grounds) {
             store.insert(key, kept, grounds);
             self.metrics.fills.increment();
             self.report(store);
