@@ -51,7 +51,7 @@ pub struct Options {
     /// Put the cluster in front of a PostgreSQL, to which some writers go directly
     #[arg(long, conflicts_with_all = ["hosts", "secure", "backups"])]
     pub follow: bool,
-    /// Have it keep PostgreSQL's replies, and send half of the cached reads in a form that only those can answer
+    /// Have it keep PostgreSQL's replies, and add readers that go between those, the caches and PostgreSQL
     #[arg(long, requires = "follow")]
     pub kept: bool,
     /// How many rows the one transaction of the fault huge-write changes

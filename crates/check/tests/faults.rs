@@ -150,6 +150,8 @@ survives! {
     postgresql_cut_off: "--follow --fault cut-postgres --seed 0",
     a_dropped_slot: "--follow --fault drop-slot --seed 0",
     foreign_keys_upstream: "--follow --fault kill --seed 1 --foreign-keys",
+    kept_results_through_pauses: "--follow --kept --fault pause --seed 0",
+    kept_results_through_migrations: "--follow --kept --fault migrate --seed 0",
     migrations_upstream: "--follow --fault migrate --seed 0",
     a_transaction_too_large_for_one_write: "--follow --fault huge-write --huge-rows 120000",
 }
@@ -201,6 +203,7 @@ catches! {
     catches_a_forgotten_session: "session-ignored" under "none" breaks "OwnWrites",
     catches_a_node_that_needs_no_lease: "lease-never-runs-out" under "isolate" breaks "Pools",
     catches_untold_tables: "pending-tables-untold" under "none --follow" breaks "Forward",
+    catches_a_kept_result_below_the_floor: "kept-floor-ignored" under "none --follow --kept" breaks "Forward",
     catches_an_old_announcement: "snapshot-ignored" under "none --follow" breaks "Forward",
     catches_stale_caches: "maintenance-delayed" under "none" breaks "Fresh",
     catches_blocked_hits: "hit-waits-for-eviction" under "none" breaks "Resident",

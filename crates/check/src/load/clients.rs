@@ -56,7 +56,7 @@ pub async fn switcher(mut client: Client) {
 }
 
 /// Reads one query again and again, in a form that only a kept result can answer, and between times from
-/// PostgreSQL or its cache. The others' results change too soon for many to be kept.
+/// PostgreSQL or its cache, or takes a token.
 pub async fn rereader(mut client: Client) {
     const DISGUISE: Option<&str> = Some("length(strip(to_tsvector('simple', '')))::bigint");
     while client.load.is_running() {
@@ -66,7 +66,8 @@ pub async fn rereader(mut client: Client) {
             match client.rng.random_range(0..20) {
                 0 => query = some_query(&mut client),
                 1..10 => drop(session.read(query, Route::Uncached).await),
-                _ => drop(session.read_disguised(query, Route::Cached, None).await),
+                10..14 => adopt_newest(&client, &mut session).await,
+                _ => drop(session.read(query, Route::Cached).await),
             }
             for _ in 0..8 {
                 if !session.is_usable()

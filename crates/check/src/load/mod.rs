@@ -216,7 +216,7 @@ impl Load {
             tasks.spawn(upstream::bulk_reader(client()));
             (0..3).for_each(|_| _ = tasks.spawn(clients::switcher(client())));
         }
-        if self.upstream.as_ref().is_some_and(|it| it.keeps_results) {
+        if self.keeps_results() {
             (0..3).for_each(|_| _ = tasks.spawn(clients::rereader(client())));
         }
         if self.target(0).login.is_some() {

@@ -167,7 +167,9 @@ impl Session {
     }
 
     pub async fn read(&mut self, query: Query, route: Route) -> Reply {
-        let disguise = self.load.upstream.as_ref().and_then(|it| it.disguise(route));
+        // Otherwise the cluster would make a cache for the uncached form too.
+        let is_needed = route == Route::Uncached && self.load.keeps_results();
+        let disguise = is_needed.then_some("pg_backend_pid()::bigint");
         self.read_disguised(query, route, disguise).await
     }
 

@@ -26,15 +26,6 @@ pub struct Upstream {
 }
 
 impl Upstream {
-    /// A column to put in front of a read. With the first nothing can cache it, and with the second only a kept result.
-    pub(super) fn disguise(&self, route: Route) -> Option<&'static str> {
-        match route {
-            _ if !self.keeps_results => None,
-            Route::Uncached => Some("pg_backend_pid()::bigint"),
-            _ => rand::random_bool(0.5).then_some("length(to_tsvector('simple', ''))::bigint"),
-        }
-    }
-
     pub(super) async fn prepare(&self, connection: &Connection, recorder: &Recorder) -> Result<()> {
         let bulk_rows = self.bulk_rows;
         recorder.record(Event::Follows { bulk_rows });
@@ -52,6 +43,10 @@ impl Upstream {
 }
 
 impl Load {
+    pub(super) fn keeps_results(&self) -> bool {
+        self.upstream.as_ref().is_some_and(|it| it.keeps_results)
+    }
+
     /// Answers from PostgreSQL are always right, so a run proves nothing unless the caches return.
     pub async fn check_caches_in_use(&self, connection: &Connection) -> Result<()> {
         let shapes = Shape::cacheable().filter(|shape| *shape != Shape::CommentsBy);
@@ -68,7 +63,7 @@ impl Load {
 
     /// Nor does one with kept results, unless they have answered.
     pub async fn check_results_were_kept(&self) -> Result<()> {
-        if self.upstream.as_ref().is_some_and(|it| it.keeps_results) {
+        if self.keeps_results() {
             let sql = "SELECT hits FROM tributary.queries WHERE query LIKE '%to_tsvector%'";
             let hits = Connection::open(&self.target(0)).await?.text(sql).await?.concat();
             let hits = hits.iter().map(|it| it.parse::<u64>()).sum::<Result<u64, _>>()?;
