@@ -69,7 +69,7 @@ pub async fn rereader(mut client: Client) {
                 10..14 => adopt_newest(&client, &mut session).await,
                 _ => drop(session.read(query, Route::Cached).await),
             }
-            for _ in 0..8 {
+            for _ in 0..32 {
                 if !session.is_usable()
                     || !session.read_disguised(query, Route::Cached, DISGUISE).await.succeeded()
                 {

@@ -26,6 +26,19 @@ pub struct Upstream {
 }
 
 impl Upstream {
+    /// A column to put in front of a read. With the first nothing can cache it.
+    /// Each constant makes a shape for which a cache is made unasked. A rarer one comes later in the run.
+    pub(super) fn disguise(&self, route: Route) -> Option<&'static str> {
+        const CONSTANTS: [&str; 5] =
+            ["1::bigint", "2::bigint", "3::bigint", "4::bigint", "5::bigint"];
+        match route {
+            _ if !self.keeps_results => None,
+            Route::Uncached => Some("pg_backend_pid()::bigint"),
+            _ if rand::random_bool(0.5) => None,
+            _ => CONSTANTS.get(rand::random::<u32>().trailing_zeros() as usize).copied(),
+        }
+    }
+
     pub(super) async fn prepare(&self, connection: &Connection, recorder: &Recorder) -> Result<()> {
         let bulk_rows = self.bulk_rows;
         recorder.record(Event::Follows { bulk_rows });
