@@ -5,6 +5,7 @@
 //! Invariant: a job changes nothing that a reader or the maintainer can see. It only has an outcome.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt};
 use tributary_schema::KeyHash;
@@ -26,6 +27,8 @@ const LEEWAY: u64 = 8;
 const MOST_AT_ONCE: usize = 256;
 /// Other tasks get to run after this many jobs.
 const TURN: usize = 8;
+/// After a stale result could not be filled. Its readers would have it tried again at once.
+const REFILL_PAUSE: Duration = Duration::from_millis(10);
 
 pub struct Job {
     pub slot: Slot,
@@ -38,6 +41,8 @@ pub struct Job {
     /// what the result was in between is then unknown.
     pub is_blurred: bool,
     pub is_busy: bool,
+    /// Whether the result is [stale](super::stale).
+    pub is_stale: bool,
     /// Whether the maintainer waits for it.
     pub is_awaited: bool,
     /// Of the meter, if it is awaited.
@@ -79,7 +84,8 @@ impl From<Refilled> for Update {
 impl Job {
     pub async fn run(self) -> JobResult {
         let (slot, resident, step) = (self.slot, self.resident.clone(), self.step);
-        let (rows, is_typical) = (self.backlog.rows(), self.state.unusual_bytes() == 0);
+        let (rows, is_typical) =
+            (self.backlog.rows(), self.state.unusual_bytes() == 0 && !self.is_stale);
         let refiller = self.refiller.clone();
         let (mut update, took) = timed(self.update()).await;
         if update.as_ref().is_err_and(|error| error.state == SqlState::PROGRAM_LIMIT_EXCEEDED) {
@@ -88,7 +94,19 @@ impl Job {
         JobResult { slot, resident, step, rows, price: took.price(), is_typical, update }
     }
 
+    async fn refill_if_possible(self) -> Update {
+        let Job { refiller, resident, state, step, .. } = self;
+        if let Ok(refilled) = refiller.refill(resident, step.end).await {
+            return refilled.into();
+        }
+        tokio::time::sleep(REFILL_PAUSE).await;
+        Update { state, reroutes: Reroutes::new(), page: None, stands_alone: false, afresh: None }
+    }
+
     async fn update(self) -> SqlResult<Update> {
+        if self.is_stale {
+            return Ok(self.refill_if_possible().await);
+        }
         let (plan, old) = (
             &self.resident.cache.definition.plan,
             self.resident.history.latest().value.page.clone(),
