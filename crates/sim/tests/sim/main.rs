@@ -62,3 +62,4 @@ mod ticks;
 mod ties;
 mod untold;
 mod upgrades;
+mod vouchers;
