@@ -42,7 +42,7 @@ are tens of thousands a second at three replicas.
 ## Not built
 
 - *Frames sorted by source and hash, so that a node skips what it does not want.* A ranking that repeats another's moves would then carry each
-  title again, and a node with a mirror of the counts wants nearly every pack anyway.
+  title again, and a node with a mirror of the counts wants nearly every pack anyway. They were [built later](digests.md).
 - *Riders routed only to the nodes that want them.* It is the only design whose cost does not grow with the cluster. It needs each relay to know
   its subtree's interest, and a way for a new result to get the changes that it did not ask for in time.
 

@@ -17,7 +17,7 @@ They were counted before followers went back to repeating acknowledgements (see 
 
 We had aimed at 15 ms with no more messages on 400 nodes, and missed both: there are twice as many epochs, and each costs every node a frame and a *done*.
 Two seconds after a bulk load the median with no delay was still 21 ms, probably because the closings come forward slowly.
-In the later build mirrors were also still being seeded after 8 s on 400 nodes, which the tick alone had not shown. That is not traced.
+In the later build mirrors were also still being seeded after 8 s on 400 nodes, which had [another cause](bugs/a-new-index-waited-for-its-mirror.md).
 
 Three real one-core nodes, at 40,000 requests and 600 writes a second. This is one run each on a busy machine, before the closing had its last rules, so trust the counts most.
 

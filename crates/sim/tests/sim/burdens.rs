@@ -111,12 +111,44 @@ async fn hits_go_on_while_a_node_takes_over_three_seconds_to_learn_the_keys() {
     stage.expect_resident(VOTES, "2").await;
 }
 
-/// An open bug, in the README's known issues. The writes cannot wait for longer, and go on without the node.
+/// The writes cannot wait for as long as all their keys would take.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "hits took")]
 async fn hits_go_on_behind_a_slow_link_on_a_node_that_reads_too_many_keys_to_say_which() {
     let (stage, holder) = slow_to_ask().await;
-    longest_hit(&stage, holder, 32_000).await;
+    let longest = longest_hit(&stage, holder, 32_000).await;
+    assert!(longest < 50 * MS, "{longest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_learned_only_of_the_keys_in_demand_is_right_about_the_others_too() {
+    const SUM: &str = "SELECT sum(voter), max(voter) FROM votes WHERE thread = ";
+    let (stage, holder) = slow_to_ask().await;
+    stage.run(&format!("CREATE CACHE s AS {SUM} $1")).await;
+    let [hot, cold] =
+        [1, 2].map(|thread| [VOTES.replace('1', &thread.to_string()), format!("{SUM} {thread}")]);
+    let read = async |queries: &[String], times| {
+        for query in queries.iter().cycle().take(times) {
+            stage.on(1 - holder, query).await;
+            sleep(10 * MS).await;
+        }
+    };
+    let evictions = stage.total(EVICTIONS);
+    for round in 1..=2 {
+        // So that each count has a cell, which the large write then outdates.
+        stage.on(holder, &format!("INSERT INTO votes VALUES (1, -{round}), (2, -{round})")).await;
+        read(&cold, 40).await;
+        read(&hot, 200).await;
+        let write = format!("INSERT INTO votes SELECT n, {round} FROM generate_series(1, 32000) n");
+        let started = Instant::now();
+        tokio::select! { biased; _ = stage.on(holder, &write) => {} () = read(&hot, usize::MAX) => {} }
+        assert!(started.elapsed() < 2800 * MS, "{:?}", started.elapsed());
+        for ([count, sum], votes) in [(&hot, 2 * round + 1), (&cold, 2 * round)] {
+            stage.expect(count, &votes.to_string()).await;
+            stage.expect(sum, &format!("0,{round}")).await;
+        }
+        sleep(10_000 * MS).await;
+    }
+    assert_eq!(stage.total(EVICTIONS), evictions);
 }
 
 /// Otherwise it would be acknowledged while the other node still answered from before it.

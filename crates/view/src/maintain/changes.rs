@@ -37,6 +37,8 @@ pub struct Changes {
     /// Keys, and whole sources, that changed in ways that could not be learned.
     pub lost_keys: FxHashSet<Name>,
     pub lost_sources: FxHashSet<SourceId>,
+    /// Keys of those sources whose changes are [known all the same](super::salvage).
+    pub salvaged: FxHashSet<KeyHash>,
 }
 
 impl Changes {

@@ -6,21 +6,26 @@
 //! Invariant: of one key, either all the changes are gathered, in order, or all of them are late.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, FutureExt, MaybeDone, join_all, maybe_done};
 use rustc_hash::FxHashSet;
-use tokio::time::{Instant, timeout, timeout_at};
-use tributary_epoch::{Body, Column, Epoch, Frame, Notice, Sweep};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tributary_epoch::{Body, Column, Epoch, Frame, Notice, Span, Sweep};
 use tributary_schema::{KeyHash, SourceId};
 use tributary_shard::{KeyChanges, Selection, Shards, Sieve};
 
 use super::changes::{Changes, Name};
+use super::salvage::{Keys, changed_among};
 use crate::Thresholds;
 
 /// How long a step waits for the changes of a key with a crowd, all of whose members would miss meanwhile.
 const CROWD_PATIENCE: Duration = Duration::from_millis(200);
+/// As shares of the patience for a write's keys: when a step begins to salvage some, and when it goes on with only
+/// those. That is after 1 s and 2.4 s, and writes stop waiting for it at 2.9 s.
+const SALVAGING: Range<f32> = 0.25..0.6;
 /// Other tasks get to run after this many of a roster's keys.
 const TURN: usize = 4096;
 
@@ -30,6 +35,10 @@ pub trait Interest: Sync {
     fn has_crowd(&self, hash: KeyHash) -> bool;
     /// One that every wanted key passes.
     fn sieve(&self, most_bytes: usize) -> Sieve;
+    /// Those that are worth [salvaging](super::salvage).
+    fn keys_in_demand(&self) -> Keys {
+        Keys::default()
+    }
 }
 
 /// The changes of the keys that were late.
@@ -52,14 +61,11 @@ pub async fn gather(
     interest: &impl Interest,
     Thresholds { pull_patience, longest_debt, sieve_bytes, .. }: Thresholds,
 ) -> (Changes, Option<Late>) {
-    let made = OnceLock::new();
-    let sieve = || made.get_or_init(|| interest.sieve(sieve_bytes)).clone();
-    let asking = Vec::from_iter(
-        frames.iter().map(|it| ask_keys(shards, it, interest, &sieve, longest_debt)),
-    );
-    let (mut gathered, mut parts) = (Changes::default(), Vec::new());
-    for (asked, frame) in join_all(asking).await.into_iter().zip(frames) {
-        let unknown = asked.iter().filter(|(_, hashes)| hashes.is_none());
+    let (asked, salvaged) = ask(shards, frames, interest, sieve_bytes, longest_debt).await;
+    let (mut gathered, mut parts) = (Changes { salvaged, ..Changes::default() }, Vec::new());
+    for (asked, frame) in asked.into_iter().zip(frames) {
+        let unknown =
+            asked.iter().filter(|(_, hashes)| hashes.is_none() || !gathered.salvaged.is_empty());
         gathered.lost_sources.extend(unknown.map(|((_, source), _)| *source));
         add_parts(shards, frame, &wanted(frame, &asked, interest).await, &mut parts);
     }
@@ -83,26 +89,52 @@ pub async fn gather(
     (gathered, (!late.is_empty()).then(|| finish_late(late, rest, longest_debt).boxed()))
 }
 
-/// Asks the shard about the sources whose sweeps have no roster. Each is asked by
-/// itself, since there is no answer for one that has lapsed. The step waits for this, and readers
-/// fill their keys meanwhile, since to give up is to evict every result of the source. The `sieve` keeps
-/// the answer short.
-async fn ask_keys(
+/// Asks the shards about the sweeps that have no roster. The step waits for this, since to give up is to make
+/// every result of the source stale. A sieve keeps the answers short. If it also returns some keys, the answers
+/// are about those alone.
+async fn ask(
     shards: &Shards,
-    frame: &Frame,
+    frames: &[Arc<Frame>],
     interest: &impl Interest,
-    sieve: &(impl Fn() -> Sieve + Sync),
+    sieve_bytes: usize,
     patience: Duration,
-) -> Asked {
-    let unlisted = frame.digest.unlisted().filter(|it| interest.wants_source(it.source));
-    let unlisted = BTreeSet::from_iter(unlisted.map(|it| (it.span, it.source)));
-    let ask = async |(span, source): (usize, SourceId)| {
-        let hashes =
-            timeout(patience, shards.changed_keys(&frame.spans[span], source, sieve())).await;
-        ((span, source), hashes.ok().and_then(Result::ok))
+) -> (Vec<Asked>, Keys) {
+    let (started, made) = (Instant::now(), &OnceLock::new());
+    let all = ask_each(frames, interest, |span, source| async move {
+        let sieve = made.get_or_init(|| interest.sieve(sieve_bytes)).clone();
+        timeout(patience, shards.changed_keys(span, source, sieve)).await.ok()?.ok()
+    });
+    let some = async {
+        sleep(patience.mul_f32(SALVAGING.start)).await;
+        let keys = Some(interest.keys_in_demand()).filter(|keys| !keys.is_empty())?;
+        let asked =
+            ask_each(frames, interest, |span, it| changed_among(shards, span, it, &keys)).await;
+        sleep_until(started + patience.mul_f32(SALVAGING.end)).await;
+        asked.iter().flat_map(Asked::values).all(Option::is_some).then_some((asked, keys))
     };
-    let asking: Vec<_> = unlisted.into_iter().map(ask).collect();
-    join_all(asking).await.into_iter().collect()
+    tokio::select! {
+        biased;
+        asked = all => (asked, Keys::default()),
+        Some(salvaged) = some => salvaged,
+    }
+}
+
+/// Each source is asked about by itself, since there is no answer for one that has lapsed.
+async fn ask_each<'a, F: Future<Output = Option<Vec<KeyHash>>>>(
+    frames: &'a [Arc<Frame>],
+    interest: &impl Interest,
+    ask: impl Fn(&'a Span, SourceId) -> F,
+) -> Vec<Asked> {
+    let (mut all, mut asking) = (Vec::with_capacity(frames.len()), Vec::new());
+    for frame in frames {
+        let unlisted = frame.digest.unlisted().filter(|it| interest.wants_source(it.source));
+        let asked = Asked::from_iter(unlisted.map(|it| ((it.span, it.source), None)));
+        asking.extend(asked.keys().map(|&(span, source)| ask(&frame.spans[span], source)));
+        all.push(asked);
+    }
+    let answers = join_all(asking).await;
+    all.iter_mut().flat_map(Asked::values_mut).zip(answers).for_each(|(it, answer)| *it = answer);
+    all
 }
 
 /// A notice for each wanted key that a frame changed, by span and then in the order in which they apply.

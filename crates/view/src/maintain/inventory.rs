@@ -331,6 +331,11 @@ impl Inventory {
         !self.may_hold(cache, &history.latest().value.page)
     }
 
+    /// Whether it was read in the last second.
+    pub fn is_in_demand(&self, held: &Held) -> bool {
+        held.resident.parking.is_in_demand(self.residents.quarter())
+    }
+
     pub fn results(&self) -> &Slots<Held> {
         &self.results
     }
@@ -581,9 +586,9 @@ impl Inventory {
         }
     }
 
-    /// Has the cells of some sources override nothing after `step`. Every page that shows one must be stale.
-    pub fn reset_cells(&mut self, is_lost: impl Fn(SourceId) -> bool, step: Step) {
-        let ids = self.watched.keys().filter(|id| is_lost(id.0) && self.is_watched(**id));
+    /// Has some cells override nothing after `step`. Every page that shows one must be stale.
+    pub fn reset_cells(&mut self, is_lost: impl Fn(CellId) -> bool, step: Step) {
+        let ids = self.watched.keys().filter(|id| is_lost(**id) && self.is_watched(**id));
         for id in Vec::from_iter(ids.copied()) {
             self.residents.cells.reset(id, step).into_iter().for_each(|it| self.note_cell(it));
         }

@@ -21,6 +21,7 @@ mod pulls;
 pub mod races;
 mod resting;
 mod routes;
+mod salvage;
 mod schedule;
 mod stale;
 mod step;

@@ -9,25 +9,36 @@
 use tributary_epoch::Epoch;
 
 use super::Maintainer;
-use super::changes::Changes;
+use super::changes::{Changes, Name};
+use super::inventory::Held;
 use super::job::Update;
+use super::salvage::keys_of;
 use super::tables::Slot;
 use crate::history::Step;
 
 impl Maintainer {
     /// For the sources that `changes` has lost. What else it has of those is of no use, and is taken out.
     pub(super) fn make_stale(&mut self, changes: &mut Changes, step: Step) {
-        let Changes { by_hash, lost_sources, .. } = changes;
+        let Changes { by_hash, lost_sources, salvaged, .. } = changes;
+        let is_lost =
+            |(source, hash): Name| lost_sources.contains(&source) && !salvaged.contains(&hash);
+        // One that is away in a job may come back with other keys.
+        let is_salvaged = |it: &Held| {
+            !salvaged.is_empty()
+                && it.state.is_some()
+                && keys_of(it).iter().all(|key| salvaged.contains(key))
+        };
         let mut next = 0;
         while let Some(slot) = self.inventory.results().first_from(next) {
             next = slot + 1;
-            if lost_sources.iter().any(|it| self.inventory.results()[slot].reads_source(*it)) {
+            let held = &self.inventory.results()[slot];
+            if lost_sources.iter().any(|it| held.reads_source(*it)) && !is_salvaged(held) {
                 self.inventory.set_stale(slot, Some(step.end));
                 self.inventory.park(slot, step.start);
             }
         }
-        self.inventory.reset_cells(|source| lost_sources.contains(&source), step);
-        by_hash.values_mut().for_each(|all| all.retain(|it| !lost_sources.contains(&it.1.source)));
+        self.inventory.reset_cells(is_lost, step);
+        by_hash.iter_mut().for_each(|(hash, all)| all.retain(|it| !is_lost((it.1.source, *hash))));
     }
 
     /// For a job that took a result to `end`. Returns its `update`, unless the result is still stale.

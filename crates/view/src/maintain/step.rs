@@ -25,6 +25,7 @@ use super::feed::{News, Run, Standing};
 use super::gather::{Interest, Late, gather};
 use super::inventory::{Held, Inventory, distinct};
 use super::routes::raise;
+use super::salvage::{Keys, keys_in_demand};
 use super::tables::Slot;
 use crate::cells::CellId;
 use crate::history::Step;
@@ -98,6 +99,10 @@ impl Interest for Inventory {
 
     fn has_crowd(&self, hash: KeyHash) -> bool {
         self.routes.has_crowd(hash)
+    }
+
+    fn keys_in_demand(&self) -> Keys {
+        keys_in_demand(self)
     }
 
     fn sieve(&self, most_bytes: usize) -> Sieve {
