@@ -32,10 +32,11 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 use tributary_epoch::Cluster;
 use tributary_follow::{Bulletin, Follow};
-use tributary_host::{Bug, Counter, Gauge, Host};
+use tributary_host::{Counter, Gauge, Host};
 use tributary_schema::Watchlist;
 
 pub use self::allowance::Allowance;
+pub use self::facts::FACTS;
 pub use self::landmark::{LANDMARK, Landmark};
 pub use self::recipe::{Findings, Recipe, Study};
 pub use self::shapes::{Shape, Shapes, Verdict};
@@ -48,6 +49,8 @@ const MAX_REPLY_BYTES: usize = 1 << 20;
 /// A shape asks again for any that are left out.
 const MAX_WANTED: usize = 1024;
 
+/// While an application warms up, its first reads of many tables fall within this.
+const WATCHING_PAUSE: Duration = Duration::from_millis(500);
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 
 /// One node's kept results.
@@ -57,7 +60,6 @@ pub struct Keeper {
     pub allowance: Allowance,
     /// No larger one is kept.
     pub largest_reply: usize,
-    host: Host,
     /// With the time until which it may be used.
     store: RwLock<(Store, Instant)>,
     sightings: Sightings,
@@ -99,7 +101,6 @@ impl Keeper {
             landmark: Landmark::default(),
             allowance: Allowance::new(),
             largest_reply: MAX_REPLY_BYTES.min(room / 16),
-            host: host.clone(),
             store: RwLock::new((Store::new(room - for_shapes - for_sightings), Instant::now())),
             sightings: Sightings::new(for_sightings),
             wanted,
@@ -199,7 +200,7 @@ impl Keeper {
     /// Keeps a result, unless a commit that it lacks has already touched it.
     pub fn keep(&self, key: Key, kept: Arc<Kept>, ticket: Ticket, grounds: Grounds) {
         let (store, _) = &mut *self.store.write();
-        if store.is_untouched(ticket, &grounds) || self.host.has_bug(Bug::KeptFillUntested) {
+        if store.is_untouched(ticket, &grounds) {
             store.insert(key, kept, grounds);
             self.metrics.fills.increment();
             self.report(store);
@@ -212,5 +213,6 @@ async fn have_watched(follow: &Follow, mut wishes: mpsc::Receiver<u32>) {
     let mut oids = Vec::new();
     while wishes.recv_many(&mut oids, MAX_WANTED).await > 0 {
         _ = follow.watch(&BTreeSet::from_iter(oids.drain(..))).await;
+        sleep(WATCHING_PAUSE).await;
     }
 }
