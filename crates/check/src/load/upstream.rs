@@ -26,7 +26,7 @@ pub struct Upstream {
 }
 
 impl Upstream {
-    /// A column to put in front of a read. With the first nothing can cache it, and with the last only a kept result.
+    /// A column to put in front of a read. With the first nothing can cache it.
     /// Each constant makes a shape for which a cache is made unasked. A rarer one comes later in the run.
     pub(super) fn disguise(&self, route: Route) -> Option<&'static str> {
         const CONSTANTS: [&str; 5] =
@@ -34,7 +34,6 @@ impl Upstream {
         match route {
             _ if !self.keeps_results => None,
             Route::Uncached => Some("pg_backend_pid()::bigint"),
-            _ if rand::random_bool(0.5) => Some("length(to_tsvector('simple', ''))::bigint"),
             _ if rand::random_bool(0.5) => None,
             _ => CONSTANTS.get(rand::random::<u32>().trailing_zeros() as usize).copied(),
         }
@@ -57,6 +56,10 @@ impl Upstream {
 }
 
 impl Load {
+    pub(super) fn keeps_results(&self) -> bool {
+        self.upstream.as_ref().is_some_and(|it| it.keeps_results)
+    }
+
     /// Answers from PostgreSQL are always right, so a run proves nothing unless the caches return.
     pub async fn check_caches_in_use(&self, connection: &Connection) -> Result<()> {
         let shapes = Shape::cacheable().filter(|shape| *shape != Shape::CommentsBy);
@@ -73,7 +76,7 @@ impl Load {
 
     /// Nor does one with kept results, unless they have answered.
     pub async fn check_results_were_kept(&self) -> Result<()> {
-        if self.upstream.as_ref().is_some_and(|it| it.keeps_results) {
+        if self.keeps_results() {
             let sql = "SELECT hits FROM tributary.queries WHERE query LIKE '%to_tsvector%'";
             let hits = Connection::open(&self.target(0)).await?.text(sql).await?.concat();
             let hits = hits.iter().map(|it| it.parse::<u64>()).sum::<Result<u64, _>>()?;
