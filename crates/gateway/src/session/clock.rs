@@ -1,7 +1,7 @@
 //! A session's time, which its token carries to nodes whose clocks are behind.
 //!
 //! Invariant: no transaction's `now()` is earlier than that of one before it, in this session or in one whose token
-//! it has been given, unless their clocks differ by more than [`MOST_SKEW`].
+//! it has been given, within [`MOST_SETBACK`] and [`MOST_SKEW`].
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicI64;
@@ -9,8 +9,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tributary_value::Value;
 
-/// In microseconds. A time that is further ahead is forged or from a broken clock, and would stop `now()` for that long.
-const MOST_SKEW: i64 = 5 * 60 * 1_000_000;
+/// In microseconds. A clock that is set back further was broken, and `now()` should not stop for that long.
+const MOST_SETBACK: i64 = 5 * 60 * 1_000_000;
+/// Anybody can edit a token, and it may be set on a pooled connection. So it cannot put `now()` further ahead than this.
+const MOST_SKEW: i64 = 500_000;
 
 /// The latest `now()` that the client may have seen, or 0. Its clones are the same clock.
 #[derive(Clone, Default)]
@@ -21,7 +23,7 @@ impl SessionClock {
     pub fn read(&self, wall: Value) -> Value {
         let Value::Timestamp(wall) = wall else { return wall };
         let seen = self.0.load(Relaxed);
-        let now = if (wall..=wall + MOST_SKEW).contains(&seen) { seen } else { wall };
+        let now = if (wall..=wall + MOST_SETBACK).contains(&seen) { seen } else { wall };
         self.0.store(now, Relaxed);
         Value::Timestamp(now)
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use tributary_host::Bug;
-use tributary_value::SqlState;
+use tributary_value::{SqlState, Value};
 
 use crate::stage::{MISSES, Stage, Statistic};
 
@@ -79,11 +79,19 @@ async fn a_client_never_goes_back_although_clocks_differ_or_are_set_back() {
     assert!(ahead.execute(SESSION, &[]).await.unwrap().rows.is_empty());
 
     let token = ahead.execute("SHOW tributary.token", &[]).await.unwrap().rows.concat();
-    let token = token[0].as_str().unwrap();
-    assert_eq!(stage.on(1, &format!("SET tributary.token = '{token}'; {SESSION}")).await, "");
+    let with = |token: &[Value]| {
+        format!("SET tributary.token = '{}'; {SESSION}", token[0].as_str().unwrap())
+    };
+    // Minutes ahead, it cannot be told from one that was edited.
+    assert_eq!(stage.on(1, &with(&token)).await, "7");
+
+    stage.run("UPDATE sessions SET expires = now() + interval '0.4 s'").await;
+    set_clock(450);
+    let mut ahead = stage.session(0).await.unwrap();
+    assert!(ahead.execute(SESSION, &[]).await.unwrap().rows.is_empty());
+    let token = ahead.execute("SHOW tributary.token", &[]).await.unwrap().rows.concat();
+    assert_eq!(stage.on(1, &with(&token)).await, "");
     assert_eq!(stage.on(1, SESSION).await, "7");
-    // A further digit makes it centuries ahead.
-    assert_eq!(stage.on(1, &format!("SET tributary.token = '{token}0'; {SESSION}")).await, "7");
 }
 
 #[tokio::test(start_paused = true)]
