@@ -39,6 +39,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 
 **Speed**
 
+- [Cache nodes](cache-nodes.md), [a tenth of the target](tenth-of-the-target.md), and [cheap switches](switches.md) in front of a PostgreSQL
 - [Three applications that the planner had not seen](apps.md): lists of keys, transactions on the beat, costly work aside; and [their runs](apps-runs.md)
 - [Costly work gives way every 100 µs](giving-way.md), and [free memory is not reason enough to keep a key](free-memory.md)
 - [The baseline](baseline.md), [the benchmark's generator](benchmark.md), and earlier figures, at [`b8036e7`](benchmarks-b8036e7.md) and [`10bd4fb`](benchmarks-10bd4fb.md)
