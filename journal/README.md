@@ -11,7 +11,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 - [Why time is a sequence of epochs](epochs.md), and [who waits](who-waits.md) for a write to be visible
 - [The relay tree](relay-tree.md), [joining and healing](membership.md), [splitting a shard](splits.md)
 - [A sequence has one holder](sequences.md)
-- [Coming back with an old or empty disk](recovery.md), [even beside a dead node](pledges.md), and [what a node does with its directory](data-directory.md)
+- [Coming back with an old or empty disk](recovery.md), [even beside a dead node](pledges.md), [after a crash of only the process](vouchers.md), [moving a replica as files](parcels.md), and [what a node does with its directory](data-directory.md)
 - [Changing what is stored](formats.md), and [directories that other builds wrote](fixtures.md)
 - [The storage and Raft libraries](storage-libraries.md), and [one host interface](host.md) for production and simulation
 
@@ -25,7 +25,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 **Views**
 
 - [Where operator state lives](operator-state.md), and [a count that shows in 100,000 feeds](fan-out.md)
-- [A change costs its delta, and no cache slows another](upkeep.md); [reading no more than the answer needs](pushdown.md); [ranges and order without a cache](orderings.md)
+- [A change costs its delta, and no cache slows another](upkeep.md); [reading no more than the answer needs](pushdown.md); [ranges and order without a cache](orderings.md); [caches that read the clock](clock.md)
 - [Which results get memory](eviction.md), and [a hot result that depends on every shard](hot-results.md)
 - [Parking the results that a write reaches](parking.md), [one log for each key](cursors.md), and [which version a hit gives](newest-version.md)
 - [One owner for each decision on the way of a miss](miss-path.md), [a fill that builds no state](flat-fills.md), and [one that runs where a hit does](direct-fills.md)
@@ -39,6 +39,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 
 **Speed**
 
+- [Cache nodes](cache-nodes.md), [a tenth of the target](tenth-of-the-target.md), and [cheap switches](switches.md) in front of a PostgreSQL
 - [Three applications that the planner had not seen](apps.md): lists of keys, transactions on the beat, costly work aside; and [their runs](apps-runs.md)
 - [Costly work gives way every 100 µs](giving-way.md), and [free memory is not reason enough to keep a key](free-memory.md)
 - [The baseline](baseline.md), [the benchmark's generator](benchmark.md), and earlier figures, at [`b8036e7`](benchmarks-b8036e7.md) and [`10bd4fb`](benchmarks-10bd4fb.md)
@@ -54,7 +55,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 - [The lease](lease.md), by which a pool sees its own writes
 - [Failing over in a third of a second](quick-failover.md)
 - [A slow machine slows only itself](slow-machines.md), and [connections and the balancer](connections.md)
-- [What hearing a write costs](hearing.md), and [a thousand nodes, cold or overloaded](cold-start.md)
+- [What hearing a write costs](hearing.md), then [digests](digests.md), [twelve nodes against three](twelve-nodes.md), and [a thousand nodes, cold or overloaded](cold-start.md)
 
 **SQL**
 

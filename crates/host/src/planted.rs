@@ -67,6 +67,10 @@ pub enum Bug {
     MirrorGoesStale,
     /// A direct fill reads at the epoch before the one that it answers for.
     DirectFillLags,
+    /// The keys that every other epoch changed are not stamped, so their memos go on answering.
+    StampsMissed,
+    /// A shared subplan is taken to be exact at every later epoch.
+    SubplanGoesStale,
     /// A cached read compares rows with the start of its key's span, and not with its own time.
     BoundStandsStill,
     /// Writes pass by the store's cached blocks.
@@ -97,15 +101,13 @@ pub enum Bug {
     PendingTablesUntold,
     /// A node takes any announcement to cover the snapshot that a session has seen.
     SnapshotIgnored,
-    /// A result is kept although a commit that its fill lacks has already been heard of.
-    KeptFillUntested,
     /// A kept result is served before the node has heard of all that the session has seen.
     KeptFloorIgnored,
 }
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 45] = [
+    pub const ALL: [Bug; 46] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -134,6 +136,8 @@ impl Bug {
         Bug::WalkEndsEarly,
         Bug::MirrorGoesStale,
         Bug::DirectFillLags,
+        Bug::StampsMissed,
+        Bug::SubplanGoesStale,
         Bug::BoundStandsStill,
         Bug::BlockGoesStale,
         Bug::LeaseForgottenWithNode,
@@ -149,7 +153,6 @@ impl Bug {
         Bug::HolderIgnoresLease,
         Bug::PendingTablesUntold,
         Bug::SnapshotIgnored,
-        Bug::KeptFillUntested,
         Bug::KeptFloorIgnored,
     ];
 }
@@ -185,7 +188,9 @@ impl fmt::Display for Bug {
             Bug::WalkEndsEarly => "walk-ends-early",
             Bug::MirrorGoesStale => "mirror-goes-stale",
             Bug::DirectFillLags => "direct-fill-lags",
+            Bug::StampsMissed => "stamps-missed",
             Bug::BoundStandsStill => "bound-stands-still",
+            Bug::SubplanGoesStale => "subplan-goes-stale",
             Bug::BlockGoesStale => "block-goes-stale",
             Bug::LeaseForgottenWithNode => "lease-forgotten-with-node",
             Bug::LeaseNeverRunsOut => "lease-never-runs-out",
@@ -200,7 +205,6 @@ impl fmt::Display for Bug {
             Bug::HolderIgnoresLease => "holder-ignores-lease",
             Bug::PendingTablesUntold => "pending-tables-untold",
             Bug::SnapshotIgnored => "snapshot-ignored",
-            Bug::KeptFillUntested => "kept-fill-untested",
             Bug::KeptFloorIgnored => "kept-floor-ignored",
         })
     }

@@ -87,6 +87,8 @@ pub struct Held {
     /// Those of `keys` whose crowds it is in, each with its cursor.
     crowds: Vec<(KeyHash, Epoch)>,
     lag: Option<Box<Lag>>,
+    /// If it is [stale](super::stale): the first epoch at which it is worth computing afresh.
+    pub stale_since: Option<Epoch>,
     saving: Saving,
     /// Its recent steps, and what one for a single row takes, once it has had any.
     pub steps: Frequency,
@@ -141,6 +143,16 @@ impl Held {
     /// What a read would take without it.
     pub fn price_without(&self) -> Price {
         self.resident.cache.fill_cost.price_of(self.saving)
+    }
+
+    /// What it saves for each byte, beside a memo that would save as much until the next change.
+    pub fn worth_beside_memos(&self, now: Tick, is_thrifty: bool) -> f32 {
+        let cost = &self.resident.cache.fill_cost;
+        let price = match is_thrifty && cost.is_at_hand() {
+            true => cost.savings().1,
+            false => self.price_without(),
+        };
+        price.worth(self.resident.reads.get(now), with_watches(self.size, self.slots))
     }
 
     /// Whether it is read often enough to take steps that no reader has asked for.
@@ -319,6 +331,11 @@ impl Inventory {
         !self.may_hold(cache, &history.latest().value.page)
     }
 
+    /// Whether it was read in the last second.
+    pub fn is_in_demand(&self, held: &Held) -> bool {
+        held.resident.parking.is_in_demand(self.residents.quarter())
+    }
+
     pub fn results(&self) -> &Slots<Held> {
         &self.results
     }
@@ -343,6 +360,15 @@ impl Inventory {
 
     pub fn take_state(&mut self, slot: Slot) -> Option<Resting> {
         self.results[slot].state.take()
+    }
+
+    /// For a stale result, whose state is only kept for its size.
+    pub fn put_state(&mut self, slot: Slot, state: Resting) {
+        self.results[slot].state = Some(state);
+    }
+
+    pub fn set_stale(&mut self, slot: Slot, since: Option<Epoch>) {
+        self.results[slot].stale_since = since;
     }
 
     /// Has a result that is exact at `after`, or is behind on that key already, [follow](super::feed::Feed::follow) it.
@@ -453,12 +479,14 @@ impl Inventory {
                 reads,
                 history,
                 parking,
+                reassembly: Default::default(),
                 is_costly: saving.is_costly(),
             }),
             state: Some(state),
             keys: Sorted::Flat(keys.into_vec().into()),
             crowds,
             lag: None,
+            stale_since: None,
             saving,
             steps: Frequency::default(),
             price: None,
@@ -555,6 +583,14 @@ impl Inventory {
             }
             let row = first.as_ref().map(|first| &*first.row);
             self.note_cell(self.residents.cells.set(id, key, step, row));
+        }
+    }
+
+    /// Has some cells override nothing after `step`. Every page that shows one must be stale.
+    pub fn reset_cells(&mut self, is_lost: impl Fn(CellId) -> bool, step: Step) {
+        let ids = self.watched.keys().filter(|id| is_lost(**id) && self.is_watched(**id));
+        for id in Vec::from_iter(ids.copied()) {
+            self.residents.cells.reset(id, step).into_iter().for_each(|it| self.note_cell(it));
         }
     }
 

@@ -116,8 +116,8 @@ impl Forwarder {
         out: &mut BytesMut,
     ) -> Result<Option<SqlResult<Answer>>, Unheard> {
         let is_adrift = self.keeping.cluster.is_adrift();
-        let is_better_here =
-            request.cache.fill_cost.is_below_a_hop() || request.cache.is_self_sufficient();
+        let is_better_here = request.cache.fill_cost.is_below_a_hop()
+            || self.keeping.is_self_sufficient(request.cache);
         if is_better_here || request.formats.has_ranks || is_adrift {
             return Ok(None);
         }
@@ -271,8 +271,8 @@ impl Owner {
             return responder.reply(reply(answer, as_of, out).or_else(|| decline(true)));
         }
         // An owner has the shard at which the fill starts, so the rest is usually at hand too.
-        if lacks_start && let Some(served) = self.direct.read(&request, &key, epoch, &mut out) {
-            return responder.reply(reply(Ok(Answer { served, was_resident: false }), as_of, out));
+        if lacks_start && let Some(answer) = self.direct.read(&request, &key, epoch, &mut out) {
+            return responder.reply(reply(Ok(answer), as_of, out));
         }
         self.keeping.policy.record(key.hash);
         let filler = self.filler.clone();
