@@ -17,11 +17,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use bytes::BytesMut;
 use hashbrown::HashTable;
 use parking_lot::RwLock;
+use smallvec::SmallVec;
 use tributary_epoch::{Cluster, Epoch, Frame};
-use tributary_schema::CacheId;
+use tributary_schema::{CacheId, KeyHash};
 
-use self::stamps::Stamps;
-pub use self::stamps::{Mark, mark_of};
+use self::stamps::{Mark, Stamps, mark_of};
 use crate::policy::{Policy, Price};
 use crate::resident::Key;
 use crate::{Formats, Request, Served};
@@ -46,6 +46,8 @@ struct Memo {
     /// A dropped source's changes have no notices, so a memo outlasts no change of the catalog.
     catalog: u64,
     was_repeated: AtomicBool,
+    /// How many of its marks come before those of its decorations.
+    body: u16,
     rows: u32,
     /// What its fill took.
     price: Price,
@@ -89,14 +91,34 @@ fn sample_worst(stripe: &Stripe, random: u64, policy: &Policy) -> Option<(usize,
 #[derive(Clone, Copy, PartialEq)]
 pub enum Lack {
     Absent,
+    /// A source key has changed that a circuit would have had to take a step for.
+    Changed,
+    /// Only a decoration has, or the stamps cannot tell.
     Stale,
+}
+
+/// Of all the source keys that a fill has asked for.
+#[derive(Default)]
+pub struct Marks {
+    all: SmallVec<[Mark; 256]>,
+    body: usize,
+}
+
+impl Marks {
+    /// A fill asks for its decorations last.
+    pub fn add(&mut self, keys: impl Iterator<Item = KeyHash>, are_decorations: bool) {
+        self.all.extend(keys.map(mark_of));
+        if !are_decorations {
+            self.body = self.all.len();
+        }
+    }
 }
 
 /// A direct fill that has ended.
 pub struct Made<'a> {
     pub served: Served,
     pub price: Price,
-    pub marks: &'a [Mark],
+    pub marks: &'a Marks,
     pub reply: &'a [u8],
 }
 
@@ -162,7 +184,12 @@ impl Memos {
                 && cluster.schema().catalog.version == memo.catalog
                 && self.stamps.are_unchanged(&cache.sources, marks.as_chunks().0, memo.epoch);
             if !is_unchanged {
-                return Err(Lack::Stale);
+                let body = &marks.as_chunks().0[..memo.body.into()];
+                return Err(if self.stamps.have_changed(body, memo.epoch) {
+                    Lack::Changed
+                } else {
+                    Lack::Stale
+                });
             }
             memo.checked.store(done.0, Relaxed);
         }
@@ -182,7 +209,8 @@ impl Memos {
         made: Made,
     ) {
         let Made { served: Served { epoch, rows }, price, marks, reply } = made;
-        let (parts, cache) = ([&key.args, marks.as_flattened(), reply], &request.cache.definition);
+        let (parts, cache) =
+            ([&key.args, marks.all.as_flattened(), reply], &request.cache.definition);
         let (size, catalog) =
             (Memo::size_for(parts.iter().map(|it| it.len()).sum()), &cluster.schema().catalog);
         if size > self.largest || !cache.sources.iter().all(|it| catalog.sources.contains_key(it)) {
@@ -212,6 +240,7 @@ impl Memos {
             checked: epoch.0.into(),
             catalog: catalog.version,
             was_repeated: false.into(),
+            body: marks.body.try_into().unwrap_or(u16::MAX),
             rows: rows as u32,
             price,
             bytes: parts.concat().into(),

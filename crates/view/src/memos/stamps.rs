@@ -102,15 +102,26 @@ impl Stamps {
         Epoch(self.all.load(Acquire))
     }
 
+    /// A key's stamp, or zero if its bucket has none.
+    #[inline]
+    fn last(&self, mark: Mark) -> (u64, &Bucket) {
+        let (bucket, tag) = self.find(mark);
+        let own = |entry: u64| if entry & TAG == tag { entry } else { 0 };
+        (bucket.entries.iter().fold(0, |last, it| last | own(it.load(Acquire))) >> TAG_BITS, bucket)
+    }
+
+    /// Whether one of these keys is known to have changed, and not merely in doubt.
+    pub fn have_changed(&self, marks: &[Mark], since: Epoch) -> bool {
+        marks.iter().any(|mark| self.last(*mark).0 > since.0)
+    }
+
     /// `true` proves that none of these keys of these sources has changed after `since`, through the epoch
     /// that was done before this call.
     pub fn are_unchanged(&self, sources: &[SourceId], marks: &[Mark], Epoch(since): Epoch) -> bool {
         let is_unchanged = |mark: &Mark| {
-            let (bucket, tag) = self.find(*mark);
-            let own = |entry: u64| if entry & TAG == tag { entry } else { 0 };
-            let last = bucket.entries.iter().fold(0, |last, it| last | own(it.load(Acquire)));
+            let (last, bucket) = self.last(*mark);
             // An entry is replaced only after `forgotten` has risen, so that must be read last.
-            (last >> TAG_BITS).max(bucket.forgotten.load(Acquire)) <= since
+            last.max(bucket.forgotten.load(Acquire)) <= since
         };
         self.horizon().0 <= since
             && sources.iter().all(|source| self.of_source(*source).load(Acquire) <= since)

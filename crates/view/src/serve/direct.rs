@@ -10,11 +10,11 @@
 //! exact at one epoch, or nothing.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::BytesMut;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use smallvec::SmallVec;
 use tributary_epoch::Epoch;
 use tributary_host::{Bug, Counter};
 use tributary_schema::{Change, KeyHash, Source, SourceId, Window};
@@ -24,7 +24,7 @@ use tributary_value::{Meter, SqlError, SqlResult};
 use super::filler::{Answer, Filler};
 use crate::dataflow::Sources;
 use crate::dataflow::flat::Bench;
-use crate::memos::{Lack, Made, Mark, mark_of};
+use crate::memos::{Lack, Made, Marks};
 use crate::policy::{MOST_DIRECT_STEPS, POPULAR, Price, Took};
 use crate::render::render_table;
 use crate::resident::{Key, Resident};
@@ -32,6 +32,8 @@ use crate::{At, Keeping, Published, Request, Served};
 
 /// No lookup may be able to bring more entries than these, since it is counted only afterwards.
 const MOST_LOOKED_UP: usize = 1 << 14;
+/// About what it costs to leave the path of hits and queue for a turn, with the refusals and retries that come of it.
+const A_TURN: Duration = Duration::from_micros(40);
 /// One key in so many serves to learn whether its cache is at hand, and how soon its memos go stale.
 const SAMPLED: u64 = 16;
 
@@ -49,13 +51,15 @@ struct AtHand<'a> {
     cache: &'a Published,
     epoch: Epoch,
     /// Of every key that has been asked for, if the reply may be kept.
-    marks: Option<Mutex<SmallVec<[Mark; 256]>>>,
+    marks: Option<Mutex<Marks>>,
 }
 
 impl AtHand<'_> {
     fn mark(&self, source: SourceId, ranges: &[KeyRange]) {
         if let Some(marks) = &self.marks {
-            marks.lock().extend(ranges.iter().map(|it| mark_of(KeyHash::of(source, &it.key))));
+            let decorates =
+                self.cache.definition.plan.decorations.iter().any(|it| it.source.id == source);
+            marks.lock().add(ranges.iter().map(|it| KeyHash::of(source, &it.key)), decorates);
         }
     }
 }
@@ -147,7 +151,7 @@ impl Direct {
             }
             Err(lack) => {
                 let (served, price) = self.fill(request, key, floor, out)?;
-                (served, lack == Lack::Stale && !cache.upkeep.exceeds(price))
+                (served, is_dear(cache, lack, price))
             }
         };
         self.count(request, key, is_dear, out.len() - start);
@@ -198,9 +202,14 @@ impl Direct {
             if policy.estimate(key.hash) >= POPULAR { Worth::ManyReads } else { Worth::OneRead };
         let filling = async {
             let floor = floor.max(request.earliest(cluster));
-            let repeated = self.repeat(request, key, floor, out).ok();
-            let served = repeated.or_else(|| self.fill_now(request, key, floor, out).0)?;
-            self.count(request, key, false, out.len() - start);
+            let (served, is_dear) = match self.repeat(request, key, floor, out) {
+                Ok(served) => (served, false),
+                Err(lack) => {
+                    let (served, took) = self.fill_now(request, key, floor, out);
+                    (served?, is_dear(request.cache, lack, took.price()))
+                }
+            };
+            self.count(request, key, is_dear, out.len() - start);
             Some(Answer { served, was_resident: false })
         };
         Ok(shards.admission().run(Work::Read(worth), filling).await?)
@@ -236,7 +245,7 @@ impl Direct {
             && (is_thrifty || !policy.is_due(cache, policy.estimate(key.hash).saturating_add(1)))
     }
 
-    /// Notes a read. On a thrifty node, this is how a key becomes resident: if it is hot, or its changes are `dear`.
+    /// Notes a read. On a thrifty node, this is how a key becomes resident: if it is hot, or its fill [`is_dear`].
     fn count(&self, request: &Request, key: &Key, is_dear: bool, reply_bytes: usize) {
         let (reads, cost) = (self.keeping.policy.record(key.hash), &request.cache.fill_cost);
         if cost.has_earned_a_try(reads, is_dear) && self.keeping.is_thrifty_with(request.cache) {
@@ -246,7 +255,9 @@ impl Direct {
 
     /// As on the slow way, a fill that costs less than waiting would is let through.
     fn must_wait(&self, cache: &Published) -> bool {
-        !cache.fill_cost.is_below_a_hop() && self.keeping.shards.admission().must_wait()
+        let (Keeping { host, shards, .. }, cost) = (&*self.keeping, &cache.fill_cost);
+        let is_quick = || cost.is_at_hand() && cost.direct().time() + host.hidden_work() < A_TURN;
+        shards.admission().must_wait() && !cost.is_below_a_hop() && !is_quick()
     }
 
     fn repeat(
@@ -314,6 +325,11 @@ impl Direct {
         }
         (Some(served), took)
     }
+}
+
+/// Whether a resident result would have spared a fill at this `price` for less.
+fn is_dear(cache: &Published, lack: Lack, price: Price) -> bool {
+    lack != Lack::Changed || !cache.upkeep.exceeds(price)
 }
 
 fn evaluate(request: &Request, sources: &AtHand, out: &mut BytesMut) -> SqlResult<u64> {
