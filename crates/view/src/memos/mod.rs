@@ -228,7 +228,9 @@ impl Memos {
         while !self.charge(size) {
             random = random.rotate_left(11);
             match sample_worst(&stripe, random, policy) {
-                Some((victim, worst)) if worst < worth => self.remove_at(&mut stripe, victim),
+                Some((victim, worst)) if worst < worth || worst == 0.0 => {
+                    self.remove_at(&mut stripe, victim)
+                }
                 _ => return,
             }
         }

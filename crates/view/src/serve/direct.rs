@@ -151,7 +151,7 @@ impl Direct {
             }
             Err(lack) => {
                 let (served, price) = self.fill(request, key, floor, out)?;
-                (served, is_dear(cache, lack, price))
+                (served, self.is_dear(cache, key, lack, price))
             }
         };
         self.count(request, key, is_dear, out.len() - start);
@@ -206,7 +206,7 @@ impl Direct {
                 Ok(served) => (served, false),
                 Err(lack) => {
                     let (served, took) = self.fill_now(request, key, floor, out);
-                    (served?, is_dear(request.cache, lack, took.price()))
+                    (served?, self.is_dear(request.cache, key, lack, took.price()))
                 }
             };
             self.count(request, key, is_dear, out.len() - start);
@@ -245,7 +245,16 @@ impl Direct {
             && (is_thrifty || !policy.is_due(cache, policy.estimate(key.hash).saturating_add(1)))
     }
 
-    /// Notes a read. On a thrifty node, this is how a key becomes resident: if it is hot, or its fill [`is_dear`].
+    /// Whether a resident result would have spared a fill at this `price` for less. A key first tries for a memo.
+    fn is_dear(&self, cache: &Published, key: &Key, lack: Lack, price: Price) -> bool {
+        match lack {
+            Lack::Absent => self.keeping.policy.estimate(key.hash) >= POPULAR / 2,
+            Lack::Changed => !cache.upkeep.exceeds(price),
+            Lack::Stale => true,
+        }
+    }
+
+    /// Notes a read. On a thrifty node, this is how a key becomes resident: if it is hot, or its fill [is dear](Self::is_dear).
     fn count(&self, request: &Request, key: &Key, is_dear: bool, reply_bytes: usize) {
         let (reads, cost) = (self.keeping.policy.record(key.hash), &request.cache.fill_cost);
         if cost.has_earned_a_try(reads, is_dear) && self.keeping.is_thrifty_with(request.cache) {
@@ -302,7 +311,7 @@ impl Direct {
         if !(cache.published..=cluster.newest()).contains(&epoch) {
             return (None, Took::default());
         }
-        let may_be_kept = !memos.is_full() || policy.estimate(key.hash) > 2;
+        let may_be_kept = !memos.is_full() || policy.estimate(key.hash) > 0;
         let sources = AtHand {
             shards,
             cache,
@@ -325,11 +334,6 @@ impl Direct {
         }
         (Some(served), took)
     }
-}
-
-/// Whether a resident result would have spared a fill at this `price` for less.
-fn is_dear(cache: &Published, lack: Lack, price: Price) -> bool {
-    lack != Lack::Changed || !cache.upkeep.exceeds(price)
 }
 
 fn evaluate(request: &Request, sources: &AtHand, out: &mut BytesMut) -> SqlResult<u64> {
