@@ -7,7 +7,7 @@ two full survivors lost 408 of their 1,328 keys as soon as the dead node's hotte
 clients made on the node that they moved to.
 
 **Fix.** While a node is down, recovering, slow or being handed its keys back, a newcomer is a *guest* unless this node would own it with
-nobody away (`view/src/serve/guests.rs`). So is a key whose owner has just stopped answering. Guests have a bar of their own, and are
+nobody away (`view/src/absences.rs`). So is a key whose owner has just stopped answering. Guests have a bar of their own, and are
 evicted first once they have taken the room that is kept for them (`maintain/tidy.rs`). A node that is drained, or has been away for five
 minutes, is no longer waited for, and its keys are then their heirs' own.
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tributary_epoch::{Cluster, Epoch};
 use tributary_host::{Host, Lane, Message, Request};
 
-use crate::maintain::Inbox;
+use crate::inbox::Inbox;
 
 /// A node that is silent for this long is about to count as down.
 const PATIENCE: Duration = Duration::from_secs(1);

@@ -5,19 +5,36 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
 use tributary_epoch::Cluster;
 use tributary_host::{Counter, Host, MetricName};
 use tributary_schema::{CacheId, Catalog, SourceId};
 
-use crate::{CacheHandle, CacheStats, Published};
+use crate::oversized::TooLarge;
+use crate::published::{CacheHandle, Published};
 
 const HITS: (&str, &str) = ("tributary_cache_hits_total", "Reads answered by a resident result.");
 const MISSES: (&str, &str) =
     ("tributary_cache_misses_total", "Reads that found no resident result.");
 const FILLS: (&str, &str) =
     ("tributary_cache_fills_total", "Keys whose results were asked of the shards.");
+
+/// A read counts on the node that the client asked, and a key on each node that holds it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CacheStats {
+    pub keys: u64,
+    pub bytes: u64,
+    pub hits: u64,
+    pub misses: u64,
+    /// The CPU time that its hits would have taken as fills, and that its changes have taken.
+    pub saved: Duration,
+    pub upkeep: Duration,
+    /// Of a key that was read lately.
+    pub too_large: Option<TooLarge>,
+}
 
 pub struct Caches {
     host: Host,

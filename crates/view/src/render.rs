@@ -8,9 +8,9 @@ use tributary_value::{
     Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Value, key, panics, wire,
 };
 
-use crate::Request;
 use crate::dataflow::flat::{Bench, Table};
 use crate::dataflow::{Page, is_computed, key_of, unmatched};
+use crate::request::Request;
 
 /// Cells that may replace a page's decorations, in order of slot: the slot, and the cell's key and
 /// row. The key has to be checked, since a slot names only a source and a hash.

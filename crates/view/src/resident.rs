@@ -11,46 +11,22 @@ use arc_swap::ArcSwapOption;
 use bytes::BytesMut;
 use rustc_hash::FxBuildHasher;
 use tributary_epoch::Epoch;
-use tributary_schema::{CacheId, KeyHash};
-use tributary_value::{SqlError, SqlResult, Value, row};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use tributary_schema::KeyHash;
+use tributary_value::{SqlError, SqlResult, row};
 
 use crate::cells::{Cells, Content};
+use crate::costs::Reassembly;
 use crate::dataflow::Page;
 use crate::history::History;
+use crate::key::Key;
 use crate::parking::{Parking, Quarter};
-use crate::policy::{Popularity, Reassembly, Tick};
+use crate::policy::{Popularity, Tick};
+use crate::published::CacheHandle;
 use crate::render::{Overrides, render};
-use crate::{At, CacheHandle, Formats, Request, Served};
+use crate::request::{At, Formats, Request, Served};
 
 /// A result that is read this often keeps its reply, ready to copy.
 pub const HOT: u8 = 24;
-
-/// A cache and its arguments, encoded.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Key {
-    /// The same on every node, so anyone can make two keys share it. It only says where to look.
-    pub hash: u64,
-    cache: CacheId,
-    pub args: row::Short,
-}
-
-impl Key {
-    pub fn new(cache: &CacheHandle, args: &[Value]) -> Self {
-        Self::of(cache.definition.id, args)
-    }
-
-    pub fn of(cache: CacheId, args: &[Value]) -> Self {
-        // XXH3 merely adds a seed to a short input, so small seeds would cancel small arguments.
-        let (args, seed) = (row::encode_short(args), xxh3_64(&cache.0.to_le_bytes()));
-        Self { hash: xxh3_64_with_seed(&args, seed), cache, args }
-    }
-
-    /// The bytes that its arguments take outside it.
-    pub fn heap_size(&self) -> usize {
-        if self.args.spilled() { self.args.capacity() } else { 0 }
-    }
-}
 
 pub struct Resident {
     pub cache: CacheHandle,
@@ -142,6 +118,13 @@ impl Shown {
 fn may_be_overtaken() {
     #[cfg(test)]
     crate::maintain::races::overtake();
+}
+
+impl Request<'_> {
+    /// The earliest epoch of an answer that was, or will be, computed for another request.
+    pub(crate) fn earliest_shared(&self, floor: Epoch, residents: &Residents) -> Epoch {
+        if let At::Latest(_) = self.at { floor.max(residents.done()) } else { floor }
+    }
 }
 
 pub struct Residents {
@@ -388,19 +371,5 @@ impl Residents {
         let charge =
             |held: usize| Some(held + Reply::size(reply)).filter(|total| *total <= allowance);
         self.reply_bytes.try_update(Relaxed, Relaxed, charge).is_ok()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use super::*;
-
-    #[test]
-    fn small_arguments_of_different_caches_have_different_hashes() {
-        let keys = (0..40).flat_map(|cache| (0..2000).map(move |arg| (CacheId(cache), arg)));
-        let hashes = keys.map(|(cache, arg)| Key::of(cache, &[Value::Int(arg)]).hash);
-        assert_eq!(hashes.collect::<BTreeSet<_>>().len(), 40 * 2000);
     }
 }

@@ -10,26 +10,11 @@ use tributary_epoch::{Cluster, NodeId};
 use tributary_host::{Host, Lane, Message, Request};
 use tributary_schema::CacheId;
 
-use crate::TooLarge;
-use crate::caches::Caches;
+use crate::caches::{CacheStats, Caches};
 
 /// Without a busy node's figures, its keys would seem to have been evicted. So it is waited for until
 /// it is marked down, but not for as long as a statement may take.
 const PATIENCE: Duration = Duration::from_secs(2);
-
-/// A read counts on the node that the client asked, and a key on each node that holds it.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct CacheStats {
-    pub keys: u64,
-    pub bytes: u64,
-    pub hits: u64,
-    pub misses: u64,
-    /// The CPU time that its hits would have taken as fills, and that its changes have taken.
-    pub saved: Duration,
-    pub upkeep: Duration,
-    /// Of a key that was read lately.
-    pub too_large: Option<TooLarge>,
-}
 
 #[derive(Serialize, Deserialize)]
 struct Ask;

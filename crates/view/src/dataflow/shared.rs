@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::rows::{Rows, consolidate, size_of_rows};
 use super::{Cutoff, Env, INFLATION, Opened, Sources, State, Stepping, beneath_maps};
-use crate::policy::timed;
+use crate::costs::timed;
 use crate::subplans::{self, Instance, Name};
 
 pub type Subplans = subplans::Subplans<Held>;

@@ -12,8 +12,8 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use tributary_schema::{Cache, CacheId};
 
 use super::tables::Slot;
-use crate::CacheHandle;
 use crate::parking::Doom;
+use crate::published::CacheHandle;
 use crate::resident::Resident;
 
 #[derive(Default)]

@@ -17,7 +17,7 @@ use tributary_schema::{KeyHash, SourceId};
 use tributary_shard::{KeyChanges, Selection, Shards, Sieve};
 
 use super::changes::{Changes, Name};
-use crate::Thresholds;
+use crate::config::Thresholds;
 
 /// How long a step waits for the changes of a key with a crowd, all of whose members would miss meanwhile.
 const CROWD_PATIENCE: Duration = Duration::from_millis(200);

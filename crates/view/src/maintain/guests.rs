@@ -1,10 +1,10 @@
-//! The resident results that are [guests](crate::serve::Absences), and what they weigh.
+//! The resident results that are [guests](crate::absences), and what they weigh.
 //!
 //! They are listed apart, since a few among millions could not be found by sampling all results.
 
 use super::tables::Slot;
 use super::tables::Slots;
-use crate::serve::Home;
+use crate::owners::Home;
 
 /// A guest's place in the list.
 pub type Seat = usize;

@@ -25,17 +25,17 @@ use super::guests::{Guests, Seat};
 use super::job::Update;
 use super::routes::Routes;
 use super::tables::{Slot, Slots, Striped};
-use super::{Candidate, Resting, least_size};
-use crate::CacheHandle;
 use crate::cells::{CellId, Cells, Content};
+use crate::costs::{Price, Saving};
 use crate::dataflow::{Page, Reroutes, Sorted};
 use crate::history::{History, Step, Version};
+use crate::inbox::Candidate;
 use crate::parking::Parking;
-use crate::policy::{Frequency, Popularity, Price, Saving, Tick};
-use crate::resident::{HOT, Key, Resident, Residents, Shown};
+use crate::policy::{Frequency, Popularity, Tick};
+use crate::published::CacheHandle;
+use crate::resident::{HOT, Resident, Residents, Shown};
+use crate::resting::{Resting, least_size, size_of_result};
 
-/// A route in a B-tree that is two thirds full, and the result's own copy of the hash.
-const ROUTE_SIZE: usize = 32;
 /// An entry of a hash table that is half full.
 const WATCH_SIZE: usize = 48;
 /// The same for a larger entry.
@@ -232,10 +232,6 @@ fn with_watches(size: usize, slots: u32) -> usize {
 pub fn distinct<'a>(keys: impl Iterator<Item = &'a KeyHash>) -> impl Iterator<Item = KeyHash> {
     let mut last = None;
     keys.copied().filter(move |hash| last.replace(*hash) != Some(*hash))
-}
-
-pub fn size_of_result(key: &Key, state: &Resting, keys: usize, page: &Page) -> usize {
-    least_size(page) + key.heap_size() + state.size() + keys * ROUTE_SIZE
 }
 
 impl Inventory {

@@ -10,14 +10,14 @@ use futures::stream::{self, BoxStream, StreamExt};
 use tributary_schema::KeyHash;
 use tributary_value::{Meter, SqlResult, SqlState, row};
 
-use super::Resting;
 use super::changes::{Backlog, Since, Upqueries};
 use super::tables::Slot;
+use crate::costs::{Price, Saving, timed};
 use crate::dataflow::shared::Subplans;
 use crate::dataflow::{Page, Reroutes, Sources};
 use crate::history::Step;
-use crate::policy::{Price, Saving, timed};
 use crate::resident::Resident;
+use crate::resting::Resting;
 use crate::serve::{Refilled, Refiller};
 
 /// A job in the background may take so many times the steps of one that is awaited.

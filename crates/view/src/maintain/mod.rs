@@ -19,34 +19,27 @@ mod late_cells;
 mod pulls;
 #[cfg(test)]
 pub mod races;
-mod resting;
 mod routes;
 mod schedule;
 mod step;
 mod tables;
 mod tidy;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::{Instant, timeout_at};
 use tributary_epoch::{Epoch, Frame, Gone, Schema};
+use tributary_host::Bug;
 use tributary_host::workers::{COSTLY, aside_if_costly};
-use tributary_host::{Bug, watch};
 use tributary_host::{Counter, Gauge};
 use tributary_schema::{Cache, CacheId, KeyHash, SourceId};
 
 use self::credit::Credit;
 use self::feed::Feed;
 use self::inventory::Inventory;
-pub use self::inventory::size_of_result;
 use self::late_cells::LateCells;
 use self::pulls::Pulls;
-pub use self::resting::Resting;
 use self::routes::Routes;
 use self::schedule::Elsewhere;
 use self::step::{Arrival, Arrivals};
@@ -54,61 +47,22 @@ use self::tables::Slot;
 use self::tidy::Chores;
 use crate::caches::Caches;
 use crate::cells::CellId;
-use crate::dataflow::Page;
+use crate::config::{Config, Thresholds};
 use crate::history::Step;
-use crate::parking::CaughtUp;
-use crate::policy::{Rank, Saving};
-use crate::resident::{Key, Resident};
-use crate::serve::{FillFlight, Home, Refiller};
-use crate::{CacheHandle, Config, Keeping, Thresholds};
+use crate::inbox::{Candidate, Offers};
+use crate::keeping::Keeping;
+use crate::policy::Rank;
+use crate::resting::Resting;
+use crate::serve::Refiller;
 
-/// What any result costs: its entries in three tables, its key, a version and a page.
-pub const RESULT_OVERHEAD: usize = 512;
-/// No result is kept that takes more than this share of the budget.
-pub const LARGEST_SHARE: usize = 4;
 /// One step lets in no more results than these.
 const MOST_NEWCOMERS: usize = 1024;
 /// While nothing happens, old versions are dropped this long after the last step.
 const TIDY_AFTER: Duration = Duration::from_millis(500);
 /// How long an offer waits for the next epoch, so as to share a step with it and with others.
 const GATHER: Duration = Duration::from_millis(3);
-/// How long a reader waits for a parked result, beyond what its job in the background is worth.
-const WAKE_PATIENCE: Duration = Duration::from_millis(20);
 /// A fill that ends more epochs behind than this is not worth rolling forward.
 const MOST_EPOCHS_BEHIND: u64 = 2000;
-
-/// What a result with this page weighs before its arguments, state and routes are counted.
-pub fn least_size(page: &Page) -> usize {
-    RESULT_OVERHEAD + allocated(page.fields.len() + page.computed.len() + size_of_val(&*page.slots))
-}
-
-/// The allocator rounds sizes up to its classes, and keeps some of each class free.
-fn allocated(bytes: usize) -> usize {
-    bytes + bytes / 8
-}
-
-/// A fill's result, exact at `epoch`.
-pub struct Candidate {
-    pub cache: CacheHandle,
-    pub key: Key,
-    pub epoch: Epoch,
-    /// Where the resident results were when its fill began, if that was for a snapshot. Else `epoch`.
-    pub began: Epoch,
-    pub state: Resting,
-    pub keys: Box<[KeyHash]>,
-    pub page: Arc<Page>,
-    pub saving: Saving,
-    /// Its home, if it is only a guest here.
-    pub guest: Option<Home>,
-    /// Keeps others from filling the key again meanwhile. The maintainer takes it.
-    pub flight: Option<FillFlight>,
-}
-
-impl Candidate {
-    pub fn size(&self) -> usize {
-        size_of_result(&self.key, &self.state, self.keys.len(), &self.page)
-    }
-}
 
 /// `EVICT CACHE`, as it is announced to every node.
 #[derive(Serialize, Deserialize)]
@@ -128,81 +82,6 @@ async fn pause(length: Duration) {
     match length.is_zero() {
         true => tokio::task::yield_now().await,
         false => tokio::time::sleep(length).await,
-    }
-}
-
-/// How the rest of the node reaches the maintainer.
-pub struct Inbox {
-    candidates: mpsc::UnboundedSender<(Candidate, OwnedSemaphorePermit)>,
-    /// In kibibytes. It bounds the queue, and no larger result is ever kept.
-    room: Arc<Semaphore>,
-    /// The hashes of parked results that readers are waiting for.
-    wanted: Mutex<BTreeSet<u64>>,
-    is_wanted: Arc<Notify>,
-    /// Sent after every step.
-    done: watch::Sender<Epoch>,
-}
-
-pub struct Offers(mpsc::UnboundedReceiver<(Candidate, OwnedSemaphorePermit)>);
-
-impl Inbox {
-    pub fn new(budget: usize, done: Epoch) -> (Self, Offers) {
-        let (candidates, offers) = mpsc::unbounded_channel();
-        let room = Arc::new(Semaphore::new(budget / LARGEST_SHARE / 1024));
-        let (wanted, is_wanted) = Default::default();
-        (
-            Self { candidates, room, wanted, is_wanted, done: watch::Sender::new(done) },
-            Offers(offers),
-        )
-    }
-
-    /// Drops the candidate if too much is already waiting.
-    pub fn offer(&self, candidate: Candidate) {
-        let size = candidate.size();
-        let kibibytes = u32::try_from(size.div_ceil(1024)).unwrap_or(u32::MAX);
-        if let Ok(permit) = self.room.clone().try_acquire_many_owned(kibibytes) {
-            _ = self.candidates.send((candidate, permit));
-        }
-    }
-
-    /// Has a parked result brought up to date, but does not wait long: it can be filled instead.
-    /// If it stays parked but has reached the epoch `fresh`, returns its page as it was then.
-    pub async fn wake(&self, parked: Arc<Resident>, fresh: Epoch) -> Option<CaughtUp> {
-        let (parking, mut done) = (&parked.parking, self.done.subscribe());
-        let (started, mut for_job) = (Instant::now(), Duration::ZERO);
-        while parking.is_parked() && !parking.is_evicted() {
-            if let Some(caught_up) = parking.handed_out(fresh) {
-                return Some(caught_up);
-            }
-            match parking.away() {
-                Some(worth_waiting) => for_job = worth_waiting,
-                None => self.want(&parked),
-            }
-            timeout_at(started + WAKE_PATIENCE + for_job, done.changed()).await.ok()?.ok()?;
-        }
-        None
-    }
-
-    /// Has a parked result brought up to date, unless that is being done.
-    pub fn want(&self, parked: &Resident) {
-        if parked.parking.away().is_none() && parked.parking.want() {
-            self.wanted.lock().insert(parked.key.hash);
-            self.is_wanted.notify_one();
-        }
-    }
-
-    /// Has the maintainer tidy up.
-    pub fn nudge(&self) {
-        self.is_wanted.notify_one();
-    }
-
-    /// Changes after every step.
-    pub fn steps(&self) -> watch::Receiver<Epoch> {
-        self.done.subscribe()
-    }
-
-    pub async fn wait_done(&self, epoch: Epoch) {
-        _ = self.done.subscribe().wait_for(|done| *done >= epoch).await;
     }
 }
 

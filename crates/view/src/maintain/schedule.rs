@@ -25,10 +25,11 @@ use super::inventory::Held;
 use super::job::{Job, JobResult, Update, run_all};
 use super::step::{Arrival, Arrivals, Work, Works};
 use super::tables::Slot;
+use crate::config::Thresholds;
+use crate::costs::Price;
 use crate::history::Step;
-use crate::policy::Price;
+use crate::keeping::Keeping;
 use crate::resident::Resident;
-use crate::{Keeping, Thresholds};
 
 /// What a page usually takes. A step waits for no result that would cost more than all of a thread's
 /// [eager](crate::Config::eager_results) ones should.

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use super::Maintainer;
 use super::inventory::Inventory;
 use super::tables::Slot;
-use crate::Keeping;
+use crate::keeping::Keeping;
 use crate::parking::Quarter;
 use crate::policy::Rank;
 use crate::resident::HOT;

@@ -22,9 +22,10 @@ use tributary_epoch::{Cluster, Epoch, Frame};
 use tributary_schema::{CacheId, KeyHash};
 
 use self::stamps::{Mark, Stamps, mark_of};
-use crate::policy::{Policy, Price};
-use crate::resident::Key;
-use crate::{Formats, Request, Served};
+use crate::costs::Price;
+use crate::key::Key;
+use crate::policy::Policy;
+use crate::request::{Formats, Request, Served};
 
 /// This share of the budget is for the stamps, up to so many bytes.
 const STAMPS_SHARE: usize = 64;

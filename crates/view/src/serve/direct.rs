@@ -22,13 +22,17 @@ use tributary_shard::{KeyRange, Lacking, Shards, Taker, Work, Worth};
 use tributary_value::{Meter, SqlError, SqlResult};
 
 use super::filler::{Answer, Filler};
+use crate::costs::{MOST_DIRECT_STEPS, Price, Took};
 use crate::dataflow::Sources;
 use crate::dataflow::flat::Bench;
+use crate::keeping::Keeping;
+use crate::key::Key;
 use crate::memos::{Lack, Made, Marks};
-use crate::policy::{MOST_DIRECT_STEPS, POPULAR, Price, Took};
+use crate::policy::POPULAR;
+use crate::published::Published;
 use crate::render::render_table;
-use crate::resident::{Key, Resident};
-use crate::{At, Keeping, Published, Request, Served};
+use crate::request::{At, Request, Served};
+use crate::resident::Resident;
 
 /// No lookup may be able to bring more entries than these, since it is counted only afterwards.
 const MOST_LOOKED_UP: usize = 1 << 14;

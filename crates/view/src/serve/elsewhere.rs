@@ -15,8 +15,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use tributary_host::{Lane, Message, Request, Responder};
 
-use crate::Keeping;
-use crate::resident::Key;
+use crate::keeping::Keeping;
+use crate::key::Key;
 
 const SPACING: Duration = Duration::from_millis(1);
 /// A node that is silent for this long is taken to have none of them.

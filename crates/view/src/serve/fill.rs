@@ -24,11 +24,12 @@ use tributary_value::{Cause, SqlError, SqlResult, Value, meter};
 use super::budget::FillBudget;
 use super::commons::Commons;
 use super::together::{Part, Together};
+use crate::costs::{Saving, timed};
 use crate::dataflow::shared::{Sharing, Subplans};
 use crate::dataflow::{Circuit, Page, Sources, count_read, flat};
-use crate::policy::{Saving, timed};
-use crate::resident::Key;
-use crate::{CacheHandle, Keeping};
+use crate::keeping::Keeping;
+use crate::key::Key;
+use crate::published::CacheHandle;
 
 /// One lookup has at most this many ranges, so that it is counted before more are read.
 const MOST_RANGES: usize = 4096;

@@ -30,12 +30,16 @@ use tributary_shard::Worth;
 use tributary_value::{Row, SqlResult, SqlState, Value};
 
 use super::fill::{Evaluated, Evaluator, Order, Piece};
+use crate::costs::Saving;
 use crate::dataflow::Page;
-use crate::maintain::{Candidate, LARGEST_SHARE, Resting, least_size};
-use crate::policy::{POPULAR, Rank, Saving};
+use crate::inbox::Candidate;
+use crate::keeping::Keeping;
+use crate::key::Key;
+use crate::policy::{POPULAR, Rank};
+use crate::published::CacheHandle;
 use crate::render::{Overrides, render};
-use crate::resident::Key;
-use crate::{At, CacheHandle, Keeping, Request, Served};
+use crate::request::{At, Request, Served};
+use crate::resting::{LARGEST_SHARE, Resting, least_size};
 
 /// How long an answer that is in demand outlasts its fill.
 const LINGER: Duration = Duration::from_millis(500);
@@ -87,8 +91,6 @@ impl Filled {
 
 type AnswerFlight = Flight<(Key, Epoch), Filled>;
 type Turn = Flight<Key, Filled>;
-/// Keeps others from filling a key again while it waits to be let in.
-pub type FillFlight = (Turn, Arc<AnswerFlight>);
 
 /// How a read stands, for whoever waits for it to see.
 #[derive(Default)]
@@ -544,7 +546,7 @@ impl Filler {
             let (keys, took) =
                 (circuit.keys(&cache.definition.plan, args), cache.fill_cost.usual_time());
             let (cache, key, state) = (cache.clone(), key.clone(), Resting::new(circuit));
-            let flight = Some((turn, flight.clone()));
+            let flight = Some(Box::new((turn, flight.clone())) as _);
             let candidate =
                 Candidate { cache, key, epoch, began, state, keys, page, saving, guest, flight };
             if candidate.size() > self.largest {

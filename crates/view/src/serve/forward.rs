@@ -21,14 +21,14 @@ use tributary_host::{Address, Counter, Lane, Message, Responder};
 use tributary_schema::CacheId;
 use tributary_value::{SqlError, SqlResult, SqlState, row};
 
-use super::Answer;
 use super::direct::Direct;
-use super::filler::{Filler, Standing};
-use super::owners::{Handover, Home};
+use super::filler::{Answer, Filler, Standing};
 use crate::caches::Caches;
+use crate::keeping::Keeping;
+use crate::key::Key;
+use crate::owners::{Handover, Home};
 use crate::policy::POPULAR;
-use crate::resident::Key;
-use crate::{At, Formats, Keeping, Request, Served};
+use crate::request::{At, Formats, Request, Served};
 
 /// After this long, a reader stops waiting for a busy owner and fills the key itself.
 const PATIENCE: Duration = Duration::from_millis(250);

@@ -19,11 +19,15 @@ use tributary_value::{Row, SqlResult, Value, sorted_distinct};
 
 use super::filler::Standing;
 use super::{Answer, Misses};
+use crate::costs::Saving;
 use crate::dataflow::shown_range;
-use crate::policy::{POPULAR, Rank, Saving};
+use crate::keeping::Keeping;
+use crate::key::Key;
+use crate::policy::{POPULAR, Rank};
+use crate::published::CacheHandle;
 use crate::render::merge;
-use crate::resident::{Key, Residents};
-use crate::{At, CacheHandle, Formats, Keeping, Request, Served};
+use crate::request::{At, Formats, Request, Served};
+use crate::resident::Residents;
 
 /// A longer list is one key, since a single fill reads it in far fewer messages.
 const MOST_PARTS: usize = 100;

@@ -10,10 +10,7 @@ mod elsewhere;
 mod fill;
 mod filler;
 mod forward;
-mod guests;
 mod list;
-mod oversized;
-mod owners;
 mod refill;
 mod together;
 
@@ -26,17 +23,15 @@ use tributary_value::{Cause, SqlError, SqlResult, SqlState};
 
 use self::direct::Direct;
 use self::elsewhere::Elsewhere;
-pub use self::filler::FillFlight;
 use self::filler::{Answer, Filler, Standing};
 use self::forward::{Forwarder, Owner, Unheard};
-pub use self::guests::Absences;
 pub use self::list::List;
-pub use self::oversized::{Oversized, TooLarge};
-pub use self::owners::{Home, start_of};
 pub use self::refill::{Refilled, Refiller};
 use crate::caches::Caches;
-use crate::resident::Key;
-use crate::{Keeping, Published, Request, Served};
+use crate::keeping::Keeping;
+use crate::key::Key;
+use crate::published::Published;
+use crate::request::{Request, Served};
 
 /// Decides where a read that missed is answered.
 pub struct Misses {

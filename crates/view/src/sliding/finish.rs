@@ -15,9 +15,9 @@ use tributary_value::{Expr, Meter, Row, Scope, SqlError, SqlResult, Sum, Value, 
 
 use super::in_doubt;
 use super::spans::Spans;
-use crate::Request;
 use crate::dataflow::{Accumulator, evaluate, shown_range};
 use crate::render::MOST_STEPS;
+use crate::request::Request;
 
 /// A read may pass over this many rows and parts, beyond a few for each row that it keeps.
 const TOLERATED: usize = 128;

@@ -12,62 +12,20 @@ mod finish;
 mod spans;
 
 use std::hash::BuildHasher;
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::BytesMut;
-use rustc_hash::FxBuildHasher;
 use tributary_host::{Bug, Host};
 use tributary_query::clock;
-use tributary_schema::{Cache, Clock, Query, Sliding};
-use tributary_value::{Row, SqlError, SqlResult, SqlState, Type, Value};
+use tributary_schema::Sliding;
+use tributary_value::{Row, SqlError, SqlResult, SqlState, Value};
 
 use self::finish::{Finished, Finisher};
 use self::spans::Spans;
+use crate::Views;
 use crate::dataflow::shown_range;
-use crate::{CacheHandle, Published, Request, Served, Views};
-
-/// How many keys of a cache are remembered as too wide. One that is forgotten costs a read to find out again.
-const REMEMBERED: usize = 1024;
-
-/// A cache's second plan, on one node.
-pub struct Slider {
-    /// It has the cache's id, and more arguments, so that the two plans share no key.
-    pub held: CacheHandle,
-    /// Hashes of arguments.
-    too_wide: Box<[AtomicU64]>,
-}
-
-impl Slider {
-    /// Its reads count as `cache`'s own.
-    pub fn of(cache: &Published) -> Option<Self> {
-        let Cache { query, clock, .. } = &*cache.definition;
-        let Sliding { bounds, plan, finish, .. } = clock.sliding.as_deref()?;
-        let params = vec![Type::Unknown; cache.arguments() + 2 * bounds.len() + 1];
-        let columns = if finish.outputs.is_empty() { query.columns.clone() } else { Vec::new() };
-        let definition = Cache {
-            query: Query { rel: query.rel.clone(), params, columns },
-            plan: plan.clone(),
-            clock: Clock::default(),
-            ..Cache::clone(&cache.definition)
-        };
-        let held = Published {
-            hits: cache.hits.clone(),
-            misses: cache.misses.clone(),
-            fills: cache.fills.clone(),
-            upqueries: cache.upqueries.clone(),
-            ..Published::new(Arc::new(definition), cache.published)
-        };
-        let too_wide = (0..REMEMBERED).map(|_| AtomicU64::new(0)).collect();
-        Some(Self { held: Arc::new(held), too_wide })
-    }
-
-    fn slot(&self, args: &[Value]) -> (&AtomicU64, u64) {
-        let hash = FxBuildHasher.hash_one(args);
-        (&self.too_wide[hash as usize % REMEMBERED], hash)
-    }
-}
+use crate::published::{CacheHandle, Slider};
+use crate::request::{Request, Served};
 
 /// One read, on its way down the levels.
 struct Descent<'a> {

@@ -1,4 +1,4 @@
-//! A circuit between steps.
+//! A circuit between steps, and what a result weighs.
 //!
 //! Most are touched rarely, and serialized they take a tenth of the room, so each starts out packed.
 //! One that is large or often stepped is then left *live*, so that a step costs only its delta.
@@ -8,8 +8,15 @@
 
 use tributary_value::meter::STEPS_PER_BYTE;
 
-use super::allocated;
-use crate::dataflow::{Circuit, INFLATION};
+use crate::dataflow::{Circuit, INFLATION, Page};
+use crate::key::Key;
+
+/// What any result costs: its entries in three tables, its key, a version and a page.
+pub const RESULT_OVERHEAD: usize = 512;
+/// No result is kept that takes more than this share of the budget.
+pub const LARGEST_SHARE: usize = 4;
+/// A route in a B-tree that is two thirds full, and the result's own copy of the hash.
+const ROUTE_SIZE: usize = 32;
 
 /// A circuit that packs into more bytes than these stays live: if it is often stepped, or anyway.
 const LIVE_IF_BUSY: usize = 4 << 10;
@@ -80,4 +87,18 @@ impl Resting {
             Self::Live(live) => live.1.weighed + live.1.made_since,
         }
     }
+}
+
+/// What a result with this page weighs before its arguments, state and routes are counted.
+pub fn least_size(page: &Page) -> usize {
+    RESULT_OVERHEAD + allocated(page.fields.len() + page.computed.len() + size_of_val(&*page.slots))
+}
+
+/// The allocator rounds sizes up to its classes, and keeps some of each class free.
+fn allocated(bytes: usize) -> usize {
+    bytes + bytes / 8
+}
+
+pub fn size_of_result(key: &Key, state: &Resting, keys: usize, page: &Page) -> usize {
+    least_size(page) + key.heap_size() + state.size() + keys * ROUTE_SIZE
 }

@@ -17,12 +17,11 @@ use std::time::Duration;
 use arc_swap::ArcSwapOption;
 use tokio::time::Instant;
 use tributary_epoch::{Amendment, Cluster, Membership, NodeId, NodeState};
-use tributary_schema::{Cache, Operator, Plan, Scan, SourceKind};
-use tributary_value::{Expr, Value, key};
+use tributary_value::{Value, key};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::CacheHandle;
-use crate::resident::Key;
+use crate::key::Key;
+use crate::published::CacheHandle;
 
 /// If this many in a row are slow, a key has no owner.
 const STAND_INS: u64 = 3;
@@ -64,34 +63,6 @@ impl Home {
         let first = membership.cache_node_for(self.hash).into_iter();
         let mut candidates = first.chain(replicas.max_by_key(draw).copied()).chain(stand_ins);
         candidates.find(|node| membership.is_live(*node) && !membership.is_slow(*node))
-    }
-}
-
-/// The argument that names the shard where a cache's fills start, if nothing else tells its keys
-/// apart. Otherwise a few values, such as tenants, might put all of its results on a few nodes.
-pub fn start_of(cache: &Cache) -> Option<usize> {
-    let Plan { body, ranking, decorations, list, .. } = &cache.plan;
-    let bounds = [&ranking.limit, &ranking.offset];
-    let is_bound = |param: &usize| bounds.contains(&&Some(Expr::Param(*param)));
-    let mut params = (0..cache.query.params.len()).filter(|param| !is_bound(param));
-    let param = params.next().filter(|_| params.next().is_none())?;
-    let scan = first_scan(body).or(decorations.first())?;
-    let is_keyed = *list == Some(param) || scan.key.first() == Some(&Expr::Param(param));
-    (is_keyed && scan.source.definition.kind != SourceKind::Scattered).then_some(param)
-}
-
-fn first_scan(operator: &Operator) -> Option<&Scan> {
-    match operator {
-        Operator::Scan(scan) => Some(scan),
-        Operator::Values { .. } | Operator::Unnest { .. } | Operator::Numbered { .. } => None,
-        Operator::Join(join) => first_scan(&join.left).or_else(|| first_scan(&join.right)),
-        Operator::Union { inputs } => inputs.iter().find_map(first_scan),
-        Operator::Either(ways) => first_scan(&ways[0]),
-        Operator::Presuming(it) => first_scan(&it.unchecked),
-        Operator::Map { input, .. }
-        | Operator::Aggregate { input, .. }
-        | Operator::First { input, .. }
-        | Operator::Top { input, .. } => first_scan(input),
     }
 }
 

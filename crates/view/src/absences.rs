@@ -12,14 +12,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use arc_swap::ArcSwapOption;
+use arc_swap::{ArcSwapOption, Guard};
 use tokio::time::{Instant, sleep_until};
 use tributary_epoch::{Amendment, Cluster, Membership, NodeId, NodeState};
-use tributary_value::Value;
 
-use super::owners::{Home, RAMP};
-use crate::resident::Key;
-use crate::{CacheHandle, Keeping};
+use crate::owners::RAMP;
 
 /// A node that has been down, recovering or slow for this long is no longer waited for.
 const LONGEST_ABSENCE: Duration = Duration::from_secs(300);
@@ -29,6 +26,10 @@ const LONGEST_ABSENCE: Duration = Duration::from_secs(300);
 pub struct Absences(ArcSwapOption<Membership>);
 
 impl Absences {
+    pub fn whole(&self) -> Guard<Option<Arc<Membership>>> {
+        self.0.load()
+    }
+
     pub async fn follow(self: Arc<Self>, cluster: Cluster) {
         let (mut memberships, mut away) = (cluster.watch_membership(), Away::default());
         loop {
@@ -87,32 +88,6 @@ impl Away {
             whole.amend(&Amendment::Slow(id, false));
         }
         Some((whole, until))
-    }
-}
-
-impl Keeping {
-    /// The key's home, if it would be a guest here.
-    pub fn as_guest(&self, cache: &CacheHandle, args: &[Value], key: &Key) -> Option<Home> {
-        let home = Home::of(cache, args, key);
-        let owner = self.rightful_owner(home).filter(|owner| *owner != self.cluster.node_id())?;
-        // Calls to a dead node fail for about a second before the membership says so.
-        let is_silent = || {
-            let membership = self.cluster.membership();
-            membership.address(owner).is_some_and(|it| self.shards.health().is_suspect(it))
-        };
-        (self.absences.0.load().is_some() || is_silent()).then_some(home)
-    }
-
-    /// Whether a guest has become this node's own.
-    pub fn has_inherited(&self, home: Home) -> bool {
-        self.rightful_owner(home) == Some(self.cluster.node_id())
-    }
-
-    fn rightful_owner(&self, home: Home) -> Option<NodeId> {
-        match self.absences.0.load().as_deref() {
-            Some(whole) => home.owner(whole),
-            None => home.owner(&self.cluster.membership()),
-        }
     }
 }
 

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use tributary_value::{SqlError, SqlResult, SqlState};
 
-use crate::resident::Key;
+use crate::key::Key;
 
 /// A key may have shrunk, so it is tried again after this many times as long as its fill took.
 const PAUSE: u32 = 64;

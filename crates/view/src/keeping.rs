@@ -1,0 +1,91 @@
+//! What fills and the maintainer have in common, and the choices that both must make alike.
+//!
+//! Invariant: no answer depends on those choices.
+
+use std::sync::Arc;
+
+use tributary_epoch::{Cluster, NodeId};
+use tributary_host::Host;
+use tributary_shard::Shards;
+use tributary_value::Value;
+
+use crate::absences::Absences;
+use crate::dataflow::shared::Subplans;
+use crate::inbox::Inbox;
+use crate::key::Key;
+use crate::memos::Memos;
+use crate::owners::Home;
+use crate::parking::Quarter;
+use crate::policy::Policy;
+use crate::published::{CacheHandle, Published};
+use crate::resident::{Resident, Residents};
+use crate::thrift::Thrift;
+
+/// What fills and the maintainer have in common: where results come from, where they are kept, who
+/// decides on that, and how a result gets from the one to the other.
+pub struct Keeping {
+    pub host: Host,
+    pub cluster: Cluster,
+    pub shards: Shards,
+    pub residents: Arc<Residents>,
+    pub memos: Memos,
+    pub subplans: Arc<Subplans>,
+    pub policy: Policy,
+    pub thrift: Thrift,
+    pub absences: Arc<Absences>,
+    pub inbox: Arc<Inbox>,
+}
+
+impl Keeping {
+    pub fn is_thrifty_with(&self, cache: &Published) -> bool {
+        self.thrift.applies_to(&cache.debt, self.residents.quarter())
+    }
+
+    /// Whether this node does without a cache's owners. While a cache is quiet, a hop costs nothing that is
+    /// scarce, and saves memory.
+    pub fn is_self_sufficient(&self, cache: &Published) -> bool {
+        cache.fill_cost.is_at_hand() && (cache.wagers.are_spent() || self.is_thrifty_with(cache))
+    }
+
+    /// Whether a result's readers fill it directly while it is parked, so that no step has to wait for it.
+    pub fn reassembles(&self, Resident { cache, reassembly, .. }: &Resident) -> bool {
+        let price = reassembly.get().unwrap_or(cache.fill_cost.direct());
+        self.is_thrifty_with(cache) && cache.fill_cost.is_at_hand() && cache.upkeep.exceeds(price)
+    }
+
+    pub async fn keep_time(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(Quarter::LENGTH).await;
+            self.residents.begin_quarter();
+            // Memos may have earned more room, though no write or offer comes.
+            if self.thrift.applies_to_any(self.residents.quarter()) {
+                self.inbox.nudge();
+            }
+            self.memos.sweep().await;
+        }
+    }
+
+    /// The key's home, if it would be a guest here.
+    pub fn as_guest(&self, cache: &CacheHandle, args: &[Value], key: &Key) -> Option<Home> {
+        let home = Home::of(cache, args, key);
+        let owner = self.rightful_owner(home).filter(|owner| *owner != self.cluster.node_id())?;
+        // Calls to a dead node fail for about a second before the membership says so.
+        let is_silent = || {
+            let membership = self.cluster.membership();
+            membership.address(owner).is_some_and(|it| self.shards.health().is_suspect(it))
+        };
+        (self.absences.whole().is_some() || is_silent()).then_some(home)
+    }
+
+    /// Whether a guest has become this node's own.
+    pub fn has_inherited(&self, home: Home) -> bool {
+        self.rightful_owner(home) == Some(self.cluster.node_id())
+    }
+
+    fn rightful_owner(&self, home: Home) -> Option<NodeId> {
+        match self.absences.whole().as_deref() {
+            Some(whole) => home.owner(whole),
+            None => home.owner(&self.cluster.membership()),
+        }
+    }
+}

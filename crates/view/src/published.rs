@@ -1,0 +1,174 @@
+//! A cache as one node holds it: its definition, and what the node has learned of its costs.
+//!
+//! Invariant: it is never read at an epoch before the one at which it was published.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+
+use rustc_hash::FxBuildHasher;
+use tributary_epoch::Epoch;
+use tributary_host::Counter;
+use tributary_schema::{Cache, Clock, Operator, Plan, Query, Scan, Sliding, SourceId, SourceKind};
+use tributary_value::{Expr, Type, Value};
+
+use crate::costs::{FillCost, Upkeep, Wagers};
+use crate::dataflow;
+use crate::dataflow::shared::{Sharing, Subplans};
+use crate::key::Key;
+use crate::oversized::Oversized;
+use crate::thrift::Debt;
+
+/// How many keys of a cache are remembered as too wide. One that is forgotten costs a read to find out again.
+const REMEMBERED: usize = 1024;
+
+/// A published cache. Keep it with the prepared statement.
+pub type CacheHandle = Arc<Published>;
+
+/// A cache that can be read, and what this node has learned of its costs.
+pub struct Published {
+    pub(crate) definition: Arc<Cache>,
+    /// The first epoch at which it can be read.
+    pub(crate) published: Epoch,
+    /// How many fields each row of a page has.
+    pub(crate) width: usize,
+    /// The argument that names the shard where its fills start.
+    pub(crate) start: Option<usize>,
+    /// Whether a fill that may have to call other nodes is better off without building state.
+    pub(crate) is_flat: bool,
+    pub(crate) slider: Option<Slider>,
+    pub(crate) fill_cost: FillCost,
+    pub(crate) upkeep: Upkeep,
+    pub(crate) wagers: Wagers,
+    pub(crate) debt: Debt,
+    pub(crate) oversized: Oversized,
+    pub(crate) hits: Counter,
+    pub(crate) misses: Counter,
+    pub(crate) fills: Counter,
+    /// Key lookups that fills made, for each of the definition's sources.
+    pub(crate) upqueries: Vec<Counter>,
+    pub(crate) keys: AtomicUsize,
+    pub(crate) bytes: AtomicUsize,
+    /// Of the subplans that its results share.
+    pub(crate) shared_bytes: Arc<AtomicUsize>,
+}
+
+impl Published {
+    pub(crate) fn new(definition: Arc<Cache>, published: Epoch) -> Self {
+        let plan = &definition.plan;
+        let mut cache = Self {
+            published,
+            slider: None,
+            width: plan.body.width() + plan.decorations.iter().map(Scan::width).sum::<usize>(),
+            is_flat: dataflow::flat::is_batched(&plan.body),
+            start: start_of(&definition),
+            fill_cost: FillCost::default(),
+            upkeep: Upkeep::default(),
+            wagers: Wagers::default(),
+            debt: Debt::default(),
+            oversized: Oversized::default(),
+            hits: Counter::default(),
+            misses: Counter::default(),
+            fills: Counter::default(),
+            upqueries: definition.sources.iter().map(|_| Counter::default()).collect(),
+            keys: AtomicUsize::new(0),
+            bytes: AtomicUsize::new(0),
+            shared_bytes: Arc::default(),
+            definition,
+        };
+        cache.slider = Slider::of(&cache);
+        cache
+    }
+
+    pub(crate) fn sharing<'a>(&'a self, subplans: &'a Subplans, epoch: Epoch) -> Sharing<'a> {
+        Sharing { subplans, cache: &self.definition, bytes: &self.shared_bytes, epoch }
+    }
+
+    pub(crate) fn count_upqueries(&self, source: SourceId, keys: usize) {
+        if let Some(at) = self.definition.sources.iter().position(|id| *id == source) {
+            self.upqueries[at].add(keys as u64);
+        }
+    }
+
+    /// How many its plan takes.
+    pub(crate) fn arguments(&self) -> usize {
+        self.definition.query.params.len() + self.definition.clock.readings.len()
+    }
+
+    /// Itself, and the handle of its [sliding] plan if it has one.
+    pub(crate) fn plans(self: &Arc<Self>) -> impl Iterator<Item = &CacheHandle> {
+        std::iter::once(self).chain(self.slider.as_ref().map(|slider| &slider.held))
+    }
+}
+
+impl Key {
+    pub fn new(cache: &CacheHandle, args: &[Value]) -> Self {
+        Self::of(cache.definition.id, args)
+    }
+}
+
+/// A cache's second plan, on one node.
+pub struct Slider {
+    /// It has the cache's id, and more arguments, so that the two plans share no key.
+    pub held: CacheHandle,
+    /// Hashes of arguments.
+    too_wide: Box<[AtomicU64]>,
+}
+
+impl Slider {
+    /// Its reads count as `cache`'s own.
+    pub fn of(cache: &Published) -> Option<Self> {
+        let Cache { query, clock, .. } = &*cache.definition;
+        let Sliding { bounds, plan, finish, .. } = clock.sliding.as_deref()?;
+        let params = vec![Type::Unknown; cache.arguments() + 2 * bounds.len() + 1];
+        let columns = if finish.outputs.is_empty() { query.columns.clone() } else { Vec::new() };
+        let definition = Cache {
+            query: Query { rel: query.rel.clone(), params, columns },
+            plan: plan.clone(),
+            clock: Clock::default(),
+            ..Cache::clone(&cache.definition)
+        };
+        let held = Published {
+            hits: cache.hits.clone(),
+            misses: cache.misses.clone(),
+            fills: cache.fills.clone(),
+            upqueries: cache.upqueries.clone(),
+            ..Published::new(Arc::new(definition), cache.published)
+        };
+        let too_wide = (0..REMEMBERED).map(|_| AtomicU64::new(0)).collect();
+        Some(Self { held: Arc::new(held), too_wide })
+    }
+
+    pub fn slot(&self, args: &[Value]) -> (&AtomicU64, u64) {
+        let hash = FxBuildHasher.hash_one(args);
+        (&self.too_wide[hash as usize % REMEMBERED], hash)
+    }
+}
+
+/// The argument that names the shard where a cache's fills start, if nothing else tells its keys
+/// apart. Otherwise a few values, such as tenants, might put all of its results on a few nodes.
+fn start_of(cache: &Cache) -> Option<usize> {
+    let Plan { body, ranking, decorations, list, .. } = &cache.plan;
+    let bounds = [&ranking.limit, &ranking.offset];
+    let is_bound = |param: &usize| bounds.contains(&&Some(Expr::Param(*param)));
+    let mut params = (0..cache.query.params.len()).filter(|param| !is_bound(param));
+    let param = params.next().filter(|_| params.next().is_none())?;
+    let scan = first_scan(body).or(decorations.first())?;
+    let is_keyed = *list == Some(param) || scan.key.first() == Some(&Expr::Param(param));
+    (is_keyed && scan.source.definition.kind != SourceKind::Scattered).then_some(param)
+}
+
+fn first_scan(operator: &Operator) -> Option<&Scan> {
+    match operator {
+        Operator::Scan(scan) => Some(scan),
+        Operator::Values { .. } | Operator::Unnest { .. } | Operator::Numbered { .. } => None,
+        Operator::Join(join) => first_scan(&join.left).or_else(|| first_scan(&join.right)),
+        Operator::Union { inputs } => inputs.iter().find_map(first_scan),
+        Operator::Either(ways) => first_scan(&ways[0]),
+        Operator::Presuming(it) => first_scan(&it.unchecked),
+        Operator::Map { input, .. }
+        | Operator::Aggregate { input, .. }
+        | Operator::First { input, .. }
+        | Operator::Top { input, .. } => first_scan(input),
+    }
+}
