@@ -95,7 +95,7 @@ impl Published {
         self.definition.query.params.len() + self.definition.clock.readings.len()
     }
 
-    /// Itself, and the handle of its [sliding] plan if it has one.
+    /// Itself, and the handle of its [sliding](crate::sliding) plan if it has one.
     pub(crate) fn plans(self: &Arc<Self>) -> impl Iterator<Item = &CacheHandle> {
         std::iter::once(self).chain(self.slider.as_ref().map(|slider| &slider.held))
     }

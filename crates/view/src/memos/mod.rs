@@ -150,6 +150,11 @@ impl Memos {
         self.bytes.load(Relaxed)
     }
 
+    /// Whether a key is worth a memo from its first read. Many, such as cursors, are never read again.
+    pub fn is_roomy(&self) -> bool {
+        self.bytes() < self.room.load(Relaxed) / 4
+    }
+
     pub fn is_full(&self) -> bool {
         self.bytes() + self.largest / 2 > self.room.load(Relaxed)
     }

@@ -315,7 +315,7 @@ impl Direct {
         if !(cache.published..=cluster.newest()).contains(&epoch) {
             return (None, Took::default());
         }
-        let may_be_kept = !memos.is_full() || policy.estimate(key.hash) > 0;
+        let may_be_kept = memos.is_roomy() || policy.estimate(key.hash) > 0;
         let sources = AtHand {
             shards,
             cache,
