@@ -21,6 +21,7 @@ mod pulls;
 pub mod races;
 mod routes;
 mod schedule;
+mod stale;
 mod step;
 mod tables;
 mod tidy;
