@@ -48,7 +48,6 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 use futures::future::Either;
-use serde::{Deserialize, Serialize};
 use tributary_epoch::Cluster;
 use tributary_host::Host;
 use tributary_schema::{CacheId, SourceId};

@@ -11,7 +11,6 @@
 mod finish;
 mod spans;
 
-use std::hash::BuildHasher;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::BytesMut;
