@@ -42,7 +42,9 @@ Three nodes of one core, saturated, after 15 s:
 
 In the last column, the two applications' nodes were thrifty from the start, and quick meant 60 µs. The code as it stands was not timed on them.
 
-- **Quillhouse gained nothing that we could measure.** At scale 0.002, 19 to 20% of reads were fills with and without memos. Both timings were spoiled by the host.
+- **Quillhouse gained nothing that we could measure.** At scale 0.002, 19 to 20% of reads were fills with and without memos. Both timings with them missed the limit, and their generators lagged.
+- **Hits may be less well shielded from a flood.** In `bench overload`, their p99 was 13 and 17 ms where `ff84a342` had 8.5, while 26,000 and 31,000 cold reads a second were served and not 22,000.
+  But it was also 4.9 and 9.6 ms before the flood, against 2.9, so the host may be why. If not, `A_TURN` in `view/src/serve/direct.rs` is too long.
 - **Text results**, 20 rows for each of 8,000 keys, read five times each by `pgbench`: a node took 32, 34 and 34 µs for prepared, unnamed and simple statements, and then 24, 17 and 20.
   Before it had become thrifty it took 38, against 31.
 

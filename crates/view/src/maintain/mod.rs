@@ -20,6 +20,7 @@ mod pulls;
 #[cfg(test)]
 pub mod races;
 mod routes;
+mod salvage;
 mod schedule;
 mod stale;
 mod step;
