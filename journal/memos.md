@@ -27,7 +27,7 @@ Circuits stay, and stamped replies are a tier below them.
 Once a node was overloaded, a miss waited its turn for a direct fill only if its cache was known to be at hand. Only a direct fill could show that. So a cache that
 met overload first never made one: in one run of four queries there were none at all, and 39,000 forwarded reads in four seconds. One key in sixteen is now tried out of turn.
 
-Waiting for a turn also costs more than most fills, and a read that waits 20 ms is refused. That is where the retries came from.
+Waiting for a turn also costs more than most fills, and a read that waits 20 ms is refused. That is the likely source of the retries.
 
 ## Figures
 
@@ -40,7 +40,8 @@ Three nodes of one core, saturated, after 15 s:
 | `huddle` | 4,956; 459 | 6,716; none | 6,292; none |
 | four hard shapes: a count over an inequality join, an order by a correlated `max`, a `NOT EXISTS` for each user, and cursor pages | 22,632; 5,735 | 18,258; 4,534 (the run with no direct fills) | 23,414; 7,199, with only 2.5 cores to be had |
 
-In the last column, the two applications' nodes were thrifty from the start, and quick meant 60 µs. The code as it stands was not timed on them.
+In the last column, the two applications' nodes were thrifty from the start, and quick meant 60 µs. **The code as it stands did not repeat that:** its one run of `docket`
+gave 6,030 pages a second and 14,319 retries, with 2.7 cores to be had. Whether the host, the 40 µs or the later start of thrift made the difference is not known.
 
 - **Quillhouse gained nothing that we could measure.** At scale 0.002, 19 to 20% of reads were fills with and without memos. Both timings with them missed the limit, and their generators lagged.
 - **Hits may be less well shielded from a flood.** In `bench overload`, their p99 was 13 and 17 ms where `ff84a342` had 8.5, while 26,000 and 31,000 cold reads a second were served and not 22,000.
