@@ -22,7 +22,7 @@ two rankings. A move is a row that leaves and a row that arrives, so the title w
 ## What was built
 
 1. A rider holds its key, so its notice is no longer sent. Each node hashes the key.
-2. Riders are packed by value (`schema/src/pack.rs`). A value appears once in a report, even an integer that is encoded one way
+2. Riders are packed by value (since replaced by [digests](digests.md)). A value appears once in a report, even an integer that is encoded one way
    in a place and another in a row. A change that a second ranking repeats is two bytes, and no longer counts against the 2 KiB
    above which a key's changes must be pulled.
 3. A frame of over 1 KiB is compressed with Zstandard as it goes down the tree (`epoch/src/relay/compressed.rs`). What is left

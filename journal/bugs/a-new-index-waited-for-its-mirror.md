@@ -9,6 +9,7 @@ seemed to change 102,000 times, and to be too costly to mirror. That falls by a 
 Meanwhile every feed called a shard for each author, which is [what swamps a cold cluster](../cold-start.md).
 
 **Fix.** What is said of a source up to the epoch that publishes it is not counted as a bulk write (`shard/src/client/mirror/survey.rs`). No mirror could have heard it.
+The same run now has no seeds in that time, and peers' replies fell from 15.3 KB for a request to 1.5.
 
 **Test.** `crates/sim/tests/sim/mirrors.rs`: `a_large_cluster_mirrors_an_index_soon_after_building_it_on_however_many_shards`.
 
