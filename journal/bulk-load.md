@@ -26,6 +26,15 @@ cores, at scale 0.001, `COPY` went from 392,000 rows a second to 812,000.
 A flush takes a core for some tenths of a second, so its thread now has a lower priority than the
 workers, though not as low as compaction's. That is reasoned: the machine's own noise hid any effect.
 
+## Ten times the rows
+
+One node of two threads loaded 5.3 and then 53 million rows, on crowded cores (one run each). `COPY` took 24 and 197 s, and the largest cache 3.3 and 24 s. The crowd varied, so the CPU times say more:
+applying grew 12 times, from 13 to 157 s, and compaction 28 times, from 5 to 137. All together grew 15 times, against an aim of 12. Nothing was changed.
+
+Keys are hashed, so each level rewrites them, and the larger load fills more levels. A quarter of what its compactions wrote went from level 0 to level 0, while they waited for a core. Forbidding those was not tried.
+
+The larger load peaked at 980 MiB, on 480 MiB of budgets. With half those rows, a node that served on 294 MiB of budgets took 640 MiB, and 402 with huge pages off and freed memory given back at once.
+
 ## On a large cluster
 
 Two more things slowed `COPY` on [many machines](scale.md).

@@ -18,3 +18,21 @@ but its filters would have taken hundreds of megabytes while it was written.
 
 A copy has no set rate. Its threads have compaction's priority, and [rest as it does](compaction-pace.md). Before each chunk of 512 KiB, each end also stands in its worker's line, and then rests for 50 times as long as that took,
 up to 200 ms. That wait is what a reader feels, and it is nothing on a quiet node. Other factors than 50 were not tried.
+
+## Measured
+
+`bench rebuild`, on five nodes of one core with 8 million rows, at 56,000 requests a second. The peak was given and not searched for. The usual p99 shows that this was over 70% of it,
+on a machine whose other cores were overloaded. The new build had other changes too, and neither had a guiding profile. These are all the runs.
+
+| | usual p99, ms | worst second's p99, ms | seconds over twice the usual | reads refused | worst fall of all hits, points | the rebuild |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 12 | 5,500 | 35 of 38 | 140,000 | 15 | 20 s |
+| after | 18, and once 546 | 300 | 2 of 74 | 0 | 14 | 10 of 12 replicas in the 35 s that it was given |
+| after, cut short | about 20 | about 750 | about half | over 10,000 | 16 | about 63 s |
+
+**The aims are missed.** The copy no longer swamps the survivors, but their hit rate decays for as long as a node is away, and in the second run the misses overloaded them. Both recovered in the second or two in which
+the returned node's absence ended. With no rebuild at all, a smaller cluster lost 10 points in 50 s. So we suspect the [guests' room](bugs/x13-a-crash-churned-the-survivors.md), which was 220 KiB here:
+a hot result that is dropped meanwhile can come back only as a guest. That is not confirmed.
+
+Draining one idle node of four copied 405 MB. On three crowded cores that took 11 s with either build. With the ten seconds after, it took 19 s of CPU and not 38, and a receiver peaked at 160 MiB and not 400.
+On cores of their own it took 5.6 s, which is 70 MB/s, and **far from a disk's speed**. Each end handles about 220 MB for a second of CPU, and compaction took as much again on the same cores.

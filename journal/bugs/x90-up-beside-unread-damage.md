@@ -18,3 +18,6 @@ Only an operator's decision to stop *another* node rests on the unread pages. So
 `tributary status` asks each node, shows it as `checking`, and counts it as no good copy. A script that waits for every node to be `up` therefore still waits for the check.
 
 A state in the membership was the other way. It would have been stored, and sent to every node, for the sake of one command. The test now also requires that the node leads and owns keys after 5 s.
+
+One node with 53 million rows, on cores that were crowded with other work, led after 3.9 s and ended its check after 65 s (one run). Damage that the check finds is still repaired as a whole:
+the node sets its directory aside, and is sent every replica again. RocksDB's files hold several shards each, and it cannot compact past a bad page.
