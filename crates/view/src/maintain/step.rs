@@ -25,6 +25,7 @@ use super::feed::{News, Run, Standing};
 use super::gather::{Interest, Late, gather};
 use super::inventory::{Held, Inventory, distinct};
 use super::routes::raise;
+use super::salvage::{Keys, keys_in_demand};
 use super::tables::Slot;
 use crate::cells::CellId;
 use crate::history::Step;
@@ -100,6 +101,10 @@ impl Interest for Inventory {
         self.routes.has_crowd(hash)
     }
 
+    fn keys_in_demand(&self) -> Keys {
+        keys_in_demand(self)
+    }
+
     fn sieve(&self, most_bytes: usize) -> Sieve {
         let ((routed, routes), (watched, cells)) = (self.routes.keys(), self.watched_keys());
         Sieve::new(routed.chain(watched), routes + cells, most_bytes)
@@ -132,7 +137,7 @@ impl Maintainer {
         let (mut work, signals) = self.hear(step, gathered, arrivals, &waiting_cells);
         changes.put_after(arrears);
         if !changes.lost_sources.is_empty() {
-            self.lose_sources(|source| changes.lost_sources.contains(&source));
+            self.make_stale(&mut changes, step);
         }
         self.take_deliveries(step, &mut work);
         work.retain(|slot, work| self.may_go_on(*slot, work, self.inventory.standing(*slot)));
