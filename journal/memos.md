@@ -43,7 +43,9 @@ Three nodes of one core, saturated, after 15 s:
 In the last column, the two applications' nodes were thrifty from the start, and quick meant 60 µs. **The code as it stands did not repeat that:** its one run of `docket`
 gave 6,030 pages a second and 14,319 retries, with 2.7 cores to be had. Whether the host, the 40 µs or the later start of thrift made the difference is not known.
 
-- **Quillhouse gained nothing that we could measure.** At scale 0.002, 19 to 20% of reads were fills with and without memos. Both timings with them missed the limit, and their generators lagged.
+- **Quillhouse gained nothing, and may have lost.** At scale 0.002 and 60,000 requests a second, 22% of reads were fills, against 19%, though a third as many took the slow way.
+  Most of the extra fills were of resident pages of comments, which stay parked while renames spoil their memos. It took 2.17 cores against 1.62, and missed the limit on latency.
+  But code that had not changed also took 1.2 to 1.7 times as long in that run.
 - **Hits may be less well shielded from a flood.** In `bench overload`, their p99 was 13 and 17 ms where `ff84a342` had 8.5, while 26,000 and 31,000 cold reads a second were served and not 22,000.
   But it was also 4.9 and 9.6 ms before the flood, against 2.9, so the host may be why. If not, `A_TURN` in `view/src/serve/direct.rs` is too long.
 - **Text results**, 20 rows for each of 8,000 keys, read five times each by `pgbench`: a node took 32, 34 and 34 µs for prepared, unnamed and simple statements, and then 24, 17 and 20.
