@@ -305,9 +305,10 @@ fn moving_time(node: &Node) -> Option<String> {
         let (time, rest) = interval.datum()?.split_first_chunk()?;
         let [days, months] =
             [rest.first_chunk()?, rest.last_chunk()?].map(|it| i32::from_le_bytes(*it));
-        let time = i64::from_le_bytes(*time);
+        // Before version 15, no field of an interval may be written with more than 32 bits.
+        let time = i64::from_le_bytes(*time) as f64 / 1e6;
         Some(format!(
-            "'{months:+} months {days:+} days {time:+} microseconds'::pg_catalog.interval"
+            "'{months:+} months {days:+} days {time:+.6} seconds'::pg_catalog.interval"
         ))
     };
     let interval = parameter(interval).or_else(constant)?;
