@@ -29,3 +29,33 @@ Each fill therefore reads a *landmark*, which must equal one that was read on bo
 **Tables with no key.** Hashing `ctid` and `xmin` takes a `SELECT`, and planning one can run a function of the table's owner as Tributary's role. So each cut reads them by `COPY`, and compares contents.
 
 **`set_config(…, true)`** is itself a kept result, whose scout says what it sets. PostgreSQL has then accepted that very call from that role, and no rule about names or rights is repeated here.
+
+## Figures
+
+Percent of PostgreSQL's CPU that six recorded apps saved, with nothing pasted, on three nodes and beside 1,000 writes a second. No answer was wrong in any run.
+These are single runs of a lightly optimised build, on three cores of a machine that was compiling, so waits are not given.
+
+| app | kept results alone, before recursions and keyless tables were followed | with those, and automatic caches | the same after a minute's warming, and not 15 s |
+| --- | --- | --- | --- |
+| a help desk, on Prisma | 96 | | |
+| Gitea | 80 | 77 | |
+| a help desk, on SQLAlchemy | 54 | 56 | |
+| Spirit | 12 | | 92 |
+| queries like Lobsters' | 6 | 90 | |
+| Redmine | 3 | 40 | 94 |
+
+- Spirit counts each view in the row that its lists read, so their results end at once. Only a native cache helps there.
+- Half of the Lobsters-like time is one recursive query, which depended on all comments until the scout followed the recursion.
+- Nine of Redmine's tables have no key. After 15 s it is still warming up: its first pass cost PostgreSQL three times what it does alone.
+- Each SQLAlchemy page reads `now()` in a transaction, so its `BEGIN` and `COMMIT` must reach PostgreSQL. Its whole page takes only 0.3 ms there.
+- Following took 18 to 47% of a core, where the aim is under 20%.
+
+## What went wrong
+
+- Stamping 45 watched tables added 1.1 ms to each check. Their own rows are now read only when PostgreSQL has parsed again a statement that names them.
+- The question about a shape's functions and tables took 7.5 ms. Prepared, and asked only of the columns that matter, it takes 1.2.
+- The history check first sent half of all cached reads as kept ones. Its tables change so often that 3% of those were hits, and each miss sent the next native read to PostgreSQL too. Kept results now have readers of their own.
+- That check did not catch a planted bug in which a fill ignores a commit that it has already heard of, since the next commit ends the result anyway. Only a unit test covers that race.
+- PostgreSQL 13 refused the scout's interval of 3,600,000,000 microseconds, so such a query was always relayed there.
+
+**Tests.** `crates/tributary/tests/process/follow/kept/`, and the history check with `--follow --kept`, which catches the planted bug `kept-floor-ignored`. The simulator does not cover following.
