@@ -24,7 +24,7 @@ So the snapshot is taken first, at `READ COMMITTED`, and any commit beyond it th
 **Literals.** An app that writes values into its text would log a tree for each value. So literals are lifted into parameters for the study, and the fill runs the text as it came. One app's 637 texts needed 80 trees on three nodes.
 
 **What comes and goes.** The follower's stamps are sums of `xmin`s. A policy that is made and dropped between two probes leaves them as they were, and a result that was filled meanwhile would show a role the wrong rows for good.
-Each fill therefore reads a *landmark*, which must equal one that was read on both sides of a probe. It misses a table that is renamed to hide another and renamed back, straight in PostgreSQL, within a tenth of a second.
+Each fill therefore reads a *landmark*, which must equal one that was read on both sides of a probe. That [missed a table](bugs/a-result-was-kept-from-a-table-that-briefly-hid-another.md) that was renamed and renamed back.
 
 **Tables with no key.** Hashing `ctid` and `xmin` takes a `SELECT`, and planning one can run a function of the table's owner as Tributary's role. So each cut reads them by `COPY`, and compares contents.
 
@@ -49,6 +49,19 @@ These are single runs of a lightly optimised build, on three cores of a machine 
 - Nine of Redmine's tables have no key. After 15 s it is still warming up: its first pass cost PostgreSQL three times what it does alone.
 - Each SQLAlchemy page reads `now()` in a transaction, so its `BEGIN` and `COMMIT` must reach PostgreSQL. Its whole page takes only 0.3 ms there.
 - Following took 18 to 47% of a core, where the aim is under 20%.
+
+All six were then run on eight quieter cores, three of them the nodes', with the usual 15 s of warming and the same kind of build:
+
+| app | saved, % | median wait, over PostgreSQL's alone | following, % of a core |
+| --- | --- | --- | --- |
+| Prisma | 100 | 0.25 | 17 |
+| like Lobsters | 99 | 0.48 | 18 |
+| Gitea | 84 | 0.49 | 27 |
+| Spirit | 83 | 0.52 | 32 |
+| Redmine | 51 | 1.49 | 42 |
+| SQLAlchemy | 49 | 2.75 | 15 |
+
+The aims were 85% for the median app, 70% for all but one, and no longer wait for any. All three were missed.
 
 ## What went wrong
 

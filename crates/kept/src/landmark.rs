@@ -28,6 +28,15 @@ pub static LANDMARK: LazyLock<String> = LazyLock::new(|| {
     )
 });
 
+/// Has a row for each of the relations `$1` that is on the session's `search_path`, but whose name means another.
+///
+/// A table that is renamed to hide one, and renamed back, changes no landmark. But a query that has read it keeps
+/// it from being renamed back, so this finds it for as long as that query's transaction lasts.
+pub const HIDDEN: &str = "SELECT FROM pg_catalog.pg_class c
+    WHERE oid OPERATOR(pg_catalog.=) ANY ($1::pg_catalog.oid[]) AND NOT pg_catalog.pg_table_is_visible(oid)
+    AND (SELECT nspname FROM pg_catalog.pg_namespace WHERE oid OPERATOR(pg_catalog.=) c.relnamespace)
+        OPERATOR(pg_catalog.=) ANY (pg_catalog.current_schemas(true))";
+
 /// The last that was found, and when that first was.
 #[derive(Default)]
 pub struct Landmark(Mutex<Option<(Arc<str>, LocalTime)>>);

@@ -37,7 +37,7 @@ use tributary_schema::Watchlist;
 
 pub use self::allowance::Allowance;
 pub use self::facts::FACTS;
-pub use self::landmark::{LANDMARK, Landmark};
+pub use self::landmark::{HIDDEN, LANDMARK, Landmark};
 pub use self::recipe::{Findings, Recipe, Study};
 pub use self::shapes::{Shape, Shapes, Verdict};
 use self::sightings::Sightings;

@@ -307,9 +307,7 @@ fn moving_time(node: &Node) -> Option<String> {
             [rest.first_chunk()?, rest.last_chunk()?].map(|it| i32::from_le_bytes(*it));
         // Before version 15, no field of an interval may be written with more than 32 bits.
         let time = i64::from_le_bytes(*time) as f64 / 1e6;
-        Some(format!(
-            "'{months:+} months {days:+} days {time:+.6} seconds'::pg_catalog.interval"
-        ))
+        Some(format!("'{months:+} months {days:+} days {time:+.6} seconds'::pg_catalog.interval"))
     };
     let interval = parameter(interval).or_else(constant)?;
     Some(format!("(pg_catalog.now() OPERATOR(pg_catalog.{sign}) {interval})"))

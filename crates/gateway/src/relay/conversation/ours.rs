@@ -3,7 +3,7 @@
 //! Invariant: none disturbs the client's unnamed statement or portal.
 
 use bytes::BytesMut;
-use tributary_kept::FACTS;
+use tributary_kept::{FACTS, HIDDEN};
 use tributary_upstream::{identifier, literal, put_message};
 
 use super::Conversation;
@@ -63,6 +63,13 @@ impl Conversation {
     /// The same for [`FACTS`].
     pub fn ask_facts(&mut self, arguments: &[String]) {
         self.put_lasting(b"tributary\x01facts\0", FACTS, arguments);
+    }
+
+    /// The same for [`HIDDEN`].
+    pub fn ask_hidden(&mut self, relations: &[u32]) {
+        let array =
+            format!("{{{}}}", Vec::from_iter(relations.iter().map(u32::to_string)).join(","));
+        self.put_lasting(b"tributary\x01hidden\0", HIDDEN, &[array]);
     }
 
     /// Runs a statement that stays prepared, since planning it takes longer than running it.

@@ -171,6 +171,7 @@ impl<C: Client> RelayedSession<'_, C> {
             query.question.binding,
         );
         self.talk.take_bearings();
+        self.talk.ask_hidden(&query.recipe.relations);
         let ending = if query.recipe.assignments == 0 { Ending::Commit } else { Ending::Rollback };
         let replies = self.close_aside(opening, ending).await?;
         Ok(replies.inspect_err(|error| tracing::debug!(%error, "a fill failed")).ok())
@@ -208,7 +209,8 @@ impl<C: Client> RelayedSession<'_, C> {
             None if query.recipe.assignments > 0 => return None,
             None => {}
         }
-        let grounds = before.filter(|_| after.is_some()).zip(found).map(|(snapshot, found)| {
+        let is_as_studied = after.is_some() && replies.next().is_empty();
+        let grounds = before.filter(|_| is_as_studied).zip(found).map(|(snapshot, found)| {
             (Grounds { snapshot, signs: found.signs, glimpsed }, found.settings)
         });
         kept.floor = Floor { moment: self.freshness().now(), snapshot: after };

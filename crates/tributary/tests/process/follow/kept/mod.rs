@@ -154,6 +154,27 @@ async fn a_right_that_comes_and_goes_between_probes_leaves_no_result_behind() {
 }
 
 #[tokio::test]
+async fn a_name_that_is_hidden_for_a_moment_or_for_good_is_noticed() {
+    let (pair, client) = with_blog().await;
+    let setup = "CREATE TYPE word AS ENUM ('abc'); CREATE SCHEMA s; SET search_path = s, public;
+        CREATE TABLE s.spare (id int PRIMARY KEY, name text); INSERT INTO spare VALUES (1, 'z')";
+    run(&client, setup).await;
+    let (sql, direct) =
+        (unnative("SELECT name, 'abc'::word FROM users WHERE id = 1"), pair.direct("app").await);
+    for _ in 0..8 {
+        expect_kept(&pair, &client, &sql, "(a,abc)").await;
+        run(&client, "UPDATE users SET name = name").await;
+        run(&direct, "ALTER TABLE s.spare RENAME TO users").await;
+        answer(&client, &sql).await;
+        run(&direct, "ALTER TABLE s.users RENAME TO spare").await;
+        run(&client, "SELECT random()").await;
+    }
+    expect_kept(&pair, &client, &sql, "(a,abc)").await;
+    run(&client, "CREATE DOMAIN s.word AS varchar(1)").await;
+    assert_eq!(answer(&client, &sql).await, "(a,a)");
+}
+
+#[tokio::test]
 async fn a_fill_that_times_out_fails_as_the_query_would() {
     let (pair, client) = with_blog().await;
     let (sql, holder) = (unnative("SELECT name FROM users WHERE id = 1"), pair.direct("app").await);
