@@ -71,4 +71,4 @@ The aims were 85% for the median app, 70% for all but one, and no longer wait fo
 - That check did not catch a planted bug in which a fill ignores a commit that it has already heard of, since the next commit ends the result anyway. Only a unit test covers that race.
 - PostgreSQL 13 refused the scout's interval of 3,600,000,000 microseconds, so such a query was always relayed there.
 
-**Tests.** `crates/tributary/tests/process/follow/kept/`, and the history check with `--follow --kept`, which catches the planted bug `kept-floor-ignored`. The simulator does not cover following.
+**Tests.** `crates/tributary/tests/process/follow/kept/`, and the history check with `--follow --kept`, which caught the planted bug `kept-floor-ignored` in nine runs of ten. `scripts/test` does not run that mode: on three busy cores it often has too few native hits for its own measure of effort. The simulator does not cover following.
