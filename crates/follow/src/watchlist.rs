@@ -63,7 +63,7 @@ pub fn stamps(oids: &str) -> [String; 2] {
 /// one of the relations. It locks none of them.
 pub fn tripwire(relations: impl Iterator<Item = u32>) -> String {
     let named = String::from_iter(relations.map(|oid| format!(", '{oid}'::regclass")));
-    format!("SELECT 'now'::timestamptz WHERE num_nulls(0{named}) = 0")
+    format!("SELECT 'now'::timestamptz WHERE cardinality(ARRAY[0::regclass{named}]) > 0")
 }
 
 /// The part of a survey that gives the [`Sightings`].

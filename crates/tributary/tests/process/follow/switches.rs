@@ -131,6 +131,29 @@ async fn a_meaning_that_a_trigger_changes_holds_everywhere_once_its_commit_is_an
     }
 }
 
+/// PostgreSQL lets a function have 100 arguments.
+#[tokio::test]
+async fn a_check_covers_over_a_hundred_tables() {
+    let pair = Pair::start(1).await;
+    let (client, direct) = (pair.through(0, "app").await, pair.direct("app").await);
+    run(&client, &format!("{OTHER}; {TABLE}")).await;
+    for cache in 0..11 {
+        let names = Vec::from_iter((0..10).map(|table| format!("t{cache}_{table}")));
+        let tables = names.iter().map(|name| format!("CREATE TABLE {name} (id int PRIMARY KEY);"));
+        let reads = Vec::from_iter(names.iter().map(|name| format!("SELECT id FROM {name}")));
+        run(&client, &String::from_iter(tables)).await;
+        run(&client, &format!("CREATE CACHE c{cache} AS {}", reads.join(" UNION ALL "))).await;
+    }
+    let ready = "SELECT count(*) FROM tributary.caches WHERE state = 'ready'";
+    assert_eq!(answer(&client, ready).await, "12");
+    run(&client, "UPDATE t SET n = 1").await;
+    pair.expect_cached(&client, READ, "1").await;
+    run(&direct, "ALTER TABLE t RENAME n TO k; UPDATE other SET n = 1").await;
+    run(&client, RELAYED).await;
+    assert_eq!(answer(&client, READ).await, "42703");
+    assert!(!pair.postgres.log().contains("arguments to a function"));
+}
+
 #[tokio::test]
 async fn what_a_trigger_revokes_holds_everywhere_once_its_commit_is_answered() {
     let pair = Pair::start(2).await;
