@@ -1,6 +1,6 @@
 # Cache nodes
 
-Every node held shards, so more reads meant more shards, Raft groups and moves. On 1,000 nodes, [writes stopped at 7,500 a second](tenth-of-the-target.md). A cache node has only the partial half, and may be
+Every node held shards, so more reads meant more shards, Raft groups and moves. On 1,000 nodes, [writes stopped at 7,500 a second](second-large-runs.md#1000-nodes). A cache node has only the partial half, and may be
 started and killed thousands of times. The difficulty is in leaving nothing behind. `epoch/src/turnover.rs` has the rules.
 
 ## Who it is

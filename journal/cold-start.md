@@ -13,7 +13,7 @@ the cluster, and everything that it then does to cope is more messages. Each row
 | mirrors before the load; wide fills rest; only gatherers scatter | 24,000 | 17,597 | 3,249 | 2,300 hedges and 10,000 lookups |
 | the same run | 96,000 | 71,619 | 5,534 | 30 to 70 changes of leader a second; epochs down from 16 a second to 3 |
 
-After the last of the changes below there were 5 changes of leader a second, and [writes reached 7,800](../docs/scale.md#1000-nodes): less of a gain than we
+After the last of the changes below there were 5 changes of leader a second, and [writes reached 7,800](second-large-runs.md#1000-nodes): less of a gain than we
 expected, since the machines were still full. The first run had 8 MiB of storage cache on each
 node and the others 32, and the last two rows had `--write-beat 30`.
 

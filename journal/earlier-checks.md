@@ -63,12 +63,12 @@ all disks in memory. The runs had `--migrations` unless marked *plain*. *Small* 
 At `4998b38` freshness was at most 17 ms at p99, and after 46 losses of nodes writes resumed in about 0.6 s, and at worst 1.8 s. In the run on
 12 nodes, mirrors answered 601,000 lookups, pods were sent 2.4 MB of probes, and nodes' views were late for an epoch 288 times.
 
-On [separate machines](../docs/scale.md#faults), every promise that can be judged from outside was kept. Seeds 61040 and 61005 had `--migrations`.
+On [separate machines](second-large-runs.md#faults), every promise that can be judged from outside was kept. Seeds 61040 and 61005 had `--migrations`.
 
 | server | seed | cluster | faults | acknowledged |
 | --- | --- | --- | --- | --- |
 | `10bd4fb` | 61040 | 40 servers in pods of three, beside Quillhouse at 428,000 reads a second | a server killed, then the sequencer's leader, then one server cut off | 109,797 |
-| [close to](../docs/scale.md#the-machines) `f07ada3` | 71040 | 40 servers in three zones, beside Quillhouse at 528,000 reads a second | a server killed, then the sequencer's leader, then a zone of 13 cut off | 75,169 |
+| [close to](second-large-runs.md#the-machines) `f07ada3` | 71040 | 40 servers in three zones, beside Quillhouse at 528,000 reads a second | a server killed, then the sequencer's leader, then a zone of 13 cut off | 75,169 |
 | `bbb7bde` | 61005 | 5 servers | real power loss: of one, of two in a row, of all, and of all during a partition | 124,689 |
 
 Shorter runs came first, on builds from just before `bbb7bde`, while the new clients and faults were being written. Thirteen kept every promise

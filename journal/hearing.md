@@ -50,7 +50,7 @@ are tens of thousands a second at three replicas.
 
 On the real machines a heard write cost about 6 µs at 6,000 writes a second (one profile): less is netted at that rate, and with 25 processes on four
 cores every step begins with cold caches. That is a quarter of all their cores at that rate. Add the tunnel, idle heartbeats and some ten
-messages for a write to a quiet shard, and [writes stop at about 7,500 a second](../docs/scale.md#1000-nodes).
+messages for a write to a quiet shard, and [writes stop at about 7,500 a second](second-large-runs.md#1000-nodes).
 
 ## A step does not wait for another node
 
