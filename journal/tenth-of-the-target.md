@@ -40,7 +40,7 @@ filled their half of the generators' connections. Profiles are flat, with a thir
 
 At least three in four forwarded reads were hits at the owner, and a reply averaged about 5 KB. **Compressing those replies was not tried**, and is the first thing to try.
 
-`847b686a` peaked 10% lower. Under overload its hit rate fell from 80% to 67%, where the earlier build's stayed at 80%. It also had twice the connections and five minutes of overload behind it, so the cause is not known.
+`847b686a` peaked 10% lower. Under overload its hit rate fell from 80% to 67%, where the earlier build's stayed at 80%. That build counts a repeated reply of a direct fill as a miss. It also had twice the connections and five minutes of overload behind it, so the cause is not known.
 
 When the zone was cut off, the others' hit rate fell to 70%, and each refused thousands of requests. The cut outlasted the 10 s for which frames are kept, so nodes of that zone came back with no results.
 
