@@ -80,3 +80,35 @@ put writes at 30, by timing tasks: the replicas' driver wakes the log and the ap
 
 A line whose turn grows with its wait, so that rounds are short only while nobody is behind, was switched on and off every 300 ms at
 saturation. It served 1.5% more, which is within the noise, and moved the wait from hits to forwarded reads. It was not kept.
+
+## Batches, and what is left
+
+At `ff84a342`, guided, on three one-core nodes with the standard data at 85,000 requests a second, the samples fell as below. The machine's other cores were compiling.
+
+| what | share of the cores | µs a request |
+| --- | --- | --- |
+| polling | about 21% | |
+| the kernel, for clients: sending 14, receiving 3, `epoll` 2 | 19% | 6.6 |
+| the protocol and hits | 9% | 3.0 |
+| direct fills, of which the store a third | 10% | 3.4 |
+| other fills, maintenance and eviction | 9% | 3.2 |
+| applying | 6% | 2.1 |
+| the log | 2% | 0.8 |
+| compaction: 9% in this sample, and over a longer one | 5% | 1.7 |
+| Raft, peers, the workers' own loop, and the rest | 15% | 5.3 |
+
+No instruction had over 0.5%, and 90% of our own samples lay on 455 pages of code. So we guessed that cold code was the cost, and that doing one thing for many requests
+in a row would warm it. Each variant was switched on at random every 33 ms in one running cluster, which tells 1% apart even on a busy machine. The figure is the workers' time for each request, near saturation.
+
+| variant | gain | |
+| --- | --- | --- |
+| all of a round's sends at its end, or all its receives at its start | none | `9f9e7f6e` |
+| a turn of 300 µs for the line, not 60 | 3% | as found above, where it cost writes a fifth to a third of their longest wait |
+| that, with the sends at its end | 6% | Not kept: it needs a second buffer for each socket that cannot take its reply at once, beside that cost to writes. |
+| the long turn only while no other task waits | none | `791beedd`. One nearly always does, we suppose. |
+| code on huge pages, on one node of three | none | |
+
+**Compaction** rewrote 3.7 million keys every half minute on each node, to add 26 MB. A fifth of that went to building Ribbon filters, in stretches that cannot be paced.
+Only the last level has those now. By that share it saves 1% of the CPU; it was not timed.
+
+**Charts do not fit.** With the standard data they cover 85 of 190 files, so about 500 of a node's 900 cold scans a second go through RocksDB. All of them direct would save under 1% (reckoned).

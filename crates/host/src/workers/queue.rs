@@ -159,11 +159,6 @@ impl<T: Seniority> Queue<T> {
             + usize::from(self.next_last.is_some())
     }
 
-    /// Whether anything but requests is waiting for the next round.
-    pub fn is_contested(&self) -> bool {
-        self.in_progress.len() + self.paused.len() + self.last.len() > 0 || self.next_last.is_some()
-    }
-
     pub fn is_empty(&self) -> bool {
         let Self { in_progress, yielded, last, paused, .. } = self;
         in_progress.len() + self.in_line() + yielded.len() + last.len() + paused.len() == 0

@@ -26,8 +26,6 @@ use super::{DOING, Doing, GOES_LAST, Task, Workers};
 const SHARE: u64 = 60_000;
 /// The divisor of that share.
 const LINE_ONE_IN: u64 = 4;
-/// While nothing else is waiting, the line goes on for up to this long without a look at the sockets.
-const UNCONTESTED_SHARE: u64 = 300_000;
 /// A worker is helped once it is this far behind, and twice as far as the one that steps in.
 const PATIENCE: u64 = 200_000;
 /// So many workers never sleep for longer than a nap, in case another is stuck.
@@ -198,10 +196,7 @@ impl Thread<'_> {
         for _ in 0..in_line {
             let Some(task) = worker.queue.lock().next_in_line() else { break };
             self.run(task).await;
-            let later = self.workers.nanos();
-            if later > end
-                && (later > now + UNCONTESTED_SHARE || worker.queue.lock().is_contested())
-            {
+            if self.workers.nanos() > end {
                 break;
             }
         }
