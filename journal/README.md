@@ -11,7 +11,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 - [Why time is a sequence of epochs](epochs.md), and [who waits](who-waits.md) for a write to be visible
 - [The relay tree](relay-tree.md), [joining and healing](membership.md), [splitting a shard](splits.md)
 - [A sequence has one holder](sequences.md)
-- [Coming back with an old or empty disk](recovery.md), [even beside a dead node](pledges.md), and [what a node does with its directory](data-directory.md)
+- [Coming back with an old or empty disk](recovery.md), [even beside a dead node](pledges.md), [after a crash of only the process](vouchers.md), [moving a replica as files](parcels.md), and [what a node does with its directory](data-directory.md)
 - [Changing what is stored](formats.md), and [directories that other builds wrote](fixtures.md)
 - [The storage and Raft libraries](storage-libraries.md), and [one host interface](host.md) for production and simulation
 
@@ -25,7 +25,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 **Views**
 
 - [Where operator state lives](operator-state.md), and [a count that shows in 100,000 feeds](fan-out.md)
-- [A change costs its delta, and no cache slows another](upkeep.md); [reading no more than the answer needs](pushdown.md); [ranges and order without a cache](orderings.md)
+- [A change costs its delta, and no cache slows another](upkeep.md); [reading no more than the answer needs](pushdown.md); [ranges and order without a cache](orderings.md); [caches that read the clock](clock.md)
 - [Which results get memory](eviction.md), and [a hot result that depends on every shard](hot-results.md)
 - [Parking the results that a write reaches](parking.md), [one log for each key](cursors.md), and [which version a hit gives](newest-version.md)
 - [One owner for each decision on the way of a miss](miss-path.md), [a fill that builds no state](flat-fills.md), and [one that runs where a hit does](direct-fills.md)

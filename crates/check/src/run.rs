@@ -42,6 +42,9 @@ pub struct Options {
     /// Each node's budget for cached results
     #[arg(long, default_value = "2MiB", value_name = "SIZE")]
     pub cache_memory: String,
+    /// Have the nodes repeat replies and fill parked results directly, as they do under load
+    #[arg(long, conflicts_with = "hosts")]
+    pub thrifty: bool,
     /// Use TLS and passwords everywhere, and try to get past them
     #[arg(long, conflicts_with = "hosts")]
     pub secure: bool,
@@ -51,7 +54,7 @@ pub struct Options {
     /// Put the cluster in front of a PostgreSQL, to which some writers go directly
     #[arg(long, conflicts_with_all = ["hosts", "secure", "backups"])]
     pub follow: bool,
-    /// Have it keep PostgreSQL's replies, and send half of the cached reads in a form that only those can answer
+    /// Have it keep PostgreSQL's replies, and add readers that go between those, the caches and PostgreSQL
     #[arg(long, requires = "follow")]
     pub kept: bool,
     /// How many rows the one transaction of the fault huge-write changes
@@ -155,6 +158,7 @@ async fn on_processes(options: &Options, dir: PathBuf, recorder: &Arc<Recorder>)
         nodes: options.nodes.into(),
         shards: options.shards,
         cache_memory: options.cache_memory.clone(),
+        thrifty: options.thrifty,
         follows: options.follow,
         keeps_results: options.kept,
         proxied: kinds.contains(&Kind::Delay),

@@ -5,6 +5,7 @@
 //! Invariant: a job changes nothing that a reader or the maintainer can see. It only has an outcome.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt};
 use tributary_schema::KeyHash;
@@ -13,6 +14,7 @@ use tributary_value::{Meter, SqlResult, SqlState, row};
 use super::Resting;
 use super::changes::{Backlog, Since, Upqueries};
 use super::tables::Slot;
+use crate::dataflow::shared::Subplans;
 use crate::dataflow::{Page, Reroutes, Sources};
 use crate::history::Step;
 use crate::policy::{Price, Saving, timed};
@@ -25,6 +27,8 @@ const LEEWAY: u64 = 8;
 const MOST_AT_ONCE: usize = 256;
 /// Other tasks get to run after this many jobs.
 const TURN: usize = 8;
+/// After a stale result could not be filled. Its readers would have it tried again at once.
+const REFILL_PAUSE: Duration = Duration::from_millis(10);
 
 pub struct Job {
     pub slot: Slot,
@@ -37,11 +41,14 @@ pub struct Job {
     /// what the result was in between is then unknown.
     pub is_blurred: bool,
     pub is_busy: bool,
+    /// Whether the result is [stale](super::stale).
+    pub is_stale: bool,
     /// Whether the maintainer waits for it.
     pub is_awaited: bool,
     /// Of the meter, if it is awaited.
     pub most_steps: u64,
     pub upqueries: Arc<Upqueries>,
+    pub subplans: Arc<Subplans>,
     pub refiller: Arc<Refiller>,
 }
 
@@ -77,7 +84,8 @@ impl From<Refilled> for Update {
 impl Job {
     pub async fn run(self) -> JobResult {
         let (slot, resident, step) = (self.slot, self.resident.clone(), self.step);
-        let (rows, is_typical) = (self.backlog.rows(), self.state.unusual_bytes() == 0);
+        let (rows, is_typical) =
+            (self.backlog.rows(), self.state.unusual_bytes() == 0 && !self.is_stale);
         let refiller = self.refiller.clone();
         let (mut update, took) = timed(self.update()).await;
         if update.as_ref().is_err_and(|error| error.state == SqlState::PROGRAM_LIMIT_EXCEEDED) {
@@ -86,14 +94,27 @@ impl Job {
         JobResult { slot, resident, step, rows, price: took.price(), is_typical, update }
     }
 
+    async fn refill_if_possible(self) -> Update {
+        let Job { refiller, resident, state, step, .. } = self;
+        if let Ok(refilled) = refiller.refill(resident, step.end).await {
+            return refilled.into();
+        }
+        tokio::time::sleep(REFILL_PAUSE).await;
+        Update { state, reroutes: Reroutes::new(), page: None, stands_alone: false, afresh: None }
+    }
+
     async fn update(self) -> SqlResult<Update> {
+        if self.is_stale {
+            return Ok(self.refill_if_possible().await);
+        }
         let (plan, old) = (
             &self.resident.cache.definition.plan,
             self.resident.history.latest().value.page.clone(),
         );
         let args = row::decode(&self.resident.key.args)?;
         let (mut circuit, weight) = self.state.wake(self.is_busy);
-        let since = Since::new(self.backlog, &self.upqueries);
+        let sharing = self.resident.cache.sharing(&self.subplans, self.step.end);
+        let since = Since::new(self.backlog, &self.upqueries, sharing);
         // By the time that nobody has waited for a job, the cells may have forgotten its epoch.
         let redecorates = !self.is_awaited && !plan.decorations.is_empty();
         let stepping = async {

@@ -181,7 +181,7 @@ impl Options {
             postgres_cpus: None,
             program: self.server.clone(),
             redis_servers: None,
-            log_filter: None,
+            variable: None,
             rebuild_after: None,
         };
         all.confine()?;

@@ -274,7 +274,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let tag = match action {
             Action::Read(route) => {
                 let start = self.out.0.len();
-                let rows = self.read(&route, &params, &formats).await?;
+                let rows = self.read(&route, &params, &formats, draft).await?;
                 draft.reads += 1;
                 draft.is_suspended |= self.end_rows(start, rows, limit);
                 return Ok(());
@@ -330,7 +330,7 @@ impl<C: Client> RelayedSession<'_, C> {
 
 impl Action {
     fn cached(&self) -> Option<&Cached> {
-        if let Action::Read(route) = self { route.cached.as_ref() } else { None }
+        if let Action::Read(route) = self { route.cached.as_deref() } else { None }
     }
 
     /// The types of its parameters, and how many columns it has.
