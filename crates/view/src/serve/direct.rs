@@ -174,11 +174,18 @@ impl Direct {
         if !self.keeping.reassembles(resident) {
             return None;
         }
-        let served = self.repeat(request, key, floor, out).ok().or_else(|| {
-            let (served, price) = self.fill(request, key, floor, out).unzip();
-            resident.reassembly.record(price);
-            served
-        })?;
+        let served = match self.repeat(request, key, floor, out) {
+            Ok(served) => served,
+            Err(lack) => {
+                // One step would spare all the fills that come of its decorations, or of having no memo.
+                if lack == Lack::Stale || lack == Lack::Absent && self.keeping.memos.is_full() {
+                    self.keeping.inbox.want(resident);
+                }
+                let (served, price) = self.fill(request, key, floor, out).unzip();
+                resident.reassembly.record(price);
+                served?
+            }
+        };
         // Its memo is judged by the count that keys have while they are not resident.
         self.keeping.policy.remember(key.hash, resident.reads.record(residents.now()));
         Some(Answer { served, was_resident: !residents.was_left_behind(resident) })
