@@ -223,7 +223,7 @@ impl Cluster {
         let host = &self.hosts[node];
         self.network.set_clock_offset(host.address(), 0);
         let unset = host.wall_clock().duration_since(UNIX_EPOCH).unwrap().as_millis() as i64;
-        self.network.set_clock_offset(host.address(), unix_micros / 1000 - unset - 10_000);
+        self.network.set_clock_offset(host.address(), unix_micros / 1000 - unset - 400);
         let Value::Timestamp(time) = Value::from_unix_micros(unix_micros) else { unreachable!() };
         let token = self.clients[node].simple("SHOW tributary.token").await?.text(0, 0);
         let token = token.split('.').next().unwrap();
