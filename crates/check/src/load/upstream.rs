@@ -27,9 +27,10 @@ pub struct Upstream {
 
 impl Upstream {
     /// A column to put in front of a read. With the first nothing can cache it.
-    /// Each constant makes a shape for which a cache is made unasked.
+    /// Each constant makes a shape for which a cache is made unasked. A rarer one comes later in the run.
     pub(super) fn disguise(&self, route: Route) -> Option<&'static str> {
-        const CONSTANTS: [&str; 2] = ["1::bigint", "2::bigint"];
+        const CONSTANTS: [&str; 5] =
+            ["1::bigint", "2::bigint", "3::bigint", "4::bigint", "5::bigint"];
         match route {
             _ if !self.keeps_results => None,
             Route::Uncached => Some("pg_backend_pid()::bigint"),
