@@ -996,3 +996,56 @@ To find their cause, the two seeds that had failed ran once more on `399c2e3`, u
 That fits a want of CPU. It does not prove it, since a seed does not fix the timing.
 
 Every run was short. None used a release build or separate machines, and only 60009 had enough nodes for relays.
+
+## Kept results, memos, digests, parcels and the clock
+
+These are test builds, with a load of about 100 for the first two commits and about 30 for the others. A run had eight cores, unless it says otherwise.
+
+| commit | tool | seed | nodes | seconds | faults and options | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `472425d` | history | 70001 | 5 | 25 | `--rush --joins --traps sum,truncate,rename` | kept |
+| | history | 70002 | 3 | 40 | `--follow --kept --joins` | kept |
+| | history | 70003 | 3 | 40 | `storm`, `--joins --migrations --locks` | kept |
+| | history | 70004 | 12 | 20 | `--rush` | kept |
+| | history | 70005 | 3 | 20 | `autoscale`, on three shared cores | kept |
+| | outside | 70006 | 4 | 30 | all, on three shared cores | kept |
+| `20e53fe` | history | 70011 | 3 | 20 | `--thrifty --rush --joins --migrations --traps sum,truncate,rename` | kept |
+| | history | 70012 | 5 | 20 | `split-kill`, `--thrifty --rush --joins` | kept |
+| | outside | 70013 | 3 | 40 | all, with `--thrift always`, on three shared cores | kept |
+| | history | 70014 | 3 | 30 | `--follow --kept --joins`, on three shared cores | **Heals, Enough.** `tributary.queries` timed out, so the final reads were not made, and only 97 hits of 200 were counted. No answer was wrong. |
+| | history | 71001 | 3 | 20 | `crash-beside-dead` | kept |
+| | history | 71001 | 3 | 15 | `autoscale`, `--follow --kept` | kept |
+| `053f9c0` | history | 71001 | 3 | 25 | `--follow --kept --joins` | kept |
+| | history | 71001 | 5 | 25 | `--rush --joins --migrations --locks` | kept |
+| `0e30525` | history | 71002 | 3 | 25 | `--follow --kept --joins`, with the checker of `20e53fe` | kept |
+| | history | 71003 | 3 | 25 | `--thrifty --rush --joins --traps` | kept |
+| | outside | 72003 | 3 | 30 | all | kept |
+| | history | 71004 | 5 | 25 | `--rush --joins --migrations --locks` | kept |
+
+`871c1e0` and `313aa3c` make `tributary.queries` cheaper. The run that failed was not repeated on three busy cores.
+`0e30525` has the fixes for all that was found here, but lacks two small changes, to the workers' queue and to direct fills.
+
+### Aimed by hand
+
+In front of a PostgreSQL, the scripts used the default settings, and compared each reply with a direct session's.
+
+| aim | promises | what was done | commits | outcome |
+| --- | --- | --- | --- | --- |
+| many tables | F7 | Queries of 130 tables are repeated. | `20e53fe` to `0e30525` | **Following stopped for good,** from about 70 tables. That also failed or cut short three of the scripts below. [Fixed](bugs/following-stopped-at-a-hundred-tables.md) in `0e30525`, which goes on with 600 too. |
+| harm | F14 | 14 migrations through a node, of tables that were published unasked. | `472425d`, `053f9c0` | **Three got `55000`:** those that first renamed the table or its key. None does after `44fbd75`. |
+| odd sessions | F4, F5, F15 | Temporary views, hidden writes, cancelling, isolation levels, 51 conditions with odd literals, the clock, and a paused follower's locks. | all four | **A table that hid another for milliseconds left its row in a kept result.** [Fixed](bugs/a-result-was-kept-from-a-table-that-briefly-hid-another.md). Dropping a key straight in PostgreSQL fails updates for 0.16 s, which is a known issue. |
+| kept rows | F2, F3, F15 | 106 queries of partitions, views, policies and odd keys, after every three writes, on PostgreSQL 13, 15 and 18. | `472425d`, `053f9c0` | 800,000 reads agreed, four fifths of them kept |
+| roles and settings | F5, F15 | Twin sessions change roles, paths, settings and transactions at random. | `472425d` to `053f9c0` | One of 70,000 requests differed: PostgreSQL's own prepared plan had kept a `quote_ident` from before a change of `quote_all_identifiers`. That call was then left out. |
+| migrations and grants | F4, F6 | 36 kinds, through a node and straight. Nine kinds of commit, each seen by six routes before a kept read. | `472425d`; in part `20e53fe`, `053f9c0` | None was wrong, and no session went back |
+| odd tables | F6, F8 | 72 tables with odd types, values, names and keys; on `20e53fe`, in halves and on 18 too. | `20e53fe` to `0e30525` | None was wrong |
+| pools | E9, F2, F4 | Three stores and two cache nodes are killed, paused and cut off, in both modes. | `472425d` to `053f9c0` | None of 740,000 reads was stale, through 62 faults |
+| the clock and rankings | Q2, Q8 | 42 queries against PostgreSQL at the reader's own `now()`, with ties, deleted first rows, memos and faults. | `472425d` to `053f9c0` | 44,000 reads agreed |
+| tokens | E8, E14 | A directory and a token of `bbb366f`, and edited tokens. Then waiters for a replaced row, time zones, and `TRUNCATE` of 40,000 rows beside hits. | `472425d` to `053f9c0` | **An edited token moved `now()` by 280 s.** It now [can by half a second](bugs/an-edited-token-moved-now.md). |
+| vouchers | B15, O4 | Of two nodes that have the newest writes, one returns beside a lagging third, with its own disk, an old one, half of one or none: 12 stories. | `20e53fe`; two on `053f9c0` | It went on only with its own log, and lost nothing. On `472425d`, which has no vouchers, it always waited. |
+| parcels | B2, O6 | Three nodes lose their disks in turn, with kills soon after, splits and index builds. | `20e53fe`, `0e30525` | The table and caches agreed after 17 empty disks, 51 kills and 11 splits |
+| overload | L4 | `tributary bench overload --by requests`, for 12 s. | `20e53fe` | No answer was wrong, and none was refused |
+
+**Changed tests.** Each change to an existing test was read against its diff. One was less strict: `871c1e0` cut the history check's automatic shapes from five constants to two. The five are back.
+The test of tokens' times follows its narrower promise.
+
+**Not checked:** failovers, `--exclude`, the limits on automatic copies, E17's times, overload by writes or connections, and release builds. No run confirmed that a subplan was shared, and every run was short.
