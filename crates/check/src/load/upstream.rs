@@ -27,7 +27,7 @@ pub struct Upstream {
 
 impl Upstream {
     /// A column to put in front of a read. With the first nothing can cache it.
-    /// Each constant makes a shape for which a cache is made unasked. A rarer one comes later in the run. A rarer one comes later in the run.
+    /// Each constant makes a shape for which a cache is made unasked. A rarer one comes later in the run.
     pub(super) fn disguise(&self, route: Route) -> Option<&'static str> {
         const CONSTANTS: [&str; 5] =
             ["1::bigint", "2::bigint", "3::bigint", "4::bigint", "5::bigint"];
