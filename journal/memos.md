@@ -51,6 +51,9 @@ gave 6,030 pages a second and 14,319 retries, with 2.7 cores to be had. Whether 
 - **Text results**, 20 rows for each of 8,000 keys, read five times each by `pgbench`: a node took 32, 34 and 34 µs for prepared, unnamed and simple statements, and then 24, 17 and 20.
   Before it had become thrifty it took 38, against 31.
 
+**Thrift makes no difference to Quillhouse that we could show.** One build ran at saturation on three one-core nodes, at scale 0.003, beside a compiler. In order, `auto` served 69,554 reads a second (with 2.7 cores to be had),
+`never` 83,591 and 96,150, and `auto` 93,106. Each hit 79 or 80%. That was before `f717a60e`, which has a parked page catch up once its memo is spoiled, and which is not timed.
+
 ## Wrong guesses
 
 - **That memos would raise Quillhouse's hit rate.** A feed shows fifty counts and names, and one of them has nearly always changed. A circuit's cells take that for

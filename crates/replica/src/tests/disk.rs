@@ -194,9 +194,13 @@ fn what_is_put_aside_is_found_again_and_may_be_taken_away() {
 async fn a_keepsake_goes_only_to_the_next_opening_of_a_log_that_lacks_nothing() {
     let (dir, group) = (tempfile::tempdir().unwrap(), GroupId(1));
     let open = |name: &str| DiskLog::open(&dir.path().join(name)).unwrap().with_keepsakes();
+    // Not by `cp`: a child process briefly holds the locks of other tests' logs.
     let copy = |from: &str, to: &str| {
-        let mut cp = std::process::Command::new("cp");
-        assert!(cp.current_dir(&dir).args(["-a", from, to]).status().unwrap().success());
+        let to = dir.path().join(to);
+        std::fs::create_dir_all(&to).unwrap();
+        for file in std::fs::read_dir(dir.path().join(from)).unwrap().map(Result::unwrap) {
+            std::fs::copy(file.path(), to.join(file.file_name())).unwrap();
+        }
     };
     let run = async |log: &DiskLog, index| {
         log.set_keepsake(group, Some(vec![7]));
