@@ -23,3 +23,21 @@ The host was busy during the last pair, and the benchmark marked run 6 as bound 
 - **Hits fell by over two points.** Writes were acknowledged and visible slightly sooner in the quiet pairs.
 
 Not measured here: guided builds, Zipf 0.8, data on disk, writes alone, and the other apps.
+
+## After digests, memos and the work on promise 5
+
+**It fell to 0.86 times `bbb366f`, and the cause is not known.** The method was the same, on another such machine, whose host was quiet throughout. No answer was wrong or stale.
+
+| run | build | reads/s/core | peak of the warm-up, requests/s | cores at work | hits | read p99, ms | ack p99, ms | visible p99, ms | peak, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `bbb366f` | 17,584 | 152,833 | 4.16 | 87.1% | 1.63 | 16.5 | 16.9 | 1,833 |
+| 2 | `4c8cd70b` | 17,469 | 205,173 | 3.94 | 83.1% | 3.30 | 24.0 | 29.5 | 1,853 |
+| 3 | `bbb366f` | 20,681 | 180,132 | 4.91 | 87.2% | 4.92 | 21.5 | 26.5 | 1,774 |
+| 4 | `4c8cd70b` | 16,813 | 185,906 | 4.38 | 82.9% | 3.65 | 26.4 | 27.4 | 1,887 |
+| 5 | `bbb366f` | 19,664 | 151,726 | 4.85 | 87.1% | 4.22 | 20.9 | 23.5 | 1,822 |
+| 6 | `4c8cd70b` | 15,941 | 198,876 | 4.39 | 82.9% | 4.28 | 29.1 | 30.1 | 1,933 |
+
+It saturates 1.3 times higher, and its p90 is lower, but it meets the limit at only half of its saturation, where `bbb366f` does at over two thirds. So the loss is in the slowest few percent. All three guards are worse too.
+
+At scale 0.003 and 130,000 requests a second, side by side on a machine with a busy host, `ff84a342` and about this build could hardly be told apart: read p99s of 7.6 and 8.5 ms, the same CPU, and
+no module's share different by half a point. `--thrift never` changed nothing there. So the cause may need the standard data, or may be older than `ff84a342`.
