@@ -41,3 +41,15 @@ It saturates 1.3 times higher, and its p90 is lower, but it meets the limit at o
 
 At scale 0.003 and 130,000 requests a second, side by side on a machine with a busy host, `ff84a342` and about this build could hardly be told apart: read p99s of 7.6 and 8.5 ms, the same CPU, and
 no module's share different by half a point. `--thrift never` changed nothing there. So the cause may need the standard data, or may be older than `ff84a342`.
+
+**Guided builds were worse still.** These are single runs at the standard scale, two at a time on separate cores of one machine, with nine generator cores each and 10 or 8 s at the final rate.
+
+| pair | build | reads/s/core | peak of the warm-up | ack p99, ms | |
+| --- | --- | --- | --- | --- | --- |
+| 1 | `bbb366f` | 21,908 | 214,799 | 23.1 | |
+| | `c0c38723` | 15,755 | 221,383 | 25.9 | |
+| 2 | `ff84a342` | 19,514 | 228,640 | 18.7 | |
+| | `c0c38723` | 12,501 | 237,145 | 27.0 | driven by `ff84a342`'s generator, marked as bound by it, and profiled for 6 s |
+
+So the cause probably came after `ff84a342`. In that profile, the stretches in which a core served nobody were mostly idling and compactions of the last level. The generator was late too, on cores of its own.
+One suspect is the change that keeps Ribbon filters to the last level, which was never timed.
