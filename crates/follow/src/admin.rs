@@ -141,7 +141,9 @@ async fn start(node: Arc<Node>, Start { server, choices }: Start) -> SqlResult<V
 }
 
 fn choose(mut catalog: Catalog, choices: &Choices) -> SqlResult<Catalog> {
-    let Automatic { is_on, excluded, .. } = &mut upstream_mut(&mut catalog)?.automatic;
+    let upstream = upstream_mut(&mut catalog)?;
+    upstream.pool = choices.pool.unwrap_or(upstream.pool);
+    let Automatic { is_on, excluded, .. } = &mut upstream.automatic;
     choices.include.iter().for_each(|name| _ = excluded.remove(&Automatic::spelling(name)));
     excluded.extend(choices.exclude.iter().map(|name| Automatic::spelling(name)));
     *is_on = choices.is_automatic.unwrap_or(*is_on);

@@ -55,6 +55,7 @@ pub fn begin(catalog: &Catalog, server: Server) -> Catalog {
         obstacles: BTreeMap::new(),
         caches: BTreeMap::new(),
         watched: Default::default(),
+        pool: None,
         automatic: Automatic { is_on: true, ..Automatic::default() },
     }));
     catalog

@@ -41,6 +41,10 @@ pub struct Upstream {
     pub automatic: Automatic,
     #[serde(default)]
     pub watched: Watchlist,
+    /// How many connections each node's clients share. With 0 each has its own. With `None` they have
+    /// their own until PostgreSQL is nearly full.
+    #[serde(default)]
+    pub pool: Option<u32>,
 }
 
 impl Upstream {

@@ -52,6 +52,7 @@ pub async fn start(at: &Peer, server: Server, options: &Options) -> Result<()> {
         is_automatic: options.auto_cache.as_ref().map(|it| it == "on"),
         exclude: options.exclude.clone(),
         include: options.include.clone(),
+        pool: None,
     };
     let name = format!("database {} at {}:{}", server.database, server.host, server.port);
     let advice = tributary_follow::follow(&at.host().await?, &at.peer, server, choices).await;

@@ -8,6 +8,7 @@
 //! that was committed before the session last heard from PostgreSQL, and the reply to a commit is
 //! held until every node's caches show it, or have stopped being read.
 
+mod asking;
 mod buffers;
 mod caches;
 mod completion;
@@ -17,6 +18,7 @@ mod lifting;
 mod local;
 mod login;
 mod own;
+mod requests;
 mod routes;
 mod scan;
 mod spillway;
@@ -32,7 +34,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 use tributary_epoch::{Cluster, Epoch};
@@ -41,17 +43,17 @@ use tributary_host::workers::HangUp;
 use tributary_host::{Counter, Host, MetricName};
 use tributary_kept::Keeper;
 use tributary_schema::{Server, TableId, Upstream};
-use tributary_upstream::{Message, Rows, Wire, is_listening, put_message};
+use tributary_upstream::{Wire, is_listening};
 use tributary_value::wire::{Format, write_data_row};
 use tributary_value::{SqlError, SqlResult, SqlState, Type, Value};
 use tributary_view::Views;
 
-use self::buffers::{Inbound, poll_drain, size_of_message};
+use self::buffers::{Inbound, poll_drain};
 use self::completion::Completion;
 use self::conversation::{Conversation, Finished, Reply};
-use self::scan::{Effects, Kind, Traits};
+use self::scan::Effects;
 use self::spillway::{Spill, Spillway};
-use crate::codec::{Body, Output, Unsent, messages};
+use crate::codec::{Output, Unsent};
 use crate::sampler::Countdown;
 use crate::session::Canceller;
 use crate::wire::{self, CANCEL_REQUEST};
@@ -63,8 +65,6 @@ const LOGIN_PATIENCE: Duration = Duration::from_secs(30);
 const BACKLOG_BYTES: usize = 128 << 10;
 /// A larger batch is relayed, and a larger message is passed on as it arrives.
 const HELD_BYTES: usize = 256 << 10;
-/// No more is held of the reply to a batch of ours, as when a result has grown since it was sighted.
-const COLLECTED_BYTES: usize = 16 << 20;
 /// PostgreSQL's machine takes this much even while the server reads nothing.
 const SURELY_RECEIVED: usize = 16 << 10;
 /// For this long, a large request may make no progress, and then a new connection go unanswered.
@@ -74,13 +74,6 @@ const STOPPING: Duration = Duration::from_millis(50);
 /// After a connection to PostgreSQL is lost, how long to look for signs that PostgreSQL itself is
 /// still there.
 const LOSS_CHECK: Duration = Duration::from_millis(250);
-/// Of a savepoint whose name no client would choose.
-const SAVE: &str = "SAVEPOINT \"tributary\x01relay\"";
-const UNDO: &str = "ROLLBACK TO \"tributary\x01relay\"";
-const RELEASE: &str = "RELEASE \"tributary\x01relay\"";
-/// A syntax error, which says in PostgreSQL's log why it was sent.
-const FAIL: &str = "cancelled while Tributary held the statement";
-
 trait Client: AsyncRead + AsyncWrite + Unpin {}
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Client for S {}
@@ -525,280 +518,4 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             self.out.ready(self.talk.status());
         }
     }
-
-    async fn take_requests(&mut self) -> Result<(), Ended> {
-        while self.out.0.len() < BACKLOG_BYTES && self.talk.to_send.len() < BACKLOG_BYTES {
-            if !self.requests.pass_on(&mut self.talk.to_send) {
-                break;
-            }
-            let may_answer = self.talk.is_idle() && self.replies.passing == 0;
-            if let Some(piece) = self.script.pop_front_if(|_| may_answer) {
-                self.answer_or_forward(&piece).await?;
-                continue;
-            }
-            match self.next_batch()? {
-                Next::Incomplete => break,
-                _ if self.must_wait_for_commit() => break,
-                Next::Whole(size) if may_answer => {
-                    let batch = self.requests.buffer.split_to(size);
-                    self.answer_or_forward(&batch).await?;
-                }
-                Next::Whole(size) => {
-                    let buffer = std::mem::take(&mut self.requests.buffer);
-                    let is_worth_waiting = self.may_be_answered(&buffer[..size]);
-                    self.requests.buffer = buffer;
-                    if is_worth_waiting {
-                        break;
-                    }
-                    let batch = self.requests.buffer.split_to(size);
-                    self.forward_batch(&batch)?;
-                }
-                Next::Foreign => {
-                    let Some(message) = self.requests.take()? else { break };
-                    self.forward(&message, self.requests.passing == 0)?;
-                }
-            }
-            tokio::task::coop::consume_budget().await;
-        }
-        Ok(())
-    }
-
-    /// What is put off needs the connection for itself at the commit, so nothing is pipelined
-    /// behind a batch that may be that commit. The messages of a `COPY` are not held up.
-    fn must_wait_for_commit(&self) -> bool {
-        !(self.put_off.is_empty() || self.talk.is_idle() || self.talk.is_mid_batch())
-            && matches!(self.requests.buffer.first(), Some(b'B'..=b'F' | b'P' | b'Q'))
-    }
-
-    /// Ends a session whose server is no longer the one that is followed. Nobody else would see its writes.
-    fn check_address(&mut self) -> Result<(), Ended> {
-        let cluster = &self.shared().cluster;
-        if self.requests.buffer.is_empty() || self.address_checked == cluster.catalog_version() {
-            return Ok(());
-        }
-        let catalog = cluster.catalog();
-        if catalog.upstream.as_ref().is_none_or(|upstream| upstream.server.is_at(self.server)) {
-            self.address_checked = catalog.version;
-        } else if self.talk.is_idle() && self.replies.passing == 0 {
-            let message = "the cluster has been given another address for PostgreSQL";
-            self.out.fatal(&SqlError::new(SqlState::ADMIN_SHUTDOWN, message));
-            return Err(Ended);
-        }
-        Ok(())
-    }
-
-    fn next_batch(&self) -> Result<Next, Ended> {
-        let (buffer, mut at, mut is_bound) = (&self.requests.buffer, 0, false);
-        while let Some(size) = size_of_message(&buffer[at..])? {
-            let (tag, end) = (buffer[at], at + size);
-            let is_copy = matches!(tag, b'c' | b'd' | b'f');
-            if !self.script.is_empty() && !is_copy {
-                return Ok(Next::Incomplete);
-            }
-            if self.talk.is_mid_batch()
-                || end > HELD_BYTES
-                || !matches!(tag, b'B'..=b'E' | b'H' | b'P' | b'Q' | b'S')
-            {
-                return Ok(Next::Foreign);
-            }
-            if end > buffer.len() {
-                return Ok(Next::Incomplete);
-            }
-            is_bound = tag == b'B' || (is_bound && tag != b'E');
-            // The client does not wait at a `Flush` if it has begun to send what ends the batch or the portal.
-            let goes_on = || match buffer[end..] {
-                [b'S', ..] => true,
-                [b'E', 0, 0, 0, 9, _, _, _, _, _, b'H' | b'S', ..] => is_bound,
-                _ => false,
-            };
-            if matches!(tag, b'Q' | b'S') || (tag == b'H' && !goes_on()) {
-                return Ok(Next::Whole(end));
-            }
-            at = end;
-        }
-        Ok(if buffer.len() >= HELD_BYTES { Next::Foreign } else { Next::Incomplete })
-    }
-
-    async fn answer_or_forward(&mut self, batch: &[u8]) -> Result<(), Ended> {
-        if self.answer(batch).await? {
-            return Ok(());
-        }
-        if !self.has_caches() {
-            // A `BEGIN` then goes upstream at once, before any query behind it has been looked at.
-            self.may_be_answered(batch);
-        }
-        self.forward_batch(batch)
-    }
-
-    /// Also times it, if it has a query.
-    fn forward_batch(&mut self, batch: &[u8]) -> Result<(), Ended> {
-        let timed = self.begin_timing(batch);
-        messages(batch).try_for_each(|message| self.forward(message, true))?;
-        timed.into_iter().for_each(|timed| self.talk.time_last_batch(timed));
-        self.recheck_ahead();
-        Ok(())
-    }
-
-    /// Makes the next batches of a simple query that has statements of ours among others.
-    fn begin_script(&mut self, text: &[u8]) {
-        self.script.extend(scan::pieces(text).into_iter().map(|piece| {
-            let mut message = BytesMut::new();
-            put_message(&mut message, b'Q', &[piece, b"\0"]);
-            message.freeze()
-        }));
-    }
-
-    fn forward(&mut self, message: &[u8], is_whole: bool) -> Result<(), Ended> {
-        if self.lost.is_some() {
-            return Err(Ended);
-        }
-        let (tag, mut body) = (message[0], Body(&message[5..]));
-        let mut agreed = None;
-        if tag == b'P' && is_whole {
-            let text = body.name().and_then(|_| Body(body.0).name());
-            if let Ok(Traits { kind: Kind::Select, effects, .. }) = text.map(Traits::of) {
-                agreed = self.route(body.0);
-                // The client may be told of columns that the caches do not have yet.
-                let has_cache = agreed.as_ref().is_some_and(|route| route.cached.is_some());
-                if has_cache || (effects.reads && self.reader.is_monotonic()) {
-                    self.seen = self.freshness().floor();
-                }
-            }
-        } else if tag == b'B'
-            && let Ok(name) = body.name().and(body.name())
-        {
-            self.seek_agreement(name);
-        }
-        if matches!(tag, b'Q' | b'S') {
-            self.last_sent_under = self.shared().cluster.catalog_version();
-            // Not for caches that have just gone, which may be because the witness is forbidden.
-            self.talk.calls_witnesses = self.following.is_some()
-                && self.shared().relaying.witness_refused.load(Relaxed) < self.last_sent_under
-                && self.freshness().may_hide_commits();
-        }
-        self.reader.close_portal();
-        self.note_sent(message.len());
-        if self.talk.send(message, is_whole, agreed) == Kind::Select {
-            self.shared().relaying.relayed_reads.increment();
-        } else if matches!(tag, b'P' | b'Q')
-            && self.is_in_database
-            && self.obstruction.concerns(message)
-        {
-            self.migration.extend_from_slice(&message[5..]);
-        }
-        if tag == b'X' && (self.talk.is_idle() || self.talk.is_rechecking()) {
-            Err(Ended)
-        } else {
-            Ok(())
-        }
-    }
-
-    fn note_sent(&mut self, bytes: usize) {
-        if self.unread <= SURELY_RECEIVED && self.unread + bytes > SURELY_RECEIVED {
-            self.upstream.mind_silence(false);
-        }
-        self.unread += bytes;
-    }
-
-    /// Runs a query of ours in the client's session, which must be idle. The client's output may
-    /// gain notifications meanwhile, but is not sent.
-    async fn ask(&mut self, sql: &str, aside: &mut BytesMut) -> Result<SqlResult<Rows>, Ended> {
-        conversation::put_own_statement(&mut self.talk.to_send, sql.as_bytes());
-        let rows = self.collect(b"D", aside).await?;
-        Ok(rows.and_then(|rows| rows.iter().map(Message::row).collect()))
-    }
-
-    /// The same for a question that the client did not ask, whose failure must leave its transaction
-    /// as it was. Only a failure costs another round trip.
-    async fn inquire(&mut self, sql: &str, aside: &mut BytesMut) -> Result<SqlResult<Rows>, Ended> {
-        if !self.talk.in_upstream_block() || self.talk.status() == b'E' {
-            return self.ask(sql, aside).await;
-        }
-        for statement in [SAVE, sql] {
-            conversation::put_own_statement(&mut self.talk.to_send, statement.as_bytes());
-        }
-        let answer = self.ask(RELEASE, aside).await?;
-        if self.talk.status() == b'E' {
-            conversation::close_own_portal(&mut self.talk.to_send);
-            conversation::put_own_statement(&mut self.talk.to_send, UNDO.as_bytes());
-            // If this fails too, the client hears so from its next statement.
-            _ = self.ask(RELEASE, aside).await?;
-        }
-        Ok(answer)
-    }
-
-    /// Leaves the client's transaction, if it has one, as an error of PostgreSQL's own would.
-    async fn fail_block(&mut self) -> Result<(), Ended> {
-        if self.talk.status() != b'T' {
-            return Ok(());
-        }
-        if let Some(begin) = self.talk.withheld_begin.take() {
-            conversation::put_own_statement(&mut self.talk.to_send, &begin);
-        }
-        let mut aside = BytesMut::new();
-        _ = self.ask(FAIL, &mut aside).await?;
-        self.out.0.extend_from_slice(&aside);
-        // The cancellation itself may have ended the `BEGIN`. Nothing may run outside the transaction.
-        if self.talk.status() == b'E' { Ok(()) } else { Err(Ended) }
-    }
-
-    /// Ends a batch of ours, and returns its replies that have one of these tags.
-    async fn collect(
-        &mut self,
-        tags: &[u8],
-        aside: &mut BytesMut,
-    ) -> Result<SqlResult<Vec<Message>>, Ended> {
-        if self.lost.is_some() {
-            return Err(Ended);
-        }
-        put_message(&mut self.talk.to_send, b'S', &[]);
-        self.upstream.write_all(&self.talk.to_send.split()).await.map_err(|_| Ended)?;
-        self.upstream.flush().await.map_err(|_| Ended)?;
-        let (mut found, mut bytes) = (Ok(Vec::new()), 0);
-        loop {
-            let size = size_of_message(&self.replies.buffer)?;
-            let Some(size) = size.filter(|size| *size <= self.replies.buffer.len()) else {
-                // It may wait for a lock for as long as another holds that.
-                let filled = poll_fn(|context| self.replies.poll_fill(&mut self.upstream, context));
-                tokio::select! {
-                    biased;
-                    filled = filled => filled?,
-                    () = self.canceller.departure() => return Err(Ended),
-                }
-                continue;
-            };
-            let whole = self.replies.buffer.split_to(size).freeze();
-            let message = Message { tag: whole[0], body: whole.slice(5..) };
-            bytes += size + size_of::<Message>();
-            match (message.tag, &mut found) {
-                (b'D' | b'd', Ok(_)) if bytes > COLLECTED_BYTES => {
-                    found = Err(SqlError::unsupported("so large a reply"))
-                }
-                (tag, Ok(found)) if tags.contains(&tag) => found.push(message),
-                (b'E', _) => (found, self.last_words) = (Err(message.error()), Some(whole)),
-                (b'A' | b'S', _) => {
-                    self.seen = self.freshness().floor();
-                    if message.tag == b'S' {
-                        self.talk.note_setting(&message.body);
-                    }
-                    aside.extend_from_slice(&whole);
-                }
-                (b'Z', _) => {
-                    self.talk.set_status(message.body.first().copied().unwrap_or(b'I'));
-                    self.last_words = None;
-                    return Ok(found);
-                }
-                _ => {}
-            }
-        }
-    }
-}
-
-/// What the client's input starts with.
-enum Next {
-    Incomplete,
-    /// A batch of this size, or the part of one that a `Flush` ends.
-    Whole(usize),
-    /// A message that can only be relayed.
-    Foreign,
 }

@@ -7,9 +7,10 @@ use bytes::BytesMut;
 use tributary_upstream::{Message, Rows, Snapshot};
 use tributary_value::{SqlError, SqlResult};
 
+use crate::relay::asking::{RELEASE, SAVE, UNDO};
 use crate::relay::conversation::{close_own_portal, put_own_statement, put_settings};
 use crate::relay::local::{Attempt, Draft, Stop};
-use crate::relay::{Client, RELEASE, RelayedSession, SAVE, UNDO};
+use crate::relay::{Client, RelayedSession};
 
 /// How a transaction of ours ends, if nothing fails. Operators watch the count of rollbacks.
 #[derive(Clone, Copy, PartialEq)]

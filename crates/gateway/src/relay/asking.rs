@@ -1,0 +1,125 @@
+//! Running statements of our own in a client's session.
+//!
+//! Invariant: PostgreSQL is idle before and after, and the client is shown none of the replies.
+
+use std::future::poll_fn;
+
+use bytes::BytesMut;
+use tokio::io::AsyncWriteExt;
+use tributary_upstream::{Message, Rows, put_message};
+use tributary_value::{SqlError, SqlResult};
+
+use super::buffers::size_of_message;
+use super::{Client, Ended, RelayedSession, conversation};
+
+/// No more is held of the reply to a batch of ours, as when a result has grown since it was sighted.
+const COLLECTED_BYTES: usize = 16 << 20;
+/// Of a savepoint whose name no client would choose.
+pub const SAVE: &str = "SAVEPOINT \"tributary\x01relay\"";
+pub const UNDO: &str = "ROLLBACK TO \"tributary\x01relay\"";
+pub const RELEASE: &str = "RELEASE \"tributary\x01relay\"";
+/// A syntax error, which says in PostgreSQL's log why it was sent.
+const FAIL: &str = "cancelled while Tributary held the statement";
+
+impl<C: Client> RelayedSession<'_, C> {
+    /// Runs a query of ours in the client's session, which must be idle. The client's output may
+    /// gain notifications meanwhile, but is not sent.
+    pub(super) async fn ask(
+        &mut self,
+        sql: &str,
+        aside: &mut BytesMut,
+    ) -> Result<SqlResult<Rows>, Ended> {
+        conversation::put_own_statement(&mut self.talk.to_send, sql.as_bytes());
+        let rows = self.collect(b"D", aside).await?;
+        Ok(rows.and_then(|rows| rows.iter().map(Message::row).collect()))
+    }
+
+    /// The same for a question that the client did not ask, whose failure must leave its transaction
+    /// as it was. Only a failure costs another round trip.
+    pub(super) async fn inquire(
+        &mut self,
+        sql: &str,
+        aside: &mut BytesMut,
+    ) -> Result<SqlResult<Rows>, Ended> {
+        if !self.talk.in_upstream_block() || self.talk.status() == b'E' {
+            return self.ask(sql, aside).await;
+        }
+        for statement in [SAVE, sql] {
+            conversation::put_own_statement(&mut self.talk.to_send, statement.as_bytes());
+        }
+        let answer = self.ask(RELEASE, aside).await?;
+        if self.talk.status() == b'E' {
+            conversation::close_own_portal(&mut self.talk.to_send);
+            conversation::put_own_statement(&mut self.talk.to_send, UNDO.as_bytes());
+            // If this fails too, the client hears so from its next statement.
+            _ = self.ask(RELEASE, aside).await?;
+        }
+        Ok(answer)
+    }
+
+    /// Leaves the client's transaction, if it has one, as an error of PostgreSQL's own would.
+    pub(super) async fn fail_block(&mut self) -> Result<(), Ended> {
+        if self.talk.status() != b'T' {
+            return Ok(());
+        }
+        if let Some(begin) = self.talk.withheld_begin.take() {
+            conversation::put_own_statement(&mut self.talk.to_send, &begin);
+        }
+        let mut aside = BytesMut::new();
+        _ = self.ask(FAIL, &mut aside).await?;
+        self.out.0.extend_from_slice(&aside);
+        // The cancellation itself may have ended the `BEGIN`. Nothing may run outside the transaction.
+        if self.talk.status() == b'E' { Ok(()) } else { Err(Ended) }
+    }
+
+    /// Ends a batch of ours, and returns its replies that have one of these tags.
+    pub(super) async fn collect(
+        &mut self,
+        tags: &[u8],
+        aside: &mut BytesMut,
+    ) -> Result<SqlResult<Vec<Message>>, Ended> {
+        if self.lost.is_some() {
+            return Err(Ended);
+        }
+        put_message(&mut self.talk.to_send, b'S', &[]);
+        self.upstream.write_all(&self.talk.to_send.split()).await.map_err(|_| Ended)?;
+        self.upstream.flush().await.map_err(|_| Ended)?;
+        let (mut found, mut bytes) = (Ok(Vec::new()), 0);
+        loop {
+            let size = size_of_message(&self.replies.buffer)?;
+            let Some(size) = size.filter(|size| *size <= self.replies.buffer.len()) else {
+                // It may wait for a lock for as long as another holds that.
+                let filled = poll_fn(|context| self.replies.poll_fill(&mut self.upstream, context));
+                tokio::select! {
+                    biased;
+                    filled = filled => filled?,
+                    () = self.canceller.departure() => return Err(Ended),
+                }
+                continue;
+            };
+            let whole = self.replies.buffer.split_to(size).freeze();
+            let message = Message { tag: whole[0], body: whole.slice(5..) };
+            bytes += size + size_of::<Message>();
+            match (message.tag, &mut found) {
+                (b'D' | b'd', Ok(_)) if bytes > COLLECTED_BYTES => {
+                    found = Err(SqlError::unsupported("so large a reply"))
+                }
+                (tag, Ok(found)) if tags.contains(&tag) => found.push(message),
+                (b'E', _) => (found, self.last_words) = (Err(message.error()), Some(whole)),
+                (b'A' | b'S', _) => {
+                    self.seen = self.freshness().floor();
+                    if message.tag == b'S' {
+                        self.talk.note_setting(&message.body);
+                    }
+                    aside.extend_from_slice(&whole);
+                }
+                (b'Z', _) => {
+                    self.talk.set_status(message.body.first().copied().unwrap_or(b'I'));
+                    self.last_words = None;
+                    return Ok(found);
+                }
+                _ => {}
+            }
+        }
+    }
+}

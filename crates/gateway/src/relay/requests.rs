@@ -1,0 +1,199 @@
+//! Cutting a client's input into batches, each of which is answered here or sent upstream.
+//!
+//! Invariant: a batch is answered here only once PostgreSQL has answered all before it.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::BytesMut;
+use tributary_upstream::put_message;
+use tributary_value::{SqlError, SqlState};
+
+use super::buffers::size_of_message;
+use super::scan::{self, Kind, Traits};
+use super::{BACKLOG_BYTES, Client, Ended, HELD_BYTES, RelayedSession, SURELY_RECEIVED};
+use crate::codec::{Body, messages};
+
+/// What the client's input starts with.
+enum Next {
+    Incomplete,
+    /// A batch of this size, or the part of one that a `Flush` ends.
+    Whole(usize),
+    /// A message that can only be relayed.
+    Foreign,
+}
+
+impl<C: Client> RelayedSession<'_, C> {
+    pub(super) async fn take_requests(&mut self) -> Result<(), Ended> {
+        while self.out.0.len() < BACKLOG_BYTES && self.talk.to_send.len() < BACKLOG_BYTES {
+            if !self.requests.pass_on(&mut self.talk.to_send) {
+                break;
+            }
+            let may_answer = self.talk.is_idle() && self.replies.passing == 0;
+            if let Some(piece) = self.script.pop_front_if(|_| may_answer) {
+                self.answer_or_forward(&piece).await?;
+                continue;
+            }
+            match self.next_batch()? {
+                Next::Incomplete => break,
+                _ if self.must_wait_for_commit() => break,
+                Next::Whole(size) if may_answer => {
+                    let batch = self.requests.buffer.split_to(size);
+                    self.answer_or_forward(&batch).await?;
+                }
+                Next::Whole(size) => {
+                    let buffer = std::mem::take(&mut self.requests.buffer);
+                    let is_worth_waiting = self.may_be_answered(&buffer[..size]);
+                    self.requests.buffer = buffer;
+                    if is_worth_waiting {
+                        break;
+                    }
+                    let batch = self.requests.buffer.split_to(size);
+                    self.forward_batch(&batch)?;
+                }
+                Next::Foreign => {
+                    let Some(message) = self.requests.take()? else { break };
+                    self.forward(&message, self.requests.passing == 0)?;
+                }
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(())
+    }
+
+    /// What is put off needs the connection for itself at the commit, so nothing is pipelined
+    /// behind a batch that may be that commit. The messages of a `COPY` are not held up.
+    fn must_wait_for_commit(&self) -> bool {
+        !(self.put_off.is_empty() || self.talk.is_idle() || self.talk.is_mid_batch())
+            && matches!(self.requests.buffer.first(), Some(b'B'..=b'F' | b'P' | b'Q'))
+    }
+
+    /// Ends a session whose server is no longer the one that is followed. Nobody else would see its writes.
+    pub(super) fn check_address(&mut self) -> Result<(), Ended> {
+        let cluster = &self.shared().cluster;
+        if self.requests.buffer.is_empty() || self.address_checked == cluster.catalog_version() {
+            return Ok(());
+        }
+        let catalog = cluster.catalog();
+        if catalog.upstream.as_ref().is_none_or(|upstream| upstream.server.is_at(self.server)) {
+            self.address_checked = catalog.version;
+        } else if self.talk.is_idle() && self.replies.passing == 0 {
+            let message = "the cluster has been given another address for PostgreSQL";
+            self.out.fatal(&SqlError::new(SqlState::ADMIN_SHUTDOWN, message));
+            return Err(Ended);
+        }
+        Ok(())
+    }
+
+    fn next_batch(&self) -> Result<Next, Ended> {
+        let (buffer, mut at, mut is_bound) = (&self.requests.buffer, 0, false);
+        while let Some(size) = size_of_message(&buffer[at..])? {
+            let (tag, end) = (buffer[at], at + size);
+            let is_copy = matches!(tag, b'c' | b'd' | b'f');
+            if !self.script.is_empty() && !is_copy {
+                return Ok(Next::Incomplete);
+            }
+            if self.talk.is_mid_batch()
+                || end > HELD_BYTES
+                || !matches!(tag, b'B'..=b'E' | b'H' | b'P' | b'Q' | b'S')
+            {
+                return Ok(Next::Foreign);
+            }
+            if end > buffer.len() {
+                return Ok(Next::Incomplete);
+            }
+            is_bound = tag == b'B' || (is_bound && tag != b'E');
+            // The client does not wait at a `Flush` if it has begun to send what ends the batch or the portal.
+            let goes_on = || match buffer[end..] {
+                [b'S', ..] => true,
+                [b'E', 0, 0, 0, 9, _, _, _, _, _, b'H' | b'S', ..] => is_bound,
+                _ => false,
+            };
+            if matches!(tag, b'Q' | b'S') || (tag == b'H' && !goes_on()) {
+                return Ok(Next::Whole(end));
+            }
+            at = end;
+        }
+        Ok(if buffer.len() >= HELD_BYTES { Next::Foreign } else { Next::Incomplete })
+    }
+
+    async fn answer_or_forward(&mut self, batch: &[u8]) -> Result<(), Ended> {
+        if self.answer(batch).await? {
+            return Ok(());
+        }
+        if !self.has_caches() {
+            // A `BEGIN` then goes upstream at once, before any query behind it has been looked at.
+            self.may_be_answered(batch);
+        }
+        self.forward_batch(batch)
+    }
+
+    /// Also times it, if it has a query.
+    fn forward_batch(&mut self, batch: &[u8]) -> Result<(), Ended> {
+        let timed = self.begin_timing(batch);
+        messages(batch).try_for_each(|message| self.forward(message, true))?;
+        timed.into_iter().for_each(|timed| self.talk.time_last_batch(timed));
+        self.recheck_ahead();
+        Ok(())
+    }
+
+    /// Makes the next batches of a simple query that has statements of ours among others.
+    pub(super) fn begin_script(&mut self, text: &[u8]) {
+        self.script.extend(scan::pieces(text).into_iter().map(|piece| {
+            let mut message = BytesMut::new();
+            put_message(&mut message, b'Q', &[piece, b"\0"]);
+            message.freeze()
+        }));
+    }
+
+    fn forward(&mut self, message: &[u8], is_whole: bool) -> Result<(), Ended> {
+        if self.lost.is_some() {
+            return Err(Ended);
+        }
+        let (tag, mut body) = (message[0], Body(&message[5..]));
+        let mut agreed = None;
+        if tag == b'P' && is_whole {
+            let text = body.name().and_then(|_| Body(body.0).name());
+            if let Ok(Traits { kind: Kind::Select, effects, .. }) = text.map(Traits::of) {
+                agreed = self.route(body.0);
+                // The client may be told of columns that the caches do not have yet.
+                let has_cache = agreed.as_ref().is_some_and(|route| route.cached.is_some());
+                if has_cache || (effects.reads && self.reader.is_monotonic()) {
+                    self.seen = self.freshness().floor();
+                }
+            }
+        } else if tag == b'B'
+            && let Ok(name) = body.name().and(body.name())
+        {
+            self.seek_agreement(name);
+        }
+        if matches!(tag, b'Q' | b'S') {
+            self.last_sent_under = self.shared().cluster.catalog_version();
+            // Not for caches that have just gone, which may be because the witness is forbidden.
+            self.talk.calls_witnesses = self.following.is_some()
+                && self.shared().relaying.witness_refused.load(Relaxed) < self.last_sent_under
+                && self.freshness().may_hide_commits();
+        }
+        self.reader.close_portal();
+        self.note_sent(message.len());
+        if self.talk.send(message, is_whole, agreed) == Kind::Select {
+            self.shared().relaying.relayed_reads.increment();
+        } else if matches!(tag, b'P' | b'Q')
+            && self.is_in_database
+            && self.obstruction.concerns(message)
+        {
+            self.migration.extend_from_slice(&message[5..]);
+        }
+        if tag == b'X' && (self.talk.is_idle() || self.talk.is_rechecking()) {
+            Err(Ended)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn note_sent(&mut self, bytes: usize) {
+        if self.unread <= SURELY_RECEIVED && self.unread + bytes > SURELY_RECEIVED {
+            self.upstream.mind_silence(false);
+        }
+        self.unread += bytes;
+    }
+}
