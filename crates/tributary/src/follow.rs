@@ -34,6 +34,17 @@ pub struct Options {
     /// Undo an earlier --exclude
     #[arg(long, value_name = "TABLE", value_delimiter = ',')]
     include: Vec<String>,
+    /// How many connections to PostgreSQL each node's clients share. With 0 each client has its own, and
+    /// with `auto` until PostgreSQL is nearly full [default: auto, when following begins]
+    #[arg(long, value_name = "N", value_parser = pool)]
+    pool: Option<PoolSize>,
+}
+
+/// `None` is `auto`.
+type PoolSize = Option<u32>;
+
+fn pool(text: &str) -> Result<PoolSize, &'static str> {
+    (text != "auto").then(|| text.parse().map_err(|_| "expected a number, or auto")).transpose()
 }
 
 impl Follow {
@@ -52,7 +63,7 @@ pub async fn start(at: &Peer, server: Server, options: &Options) -> Result<()> {
         is_automatic: options.auto_cache.as_ref().map(|it| it == "on"),
         exclude: options.exclude.clone(),
         include: options.include.clone(),
-        pool: None,
+        pool: options.pool,
     };
     let name = format!("database {} at {}:{}", server.database, server.host, server.port);
     let advice = tributary_follow::follow(&at.host().await?, &at.peer, server, choices).await;

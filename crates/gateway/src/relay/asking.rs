@@ -5,7 +5,6 @@
 use std::future::poll_fn;
 
 use bytes::BytesMut;
-use tokio::io::AsyncWriteExt;
 use tributary_upstream::{Message, Rows, put_message};
 use tributary_value::{SqlError, SqlResult};
 
@@ -30,6 +29,10 @@ impl<C: Client> RelayedSession<'_, C> {
         aside: &mut BytesMut,
     ) -> Result<SqlResult<Rows>, Ended> {
         conversation::put_own_statement(&mut self.talk.to_send, sql.as_bytes());
+        self.collect_rows(aside).await
+    }
+
+    async fn collect_rows(&mut self, aside: &mut BytesMut) -> Result<SqlResult<Rows>, Ended> {
         let rows = self.collect(b"D", aside).await?;
         Ok(rows.and_then(|rows| rows.iter().map(Message::row).collect()))
     }
@@ -41,12 +44,21 @@ impl<C: Client> RelayedSession<'_, C> {
         sql: &str,
         aside: &mut BytesMut,
     ) -> Result<SqlResult<Rows>, Ended> {
+        self.inquire_by(|out| conversation::put_own_statement(out, sql.as_bytes()), aside).await
+    }
+
+    /// The same for whatever messages are `put` in a batch.
+    pub(super) async fn inquire_by(
+        &mut self,
+        put: impl FnOnce(&mut BytesMut),
+        aside: &mut BytesMut,
+    ) -> Result<SqlResult<Rows>, Ended> {
         if !self.talk.in_upstream_block() || self.talk.status() == b'E' {
-            return self.ask(sql, aside).await;
+            put(&mut self.talk.to_send);
+            return self.collect_rows(aside).await;
         }
-        for statement in [SAVE, sql] {
-            conversation::put_own_statement(&mut self.talk.to_send, statement.as_bytes());
-        }
+        conversation::put_own_statement(&mut self.talk.to_send, SAVE.as_bytes());
+        put(&mut self.talk.to_send);
         let answer = self.ask(RELEASE, aside).await?;
         if self.talk.status() == b'E' {
             conversation::close_own_portal(&mut self.talk.to_send);
@@ -82,14 +94,19 @@ impl<C: Client> RelayedSession<'_, C> {
             return Err(Ended);
         }
         put_message(&mut self.talk.to_send, b'S', &[]);
-        self.upstream.write_all(&self.talk.to_send.split()).await.map_err(|_| Ended)?;
-        self.upstream.flush().await.map_err(|_| Ended)?;
+        if self.backend.is_none() {
+            _ = Box::pin(self.take_seat(false)).await?;
+        }
+        self.is_asking = true;
+        let wire = &mut self.backend.as_mut().ok_or(Ended)?.wire;
+        wire.send(&self.talk.to_send.split()).await.map_err(|_| Ended)?;
         let (mut found, mut bytes) = (Ok(Vec::new()), 0);
         loop {
             let size = size_of_message(&self.replies.buffer)?;
             let Some(size) = size.filter(|size| *size <= self.replies.buffer.len()) else {
                 // It may wait for a lock for as long as another holds that.
-                let filled = poll_fn(|context| self.replies.poll_fill(&mut self.upstream, context));
+                let stream = &mut self.backend.as_mut().ok_or(Ended)?.wire.stream;
+                let filled = poll_fn(|context| self.replies.poll_fill(stream, context));
                 tokio::select! {
                     biased;
                     filled = filled => filled?,
@@ -115,7 +132,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 }
                 (b'Z', _) => {
                     self.talk.set_status(message.body.first().copied().unwrap_or(b'I'));
-                    self.last_words = None;
+                    (self.last_words, self.is_asking) = (None, false);
                     return Ok(found);
                 }
                 _ => {}

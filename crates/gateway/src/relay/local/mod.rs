@@ -211,11 +211,11 @@ impl<C: Client> RelayedSession<'_, C> {
     pub(super) async fn answer(&mut self, batch: &[u8]) -> Result<bool, Ended> {
         (self.reader.missed, self.reader.sighted) = (None, None);
         self.reader.decoded.clear();
+        self.canceller.clear();
         if self.following.is_none() {
             return Ok(false);
         }
         let mut efforts = Efforts::default();
-        self.canceller.clear();
         loop {
             self.note_lapse();
             let (start, mut draft) = (self.out.0.len(), Draft::new(&self.talk));
@@ -256,6 +256,13 @@ impl<C: Client> RelayedSession<'_, C> {
             }
             return Ok(true);
         }
+    }
+
+    /// Answers a batch that PostgreSQL has not been sent with an error.
+    pub(super) async fn refuse(&mut self, batch: &[u8], error: SqlError) -> Result<(), Ended> {
+        self.fail_block().await?;
+        self.conclude(batch, Draft::default(), Some(error));
+        Ok(())
     }
 
     fn conclude(&mut self, batch: &[u8], draft: Draft, error: Option<SqlError>) {

@@ -18,6 +18,7 @@ mod kept;
 mod migrations;
 mod operations;
 mod outage;
+mod pooling;
 mod relay;
 mod releases;
 #[cfg(target_os = "linux")]
