@@ -15,7 +15,7 @@ So either B and C may not go on without A, or disks are trusted, or someone else
 | **Pledges**: the two promise to deal only with each other, and the sequencer records a withdrawal | a later crash | If the silent one returns as another fails, the shard waits for one more tick and one epoch. |
 | A mark in memory, with the kernel's boot id | a crash of only the process, on three nodes too | A snapshot of a whole virtual machine brings the mark along. |
 
-Pledges were chosen because no committed entry is ever given up, so nothing above Raft has to change. The rules are in `replica/src/replica/pact.rs`. Reseating is not built, and the mark has since become [vouchers](vouchers.md).
+Pledges were chosen because no committed entry is ever given up, so nothing above Raft has to change. The rules are in `replica/src/replica/pact.rs`. Reseating is not built, and the mark became [vouchers](vouchers.md), which were removed for just that reason.
 A pledge is for one set of seats. A split's child starts with none, and its leader gives one like any other.
 
 Two nodes with `--role voter` give three stores a sequencer that outlasts both faults. A cluster of three gives no pledges, since nobody would be left to ask about them.

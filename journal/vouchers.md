@@ -1,5 +1,7 @@
 # A process that restarts beside a missing node
 
+**Vouchers were built, lost writes, and were removed.** `df0d0a84` is the last commit with them, their model and their stories. [The last section](#why-they-were-removed) says why no repair would do.
+
 [Pledges](pledges.md) heal a crash beside a dead node from five nodes up. On three, one dead node and one `kill -9` stopped all writes until an operator ran `resume`. So did stopping
 all nodes and starting all but one. Three machines cannot prove that a *disk* is current. But when only a process has ended, the machine's memory can.
 
@@ -30,7 +32,26 @@ while the peer that missed all that is its only witness.
 
 ## Checks
 
-[The model](models/vouchers.py) has three boots on any disk and machine, two witnesses, farewells, a change of seats, and one late message or reboot of a witness. It holds in all 2,976,354 states, and fails without any one of seven rules.
-Five of those have a planted bug that [a story in the simulator](../crates/sim/tests/sim/vouchers.rs) catches. The two about the file are tested on a real disk. The replicas' storms also restart processes on machines that had been replaced.
+The model has three boots on any disk and machine, two witnesses, farewells, a change of seats, and one late message or reboot of a witness. It holds in all 2,976,354 states, and fails without any one of seven rules.
+Five of those have a planted bug that a story in the simulator catches. The two about the file are tested on a real disk. The replicas' storms also restart processes on machines that had been replaced.
 
 It costs one write of 20 bytes to memory for each sync of the log, and a file of about 4 KiB in `/dev/shm` for each data directory, which stays until the machine restarts.
+
+## Why they were removed
+
+The two assumptions were two ways to lose acknowledged writes that `bbb366f` did not have. The model held only because it left both out.
+[Two stories](../crates/sim/tests/sim/doubles.rs) showed them at the first try. For the second, the simulator's copy of a disk was made to take the memory along.
+
+| repair | what it leaves open |
+| --- | --- |
+| `resume` takes a moved disk for an accepted loss. | Everything. The first machine and its witness never hear of the `resume`. |
+| A voucher is a lease by the machine's clock, which `resume` waits out. | It closes the copied disk. But a snapshot brings its clock along, and the wall clock is set right only later. |
+| The lease is by the witness's clock. | A snapshot that is put back within the lease. The lease must outlast a restart, so that is many seconds. |
+| That, and no node acknowledges anything without its witness until the lease is out. | A witness that is put back too. And every failover would last as long as a restart. |
+
+No rule can do it. Call the node A, its witness C, and the missing node B. In one run all three stop, and A and C start. In another all three stop, A and B start and acknowledge a write, A's machine is put back, and A and C start.
+Healing is what lets A and B go on. A and C hold the same bits in both runs, and the runs can take equally long. So whatever heals the first loses a write in the second: memory that can be put back is only another disk.
+
+So a crash beside a dead node among three needs `resume` again, and so does a restart of all with one missing. Two voters heal the first, by pledges.
+
+One thing is left, as in `bbb366f`: a *running* process that is put back with its memory. To itself and to C it is a process that was paused when the snapshot was taken, and a majority protocol has to go on after a pause.

@@ -128,7 +128,6 @@ survives! {
     storm: "--fault storm --seed 0",
     clean_restart_beside_a_dead_node: "--fault restart-beside-dead --seed 0",
     crash_beside_a_dead_node: "--fault crash-beside-dead --seed 0 --nodes 5",
-    crash_beside_a_dead_node_of_three: "--fault crash-beside-dead --seed 0",
     clean_stop_beside_a_laggard: "--fault clean-stop-lagging --seed 0",
     resume_without_a_node: "--fault resume --seed 0",
     a_node_that_stutters: "--fault stutter --seed 4 --nodes 5",

@@ -281,13 +281,8 @@ impl Driver {
             LogState::read(&*self.node.log, group)
             && (removed || self.node.log.state(group).is_none())
         {
-            let body = Body::Report(Report {
-                term,
-                last: EntryId::default(),
-                membership,
-                vouches: false,
-                vouchers: None,
-            });
+            let body =
+                Body::Report(Report { term, last: EntryId::default(), membership, vouches: false });
             let (from_boot, standing) = (REMOVED_BOOT, Standing::Surveying);
             self.turn.send(to.clone(), Envelope { group, from_boot, to_boot, standing, body });
         }

@@ -16,9 +16,8 @@
 //! highest, and any entry that we helped to commit is in the best log. We adopt that term, never
 //! vote in it, and support only logs as good as that one. New groups start in the same way.
 //!
-//! **Fewer reports will do in three cases.** A member may vouch for a boot whose predecessor took its
+//! **Fewer reports will do in two cases.** A member may vouch for a boot whose predecessor took its
 //! leave (`replica/farewell.rs`) or was pledged to it (`replica/pact.rs`).
-//! A boot may prove that only its process has restarted (`replica/voucher.rs`).
 //! Or an operator may say that our disk is [current](Disk), and we then
 //! have forgotten nothing, as in plain Raft. (`replica/fork.rs` is for when that was not true.)
 //!
@@ -77,8 +76,6 @@ pub enum Evidence {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Disk {
     Doubtful,
-    /// Its vouchers have been honoured, so it holds all that was ever written to it.
-    Proved,
     /// An operator has said that it holds all that was ever written to it.
     Current,
     /// An operator has said so, but it is blank, or its log and its store do not meet.
@@ -119,22 +116,6 @@ pub struct Report {
     pub membership: Seating,
     /// The receiver's earlier boots promised nothing beyond this term and this log.
     pub vouches: bool,
-    pub vouchers: Option<Vouchers>,
-}
-
-/// Stands for all the boots of a peer that its issuer has heard of. See `replica/voucher.rs`.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Voucher {
-    pub issuer_boot: u64,
-    pub number: u64,
-}
-
-/// What a replica tells one boot of a peer.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Vouchers {
-    /// The last that it issued before it heard of this boot.
-    pub honoured: Option<Voucher>,
-    pub issued: Voucher,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -224,9 +205,8 @@ impl Recovery {
         self.obstacle = self
             .lacks_reports(others, disk)
             .or_else(|| Some(Obstacle::Loss).filter(|_| self.shows_loss(best, evidence)));
-        let excuses = disk != Disk::Proved
-            && self.obstacle.is_none()
-            && self.lacks_reports([].iter(), Disk::Doubtful).is_some();
+        let excuses =
+            self.obstacle.is_none() && self.lacks_reports([].iter(), Disk::Doubtful).is_some();
         let is_first_excuse = excuses && !std::mem::replace(&mut self.has_excused, true);
         match self.phase {
             _ if self.obstacle.is_some() => {}
@@ -277,7 +257,7 @@ impl Recovery {
         silent.extend(self.newest.seats.keys().filter(is_silent).cloned());
         match disk {
             _ if silent.is_empty() || self.reports.values().any(|report| report.vouches) => None,
-            Disk::Proved | Disk::Current if may_excuse_members => None,
+            Disk::Current if may_excuse_members => None,
             Disk::Damaged if may_excuse_members => Some(Obstacle::Damage),
             _ => Some(Obstacle::Silence(silent)),
         }

@@ -140,27 +140,17 @@ pub struct RaftMessage {
 #[derive(Serialize, Deserialize)]
 struct WireEntry {
     term: u64,
-    content: Content,
-}
-
-#[derive(Serialize, Deserialize)]
-enum Content {
-    Commands(Bytes),
-    Seats(Bytes),
-    /// The boot that it is for.
-    Barrier(Bytes),
+    reseats: bool,
+    bytes: Bytes,
 }
 
 impl RaftMessage {
     pub fn pack(message: Message) -> Self {
         let kind = KINDS.iter().position(|&kind| kind == message.msg_type);
         let entries = message.entries.into_iter().map(|entry| {
-            let content = match entry.entry_type {
-                EntryType::EntryConfChange => Content::Seats(entry.context),
-                _ if entry.context.is_empty() => Content::Commands(entry.data),
-                _ => Content::Barrier(entry.context),
-            };
-            WireEntry { term: entry.term, content }
+            let reseats = entry.entry_type == EntryType::EntryConfChange;
+            let bytes = if reseats { entry.context } else { entry.data };
+            WireEntry { term: entry.term, reseats, bytes }
         });
         Self {
             kind: kind.expect("nothing is forwarded, and snapshots travel apart") as u8,
@@ -188,12 +178,11 @@ impl RaftMessage {
         }
         let entries = self.entries.into_iter().zip(self.log.index + 1..).map(|(wire, index)| {
             let entry = Entry { term: wire.term, index, ..Entry::default() };
-            match wire.content {
-                Content::Commands(data) => Entry { data, ..entry },
-                Content::Seats(context) => {
-                    Entry { entry_type: EntryType::EntryConfChange, context, ..entry }
+            match wire.reseats {
+                true => {
+                    Entry { entry_type: EntryType::EntryConfChange, context: wire.bytes, ..entry }
                 }
-                Content::Barrier(context) => Entry { context, ..entry },
+                false => Entry { data: wire.bytes, ..entry },
             }
         });
         Some(Message {

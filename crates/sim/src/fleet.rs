@@ -282,7 +282,7 @@ impl Fleet {
         self.swap_disk(index, Disk::default());
     }
 
-    /// The disk itself, with what the machine's memory has of it. To put it back later is to start a machine that was replaced.
+    /// The disk itself, with what is not synced. To put it back later is to start a machine that was replaced.
     pub fn disk(&self, index: usize) -> Disk {
         self.machine(index).disk.borrow().clone()
     }

@@ -106,7 +106,6 @@ impl DataDir {
                 "cannot open {path}; if other nodes are up, move it away and this one will catch up"
             )
         })?;
-        let log = log.with_keepsakes();
         self.migrate(&store, &log).await?;
         Ok((store, log))
     }

@@ -30,9 +30,6 @@ impl Saboteur<'_> {
         others.retain(|&other| other != dead);
         let node = *others.choose(&mut self.rng).context("no other node")?;
         let disk = self.pick(&["its own", "an old", "an empty"]);
-        // No pledge covers another disk there.
-        let needs_its_own = kind == Kind::CrashBesideDead && self.cluster.members().len() < 5;
-        let disk = if needs_its_own { "its own" } else { disk };
         let copy = if disk == "an old" { Some(self.copy_disk(node).await?) } else { None };
         self.kill(dead, |_, _| Ok(())).await?;
         eprintln!("            node {node} restarts on {disk} disk");

@@ -95,7 +95,7 @@ pub enum Kind {
     SplitKill,
     /// kill -9 one node, and SIGTERM another, which comes back with its own disk, an old or an empty one
     RestartBesideDead,
-    /// The same with kill -9 of both. Among fewer than five nodes it keeps its own disk
+    /// The same with kill -9 of both
     CrashBesideDead,
     /// kill -9 every node, start all but one, and run `tributary resume`
     Resume,
@@ -130,7 +130,7 @@ impl Kind {
         match self {
             Self::None | Self::Mixed | Self::RestartAll | Self::Clock | Self::SlowDisk => 1,
             Self::StayDown => 4,
-            Self::Minority | Self::LostShard => 5,
+            Self::Minority | Self::LostShard | Self::CrashBesideDead => 5,
             _ => 3,
         }
     }

@@ -9,7 +9,6 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use raft::eraftpb::Entry;
@@ -18,7 +17,6 @@ use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize, R
 use tributary_store::{Error, Result, corruption, durable};
 
 use super::files::{Files, InUse, Seal, has_any, start_of};
-use super::keepsakes::Keepsakes;
 use super::mark::{Mark, Position};
 use super::{Log, LogWrite, Writing};
 use crate::GroupId;
@@ -27,7 +25,6 @@ const STATE_KEY: &[u8] = b"state";
 /// No group has this id, so it can hold what is true of the whole log.
 const WHOLE_LOG: u64 = u32::MAX as u64;
 const CLUSTER_KEY: &[u8] = b"cluster";
-const KEEPSAKES_KEY: &[u8] = b"keepsakes";
 const SEAL_KEY: &[u8] = b"s";
 /// No room is given back until the files take this much.
 const PURGE_THRESHOLD: ReadableSize = ReadableSize::mb(256);
@@ -48,9 +45,6 @@ pub struct DiskLog {
     mark: Mark,
     /// Only a write moves it, and the first of a boot records any loss.
     twin: Option<Mark>,
-    keepsakes: Option<Keepsakes>,
-    /// The first write of a boot names its keepsakes, or that it has none.
-    has_written: AtomicBool,
     fell_short: bool,
 }
 
@@ -102,19 +96,8 @@ impl DiskLog {
         files.sync()?;
         files.note_progress(in_use(&engine))?;
         let (seal, files, twin) = (files.seal(), Mutex::new(files), None);
-        let log = Self {
-            engine,
-            dir: dir.into(),
-            applying,
-            seal,
-            files,
-            end,
-            mark,
-            twin,
-            keepsakes: None,
-            has_written: false.into(),
-            fell_short,
-        };
+        let log =
+            Self { engine, dir: dir.into(), applying, seal, files, end, mark, twin, fell_short };
         log.verify()?;
         Ok(log)
     }
@@ -133,15 +116,6 @@ impl DiskLog {
         self.fell_short |= is_replaced || *self.end.get_mut() < twin.get()?;
         self.twin = Some(twin);
         Ok(self)
-    }
-
-    /// Takes over the [keepsakes](Log::keepsake) of the last process. Without this it has none, and leaves none.
-    pub fn with_keepsakes(mut self) -> Self {
-        let earlier = self.engine.get(WHOLE_LOG, KEEPSAKES_KEY).and_then(|it| it.try_into().ok());
-        let opened = Keepsakes::open(earlier.map(u64::from_le_bytes), *self.end.get_mut());
-        let warn = |error: &Error| tracing::warn!(%error, "cannot use /dev/shm; the next start will need every peer");
-        self.keepsakes = opened.inspect_err(warn).ok();
-        self
     }
 
     /// Makes the knowledge of how far the log is synced outlive a power cut. It may block.
@@ -180,14 +154,8 @@ impl DiskLog {
                 batch.put(group, STATE_KEY.to_vec(), state).map_err(convert)?;
             }
         }
-        if !self.has_written.swap(true, Ordering::Relaxed) {
-            let name = self.keepsakes.iter().flat_map(|it| it.name.to_le_bytes());
-            batch.put(WHOLE_LOG, KEEPSAKES_KEY.to_vec(), name.collect()).map_err(convert)?;
-        }
         self.commit(batch)?;
-        let end = *self.end.lock();
-        self.keepsakes.iter().try_for_each(|it| it.note_synced(end))?;
-        self.twin.iter().try_for_each(|twin| twin.set(end))
+        self.twin.as_ref().map_or(Ok(()), |twin| twin.set(*self.end.lock()))
     }
 
     /// Every batch ends with the seal, and is synced before the next is begun.
@@ -288,16 +256,6 @@ impl Log for DiskLog {
 
     fn delete_aside(&self, name: &str) -> Result<()> {
         unless_gone(fs::remove_file(self.dir.join(ASIDE_DIR).join(name))).map(drop)
-    }
-
-    fn set_keepsake(&self, group: GroupId, keepsake: Option<Vec<u8>>) {
-        if let Some(keepsakes) = &self.keepsakes {
-            keepsakes.set(group, keepsake);
-        }
-    }
-
-    fn keepsake(&self, group: GroupId) -> Option<Vec<u8>> {
-        self.keepsakes.as_ref()?.get(group)
     }
 
     fn set_applying(&self, group: GroupId, index: Option<u64>) -> Result<()> {

@@ -45,11 +45,6 @@ impl Mark {
         Mark::at(&dir.join(TWIN_NAME), crc32fast::hash(&seal))
     }
 
-    /// One at the start of a file that has other things too.
-    pub fn in_file(file: File) -> Mark {
-        Mark { file, signature: 0, has_moved: false.into() }
-    }
-
     fn at(path: &Path, signature: u32) -> Result<Mark> {
         let mut options = File::options();
         let file = options.read(true).write(true).create(true).open(path);

@@ -23,8 +23,6 @@ struct Disk {
     cluster: Option<u64>,
     groups: BTreeMap<GroupId, GroupLog>,
     aside: Vec<(String, Arc<[u8]>)>,
-    /// These are in the memory of the machine.
-    keepsakes: BTreeMap<GroupId, Option<Vec<u8>>>,
     fault: Option<Error>,
     latency: Duration,
 }
@@ -46,8 +44,8 @@ impl MemoryLog {
     /// Restart on it to simulate a crash, or keep it for later as an old disk.
     pub fn crash_image(&self) -> Self {
         let disk = self.0.lock();
-        let (groups, aside) = (disk.groups.clone(), disk.aside.clone());
-        let image = Disk { groups, aside, keepsakes: BTreeMap::new(), fault: None, ..*disk };
+        let image =
+            Disk { groups: disk.groups.clone(), aside: disk.aside.clone(), fault: None, ..*disk };
         Self(Arc::new(Mutex::new(image)))
     }
 
@@ -155,14 +153,6 @@ impl Log for MemoryLog {
         disk.fault.clone().map_or(Ok(()), Err)?;
         disk.aside.retain(|(other, _)| other != name);
         Ok(())
-    }
-
-    fn set_keepsake(&self, group: GroupId, keepsake: Option<Vec<u8>>) {
-        self.0.lock().keepsakes.insert(group, keepsake);
-    }
-
-    fn keepsake(&self, group: GroupId) -> Option<Vec<u8>> {
-        self.0.lock().keepsakes.get(&group)?.clone()
     }
 
     fn set_applying(&self, group: GroupId, index: Option<u64>) -> Result<()> {

@@ -4,7 +4,6 @@
 
 mod disk;
 mod files;
-mod keepsakes;
 mod mark;
 mod memory;
 
@@ -59,12 +58,6 @@ pub trait Log: Send + Sync + 'static {
     fn aside(&self) -> Result<Vec<(String, u64)>>;
 
     fn delete_aside(&self, name: &str) -> Result<()>;
-
-    /// Leaves something for the group's next boot, at once, where a copy of the disk does not take it along.
-    fn set_keepsake(&self, group: GroupId, keepsake: Option<Vec<u8>>);
-
-    /// What was last left. It outlives the process only if the machine has run since, and this log lacks nothing that was synced.
-    fn keepsake(&self, group: GroupId) -> Option<Vec<u8>>;
 
     /// Notes which entry is being applied. The note outlives the process, but not a power loss.
     fn set_applying(&self, group: GroupId, index: Option<u64>) -> Result<()>;

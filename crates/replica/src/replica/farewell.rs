@@ -88,9 +88,7 @@ impl Replica {
 
     pub(super) fn take_farewell(&mut self, id: u64, term: u64, meeting: u64, turn: &mut Turn) {
         let is_small = self.is_small();
-        // One that is stopping too would forget the farewell, for which the sender gives up a voucher.
-        let may_take = self.is_leader() && term == self.raft.raft.term && !self.node.is_leaving();
-        let peer = &self.peers[&id];
+        let (peer, may_take) = (&self.peers[&id], self.is_leader() && term == self.raft.raft.term);
         let may_be_old = meeting != peer.meeting && Rule::FarewellsEchoTheLatestMeeting.holds();
         if is_small && may_take && may_be_old {
             return self.send(id, Body::Echo(Some(peer.meeting)), turn);
@@ -104,10 +102,7 @@ impl Replica {
     pub(super) fn take_echo(&mut self, leader: u64, meeting: Option<u64>, turn: &mut Turn) {
         match meeting {
             _ if !self.has_departed => {}
-            Some(meeting) => {
-                self.give_up_vouchers_but(leader);
-                self.say_farewell(leader, meeting, turn);
-            }
+            Some(meeting) => self.say_farewell(leader, meeting, turn),
             None => _ = self.group.departure.send_replace(Departure::Over),
         }
     }

@@ -26,8 +26,6 @@ const MAX_BACKLOG_BYTES: usize = 32 << 20;
 /// If a disk is from before its group grew, and the node knows of no witness, the only sign is that
 /// the others call. They do by their first election at the latest.
 const LONE_WAIT_TICKS: u64 = 12;
-/// Members that are alive report within this long, and a full survey is the better proof.
-const PROOF_TICKS: u64 = 2;
 /// After `tributary resume`, a better log has this long to be elected. It takes a few seconds.
 const GIVE_WAY_TICKS: u64 = 200;
 
@@ -77,7 +75,6 @@ impl Replica {
                 }
             }
             Body::Report(report) if for_this_boot => {
-                self.peers.entry(id).and_modify(|peer| peer.vouchers = report.vouchers);
                 self.recovery.record(from.clone(), report);
                 let has_surveyed = envelope.standing != Standing::Surveying;
                 self.peers.entry(id).and_modify(|peer| peer.has_surveyed |= has_surveyed);
@@ -108,7 +105,6 @@ impl Replica {
             if self.stops_at_fork(entries.chain([previous])) || self.stops_at_leap(leaps) {
                 return;
             }
-            self.hear_of_barriers(&message.entries);
             self.farewells.forget();
             self.pact.follow(message.from);
         }
@@ -148,7 +144,6 @@ impl Replica {
         }
         (peer.standing, peer.heard) = (standing, self.now);
         peer.has_surveyed |= standing.is_staying();
-        self.hear_of_boot(id, boot);
         restarted
     }
 
@@ -230,17 +225,12 @@ impl Replica {
             last: self.last_entry(),
             membership: self.recovery.newest.clone(),
             vouches: false,
-            vouchers: None,
         };
         for id in std::mem::take(&mut self.surveyors) {
             let vouches =
                 self.peers.get(&id).is_some_and(|it| self.farewells.vouch_for(id, it.boot))
                     || self.vouches_by_pact(id);
-            self.send(
-                id,
-                Body::Report(Report { vouches, vouchers: self.vouchers_for(id), ..report.clone() }),
-                turn,
-            );
+            self.send(id, Body::Report(Report { vouches, ..report.clone() }), turn);
         }
         let lone = self.recovery.newest.seats.len() == 1 && report.term > 0;
         if lone && self.now < LONE_WAIT_TICKS {
@@ -256,8 +246,6 @@ impl Replica {
         };
         if disk == Disk::Current {
             self.trusted_since.get_or_insert(self.now);
-        }
-        if matches!(disk, Disk::Current | Disk::Proved) {
             let is_silent = |it: &Peer| !it.in_touch(self.now, SILENCE_TICKS);
             let me = self.node.host.address();
             self.recovery.forget_reports(|it| {
@@ -293,9 +281,7 @@ impl Replica {
     /// The operator's word counts only once the members that are alive have had time to report,
     /// since the best of their logs is checked against the evidence.
     fn disk(&self) -> Disk {
-        if self.now >= PROOF_TICKS && self.are_vouchers_honoured() {
-            Disk::Proved
-        } else if !self.group.is_trusted.load(Relaxed) || self.now < SILENCE_TICKS {
+        if !self.group.is_trusted.load(Relaxed) || self.now < SILENCE_TICKS {
             Disk::Doubtful
         } else if self.raft.store().was_lost() && !self.node.options.accepts_loss {
             Disk::Damaged

@@ -132,11 +132,7 @@ impl Replica {
         if has_one || !self.is_leader() || raft.prs().get(id).is_none() {
             return;
         }
-        if self
-            .raft
-            .propose(super::voucher::name_of_boot(id, self.peers[&id].boot), Vec::new())
-            .is_ok()
-        {
+        if self.raft.propose(Vec::new(), Vec::new()).is_ok() {
             let barrier = self.last_entry();
             self.peers.entry(id).and_modify(|peer| peer.barrier = Some(barrier));
             self.send(id, Body::Barrier(barrier), turn);

@@ -15,7 +15,6 @@ mod lead;
 mod outbound;
 mod pact;
 mod release;
-mod voucher;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -27,7 +26,7 @@ use tributary_host::{AbortHandle, Address, Bug};
 use crate::apply::Role;
 use crate::driver::Turn;
 use crate::membership::{Seating, raft_id};
-use crate::recovery::{Obstacle, Recovery, Vouchers};
+use crate::recovery::{Obstacle, Recovery};
 use crate::shared::{Node, Shared, Waiter};
 use crate::snapshot::Applied;
 use crate::storage::Storage;
@@ -71,7 +70,6 @@ pub struct Replica {
     has_stopped: bool,
     farewells: farewell::Farewells,
     pact: pact::Pact,
-    keepsake: voucher::Keepsake,
     /// How many times a peer's boot has been news.
     meetings: u64,
     /// The last entry handed to the applier, and the membership as of then.
@@ -121,8 +119,6 @@ struct Peer {
     straggles_until: u64,
     /// It has recovered, or its survey had ended when it reported its term.
     has_surveyed: bool,
-    /// From its last report.
-    vouchers: Option<Vouchers>,
 }
 
 /// A snapshot on its way. Dropping this stops it.
@@ -161,7 +157,6 @@ impl Peer {
             freight: Default::default(),
             straggles_until: 0,
             has_surveyed: false,
-            vouchers: None,
         }
     }
 
@@ -200,7 +195,6 @@ impl Replica {
         } else if storage.was_lost() {
             node.notes.set_lost(group.id, true);
         }
-        let keepsake = voucher::Keepsake::inherit(&node, group.id, !storage.was_lost());
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let raft = RawNode::new(&config, storage, &logger).expect("the configuration is valid");
         let mut replica = Self {
@@ -215,7 +209,6 @@ impl Replica {
             has_stopped: false,
             farewells: Default::default(),
             pact: Default::default(),
-            keepsake,
             meetings: 0,
             applied: Applied { entry, membership },
             true_seating: None,
@@ -267,7 +260,6 @@ impl Replica {
             peer.in_touch(now, SILENCE_TICKS) || seated(newest) || seated(applied)
         });
         self.tick_pact(turn);
-        self.tick_vouchers(turn);
         if self.is_leader() {
             self.last_led = now;
             return self.tick_leader(turn);
@@ -322,7 +314,6 @@ impl Replica {
     /// Deletes the log.
     pub fn erase(mut self, turn: &mut Turn) {
         self.node.notes.set_lost(self.group.id, false);
-        self.node.log.set_keepsake(self.group.id, None);
         let storage = self.raft.mut_store();
         storage.give_up_after(self.applied.entry.index, self.release);
         turn.writes.push(storage.erase(self.recovery.newest));

@@ -227,7 +227,6 @@ impl Replica {
         if !recovering && self.announced.recovering {
             self.group.recovered_at.fetch_min(self.applied.entry.index, Relaxed);
             self.node.notes.set_lost(self.group.id, false);
-            self.keep_vouchers();
         }
         let old = &self.announced;
         if (term, self.leader(), leading, recovering)

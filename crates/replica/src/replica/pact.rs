@@ -127,26 +127,19 @@ impl Replica {
     }
 
     /// Only a boot that has recovered speaks for the earlier ones. The urgent group is the notary's own,
-    /// and could not record a withdrawal while it waited for that. A node that is stopping keeps its [vouchers](super::voucher) instead.
+    /// and could not record a withdrawal while it waited for that.
     fn give_pledge(&mut self, partner: u64) {
         let may_pledge =
             self.recovery.is_over() && !self.has_departed && self.node.notary.is_open();
         if may_pledge
             && !self.group.urgent
-            && !self.node.is_leaving()
             && self.other_voters().is_some()
             && self.pledge().is_none()
         {
             let (seating, meeting) = (self.applied.membership.entry, (0, self.last_entry()));
             let (shared_at, withdrawal) = (self.now, None);
-            self.give_up_vouchers_but(partner);
             self.pact.given = Some(Given { partner, seating, meeting, shared_at, withdrawal });
         }
-    }
-
-    /// The voter to which we are pledged.
-    pub(super) fn partner(&mut self) -> Option<u64> {
-        self.pledge().map(|given| given.partner)
     }
 
     /// The one that still binds us.

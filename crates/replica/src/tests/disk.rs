@@ -189,35 +189,3 @@ fn what_is_put_aside_is_found_again_and_may_be_taken_away() {
     log.put_aside("lost-2.jsonl", b"").unwrap();
     assert_eq!(log.aside().unwrap().len(), 1);
 }
-
-#[tokio::test]
-async fn a_keepsake_goes_only_to_the_next_opening_of_a_log_that_lacks_nothing() {
-    let (dir, group) = (tempfile::tempdir().unwrap(), GroupId(1));
-    let open = |name: &str| DiskLog::open(&dir.path().join(name)).unwrap().with_keepsakes();
-    // Not by `cp`: a child process briefly holds the locks of other tests' logs.
-    let copy = |from: &str, to: &str| {
-        let to = dir.path().join(to);
-        std::fs::create_dir_all(&to).unwrap();
-        for file in std::fs::read_dir(dir.path().join(from)).unwrap().map(Result::unwrap) {
-            std::fs::copy(file.path(), to.join(file.file_name())).unwrap();
-        }
-    };
-    let run = async |log: &DiskLog, index| {
-        log.set_keepsake(group, Some(vec![7]));
-        log.write(vec![append(group, 1, index..index + 1)]).await.unwrap();
-    };
-    run(&open("log"), 1).await;
-    let log = open("log");
-    assert_eq!(log.keepsake(group), Some(vec![7]));
-    run(&log, 2).await;
-    ["clone", "old"].into_iter().for_each(|name| copy("log", name));
-    assert_eq!(open("clone").keepsake(group), None, "the first is still running");
-    run(&log, 3).await;
-    drop(log);
-    assert_eq!(open("old").keepsake(group), None, "it lacks an entry");
-
-    run(&open("log"), 4).await;
-    copy("log", "twin");
-    assert_eq!(open("twin").keepsake(group), Some(vec![7]));
-    assert_eq!(open("log").keepsake(group), None, "its twin has run since");
-}

@@ -42,20 +42,13 @@ async fn with_table(nodes: usize) -> Cluster {
     cluster
 }
 
-/// Deletes what the process has in its machine's memory, as a power cut would.
-fn lose_memory(pid: &str) {
-    let open = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();
-    let mut files = open.flat_map(|it| fs::read_link(it.path()));
-    fs::remove_file(files.find(|it| it.parent() == Some(Path::new("/dev/shm"))).unwrap()).unwrap();
-}
-
 fn safe_to_stop(peer: &str) -> usize {
     let status = succeed(&mut tributary(&format!("status --json --peer {peer}")));
     status.matches("\"safe_to_stop\": true").count()
 }
 
 #[tokio::test]
-async fn two_of_three_serve_after_a_clean_restart_or_a_crash_and_on_request_after_a_power_cut() {
+async fn two_of_three_serve_after_a_clean_restart_and_on_request_after_a_power_cut() {
     let cluster = with_table(3).await;
     let peer = cluster.describe(0, "peer");
     eventually(async || safe_to_stop(&peer) == 3).await;
@@ -67,13 +60,6 @@ async fn two_of_three_serve_after_a_clean_restart_or_a_crash_and_on_request_afte
     let mut second = cluster.start_node(1);
     assert_eq!(write_and_count(&cluster, 1, 1).await, 40);
 
-    let status = || succeed(&mut tributary(&format!("status --json --peer {peer}")));
-    eventually(async || status().matches("\"state\": \"up\"").count() == 2).await;
-    second.kill().and_then(|()| second.wait()).unwrap();
-    second = cluster.start_node(1);
-    assert_eq!(write_and_count(&cluster, 1, 1).await, 40);
-
-    [cluster.describe(0, "pid"), second.id().to_string()].iter().for_each(|pid| lose_memory(pid));
     cluster.kill(0);
     second.kill().and_then(|()| second.wait()).unwrap();
     let nodes = [0, 1].map(|node| cluster.start_node(node));
