@@ -1,9 +1,9 @@
 # Three applications that the planner had not seen
 
-**Problem.** Everything had been tuned on Quillhouse. [Three other applications](../docs/apps.md) were written without
+**Problem.** Everything had been tuned on Quillhouse. [Three other applications](../crates/bench/apps/README.md) were written without
 reading the planner, and on their first run Tributary was level with PostgreSQL on one and three to five times slower on
 the others. This entry is about the benchmark and about what it found outside the planner.
-Figures here are single runs on three nodes of one core, on a busy machine. [The quiet ones](../docs/apps.md) are elsewhere.
+Figures here are single runs on three nodes of one core, on a busy machine. [The quiet ones](../crates/bench/apps/README.md) are elsewhere.
 
 ## An application is a file
 

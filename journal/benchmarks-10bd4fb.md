@@ -15,7 +15,7 @@ served 15,001 reads a second for each core, which was 4.4 times PostgreSQL. `93c
 | data on disk, at saturation, against PostgreSQL | 3x | 5.0x; by round 4.6, 5.2, 5.6, [in another sitting](#data-on-disk) | met |
 | the main number on twelve nodes, against three | 80% | 52%, in one run of each | **missed** |
 
-**Not measured in this sitting:** the five-minute runs that [the job](../docs/quillhouse.md) asks for, pipelined clients, the rivals at
+**Not measured in this sitting:** the five-minute runs that [the job](../crates/bench/README.md) asks for, pipelined clients, the rivals at
 Zipf 0.8 or with more memory, the previous version on disk or on twelve nodes, a slow disk, and the death of a node.
 
 ## How they were taken
@@ -91,5 +91,5 @@ Each was alone on the machine, and none gave a wrong answer. Those marked † re
 | `--zipf 0.8` † | 8,601 | 3.73 | 21.3 | 20.8 | 1,699 | 46.3 | 84,194 | 0 |
 
 - Twelve nodes had 16 generator cores, and three had 7. For each core, twelve do 52% of what three do, and 58% at saturation.
-  The two [stale](../docs/quillhouse.md) answers were among 10.6 million reads.
+  The two [stale](../crates/bench/README.md) answers were among 10.6 million reads.
 - With 6 GiB the caches were not yet fully warm: the best choice of keys would hit 99.5%. Its 7.3x is against PostgreSQL's median above.

@@ -195,7 +195,7 @@ Three quarters of an unpipelined hit [is the kernel's](hit-cost.md), for Redis t
 
 ## Scenarios
 
-[What each does](../docs/scenarios.md). None gave a wrong answer or lost a write. Plots keep each stretch's most unusual value.
+[What each does](../crates/bench/SCENARIOS.md). None gave a wrong answer or lost a write. Plots keep each stretch's most unusual value.
 Each `crash` found its own peak by a short search, and the later runs on as many nodes were given that peak.
 
 | `tributary bench …` | commit | notes |

@@ -1,7 +1,7 @@
 # Caching whole buckets of the store
 
 A lookup in the store is usually a hash probe in a cache of our own, and not a seek in RocksDB.
-The figures are from single runs of [the standard benchmark](../docs/quillhouse.md), of 10 to 15 seconds, on three nodes on a
+The figures are from single runs of [the standard benchmark](../crates/bench/README.md), of 10 to 15 seconds, on three nodes on a
 virtual machine. Shares are of all server CPU.
 
 ## Fills were RocksDB seeks

@@ -4,7 +4,7 @@
 
 The machine had two to three times as many runnable threads as cores, and one program's CPU time varied by up to 40% between
 runs, so trust the counts more than the times. A figure is for three nodes of two cores together, with all five of
-[the benchmark's](../docs/quillhouse.md) caches, unless it says otherwise.
+[the benchmark's](../crates/bench/README.md) caches, unless it says otherwise.
 
 Loading was slow, and we guessed that compaction was why. It was 19% of the CPU. Applying the log was 65%, and its largest part was proving that
 each new key was absent, by probing the filter of every level and every file of level 0. Now a run of

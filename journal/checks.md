@@ -3,7 +3,7 @@
 Every run of a checker since `cad0be8`, the failed ones too. [The list of promises](../docs/promises.md) has the verdicts that follow from them,
 and [the history check's page](runs-to-2ae0099.md#what-has-run) has the runs before.
 
-*History* is the [history check](../docs/history-check.md), with `--fault mixed` unless another is named, and no slack. *Outside* is an outside checker, which is not in this
+*History* is the [history check](../crates/check/README.md), with `--fault mixed` unless another is named, and no slack. *Outside* is an outside checker, which is not in this
 repository. It overlaps kills, pauses, partitions, bad disks, splits and staged power cuts. In both, every node is its own process, with its disk in memory.
 
 **The machine was busy.** It has 32 cores, and compilers ran throughout; *load* is its load average as a run began. A run had four of those cores, which it shared
@@ -244,7 +244,7 @@ so verdicts on time are weak. No run was repeated. All 16 kept every promise tha
 
 ### Foreign keys, and fewer excuses for a backup
 
-The check then learnt [foreign keys](../docs/history-check.md#foreign-keys), before its author had seen how they are enforced. It also stopped excusing a backup just because it began in a fault, or met two harmed nodes.
+The check then learnt [foreign keys](../crates/check/README.md#foreign-keys), before its author had seen how they are enforced. It also stopped excusing a backup just because it began in a fault, or met two harmed nodes.
 `0230988` enforces no foreign key, so its first run here had to fail; with `--follow`, PostgreSQL enforces them. `12b266f` is an early form of `13920f4`. It and `77d2f86` are debug builds.
 In the build that was broken on purpose, a new child still needs its parent, but does not tell the parent's shard, so only a race leaves an orphan. The ten seconds of the fault test found one.
 

@@ -56,7 +56,7 @@ all disks in memory. The runs had `--migrations` unless marked *plain*. *Small* 
 - **(d)** A read took 7.25 s because the client sent it behind a `COPY` that it had given up on. `COPY` has no timeout, and ended once its
   shard had a majority again. The check counted that then. A looser rule was tried and withdrawn, and every verdict here is by the old one.
 - **(e)** Damage from an earlier `corrupt` was found late. Once the node restarted itself in good health, and so dropped a watcher's
-  connection. Once it came up blank while another node was missing, and `tributary resume` refused, as it should. See the [end](../docs/history-check.md#not-checked-here) of the check's page.
+  connection. Once it came up blank while another node was missing, and `tributary resume` refused, as it should. See the [end](../crates/check/README.md#not-checked-here) of the check's page.
 - **(f)** By the logs, a split had moved a counter to a shard that then lost its majority, and the check still expected writes to it. It
   now asks where the counters are; the runs at `4998b38` had that change.
 

@@ -29,7 +29,7 @@ when the machines still had idle time. They also lost up to 45% of their time to
 Every figure is from one run. Trust the counts, and take latencies and CPU as rough.
 
 CPU and memory are each process's own, from `/metrics`, unless said otherwise. Percentiles are those of the worst client
-and the slowest query. Several clients share a run, so each checks only [what it can know](../docs/quillhouse.md#checking).
+and the slowest query. Several clients share a run, so each checks only [what it can know](../crates/bench/README.md#checking).
 
 ## Quillhouse on 5 to 40 servers
 
@@ -66,7 +66,7 @@ collapsed** to 1% of its peak, and refused some feeds for minutes. With the fix,
 ## Growing from 3 to 12 nodes
 
 Scale 0.01, two cores of its own for each node, two client machines, `252691e`. Three nodes on three machines were joined
-by nine, making twelve on six, under Quillhouse and [the history check](../docs/history-check.md). In 73 s, 12 shards became 24 and
+by nine, making twelve on six, under Quillhouse and [the history check](../crates/check/README.md). In 73 s, 12 shards became 24 and
 were spread evenly. Every promise was kept, and the load never fell behind. The peak rose from 81,136 to 123,209 reads a
 second. The check's own DDL and transactions account for the spikes that precede the growth.
 
@@ -112,7 +112,7 @@ zone of ten servers was cut off from the others for 12 s, though not from the cl
 | the zone cut off | fell to 39% for a second; p99 of 3 to 4 s, and 14 s as it healed | 14 s | as before 12 s after it healed |
 
 Quillhouse's checks found nothing wrong in 9.5M reads and 43,747 written rows. The hit rate and p99 of resident keys, on which
-[the scenarios](../docs/scenarios.md) also put limits, were not measured. **The history check did not run beside this load**, by a slip in starting it.
+[the scenarios](../crates/bench/SCENARIOS.md) also put limits, were not measured. **The history check did not run beside this load**, by a slip in starting it.
 It did in a run at 18% of the peak, through the sequencer's death and the cut, and every promise that it can check from outside was kept over
 162,218 acknowledged writes.
 
@@ -130,7 +130,7 @@ The history check has also run by itself against faults from outside:
 In the last of these, freshness was 18 ms at p99, but 6.3 s at worst on the three. One watcher's read had been sent to a machine
 just before it lost power, and waited on the dead connection for 6.4 s after the cluster was healthy again.
 
-[The simulator](../docs/simulator.md) ran seeds 0 to 99,999 at `f340b1a`, in about 8 core-hours: 742,000 faults and
+[The simulator](../crates/sim/README.md) ran seeds 0 to 99,999 at `f340b1a`, in about 8 core-hours: 742,000 faults and
 73 million reads, of which 71 could not be checked. No answer was wrong. Seed 37544 failed, through a fault
 of the simulator's own that has since been fixed; the other seeds were not run again.
 

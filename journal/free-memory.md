@@ -1,6 +1,6 @@
 # Free memory is not reason enough to keep a key
 
-**Problem.** Two [applications](../docs/apps.md) were 11% slower with 6 GiB of cache memory than with 384 MiB. The bar is 5%.
+**Problem.** Two [applications](../crates/bench/apps/README.md) were 11% slower with 6 GiB of cache memory than with 384 MiB. The bar is 5%.
 **It is still missed**, and the two rules below gave no gain that we could measure.
 
 ## Measuring

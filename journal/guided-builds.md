@@ -13,7 +13,7 @@ does not know which paths are hot.
 - **A script that trains and then builds**, for those who know of it. Nothing is committed, but `cargo build --release` would not give the program that we measure.
 - **Commit the profile, and have every release build use it.** Kept. It is one file of 9 MB, or about 1 MB in the repository for each version.
 
-`scripts/train` builds with counters, runs Quillhouse and two of the [three other applications](../docs/apps.md), and merges the counts into `.cargo/`. Cargo cannot pass the compiler
+`scripts/train` builds with counters, runs Quillhouse and two of the [three other applications](../crates/bench/apps/README.md), and merges the counts into `.cargo/`. Cargo cannot pass the compiler
 a path in the workspace, so a wrapper of a few lines does (`.cargo/guided-rustc`). RocksDB and the SQL parser are C++ and C, and are not guided. Nor are the rivals,
 which are Debian's builds.
 

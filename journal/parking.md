@@ -1,7 +1,7 @@
 # Parking the results that a write reaches
 
 A write brings only the most read results up to date. The rest take its changes when they are next read.
-The figures are from single runs of [the standard benchmark](../docs/quillhouse.md), of 10 to 15 seconds, on three nodes on a
+The figures are from single runs of [the standard benchmark](../crates/bench/README.md), of 10 to 15 seconds, on three nodes on a
 virtual machine. Shares are of all server CPU.
 
 ## A celebrity's post stalled everything

@@ -1,6 +1,6 @@
 # Busy workers poll instead of sleeping
 
-The figures are from single runs of [the standard benchmark](../docs/quillhouse.md), of 10 to 15 seconds, on three nodes on a
+The figures are from single runs of [the standard benchmark](../crates/bench/README.md), of 10 to 15 seconds, on three nodes on a
 virtual machine.
 
 ## The limit was sleeping, not work

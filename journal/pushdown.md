@@ -36,7 +36,7 @@ as large as the rows and has to be held in memory. Only lists and `<>` get finer
 
 ## A second pass, from what ORMs write
 
-Three [new applications](../docs/apps.md) were written by someone who had not read the planner, and the [query tester](query-tester.md)
+Three [new applications](../crates/bench/apps/README.md) were written by someone who had not read the planner, and the [query tester](query-tester.md)
 learned ORMs' spellings. Most of the rules below were found by reading plans. The last column is from those applications, on
 a busy machine, and is the memory of one key.
 

@@ -75,6 +75,6 @@ wait begins. Keeping them would save a round trip, but two statements with the s
 
 ## What was checked
 
-1,500 contested seeds of [the simulator](../docs/simulator.md) passed, with about 23,000 faults. It catches four planted bugs: a grant before the last write
+1,500 contested seeds of [the simulator](../crates/sim/README.md) passed, with about 23,000 faults. It catches four planted bugs: a grant before the last write
 shows, a new leader that awaits no claims, a lost lock that commits, and an advisory lock that outlives its lease.
 A scripted story found that a new leader let the last node to claim jump the queue, since its waits came after its claims.

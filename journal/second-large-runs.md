@@ -32,7 +32,7 @@ The build was `68630b2` with the changes of `058fc05` and `f07ada3`, without lin
 
 The servers are in three zones. Each has three threads that do not poll, scale 0.0025, 29 MiB of view memory (a tenth of the results), and 1 GiB of storage cache,
 which includes its mirrors. Percentiles are those of the slowest query. Several clients share a run, so each checks only
-[what it can know](../docs/quillhouse.md#checking). The *peak* is the most that was served for 8 to 10 s as the offered rate rose, whatever the latency.
+[what it can know](../crates/bench/README.md#checking). The *peak* is the most that was served for 8 to 10 s as the offered rate rose, whatever the latency.
 
 ## Quillhouse on 10 and 40 servers
 
@@ -99,7 +99,7 @@ The stall in the second minute was not explained.
 
 ## Faults
 
-| cluster | faults | acknowledged writes | [the history check](../docs/history-check.md) |
+| cluster | faults | acknowledged writes | [the history check](../crates/check/README.md) |
 | --- | --- | --- | --- |
 | the 40 servers, beside 528,000 reads a second (70% of the peak) | A server's death, the sequencer's, and a zone of 13 servers cut off for 15 s. | 75,169 | every promise kept |
 | five machines with `--storage-cache 2MiB`; 170 s; `bbb7bde` | Real power loss: of one machine, of two in a row, of all, and of all during a partition. | 124,689 | every promise kept |

@@ -3,7 +3,7 @@
 While writes overlapped, all nodes replicated them together every 7 ms. [The tick](tick.md) has since replaced this.
 The machine had two to three times as many runnable threads as cores, and one program's CPU time varied by up to 40% between
 runs, so trust the counts more than the times. A figure is for three nodes of two cores together, with all five of
-[the benchmark's](../docs/quillhouse.md) caches, unless it says otherwise.
+[the benchmark's](../crates/bench/README.md) caches, unless it says otherwise.
 
 ## Batches of one
 

@@ -17,7 +17,7 @@ about that, in order, and of the figures that belong to no one decision.
 
 The machine had two to three times as many runnable threads as cores, and one program's CPU time varied by up to 40% between
 runs, so trust the counts more than the times. A figure is for three nodes of two cores together, with all five of
-[the benchmark's](../docs/quillhouse.md) caches, unless it says otherwise.
+[the benchmark's](../crates/bench/README.md) caches, unless it says otherwise.
 
 `tributary bench writes` at scale 0.001, one run each:
 

@@ -1,4 +1,4 @@
--- Quillhouse: its tables and the queries behind its pages. docs/quillhouse.md describes the load.
+-- Quillhouse: its tables and the queries behind its pages. crates/bench/README.md describes the load.
 -- All but the words CREATE CACHE name AS is plain PostgreSQL.
 
 CREATE TABLE users (

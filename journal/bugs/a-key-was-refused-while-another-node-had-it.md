@@ -15,7 +15,7 @@ The bar [no longer counts those](overload-counted-keys-that-were-nowhere.md).
 list adds only one hash to a question. The test is `a_list_whose_cheap_parts_only_other_nodes_have_is_not_refused`.
 
 **No rows come from the other node.** It only says that it has the hash, and the key is filled here, at the reader's own epoch. So a shared hash or an old copy can spare a miss its refusal, but cannot change an answer.
-None of the first 100 seeds got as far as asking, so there are now [swamped ones](../../docs/simulator.md#a-run). The first 16 ask about 9,000 times, and find about 1,300 keys.
+None of the first 100 seeds got as far as asking, so there are now [swamped ones](../../crates/sim/README.md#a-run). The first 16 ask about 9,000 times, and find about 1,300 keys.
 
 **Cost.** A refusal comes one round trip later, and up to a millisecond more for each node of the cluster, or 250 ms if a node is silent and not yet down. The questions go in batches,
 so an overloaded node makes up to a thousand more calls a second. That was not measured on a large cluster. There is a new message.

@@ -4,7 +4,7 @@
 
 **Cause.** Most bars are about time, so all were only reported.
 
-**Fix.** Each has [bars that count](../../docs/scenarios.md#firm-bars), and missing one fails the command. With 2 MiB for results, a flood got hundreds of reads of the watched keys refused,
+**Fix.** Each has [bars that count](../../crates/bench/SCENARIOS.md#firm-bars), and missing one fails the command. With 2 MiB for results, a flood got hundreds of reads of the watched keys refused,
 and with 8 or 256 MiB none. Some had been evicted: in a run with 147 such refusals, the 300 keys missed 475 times and were filled 305 times more. So that bar fails the command only if nothing was evicted.
 (Others were [still on another node](a-key-was-refused-while-another-node-had-it.md), which was a bug.)
 That is rare in `crash` and `lost-sequencer`, which fill the memory, so their tests demand the bar themselves.

@@ -1,7 +1,7 @@
 """When a full node crashes, the survivor that gets all of its clients is overloaded, and the others notice.
 
 `tributary bench crash` at 95% full missed three bars in two runs of three: the p99 rose up to 3.07 times against a bar of 2, hits fell by up to
-1.28 points against a bar of 1, and not all reads came within the limit while the node was away (docs/scenarios.md).
+1.28 points against a bar of 1, and not all reads came within the limit while the node was away (crates/bench/SCENARIOS.md).
 This runs that scenario, and needs about sixteen quiet cores and five minutes.
 """
 from lib import *

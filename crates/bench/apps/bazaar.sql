@@ -1,4 +1,4 @@
--- Bazaar: a shop, as Django writes it. Most visitors only browse. docs/apps.md explains this file's form.
+-- Bazaar: a shop, as Django writes it. Most visitors only browse. apps/README.md explains this file's form.
 
 CREATE TABLE auth_user (
     id bigint PRIMARY KEY, username varchar(150) NOT NULL, email varchar(254) NOT NULL,

@@ -1,5 +1,5 @@
 -- Docket: an issue tracker for many teams, as ActiveRecord writes it. Everyone is signed in, so pages
--- begin by checking a permission, and many are personal. docs/apps.md explains this file's form.
+-- begin by checking a permission, and many are personal. apps/README.md explains this file's form.
 
 CREATE TABLE users (
     id bigint PRIMARY KEY, login varchar NOT NULL, name varchar NOT NULL, avatar_url varchar,

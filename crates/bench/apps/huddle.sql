@@ -1,5 +1,5 @@
 -- Huddle: team chat, as Prisma writes it, with raw SQL for the sidebar. Over half of its pages write,
--- mostly to what is being read. docs/apps.md explains this file's form.
+-- mostly to what is being read. apps/README.md explains this file's form.
 
 CREATE TYPE "Presence" AS ENUM ('ACTIVE', 'AWAY', 'OFFLINE');
 

@@ -1,7 +1,7 @@
 //! Quillhouse, the benchmark: a discussion site's data, traffic and right answers.
 //!
 //! This crate is only a client. It knows nothing of Tributary but its command line, its SQL and its
-//! metrics, and it treats the rivals the same way. docs/quillhouse.md explains the method.
+//! metrics, and it treats the rivals the same way. crates/bench/README.md explains the method.
 //! `apps` runs other applications, which are only data, on the same servers.
 //!
 //! ```text

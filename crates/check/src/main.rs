@@ -1,5 +1,5 @@
 //! `tributary-check`: records what clients send and get back while a cluster fails under load, and
-//! checks the record against each promise. `docs/history-check.md` lists them.
+//! checks the record against each promise. `crates/check/README.md` lists them.
 //!
 //! Invariant: it knows Tributary only as a user does, by its commands and its SQL.
 

@@ -5,7 +5,7 @@ use std::fmt;
 
 use crate::history::{Call, seconds};
 
-/// `docs/history-check.md` says where each is made and how it is checked.
+/// `crates/check/README.md` says where each is made and how it is checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     Durable,

@@ -2,7 +2,7 @@
 //!
 //! Such a file has tables and how to fill them, statements, and pages. A page is what one request
 //! to the application sends: several statements, whose arguments may come from earlier answers.
-//! docs/apps.md gives the form. There is no model of the right answers, as Quillhouse has. Instead
+//! apps/README.md gives the form. There is no model of the right answers, as Quillhouse has. Instead
 //! the same pages are replayed on PostgreSQL, and cached answers are compared with uncached ones.
 //!
 //! ```text

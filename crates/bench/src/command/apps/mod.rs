@@ -1,6 +1,6 @@
 //! `tributary bench apps`: applications other than Quillhouse, on Tributary and on PostgreSQL.
 //!
-//! The two take turns on the same cores, with the same seed. docs/apps.md explains the method.
+//! The two take turns on the same cores, with the same seed. apps/README.md explains the method.
 
 mod report;
 mod trial;

@@ -1,5 +1,5 @@
 //! Scenarios: each puts a cluster through one hard thing, and states its bars and whether they were
-//! met. docs/scenarios.md describes them.
+//! met. crates/bench/SCENARIOS.md describes them.
 //!
 //! Invariant: every answer is judged as in the main benchmark. A wrong one fails the command, and
 //! so does a missed bar that counts what is promised. The others depend on the machine, and are only reported.
