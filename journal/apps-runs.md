@@ -139,3 +139,29 @@ wait for a change to be applied.
 
 Bold is over twice. Two of the figures alone, 131 and 3.94 ms, were disturbed, and flatter their ratios. Why writes were often *faster* beside `hog` was not
 looked into. [The journal](giving-way.md) says what requests were waiting for.
+
+## Aims and results at `ecd8ec4`
+
+| what | aim | measured | |
+| --- | --- | --- | --- |
+| pages a second, the two read-heavy applications | 4x | 2.9x and 2.2x | **missed** |
+| the write-heavy one | 2x | 1.2x | **missed** |
+| cached queries slower than PostgreSQL's | none | of 42, one at p50 (by 1.2x) and none at p99 | **missed** |
+| a miss, against PostgreSQL's whole query | 3x | 2.4x at most, by medians | met |
+| what more cache memory costs in throughput | 5% | from 384 MiB to 6 GiB: nothing, 4 to 10%, and 2 to 10% | **missed** |
+| pages slower after taking all advice | none | none at p50, but see [the runs](#advice) | met |
+| beside the costliest caches: other reads' p99, misses included | 2x | 1.3x to 1.8x | met |
+| that of hot keys alone, which hit | 2x | up to 2.5x, and over 2x in two runs of seven | **missed** |
+| and other writes' p99 | 2x | 1.2x at most | met |
+| wrong answers | none | none, in 12,821 against PostgreSQL's and 4,923 against uncached ones | met |
+
+The first four rows and the last are from one run of each application at `ecd8ec4`, alone on a 32-core virtual machine (AMD EPYC), with six server cores and
+`--warmup 30 --duration 8`. That build is [guided by a profile](guided-builds.md) of `bazaar` and `huddle`, but not of `docket`.
+
+| pages a second at saturation | `bazaar` | `docket` | `huddle` |
+| --- | --- | --- | --- |
+| Tributary | 28,559 | 23,298 | 19,442 |
+| PostgreSQL | 9,782 | 10,394 | 15,638 |
+
+**Writes are slower than PostgreSQL's:** a chat message took 8.6 ms at p50 against 0.6. The other rows, and [the figures for each query](#figures-of-an-unguided-build), are of earlier, unguided builds.
+[The journal](apps.md) says where the time goes.

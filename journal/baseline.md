@@ -3,7 +3,7 @@
 `248b0b9`, called `baseline` here, is the first commit that did the whole job: load Quillhouse into three nodes, serve
 it under writes and eviction, and check the answers.
 
-[The benchmarks](../docs/benchmarks.md#against-the-first-version) have its latest figures. Before that it was measured in the same sitting as `b8036e7`, on [the same machine](benchmarks-b8036e7.md#method). Its own generator
+[The benchmarks](benchmarks-928db49.md#against-the-first-version) have its latest figures. Before that it was measured in the same sitting as `b8036e7`, on [the same machine](benchmarks-b8036e7.md#method). Its own generator
 has slightly different data and connections, so the newer one drove it:
 
 ```sh

@@ -187,7 +187,7 @@ someone who had not written the code, and "the same review" is the one last name
 - **Hits, `FETCH` and `RETURNING` skipped the bound on unsent results** (gateway; the same review), as did a query of many
   statements. The bound was checked by two of the paths that make rows, and not where bytes are sent. *Why it was missed:* every
   simulated and checked client reads its replies at once, and the one test of a deaf client had small results.
-- **A column's default of megabytes stalled every write for seconds** (DDL; the [hostile-statement fuzzer](../docs/limits.md#the-hostile-statement-fuzzer)).
+- **A column's default of megabytes stalled every write for seconds** (DDL; the [hostile-statement fuzzer](../crates/fuzz/README.md#the-hostile-statement-fuzzer)).
   It went into the catalog, and so through every log. *Why it was missed:* every test's definitions were small.
 - **A row whose filter cost too much was missing from a cache** (shard; found by reading, minutes after evaluation got a budget).
   A source's filter that failed counted as false. No generated query is costly enough to fail. The source now lapses.

@@ -483,7 +483,7 @@ Freshness was at most 111 ms at p99, and writes resumed within 1.65 s. Two of th
 
 - **The racers** kept everything, with the seeds 44201 and 44203 again, and with 44204 (3 nodes, 150 s, with DDL). A seed does not fix the timing, so each bug also has a test that does.
 - **Pairs.** Seed 444070, which had left the orphan, no longer does. Of 38,750 more (446000), none left one, and two differed from PostgreSQL, neither through a race. In one an `UPDATE` let two rows trade a unique value,
-  [as it may](../docs/transactions.md#differences-from-postgresql). In the other a `DELETE` of two parents ran one key's cascade for both before another key's `SET DEFAULT`, and succeeded.
+  [as it may](../crates/sql/README.md#transactions). In the other a `DELETE` of two parents ran one key's cascade for both before another key's `SET DEFAULT`, and succeeded.
   PostgreSQL goes row by row, and met the rows in an order that fails.
 - **DDL among open transactions.** Three sessions interleaved 47,000 writes, savepoints and changes of keys (445000). No valid key had an orphan, and no `UNIQUE` a duplicate.
 

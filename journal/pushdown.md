@@ -78,4 +78,4 @@ random queries had passed, and the tester now writes such orders.
 A lookup by primary key could be marked as a window. It has no order, so the window held every row, and was read again
 after each dozen new ones.
 
-[The shapes that stay expensive](../docs/sql.md#shapes-that-stay-expensive) are listed for users.
+[The shapes that stay expensive](../docs/caches.md#shapes-that-stay-expensive) are listed for users.

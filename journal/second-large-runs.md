@@ -13,7 +13,7 @@ These came after [mirrors](mirrors.md), and before the tick, the lease, digests 
 | and p99 of a write's acknowledgement | 280 ms | 100 ms | 234 ms for the median client, 734 for the worst | **missed** |
 | 1,000 nodes, begun cold, for five minutes: writes and reads a second | collapsed at 3,000 requests | 60,000 and 200,000, visible in 1 s | 5,500 and 18,500, visible in 1 s for three and a half of the minutes | **missed** |
 | their busiest node's CPU and memory, against the median's | 5.7 times | 3 times | 2.2 and 2.5, at that much lower load | met there |
-| the main number on one machine, twelve one-core nodes against three | 28% | 80% | 57%, in [one run of each](../docs/benchmarks.md#single-runs) | **missed** |
+| the main number on one machine, twelve one-core nodes against three | 28% | 80% | 57%, in [one run of each](benchmarks-928db49.md#single-runs) | **missed** |
 
 These were measured on earlier builds, and not again:
 

@@ -84,3 +84,21 @@ The first design left behind the nodes below a failed relay too. They are now [w
 
 At most one node in eight is called slow, and none in a cluster of fewer than five. It takes about three seconds to be noticed,
 and 30 quiet ones to be forgiven. A slow *link* at the sequencer's leader is not noticed, since all of its children look alike.
+
+## What each kind of slowness costs
+
+| failure | reads | writes |
+| --- | --- | --- |
+| One machine or its link is slow | With five nodes or more, `status` marks it `(slow)` after about 3 s. Each read there then takes one more round trip, and misses no acknowledged write. | It hands over what it leads, and writes do not wait for it. |
+| A node's link is too narrow for the writes, or it is overloaded | They go on while writes wait for it. Once it is left behind, its reads wait for it to catch up, or get `40001`. | Unless it is marked slow, each write waits for it, for up to 3 s. After that they go on without it, and for 30 s give it only 250 ms. If its link is far narrower than the others', it marks itself slow after some seconds, in which writes that it leads can time out. A shard with two such replicas is as slow as their links. |
+| A node stalls briefly | After a stall of over about 200 ms, its first reads take one more round trip. | They wait for it to wake, for 250 ms at most. |
+| A node keeps stalling | The same, at each stall. | After about two stalls of 100 ms within a second it hands over what it leads, until it has run steadily for 5 s. Writes then wait for it 250 ms at most. |
+| A node is stopped for most of its time, as by a CPU quota | Within a second it marks itself slow, among three nodes too, until it has run steadily for 5 s. Nobody does if most would. | It hands over what it leads, and writes do not wait for it. |
+| One disk is slow | | A leader that has not saved what its followers saved 300 ms ago hands over. A smaller delay is added to the writes that it leads. |
+
+- A machine is not marked slow in a cluster of fewer than five, nor is more than one in eight. It then delays every write.
+- One whose link is quick but narrow may not be marked either. It delays [large writes](../docs/limits.md), and those behind them, by up to three seconds. All writes can be held to its rate for as long as it stays within three seconds of them.
+- A node whose round trip to most of the sequencer's voters is over about 160 ms cannot keep a lease. Its reads then ask the sequencer first.
+- A leader makes way for its link only if that carries under about 16 Mbit/s beside its work, and a sixteenth of what two of its followers carry between themselves. That takes three replicas.
+- A node that keeps stalling hands over what it leads only if another replica runs steadily. Until then, each step of those writes waits out a pause.
+- A slow disk under a majority slows that shard, or under the sequencer's majority, every write.

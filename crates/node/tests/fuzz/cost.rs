@@ -10,7 +10,7 @@ const OVERHEAD: f64 = 512.0;
 
 type Shape = (&'static str, fn(&str) -> bool);
 
-/// The shapes that docs/sql.md names as expensive, and how `EXPLAIN` shows each. The first applies.
+/// The shapes that docs/caches.md names as expensive, and how `EXPLAIN` shows each. The first applies.
 const EXPENSIVE: [Shape; 4] = [
     ("a whole table", |line| line.contains("asks all") && !line.contains("windowed")),
     ("a limit with no window", |line| line.contains("of all input rows")),

@@ -49,7 +49,7 @@ struct Survey {
     _server: Postgres,
 }
 
-/// What `docs/sql.md` lists under "Differences from PostgreSQL", and a cache keeps.
+/// What this crate's README lists under "What differs", and a cache keeps.
 fn is_documented(sql: &str, theirs: &str) -> bool {
     let ties = [["'0'", "'-0'"], ["'a'", "'a  '"], ["'1 mon'", "'30 days'"]];
     let has_tie = ties.iter().any(|tie| tie.iter().all(|value| sql.contains(value)));
