@@ -180,6 +180,7 @@ async fn enter(
         let origin = Origin { identity, packet, server: server.clone() };
         let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         let member = door.join((login.key, task), (origin, login.password.take()), &census);
+        member.aim(Some(&login.backend)).await;
         Ok((login, Some(member)))
     };
     timeout(LOGIN_PATIENCE, entry).await.map_err(slow)?

@@ -26,14 +26,22 @@ pub fn exhausted() -> SqlError {
 }
 
 impl<C: Client> RelayedSession<'_, C> {
-    /// Makes sure that the session has a backend. If it `heeds` a cancellation, that is the inner error.
+    /// Makes sure that the session has a backend. The inner error is a cancellation or a timeout, if it `heeds` those.
     pub(super) async fn take_seat(&mut self, heeds: bool) -> Result<SqlResult<()>, Ended> {
         if self.backend.is_some() {
             return Ok(Ok(()));
         }
         let member = self.tenancy.member.clone().filter(|_| self.lost.is_none()).ok_or(Ended)?;
         match self.move_in(&member, heeds).await {
-            Ok(()) if heeds => Ok(self.canceller.check_is_not_cancelled()),
+            Ok(()) if heeds => Ok(self.canceller.check_is_not_cancelled().and_then(|()| {
+                let late = || {
+                    SqlError::new(
+                        SqlState::QUERY_CANCELED,
+                        "canceling statement due to statement timeout",
+                    )
+                };
+                self.backend.as_ref().map(drop).ok_or_else(late)
+            })),
             Ok(()) => Ok(Ok(())),
             Err(error) => {
                 let mut farewell = Output(BytesMut::new());
@@ -80,17 +88,20 @@ impl<C: Client> RelayedSession<'_, C> {
         Ok(())
     }
 
-    /// `None` if it `heeds` a cancellation, and has had one.
+    /// `None` if it `heeds` a cancellation or its `statement_timeout`, and either has come.
     async fn await_backend(&mut self, member: &Member, heeds: bool) -> SqlResult<Option<Backend>> {
         let (family, settings) = (&member.family, self.tenancy.settings.clone());
         let patience =
             settings.get(PATIENCE_SETTING).and_then(staleness::parse).filter(|it| !it.is_zero());
         let deadline = Instant::now() + patience.unwrap_or(PATIENCE);
         let (mut turn, mut is_still, mut may_open) = (member.queue(settings.clone()), false, true);
+        let limit = settings.get("statement_timeout").and_then(staleness::parse);
+        let limit = limit.filter(|it| heeds && !it.is_zero()).map(|it| Instant::now() + it);
         let canceller = self.canceller.clone();
         loop {
             let cancelled = canceller.next();
-            if heeds && canceller.check_is_not_cancelled().is_err() {
+            let is_late = limit.is_some_and(|it| Instant::now() >= it);
+            if is_late || heeds && canceller.check_is_not_cancelled().is_err() {
                 return Ok(None);
             }
             if let Some(backend) = turn.take() {

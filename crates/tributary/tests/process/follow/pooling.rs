@@ -233,7 +233,11 @@ async fn a_cancellation_reaches_only_its_own_session_and_no_wait_is_endless() {
         });
         assert_eq!(slept, "57014");
     }
-    run(&other, "SET tributary.pool_timeout = '1s'").await;
+    run(&other, "SET statement_timeout = '2s'").await;
+    run(&one, "BEGIN; LOCK t IN ACCESS SHARE MODE").await;
+    assert_eq!(answer(&other, "UPDATE t SET n = 1").await, "57014");
+    run(&one, "COMMIT").await;
+    run(&other, "RESET statement_timeout; SET tributary.pool_timeout = '1s'").await;
     run(&one, "BEGIN; LOCK t").await;
     assert_eq!(answer(&other, "UPDATE t SET n = 1").await, "53300");
     assert_eq!(answer(&one, "SELECT n FROM t").await, "0");
