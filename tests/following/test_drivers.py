@@ -25,7 +25,7 @@ READERS = {
     "sqlx": [".installed/sqlx/debug/sqlx-reader"],
 }
 POSTGRES = int(os.environ["BASE_PORT"])
-NODE, HTTP = POSTGRES + 1, POSTGRES + 2
+NODE, HTTP = POSTGRES + 1, POSTGRES + 3
 CLUSTER = [os.environ["TRIBUTARY"], "cluster"]
 
 

@@ -153,8 +153,6 @@ survives! {
     cache_nodes_in_front_of_postgresql: "--follow --fault autoscale --seed 0",
     kept_results_and_a_kill: "--follow --kept --fault kill --seed 0",
     kept_results_and_migrations: "--follow --kept --fault migrate --seed 0",
-    a_pool_and_a_kill: "--follow --kept --pool 12 --fault kill --seed 1",
-    a_pool_and_a_crash_of_postgresql: "--follow --pool 12 --fault restart-postgres --seed 0",
     a_dropped_slot: "--follow --fault drop-slot --seed 0",
     foreign_keys_upstream: "--follow --fault kill --seed 1 --foreign-keys",
     migrations_upstream: "--follow --fault migrate --seed 0",

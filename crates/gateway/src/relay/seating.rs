@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::conversation::put_statement;
@@ -125,10 +125,11 @@ impl<C: Client> RelayedSession<'_, C> {
                 }
                 continue;
             }
+            let tick = Instant::now() + STANDSTILL;
             let granted = poll_fn(|_| turn.take().map_or(Poll::Pending, Poll::Ready));
             tokio::select! {
                 biased;
-                granted = timeout(STANDSTILL, granted) => if let Ok(backend) = granted {
+                granted = timeout_at(limit.map_or(tick, |it| it.min(tick)), granted) => if let Ok(backend) = granted {
                     return Ok(Some(backend));
                 },
                 _ = cancelled, if heeds => return Ok(None),
