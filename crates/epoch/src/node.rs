@@ -357,6 +357,7 @@ impl Node {
     async fn tick(self: Arc<Self>) {
         loop {
             let alarm = self.act(|core, now| {
+                core.relay.note_traffic(self.host.traffic());
                 if core.relay.tick(now) {
                     self.tend_lines(core, false, now);
                 }

@@ -56,7 +56,7 @@ pub use message::{Address, CallError, Lane, Message, Request};
 pub use metrics::{Buckets, Counter, Gauge, Histogram, MetricName, Metrics};
 pub use peers::{Call, Responder};
 pub use planted::Bug;
-pub use tick::Tick;
+pub use tick::{Tick, Traffic};
 pub use vitals::Vitals;
 
 /// The part of a host that differs between production and simulation.
@@ -90,6 +90,7 @@ struct Inner {
     bug: OnceLock<Bug>,
     hang_ups: OnceLock<tokio::sync::mpsc::Sender<Address>>,
     tick: parking_lot::Mutex<Option<Tick>>,
+    traffic: parking_lot::Mutex<Traffic>,
     started: tokio::time::Instant,
 }
 
@@ -106,6 +107,7 @@ impl Host {
             bug: OnceLock::new(),
             hang_ups: OnceLock::new(),
             tick: Default::default(),
+            traffic: Default::default(),
             started: tokio::time::Instant::now(),
         }));
         host.spawn(deliver_to_self);

@@ -33,7 +33,28 @@ impl Tick {
     }
 }
 
+/// What a node has served in the last tenth of a second. One that is not measured counts as having no idle time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    /// Of caches.
+    pub reads: f32,
+    /// Those that its own clients have committed.
+    pub writes: f32,
+    /// The share of its cores' time that it had to spare.
+    pub idle: f32,
+}
+
 impl Host {
+    /// The tick is shorter while all nodes have time to spare.
+    pub fn traffic(&self) -> Traffic {
+        *self.0.traffic.lock()
+    }
+
+    /// For whoever measures the process.
+    pub fn set_traffic(&self, traffic: Traffic) {
+        *self.0.traffic.lock() = traffic;
+    }
+
     /// `None` while the cluster is quiet, and nothing should wait.
     pub fn tick(&self) -> Option<Tick> {
         *self.0.tick.lock()

@@ -9,6 +9,7 @@ use tributary_host::{Lane, Message};
 use super::compressed::Bundle;
 use super::heavy::are_heavy;
 use super::pace::Standard;
+use super::tempo::Strain;
 use super::tick::Phase;
 pub(crate) use crate::node_set::NodeSet;
 use crate::sequencer::command::ShardReport;
@@ -145,28 +146,31 @@ pub struct Correction {
 }
 
 /// The nodes of a subtree that are alive and in touch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Attendance {
     present: NodeSet,
     /// They all have the schema changes through this epoch.
     pub schema: Epoch,
     pub standard: Standard,
+    pub strain: Strain,
 }
 
 impl Attendance {
     pub fn nobody(schema: Epoch) -> Attendance {
-        Attendance { present: NodeSet::default(), schema, standard: Standard::default() }
+        let (present, standard, strain) = Default::default();
+        Attendance { present, schema, standard, strain }
     }
 
-    pub fn of(node: NodeId, schema: Epoch, standard: Standard) -> Attendance {
+    pub fn of(node: NodeId, schema: Epoch, standard: Standard, strain: Strain) -> Attendance {
         let mut present = NodeSet::default();
         present.insert(node);
-        Attendance { present, schema, standard }
+        Attendance { present, schema, standard, strain }
     }
 
     pub fn merge(&mut self, other: &Attendance) {
         self.schema = self.schema.min(other.schema);
         self.standard.merge(other.standard);
+        self.strain.merge(other.strain);
         self.present.merge(&other.present);
     }
 

@@ -16,6 +16,7 @@ pub(crate) mod messages;
 mod pace;
 mod parents;
 mod steady;
+mod tempo;
 mod tick;
 mod tree;
 
@@ -23,7 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use tributary_host::{Address, Tick};
+use tributary_host::{Address, Tick, Traffic};
 
 use self::children::Children;
 pub(crate) use self::compressed::Bundle;
@@ -34,6 +35,7 @@ use self::pace::{HEAVY_BYTES, Pace};
 pub(crate) use self::pace::{LONGEST_RESPITE, leeway};
 use self::parents::{Mending, Parents};
 use self::steady::SteadyClock;
+use self::tempo::{Strain, Tempo};
 use self::tick::{Metronome, Phase};
 use crate::state::State;
 use crate::{ClusterTime, Config, Epoch, Membership, NodeId};
@@ -105,6 +107,7 @@ pub(crate) struct Relay {
     /// It is called slow, and its lease has run out.
     is_excused: bool,
     metronome: Metronome,
+    tempo: Tempo,
     hold: Hold,
     /// See [`News::awaited`].
     awaited: Epoch,
@@ -130,6 +133,7 @@ impl Relay {
             pace: Pace::default(),
             is_excused: false,
             metronome: Metronome::default(),
+            tempo: Tempo::default(),
             hold: Hold::new(),
             awaited: Epoch(0),
             told: Told::default(),
@@ -329,7 +333,7 @@ impl Relay {
             }
             self.at = Reach::of(state);
             if self.leading {
-                self.metronome.conduct(self.period(), now);
+                self.metronome.conduct(self.tempo.period(self.period()), now);
             }
         }
         if !Arc::ptr_eq(&self.membership, &state.membership) {
@@ -408,6 +412,7 @@ impl Relay {
             self.children.drop_silent(self.longest_silence(), now);
             if self.leading {
                 self.metronome.heartbeat();
+                self.adjust_tempo(now);
             }
             // A relay that is in touch speaks when its parent does. A busy root's last frame stands for its heartbeat.
             let has_spoken =
@@ -425,7 +430,23 @@ impl Relay {
         heartbeat
     }
 
-    /// Of the tick, if the cluster were busy. The lateness of a healthy machine does not stretch it.
+    /// This node's, for its next attendance.
+    pub fn note_traffic(&mut self, traffic: Traffic) {
+        self.tempo.own = Strain::of(traffic);
+    }
+
+    /// Relays need the tick to merge reports. And nodes that are late have no time to spare, whatever
+    /// they think: they share their cores.
+    fn adjust_tempo(&mut self, now: Instant) {
+        let is_late = Duration::from_micros(self.pulse.lateness.into()) > pace::NOISE;
+        let strain = match self.is_deep() || is_late {
+            true => Strain::of(Traffic::default()),
+            false => self.attendance(now).strain,
+        };
+        self.tempo.adjust(strain, self.period());
+    }
+
+    /// The tick's longest. The lateness of a healthy machine does not stretch it.
     fn period(&self) -> Duration {
         let usual = Duration::from_micros(self.pulse.lateness.into());
         let period = self.config.period(self.membership.live_nodes().len());
@@ -587,7 +608,8 @@ impl Relay {
         if !self.in_touch(now) {
             return Attendance::nobody(self.at.schema);
         }
-        let mut attendance = Attendance::of(self.me, self.at.schema, self.pace.standard());
+        let mut attendance =
+            Attendance::of(self.me, self.at.schema, self.pace.standard(), self.tempo.own);
         self.children.rolls().for_each(|other| attendance.merge(other));
         attendance
     }
@@ -660,7 +682,8 @@ mod tests {
     use super::*;
 
     fn news(from: NodeId, schema: u64) -> Up {
-        let attendance = Some(Attendance::of(from, Epoch(schema), Default::default()));
+        let attendance =
+            Some(Attendance::of(from, Epoch(schema), Default::default(), Strain::default()));
         let (account, parcels) = (Account::default(), Vec::new());
         Up::News(News {
             from,

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep};
-use tributary_host::Bug;
 use tributary_host::memory::Conditions;
+use tributary_host::{Bug, Traffic};
 use tributary_sim::Layout;
 
 use crate::stage::Stage;
@@ -87,6 +87,29 @@ async fn a_lone_writer_waits_for_no_tick_even_just_after_a_crowd() {
         let time = vote(&stage, 1, 20_000 + voter, 0).await;
         // To the leader, a round of Raft, the report, another round, the frame, done and settled.
         assert!(voter < 50 || time <= 9 * MS, "vote {voter} took {time:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_are_gathered_only_as_far_as_some_node_is_short_of_time() {
+    let stage = stage(3, 12, None).await;
+    stage.run("CREATE CACHE c AS SELECT count(*) FROM votes WHERE thread = $1").await;
+    let cases = [(1.0, None), (0.1, Some(period() / 2)), (0.0, Some(period())), (1.0, None)];
+    for (round, (idle, expected)) in cases.into_iter().enumerate() {
+        let nodes = stage.fleet.nodes();
+        for (at, node) in nodes.iter().enumerate() {
+            let idle = if at == round % 3 { idle } else { 1.0 };
+            node.host.set_traffic(Traffic { reads: 0.0, writes: 100.0, idle });
+        }
+        let look = async {
+            sleep(900 * MS).await;
+            Vec::from_iter(nodes.iter().map(|it| it.host.tick().map(|tick| tick.period)))
+        };
+        let (times, periods) = join(crowd(&stage, &[0, 1, 2], 2, 20), look).await;
+        assert_eq!(periods, [expected; 3], "with {idle} of one node's time to spare");
+        assert!(times.iter().all(|time| *time <= 3 * period() + 11 * MS));
+        let votes = (100 * (round + 1)).to_string();
+        stage.expect("SELECT count(*) FROM votes WHERE thread = 7", &votes).await;
     }
 }
 

@@ -6,6 +6,7 @@
 mod clients;
 mod options;
 mod polling;
+mod traffic;
 
 use std::io::IsTerminal;
 use std::net::SocketAddr;
@@ -165,6 +166,7 @@ async fn serve(
         host.spawn(clients::accept(sql, workers, process.clone(), options.max_connections));
 
     let (store, log) = open_disks(&host, directory, options, has_peers).await?;
+    host.spawn(traffic::measure(host.clone(), workers));
     if !options.no_polling {
         host.spawn(polling::poll_while_busy(host.clone(), workers));
     }

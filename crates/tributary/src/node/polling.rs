@@ -14,24 +14,26 @@ use mimalloc::sys::mi_option_purge_delay;
 use tributary_host::Host;
 use tributary_host::workers::Workers;
 
-const SPELL: Duration = Duration::from_millis(100);
+pub const SPELL: Duration = Duration::from_millis(100);
 /// For each worker, in one spell.
 const BUSY_READS: f64 = 300.0;
 /// By default that makes a minute of the allocator's four seconds.
 const BUSY_KEEPING: std::ffi::c_long = 15;
 
+pub fn cached_reads(host: &Host) -> f64 {
+    let metrics = host.metrics();
+    metrics.total("tributary_cache_hits_total") + metrics.total("tributary_cache_misses_total")
+}
+
 pub async fn poll_while_busy(host: Host, workers: &'static Workers) {
     let metrics = host.metrics();
     let help = "CPU time spent looking for work and finding none. It is headroom, not load.";
     metrics.gauge_fn("tributary_polling_seconds", help, || workers.idle_time().as_secs_f64());
-    let reads = || {
-        metrics.total("tributary_cache_hits_total") + metrics.total("tributary_cache_misses_total")
-    };
     let delay = mimalloc::option_get(mi_option_purge_delay);
     loop {
-        let before = reads();
+        let before = cached_reads(&host);
         tokio::time::sleep(SPELL).await;
-        let is_busy = reads() - before >= BUSY_READS * workers.count() as f64;
+        let is_busy = cached_reads(&host) - before >= BUSY_READS * workers.count() as f64;
         workers.set_polling(is_busy);
         let times = if is_busy { BUSY_KEEPING } else { 1 };
         mimalloc::option_set(mi_option_purge_delay, delay.saturating_mul(times));
