@@ -10,6 +10,7 @@ use tributary_shard::Shards;
 use tributary_value::Value;
 
 use crate::absences::Absences;
+use crate::costs::Price;
 use crate::dataflow::shared::Subplans;
 use crate::inbox::Inbox;
 use crate::key::Key;
@@ -20,6 +21,9 @@ use crate::policy::Policy;
 use crate::published::{CacheHandle, Published};
 use crate::resident::{Resident, Residents};
 use crate::thrift::Thrift;
+
+/// A reader does not mind a fill that takes no longer than this.
+const UNFELT: Price = Price(500.0);
 
 /// What fills and the maintainer have in common: where results come from, where they are kept, who
 /// decides on that, and how a result gets from the one to the other.
@@ -48,9 +52,16 @@ impl Keeping {
     }
 
     /// Whether a result's readers fill it directly while it is parked, so that no step has to wait for it.
-    pub fn reassembles(&self, Resident { cache, reassembly, .. }: &Resident) -> bool {
-        let price = reassembly.get().unwrap_or(cache.fill_cost.direct());
-        self.is_thrifty_with(cache) && cache.fill_cost.is_at_hand() && cache.upkeep.exceeds(price)
+    pub fn reassembles(&self, resident @ Resident { cache, .. }: &Resident) -> bool {
+        let price = resident.price_of_reassembly();
+        self.is_thrifty_with(cache)
+            && cache.fill_cost.is_at_hand()
+            && (price <= UNFELT || cache.upkeep.exceeds(price))
+    }
+
+    /// Whether that is also less work than a step.
+    pub fn would_rather_reassemble(&self, resident: &Resident) -> bool {
+        self.reassembles(resident) && resident.cache.upkeep.exceeds(resident.price_of_reassembly())
     }
 
     pub async fn keep_time(self: Arc<Self>) {

@@ -15,7 +15,7 @@ use tributary_schema::KeyHash;
 use tributary_value::{SqlError, SqlResult, row};
 
 use crate::cells::{Cells, Content};
-use crate::costs::Reassembly;
+use crate::costs::{Price, Reassembly};
 use crate::dataflow::Page;
 use crate::history::History;
 use crate::key::Key;
@@ -47,6 +47,10 @@ impl Resident {
         span.in_scope(|| {
             tracing::trace!(target: "residency", args = ?row::decode(&self.key.args).unwrap_or_default(), "{what}");
         });
+    }
+
+    pub fn price_of_reassembly(&self) -> Price {
+        self.reassembly.get().unwrap_or(self.cache.fill_cost.direct())
     }
 
     fn is_of(&self, key: &Key) -> bool {

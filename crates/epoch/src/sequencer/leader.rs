@@ -223,6 +223,7 @@ impl<Caller> Leader<Caller> {
     /// A node that has just joined gets time to find its way into the tree.
     pub fn note_joined(&mut self, node: NodeId, now: Instant) {
         self.liveness.note(node, now);
+        self.stragglers.note_boot(node);
     }
 
     pub fn take_parcel(&mut self, parcel: Parcel, now: Instant) {

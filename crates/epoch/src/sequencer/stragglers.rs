@@ -36,6 +36,11 @@ impl Stragglers {
         self.complaints.insert(node, now);
     }
 
+    /// A node that was stopped has stood aside, which a later leader cannot know.
+    pub fn note_boot(&mut self, node: NodeId) {
+        self.volunteers.insert(node);
+    }
+
     pub fn set_aside(&mut self, nodes: NodeSet) {
         self.aside = nodes;
     }

@@ -187,3 +187,16 @@ async fn a_node_that_stutters_soon_leads_nothing_and_gets_it_back_once_it_is_ste
         assert!(leads());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_stood_aside_to_stop_is_not_slow_once_all_have_restarted() {
+    let Stage { fleet, .. } = &Stage::with(Layout { nodes: 3, ..Layout::default() }).await;
+    let follower = fleet.node((sequencers_leader(fleet) + 1) % 3).unwrap();
+    follower.cluster.stand_aside().await;
+    sleep(100 * MS).await;
+    assert_eq!(fleet.membership().unwrap().slow_nodes().len(), 1);
+    (0..3).for_each(|node| fleet.kill(node));
+    (0..3).for_each(|node| fleet.boot(node));
+    sleep(5000 * MS).await;
+    assert_eq!(fleet.membership().unwrap().slow_nodes().len(), 0);
+}

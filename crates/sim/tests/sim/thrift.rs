@@ -143,3 +143,33 @@ async fn memos_take_room_from_resident_results_only_if_their_keys_come_back() {
     assert_eq!(stage.total(DIRECT), fills);
     assert!(stage.statistic(Statistic::Keys).await < resident);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_to_many_results_leaves_most_to_later_steps_and_no_reader_waits() {
+    // A fill of this costs more than a step, but little enough that a reader does not mind.
+    let sum = "SELECT sum(length(repeat(u.name, 1000))) FROM votes v JOIN users u ON u.id = v.voter \
+        WHERE v.thread = $1";
+    let (stage, of) = (thrifty(sum, 8 << 20).await, |it: u64| sum.replace("$1", &it.to_string()));
+    stage.run("INSERT INTO users SELECT n, 'b' FROM generate_series(2, 30) n").await;
+    stage.run("INSERT INTO votes SELECT t, v FROM generate_series(1, 100) t, generate_series(2, 30) v").await;
+    for thread in (0..70).flat_map(|_| 1..=100) {
+        stage.expect(&of(thread), "32000").await;
+    }
+    sleep(10 * MS).await;
+    assert_eq!(stage.statistic(Statistic::Keys).await, 100);
+    let fills_for_all = async |expected| {
+        let mut fills = 0;
+        for thread in 1..=100 {
+            fills += cost(&stage, &of(thread), expected).await[0];
+        }
+        fills
+    };
+    stage.run("UPDATE users SET name = 'al' WHERE id = 1").await;
+    let fills = fills_for_all("31000").await;
+    assert!((50..100).contains(&fills), "{fills}");
+    stage.run("UPDATE users SET name = 'a' WHERE id = 1").await;
+    for other in 100..140 {
+        stage.run(&format!("INSERT INTO users VALUES ({other}, 'c')")).await;
+    }
+    assert_eq!(fills_for_all("30000").await, 0);
+}

@@ -35,7 +35,9 @@ const COMPACTION_THREADS: i32 = 2;
 const MEMTABLE_BYTES: usize = 32 << 20;
 /// Keys are hashed, so a compaction of level 0 rewrites all of the next level however little it
 /// adds, and every read has to ask each of its files.
-pub const LEVEL_0_FILES: u64 = 5;
+pub const LEVEL_0_FILES: u64 = 8;
+/// The most that the next level is meant to hold.
+const BASE_BYTES: u64 = 160 << 20;
 /// Building a file's filter and deleting a file are stretches that cannot be paced.
 pub const FILE_BYTES: u64 = 8 << 20;
 /// Where a buffer is written before RocksDB takes it.
@@ -157,6 +159,15 @@ impl Disk {
     /// The share of the cache that whole filters and indexes hold.
     pub fn pinned_share(&self) -> f64 {
         self.cache.get_pinned_usage() as f64 / self.cache_bytes as f64
+    }
+
+    /// Gives up at most so many bytes of the cache, until the next call, and returns how many. What is pinned
+    /// stays, and a sixth for data. The kernel caches that too, so more of it here saves little.
+    pub fn lend_cache(&self, most: usize) -> usize {
+        let kept = self.cache.get_pinned_usage() + self.cache_bytes / 6;
+        let lent = most.min(self.cache_bytes.saturating_sub(kept));
+        self.cache.clone().set_capacity(self.cache_bytes - lent);
+        lent
     }
 
     /// For the files that flushes and compactions write from now on. A buffer's file is small and
@@ -338,7 +349,7 @@ fn options(cache: &Cache) -> Result<Options> {
     // A writer that waits for another would otherwise spin, on a core that has reads to serve.
     options.set_enable_write_thread_adaptive_yield(false);
     options.set_level_zero_file_num_compaction_trigger(LEVEL_0_FILES as i32);
-    options.set_max_bytes_for_level_base(LEVEL_0_FILES * MEMTABLE_BYTES as u64);
+    options.set_max_bytes_for_level_base(BASE_BYTES);
     // By default, a file that is 30 days old is rewritten, even if nothing in it has changed.
     options.set_periodic_compaction_seconds(0);
     options.set_ttl(0);

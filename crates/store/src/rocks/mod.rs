@@ -23,8 +23,8 @@ mod upkeep;
 
 use std::collections::VecDeque;
 use std::path::Path;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -73,7 +73,9 @@ struct Shared {
     layers: RwLock<Layers>,
     /// Held from freezing a buffer until the disk has it.
     saving: Mutex<()>,
-    buffer_bytes: usize,
+    /// What the buffer and the charts may each take, and how much more the cache lends each.
+    share: usize,
+    loan: AtomicUsize,
     hurry: Hurry,
     deleted: Deleted,
     /// What the saver met, for the next writer to report.
@@ -103,18 +105,18 @@ impl RocksStore {
     /// Opens or creates a store. `memory` caps the write buffer, the charts and RocksDB's cache, which
     /// also holds indexes and filters. During bulk writes, memtables take up to 128 MiB more.
     pub fn open(dir: &Path, memory: usize) -> Result<Self> {
-        let (hurry, buffer_bytes) = (Hurry::default(), (memory / 8).min(MAX_BUFFER_BYTES));
-        let chart_bytes = memory / 8;
-        let disk = Disk::open(dir, memory - buffer_bytes - chart_bytes, &hurry)?;
+        let (hurry, share) = (Hurry::default(), memory / 8);
+        let disk = Disk::open(dir, memory - share - share.min(MAX_BUFFER_BYTES), &hurry)?;
         parcels::discard_unfinished(dir)?;
         let unverified = disk.verify(&[], Inspection::at_opening(), || {})?;
         let (is_verified, unverified) = (unverified.is_empty().into(), Mutex::new(unverified));
         let shared = Arc::new(Shared {
             disk,
-            atlas: Atlas::new(chart_bytes),
+            atlas: Atlas::default(),
             layers: RwLock::default(),
             saving: Mutex::default(),
-            buffer_bytes,
+            share,
+            loan: 0.into(),
             hurry,
             deleted: Deleted::default(),
             failure: OnceLock::new(),
@@ -181,7 +183,7 @@ impl Shared {
         let (mut upkeep, mut last_chores) = (Housekeeper::default(), Instant::now());
         while !self.is_closing() {
             let mut done = Ok(());
-            if self.layers.read().active.bytes() >= self.buffer_bytes {
+            if self.layers.read().active.bytes() >= self.buffer_bytes() {
                 done = self.save();
             }
             if last_chores.elapsed() >= CHORES_INTERVAL {
@@ -192,7 +194,8 @@ impl Shared {
                 _ = self.failure.set(error);
                 return;
             }
-            if self.hurry.is_set() || !self.atlas.draw_next(&mut self.hurry.pace()) {
+            let chart_bytes = self.share + self.loan.load(Relaxed);
+            if self.hurry.is_set() || !self.atlas.draw_next(chart_bytes, &mut self.hurry.pace()) {
                 std::thread::park_timeout(CHORES_INTERVAL);
             }
         }
@@ -200,10 +203,15 @@ impl Shared {
 
     fn do_chores(&self, upkeep: &mut Housekeeper) -> Result<()> {
         let mut layers = self.layers.write();
-        layers.bulk = layers.bulk.saturating_sub(self.buffer_bytes);
+        layers.bulk = layers.bulk.saturating_sub(self.bulk_bytes());
         let is_bulk = self.is_bulk(&layers);
         drop(layers);
         upkeep.round(&self.disk, is_bulk, &self.hurry)?;
+        // Twice the buffer is half the compactions, and half the charts to draw again.
+        let wanted = self.share.min(MAX_BUFFER_BYTES.saturating_sub(self.share));
+        if wanted > 0 {
+            self.loan.store(self.disk.lend_cache(2 * wanted) / 2, Relaxed);
+        }
         // Idle iterators and charts would pin files that have been compacted away.
         self.atlas.prune(&self.disk);
         self.renew_access();
@@ -224,7 +232,16 @@ impl Shared {
     }
 
     fn is_bulk(&self, layers: &Layers) -> bool {
-        layers.bulk >= self.buffer_bytes
+        layers.bulk >= self.bulk_bytes()
+    }
+
+    /// Large batches are bulk writes if they weigh more than this in a second.
+    fn bulk_bytes(&self) -> usize {
+        self.share.min(MAX_BUFFER_BYTES)
+    }
+
+    fn buffer_bytes(&self) -> usize {
+        MAX_BUFFER_BYTES.min(self.share + self.loan.load(Relaxed))
     }
 
     fn renew_access(&self) {
@@ -348,12 +365,12 @@ impl Store for RocksStore {
     fn write(&self, batch: &Batch) -> Result<()> {
         let shared = &*self.shared;
         shared.check()?;
-        let (weight, limit) = (buffer::weigh(batch), shared.buffer_bytes);
+        let (weight, limit) = (buffer::weigh(batch), shared.buffer_bytes());
         let abridged = long_keys::for_disk(batch);
         let batch = abridged.as_ref().unwrap_or(batch);
         let mut layers = shared.layers.write();
         if weight >= BULK_BYTES {
-            layers.bulk = (layers.bulk + weight).min(limit * 3);
+            layers.bulk = (layers.bulk + weight).min(shared.bulk_bytes() * 3);
             if shared.is_bulk(&layers) {
                 drop(layers);
                 return shared.write_in_bulk(batch, weight);

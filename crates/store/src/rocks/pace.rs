@@ -1,7 +1,8 @@
 //! Keeps background work from holding a core for long.
 //!
 //! A low priority does not do that. Once the kernel has picked a thread it may leave it the core
-//! until the next tick, 4 ms away. So long jobs sleep for a moment after each short stretch.
+//! until the next tick, 4 ms away. So long jobs sleep for a moment after each short stretch. They are *batch*
+//! threads, which on waking wait for a worker to be idle, or each sleep would end with their taking its core.
 //!
 //! Nor can a priority be raised again, and at the lowest a job on saturated cores never ends. So all
 //! of them have one that gets a tenth of a core, and a compaction that can wait takes less by itself.
@@ -132,6 +133,8 @@ pub fn lower_priority() {
     #[cfg(target_os = "linux")]
     {
         _ = rustix::process::nice(NICENESS);
+        // SAFETY: it only reads its argument, in which all zeros are valid.
+        unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
     }
 }
 

@@ -11,11 +11,8 @@ const LEAN_ABOVE: f64 = 0.35;
 const PAGED_ABOVE: f64 = 0.9;
 /// They go back once the share has fallen to this much of that.
 const RELAXED: f64 = 0.75;
-/// During a bulk load, level 0 gathers this many files, so that the next level is rewritten less
-/// often.
-const LOADING_FILES: u64 = 8;
-/// A compaction of level 0 is taking longer than the next took to become due.
-const OVERDUE_FILES: u64 = 2 * LEVEL_0_FILES;
+/// A compaction of level 0 is falling behind.
+const OVERDUE_FILES: u64 = LEVEL_0_FILES + 5;
 /// RocksDB slows writes down at 20.
 const BEHIND_FILES: u64 = 18;
 /// Adding up the pinned memory takes a pass over the cache.
@@ -43,7 +40,7 @@ pub struct Housekeeper {
 enum Phase {
     #[default]
     Steady,
-    /// Level 0 may grow further than usual.
+    /// Bulk writes are coming.
     Loading { quiet_rounds: u32 },
     /// What a load left in level 0 is being compacted, so that reads need not keep asking it.
     Settling { files: u64 },
@@ -59,9 +56,10 @@ impl Housekeeper {
         }
         self.rounds += 1;
         self.phase = match self.phase {
-            Phase::Loading { .. } if is_bulk => Phase::Loading { quiet_rounds: 0 },
             _ if is_bulk => {
-                disk.compact_level_0_at(LOADING_FILES)?;
+                if matches!(self.phase, Phase::Settling { .. }) {
+                    disk.compact_level_0_at(LEVEL_0_FILES)?;
+                }
                 Phase::Loading { quiet_rounds: 0 }
             }
             Phase::Loading { quiet_rounds: QUIET_ROUNDS } => {

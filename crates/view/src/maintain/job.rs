@@ -25,8 +25,10 @@ use crate::serve::{Refilled, Refiller};
 const LEEWAY: u64 = 8;
 /// How many of one thread's jobs may be waiting for upqueries at once.
 const MOST_AT_ONCE: usize = 256;
-/// Other tasks get to run after this many jobs.
-const TURN: usize = 8;
+/// Other tasks get to run after jobs have taken this long.
+const TURN: Price = Price(100.0);
+/// About what a job takes besides its price: being made, and having its outcome recorded.
+pub const AROUND_A_JOB: Price = Price(12.0);
 /// After a stale result could not be filled. Its readers would have it tried again at once.
 const REFILL_PAUSE: Duration = Duration::from_millis(10);
 
@@ -144,14 +146,22 @@ impl Job {
     }
 }
 
-/// Runs jobs on the thread that polls it, each for as long as it need not wait.
+/// Runs jobs on the thread that polls it, each for as long as it need not wait. Whoever takes the outcomes must
+/// keep to [`Turns`]: a pause in here would only send a `select!` on to its next branch.
 pub fn run_all(jobs: Vec<Job>) -> BoxStream<'static, JobResult> {
-    let take_turns = async |(count, outcome): (usize, JobResult)| {
-        if count % TURN == TURN - 1 || outcome.update.is_err() {
+    stream::iter(jobs).map(Job::run).buffer_unordered(MOST_AT_ONCE).fuse().boxed()
+}
+
+/// What the outcomes have cost that a task has taken since it last let others run.
+#[derive(Default)]
+pub struct Turns(Price);
+
+impl Turns {
+    pub async fn count(&mut self, outcome: &JobResult) {
+        self.0.0 += outcome.price.0 + AROUND_A_JOB.0;
+        if self.0 >= TURN || outcome.update.is_err() {
+            *self = Self::default();
             tokio::task::yield_now().await;
         }
-        outcome
-    };
-    let outcomes = stream::iter(jobs).map(Job::run).buffer_unordered(MOST_AT_ONCE);
-    outcomes.enumerate().then(take_turns).fuse().boxed()
+    }
 }

@@ -27,6 +27,7 @@ mod step;
 mod tables;
 mod tidy;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -96,6 +97,8 @@ pub struct Maintainer {
     schema: Arc<Schema>,
     elsewhere: Elsewhere,
     credit: Credit,
+    /// The reads and the hashes of parked results that are in demand, and wait for a step to have time.
+    leftovers: BTreeSet<(u8, u64)>,
     refiller: Arc<Refiller>,
     chores: Chores,
     pulls: Pulls,
@@ -130,6 +133,7 @@ impl Maintainer {
             schema: cluster.schema().clone(),
             elsewhere: Elsewhere::new(host),
             credit: Credit::default(),
+            leftovers: BTreeSet::new(),
             refiller: Arc::new(refiller),
             chores: Chores::default(),
             pulls: Pulls::new(keeping.inbox.is_wanted.clone()),
@@ -220,7 +224,10 @@ impl Maintainer {
         let frames = self.frames_of_step(step, oldest, &mut candidates, &mut late);
         let flights: Vec<_> =
             candidates.iter_mut().map(|candidate| candidate.flight.take()).collect();
-        let wanted = std::mem::take(&mut *keeping.inbox.wanted.lock());
+        let mut wanted = std::mem::take(&mut *keeping.inbox.wanted.lock());
+        if step.end > step.start {
+            wanted.extend(self.next_helping());
+        }
         let mut arrivals = Arrivals { wanted, ..Arrivals::default() };
         let mut announced = Vec::new();
         let has_lost_changes = match frames {

@@ -5,6 +5,9 @@
 //! too, as far as its [credit](super::credit) goes. The rest are *parked*. A costly one of those that a reader
 //! wants is caught up in the background, where it delays only that reader.
 //!
+//! No step has to wait for a result that its readers can [reassemble](Keeping::reassembles). So when one write
+//! changes hundreds of those, each step takes only a *helping* of them, and neither writes nor hits queue behind the rest.
+//!
 //! Invariant: a result that leaves a step without its changes, for whatever reason, is parked.
 
 use std::collections::BTreeMap;
@@ -12,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::stream::BoxStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::Epoch;
@@ -22,7 +26,7 @@ use tributary_value::SqlState;
 use super::Maintainer;
 use super::changes::{Backlog, Upqueries, Weight};
 use super::inventory::Held;
-use super::job::{Job, JobResult, Update, run_all};
+use super::job::{AROUND_A_JOB, Job, JobResult, Turns, Update, run_all};
 use super::step::{Arrival, Arrivals, Work, Works};
 use super::tables::Slot;
 use crate::config::Thresholds;
@@ -38,6 +42,8 @@ const USUAL_PRICE: Price = Price(20.0);
 const PATIENCE: Duration = Duration::from_millis(20);
 /// So does what waits this long for another node. Among many nodes, one is always doing that.
 const CALL_PATIENCE: Duration = Duration::from_millis(2);
+/// What a step spends on results that could be reassembled, for each thread.
+const HELPING: Duration = Duration::from_micros(150);
 /// Less work than this is not worth waking another thread for.
 const LEAST_SHARE: Price = Price(200.0);
 /// A reader waits for a job in the background as long as this many fills would take, within limits.
@@ -69,9 +75,14 @@ impl Elsewhere {
         Self { lanes: lanes(), wanted_lanes: lanes(), sender, outcomes, late: Vec::new() }
     }
 
-    fn run(&self, host: &Host, outcomes: impl StreamExt<Item = JobResult> + Send + 'static) {
-        let sender = self.sender.clone();
-        host.spawn(outcomes.for_each(move |outcome| std::future::ready(_ = sender.send(outcome))));
+    fn run(&self, host: &Host, mut outcomes: BoxStream<'static, JobResult>) {
+        let (sender, mut turns) = (self.sender.clone(), Turns::default());
+        host.spawn(async move {
+            while let Some(outcome) = outcomes.next().await {
+                turns.count(&outcome).await;
+                _ = sender.send(outcome);
+            }
+        });
     }
 
     /// Runs a job that nobody is waiting for, after all else.
@@ -134,6 +145,8 @@ enum When {
     /// Now, however long that takes, since it is in demand.
     OnCredit,
     InBackground,
+    /// In the helping of a later step.
+    Soon,
     OnceWanted,
     /// It is [stale](super::stale), so its changes are of no use.
     Afresh,
@@ -169,6 +182,11 @@ impl Maintainer {
                     self.inventory.park(slot, work.start);
                 }
                 When::OnceWanted => self.inventory.park(slot, work.start),
+                When::Soon => {
+                    let Resident { reads, key, .. } = &*self.inventory.results()[slot].resident;
+                    self.leftovers.insert((reads.get(self.keeping.residents.now()), key.hash));
+                    self.inventory.park(slot, work.start);
+                }
                 When::Now | When::Perhaps | When::OnCredit | When::InBackground => {
                     self.start(slot, (work, when), (end, upqueries), arrivals, &mut awaited);
                 }
@@ -190,7 +208,8 @@ impl Maintainer {
             |slot| self.is_owed_a_step(&results[slot]) && !arrivals.results.contains_key(&slot);
         let is_open = |(slot, when): &&mut (Slot, When)| match when {
             When::Now | When::Never => false,
-            other => *other == When::Perhaps || is_owed(*slot),
+            When::Perhaps | When::Soon => true,
+            _ => is_owed(*slot),
         };
         let (mut open, now) =
             (Vec::from_iter(plan.iter_mut().filter(is_open)), self.keeping.residents.now());
@@ -198,9 +217,14 @@ impl Maintainer {
             std::cmp::Reverse(results[*slot].resident.reads.get(now))
         });
         let (mut eager, mut spent) = (self.config.eager_results * threads, Duration::ZERO);
-        let credit = self.credit.left(Instant::now());
+        let (credit, mut helping) = (self.credit.left(Instant::now()), Duration::ZERO);
         for (slot, when) in open {
-            if *when == When::Perhaps && eager > 0 {
+            if *when == When::Soon {
+                if helping < HELPING {
+                    *when = When::Now;
+                    helping += self.share_of_helping(&results[*slot]);
+                }
+            } else if *when == When::Perhaps && eager > 0 {
                 eager -= 1;
             } else if let Some(time) = self.time_for(&results[*slot])
                 && is_owed(*slot)
@@ -212,6 +236,25 @@ impl Maintainer {
             }
         }
         (plan, spent)
+    }
+
+    /// The hashes of the next helping of results that earlier steps have left, the most read first.
+    pub(super) fn next_helping(&mut self) -> Vec<u64> {
+        let (mut hashes, mut time) = (Vec::new(), Duration::ZERO);
+        while time < HELPING
+            && let Some((_, hash)) = self.leftovers.pop_last()
+        {
+            let held = self.inventory.slot_of(hash).map(|slot| &self.inventory.results()[slot]);
+            if let Some(held) = held.filter(|it| it.resident.parking.is_parked()) {
+                time += self.share_of_helping(held);
+                hashes.push(hash);
+            }
+        }
+        hashes
+    }
+
+    fn share_of_helping(&self, held: &Held) -> Duration {
+        self.time_for(held).unwrap_or_default() + AROUND_A_JOB.time()
     }
 
     /// Whether a result's readers must go on getting its old version until it has taken its changes.
@@ -312,17 +355,20 @@ impl Maintainer {
             return if put_off > 2 * most_put_off { When::Never } else { When::OnceWanted };
         };
         let price = held.price_of(state, rows);
-        let is_eager = || held.is_in_use() && !self.keeping.reassembles(&held.resident);
+        let is_cheap = || {
+            price <= self.most_awaited() && !self.keeping.would_rather_reassemble(&held.resident)
+        };
+        let is_in_demand = || held.resident.parking.is_in_demand(self.keeping.residents.quarter());
+        let reassembles = || self.keeping.reassembles(&held.resident);
         match put_off {
             _ if held.resident.parking.is_spoiled() => When::Never,
             _ if held.stale_since.is_some() => When::Afresh,
             0 if !held.resident.parking.has_signal() && !work.has_crowd_news => When::Now,
             _ if work.is_wanted => When::Now,
-            _ if is_eager() && price <= self.most_awaited() => When::Perhaps,
+            _ if reassembles() && is_cheap() && is_in_demand() => When::Soon,
+            _ if !reassembles() && is_cheap() && held.is_in_use() => When::Perhaps,
             _ if put_off <= few_put_off => When::OnceWanted,
-            _ if held.resident.parking.is_in_demand(self.keeping.residents.quarter()) => {
-                When::InBackground
-            }
+            _ if is_in_demand() => When::InBackground,
             _ if !held.is_worth(price) => When::Outrun,
             _ if put_off >= most_put_off => When::InBackground,
             _ => When::OnceWanted,
@@ -380,7 +426,7 @@ impl Maintainer {
         while jobs.len() > share {
             self.elsewhere.run(&host, run_all(jobs.split_off(jobs.len() - share)));
         }
-        let (mut own, mut is_calling) = (run_all(jobs), false);
+        let (mut own, mut turns, mut is_calling) = (run_all(jobs), Turns::default(), false);
         while !waiting.is_empty() {
             let waited = began.elapsed();
             if is_calling || waited >= PATIENCE {
@@ -404,6 +450,7 @@ impl Maintainer {
             let outcome = timeout(CALL_PATIENCE, next).await.ok().flatten();
             is_calling = outcome.is_none() && upqueries.are_away();
             let Some(outcome) = outcome else { continue };
+            turns.count(&outcome).await;
             if !waiting.get(&outcome.slot).is_some_and(|it| Arc::ptr_eq(&it.0, &outcome.resident)) {
                 self.elsewhere.late.push(outcome);
                 continue;

@@ -178,7 +178,10 @@ impl Direct {
             Ok(served) => served,
             Err(lack) => {
                 // One step would spare all the fills that come of its decorations, or of having no memo.
-                if lack == Lack::Stale || lack == Lack::Absent && self.keeping.memos.is_full() {
+                if lack == Lack::Stale
+                    || lack == Lack::Absent && self.keeping.memos.is_full()
+                    || !self.keeping.would_rather_reassemble(resident)
+                {
                     self.keeping.inbox.want(resident);
                 }
                 let (served, price) = self.fill(request, key, floor, out).unzip();

@@ -41,10 +41,9 @@ fn prefix_of(key: &[u8]) -> u64 {
 }
 
 /// The latest list of files, whose charts outlive it in the next.
+#[derive(Default)]
 pub struct Atlas {
     latest: Mutex<(Option<Version>, Arc<Files>)>,
-    /// No further chart is drawn while they take this much memory.
-    most_bytes: usize,
 }
 
 /// All of the disk's files at one time.
@@ -79,10 +78,6 @@ impl File {
 }
 
 impl Atlas {
-    pub fn new(most_bytes: usize) -> Self {
-        Self { latest: Mutex::default(), most_bytes }
-    }
-
     /// The files with all that the disk was given before this call, unless some of it is in none.
     pub fn list(&self, disk: &Disk) -> Option<Arc<Files>> {
         let version = disk.version_in_files()?;
@@ -101,17 +96,17 @@ impl Atlas {
         }
     }
 
-    /// Charts the file that is most in demand, and says whether there was one.
-    pub fn draw_next(&self, pace: &mut Pace) -> bool {
+    /// Charts the file that is most in demand, unless charts take `most_bytes` already. Says whether it did.
+    pub fn draw_next(&self, most_bytes: usize, pace: &mut Pace) -> bool {
         let files = self.latest.lock().1.clone();
         let charts = files.each().filter_map(|file| file.chart.get()?.as_ref());
         let used: usize = charts.map(Chart::bytes).sum();
         // A read needs the charts of all the runs, and the upper ones keep being replaced. So the
         // last run, which is most of the store, leaves room for them.
-        let Some((last, upper)) = files.runs.split_last().filter(|_| used < self.most_bytes) else {
+        let Some((last, upper)) = files.runs.split_last().filter(|_| used < most_bytes) else {
             return false;
         };
-        let runs = upper.iter().chain((used < self.most_bytes / 3 * 2).then_some(last));
+        let runs = upper.iter().chain((used < most_bytes / 3 * 2).then_some(last));
         let due = runs.flatten().map(|listed| &listed.file).filter(|file| file.demand() > 0);
         let next = due.max_by_key(|file| file.demand());
         next.inspect(|it| _ = it.chart.set(Chart::draw(&it.path, it.bytes, pace))).is_some()

@@ -43,7 +43,7 @@ fn charted(atlas: &Atlas, disk: &Disk) -> Arc<Files> {
     loop {
         let files = atlas.list(disk).unwrap();
         files.each().for_each(|file| file.wanted.store(1000, Relaxed));
-        while atlas.draw_next(&mut Hurry::default().pace()) {}
+        while atlas.draw_next(1 << 20, &mut Hurry::default().pace()) {}
         // Only a compaction that has just deleted a file may keep it from being charted.
         let failed = files.each().find(|file| !matches!(file.chart.get(), Some(Some(_)))).cloned();
         match failed {
@@ -94,7 +94,7 @@ fn most_buckets_are_read_directly_and_just_as_rocksdb_reads_them() {
         disk.set_filters(filters).unwrap();
         disk.compress_every_level();
         // Snapshots make a file keep several versions of a key.
-        let (atlas, mut snapshots) = (Atlas::new(1 << 20), BTreeMap::new());
+        let (atlas, mut snapshots) = (Atlas::default(), BTreeMap::new());
         for round in 0..14 {
             let (batch, mut buffer) = (some_batch(rng), Buffer::default());
             buffer.absorb(&batch);
@@ -121,7 +121,7 @@ fn a_page_that_is_damaged_is_left_to_rocksdb() {
     let store = RocksStore::open(dir.path(), 64 << 20).unwrap();
     store.write(&some_batch(rng)).unwrap();
     store.flush().unwrap();
-    let files = charted(&Atlas::new(1 << 20), &store.shared.disk);
+    let files = charted(&Atlas::default(), &store.shared.disk);
     let direct = || (0..BUCKETS).filter(|it| files.cursor(&key(*it, 0)).is_some()).count();
     let (before, file) = (direct(), files.each().next().unwrap());
     let damaged = std::fs::File::options().write(true).open(&file.path).unwrap();

@@ -29,7 +29,7 @@ const UNFINISHED: &str = "unfinished-";
 /// A file's filters stay in memory until it ends, and take up to a twelfth of its size.
 const FILE_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 64 << 20 };
 /// Most files go to level 0, where every read has to ask each. So installing waits for compaction at this many.
-const CROWDED_FILES: u64 = 2 * LEVEL_0_FILES;
+const CROWDED_FILES: u64 = LEVEL_0_FILES + 2;
 const CROWDED_PAUSE: Duration = Duration::from_millis(20);
 /// What a parcel leaves free for the log and the store, besides the room to compact it.
 const SPARE_BYTES: u64 = 64 << 20;
