@@ -37,6 +37,7 @@ These are single runs of 15 s at a fixed rate, on the standard data, of a build 
 | helpings of 150 µs by popularity, and level 0 compacted at 9 files, not 5 | 175,000 | 10 | 3.5 | 22.0 |
 | twice the write buffer and charts, and level 0 at 8 files | 205,000 | 70 | 13.2 | 32.0 |
 | the same, on a quieter machine | 205,000 | | 3.6 | 22.8 |
+| a turn of 200 µs for the line, not 60, which [had been worth 3%](stalls.md#batches-and-what-is-left) | 205,000 | | 2.4 | 21.8 |
 
 RocksDB's cache had 30 MiB for data that the kernel caches too, beside a write buffer of 8. It now lends what is not pinned to the buffer and the charts. With that and the later trigger, level 0 is
 compacted a third as often for the same writes (reckoned). Each such compaction takes about 2 s of a core.
