@@ -34,6 +34,27 @@ No fixed period is best everywhere, and a short one would take CPU from a node t
 **The price** is CPU that was idle: the six clients above took 2.7 cores in place of 0.8. A node sees only its own process, so one that shares its cores overrates its spare time until it is 10 ms late.
 Trees with relays keep the full period. Saturated nodes gain nothing.
 
+## Against `bbb366f`
+
+The aims were twice its pages, three times its votes for each core, and 100,000 votes a second on one thread. **All three are missed.**
+
+Two clusters of three one-core nodes ran side by side, once, for 3 s, on a busy machine. The applications had scale 0.3. **`bbb366f` had a profile and link-time optimization, and the tempo's build had neither.**
+
+| a second | `bbb366f` | the tempo |
+| --- | --- | --- |
+| pages of `bazaar`, `docket` | 14,300, 9,300 | 9,000, 7,400 |
+| pages of `huddle`, `lectern` | 8,600, 10,200 | 6,200, 8,200 |
+| inserts | 26,000 | 30,800 |
+| votes: Zipf, uniform | 14,100, 13,400 | 17,700, 15,300 |
+| votes on one thread | 12,800 | 30,100 |
+
+`bbb366f`'s votes were probably disturbed: it made 20,100 Zipf votes [earlier](write-cost.md#a-whole-write-after-the-tick).
+
+Beside a like build with a fixed tick, the tempo took a chat message's p50 from 10.8 to 2.4 ms at 600 pages a second. `bazaar` made 9,500 pages against 9,200.
+`huddle` was disturbed in both of its runs: 2,400 against 1,100, and 3,000 against 2,200. With 1,536 connections, Zipf votes were 27,700 (while profiled) and 28,600 against 34,900 and 27,600,
+and those on one thread 62,800 and 54,100 against 49,200 and 49,900. Quillhouse near its limit had the same idle time and median acknowledgement, a read p99 of 4.2 ms against 4.4,
+and an acknowledgement's p99 of 27 against 21, in one run.
+
 ## What is left
 
 On three one-core nodes, before the tempo, one run each, both builds with a profile:
