@@ -196,7 +196,7 @@ async fn turns_of_a_crowd(joins_a_busy_node: bool) -> usize {
                 tokio::task::yield_now().await;
                 turns.fetch_add(1, Relaxed);
                 // Each request takes up the line's whole share of a round.
-                std::thread::sleep(Duration::from_micros(100));
+                std::thread::sleep(Duration::from_nanos(super::worker::SHARE));
             }
         });
     }

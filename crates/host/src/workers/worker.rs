@@ -23,7 +23,7 @@ use super::{DOING, Doing, GOES_LAST, Task, Workers};
 
 /// A round gives the line at least this long, and one part in so many of what the work in progress
 /// took. A write or a forwarded miss waits for a round at each of its steps, so rounds are short.
-const SHARE: u64 = 200_000;
+pub(super) const SHARE: u64 = 200_000;
 /// The divisor of that share.
 const LINE_ONE_IN: u64 = 4;
 /// A worker is helped once it is this far behind, and twice as far as the one that steps in.
