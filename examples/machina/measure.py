@@ -2,10 +2,11 @@
 
     pip install django-machina==1.3.1 'django<5' 'psycopg[binary]'
     createdb machina
-    tributary cluster up --dir /tmp/forum --unlimited-slot --follow postgres://postgres@127.0.0.1:5432/machina
+    tributary cluster up --dir /tmp/forum --unlimited-slot --auto-cache off --follow postgres://postgres@127.0.0.1:5432/machina
     PGHOST=127.0.0.1 PGUSER=postgres python measure.py 5432 7400
 
 The arguments are PostgreSQL's port and a node's. PostgreSQL must be on this machine, for its CPU time.
+Automatic caches are off, or they would answer in the run that measures relaying.
 """
 
 import difflib
