@@ -29,9 +29,26 @@ A session that lacks one gets a new backend if the node has the password, and is
 
 - The survey's SQL was ambiguous on PostgreSQL 15, so every session was pinned. Tests with `trust` passed anyway, since the node opened more backends. Most now use SCRAM.
 - Only sessions that were sure to be movable were asked to shed a surplus. Two that had each run a `SET` then kept two backends for ever.
+- A session was judged only by the code that exists when it moves. A setting made by a function that had since been dropped would have gone to the next session. A changed stamp now forces a listing and a reset.
+- A session's cancellations were aimed at its backend only after its first move, so most went nowhere. Three older tests hung.
+- Waiting for a backend did not count against `statement_timeout`, and the history check found statements a second late.
+
+## Figures
+
+One run each of `pgbench -S`, with the pooler on one core and no caches. Tributary was an optimised build with no profile, from before the last three fixes.
+
+| | clients | statements a second | of a core | all logged in |
+| --- | --- | --- | --- | --- |
+| PgBouncer, Debian's, 50 backends | 5,000 | 39,100 | 88% | 1.9 s |
+| Tributary, `--pool 50` | 5,000 | 22,700 | 87% | 15.7 s |
+| Tributary, `--pool 50` | 50 | 34,400 | 84% | |
+
+So the aim, PgBouncer's rate for each core, is missed: we have 59% of it. It has not been profiled.
 
 ## Known gaps
 
-- The name of a custom setting is missed if only a function has it, and that is dropped before any survey. The value is then lost at a move, but never shown to another session.
+- The name of a custom setting is missed if only a function has it, and that is dropped before any survey. The value is then lost at a move.
+- A function that is made, called and dropped between two moves of one session leaves the stamp as it was. What it set can then stay on the backend.
 - An unnamed statement is not moved if the `Parse` that should have replaced it was skipped. A `Bind` of it then fails.
+- `tributary-check --seconds 10 --follow --pool 12 --fault restart-postgres --seed 0` breaks no promise, but does too little to tell: it set 33 tokens, of 50 needed. So it is not among the tests.
 - A move in the simulator is not tested, since following is not simulated. The history check has `--pool`.

@@ -2,7 +2,8 @@
 //!
 //! Its challenges and the client's answers are passed on as they are, so the node learns no password.
 //! The exception is SCRAM with TLS on both sides, which is designed to fail through a relay. The
-//! client is then asked for its password, inside TLS, and the node does the SCRAM.
+//! client is then asked for its password, inside TLS, and the node does the SCRAM. The pool keeps a password
+//! that was given so, to log in again.
 //!
 //! With `channel_binding=require`, a client is relayed only to a server that has the certificate to
 //! which a login of the cluster's own was bound. That holds however the client logs in.

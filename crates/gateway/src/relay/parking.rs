@@ -121,6 +121,9 @@ impl<C: Client> RelayedSession<'_, C> {
     fn vacate(&mut self, member: &Member) {
         let Some(mut backend) = self.backend.take() else { return };
         backend.settings = self.tenancy.settings.clone();
+        if std::mem::take(&mut self.talk.trail.has_gap) {
+            backend.settings = backend.settings.spoiled().into();
+        }
         backend.has_drawn = std::mem::take(&mut self.tenancy.has_drawn);
         backend.prepared = self.talk.move_out();
         member.give_up(Some(backend));
@@ -166,12 +169,12 @@ impl<C: Client> RelayedSession<'_, C> {
         let Ok(mut survey) = timeout(STANDSTILL, family.survey.lock()).await else {
             // The backend that was asked may never answer.
             let survey = Box::pin(self.survey(None)).await?;
-            return Ok(survey.map(|it| it.judge(&self.talk.trail)));
+            return Ok(survey.map(|it| it.judge(&mut self.talk.trail)));
         };
         if survey.as_ref().is_none_or(|it| it.checked <= since) {
             *survey = Box::pin(self.survey(survey.take())).await?;
         }
-        Ok(survey.as_ref().map(|it| it.judge(&self.talk.trail)))
+        Ok(survey.as_ref().map(|it| it.judge(&mut self.talk.trail)))
     }
 
     async fn survey(&mut self, last: Option<Survey>) -> Result<Option<Survey>, Ended> {

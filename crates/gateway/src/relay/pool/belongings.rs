@@ -44,7 +44,7 @@ impl Settings {
         self.values.keys().filter(|name| name.contains('.'))
     }
 
-    /// Those of a backend that could not be given these. They equal no session's.
+    /// Those of a backend that may have others than these. They equal no session's.
     pub fn spoiled(&self) -> Settings {
         Settings { role: Some(String::new()), ..self.clone() }
     }

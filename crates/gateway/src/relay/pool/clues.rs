@@ -74,7 +74,7 @@ impl Clues {
     fn note_word(&mut self, word: &str, last: Token, rest: Tokens) {
         match word {
             "insert" | "update" | "delete" | "merge" | "copy" => self.draws = true,
-            "temp" | "temporary" | "pg_temp" | "hold" => self.leaves = true,
+            "temp" | "temporary" | "pg_temp" | "hold" | "pg_settings" => self.leaves = true,
             _ if !is_boundary(last) => {}
             "set" | "reset" => self.note_set(rest),
             "listen" | "unlisten" | "prepare" | "deallocate" | "discard" | "close" => {

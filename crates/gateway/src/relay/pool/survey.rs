@@ -31,6 +31,10 @@ pub struct Trail {
     pub has_lingered: bool,
     pub has_run: bool,
     pub has_written: bool,
+    /// Of the survey by which it was last judged.
+    stamp: Rows,
+    /// Whether it may have run code that no survey has seen, and so have settings whose names are unknown.
+    pub has_gap: bool,
 }
 
 impl Trail {
@@ -84,8 +88,12 @@ impl Survey {
     }
 
     /// What a session may have been left with, since its state was last known.
-    pub fn judge(&self, trail: &Trail) -> Clues {
+    pub fn judge(&self, trail: &mut Trail) -> Clues {
         let mut all = self.anywhere.clone();
+        // What it ran may have been dropped or replaced since.
+        if trail.stamp != self.stamp {
+            (all.leaves, trail.has_gap, trail.stamp) = (true, true, self.stamp.clone());
+        }
         if trail.has_lingered {
             all.add(&trail.clues);
             trail

@@ -106,7 +106,12 @@ async fn settings_go_with_their_session_however_they_were_made() {
         check(expected).await;
     }
 
-    run(&one, "SET ROLE clerk").await;
+    // Nor need that code still be there when the session moves.
+    run(&one, "SELECT f()").await;
+    pair.as_owner("DROP FUNCTION f, inner_most CASCADE").await;
+    check("app|5MB|UTC|g").await;
+
+    run(&one, "SET work_mem = '6MB'; SET ROLE clerk").await;
     check("clerk|6MB|UTC|g").await;
     pair.as_owner("REVOKE ALL ON t FROM clerk; DROP ROLE clerk").await;
     assert_eq!(answer(&other, SHOW).await, "app|4MB|UTC|other");
