@@ -48,7 +48,7 @@ So the aim, PgBouncer's rate for each core, is missed: we have 59% of it. It has
 ## Known gaps
 
 - The name of a custom setting is missed if only a function has it, and that is dropped before any survey. The value is then lost at a move.
-- A function that is made, called and dropped between two moves of one session leaves the stamp as it was. What it set can then stay on the backend.
+- A function that is made, called and dropped between two moves of one session leaves the stamp as it was. So a session that has had its backend for 100 ms is always listed and reset. After a shorter stay, what such a function set can remain.
 - An unnamed statement is not moved if the `Parse` that should have replaced it was skipped. A `Bind` of it then fails.
-- `tributary-check --seconds 10 --follow --pool 12 --fault restart-postgres --seed 0` breaks no promise, but does too little to tell: it set 33 tokens, of 50 needed. So it is not among the tests.
+- `tributary-check --seconds 10 --follow --pool 12 --fault restart-postgres --seed 0` breaks no promise, but does too little to tell: it set 33 tokens, of 50 needed. With `--kept --fault kill --seed 1`, 8 runs of 11 passed, and the others set 44 to 48. So neither is among the tests.
 - A move in the simulator is not tested, since following is not simulated. The history check has `--pool`.

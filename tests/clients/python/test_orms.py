@@ -14,6 +14,7 @@ import sys
 import tempfile
 import time
 import unittest
+import urllib.request
 
 import psycopg
 
@@ -98,5 +99,30 @@ class Orms(unittest.TestCase):
             self.check_cached_pages(name)
 
 
+class WithAutomaticCaches(unittest.TestCase):
+    """The default. These run last, since the others need shapes to stay uncached until they ask."""
+
+    app = Orms.app
+
+    def check(self, name):
+        follow = ["follow", f"postgres://board@127.0.0.1:{POSTGRES}/board", f"--peer=127.0.0.1:{NODE + 1}"]
+        subprocess.run([os.environ["TRIBUTARY"], *follow, "--auto-cache=on"], check=True)
+        for cache in [row[0] for row in query("SHOW CACHES") if row[0].startswith(name)]:
+            query(f"DROP CACHE {cache}")
+        self.app(name, NODE, "migrate2", "post")
+        expected, before, deadline = self.app(name, POSTGRES, "page"), cached_reads(), time.time() + 60
+        while cached_reads() == before:
+            self.assertLess(time.time(), deadline, f"{name} got no hit")
+            self.assertEqual(self.app(name, NODE, *["page"] * 8), expected * 8)
+        self.app(name, NODE, "post")
+        self.assertEqual(self.app(name, NODE, "page"), self.app(name, POSTGRES, "page"))
+
+
+def cached_reads():
+    with urllib.request.urlopen(f"http://127.0.0.1:{NODE + 2}/metrics") as page:
+        return int(page.read().decode().partition('tributary_follow_reads_total{by="cache"}')[2].split()[0])
+
+
 for orm in os.environ.get("ORMS", "django gorm kysely").split():
-    setattr(Orms, f"test_{orm}", lambda self, orm=orm: self.check(orm))
+    for case in (Orms, WithAutomaticCaches):
+        setattr(case, f"test_{orm}", lambda self, orm=orm: self.check(orm))

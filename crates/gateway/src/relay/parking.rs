@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -18,6 +19,9 @@ use super::pool::{
 };
 use super::{Client, Ended, RelayedSession};
 use crate::session::Name;
+
+/// About a hundred times as long as PostgreSQL takes to list a session's state.
+const BRIEF_STAY: Duration = Duration::from_millis(100);
 
 /// A session's dealings with the pool.
 #[derive(Default)]
@@ -33,6 +37,8 @@ pub struct Tenancy {
     /// Whether its backend may remember a number that it drew from a sequence.
     has_drawn: bool,
     is_asked: bool,
+    /// When it was given its backend, unless that is the one it logged in with.
+    pub seated: Option<Instant>,
 }
 
 impl Tenancy {
@@ -144,15 +150,21 @@ impl<C: Client> RelayedSession<'_, C> {
             self.talk.trail.clues.is_opaque = true;
             return Ok(false);
         }
+        // Listing costs little beside so long a stay, and finds what no survey can.
+        let is_brief = self.tenancy.seated.is_some_and(|it| it.elapsed() < BRIEF_STAY);
+        self.talk.trail.has_gap |= self.talk.trail.has_run && !is_brief;
+        clues.leaves |= self.talk.trail.has_gap;
         if clues.leaves {
             clues.customs.extend(family.customs.lock().iter().cloned());
             clues.customs.extend(self.tenancy.settings.names().cloned());
-            // If it stays pinned, the code that these came from may be gone by the next time.
-            self.talk.trail.clues.add(&Clues { draws: false, ..clues.clone() });
         }
         let customs = clues.leaves.then_some(&clues.customs);
         let must_list = clues.leaves || self.talk.moving.has_changed;
         let is_movable = !must_list || Box::pin(self.list_belongings(family, customs)).await?;
+        if !is_movable {
+            // The code that these came from may be gone by the next time.
+            self.talk.trail.clues.add(&Clues { draws: false, ..clues });
+        }
         if !self.tenancy.is_in_doubt {
             let trail = &mut self.talk.trail;
             (trail.has_lingered, trail.has_run, trail.has_written) = (false, false, false);

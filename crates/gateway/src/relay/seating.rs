@@ -66,7 +66,7 @@ impl<C: Client> RelayedSession<'_, C> {
                     member.aim(Some(&backend)).await;
                     self.replies.buffer.extend_from_slice(&backend.wire.input);
                     backend.wire.input.clear();
-                    self.backend = Some(backend);
+                    (self.backend, self.tenancy.seated) = (Some(backend), Some(Instant::now()));
                     break;
                 }
                 // As when its role has been dropped. Only a setting can be refused, and those come last.

@@ -110,6 +110,11 @@ async fn settings_go_with_their_session_however_they_were_made() {
     run(&one, "SELECT f()").await;
     pair.as_owner("DROP FUNCTION f, inner_most CASCADE").await;
     check("app|5MB|UTC|g").await;
+    let passing = "CREATE FUNCTION h() RETURNS void LANGUAGE sql AS $$ SET work_mem = '3MB' $$";
+    pair.as_owner(passing).await;
+    run(&one, "SELECT h(), pg_sleep(0.1)").await;
+    pair.as_owner("DROP FUNCTION h").await;
+    check("app|3MB|UTC|g").await;
 
     run(&one, "SET work_mem = '6MB'; SET ROLE clerk").await;
     check("clerk|6MB|UTC|g").await;
