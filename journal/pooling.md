@@ -35,7 +35,7 @@ A session that lacks one gets a new backend if the node has the password, and is
 
 ## Figures
 
-One run each of `pgbench -S`, with the pooler on one core and no caches. Tributary was an optimised build with no profile, from before the last three fixes.
+One run each of `pgbench -S`, with the pooler on one core and no caches. Tributary was an optimised build with no profile, from before the last three fixes, and before every handover had a reset.
 
 | | clients | statements a second | of a core | all logged in |
 | --- | --- | --- | --- | --- |
@@ -48,7 +48,7 @@ So the aim, PgBouncer's rate for each core, is missed: we have 59% of it. It has
 ## Known gaps
 
 - The name of a custom setting is missed if only a function has it, and that is dropped before any survey. The value is then lost at a move.
-- A function that is made, called and dropped between two moves of one session leaves the stamp as it was. So a session that has had its backend for 100 ms is always listed and reset. After a shorter stay, what such a function set can remain.
+- A function that is made, called and dropped between two moves of one session leaves the stamp as it was. So a session that has had its backend for 100 ms is always listed. After a shorter stay, what such a function set is lost. It reaches no other session, since a backend is reset at every handover, at the cost of a round trip.
 - An unnamed statement is not moved if the `Parse` that should have replaced it was skipped. A `Bind` of it then fails.
 - `tributary-check --seconds 10 --follow --pool 12 --fault restart-postgres --seed 0` breaks no promise, but does too little to tell: it set 33 tokens, of 50 needed. With `--kept --fault kill --seed 1`, 8 runs of 11 passed, and the others set 44 to 48. So neither is among the tests.
 - A move in the simulator is not tested, since following is not simulated. The history check has `--pool`.

@@ -37,6 +37,8 @@ pub struct Tenancy {
     /// Whether its backend may remember a number that it drew from a sequence.
     has_drawn: bool,
     is_asked: bool,
+    /// Whether it may have run any on its present backend.
+    has_run_code: bool,
     /// When it was given its backend, unless that is the one it logged in with.
     pub seated: Option<Instant>,
 }
@@ -65,6 +67,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let (trail, tenancy) = (&mut self.talk.trail, &mut self.tenancy);
         let Some(member) = &tenancy.member else { return };
         trail.has_run |= !finished.is_inert;
+        tenancy.has_run_code |= !finished.is_inert;
         trail.clues.is_opaque |= finished.effects.defines;
         tenancy.is_stuck &= !(trail.has_lingered || tenancy.is_in_doubt);
         if trail.clues.recalls {
@@ -127,7 +130,9 @@ impl<C: Client> RelayedSession<'_, C> {
     fn vacate(&mut self, member: &Member) {
         let Some(mut backend) = self.backend.take() else { return };
         backend.settings = self.tenancy.settings.clone();
-        if std::mem::take(&mut self.talk.trail.has_gap) {
+        self.talk.trail.has_gap = false;
+        // So that keeping one session's role and settings from the next rests on no reading of code.
+        if std::mem::take(&mut self.tenancy.has_run_code) {
             backend.settings = backend.settings.spoiled().into();
         }
         backend.has_drawn = std::mem::take(&mut self.tenancy.has_drawn);
