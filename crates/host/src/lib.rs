@@ -37,12 +37,14 @@ mod peers;
 mod planted;
 pub mod recycling;
 pub mod shared_bytes;
+mod squeeze;
 pub mod tcp;
 mod tick;
 mod vitals;
 pub mod watch;
 pub mod workers;
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
@@ -90,6 +92,7 @@ struct Inner {
     bug: OnceLock<Bug>,
     hang_ups: OnceLock<tokio::sync::mpsc::Sender<Address>>,
     tick: parking_lot::Mutex<Option<Tick>>,
+    is_network_slow: AtomicBool,
     started: tokio::time::Instant,
 }
 
@@ -106,6 +109,7 @@ impl Host {
             bug: OnceLock::new(),
             hang_ups: OnceLock::new(),
             tick: Default::default(),
+            is_network_slow: false.into(),
             started: tokio::time::Instant::now(),
         }));
         host.spawn(deliver_to_self);

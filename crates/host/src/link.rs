@@ -39,6 +39,8 @@ pub(crate) enum Kind {
     /// [Who the sender is](crate::boots::Tidings). An empty one says nothing, and serves to wake
     /// the connection's writer.
     Tidings,
+    /// Other packets, [compressed](crate::squeeze).
+    Squeezed,
 }
 
 #[derive(Clone)]
@@ -52,7 +54,7 @@ pub(crate) struct Packet {
 impl Packet {
     /// Takes the first packet off `input`, if it is all there.
     pub fn take(input: &mut BytesMut) -> std::io::Result<Option<Packet>> {
-        const KINDS: [Kind; 7] = [
+        const KINDS: [Kind; 8] = [
             Kind::Message,
             Kind::Request,
             Kind::Response,
@@ -60,6 +62,7 @@ impl Packet {
             Kind::Abandoned,
             Kind::Onward,
             Kind::Tidings,
+            Kind::Squeezed,
         ];
         let Some(mut header) = input.get(..HEADER_BYTES) else { return Ok(None) };
         let length = header.get_u32_le() as usize;

@@ -21,6 +21,11 @@ impl Address {
         &self.0
     }
 
+    /// Without its port. Nodes with the same one share a machine.
+    pub fn host(&self) -> &str {
+        self.0.rsplit_once(':').map_or(&self.0, |(host, _)| host)
+    }
+
     /// A command-line tool cannot be called, so it goes by a name without a port.
     pub fn is_a_node(&self) -> bool {
         self.0.contains(':')

@@ -230,7 +230,7 @@ impl Host {
             Kind::Request | Kind::Message => self.0.peers.handle(&link.peer, link, packet),
             Kind::Onward => self.take_onward(link, packet),
             // They concern the connection, whose own task has read them.
-            Kind::Tidings => {}
+            Kind::Tidings | Kind::Squeezed => {}
         }
     }
 

@@ -65,6 +65,8 @@ pub enum Bug {
     WalkEndsEarly,
     /// A mirror passes over the changes of some epochs.
     MirrorGoesStale,
+    /// A frame that names a key does not end its excerpts.
+    ExcerptNeverEnds,
     /// A direct fill reads at the epoch before the one that it answers for.
     DirectFillLags,
     /// The keys that every other epoch changed are not stamped, so their memos go on answering.
@@ -81,6 +83,8 @@ pub enum Bug {
     LeaseNeverRunsOut,
     /// A lease runs from when it was granted, and not from when the node asked.
     LeaseRunsFromAnswer,
+    /// A voter says what is left of leases as if all were of the shortest length.
+    LongLeaseTakenForShort,
     /// One voter is enough to extend a lease.
     LeaseFromMinority,
     /// A node gets a lease back before it shows what settled without it.
@@ -107,7 +111,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 46] = [
+    pub const ALL: [Bug; 48] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -135,6 +139,7 @@ impl Bug {
         Bug::LockOutlivesLease,
         Bug::WalkEndsEarly,
         Bug::MirrorGoesStale,
+        Bug::ExcerptNeverEnds,
         Bug::DirectFillLags,
         Bug::StampsMissed,
         Bug::SubplanGoesStale,
@@ -143,6 +148,7 @@ impl Bug {
         Bug::LeaseForgottenWithNode,
         Bug::LeaseNeverRunsOut,
         Bug::LeaseRunsFromAnswer,
+        Bug::LongLeaseTakenForShort,
         Bug::LeaseFromMinority,
         Bug::LeaseBeforeItsEpoch,
         Bug::LeaseNotWaitedOut,
@@ -187,6 +193,7 @@ impl fmt::Display for Bug {
             Bug::LockOutlivesLease => "lock-outlives-lease",
             Bug::WalkEndsEarly => "walk-ends-early",
             Bug::MirrorGoesStale => "mirror-goes-stale",
+            Bug::ExcerptNeverEnds => "excerpt-never-ends",
             Bug::DirectFillLags => "direct-fill-lags",
             Bug::StampsMissed => "stamps-missed",
             Bug::BoundStandsStill => "bound-stands-still",
@@ -195,6 +202,7 @@ impl fmt::Display for Bug {
             Bug::LeaseForgottenWithNode => "lease-forgotten-with-node",
             Bug::LeaseNeverRunsOut => "lease-never-runs-out",
             Bug::LeaseRunsFromAnswer => "lease-runs-from-answer",
+            Bug::LongLeaseTakenForShort => "long-lease-taken-for-short",
             Bug::LeaseFromMinority => "lease-from-minority",
             Bug::LeaseBeforeItsEpoch => "lease-before-its-epoch",
             Bug::LeaseNotWaitedOut => "lease-not-waited-out",

@@ -34,6 +34,7 @@ use tributary_security::{NodeSecrets, PeerClient, TlsServer};
 
 use crate::boots::Tidings;
 use crate::link::{Kind, Link, Packet, encode, frame};
+use crate::squeeze::Opened;
 use crate::workers::{Socket, Workers};
 use crate::{Address, Host, Lane, Transport};
 
@@ -527,7 +528,7 @@ async fn read_frames(
     mut reader: impl AsyncRead + Unpin,
 ) -> io::Result<()> {
     let (mut input, mut room) = (BytesMut::new(), LEAST_READ_BYTES);
-    let mut sender = Sender::new(hello);
+    let (mut sender, mut opened) = (Sender::new(hello), Opened::default());
     loop {
         if input.capacity() - input.len() < room / 8 {
             input.reserve(room.max(input.len()));
@@ -539,7 +540,7 @@ async fn read_frames(
             }
         }
         link.note_use();
-        while let Some(packet) = Packet::take(&mut input)? {
+        while let Some(packet) = opened.take(&mut input)? {
             if packet.kind == Kind::Tidings && !packet.body.is_empty() {
                 sender.hear(host, link, &packet.body)?;
             }
@@ -622,6 +623,8 @@ async fn write_frames(
 ) -> io::Result<()> {
     let sent = host.metrics().counter("tributary_peer_sent_bytes_total", "Bytes sent to peers.");
     let writes = host.metrics().counter("tributary_peer_writes_total", "Writes to peers' sockets.");
+    let help = "Bytes not sent to peers, by compressing them while the network was slow.";
+    let saved = host.metrics().counter("tributary_peer_saved_bytes_total", help);
     let (mut buffer, mut usual, mut told) = (Vec::new(), 0, 0);
     loop {
         link.queued().await;
@@ -631,6 +634,7 @@ async fn write_frames(
         }
         link.take_queue(&mut buffer);
         check_name(host, link, hello, &buffer)?;
+        saved.add(host.squeeze(link, &mut buffer)? as u64);
         // After the queue was taken, so that they are no older than anything in it.
         if let Some(tidings) = host.0.boots.tell(&mut told) {
             let mut packet = Vec::new();

@@ -454,3 +454,17 @@ async fn a_label_may_be_any_text_and_a_histogram_counts_each_bucket_alone() {
     assert_eq!((&counts[..5], counts.last()), (&[0, 0, 2, 1, 0][..], Some(&1)));
     assert!(host.metrics().render().contains("_count{cache=\"a\\\"b\\n\u{301}\"} 4\n"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_what_crosses_a_slow_network_to_another_machine_is_compressed() {
+    let a = listen("127.0.0.1").await;
+    let (near, far) = (echoing(listen("127.0.0.1").await), echoing(listen("127.0.0.2").await));
+    far.note_round_trip(Duration::from_millis(50));
+    for (millis, peer, is_compressed) in [(1, &far, false), (50, &near, false), (50, &far, true)] {
+        a.note_round_trip(Duration::from_millis(millis));
+        let texts = Vec::from_iter((0..50).map(|it| echo(format!("row {it} ").repeat(40 * it))));
+        let calls = texts.iter().map(|text| a.call(peer.address(), text.clone(), PATIENCE));
+        assert_eq!(futures::future::try_join_all(calls).await.unwrap(), texts);
+        assert_eq!(a.metrics().total("tributary_peer_saved_bytes_total") > 0.0, is_compressed);
+    }
+}
