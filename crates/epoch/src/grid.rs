@@ -116,14 +116,7 @@ mod tests {
         let mut membership = Membership::default();
         for id in (1..=nodes).map(NodeId) {
             let (address, zone) = (format!("h{}:{}", id.0 % hosts, id.0).into(), String::new());
-            let member = Member {
-                id,
-                address,
-                zone,
-                state: NodeState::Up,
-                draining: false,
-                role: Default::default(),
-            };
+            let member = Member::new(id, address, zone);
             membership.amend(&Amendment::Member(member));
         }
         membership

@@ -82,6 +82,11 @@ pub struct Member {
 }
 
 impl Member {
+    /// A store that is up.
+    pub fn new(id: NodeId, address: Address, zone: String) -> Member {
+        Member { id, address, zone, state: NodeState::Up, draining: false, role: NodeRole::Store }
+    }
+
     /// Whether its role allows it a replica of this group.
     pub fn may_hold(&self, group: Group) -> bool {
         self.role == NodeRole::Store || group == Group::Sequencer && self.has_disk()
@@ -94,7 +99,7 @@ impl Member {
 
     /// Its address without the port. Nodes that share one are taken to share a machine.
     pub fn host(&self) -> &str {
-        self.address.as_str().rsplit_once(':').map_or(self.address.as_str(), |(host, _)| host)
+        self.address.host()
     }
 }
 

@@ -71,8 +71,7 @@ mod tests {
     use crate::NodeRole;
 
     fn member(id: u32, address: &str, role: NodeRole) -> Member {
-        let (address, state) = (address.into(), NodeState::Up);
-        Member { id: NodeId(id), address, zone: String::new(), state, draining: false, role }
+        Member { role, ..Member::new(NodeId(id), address.into(), String::new()) }
     }
 
     /// The members' ids afterwards, if it is admitted.

@@ -102,14 +102,7 @@ mod tests {
     async fn a_wait_that_ends_while_it_is_being_looked_at_is_not_overslept() {
         let (mut membership, mut away, id) = (Membership::default(), Away::default(), NodeId(1));
         let (address, zone) = ("n:1".to_owned().into(), String::new());
-        let member = Member {
-            id,
-            address,
-            zone,
-            state: NodeState::Up,
-            draining: false,
-            role: Default::default(),
-        };
+        let member = Member::new(id, address, zone);
         for amendment in [Amendment::Member(member), Amendment::State(id, NodeState::Down)] {
             membership.amend(&amendment);
             away.hear(&membership);

@@ -125,14 +125,7 @@ mod tests {
     fn member(id: u32, per_host: u32, zones: u32) -> Member {
         let host = (id - 1) / per_host;
         let (address, zone) = (format!("host{host}:{id}").into(), format!("zone{}", host % zones));
-        Member {
-            id: NodeId(id),
-            address,
-            zone,
-            state: NodeState::Up,
-            draining: false,
-            role: Default::default(),
-        }
+        Member::new(NodeId(id), address, zone)
     }
 
     fn membership(members: impl IntoIterator<Item = Member>) -> Membership {

@@ -10,14 +10,7 @@ use crate::growth::Growth;
 
 fn member(id: u32, zones: u32) -> Member {
     let (address, zone) = (format!("node{id}:1").into(), format!("zone{}", id % zones));
-    Member {
-        id: NodeId(id),
-        address,
-        zone,
-        state: NodeState::Up,
-        draining: false,
-        role: Default::default(),
-    }
+    Member::new(NodeId(id), address, zone)
 }
 
 fn founded(nodes: u32, zones: u32, shards: usize) -> Membership {

@@ -117,14 +117,8 @@ mod tests {
         for id in (0..NODES).map(NodeId) {
             let (address, zone) = (format!("n:{}", id.0).into(), String::new());
             let state = if id.0 == 7 { NodeState::Down } else { NodeState::Up };
-            membership.amend(&Amendment::Member(Member {
-                id,
-                address,
-                zone,
-                state,
-                draining: false,
-                role: Default::default(),
-            }));
+            membership
+                .amend(&Amendment::Member(Member { state, ..Member::new(id, address, zone) }));
         }
         for id in 0..NODES {
             let replicas = [0, 7, 23].map(|step| NodeId((id + step) % NODES)).into();

@@ -116,15 +116,8 @@ fn founding(member: Member) -> Vec<Amendment> {
 
 impl Model {
     fn new() -> Model {
-        let (address, zone, state) = ("a:1".into(), String::new(), NodeState::Up);
-        let member = Member {
-            id: NodeId(1),
-            address,
-            zone,
-            state,
-            draining: false,
-            role: Default::default(),
-        };
+        let (address, zone) = ("a:1".into(), String::new());
+        let member = Member::new(NodeId(1), address, zone);
         let found = Request::Found(founding(member));
         let mut model = Model {
             store: MemoryStore::new(),

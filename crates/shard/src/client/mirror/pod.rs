@@ -100,14 +100,7 @@ mod tests {
         let mut membership = Membership::default();
         for id in (1..=nodes).map(NodeId) {
             let (address, zone) = (format!("n:{}", id.0).into(), format!("z{}", id.0 % zones));
-            let member = Member {
-                id,
-                address,
-                zone,
-                state: NodeState::Up,
-                draining: false,
-                role: Default::default(),
-            };
+            let member = Member::new(id, address, zone);
             membership.amend(&Amendment::Member(member));
         }
         membership
