@@ -18,7 +18,7 @@ use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::state::State;
 use crate::timeline::Frames;
-use crate::{Epoch, FetchError, Frame};
+use crate::{Epoch, FetchError, Frame, LEASE};
 
 /// Old frames are sent in pages of about this size, so that no one reply holds a link for long.
 pub(crate) const PAGE_WEIGHT: usize = 1 << 20;
@@ -115,7 +115,9 @@ pub(crate) async fn frames(
     request: FetchFrames,
 ) -> Result<Frames, FetchError> {
     // Pages are large, and the next peers are the sequencer's voters, whom everyone is waiting for.
-    let (host, leeway, mut error) = (&node.host, node.leeway(), FetchError::Unreachable);
+    // If the network is what makes one late, asking for more copies would make it later.
+    let leeway = node.leeway() + 4 * (node.lease.length() - LEASE);
+    let (host, mut error) = (&node.host, FetchError::Unreachable);
     let (mut peers, mut calls) = (peers.iter(), FuturesUnordered::new());
     loop {
         calls.extend(peers.next().map(|peer| host.call(peer, request, TIMEOUT + 2 * leeway)));

@@ -22,7 +22,7 @@ use tributary_host::workers::wake_at;
 use tributary_host::{Address, Bug, Counter, Histogram, Host, Responder};
 use tributary_replica::Postmark;
 
-use crate::lease::holders::Holders;
+use crate::lease::holders::{self, Holders};
 use crate::lease::register::{Note, Roll};
 use crate::lease::{HowFar, Lease};
 use crate::line::Line;
@@ -309,7 +309,8 @@ impl Node {
         if self.host.has_bug(Bug::LeaseForgottenWithNode) {
             holders.keep_only(|node| membership.node(node).is_some());
         }
-        for node in holders.strike_off(&membership, arrived, now) {
+        let patience = holders::patience(&membership, relay.is_busy());
+        for node in holders.strike_off(&membership, (arrived, patience), now) {
             tracing::info!(node = node.0, "ending a lease, so that writes go on without the node");
             self.struck_off.increment();
         }
@@ -416,7 +417,8 @@ impl Node {
         self.act(|_, _| ());
         let core = self.core.lock();
         let holders = core.holders.as_ref().filter(|_| core.relay.is_leading())?;
-        Some((holders.roll(), holders.next_call(Instant::now())))
+        let roll = holders.roll(self.newest.get(), &self.membership.current.load());
+        Some((roll, holders.next_call(Instant::now())))
     }
 
     pub fn take_note(&self, voter: Address, roll: &Roll, note: Note) {

@@ -1,7 +1,7 @@
 //! The root's part: who may hold a lease, and so which epoch has settled.
 //!
 //! A node is put on the roll once the tree answers for it. It is struck off when it holds up an epoch and
-//! waiting would be in vain: its lease has run out, or it is down, or it has had [`LONGEST_WAIT`]. Any other
+//! waiting would be in vain: its lease has run out, or it is down, or it has had its [`patience`]. Any other
 //! is waited for, be it changing parents or busy with a very large write, so that its hits go on. A node
 //! that is called slow, or is forgotten, is struck off at once.
 //!
@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use tributary_host::Address;
 
 use super::LEASE;
+use super::length::{self, FEW_NODES, LONGEST};
 use super::register::{Note, Roll};
 use crate::relay::messages::{Account, NodeSet};
 use crate::relay::{CUT_OFF, HEARTBEAT, LONGEST_RESPITE};
@@ -23,6 +24,8 @@ use crate::{Epoch, Membership, NodeId};
 /// The writes that waited are still answered within a statement's default timeout.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 const _: () = assert!(LONGEST_RESPITE.as_millis() < LONGEST_WAIT.as_millis());
+/// In the largest cluster, the children of a relay that has failed still have time to find another.
+const SHORTEST_WAIT: Duration = Duration::from_millis(350);
 /// A node that has outlasted a wait is for this long given only the length of a lease. Otherwise each large write
 /// would stop all others for as long, and as vainly.
 const PROBATION: Duration = Duration::from_secs(30);
@@ -30,6 +33,13 @@ const PROBATION: Duration = Duration::from_secs(30);
 const INQUIRY: Duration = Duration::from_millis(20);
 /// Stands for whoever was on an earlier root's roll and is not on this one's. No node has this id.
 const STRANGERS: NodeId = NodeId(0);
+
+/// For how long a node that keeps renewing may hold an epoch up. Stalls add up over nodes, and of a thousand some
+/// are always behind. So each has a share of the longest wait, unless all are busy with a very large write.
+pub(crate) fn patience(membership: &Membership, is_busy: bool) -> Duration {
+    let nodes = if is_busy { 0 } else { membership.live_nodes().len() as u32 };
+    (LONGEST_WAIT * FEW_NODES / nodes.max(FEW_NODES)).max(SHORTEST_WAIT)
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Standing {
@@ -135,7 +145,8 @@ impl Holders {
         all.filter(|(_, holder)| holder.standing == Standing::OnRoll)
     }
 
-    pub fn roll(&self) -> Roll {
+    /// `membership` is no older than `known`. Until that is the inherited epoch, an earlier root may have known more.
+    pub fn roll(&self, known: Epoch, membership: &Membership) -> Roll {
         let awaited = self.on_roll().filter(|(_, holder)| holder.shown < self.reached);
         Roll {
             version: (self.term, self.number),
@@ -143,6 +154,7 @@ impl Holders {
             holders: self.on_roll().map(|(node, _)| node).collect(),
             floor: self.floor(),
             awaited: awaited.map(|(node, _)| node).collect(),
+            longest: if known < self.inherited { LONGEST } else { length::longest(membership) },
         }
     }
 
@@ -185,7 +197,7 @@ impl Holders {
     pub fn strike_off(
         &mut self,
         membership: &Membership,
-        arrived: Option<Instant>,
+        (arrived, patience): (Option<Instant>, Duration),
         now: Instant,
     ) -> Vec<NodeId> {
         self.outlasted.retain(|_, when| now < *when + PROBATION);
@@ -196,7 +208,7 @@ impl Holders {
             let is_live = live.peek() == Some(&node);
             let is_late = holder.shown < self.reached;
             let is_last = is_late && holder.shown <= self.settled;
-            if is_last && arrived.is_some_and(|at| now >= self.deadline(*node, at)) {
+            if is_last && arrived.is_some_and(|at| now >= self.deadline(*node, at, patience)) {
                 self.outlasted.insert(*node, now);
                 struck.push(*node);
             } else if membership.is_slow(*node)
@@ -215,8 +227,8 @@ impl Holders {
     }
 
     /// By when a node must show an epoch that `arrived` then. After an election it first has to find the root.
-    fn deadline(&self, node: NodeId, arrived: Instant) -> Instant {
-        let wait = if self.outlasted.contains_key(&node) { LEASE } else { LONGEST_WAIT };
+    fn deadline(&self, node: NodeId, arrived: Instant, patience: Duration) -> Instant {
+        let wait = if self.outlasted.contains_key(&node) { LEASE } else { patience };
         (arrived + wait).max(self.elected + CUT_OFF / 2)
     }
 

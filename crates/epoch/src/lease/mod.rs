@@ -8,6 +8,7 @@
 //! | [`holders`] | the root | makes the *roll* of who may hold one, and says which epoch has settled |
 //! | [`register`] | each voter | extends the leases of those on the roll, and says how long the others' have left |
 //! | [`renewal`] | each node | asks a majority of the voters to extend its own |
+//! | [`length`] | each node | says for how long, by the tick and the network's delay |
 //! | [`Lease`] | each node | what a read checks |
 //! | [`floor`] | a node without one | asks the root what has settled |
 //! | [`aside`] | a node that would hold writes up | asks to do without one |
@@ -23,6 +24,7 @@
 pub(crate) mod aside;
 pub(crate) mod floor;
 pub(crate) mod holders;
+pub(crate) mod length;
 pub(crate) mod register;
 pub(crate) mod renewal;
 pub(crate) mod rolls;
@@ -41,7 +43,7 @@ use crate::relay::CUT_OFF;
 use crate::relay::messages::NodeSet;
 use crate::{Epoch, NodeId, Unreachable};
 
-/// Writes wait this long for a node that has failed, and a node that stalls for less loses nothing.
+/// The shortest and usual [`length`]. Writes wait this long for a node that has failed, and a node that stalls for less loses nothing.
 pub const LEASE: Duration = Duration::from_millis(250);
 /// Two renewals in a row may fail.
 const RENEWAL: Duration = Duration::from_millis(80);
@@ -58,6 +60,10 @@ impl Time {
     #[inline]
     fn get(&self) -> Duration {
         Duration::from_nanos(self.0.load(Acquire))
+    }
+
+    fn set(&self, time: Duration) {
+        self.0.store(time.as_nanos() as u64, Release);
     }
 
     fn raise(&self, time: Duration) {
@@ -82,6 +88,8 @@ requests! {
 pub(crate) struct Lease {
     host: Host,
     until: Time,
+    /// What it last asked for, which also sets how patient the node is with the network.
+    length: Time,
     /// This node shows every epoch that had settled by then, by the root's word.
     assured: Time,
     /// For how long it has run with neither. A pause does not count, since it says nothing of the others.
@@ -99,10 +107,11 @@ impl Lease {
     pub fn new(host: Host) -> Lease {
         let help = "Times that this node had no lease, and asked the sequencer what has settled.";
         let asked = host.metrics().counter("tributary_lease_questions_total", help);
-        let (until, assured, adrift, changed, should_ask) = Default::default();
+        let (until, length, assured, adrift, changed, should_ask) = Default::default();
         Lease {
             host,
             until,
+            length,
             assured,
             adrift,
             is_leaving: false.into(),
@@ -140,13 +149,17 @@ impl Lease {
         self.present.load().contains(node)
     }
 
-    /// A majority has extended it, none of them before `asked`.
-    fn extend(&self, asked: Duration) {
+    pub fn length(&self) -> Duration {
+        self.length.get().max(LEASE)
+    }
+
+    /// A majority has extended it by at least `length`, none of them before `asked`.
+    fn extend(&self, asked: Duration, length: Duration) {
         let start = match self.host.has_bug(Bug::LeaseRunsFromAnswer) {
             true => self.host.boot_clock(),
             false => asked,
         };
-        self.until.raise(start + LEASE - LEASE / DRIFT);
+        self.until.raise(start + length - length / DRIFT);
         self.note_running(Duration::ZERO);
     }
 

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use tributary_host::{Address, Bug, Host, requests};
 use tributary_replica::Status;
 
+use super::length::scaled;
 use super::{LEASE, RENEWAL};
 use crate::relay::CUT_OFF;
 use crate::relay::messages::NodeSet;
@@ -30,6 +31,8 @@ pub(crate) struct Roll {
     pub floor: Epoch,
     /// The holders that an epoch is waiting for, of whom the root wants news.
     pub awaited: NodeSet,
+    /// No lease may be longer, and none has been under this root or an earlier one.
+    pub longest: Duration,
 }
 
 /// A voter's answer to a roll, which it now goes by.
@@ -48,6 +51,8 @@ pub(crate) struct Note {
 pub(crate) struct Plea {
     pub node: NodeId,
     pub shown: Epoch,
+    /// See [`length`](super::length).
+    pub length: Duration,
     /// It has one, and can keep up. A node that is heard but cannot hear goes on asking too.
     pub is_worth_a_wait: bool,
     /// See [`aside`](super::aside).
@@ -64,6 +69,8 @@ pub(crate) struct Extend(pub Vec<Plea>);
 pub(crate) struct Extension {
     pub voters: Vec<Address>,
     pub granted: NodeSet,
+    /// Whoever asked for more has got this much.
+    pub longest: Duration,
     /// All whose leases it has just extended. A relay that drops out of these has failed.
     pub present: NodeSet,
     /// By the latest pleas of all nodes.
@@ -81,6 +88,8 @@ struct Entry {
     floor: Epoch,
     /// The last plea that was granted, and when.
     granted: Option<(Plea, Instant)>,
+    /// When all its leases will have run out. The last may be shorter than the one before.
+    until: Option<Instant>,
 }
 
 pub(crate) struct Register {
@@ -112,9 +121,7 @@ impl Register {
             self.entries.entry(node).or_default().floor = roll.floor;
         }
         // One that comes back onto the roll gets a new floor, so a lease that has run out leaves nothing to keep.
-        let is_running =
-            |entry: &Entry| entry.granted.as_ref().is_some_and(|it| now < it.1 + LEASE);
-        self.entries.retain(|node, entry| roll.holders.contains(*node) || is_running(entry));
+        self.entries.retain(|node, entry| roll.holders.contains(*node) || entry.until > Some(now));
         let since = old.filter(|(old, _)| old.voters == roll.voters).map_or(now, |it| it.1);
         // One that has fallen silent is called down by then.
         self.troubled.retain(|_, (_, said)| now < *said + CUT_OFF);
@@ -128,17 +135,22 @@ impl Register {
 
     fn left(&self, roll: &Roll, since: Instant, now: Instant) -> Duration {
         let others = self.entries.iter().filter(|(node, _)| !roll.holders.contains(**node));
-        let known = others.filter_map(|(_, entry)| Some(entry.granted.as_ref()?.1));
-        let unknown = Some(since).filter(|_| !self.host.has_bug(Bug::RestartedVoterForgetsLeases));
+        let known = others.filter_map(|(_, entry)| entry.until);
+        let unknown = Some(since + self.believed(roll.longest))
+            .filter(|_| !self.host.has_bug(Bug::RestartedVoterForgetsLeases));
         let last =
             known.chain(unknown).max().filter(|_| !self.host.has_bug(Bug::LeaseNotWaitedOut));
-        last.map_or(Duration::ZERO, |last| (last + LEASE).saturating_duration_since(now))
+        last.map_or(Duration::ZERO, |last| last.saturating_duration_since(now))
+    }
+
+    fn believed(&self, length: Duration) -> Duration {
+        if self.host.has_bug(Bug::LongLeaseTakenForShort) { LEASE } else { length }
     }
 
     fn running(&self, roll: &Roll, now: Instant) -> Vec<(NodeId, Epoch)> {
         let granted =
             roll.awaited.iter().filter_map(|node| self.entries.get(&node)?.granted.as_ref());
-        let running = granted.filter(|(plea, at)| plea.is_worth_a_wait && now < *at + LEASE);
+        let running = granted.filter(|(plea, at)| plea.is_worth_a_wait && now < *at + plea.length);
         running.map(|(plea, _)| (plea.node, plea.shown)).collect()
     }
 
@@ -149,26 +161,29 @@ impl Register {
     }
 
     pub fn extend(&mut self, pleas: &[Plea], replica: &Status, now: Instant) -> Option<Extension> {
-        let Roll { voters, holders, .. } = self.current(replica)?.clone();
+        let Roll { voters, holders, longest, .. } = self.current(replica)?.clone();
         let mut granted = NodeSet::default();
         for plea in pleas {
             match plea.stands_aside || !plea.stuck.is_empty() {
                 true => self.troubled.insert(plea.node, (plea.clone(), now)),
                 false => self.troubled.remove(&plea.node),
             };
+            let length = self.believed(plea.length.min(longest));
             let Some(entry) = self.entries.get_mut(&plea.node) else { continue };
             let is_on_roll =
                 holders.contains(plea.node) || self.host.has_bug(Bug::EndedLeaseExtended);
             let is_current =
                 plea.shown >= entry.floor || self.host.has_bug(Bug::LeaseBeforeItsEpoch);
             if is_on_roll && is_current {
-                entry.granted = Some((plea.clone(), now));
+                entry.granted = Some((Plea { length, ..plea.clone() }, now));
+                entry.until = entry.until.max(Some(now + length));
                 granted.insert(plea.node);
             }
         }
         let lately = self.entries.values().filter_map(|entry| entry.granted.as_ref());
-        let present = lately.filter(|(_, at)| now < *at + 2 * RENEWAL).map(|(plea, _)| plea.node);
+        let present = lately.filter(|(plea, at)| now < *at + scaled(2 * RENEWAL, plea.length));
+        let present = present.map(|(plea, _)| plea.node);
         let stuck = self.troubled.values().flat_map(|(plea, _)| &plea.stuck).copied().collect();
-        Some(Extension { voters, granted, present: present.collect(), stuck })
+        Some(Extension { voters, granted, longest, present: present.collect(), stuck })
     }
 }

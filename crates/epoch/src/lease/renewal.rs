@@ -10,11 +10,13 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
-use tributary_host::{Address, Bug, Responder, requests, watch};
+use tributary_host::{Address, Bug, CallError, Gauge, Responder, requests, watch};
 
+use super::length::{self, Delays, FEW_NODES, scaled};
 use super::register::{Extend, Extension, Plea};
 use super::{LEASE, RENEWAL, aside};
 use crate::node::Node;
@@ -24,7 +26,7 @@ use crate::stoppage::Stuck;
 use crate::{Membership, NodeId};
 
 /// So many neighbouring ids share a deputy. A cluster of no more nodes has none.
-const BLOCK: u32 = 16;
+const BLOCK: u32 = FEW_NODES;
 /// A deputy asks once in each renewal. After this long there is still time to do without it.
 const DEPUTY_PATIENCE: Duration = Duration::from_millis(130);
 /// Several from each node of a block. Whoever is turned away asks the voters.
@@ -33,8 +35,8 @@ const MOST_WAITING: usize = 4 * BLOCK as usize;
 /// What a majority of the voters made of a plea.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Verdict {
-    /// If they granted it: how long it had waited at the deputy before they were asked.
-    granted_after: Option<Duration>,
+    /// If they granted it: how long it had waited at the deputy before they were asked, and the lease's length.
+    granted: Option<(Duration, Duration)>,
     present: NodeSet,
     stuck: Vec<Stuck>,
 }
@@ -50,6 +52,8 @@ struct Renewer {
     node: Arc<Node>,
     /// See [`Extension::present`].
     present: watch::Sender<NodeSet>,
+    delays: Mutex<Delays>,
+    length: Gauge,
 }
 
 pub(crate) fn start(node: &Arc<Node>) {
@@ -57,7 +61,10 @@ pub(crate) fn start(node: &Arc<Node>) {
     node.host.on_request(move |_, plea: Plea, responder| {
         _ = sender.try_send((plea, host.boot_clock(), Some(responder)));
     });
-    let renewer = Arc::new(Renewer { node: node.clone(), present: Default::default() });
+    let help = "How long a lease this node asks for. It grows on a large cluster's slow network.";
+    let length = node.host.metrics().gauge("tributary_lease_seconds", help);
+    let (present, delays) = Default::default();
+    let renewer = Arc::new(Renewer { node: node.clone(), present, delays, length });
     node.host.spawn(watch_relays(node.clone(), renewer.present.subscribe()));
     node.host.spawn_punctual(renewer.run(pleas));
 }
@@ -85,10 +92,12 @@ impl Renewer {
     async fn run(self: Arc<Self>, mut pleas: mpsc::Receiver<Waiting>) {
         let (host, mut shunned_until) = (&self.node.host, Instant::now());
         loop {
-            let began = Instant::now();
+            let (began, length) = (Instant::now(), self.choose_length());
+            let patience = scaled(DEPUTY_PATIENCE, length);
             let deputy = deputy(self.node.id, &self.node.membership.current.load());
-            if let Some(deputy) = deputy.filter(|_| pleas.is_empty() && began >= shunned_until) {
-                if !self.ask_deputy(&deputy).await {
+            let deputy = deputy.filter(|_| pleas.is_empty());
+            if let Some(deputy) = deputy.as_ref().filter(|_| began >= shunned_until) {
+                if !self.ask_deputy(deputy, patience).await {
                     shunned_until = Instant::now() + LEASE;
                 }
             } else {
@@ -97,10 +106,21 @@ impl Renewer {
                 // Writes would wait for a lease that began after its holder had died.
                 waiting.retain(|(.., caller)| !caller.as_ref().is_some_and(Responder::is_forsaken));
                 host.spawn_punctual(self.clone().ask_voters(waiting));
-                sleep(RENEWAL).await;
+                // A deputy keeps the pace of the shortest lease, which any of its block may have.
+                sleep(if deputy.is_some() { scaled(RENEWAL, length) } else { RENEWAL }).await;
             }
-            self.node.lease.note_running(began.elapsed().min(DEPUTY_PATIENCE));
+            self.node.lease.note_running(began.elapsed().min(patience));
         }
+    }
+
+    fn choose_length(&self) -> Duration {
+        let (Node { host, lease, membership, .. }, delays) = (&*self.node, *self.delays.lock());
+        let wanted = delays.wanted(host.tick().map_or(Duration::ZERO, |tick| tick.period));
+        let length = wanted.min(length::longest(&membership.current.load()));
+        host.note_round_trip(delays.usual);
+        lease.length.set(length);
+        self.length.set(length.as_secs_f64());
+        length
     }
 
     fn plea(&self) -> Plea {
@@ -108,22 +128,26 @@ impl Renewer {
             self.node.lease.is_held() && !self.node.sequencer.replicas.is_hampered();
         let (stands_aside, stuck) =
             (aside::is_wanted(&self.node), self.node.standstills.own.load().to_vec());
-        Plea { node: self.node.id, shown: self.node.shown(), is_worth_a_wait, stands_aside, stuck }
+        let (node, shown, length) = (self.node.id, self.node.shown(), self.node.lease.length());
+        Plea { node, shown, length, is_worth_a_wait, stands_aside, stuck }
     }
 
     /// Returns whether it answered in time. It does so only when it next asks, which sets the pace.
-    async fn ask_deputy(&self, deputy: &Address) -> bool {
+    async fn ask_deputy(&self, deputy: &Address, patience: Duration) -> bool {
         let asked = self.node.host.boot_clock();
-        let call = self.node.host.call(deputy, self.plea(), DEPUTY_PATIENCE);
-        let Ok(verdict) = call.await else { return false };
-        self.take(verdict, asked);
-        true
+        let call = self.node.host.call(deputy, self.plea(), patience);
+        let verdict = call.await;
+        if verdict.as_ref().is_err_and(|error| *error == CallError::TimedOut) {
+            self.delays.lock().note(patience - RENEWAL);
+        }
+        verdict.map(|verdict| self.take(verdict, asked)).is_ok()
     }
 
-    fn take(&self, Verdict { granted_after, present, stuck }: Verdict, asked: Duration) {
+    fn take(&self, Verdict { granted, present, stuck }: Verdict, asked: Duration) {
         self.node.standstills.hear(stuck);
-        if let Some(wait) = granted_after {
-            self.node.lease.extend(asked + wait);
+        if let Some((wait, length)) = granted {
+            self.node.lease.extend(asked + wait, length);
+            self.delays.lock().note(self.node.host.boot_clock().saturating_sub(asked + wait));
         }
         if *self.present.borrow() != present {
             self.node.lease.present.store(Arc::new(present.clone()));
@@ -152,8 +176,9 @@ impl Renewer {
             for (plea, since, caller) in waiting.extract_if(.., |it| outcome(&it.0).is_some()) {
                 let mut present = NodeSet::default();
                 answers.iter().for_each(|answer| present.merge(&answer.present));
-                let granted_after = (outcome(&plea) == Some(true)).then(|| asked - since);
-                let verdict = Verdict { granted_after, present, stuck: answers[0].stuck.clone() };
+                let length = answers.iter().map(|it| it.longest).fold(plea.length, Duration::min);
+                let granted = (outcome(&plea) == Some(true)).then(|| (asked - since, length));
+                let verdict = Verdict { granted, present, stuck: answers[0].stuck.clone() };
                 match caller {
                     Some(caller) => caller.reply(verdict),
                     None => self.take(verdict, since),
