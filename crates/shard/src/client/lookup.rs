@@ -260,7 +260,7 @@ impl Lookup<'_> {
         Ok(windows)
     }
 
-    /// A window that this node fetched a moment ago, rolled to the epoch, unless it is now short.
+    /// A window that this node has fetched before, rolled to the epoch, unless it is now short.
     async fn recall(&self, ranges: &[KeyRange]) -> Option<Vec<Window>> {
         let (&Target::Source(source), [range]) = (&self.target, ranges) else { return None };
         let (label, window) =
@@ -277,7 +277,12 @@ impl Lookup<'_> {
 
     fn remember(&self, ranges: &[KeyRange], windows: &[Window]) {
         if let (&Target::Source(source), [range], [window]) = (&self.target, ranges, windows) {
-            self.lookups.mirrors.remember(self.cluster(), source, range, self.epoch, window);
+            // Where a replica is here, the store's cache has the quiet keys.
+            let shard = self.cluster().membership().shard_of(key::shard_hash_encoded(&range.key));
+            let is_far = self.class != ReadClass::Uncached
+                && !self.lookups.fetcher.service.has_replica(shard);
+            let (name, found) = ((source, range), (self.epoch, window));
+            self.lookups.mirrors.remember(self.cluster(), name, found, is_far);
         }
     }
 

@@ -26,7 +26,11 @@ impl Lookups {
         ranges: &[KeyRange],
         taker: &mut impl Taker,
     ) -> Lacking {
-        let lacking = self.mirrors.lend(&self.fetcher.cluster, (source.id, epoch), ranges, taker);
+        let (cluster, at) = (&self.fetcher.cluster, (source.id, epoch));
+        let mut lacking = self.mirrors.lend(cluster, at, ranges, taker);
+        if let [range] = ranges {
+            lacking.retain(|_| !self.mirrors.lend_excerpt(cluster, at, range, taker));
+        }
         if let lent @ 1.. = ranges.len() - lacking.len() {
             self.note_demand(source, ranges, lent);
             self.fetcher.service.count_lookups(ReadClass::Fill, lent);

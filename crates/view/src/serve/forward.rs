@@ -28,6 +28,7 @@ use crate::keeping::Keeping;
 use crate::key::Key;
 use crate::owners::{Handover, Home};
 use crate::policy::POPULAR;
+use crate::published::Published;
 use crate::request::{At, Formats, Request, Served};
 
 /// After this long, a reader stops waiting for a busy owner and fills the key itself.
@@ -36,6 +37,8 @@ const PATIENCE: Duration = Duration::from_millis(250);
 const LAST_PATIENCE: Duration = Duration::from_secs(1);
 /// The owner carries on with a read for this long, or to the end if its fill may be kept.
 const LONGEST_FILL: Duration = Duration::from_secs(2);
+/// A fill that takes longer costs several hops, so it is better made once, by its owner.
+const LIGHT_FILL: Duration = Duration::from_micros(200);
 /// A larger result is not sent to another node, which fills the key itself.
 const MOST_BYTES: usize = 4 << 20;
 
@@ -117,7 +120,8 @@ impl Forwarder {
     ) -> Result<Option<SqlResult<Answer>>, Unheard> {
         let is_adrift = self.keeping.cluster.is_adrift();
         let is_better_here = request.cache.fill_cost.is_below_a_hop()
-            || self.keeping.is_self_sufficient(request.cache);
+            || self.keeping.is_self_sufficient(request.cache)
+            || self.is_worth_an_excerpt(request.cache);
         if is_better_here || request.formats.has_ranks || is_adrift {
             return Ok(None);
         }
@@ -125,7 +129,18 @@ impl Forwarder {
         Ok(response.map(|reply| Ok(self.accept(request, key, reply?, reads, out))))
     }
 
-    /// The same of an owner that was [`Unheard`], however slow it is known to be.
+    /// Whether a busy cache's fills are light, and lack one key that another node has. Fetching that takes one
+    /// call, as asking the owner does. But it leaves an excerpt here, so the key's later reads take none.
+    fn is_worth_an_excerpt(&self, cache: &Published) -> bool {
+        let cost = &cache.fill_cost;
+        cache.is_flat
+            && cost.may_be_direct()
+            && cost.direct().time() < LIGHT_FILL
+            && (f32::MIN_POSITIVE..=1.0).contains(&cost.calls())
+            && (cache.wagers.are_spent() || self.keeping.is_thrifty_with(cache))
+    }
+
+    /// [`Self::ask_owner`], of an owner that was [`Unheard`], however slow it is known to be.
     pub(super) async fn insist(
         &self,
         request: &Request<'_>,

@@ -91,6 +91,7 @@ impl Feeder {
     fn account(&mut self) {
         let size = self.copy.read().size();
         self.mirrors.account(std::mem::replace(&mut self.accounted, size), size);
+        self.mirrors.fit_excerpts();
     }
 
     /// Moves the label towards the newest epoch. `None` if the source is gone.

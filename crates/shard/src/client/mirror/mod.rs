@@ -19,13 +19,13 @@
 
 mod block;
 mod copy;
+mod excerpts;
 mod feed;
 mod loan;
 mod news;
 mod plan;
 mod pod;
 mod probe;
-mod recent;
 mod seed;
 mod survey;
 
@@ -35,7 +35,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tributary_host::{Counter, Gauge, Metrics};
 use tributary_schema::SourceId;
@@ -85,7 +85,7 @@ pub(super) struct Mirrors {
     /// Keys that were looked up together with others, here or further down the survey's tree, and
     /// have yet to be reported.
     demand: RwLock<FxHashMap<SourceId, AtomicU64>>,
-    recent: Mutex<recent::Recent>,
+    excerpts: excerpts::Excerpts,
     bytes: AtomicUsize,
     /// It gives up as much of its cache as the mirrors take.
     store: Arc<dyn Store>,
@@ -96,6 +96,7 @@ struct Meters {
     bytes: Gauge,
     missing: Gauge,
     lookups: Counter,
+    excerpt_loans: Counter,
     corrupt: Counter,
 }
 
@@ -106,6 +107,7 @@ impl Mirrors {
         probe::answer_probes(fetcher.clone(), mirrors.clone());
         seed::answer_seeders(&fetcher.host, mirrors.clone());
         survey::start_surveys(fetcher.clone(), mirrors.clone());
+        fetcher.host.spawn(excerpts::hear_frames(fetcher.clone(), mirrors.clone()));
         mirrors
     }
 
@@ -116,13 +118,17 @@ impl Mirrors {
                 .gauge("tributary_mirror_missing_blocks", "Blocks that mirrors have yet to get."),
             lookups: metrics
                 .counter("tributary_mirror_lookups_total", "Key lookups that mirrors answered."),
+            excerpt_loans: metrics.counter(
+                "tributary_excerpt_lookups_total",
+                "Key lookups answered with rows that were fetched from another node earlier.",
+            ),
             corrupt: metrics.counter(
                 "tributary_mirror_corrupt_total",
                 "Blocks of mirrors that were found to be wrong, and thrown away.",
             ),
         };
-        let (held, demand, recent, bytes) = Default::default();
-        Self { config, held, demand, recent, bytes, store, meters }
+        let (held, demand, excerpts, bytes) = Default::default();
+        Self { config, held, demand, excerpts, bytes, store, meters }
     }
 
     pub fn of(&self, source: SourceId) -> Option<Arc<Mirror>> {

@@ -107,7 +107,6 @@ impl Surveyor {
             }
             let plan = self.plan.lock().clone();
             self.follow(&plan.unwrap_or_default());
-            self.mirrors.forget_unused();
         }
     }
 
