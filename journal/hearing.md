@@ -31,7 +31,7 @@ are tens of thousands a second at three replicas.
 
 1. **A hot key's changes ride.** The limit of 2 KiB was for a key, so exactly the keys that everyone holds went over it, and everyone pulled them.
    Now small changes ride however many there are, up to 128 KiB.
-2. **A node rolls a busy key's window instead of fetching it again** (`shard/src/client/mirror/recent.rs`). A page of comments that gets
+2. **A node rolls a busy key's window instead of fetching it again** (now one use of [excerpts](excerpts.md)). A page of comments that gets
    more than a pageful between two reads is read again each time, although the node has just heard every row. The window is kept for two
    seconds. The other way was to narrow the window inside the dataflow, but operators do not keep the entries that this would need.
 3. **Rolling rebuilds no row that is past the window's end**, and a pack is read into tables that are reused.

@@ -199,6 +199,7 @@ catches! {
     catches_a_fill_that_races_a_write: "fill-not-rolled-forward" under "none" breaks "Heals",
     catches_a_parked_result_that_forgets: "parked-changes-lost" under "none" breaks "Prefix",
     catches_a_mirror_that_goes_stale: "mirror-goes-stale" under "none" breaks "Prefix",
+    catches_an_excerpt_that_outlasts_a_change: "excerpt-never-ends" under "none --thrifty --nodes 5" breaks "OwnWrites",
     catches_a_reply_that_is_repeated_after_a_change: "stamps-missed" under "none --thrifty" breaks "OwnWrites",
     catches_a_direct_fill_that_lags: "direct-fill-lags" under "none --cache-memory 64KiB" breaks "OwnWrites",
     catches_an_old_disk_that_votes: "recovery-skipped" under "old-disk-lagging" breaks "Durable",

@@ -14,7 +14,7 @@ use tributary_value::{SqlResult, SqlState, Value};
 use crate::pools::{CACHED, MS, NETWORK, UNCACHED, WRITE, root, stage_with, top_relay};
 use crate::stage::Stage;
 
-const QUESTIONS: &str = "tributary_lease_questions_total";
+pub const QUESTIONS: &str = "tributary_lease_questions_total";
 
 async fn stage(nodes: usize, bug: Option<Bug>) -> Stage {
     stage_with(Layout { nodes, shards: 1, bug, ..Layout::default() }).await
@@ -42,7 +42,7 @@ fn bystanders(fleet: &Fleet) -> Vec<usize> {
 }
 
 /// A node with no replica, whose loss costs no group anything.
-fn outsider(fleet: &Fleet) -> usize {
+pub fn outsider(fleet: &Fleet) -> usize {
     let membership = fleet.membership().unwrap();
     let is_outside = |id: &NodeId| membership.groups().all(|(_, group)| !group.involves(*id));
     // The first ones relay.
@@ -211,6 +211,22 @@ async fn a_node_gets_no_lease_before_it_has_what_settled_without_it() {
 }
 
 /// The node's lease is from three of the five voters. One of those restarts, and makes a majority with the other two.
+pub async fn voter_restarts(stage: &Stage, meanwhile: impl Future) -> usize {
+    let (fleet, root, node) = (&stage.fleet, root(&stage.fleet), outsider(&stage.fleet));
+    let voters = fleet.membership().unwrap().sequencer().replicas.clone();
+    let votes = |it: &usize| voters.iter().any(|id| fleet.machine_of(*id) == Some(*it));
+    let voters = Vec::from_iter(bystanders(fleet).into_iter().filter(votes));
+    let (voter, unreached) = (voters[0], [root, voters[1]].map(|it| fleet.address(it)));
+    fleet.network.partition(&[fleet.address(node)], &unreached);
+    meanwhile.await;
+    let fault = async {
+        fleet.network.isolate(&fleet.address(node));
+        fleet.kill(voter);
+        fleet.boot(voter);
+    };
+    misses(fleet, (root, node), fault).await
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_voter_that_restarts_allows_for_the_leases_that_it_has_forgotten() {
     let story = async |bug| {
@@ -220,19 +236,7 @@ async fn a_voter_that_restarts_allows_for_the_leases_that_it_has_forgotten() {
             // Or its parent would wait for it for most of its lease.
             layout.config.cluster.epochs.settle_deadline = 20 * MS;
             let stage = stage_with(layout).await;
-            let (fleet, root, node) = (&stage.fleet, root(&stage.fleet), outsider(&stage.fleet));
-            let voters = fleet.membership().unwrap().sequencer().replicas.clone();
-            let votes = |it: &usize| voters.iter().any(|id| fleet.machine_of(*id) == Some(*it));
-            let voters = Vec::from_iter(bystanders(fleet).into_iter().filter(votes));
-            let (voter, unreached) = (voters[0], [root, voters[1]].map(|it| fleet.address(it)));
-            fleet.network.partition(&[fleet.address(node)], &unreached);
-            sleep((2000 + offset) * MS).await;
-            let fault = async {
-                fleet.network.isolate(&fleet.address(node));
-                fleet.kill(voter);
-                fleet.boot(voter);
-            };
-            missed += misses(fleet, (root, node), fault).await;
+            missed += voter_restarts(&stage, sleep((2000 + offset) * MS)).await;
         }
         missed
     };
