@@ -92,7 +92,7 @@ impl Pod {
 mod tests {
     use std::collections::BTreeSet;
 
-    use tributary_epoch::{Amendment, NodeState};
+    use tributary_epoch::Amendment;
 
     use super::*;
 
