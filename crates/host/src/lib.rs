@@ -58,7 +58,7 @@ pub use message::{Address, CallError, Lane, Message, Request};
 pub use metrics::{Buckets, Counter, Gauge, Histogram, MetricName, Metrics};
 pub use peers::{Call, Responder};
 pub use planted::Bug;
-pub use tick::Tick;
+pub use tick::{Tick, Traffic};
 pub use vitals::Vitals;
 
 /// The part of a host that differs between production and simulation.
@@ -93,6 +93,7 @@ struct Inner {
     hang_ups: OnceLock<tokio::sync::mpsc::Sender<Address>>,
     tick: parking_lot::Mutex<Option<Tick>>,
     is_network_slow: AtomicBool,
+    traffic: parking_lot::Mutex<Traffic>,
     started: tokio::time::Instant,
 }
 
@@ -110,6 +111,7 @@ impl Host {
             hang_ups: OnceLock::new(),
             tick: Default::default(),
             is_network_slow: false.into(),
+            traffic: Default::default(),
             started: tokio::time::Instant::now(),
         }));
         host.spawn(deliver_to_self);
