@@ -151,6 +151,8 @@ survives! {
     crash_of_postgresql: "--follow --fault restart-postgres --seed 0",
     postgresql_cut_off: "--follow --fault cut-postgres --seed 0",
     cache_nodes_in_front_of_postgresql: "--follow --fault autoscale --seed 0",
+    kept_results_and_a_kill: "--follow --kept --fault kill --seed 0",
+    kept_results_and_migrations: "--follow --kept --fault migrate --seed 0",
     a_dropped_slot: "--follow --fault drop-slot --seed 0",
     foreign_keys_upstream: "--follow --fault kill --seed 1 --foreign-keys",
     migrations_upstream: "--follow --fault migrate --seed 0",
