@@ -1,6 +1,7 @@
 //! Rows that a node has fetched from others, and keeps for its fills.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use tokio::time::sleep;
 use tributary_host::Bug;
@@ -25,7 +26,7 @@ async fn stage(memory: usize, bug: Option<Bug>) -> Stage {
     let mut layout = Layout { nodes: 4, bug, ..Layout::default() };
     let config = &mut layout.config;
     (config.cache_memory, config.lookup_memory) = (4 << 10, memory);
-    (config.survey_every, config.thresholds.keeping_burst) = (100 * MS, 0 * MS);
+    (config.survey_every, config.thresholds.keeping_burst) = (100 * MS, Duration::ZERO);
     let stage = Stage::spread_out_from(layout).await;
     let rows = "INSERT INTO users VALUES (1, 'ann'), (2, 'bo');
         INSERT INTO votes SELECT t, v FROM generate_series(0, 999) t, generate_series(1, 5) v;
