@@ -51,7 +51,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 **Large clusters** ([a map](scale.md), [cache nodes](cache-nodes.md), and the [first](first-large-runs.md), [second](second-large-runs.md) and [third](tenth-of-the-target.md) runs)
 
 - [Small changes ride with their notices](riders.md), [cheaper frames](frames.md), and [a slower pace](idle-cost.md)
-- [Mirrors and pods](mirrors.md), [a fill that calls many nodes](wide-fills.md), and [one gatherer for a site-wide ranking](gatherer.md)
+- [Mirrors and pods](mirrors.md), [excerpts](excerpts.md), [a fill that calls many nodes](wide-fills.md), and [one gatherer for a site-wide ranking](gatherer.md)
 - [The lease](lease.md), by which a pool sees its own writes
 - [Failing over in a third of a second](quick-failover.md)
 - [A slow machine slows only itself](slow-machines.md), and [connections and the balancer](connections.md)

@@ -49,9 +49,22 @@ We expected `epoch` to shrink. `Relay` went from 31 fields to 25, but the crate 
 
 A hit reads `CLOCK_BOOTTIME` once, at `Execute`. Once for each look at the sockets would be cheaper still, but is wrong: a request can arrive between the look and the read.
 
+## On a slow network
+
+[On 1,000 nodes](tenth-of-the-target.md) a fifth had no lease, and an epoch took 2.5 s to settle. We blamed the lapses. But a lapsed lease holds a write up for only 250 ms, and in the two generators' logs that we read, most writes were visible within about a second.
+The 2.5 s is close to the 3 s for which a node that *keeps* renewing was waited for, and of a thousand, one is always behind. So longer leases alone would probably have made it worse. Three things changed, all only beyond 16 nodes:
+
+- **Each node asks for its own length** (`length.rs`): eight ticks, or eight times its renewals' worst recent delay, from 250 to 750 ms. Its patience with its deputy follows, and so does the silence that sends its children to another relay.
+  With one length in the roll, a healthy node's death would have cost as much as a congested one's. The roll has only the longest, which a voter with no record must assume.
+- **The 3 s are shared among the nodes:** 1.2 s on 40, and 350 ms from 138 up, except beside a very large write. With the longest lease, a laggard then costs a write 1.1 s. Its own reads pay, by asking the root.
+- **A node with a long lease waits longer for the frames that it fetches.** It used to ask all five voters for the same megabyte soon after its parent, and again each second. Sockets to the slowest machine had 3.7 MB queued.
+
+Renewals and frames already had connections of their own. The queue that they shared with replies was the network's, so we send less, and gave nothing priority.
+
+Simulated, 48 nodes with 40 to 70 ms each way now lose no lease, and none goes round its deputy (`sim/tests/sim/congestion.rs`). The three changes were not measured apart, or on real machines.
+
 ## For what comes next
 
-- **The length is a constant.** A lease needs a round trip of under 165 ms to a majority. If the tick is to stretch it, put the length in the roll, and have a voter with no record answer with the longest that there can be.
 - **Failover in 400 ms.** A dead root's lease runs out during the election, so its successor waits one round of the voters and no more. That round can overlap the first epoch.
   A voter with no record says that a whole lease is left, counted from its first roll. That costs 250 ms only if it is needed for the majority.
 - **A cache node** is an ordinary holder. To say goodbye it need only stop renewing and then tell the voters, which is not built: a clean stop costs writes as much as a death. It should not be a deputy in its first minute.

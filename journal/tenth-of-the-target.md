@@ -60,3 +60,11 @@ It is no collapse. When reads fell to 50,000 a second, the writes that had queue
 
 None of these was tried: a lease that lengthens with the tick; deputies that also ask what has settled; a root that sends each frame to fewer relays; voters on machines of their own.
 Placement knows zones but not machines, so the five voters were on three.
+
+## The questions for the next runs
+
+Since then nodes keep [excerpts](excerpts.md), compress on a slow network, and [lengthen their leases](lease.md#on-a-slow-network). Over loopback a byte costs next to nothing and no lease is late, so only many machines can say what those gain.
+
+1. With a thirteenth of the replies' bytes, do 40 servers hold 4M reads and 60,000 writes a second? If not, are their cores now full while the tunnel is not, and with what?
+2. Do 1,000 nodes take 60,000 writes beside 200,000 reads from cold? That needs an epoch to settle in about 1.3 s, where it took 2.5. Do the laggards that now lose their leases sooner swamp the root with questions?
+3. Is every promise still kept through the loss of a server, of the sequencer's leader and of a zone?

@@ -28,4 +28,4 @@ At first it did so for every caller. But one that has the shard forwards a read 
 - *One owner in each clique for each caller.* That makes three peers of eleven, but a key is then kept three times, and half of the forwarded reads are hits at their owner.
 
 What is left to try is mirroring the sources at which fills start, where they fit, and moving clients or leaders off the busiest node.
-On 40 servers the first thing to saturate was the network, with forwarded replies of about 5 KB each. So compressing those is worth trying first.
+On 40 servers the first thing to saturate was the network, with forwarded replies of about 5 KB each. [Excerpts](excerpts.md) came of that.
