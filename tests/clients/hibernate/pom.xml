@@ -19,6 +19,11 @@
       <artifactId>flyway-database-postgresql</artifactId>
       <version>11.14.1</version>
     </dependency>
+    <dependency>
+      <groupId>org.liquibase</groupId>
+      <artifactId>liquibase-core</artifactId>
+      <version>4.33.0</version>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

@@ -1,0 +1,1 @@
+ALTER TABLE migrate_topics DROP views;

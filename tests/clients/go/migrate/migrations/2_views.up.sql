@@ -1,0 +1,1 @@
+ALTER TABLE migrate_topics ADD views integer NOT NULL DEFAULT 5;
