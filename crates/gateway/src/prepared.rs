@@ -39,6 +39,8 @@ pub struct Prepared {
     /// The time zone that it was bound in, unless that was UTC, and whether that could matter.
     pub zone: Option<Zone>,
     pub reads_zone: bool,
+    /// See [`Bound::spells_interval`].
+    pub spells_interval: bool,
     /// Whether a `timestamptz` literal has no offset, and the zone that such a one is read in for
     /// good, once a session has given the statement a name.
     pub has_local_literal: bool,
@@ -146,6 +148,7 @@ impl Prepared {
         let Bound {
             statement,
             reads_zone,
+            spells_interval,
             has_local_literal,
             named_zones,
             constants,
@@ -155,6 +158,7 @@ impl Prepared {
             None => Bound {
                 statement: Statement::Nothing { tag: "" },
                 reads_zone: false,
+                spells_interval: false,
                 has_local_literal: false,
                 named_zones: Vec::new(),
                 constants: Constants::default(),
@@ -184,6 +188,7 @@ impl Prepared {
             certain_error: constants.error(&[]).map(Box::new),
             constants,
             locked_tables,
+            spells_interval,
             reads_zone: reads_zone || params.iter().any(|ty| is_instant(*ty)),
             parsed,
             catalog,

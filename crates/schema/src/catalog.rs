@@ -89,6 +89,11 @@ impl Catalog {
         })
     }
 
+    /// What any role that `pg_roles` lists may do.
+    pub fn access_of(&self, role: &str) -> SqlResult<crate::Access> {
+        crate::role::access_of(role, &self.roles)
+    }
+
     /// Never a table of claims.
     pub fn table_named(&self, name: &str) -> Option<&Arc<Table>> {
         self.tables.values().find(|table| !table.hidden && table.name == name)

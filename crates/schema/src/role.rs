@@ -3,6 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use tributary_value::{SqlError, SqlResult, SqlState};
 
 /// The administrator that every cluster has. It is not in the catalog, so no statement can lock it out.
 pub const BUILT_IN_ROLE: &str = "tributary";
@@ -42,6 +43,14 @@ pub struct Role {
     pub access: Access,
     /// SCRAM-SHA-256, in PostgreSQL's format. Without one, the role cannot log in.
     pub verifier: Option<Secret>,
+}
+
+/// The level of the built-in role, of a level by its own name, or of one of `roles`.
+pub(crate) fn access_of(name: &str, roles: &crate::Map<String, Role>) -> SqlResult<Access> {
+    let built_in = if name == BUILT_IN_ROLE { Some(Access::Admin) } else { Access::named(name) };
+    roles.get(name).map(|role| role.access).or(built_in).ok_or_else(|| {
+        SqlError::new(SqlState::UNDEFINED_OBJECT, format!("role \"{name}\" does not exist"))
+    })
 }
 
 /// Text that `Debug` does not show.

@@ -158,7 +158,10 @@ relations! {
         character_maximum_length: Int4, numeric_precision: Int4, numeric_precision_radix: Int4,
         numeric_scale: Int4, datetime_precision: Int4, collation_name: Name, udt_catalog: Name,
         udt_schema: Name, udt_name: Name, is_identity: Varchar, identity_generation: Varchar,
-        is_generated: Varchar, generation_expression: Varchar,
+        is_generated: Varchar, generation_expression: Varchar, identity_start: Varchar,
+        identity_increment: Varchar, identity_maximum: Varchar, identity_minimum: Varchar,
+        identity_cycle: Varchar, domain_catalog: Name, domain_schema: Name, domain_name: Name,
+        character_set_name: Name,
     }
     "information_schema.table_constraints" = 13005 {
         constraint_catalog: Name, constraint_schema: Name, constraint_name: Name,
@@ -168,14 +171,47 @@ relations! {
     "information_schema.key_column_usage" = 13006 {
         constraint_catalog: Name, constraint_schema: Name, constraint_name: Name,
         table_catalog: Name, table_schema: Name, table_name: Name, column_name: Name,
-        ordinal_position: Int4,
+        ordinal_position: Int4, position_in_unique_constraint: Int4,
     }
     "information_schema.constraint_column_usage" = 13007 {
         table_catalog: Name, table_schema: Name, table_name: Name, column_name: Name,
         constraint_catalog: Name, constraint_schema: Name, constraint_name: Name,
     }
+    "information_schema.referential_constraints" = 13008 {
+        constraint_catalog: Name, constraint_schema: Name, constraint_name: Name,
+        unique_constraint_catalog: Name, unique_constraint_schema: Name,
+        unique_constraint_name: Name, match_option: Varchar, update_rule: Varchar,
+        delete_rule: Varchar,
+    }
+    "information_schema.sequences" = 13009 {
+        sequence_catalog: Name, sequence_schema: Name, sequence_name: Name, data_type: Varchar,
+        numeric_precision: Int4, numeric_precision_radix: Int4, numeric_scale: Int4,
+        start_value: Varchar, minimum_value: Varchar, maximum_value: Varchar, increment: Varchar,
+        cycle_option: Varchar,
+    }
+    "information_schema.check_constraints" = 13010 {
+        constraint_catalog: Name, constraint_schema: Name, constraint_name: Name,
+        check_clause: Varchar,
+    }
+    "pg_catalog.pg_user" = 12007 {
+        usename: Name, usesysid: Oid, usecreatedb: Bool, usesuper: Bool, userepl: Bool,
+        usebypassrls: Bool, passwd: Text, valuntil: Timestamptz, useconfig: TEXTS,
+    }
 
     // These list what cannot exist here, and so are empty.
+    "information_schema.routines" = 13011 {
+        specific_catalog: Name, specific_schema: Name, specific_name: Name, routine_catalog: Name,
+        routine_schema: Name, routine_name: Name, routine_type: Varchar, data_type: Varchar,
+        routine_definition: Varchar,
+    }
+    "information_schema.triggers" = 13012 {
+        trigger_catalog: Name, trigger_schema: Name, trigger_name: Name,
+        event_manipulation: Varchar, event_object_catalog: Name, event_object_schema: Name,
+        event_object_table: Name, action_statement: Varchar, action_timing: Varchar,
+    }
+    "information_schema.domains" = 13013 {
+        domain_catalog: Name, domain_schema: Name, domain_name: Name, data_type: Varchar,
+    }
     "pg_catalog.pg_auth_members" = 1261 {
         roleid: Oid, member: Oid, grantor: Oid, admin_option: Bool,
     }
@@ -270,7 +306,7 @@ relations! {
         oid: Oid, opfmethod: Oid, opfname: Name, opfnamespace: Oid, opfowner: Oid,
     }
     "pg_catalog.pg_partitioned_table" = 3350 {
-        partrelid: Oid, partclass: OIDS,
+        partrelid: Oid, partclass: OIDS, partstrat: Char,
     }
     "pg_catalog.pg_proc" = 1255 {
         oid: Oid, proname: Name, pronamespace: Oid, proowner: Oid, prolang: Oid, prokind: Char,

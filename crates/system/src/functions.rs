@@ -6,9 +6,9 @@ use tributary_schema::{
 use tributary_sql::{Viewpoint, quoted, type_in};
 use tributary_value::{CatalogCall, Named, SqlError, SqlResult, SqlState, Type, Value, meter};
 
-use crate::enums;
 use crate::objects::{self, Kind, OWNER, PUBLIC, Relation, SCHEMAS, schema_oid};
 use crate::pg_catalog::UTF8;
+use crate::{enums, privileges};
 
 /// About what it takes to describe one relation.
 const RELATION_STEPS: u64 = 500;
@@ -61,6 +61,7 @@ pub fn call(call: CatalogCall, args: &[Value], catalog: &Viewpoint) -> SqlResult
             let escaped = text(0).replace('\'', "''").replace('\\', r"\\");
             format!("{}'{escaped}'", if escaped.contains('\\') { "E" } else { "" }).into()
         }
+        HasPrivilege(kind) => privileges::has(kind, text(0), &args[1], text(2), catalog)?.into(),
         Refuse => return Err(SqlError::unsupported(text(0))),
     })
 }
@@ -158,7 +159,7 @@ fn lookup(named: Named, text: &str, catalog: &Viewpoint) -> SqlResult<Option<i64
 }
 
 /// An oid may also be written as a number.
-fn required(named: Named, text: &str, catalog: &Viewpoint) -> SqlResult<i64> {
+pub fn required(named: Named, text: &str, catalog: &Viewpoint) -> SqlResult<i64> {
     if let Ok(oid) = text.parse::<u32>() {
         return Ok(oid.into());
     }
@@ -169,7 +170,7 @@ fn required(named: Named, text: &str, catalog: &Viewpoint) -> SqlResult<i64> {
     })
 }
 
-fn name_of(named: Named, oid: i64, catalog: &Viewpoint) -> SqlResult<Option<String>> {
+pub fn name_of(named: Named, oid: i64, catalog: &Viewpoint) -> SqlResult<Option<String>> {
     Ok(match named {
         Named::Type => type_of(oid, catalog).map(|ty| enums::spelled(ty, -1, catalog)),
         Named::Schema => {

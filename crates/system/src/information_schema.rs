@@ -1,12 +1,14 @@
 //! The rows of `information_schema`.
 
-use tributary_schema::{Field, Identity, Table};
+use tributary_schema::{Field, Identity, Reference, Sequence, Table};
 use tributary_sql::Viewpoint;
 use tributary_value::Type;
 
 use crate::enums;
 use crate::functions::{or_why_not, view_definition};
-use crate::objects::{Attribute, Constraint, Kind, PUBLIC, Relation, SCHEMAS};
+use crate::objects::{
+    Attribute, Constraint, Kind, PUBLIC, Relation, SCHEMAS, action, column_number, constraints,
+};
 use crate::record::{Record, record};
 use crate::{DATABASE, USER};
 
@@ -15,11 +17,87 @@ pub fn records(name: &str, relations: &[Relation], catalog: &Viewpoint) -> Vec<R
         let schema = |(name, _): (&str, i64)| record! { catalog_name: DATABASE, schema_name: name, schema_owner: USER };
         return SCHEMAS.map(schema).into();
     }
-    let about = |relation: &Relation| {
-        let records = about(relation, name, catalog).into_iter();
-        records.map(|record| place(relation.schema, relation.name).and(record)).collect::<Vec<_>>()
+    let about = |relation: &Relation| match (name, &relation.kind) {
+        ("sequences", Kind::Sequence(known)) if known.identity.is_none() => {
+            vec![sequence(known, catalog)]
+        }
+        ("referential_constraints", Kind::Table(_, all)) => {
+            all.iter().filter_map(|known| foreign_key(known, catalog)).collect()
+        }
+        ("check_constraints", Kind::Table(table, all)) => {
+            all.iter().filter_map(|known| check(table, known, catalog)).collect()
+        }
+        _ => {
+            let records = about(relation, name, catalog).into_iter();
+            records.map(|record| place(relation.schema, relation.name).and(record)).collect()
+        }
     };
     relations.iter().flat_map(about).collect()
+}
+
+fn sequence(sequence: &Sequence, catalog: &Viewpoint) -> Record {
+    let (ty, range) = (catalog.sequence_type(sequence), catalog.sequence_range(sequence));
+    dimensions(&Field { name: String::new(), ty, modifier: -1 }).and(record! {
+        sequence_catalog: DATABASE, sequence_schema: PUBLIC, sequence_name: sequence.name.as_str(),
+        data_type: ty.to_string(), start_value: sequence.first.to_string(),
+        minimum_value: range.start().to_string(), maximum_value: range.end().to_string(),
+        increment: sequence.increment.to_string(), cycle_option: "NO",
+    })
+}
+
+/// Of the column with this `number`, if it is an identity.
+fn identity(kind: &Kind, number: i64, catalog: &Viewpoint) -> Option<Record> {
+    let Kind::Table(table, _) = kind else { return None };
+    let (column, _) = table.visible_columns().find(|it| column_number(table, it.0) == number)?;
+    let sequence = catalog.sequence_of(table.id, column)?;
+    let range = catalog.sequence_range(sequence);
+    Some(record! {
+        identity_start: sequence.first.to_string(), identity_increment: sequence.increment.to_string(),
+        identity_minimum: range.start().to_string(), identity_maximum: range.end().to_string(),
+    })
+}
+
+fn named(constraint: &Constraint) -> Record {
+    record! { constraint_catalog: DATABASE, constraint_schema: PUBLIC, constraint_name: constraint.name }
+}
+
+fn check(table: &Table, constraint: &Constraint, catalog: &Viewpoint) -> Option<Record> {
+    let condition = or_why_not(constraint.condition(table, catalog)?);
+    Some(named(constraint).and(record! { check_clause: format!("({condition})") }))
+}
+
+/// The key of `table` that has just these columns, in any order.
+fn key_on<'a>(
+    table: &'a Table,
+    columns: &[usize],
+    catalog: &'a Viewpoint,
+) -> Option<Constraint<'a>> {
+    constraints(table, catalog).into_iter().find(|key| {
+        matches!(key.kind, "p" | "u")
+            && key.columns.len() == columns.len()
+            && columns.iter().all(|it| key.columns.contains(it))
+    })
+}
+
+/// Where the parent's key has what a foreign key has at `position`. Both count from 1.
+fn position_in_key(constraint: &Constraint, position: i64, catalog: &Viewpoint) -> Option<i64> {
+    let (parent, Reference { columns, .. }) = constraint.references?;
+    let mut key = key_on(parent, columns, catalog)?.columns.into_iter().zip(1..);
+    Some(key.find(|(column, _)| *column == columns[position as usize - 1])?.1)
+}
+
+fn foreign_key(constraint: &Constraint, catalog: &Viewpoint) -> Option<Record> {
+    let (parent, Reference { columns, rules, .. }) = constraint.references?;
+    let key = key_on(parent, columns, catalog);
+    // A unique index is no constraint.
+    let key = key.map(|key| key.name).filter(|name| !catalog.texts.indexes.contains_key(*name));
+    let rule = |reaction| action(reaction).1.unwrap_or("NO ACTION");
+    Some(named(constraint).and(record! {
+        unique_constraint_catalog: key.and(Some(DATABASE)), unique_constraint_name: key,
+        unique_constraint_schema: key.and(Some(PUBLIC)),
+        match_option: if rules.is_match_full { "FULL" } else { "NONE" },
+        update_rule: rule(rules.on_update), delete_rule: rule(rules.on_delete),
+    }))
 }
 
 fn place(schema: &str, table: &str) -> Record {
@@ -42,17 +120,28 @@ fn about(relation: &Relation, name: &str, catalog: &Viewpoint) -> Vec<Record> {
             vec![record! { view_definition: or_why_not(view_definition(view, catalog)) }]
         }
         ("columns", _) => {
-            relation.attributes(catalog).into_iter().map(|it| column(it, catalog)).collect()
+            let describe = |it: Attribute| {
+                let identity =
+                    it.identity.and_then(|_| identity(&relation.kind, it.number, catalog));
+                column(it, catalog).and(identity.unwrap_or(record! {}))
+            };
+            relation.attributes(catalog).into_iter().map(describe).collect()
         }
-        (_, Kind::Table(table, constraints)) => {
-            constraints.iter().flat_map(|known| about_constraint(table, known, name)).collect()
-        }
+        (_, Kind::Table(table, constraints)) => constraints
+            .iter()
+            .flat_map(|known| about_constraint(table, known, name, catalog))
+            .collect(),
         _ => Vec::new(),
     }
 }
 
-fn about_constraint(table: &Table, constraint: &Constraint, name: &str) -> Vec<Record> {
-    let named = || record! { constraint_catalog: DATABASE, constraint_schema: PUBLIC, constraint_name: constraint.name };
+fn about_constraint(
+    table: &Table,
+    constraint: &Constraint,
+    name: &str,
+    catalog: &Viewpoint,
+) -> Vec<Record> {
+    let named = || named(constraint);
     let column = |table: &Table, column: &usize| {
         named().and(record! { table_name: table.name.as_str(), column_name: table.columns[*column].name.as_str() })
     };
@@ -73,7 +162,8 @@ fn about_constraint(table: &Table, constraint: &Constraint, name: &str) -> Vec<R
             let columns = constraint.columns.iter().zip(1_i64..);
             columns
                 .map(|(known, position)| {
-                    column(table, known).and(record! { ordinal_position: position })
+                    let in_key = position_in_key(constraint, position, catalog);
+column(table, known).and(record! { ordinal_position: position, position_in_unique_constraint: in_key })
                 })
                 .collect()
         }
@@ -102,7 +192,7 @@ fn column(
         is_nullable: yes_or_no(!not_null), data_type: data_type, udt_catalog: DATABASE,
         udt_schema: enums::schema(field.ty), udt_name: enums::name(field.ty, catalog),
         is_identity: yes_or_no(identity.is_some()), identity_generation: generation,
-        is_generated: "NEVER",
+        is_generated: "NEVER", identity_cycle: "NO",
     })
 }
 

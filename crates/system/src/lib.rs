@@ -10,6 +10,7 @@ mod functions;
 mod information_schema;
 mod objects;
 mod pg_catalog;
+mod privileges;
 mod record;
 #[cfg(test)]
 mod tests;

@@ -144,7 +144,7 @@ pub fn near<'a>(oid: i64, catalog: &'a Viewpoint) -> SqlResult<Vec<Relation<'a>>
     }
 }
 
-fn constraints<'a>(table: &'a Table, catalog: &'a Viewpoint) -> Vec<Constraint<'a>> {
+pub fn constraints<'a>(table: &'a Table, catalog: &'a Viewpoint) -> Vec<Constraint<'a>> {
     let new = |name: &'a str, kind, columns: &[usize]| Constraint {
         oid: 0,
         name,

@@ -17,6 +17,7 @@ use crate::{DATABASE, USER, dependencies, enums};
 const PG_CATALOG: i64 = SCHEMAS[0].1;
 const DEFAULT_COLLATION: i64 = 100;
 const C_COLLATION: i64 = 950;
+pub const DATABASE_OID: i64 = 5;
 pub const UTF8: i64 = 6;
 const METHODS: [(&str, i64); 7] = [
     ("heap", 2),
@@ -50,10 +51,11 @@ let collations = [("default", DEFAULT_COLLATION), ("C", C_COLLATION), ("POSIX", 
 collations.map(|(name, oid)| record! { oid: oid, collname: name, collnamespace: PG_CATALOG, collowner: OWNER, collencoding: -1_i64 }).into()
 }
 "pg_database" => vec![record! {
-    oid: 5_i64, datname: DATABASE, datdba: OWNER, encoding: UTF8, datlocprovider: "c",
+    oid: DATABASE_OID, datname: DATABASE, datdba: OWNER, encoding: UTF8, datlocprovider: "c",
     datallowconn: true, datconnlimit: -1_i64, datcollate: "C", datctype: "C",
 }],
 "pg_roles" => roles(catalog),
+"pg_user" => users(catalog),
 "pg_depend" => dependencies::all(relations, catalog),
 "pg_extension" => vec![dependencies::extension()],
 "pg_auth_members" => {
@@ -94,6 +96,16 @@ fn roles(catalog: &Viewpoint) -> Vec<Record> {
     };
     let built_in = [(OWNER, USER, Access::Admin, true)].into_iter().chain(levels);
     built_in.chain(users).map(record).collect()
+}
+
+/// The roles that can log in.
+fn users(catalog: &Viewpoint) -> Vec<Record> {
+    let user = |oid: i64, name: &str, access| {
+        record! { usename: name, usesysid: oid, usesuper: access == Access::Admin, passwd: "********" }
+    };
+    let others = catalog.roles.iter().filter(|(_, role)| role.verifier.is_some());
+    let others = others.map(|(name, role)| user(role_oid(role), name, role.access));
+    [user(OWNER, USER, Access::Admin)].into_iter().chain(others).collect()
 }
 
 /// The rows of `name` that describe one relation.

@@ -86,6 +86,17 @@ pub enum CatalogCall {
     QuoteLiteral,
     /// `(construct: text, any value)`. Fails with `0A000`.
     Refuse,
+    /// `(role: name, object: text or oid, privileges: text) -> boolean`.
+    HasPrivilege(Securable),
+}
+
+/// What a role may have privileges on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Securable {
+    Database,
+    Schema,
+    Table,
+    Sequence,
 }
 
 impl AmbientCall {

@@ -34,7 +34,7 @@ mod types;
 mod value;
 pub mod wire;
 
-pub use ambient::{Advisory, Ambient, AmbientCall, CatalogCall};
+pub use ambient::{Advisory, Ambient, AmbientCall, CatalogCall, Securable};
 pub use datetime::zone::{Zone, ZoneOp};
 pub use enumeration::Enum;
 pub use error::{Cause, SqlError, SqlResult, SqlState, Subject};

@@ -162,6 +162,11 @@ impl Type {
         if let Type::Enum(oid) = self.element().unwrap_or(self) { Some(oid) } else { None }
     }
 
+    /// Whether it is `interval`, or an array of that.
+    pub fn has_intervals(self) -> bool {
+        self.element().unwrap_or(self) == Type::Interval
+    }
+
     pub fn is_integer(self) -> bool {
         matches!(self, Type::Int2 | Type::Int4 | Type::Int8)
     }

@@ -3,10 +3,10 @@
 use bytes::{BufMut, BytesMut};
 use tributary_schema::Field;
 use tributary_value::wire::{self, Format};
-use tributary_value::{Row, SqlError, SqlResult, SqlState, Type, Zone, panics};
+use tributary_value::{Row, SqlError, SqlResult, SqlState, Type, panics};
 
+use super::Style;
 use super::frontend::Body;
-use super::is_instant;
 
 /// The messages that have no body.
 #[derive(Clone, Copy)]
@@ -155,26 +155,28 @@ impl Output {
         appended.inspect_err(|_| self.0.truncate(start))
     }
 
-    /// Rewrites the text of each `timestamptz` for a session in `zone`, in the rows from `start` on.
-    /// Rows are encoded for UTC, so that all sessions can share the cached ones.
+    /// Rewrites the text of times in a session's `style`, in the rows from `start` on.
     #[inline]
     pub fn localize(
         &mut self,
         start: usize,
         fields: &[Field],
         formats: &[Format],
-        zone: Option<&Zone>,
+        style: &Style,
     ) -> SqlResult<()> {
-        let Some(zone) = zone else { return Ok(()) };
+        if style.is_default() {
+            return Ok(());
+        }
         let is_local =
-            |i: usize| is_instant(fields[i].ty) && formats.get(i) != Some(&Format::Binary);
+            |i: usize| style.changes(fields[i].ty) && formats.get(i) != Some(&Format::Binary);
         if !(0..fields.len()).any(is_local) {
             return Ok(());
         }
         let rows = self.0[start..].to_vec();
         self.0.truncate(start);
         self.encode(|out| {
-            messages(&rows).for_each(|row| out.local_row(Body(&row[7..]), fields, &is_local, zone));
+            messages(&rows)
+                .for_each(|row| out.local_row(Body(&row[7..]), fields, &is_local, style));
         })
     }
 
@@ -184,7 +186,7 @@ impl Output {
         mut row: Body,
         fields: &[Field],
         is_local: &dyn Fn(usize) -> bool,
-        zone: &Zone,
+        style: &Style,
     ) {
         self.message(b'D', |out| {
             out.put_u16(fields.len() as u16);
@@ -195,7 +197,7 @@ impl Output {
                 // It is left in UTC, which its text says.
                 match is_local(i).then(|| Body(written).value(field.ty, Format::Text)) {
                     Some(Ok(value)) => {
-                        wire::write_field(out, &zone.print(&value), field.ty, Format::Text);
+                        wire::write_field(out, &style.print(&value), field.ty, Format::Text);
                     }
                     Some(Err(_)) | None => out.put_slice(written),
                 }
@@ -278,7 +280,16 @@ mod tests {
         let fields = [Field { name: "at".into(), ty: Type::Timestamptz, modifier: 0 }];
         let mut out = Output::default();
         out.rows(&[vec![past_the_last], vec![Value::Timestamp(0)]], &fields, &[]).unwrap();
-        out.localize(0, &fields, &[], Some(&Zone::named("Europe/Berlin").unwrap())).unwrap();
+        out.localize(
+            0,
+            &fields,
+            &[],
+            &Style {
+                zone: Some(tributary_value::Zone::named("Europe/Berlin").unwrap()),
+                ..Style::default()
+            },
+        )
+        .unwrap();
         let texts: Vec<_> =
             messages(&out.0).map(|row| String::from_utf8_lossy(&row[11..])).collect();
         assert_eq!(texts, ["294277-01-01 00:00:00+00", "2000-01-01 01:00:00+01"]);

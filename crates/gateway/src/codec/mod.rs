@@ -5,12 +5,14 @@
 
 mod backend;
 mod frontend;
+mod style;
 mod unsent;
 
 use tributary_value::Type;
 
 pub use backend::{Output, RowDescription, Signal, Tag, messages, put_string};
 pub use frontend::{Body, HEADER_BYTES, message_size, violation};
+pub use style::Style;
 pub use unsent::{Pool, Room, Unsent};
 
 /// A larger message needs room in a budget that all connections share.

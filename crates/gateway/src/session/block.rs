@@ -315,10 +315,11 @@ impl Blocks {
         Ok(())
     }
 
-    /// Whether it was bound for this catalog and, if that matters, for this time zone.
+    /// Whether it was bound for this catalog and, if that matters, for this time zone and `IntervalStyle`.
     pub fn is_current(&self, prepared: &Prepared, settings: &Settings) -> bool {
         prepared.catalog.version == self.catalog_version()
             && (!prepared.reads_zone || prepared.zone.as_ref() == settings.zone())
+            && !(prepared.spells_interval && settings.style().has_iso_intervals)
     }
 }
 

@@ -14,7 +14,7 @@ use tributary_query::{CopyIn, CopyOut, Outlet};
 use tributary_schema::{Catalog, CopyFormat, CopyFrom, CopyOptions, Field};
 use tributary_sql::Statement;
 use tributary_value::heap::{Account, Claim};
-use tributary_value::{Row, SqlError, SqlResult, SqlState, Zone, meter};
+use tributary_value::{Row, SqlError, SqlResult, SqlState, meter};
 
 use super::block::Blocks;
 use super::caller::Caller;
@@ -25,7 +25,7 @@ use super::set::apply_set_config;
 use super::settings::COPY_IN_BATCHES;
 use super::{Canceller, Done};
 use crate::Shared;
-use crate::codec::{Output, Signal, Tag, is_instant};
+use crate::codec::{Output, Signal, Style, Tag};
 use crate::prepared::Prepared;
 use crate::wire::attend;
 
@@ -158,8 +158,8 @@ impl Copier<'_> {
         }
         let canceller = self.caller.interrupts.canceller().clone();
         self.caller.locals.deadline = self.caller.begin_long_statement();
-        let (zone, deadline) =
-            (self.caller.settings().zone().cloned(), self.caller.locals.deadline);
+        let (style, deadline) =
+            (self.caller.settings().style().clone(), self.caller.locals.deadline);
         let (mut context, (outlet, rows)) =
             (self.caller.locals.context(&prepared.catalog, epoch), Outlet::new());
         let started = self.blocks.started();
@@ -173,7 +173,8 @@ impl Copier<'_> {
         // Cancelling stops the rows, and not a message that is half written.
         let export = async { Ok(self.caller.interrupts.guard(deadline, export).await.flatten()) };
         self.out.start_copy(b'H', query.columns.len(), options.format == CopyFormat::Binary);
-        let send = send_rows(rows, (&query.columns, options), zone, self.out, (client, &canceller));
+        let send =
+            send_rows(rows, (&query.columns, options), style, self.out, (client, &canceller));
         // The query's rows are freed as they are sent, so the two have one account.
         let both = async { tokio::try_join!(biased; export, send) };
         let (exported, (copy, count)) = Account::default().over(pin!(both)).await?;
@@ -206,18 +207,18 @@ fn copy_data(out: &mut Output, data: &[u8]) {
 async fn send_rows<'a>(
     mut rows: mpsc::Receiver<Vec<Row>>,
     (fields, options): (&'a [Field], &'a CopyOptions),
-    zone: Option<Zone>,
+    style: Style,
     out: &mut Output,
     (client, canceller): (&mut (impl AsyncWrite + Unpin), &Canceller),
 ) -> io::Result<(CopyOut<'a>, u64)> {
-    let zone = zone.filter(|_| options.format != CopyFormat::Binary);
+    let style = Some(style).filter(|it| !it.is_default() && options.format != CopyFormat::Binary);
     let (mut copy, mut count) = (CopyOut::start(fields, options, |data| copy_data(out, data)), 0);
     while let Some(batch) = attend(client, canceller, false, pin!(rows.recv())).await? {
         for mut row in batch {
             let encoded = out.encode(|out| {
-                if let Some(zone) = &zone {
-                    let instants = row.iter_mut().zip(fields).filter(|(_, it)| is_instant(it.ty));
-                    instants.for_each(|(value, _)| *value = zone.print(value));
+                if let Some(style) = &style {
+                    let times = row.iter_mut().zip(fields).filter(|(_, it)| style.changes(it.ty));
+                    times.for_each(|(value, _)| *value = style.print(value));
                 }
                 copy.row(&row, |data| copy_data(out, data));
             });

@@ -89,10 +89,40 @@ impl Login {
             SqlError::new(SqlState::INVALID_AUTHORIZATION, message)
         })
     }
+}
+
+/// The role whose rights a statement has: the login, or what `SET ROLE` named.
+#[derive(Clone, Copy)]
+pub struct Actor<'a> {
+    pub name: &'a str,
+    pub access: Access,
+}
+
+impl<'a> Actor<'a> {
+    pub fn of(login: Option<&'a Login>) -> Self {
+        let built_in = Actor { name: BUILT_IN_ROLE, access: Access::Admin };
+        login.map_or(built_in, |login| Actor { name: &login.name, access: login.access })
+    }
+
+    /// An administrator may become anyone. Others are members only of their level, and of those below it.
+    pub fn check_may_become(&self, role: &str, catalog: &Catalog) -> SqlResult<()> {
+        let unknown = |it: SqlError| SqlError::new(SqlState::INVALID_PARAMETER_VALUE, it.message);
+        catalog.access_of(role).map_err(unknown)?;
+        if role == self.name || self.access >= Access::named(role).unwrap_or(Access::Admin) {
+            return Ok(());
+        }
+        let message = format!("permission denied to set role \"{role}\"");
+        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
+    }
+
+    /// It never gains by this, whatever has become of the role. One that has been dropped can only read.
+    pub fn acting_as(self, name: &'a str, catalog: &Catalog) -> Self {
+        Actor { name, access: catalog.access_of(name).unwrap_or(Access::ReadOnly).min(self.access) }
+    }
 
     pub fn authorize(&self, statement: &Statement) -> SqlResult<()> {
         match statement {
-            Statement::Role(it) if it.only_sets_password_of(&self.name) => Ok(()),
+            Statement::Role(it) if it.only_sets_password_of(self.name) => Ok(()),
             _ => self.require(needed(statement)),
         }
     }

@@ -124,7 +124,7 @@ impl Call<'_> {
         out: &mut Output,
         unsent: &mut Unsent,
     ) -> SqlResult<()> {
-        out.localize(start, self.prepared.fields(), self.formats, settings.zone())?;
+        out.localize(start, self.prepared.fields(), self.formats, settings.style())?;
         unsent.cover(out.0.len()).inspect_err(|_| out.take_back(start))
     }
 }
@@ -216,8 +216,7 @@ impl Session {
 
     fn authorize(&mut self, prepared: &Prepared) -> SqlResult<()> {
         self.renew_login()?;
-        let login = self.caller.settings().login.as_ref();
-        login.map_or(Ok(()), |login| login.authorize(&prepared.statement))
+        self.caller.settings().actor().authorize(&prepared.statement)
     }
 
     async fn declare(
@@ -465,6 +464,7 @@ impl Session {
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
         self.caller.locals.settings.reset_all();
+        self.caller.locals.settings.set(settings::ROLE, None, false)?;
         if let Some(locks) = std::mem::take(&mut self.caller.locals.state).locks {
             locks.unlock_all().await;
         }

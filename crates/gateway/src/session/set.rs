@@ -1,4 +1,4 @@
-//! `SET` and `set_config`, for the settings that are more than a value: the token, and those that
+//! `SET` and `set_config`, for the settings that are more than a value: the token, the role, and those that
 //! belong to a transaction.
 
 use tributary_epoch::Epoch;
@@ -8,8 +8,10 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 use super::block::Blocks;
 use super::caller::Caller;
 use super::clock::SessionClock;
+use super::login::Actor;
 use super::settings::{
-    DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, READ_ONLY, TOKEN, normalize,
+    AUTHORIZATION, DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, NO_ROLE, READ_ONLY, ROLE,
+    TOKEN, normalize,
 };
 use crate::codec::Tag;
 
@@ -17,6 +19,10 @@ use crate::codec::Tag;
 pub fn set_at_startup(caller: &mut Caller, name: &str, value: &str) -> SqlResult<()> {
     match name.to_ascii_lowercase() {
         name if name == TOKEN => merge_token(caller, value).map(drop),
+        name if name == ROLE && value != NO_ROLE || name == AUTHORIZATION => {
+            Err(SqlError::unsupported(format_args!("setting {name} on connecting"))
+                .with_hint("Use SET ROLE."))
+        }
         name => caller.locals.settings.set_at_startup(name, value),
     }
 }
@@ -42,6 +48,16 @@ pub fn set(
     value: Option<&str>,
     local: bool,
 ) -> SqlResult<()> {
+    match (name, value) {
+        (ROLE, Some(role)) if role != NO_ROLE => admit_role(caller, role)?,
+        (AUTHORIZATION, Some(user)) if Some(user) != caller.settings().get(name) => {
+            admit_role(caller, user)?;
+            let error = SqlError::unsupported("SET SESSION AUTHORIZATION to another role");
+            return Err(error.with_hint("Use SET ROLE."));
+        }
+        (AUTHORIZATION, _) => set(caller, blocks, ROLE, None, local)?,
+        _ => {}
+    }
     let settings = &mut caller.locals.settings;
     match (name, value) {
         (TOKEN, Some(token)) => {
@@ -73,6 +89,12 @@ pub fn set(
         }
     }
     Ok(())
+}
+
+fn admit_role(caller: &mut Caller, role: &str) -> SqlResult<()> {
+    let settings = &mut caller.locals.settings;
+    settings.cluster = Some(caller.cluster.clone());
+    Actor::of(settings.login.as_ref()).check_may_become(role, &caller.cluster.catalog())
 }
 
 /// `RESET ALL`, which leaves an open transaction its modes.

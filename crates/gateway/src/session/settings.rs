@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tributary_epoch::Cluster;
 use tributary_query::{Environment, Isolation};
 use tributary_schema::{Access, identifiers};
 use tributary_system::{DATABASE, USER};
@@ -16,12 +17,15 @@ use tributary_value::resolve::postgres::{self, Kind};
 use tributary_value::{AmbientCall, Row, SqlError, SqlResult, SqlState, Value, Zone};
 
 use super::interrupts::Canceller;
-use super::login::Login;
-use crate::codec::Output;
+use super::login::{Actor, Login};
+use crate::codec::{Output, Style};
 use crate::staleness;
 
 pub const COPY_IN_BATCHES: &str = "tributary.copy_in_batches";
 pub const TOKEN: &str = "tributary.token";
+pub const ROLE: &str = "role";
+pub const NO_ROLE: &str = "none";
+pub const AUTHORIZATION: &str = "session_authorization";
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
 /// What a layer holds for a timeout that has been reset, which is not the same as one of 5 s.
 const UNCHOSEN: &str = "";
@@ -47,6 +51,7 @@ enum Accepts {
     IsolationLevel,
     CommitLevel,
     TimeZone,
+    IntervalStyle,
     SearchPath,
     /// Spellings, in lower case and without spaces, that all behave as the default does.
     Only(&'static [&'static str]),
@@ -116,7 +121,7 @@ const DEFINITIONS: &[Definition] = {
         quiet("idle_session_timeout", "0", Time),
         reported("in_hot_standby", "off", Nothing),
         reported("integer_datetimes", "on", Nothing),
-        reported("IntervalStyle", "postgres", Only(&["postgres"])),
+        reported("IntervalStyle", "postgres", IntervalStyle),
         reported("is_superuser", "on", Nothing),
         quiet("jit", "off", Boolean),
         quiet("lc_collate", "C", Nothing),
@@ -128,13 +133,13 @@ const DEFINITIONS: &[Definition] = {
         quiet("max_index_keys", "32", Nothing),
         quiet("password_encryption", "scram-sha-256", Only(&["scram-sha-256"])),
         quiet("plan_cache_mode", "auto", Anything),
-        quiet("role", "none", Only(&["none", USER])),
+        quiet(ROLE, NO_ROLE, Anything),
         quiet("row_security", "on", Boolean),
         quiet("search_path", "\"$user\", public", SearchPath),
         reported("server_encoding", "UTF8", Nothing),
         reported("server_version", SERVER_VERSION, Nothing),
         quiet("server_version_num", "150000", Nothing),
-        reported("session_authorization", USER, Only(&[USER])),
+        reported(AUTHORIZATION, USER, Anything),
         reported("standard_conforming_strings", "on", Only(ON)),
         quiet(STATEMENT_TIMEOUT, "5s", Time),
         quiet("synchronize_seqscans", "on", Boolean),
@@ -233,6 +238,11 @@ pub fn normalize(name: &str, value: &str) -> SqlResult<String> {
         Accepts::Anything | Accepts::SearchPath => Some(value.into()),
         Accepts::TimeZone if UTC.contains(&&*plain) => Some(definition.default.into()),
         Accepts::TimeZone => Some(Zone::named(value)?.name().into()),
+        Accepts::IntervalStyle if matches!(&*plain, "sql_standard" | "postgres_verbose") => {
+            let hint = "Set it to 'postgres' or 'iso_8601'.";
+            return Err(SqlError::unsupported(format!("{name} = '{value}'")).with_hint(hint));
+        }
+        Accepts::IntervalStyle => matches!(&*plain, "postgres" | "iso_8601").then_some(plain),
         Accepts::Boolean => boolean,
         Accepts::Time => parse_millis(&plain).map(show_millis),
         Accepts::IsolationLevel => {
@@ -294,6 +304,8 @@ pub struct Settings {
     requested: Mutex<Requests>,
     pub process_id: u32,
     pub login: Option<Login>,
+    /// Knows the rights of the role that `SET ROLE` names. It is there from the first of those.
+    pub cluster: Option<Cluster>,
     pub canceller: Arc<Canceller>,
     // Worked out on each change, since every statement needs them.
     timeout: Duration,
@@ -301,7 +313,8 @@ pub struct Settings {
     idle_timeouts: [Option<Duration>; 2],
     waits_until_visible: bool,
     isolation: Isolation,
-    zone: Option<Zone>,
+    style: Style,
+    has_role: bool,
 }
 
 impl Default for Settings {
@@ -321,7 +334,9 @@ impl Default for Settings {
             idle_timeouts: [None; 2],
             waits_until_visible: true,
             isolation: Isolation::default(),
-            zone: None,
+            style: Style::default(),
+            has_role: false,
+            cluster: None,
         };
         settings.refresh();
         settings
@@ -331,9 +346,9 @@ impl Default for Settings {
 impl Settings {
     /// `name` is in lower case.
     pub fn get(&self, name: &str) -> Option<&str> {
-        match (&self.login, name) {
-            (Some(login), "session_authorization") => return Some(&login.name),
-            (Some(login), "is_superuser") if login.access < Access::Admin => return Some("off"),
+        match name {
+            AUTHORIZATION => return Some(Actor::of(self.login.as_ref()).name),
+            "is_superuser" if self.actor().access < Access::Admin => return Some("off"),
             _ => {}
         }
         match (self.chosen(name), name) {
@@ -402,7 +417,24 @@ impl Settings {
 
     /// `None` for UTC.
     pub fn zone(&self) -> Option<&Zone> {
-        self.zone.as_ref()
+        self.style.zone.as_ref()
+    }
+
+    pub fn style(&self) -> &Style {
+        &self.style
+    }
+
+    pub fn actor(&self) -> Actor<'_> {
+        let own = Actor::of(self.login.as_ref());
+        match &self.cluster {
+            Some(cluster)
+                if self.has_role
+                    && let Some(role) = self.chosen(ROLE) =>
+            {
+                own.acting_as(role, &cluster.catalog())
+            }
+            _ => own,
+        }
     }
 
     pub fn isolation(&self) -> Isolation {
@@ -474,10 +506,11 @@ impl Settings {
         Ok(())
     }
 
+    /// As in PostgreSQL, the role stays.
     pub fn reset_all(&mut self) {
-        self.overrides.session = Arc::default();
+        Arc::make_mut(&mut self.overrides.session).retain(|name, _| **name == *ROLE);
         Arc::make_mut(&mut self.overrides.local)
-            .retain(|name, _| matches!(&**name, ISOLATION | READ_ONLY));
+            .retain(|name, _| matches!(&**name, ISOLATION | READ_ONLY | ROLE));
         self.refresh();
     }
 
@@ -514,9 +547,11 @@ impl Settings {
         self.overrides.read_only = self.get(READ_ONLY) == Some("on");
         self.isolation = self.get(ISOLATION).and_then(Isolation::from_name).unwrap_or_default();
         let zone = self.get("timezone").filter(|name| *name != "UTC");
-        if zone != self.zone.as_ref().map(Zone::name) {
-            self.zone = zone.and_then(|name| Zone::named(name).ok());
+        if zone != self.style.zone.as_ref().map(Zone::name) {
+            self.style.zone = zone.and_then(|name| Zone::named(name).ok());
         }
+        self.style.has_iso_intervals = self.chosen("intervalstyle") == Some("iso_8601");
+        self.has_role = self.chosen(ROLE).is_some_and(|role| role != NO_ROLE);
         self.changed = true;
         self.changes += 1;
     }
@@ -560,7 +595,7 @@ impl Environment for Settings {
     }
 
     fn check_may_move_sequences(&self) -> SqlResult<()> {
-        self.login.as_ref().map_or(Ok(()), |login| login.require(Access::ReadWrite))?;
+        self.actor().require(Access::ReadWrite)?;
         if self.overrides.read_only {
             let message = "cannot move a sequence in a read-only transaction";
             return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
@@ -586,9 +621,7 @@ impl Environment for Settings {
         let flag = |i: usize| args.get(i).and_then(Value::as_bool).unwrap_or_default();
         let name = text(0).to_ascii_lowercase();
         Ok(match call {
-            AmbientCall::CurrentUser => {
-                Value::text(self.login.as_ref().map_or(USER, |it| &it.name))
-            }
+            AmbientCall::CurrentUser => Value::text(self.actor().name),
             AmbientCall::CurrentDatabase => Value::text(DATABASE),
             AmbientCall::Version => Value::text(format!("PostgreSQL {SERVER_VERSION}")),
             AmbientCall::BackendPid => Value::Int(self.process_id.into()),

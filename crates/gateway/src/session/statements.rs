@@ -163,6 +163,11 @@ impl Common<'_> {
         if self.blocks.is_current(old, &locals.settings) {
             return Ok(None);
         }
+        if old.spells_interval && locals.settings.style().has_iso_intervals {
+            let construct = "making text or JSON of an interval under IntervalStyle = 'iso_8601'";
+            let hint = "Select the interval itself, or SET LOCAL IntervalStyle = 'postgres'.";
+            return Err(SqlError::unsupported(construct).with_hint(hint));
+        }
         let zone = locals.settings.zone();
         if let Some(literals) = &old.literal_zone {
             let new = finish(locals.plan(|| old.pinned(self.blocks.catalog(), zone, literals))?)?;

@@ -21,7 +21,7 @@ use tributary_shard::WriteError;
 use tributary_sql::Statement;
 use tributary_value::heap::Claim;
 use tributary_value::wire::Format;
-use tributary_value::{SqlError, SqlResult, SqlState, Value, Zone};
+use tributary_value::{SqlError, SqlResult, SqlState, Value};
 
 use super::Call;
 use super::block::Blocks;
@@ -98,7 +98,7 @@ fn splice(
     out: &mut Output,
     gaps: &[Gap],
     results: &[Affected],
-    zone: Option<&Zone>,
+    style: &crate::codec::Style,
 ) -> SqlResult<()> {
     let start = gaps[0].offset;
     let later = out.0[start..].to_vec();
@@ -106,7 +106,7 @@ fn splice(
     for (i, (gap, affected)) in gaps.iter().zip(results).enumerate() {
         let (first_row, fields) = (out.0.len(), gap.prepared.fields());
         out.rows(&affected.rows, fields, &gap.formats)?;
-        out.localize(first_row, fields, &gap.formats, zone)?;
+        out.localize(first_row, fields, &gap.formats, style)?;
         out.complete(tag(&gap.prepared, affected.count));
         let end = gaps.get(i + 1).map_or(later.len(), |next| next.offset - start);
         out.0.extend_from_slice(&later[gap.offset - start..end]);
@@ -207,7 +207,7 @@ impl Writer<'_> {
             }
             self.caller.start_clock();
         }
-        splice(self.out, &deferred.gaps, &results, self.caller.settings().zone())?;
+        splice(self.out, &deferred.gaps, &results, self.caller.settings().style())?;
         outcome
     }
 
@@ -313,7 +313,7 @@ impl Writer<'_> {
         self.shared.metrics.writes.observe(started.elapsed());
         match result {
             Ok(results) => {
-                splice(self.out, &deferred.gaps, &results, self.caller.settings().zone())
+                splice(self.out, &deferred.gaps, &results, self.caller.settings().style())
             }
             Err(error) => {
                 // A client counts results to see which statement failed. So those before it are run

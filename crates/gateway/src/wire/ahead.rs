@@ -24,6 +24,7 @@ pub struct Ahead {
     moment: Moment,
     /// The one in which its rows are printed.
     zone: Option<Zone>,
+    has_iso_intervals: bool,
     /// How often the session's settings had changed.
     settings: u64,
     /// How far its transaction had got.
@@ -91,7 +92,15 @@ pub async fn read_ahead(portals: &mut Portals, session: &mut Session) -> SqlResu
         let (moment, mark, settings) =
             (session.moment(), session.blocks.mark(), session.caller.settings());
         let (zone, settings) = (settings.zone().cloned(), settings.changes);
-        portal.stage = Stage::Overtaken(Box::new(Ahead { outcome, moment, zone, settings, mark }));
+        let has_iso_intervals = session.caller.settings().style().has_iso_intervals;
+        portal.stage = Stage::Overtaken(Box::new(Ahead {
+            outcome,
+            moment,
+            zone,
+            has_iso_intervals,
+            settings,
+            mark,
+        }));
         session.caller.start_clock();
     }
 }
@@ -104,7 +113,12 @@ impl Ahead {
             prepared.reads_zone || prepared.fields().iter().any(|it| is_instant(it.ty));
         (!shows_zone || self.zone.as_ref() == settings.zone())
             && (self.settings == settings.changes
-                || !calls(portal, |call| call == AmbientCall::CurrentSetting))
+                || !calls(portal, |call| {
+                    matches!(call, AmbientCall::CurrentSetting | AmbientCall::CurrentUser)
+                }))
+            && (self.has_iso_intervals == settings.style().has_iso_intervals
+                || !prepared.spells_interval
+                    && !prepared.fields().iter().any(|it| it.ty.has_intervals()))
     }
 }
 

@@ -284,9 +284,11 @@ impl<'a, 'e> Operator<'a, 'e> {
     fn run(self, plan: &'a Plan, probe: &[Row]) -> Batches<'a> {
         match &plan.node {
             PlanNode::Read(access) => self.read(access, probe).unwrap_or_else(failure),
-            PlanNode::System { name } => {
-                deferred(async move { self.statement().world.relation(name) })
-            }
+            PlanNode::System { name, width } => deferred(async move {
+                let mut rows = self.statement().world.relation(name)?;
+                rows.iter_mut().for_each(|row| row.truncate(*width));
+                Ok(rows)
+            }),
             PlanNode::Values { rows } if self.execution.effects.goes_row_by_row() => {
                 let alone = move |row| self.gather([self.eval_all(row, &[])].into_iter());
                 let made = stream::iter(rows.iter().map(Vec::as_slice).map(alone));

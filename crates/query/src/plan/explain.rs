@@ -95,7 +95,7 @@ fn draw(plan: &Plan, depth: usize, lines: &mut Vec<String>) {
 fn describe(node: &PlanNode) -> (Option<String>, Vec<&Plan>) {
     let (label, inputs): (&str, Vec<&Plan>) = match node {
         PlanNode::Read(access) => return (Some(describe_access(access)), Vec::new()),
-        PlanNode::System { name } => return (Some(format!("Read {name}")), Vec::new()),
+        PlanNode::System { name, .. } => return (Some(format!("Read {name}")), Vec::new()),
         PlanNode::Project { input, .. } | PlanNode::InOrder { input, .. } => {
             return (None, vec![input]);
         }

@@ -50,6 +50,8 @@ pub(crate) enum PlanNode {
     Read(Access),
     System {
         name: String,
+        /// A stored view knows only the columns that the relation had when the view was made.
+        width: usize,
     },
     Values {
         rows: Vec<Vec<Expr>>,
@@ -330,7 +332,7 @@ impl Planner<'_> {
     fn plan(&mut self, rel: &Rel, mut demand: Demand) -> SqlResult<Plan> {
         planning::checkpoint();
         let leaf = match rel {
-            Rel::System { name, .. } => PlanNode::System { name: name.clone() },
+            Rel::System { name, width } => PlanNode::System { name: name.clone(), width: *width },
             Rel::Values { rows, .. } => PlanNode::Values { rows: rows.clone() },
             Rel::Unnest { array } => PlanNode::Unnest { array: array.clone() },
             Rel::Table { table, width } => return self.table(*table, *width, demand),

@@ -37,7 +37,7 @@ impl Frozen {
         tables: Vec<TableId>,
         client: &dyn Environment,
     ) -> Self {
-        let role = client.call(AmbientCall::CurrentUser, &[]);
+        let role = client.call(AmbientCall::CurrentSetting, &["session_authorization".into()]);
         let purpose = Purpose::Export(role.map_or(0, |name| key::shard_hash(&name)));
         Self { engine: engine.clone(), epoch, tables, purpose, lease: OnceCell::new() }
     }

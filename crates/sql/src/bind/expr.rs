@@ -29,6 +29,9 @@ impl Binder<'_> {
                 .inspect(|it| self.record_column(column, it)),
             N::ParamRef(param) => self.param(param.number),
             N::TypeCast(cast) => self.type_cast(cast),
+            N::AExpr(it) if let Some(node) = super::introspection::by_function_name(it) => {
+                self.expr(&node)
+            }
             N::AExpr(operation) => self.operation(operation),
             N::BoolExpr(logic) => self.logic(logic).map(|it| self.computed(Typed::boolean(it))),
             N::NullTest(test) => self.null_test(test).map(Typed::boolean),

@@ -131,6 +131,9 @@ impl Binder<'_> {
         if view.reads_zone && self.zone_in_use().is_some() {
             return super::zone::outside_utc(format_args!("the view {name}"));
         }
+        view.query.rel.each_expression(0, &mut |it, _| {
+            self.spells_interval |= super::zone::spells_interval(it)
+        });
         self.views.insert(name.to_owned());
         self.charge(rel_size(&view.query.rel))?;
         let scope = Scope::of_fields(name, view.query.columns.iter().cloned());
@@ -176,6 +179,15 @@ impl Binder<'_> {
         let name = super::expr::column_name(node);
         if let (N::FuncCall(call), "pg_options_to_table") = (ast::kind(node)?, name) {
             return self.options_table(call, range);
+        }
+        if let (N::FuncCall(call), "pg_get_keywords") = (ast::kind(node)?, name)
+            && call.args.is_empty()
+            && !range.ordinality
+            && self.catalog.upstream.is_none()
+        {
+            let Named { rel, scope } = super::introspection::keywords();
+            self.charge(rel_size(&rel))?;
+            return Ok(Named { rel, scope: scope.aliased(range.alias.as_ref())? });
         }
         let bind = |binder: &mut Self| binder.arrays(node).at(ast::location(node));
         let (arrays, _) =

@@ -12,6 +12,7 @@ mod expr;
 mod from;
 mod function;
 mod group;
+mod introspection;
 mod join;
 mod json;
 mod lock;
@@ -70,6 +71,8 @@ pub struct Bound {
     pub statement: Statement,
     /// Whether it could mean something else in another.
     pub reads_zone: bool,
+    /// Whether it makes text or JSON of an interval, which is always in the default `IntervalStyle`.
+    pub spells_interval: bool,
     /// Whether a `timestamptz` literal has no offset, and so was read in a zone: the session's, unless
     /// another was given for literals.
     pub has_local_literal: bool,
@@ -96,6 +99,7 @@ pub fn bind_in(
     Ok(Bound {
         statement,
         reads_zone,
+        spells_interval: binder.spells_interval,
         has_local_literal: literal,
         named_zones,
         constants,
@@ -127,6 +131,7 @@ pub(crate) struct Binder<'a> {
     /// The session's time zone, unless it is UTC, and whether anything so far depends on it.
     zone: Option<Zone>,
     zone_use: ZoneUse,
+    spells_interval: bool,
     /// The zone of literals, if that is not the session's.
     literal_zone: Option<Zone>,
     named_zones: Vec<Expr>,
@@ -159,6 +164,7 @@ impl<'a> Binder<'a> {
             copied: 0,
             zone: None,
             zone_use: ZoneUse::default(),
+            spells_interval: false,
             literal_zone: None,
             named_zones: Vec::new(),
             constants: Constants::default(),

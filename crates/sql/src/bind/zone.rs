@@ -10,7 +10,9 @@ use std::fmt::Display;
 
 use tributary_schema::Table;
 use tributary_value::resolve::{self, Coercion, Signature};
-use tributary_value::{Comparison, Expr, SqlError, SqlResult, Type, Value, Zone, ZoneOp};
+use tributary_value::{
+    Comparison, Expr, Function, JsonOp, SqlError, SqlResult, Type, Value, Zone, ZoneOp,
+};
 
 use super::Binder;
 use super::scope::{Clause, Scope};
@@ -35,6 +37,21 @@ pub(crate) fn outside_utc<T>(construct: impl Display) -> SqlResult<T> {
 
 fn is_instant(ty: Type) -> bool {
     ty.element().unwrap_or(ty) == Type::Timestamptz
+}
+
+fn is_spelled(ty: Type) -> bool {
+    ty.element().unwrap_or(ty).is_string() || matches!(ty, Type::Json | Type::Jsonb)
+}
+
+/// [`Bound::spells_interval`](super::Bound::spells_interval), for an expression of a definition.
+pub(super) fn spells_interval(expr: &Expr) -> bool {
+    expr.contains(&|node| match node {
+        Expr::Cast { from, to, .. } => from.has_intervals() && is_spelled(*to),
+        Expr::Call(Function::Print(from) | Function::Json(JsonOp::From(from)), _) => {
+            from.has_intervals()
+        }
+        _ => false,
+    })
 }
 
 fn ignores_zone(name: &str, signature: &Signature, args: &[Expr]) -> bool {
@@ -77,6 +94,7 @@ impl Binder<'_> {
     ) -> SqlResult<Expr> {
         use Type::{Date, Time, Timestamp, Timestamptz, Unknown};
         self.note(|notes| notes.cast(&input, from, to));
+        self.spells_interval |= from.has_intervals() && is_spelled(to);
         let cast = |input, from| resolve::cast(input, from, to, modifier, coercion);
         let crosses = is_instant(from) != is_instant(to)
             && input != Expr::NULL
@@ -118,6 +136,9 @@ impl Binder<'_> {
     ) -> SqlResult<Expr> {
         use Type::{Interval, Text, Timestamptz};
         self.named_zones.extend(args.first().filter(|_| name == "timezone").cloned());
+        self.spells_interval |= is_spelled(signature.result)
+            && !matches!(name, "to_char" | "pg_typeof")
+            && signature.args.iter().any(|ty| ty.has_intervals());
         let depends = !ignores_zone(name, signature, &args);
         let Some(zone) = depends.then(|| self.zone_in_use()).flatten() else {
             return Ok(signature.build(args));
@@ -156,6 +177,9 @@ impl Binder<'_> {
     /// The table to write to, with defaults such as `current_date` as they are in the session's zone.
     pub(super) fn localized<'t>(&mut self, table: &'t Table) -> SqlResult<Cow<'t, Table>> {
         self.check_checks(table)?;
+        let defaults = table.columns.iter().filter_map(|column| column.default.as_ref());
+        self.spells_interval |=
+            defaults.chain(table.checks.iter().map(|it| &it.condition)).any(spells_interval);
         let mut localized = Cow::Borrowed(table);
         let defaults = self.catalog.texts.defaults.range((table.id, 0)..(table.id, usize::MAX));
         for (&(_, column), default) in defaults.filter(|(_, default)| default.reads_zone) {

@@ -16,6 +16,25 @@ fn to_six_places(value: f64) -> f64 {
 }
 
 impl Interval {
+    /// As `IntervalStyle = iso_8601` prints it: `P1Y2M3DT4H5M6.5S`.
+    pub fn iso_8601(self) -> String {
+        let [months, days, micros] = self.parts();
+        let fields = |all: &[(i128, char)]| -> String {
+            all.iter()
+                .filter(|it| it.0 != 0)
+                .map(|(count, unit)| format!("{count}{unit}"))
+                .collect()
+        };
+        let (minutes, micros) = (micros / 60_000_000, micros % 60_000_000);
+        let date = fields(&[(months / 12, 'Y'), (months % 12, 'M'), (days, 'D')]);
+        let mut time = fields(&[(minutes / 60, 'H'), (minutes % 60, 'M')]);
+        if micros != 0 || date.is_empty() && time.is_empty() {
+            // It has at most eight digits, which a float prints exactly.
+            time += &format!("{}S", micros as f64 / 1e6);
+        }
+        if time.is_empty() { format!("P{date}") } else { format!("P{date}T{time}") }
+    }
+
     pub(crate) fn parts(self) -> [i128; 3] {
         [self.months.into(), self.days.into(), self.micros.into()]
     }

@@ -574,7 +574,7 @@ impl Table<'_> {
         use AmbientCall::*;
         self.add("random", &[], Float8, Random);
         self.add("gen_random_uuid", &[], Uuid, RandomUuid);
-        self.add("current_user current_role session_user user", &[], Name, CurrentUser);
+        self.add("current_user current_role user", &[], Name, CurrentUser);
         self.add("current_database current_catalog", &[], Name, CurrentDatabase);
         self.add("current_setting", &[Text], Text, CurrentSetting);
         self.add("current_setting", &[Text, Bool], Text, CurrentSetting);

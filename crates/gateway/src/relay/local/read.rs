@@ -119,7 +119,9 @@ impl<C: Client> RelayedSession<'_, C> {
         // PostgreSQL can stream what there is no room to hold.
         self.unsent.cover(self.out.0.len()).or_relay()?;
         self.epoch = self.epoch.max(served.epoch);
-        self.out.localize(start, prepared.fields(), formats, self.reader.zone()).or_relay()?;
+        let style =
+            crate::codec::Style { zone: self.reader.zone().cloned(), has_iso_intervals: false };
+        self.out.localize(start, prepared.fields(), formats, &style).or_relay()?;
         route.account(shared).note_cached_hit(&self.user, matched.cache.id);
         Ok(served.rows)
     }

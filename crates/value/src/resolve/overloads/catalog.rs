@@ -5,7 +5,7 @@
 use super::{Recipe, Table};
 use crate::Type::*;
 use crate::function::ArrayOp;
-use crate::{AmbientCall, CatalogCall, Element, Expr, Function, Named, Value};
+use crate::{AmbientCall, CatalogCall, Element, Expr, Function, Named, Securable, Value};
 
 impl From<CatalogCall> for Recipe {
     fn from(call: CatalogCall) -> Recipe {
@@ -42,6 +42,11 @@ fn current_schemas(mut args: Vec<Expr>) -> Expr {
     schemas(args)
 }
 
+fn of_current_user(mut args: Vec<Expr>, kind: Securable) -> Expr {
+    args.insert(0, Expr::Call(Function::Ambient(AmbientCall::CurrentUser), Vec::new()));
+    Expr::Call(Function::Ambient(AmbientCall::Catalog(CatalogCall::HasPrivilege(kind))), args)
+}
+
 fn subscripts<const FIRST: i64>(args: Vec<Expr>) -> Expr {
     let length = Expr::Call(Function::Array(ArrayOp::Length), args);
     let subtract = Function::Math(crate::function::MathOp::Subtract, Int4);
@@ -73,8 +78,24 @@ impl Table<'_> {
         self.add("current_schema", &[], Name, Recipe::Custom(current_schema));
         self.add("quote_ident", &[Text], Text, QuoteIdentifier);
         self.add("quote_literal", &[Text], Text, QuoteLiteral);
+        self.add("session_user", &[], Name, Recipe::Custom(|_| setting("session_authorization")));
+        self.privileges();
         self.absent_objects();
         self.vector_functions();
+    }
+
+    fn privileges(&mut self) {
+        use Securable::*;
+        let mut add = |name: &str, kind, own: fn(Vec<Expr>) -> Expr| {
+            for object in [Text, Oid] {
+                self.add(name, &[Name, object, Text], Bool, CatalogCall::HasPrivilege(kind));
+                self.add(name, &[object, Text], Bool, Recipe::Custom(own));
+            }
+        };
+        add("has_database_privilege", Database, |args| of_current_user(args, Database));
+        add("has_schema_privilege", Schema, |args| of_current_user(args, Schema));
+        add("has_table_privilege", Table, |args| of_current_user(args, Table));
+        add("has_sequence_privilege", Sequence, |args| of_current_user(args, Sequence));
     }
 
     fn absent_objects(&mut self) {
