@@ -41,6 +41,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 
 - [Cache nodes](cache-nodes.md), [a tenth of the target](tenth-of-the-target.md), and [cheap switches](switches.md) in front of a PostgreSQL
 - [Three applications that the planner had not seen](apps.md): lists of keys, transactions on the beat, costly work aside; and [their runs](apps-runs.md)
+- [What stops apps on our own tables](what-stops-apps.md): catalogs, `IntervalStyle` and `SET ROLE`
 - [Costly work gives way every 100 µs](giving-way.md), and [free memory is not reason enough to keep a key](free-memory.md)
 - [The baseline](baseline.md), [the benchmark's generator](benchmark.md), and earlier figures, at [`b8036e7`](benchmarks-b8036e7.md), [`10bd4fb`](benchmarks-10bd4fb.md) and [`928db49`](benchmarks-928db49.md)
 - Reads ([a map](read-cost.md)): [the bucket cache](bucket-cache.md), [cold reads and blocks](blocks.md), [the main number afterwards](main-number.md), [polling](polling.md), [a worker for each core](hit-cost.md), [reading the disk](disk-reads.md), [data ten times the memory](on-disk.md), [shorter rounds](stalls.md), [recycling memory](recycling.md), [stalls for fresh memory](fresh-memory.md)

@@ -7,7 +7,7 @@ use tributary_value::Type;
 use crate::enums;
 use crate::functions::{or_why_not, view_definition};
 use crate::objects::{
-    Attribute, Constraint, Kind, PUBLIC, Relation, SCHEMAS, action, column_number, constraints,
+    Attribute, Constraint, Kind, PUBLIC, Relation, SCHEMAS, action, column_number, key_on,
 };
 use crate::record::{Record, record};
 use crate::{DATABASE, USER};
@@ -64,19 +64,6 @@ fn named(constraint: &Constraint) -> Record {
 fn check(table: &Table, constraint: &Constraint, catalog: &Viewpoint) -> Option<Record> {
     let condition = or_why_not(constraint.condition(table, catalog)?);
     Some(named(constraint).and(record! { check_clause: format!("({condition})") }))
-}
-
-/// The key of `table` that has just these columns, in any order.
-fn key_on<'a>(
-    table: &'a Table,
-    columns: &[usize],
-    catalog: &'a Viewpoint,
-) -> Option<Constraint<'a>> {
-    constraints(table, catalog).into_iter().find(|key| {
-        matches!(key.kind, "p" | "u")
-            && key.columns.len() == columns.len()
-            && columns.iter().all(|it| key.columns.contains(it))
-    })
 }
 
 /// Where the parent's key has what a foreign key has at `position`. Both count from 1.

@@ -144,7 +144,7 @@ pub fn near<'a>(oid: i64, catalog: &'a Viewpoint) -> SqlResult<Vec<Relation<'a>>
     }
 }
 
-pub fn constraints<'a>(table: &'a Table, catalog: &'a Viewpoint) -> Vec<Constraint<'a>> {
+fn constraints<'a>(table: &'a Table, catalog: &'a Viewpoint) -> Vec<Constraint<'a>> {
     let new = |name: &'a str, kind, columns: &[usize]| Constraint {
         oid: 0,
         name,
@@ -176,6 +176,19 @@ pub fn constraints<'a>(table: &'a Table, catalog: &'a Viewpoint) -> Vec<Constrai
         Constraint { valid, ..new(&check.name, "c", &Vec::from_iter(check.condition.columns())) }
     }));
     all
+}
+
+/// The key of `table` that has just these columns, in any order.
+pub fn key_on<'a>(
+    table: &'a Table,
+    columns: &[usize],
+    catalog: &'a Viewpoint,
+) -> Option<Constraint<'a>> {
+    constraints(table, catalog).into_iter().find(|key| {
+        matches!(key.kind, "p" | "u")
+            && key.columns.len() == columns.len()
+            && columns.iter().all(|it| key.columns.contains(it))
+    })
 }
 
 fn table_and_indexes<'a>(table: &'a Table, catalog: &'a Viewpoint) -> SqlResult<Vec<Relation<'a>>> {

@@ -9,7 +9,7 @@ use tributary_value::{Type, Value};
 use crate::functions::{all_types, or_why_not, view_definition};
 use crate::objects::{
     Attribute, Constraint, Index, Kind, OWNER, Relation, SCHEMAS, action, column_number,
-    default_oid, oid_of, schema_oid,
+    default_oid, key_on, near, oid_of, schema_oid,
 };
 use crate::record::{Record, record};
 use crate::{DATABASE, USER, dependencies, enums};
@@ -321,12 +321,20 @@ fn constraint(table: &Table, constraint: &Constraint, catalog: &Viewpoint) -> Re
     };
     common.and(match constraint.references {
         Some((parent, Reference { columns, rules, .. })) => record! {
+            conindid: unique_index(parent, columns, catalog).unwrap_or_default(),
             confrelid: oid_of(parent.id.0), confkey: numbers(parent, columns),
             confupdtype: action(rules.on_update).0, confdeltype: action(rules.on_delete).0,
             confmatchtype: if rules.is_match_full { "f" } else { "s" },
         },
         None => record! { confupdtype: " ", confdeltype: " ", confmatchtype: " " },
     })
+}
+
+/// The oid of the index that a foreign key to these columns relies on. JDBC finds foreign keys through it.
+fn unique_index(table: &Table, columns: &[usize], catalog: &Viewpoint) -> Option<i64> {
+    let key = key_on(table, columns, catalog)?;
+    let relations = near(oid_of(table.id.0), catalog).ok()?;
+    Some(relations.iter().find(|it| it.name == key.name)?.oid)
 }
 
 fn sequence(sequence: &Sequence, catalog: &Viewpoint) -> Record {

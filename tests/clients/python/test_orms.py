@@ -2,52 +2,24 @@
 
 Each app is the same small board, and knows nothing of Tributary. It takes steps as arguments:
 `migrate1`, `migrate2`, `post` (which checks that it can read what it wrote) and `page`.
-ORMS names those to run. ActiveRecord needs the packages ruby-activerecord and ruby-pg.
+ORMS names those to run.
 """
 
-import glob
 import os
-import pathlib
-import shutil
 import subprocess
-import sys
-import tempfile
 import time
 import unittest
 
 import psycopg
 
-CLIENTS = pathlib.Path(__file__).parent.parent
-INSTALLED = CLIENTS / ".installed"
-APPS = {
-    "django": [sys.executable, "-m", "board"],
-    "gorm": [INSTALLED / "gorm"],
-    "kysely": ["node", CLIENTS / "node/kysely.js"],
-    "activerecord": ["ruby", CLIENTS / "ruby/board.rb"],
-    "hibernate": ["java", "-ea", "-cp", f"{INSTALLED}/hibernate/*:{INSTALLED}/board:{CLIENTS}/hibernate", "Board"],
-}
+from support import APPS, start_postgres
+
 POSTGRES = int(os.environ["BASE_PORT"]) + 9
 NODE = POSTGRES + 1
 
 
 def setUpModule():
-    scratch = pathlib.Path(tempfile.mkdtemp())
-    unittest.addModuleCleanup(shutil.rmtree, scratch)
-    user = "postgres" if os.geteuid() == 0 else None
-    if user:
-        shutil.chown(scratch, user)
-    pg_ctl = (glob.glob("/usr/lib/postgresql/*/bin/pg_ctl") or ["pg_ctl"])[-1]
-
-    def control(*arguments):
-        subprocess.run([pg_ctl, "-s", "-D", "pg", *arguments], cwd=scratch, user=user, check=True)
-
-    control("initdb", "-o", "-U postgres -A trust -E UTF8 --locale=C.UTF-8 -N")
-    settings = "-c wal_level=logical -c max_slot_wal_keep_size=10GB -c fsync=off"
-    control("start", "-l", "log", "-o", f"-p {POSTGRES} -k '' {settings}")
-    unittest.addModuleCleanup(control, "stop", "-m", "immediate")
-    with psycopg.connect(port=POSTGRES, user="postgres", dbname="postgres", autocommit=True) as admin:
-        admin.execute("CREATE ROLE board LOGIN REPLICATION")
-        admin.execute("CREATE DATABASE board OWNER board")
+    scratch = start_postgres(POSTGRES, "CREATE ROLE board LOGIN REPLICATION", "CREATE DATABASE board OWNER board")
     cluster = [os.environ["TRIBUTARY"], "cluster"]
     unittest.addModuleCleanup(subprocess.run, [*cluster, "down", "--dir", scratch / "cluster"], capture_output=True)
     follow = f"--follow=postgres://board@127.0.0.1:{POSTGRES}/board"
