@@ -29,6 +29,7 @@ capped by the login's, so no later change to a role can make it a gain.
 
 ## Not built
 
+- Hibernate connects, but validating its schema needs `row_number() OVER (PARTITION BY …)`.
 - Partial and expression unique indexes. The planner, the write path, locks, backfills and backups all take a `Unique` to hold for all rows, on plain columns.
 - Unicode case. It needs a mark in the catalog and in backups, a table of mappings that no compiler upgrade changes, and `COLLATE "C"`, which is now dropped, to be kept.
 - `information_schema.check_constraints` leaves out `NOT NULL`, as `table_constraints` does. The views of privileges are refused.
