@@ -41,6 +41,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 
 - [Cache nodes](cache-nodes.md), [a tenth of the target](tenth-of-the-target.md), and [cheap switches](switches.md) in front of a PostgreSQL
 - [Three applications that the planner had not seen](apps.md): lists of keys, transactions on the beat, costly work aside; and [their runs](apps-runs.md)
+- [What stops apps on our own tables](what-stops-apps.md): catalogs, `IntervalStyle` and `SET ROLE`
 - [Costly work gives way every 100 µs](giving-way.md), and [free memory is not reason enough to keep a key](free-memory.md)
 - [The baseline](baseline.md), [the benchmark's generator](benchmark.md), [the rivals](rivals.md), and earlier figures, at [`b8036e7`](benchmarks-b8036e7.md), [`10bd4fb`](benchmarks-10bd4fb.md) and [`928db49`](benchmarks-928db49.md)
 - Reads ([a map](read-cost.md)): [the bucket cache](bucket-cache.md), [cold reads and blocks](blocks.md), [the main number afterwards](main-number.md), [polling](polling.md), [a worker for each core](hit-cost.md), [reading the disk](disk-reads.md), [data ten times the memory](on-disk.md), [shorter rounds](stalls.md), [recycling memory](recycling.md), [stalls for fresh memory](fresh-memory.md)
@@ -51,7 +52,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 **Large clusters** ([a map](scale.md), [cache nodes](cache-nodes.md), and the [first](first-large-runs.md), [second](second-large-runs.md) and [third](tenth-of-the-target.md) runs)
 
 - [Small changes ride with their notices](riders.md), [cheaper frames](frames.md), and [a slower pace](idle-cost.md)
-- [Mirrors and pods](mirrors.md), [a fill that calls many nodes](wide-fills.md), and [one gatherer for a site-wide ranking](gatherer.md)
+- [Mirrors and pods](mirrors.md), [excerpts](excerpts.md), [a fill that calls many nodes](wide-fills.md), and [one gatherer for a site-wide ranking](gatherer.md)
 - [The lease](lease.md), by which a pool sees its own writes
 - [Failing over in a third of a second](quick-failover.md)
 - [A slow machine slows only itself](slow-machines.md), and [connections and the balancer](connections.md)
