@@ -37,6 +37,8 @@ pub struct Tenancy {
     /// Whether its backend may remember a number that it drew from a sequence.
     has_drawn: bool,
     is_asked: bool,
+    /// Its share of [`Family::unlisted`].
+    unlisted: Option<Arc<()>>,
     /// Whether it may have run any on its present backend.
     has_run_code: bool,
     /// When it was given its backend, unless that is the one it logged in with.
@@ -70,6 +72,9 @@ impl<C: Client> RelayedSession<'_, C> {
         tenancy.has_run_code |= !finished.is_inert;
         trail.clues.is_opaque |= finished.effects.defines;
         tenancy.is_stuck &= !(trail.has_lingered || tenancy.is_in_doubt);
+        if trail.has_lingered && tenancy.settings.lack_any(&trail.clues.customs) {
+            tenancy.unlisted = Some(member.family.unlisted.clone());
+        }
         if trail.clues.recalls {
             member.family.recalls.store(true, Relaxed);
         }
@@ -109,7 +114,9 @@ impl<C: Client> RelayedSession<'_, C> {
         self.tenancy.is_in_doubt = false;
         // A late cancellation would have found the backend idle, and must not hit a question of ours.
         member.aim(None).await;
-        if !self.pack(&member.family).await? || self.needs_what_cannot_be_listed(&member.family) {
+        let is_movable = self.pack(&member.family).await?;
+        self.tenancy.unlisted.take();
+        if !is_movable || self.needs_what_cannot_be_listed(&member.family) {
             self.tenancy.is_stuck = true;
             member.pin();
         } else if self.could_park() {
@@ -122,7 +129,10 @@ impl<C: Client> RelayedSession<'_, C> {
 
     fn needs_what_cannot_be_listed(&self, family: &Family) -> bool {
         // It could be left with no backend that lacks a custom setting which it lacks.
-        let is_choosy = || !family.customs.lock().is_subset(&self.tenancy.settings.customs);
+        let is_choosy = || {
+            Arc::strong_count(&family.unlisted) > 1
+                || !family.customs.lock().is_subset(&self.tenancy.settings.customs)
+        };
         self.tenancy.has_drawn && family.recalls.load(Relaxed)
             || is_choosy() && family.password.lock().is_none()
     }

@@ -35,6 +35,10 @@ impl Settings {
         self.customs.is_superset(&other.customs)
     }
 
+    pub fn lack_any(&self, customs: &BTreeSet<String>) -> bool {
+        customs.difference(&self.customs).any(|name| !name.starts_with("tributary."))
+    }
+
     pub fn get(&self, name: &str) -> Option<&str> {
         self.values.get(name).map(|it| &**it)
     }

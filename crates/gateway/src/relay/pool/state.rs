@@ -37,6 +37,8 @@ pub struct Family {
     pub survey: tokio::sync::Mutex<Option<Survey>>,
     /// The custom settings that any of its backends has.
     pub customs: Mutex<BTreeSet<String>>,
+    /// Shared with each session that has named one more, until that has been looked at.
+    pub unlisted: Arc<()>,
     /// Whether any of its sessions may have called `currval` or `lastval`.
     pub recalls: AtomicBool,
     /// Whether it has ever stood still, and so needs the backends of sessions that have written too.
@@ -182,6 +184,7 @@ impl State {
             password,
             survey,
             customs,
+            unlisted: Arc::default(),
             recalls,
             is_pressed,
             is_short,
@@ -240,6 +243,8 @@ impl State {
             let excess = self.open.saturating_sub(size);
             let owed = if excess > 0 { excess.min(kin.spare(floor)) } else { 0 };
             let closed = owed.min(kin.free.len()).max(kin.free.len().saturating_sub(kin.parked()));
+            // One with fewer custom settings suits more sessions.
+            kin.free.sort_by_key(|it| std::cmp::Reverse(it.settings.customs.len()));
             surplus.extend(kin.free.drain(..closed));
             self.open -= closed;
             kin.hand_over();
