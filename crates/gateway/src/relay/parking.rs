@@ -71,7 +71,11 @@ impl<C: Client> RelayedSession<'_, C> {
         trail.has_run |= !finished.is_inert;
         tenancy.has_run_code |= !finished.is_inert;
         trail.clues.is_opaque |= finished.effects.defines;
-        tenancy.is_stuck &= !(trail.has_lingered || tenancy.is_in_doubt);
+        if tenancy.is_stuck && !trail.clues.is_opaque && (trail.has_lingered || tenancy.is_in_doubt)
+        {
+            tenancy.is_stuck = false;
+            member.unpin();
+        }
         if trail.has_lingered && tenancy.settings.lack_any(&trail.clues.customs) {
             tenancy.unlisted = Some(member.family.unlisted.clone());
         }
@@ -115,8 +119,9 @@ impl<C: Client> RelayedSession<'_, C> {
         // A late cancellation would have found the backend idle, and must not hit a question of ours.
         member.aim(None).await;
         let is_movable = self.pack(&member.family).await?;
-        self.tenancy.unlisted.take();
-        if !is_movable || self.needs_what_cannot_be_listed(&member.family) {
+        // One that has just made custom settings of its own would be kept for the other's sake, and that for its.
+        let is_wary = self.tenancy.unlisted.take().is_none();
+        if !is_movable || self.needs_what_cannot_be_listed(&member.family, is_wary) {
             self.tenancy.is_stuck = true;
             member.pin();
         } else if self.could_park() {
@@ -127,10 +132,10 @@ impl<C: Client> RelayedSession<'_, C> {
         Ok(())
     }
 
-    fn needs_what_cannot_be_listed(&self, family: &Family) -> bool {
+    fn needs_what_cannot_be_listed(&self, family: &Family, is_wary: bool) -> bool {
         // It could be left with no backend that lacks a custom setting which it lacks.
         let is_choosy = || {
-            Arc::strong_count(&family.unlisted) > 1
+            is_wary && Arc::strong_count(&family.unlisted) > 1
                 || !family.customs.lock().is_subset(&self.tenancy.settings.customs)
         };
         self.tenancy.has_drawn && family.recalls.load(Relaxed)

@@ -201,6 +201,11 @@ impl Member {
         self.pool.change(|state| state.set_pinned(&self.seat, true));
     }
 
+    /// For one that has since run something which may have freed it.
+    pub fn unpin(&self) {
+        self.pool.change(|state| state.set_pinned(&self.seat, false));
+    }
+
     /// Says where its cancellations go. It waits for any that is on its way.
     pub async fn aim(&self, backend: Option<&Backend>) {
         *self.seat.target.lock().await = backend.map(|it| it.key.clone());
