@@ -112,3 +112,28 @@ async fn a_scan_of_cold_keys_keeps_within_the_memory_and_spares_those_in_use() {
     let bytes = stage.fleet.node(0).unwrap().host.metrics().total("tributary_mirror_bytes");
     assert!((memory / 3..=memory / 2).contains(&(bytes as usize)), "{bytes}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_node_asks_the_owner_of_a_key_whose_shard_is_gone() {
+    let mut layout = Layout { nodes: 6, ..Layout::default() };
+    layout.config.thresholds.keeping_burst = Duration::ZERO;
+    let stage = Stage::spread_out_from(layout).await;
+    let query = "SELECT voter FROM votes WHERE thread = $1 ORDER BY voter";
+    stage.run("INSERT INTO votes SELECT t, 1 FROM generate_series(0, 199) t").await;
+    stage.run(&format!("CREATE CACHE c AS {query}")).await;
+    let refusals = async |node, keys: Range<i64>| {
+        let (mut connection, mut refusals) = (stage.session(node).await.unwrap(), 0);
+        for key in keys {
+            refusals += usize::from(connection.execute(query, &[Value::Int(key)]).await.is_err());
+        }
+        refusals
+    };
+    for node in (0..40).flat_map(|_| 1..5) {
+        assert_eq!(refusals(node, 0..30).await, 0);
+    }
+    assert_eq!(refusals(0, 100..200).await, 0);
+    stage.fleet.kill(5);
+    sleep(5000 * MS).await;
+    assert_eq!(refusals(0, 0..30).await, 0);
+    assert!(refusals(0, 30..60).await > 0);
+}

@@ -118,15 +118,26 @@ impl Forwarder {
         reads: u8,
         out: &mut BytesMut,
     ) -> Result<Option<SqlResult<Answer>>, Unheard> {
-        let is_adrift = self.keeping.cluster.is_adrift();
-        let is_better_here = request.cache.fill_cost.is_below_a_hop()
-            || self.keeping.is_self_sufficient(request.cache)
-            || self.is_worth_an_excerpt(request.cache);
-        if is_better_here || request.formats.has_ranks || is_adrift {
+        let is_better_here =
+            request.cache.fill_cost.is_below_a_hop() || self.is_too_busy_for(request.cache);
+        if is_better_here || !self.can_ask(request) {
             return Ok(None);
         }
         let response = self.share_call(request, key, epoch, reads).await?;
         Ok(response.map(|reply| Ok(self.accept(request, key, reply?, reads, out))))
+    }
+
+    /// Whether it was only to save work that [`Self::ask_owner`] asked nobody.
+    pub(super) fn has_spared_owner(&self, request: &Request) -> bool {
+        self.is_too_busy_for(request.cache) && self.can_ask(request)
+    }
+
+    fn can_ask(&self, request: &Request) -> bool {
+        !request.formats.has_ranks && !self.keeping.cluster.is_adrift()
+    }
+
+    fn is_too_busy_for(&self, cache: &Published) -> bool {
+        self.keeping.is_self_sufficient(cache) || self.is_worth_an_excerpt(cache)
     }
 
     /// Whether a busy cache's fills are light, and lack one key that another node has. Fetching that takes one

@@ -174,7 +174,18 @@ impl Misses {
             Some(answer) => return answer,
             None => {}
         }
-        self.filler.read_here(request, &key, epoch, &standing, out).await
+        match self.filler.read_here(request, &key, epoch, &standing, out).await {
+            // A shard is out of reach, but the key may be resident at its owner.
+            Err(error)
+                if error.state == SqlState::REFUSED
+                    && !is_overload(&error)
+                    && self.forwarder.has_spared_owner(request) =>
+            {
+                let insisting = Box::pin(self.forwarder.insist(request, &key, epoch, out));
+                insisting.await.and_then(Result::ok).ok_or(error)
+            }
+            answer => answer,
+        }
     }
 }
 
