@@ -129,11 +129,14 @@ async fn a_busy_node_asks_the_owner_of_a_key_whose_shard_is_gone() {
         refusals
     };
     for node in (0..40).flat_map(|_| 1..5) {
-        assert_eq!(refusals(node, 0..30).await, 0);
+        assert_eq!(refusals(node, 0..90).await, 0);
     }
     assert_eq!(refusals(0, 100..200).await, 0);
     stage.fleet.kill(5);
     sleep(5000 * MS).await;
-    assert_eq!(refusals(0, 0..30).await, 0);
-    assert!(refusals(0, 30..60).await > 0);
+    // It has nobody to ask for the fifth that are its own.
+    let own = refusals(0, 0..90).await;
+    stage.run("EVICT CACHE c").await;
+    let all = refusals(0, 0..90).await;
+    assert!(2 * own < all, "{own} of {all}");
 }
