@@ -136,7 +136,6 @@ async fn a_busy_node_asks_the_owner_of_a_key_whose_shard_is_gone() {
     sleep(5000 * MS).await;
     // It has nobody to ask for the fifth that are its own.
     let own = refusals(0, 0..90).await;
-    stage.run("EVICT CACHE c").await;
-    let all = refusals(0, 0..90).await;
-    assert!(2 * own < all, "{own} of {all}");
+    let unread = refusals(0, 200..290).await;
+    assert!(2 * own < unread, "{own} against {unread}");
 }
