@@ -22,6 +22,7 @@ mod relay;
 mod sampler;
 mod session;
 mod staleness;
+mod watching;
 mod wire;
 
 use std::path::PathBuf;

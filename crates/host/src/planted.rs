@@ -69,6 +69,8 @@ pub enum Bug {
     DirectFillLags,
     /// The keys that every other epoch changed are not stamped, so their memos go on answering.
     StampsMissed,
+    /// A watched key misses the changes that come while it is being looked at, to keys that it had not read before.
+    WatchDeafWhileLooking,
     /// A shared subplan is taken to be exact at every later epoch.
     SubplanGoesStale,
     /// A cached read compares rows with the start of its key's span, and not with its own time.
@@ -107,7 +109,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 46] = [
+    pub const ALL: [Bug; 47] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -137,6 +139,7 @@ impl Bug {
         Bug::MirrorGoesStale,
         Bug::DirectFillLags,
         Bug::StampsMissed,
+        Bug::WatchDeafWhileLooking,
         Bug::SubplanGoesStale,
         Bug::BoundStandsStill,
         Bug::BlockGoesStale,
@@ -189,6 +192,7 @@ impl fmt::Display for Bug {
             Bug::MirrorGoesStale => "mirror-goes-stale",
             Bug::DirectFillLags => "direct-fill-lags",
             Bug::StampsMissed => "stamps-missed",
+            Bug::WatchDeafWhileLooking => "watch-deaf-while-looking",
             Bug::BoundStandsStill => "bound-stands-still",
             Bug::SubplanGoesStale => "subplan-goes-stale",
             Bug::BlockGoesStale => "block-goes-stale",

@@ -219,7 +219,7 @@ impl Transaction {
         self.has_run_write
     }
 
-    fn has_snapshot(&self) -> bool {
+    pub fn has_snapshot(&self) -> bool {
         self.isolation != Isolation::ReadCommitted
     }
 

@@ -43,7 +43,7 @@ pub use parse::{Parsed, parse, parse_in_passing};
 pub use role::RoleChange;
 pub use shape::{Mismatch, match_query, match_shape, mismatch};
 pub use spelling::quoted;
-pub use statement::{Control, Modes, Statement};
+pub use statement::{Control, Modes, Statement, Watch};
 pub use template::Template;
 pub use tick::set_clock_tick;
 pub use trace::{LockedTables, Traced};

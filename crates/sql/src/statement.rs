@@ -52,6 +52,7 @@ pub enum Statement {
         cache: CacheId,
         arguments: Option<Vec<Expr>>,
     },
+    Watch(Watch),
     ShowCaches,
     ShowUncachedQueries,
     /// Of a `Select` or a `Mutation`. It takes no parameters, even if that statement has some.
@@ -109,9 +110,20 @@ impl Statement {
         match self {
             Statement::Select { query, .. } | Statement::Declare { query, .. } => &query.params,
             Statement::Mutation(mutation) => &mutation.params,
+            Statement::Watch(watch) => &watch.params,
             _ => &[],
         }
     }
+}
+
+/// `WATCH CACHE`, or if it is not on, `UNWATCH CACHE`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Watch {
+    pub is_on: bool,
+    pub cache: CacheId,
+    /// None for every key, which only `UNWATCH` can name. They refer to no column.
+    pub arguments: Option<Vec<Expr>>,
+    pub params: Vec<Type>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -42,6 +42,7 @@ mod sliding;
 mod stats;
 mod subplans;
 mod thrift;
+mod watch;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -70,6 +71,8 @@ pub use crate::request::{At, Formats, Request, Served};
 use crate::resident::Residents;
 use crate::serve::Misses;
 use crate::thrift::Thrift;
+use crate::watch::Watcher;
+pub use crate::watch::{News, Topic, Watches};
 
 /// One node's views. It answers hits itself, and hands all else to its parts. Clones are cheap.
 #[derive(Clone)]
@@ -82,6 +85,7 @@ struct Parts {
     residents: Arc<Residents>,
     inbox: Arc<Inbox>,
     misses: Misses,
+    watcher: Arc<Watcher>,
 }
 
 impl Views {
@@ -117,9 +121,10 @@ impl Views {
         stats::answer(&host, caches.clone());
         barrier::answer(&host, inbox.clone());
         host.spawn(keeping.clone().keep_time());
+        let watcher = Arc::new(Watcher::new(keeping.clone(), caches.clone()));
         let refiller = misses.refiller(budget);
         host.spawn(Maintainer::new(keeping, caches.clone(), config, offers, refiller).run());
-        Views(Arc::new(Parts { host, cluster, caches, residents, inbox, misses }))
+        Views(Arc::new(Parts { host, cluster, caches, residents, inbox, misses, watcher }))
     }
 
     /// The most memory that cached results may take, of all kinds together.

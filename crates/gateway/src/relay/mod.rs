@@ -56,6 +56,7 @@ use self::spillway::{Spill, Spillway};
 use crate::codec::{Output, Unsent};
 use crate::sampler::Countdown;
 use crate::session::Canceller;
+use crate::watching::Watching;
 use crate::wire::{self, CANCEL_REQUEST};
 use crate::{Gateway, Shared};
 
@@ -204,6 +205,7 @@ async fn admit(
         obstruction: Obstruction::default(),
         committing: None,
         footnote: None,
+        watching: Watching::default(),
         last_words: None,
         lost: None,
         is_unflushed: [false; 2],
@@ -269,6 +271,7 @@ struct RelayedSession<'a, C> {
     last_words: Option<Bytes>,
     /// When the connection upstream was lost. Only a session that allows old answers outlives that.
     lost: Option<LocalTime>,
+    watching: Watching,
     next_sample: Countdown,
     canceller: Arc<Canceller>,
 }
@@ -306,6 +309,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 Box::pin(self.follow().give_way(&text, &mut self.obstruction)).await;
             }
             let has_input = match self.lost {
+                _ if self.is_listening() => Box::pin(self.exchange_news()).await?,
                 None if self.unread > SURELY_RECEIVED => Box::pin(self.exchange_much()).await?,
                 None => self.exchange().await?,
                 Some(lost) => Box::pin(self.exchange_alone(lost)).await?,
@@ -352,6 +356,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             if self.requests.buffer.len() < HELD_BYTES {
                 has_news |= self.requests.poll_fill(&mut self.client, context)?.is_ready();
             }
+            has_news |= self.is_listening()
+                && self.has_room_for_news()
+                && self.watching.poll_due(context).is_ready();
             if has_news { Poll::Ready(Ok(true)) } else { Poll::Pending }
         })
         .await
@@ -438,6 +445,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             match tag {
                 b'A' => self.seen = self.freshness().floor(),
                 b'S' => self.reader.distrust(false),
+                b'C' if message[5..] == *b"DISCARD ALL\0" => self.watching = Default::default(),
                 b'T' => self.note_description(&message[5..]),
                 _ => {}
             }

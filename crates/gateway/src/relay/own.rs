@@ -9,14 +9,14 @@ use std::sync::Arc;
 use bytes::BytesMut;
 use tributary_follow::{Candidate, Follow, Need};
 use tributary_schema::{Catalog, Field, Upstream};
-use tributary_sql::Statement;
+use tributary_sql::{Statement, Watch};
 use tributary_upstream::Rows;
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Type, Value, planning};
 
 use super::caches::Edit;
 use super::conversation::WITNESS;
 use super::local::{Attempt, Stop};
-use super::routes::{LIMITS, Route};
+use super::routes::{LIMITS, Route, declared_types};
 use super::scan::{Kind, after_first_word};
 use super::{Client, RelayedSession};
 use crate::codec::{Body, RowDescription};
@@ -40,6 +40,8 @@ enum Command {
     EvictCache {
         name: String,
     },
+    /// With the catalog that it is bound to.
+    Watch(Watch, Arc<Catalog>),
     ShowCaches,
     ShowUncached,
     ShowTables,
@@ -55,6 +57,11 @@ enum Command {
 impl Own {
     pub fn is_transactional(&self) -> bool {
         matches!(self.command, Command::Edit(_))
+    }
+
+    /// The one that knows the types of its parameters, if any may be an enum.
+    pub fn catalog(&self) -> Option<&Catalog> {
+        if let Command::Watch(_, catalog) = &self.command { Some(catalog) } else { None }
     }
 
     pub fn fields(&self) -> &[Field] {
@@ -79,7 +86,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         Ok((catalog, upstream.ok_or(Stop::RelayedSession)?))
     }
 
-    pub(super) fn understand(&self, kind: Kind, text: &str) -> Attempt<Own> {
+    /// `types` are those that its `Parse` has declared, as they were sent.
+    pub(super) fn understand(&self, kind: Kind, text: &str, types: &[u8]) -> Attempt<Own> {
         let (catalog, _) = self.catalog()?;
         let own = |command, description| Own {
             command,
@@ -107,12 +115,18 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         if let Some(name) = parsed.as_ref().and_then(|parsed| parsed.as_evict_cache()) {
             return Ok(own(Command::EvictCache { name: name.into() }, None));
         }
+        let is_watch = parsed.as_ref().is_some_and(|parsed| parsed.is_watch());
+        let zone = if is_watch { self.zone_for_watch()? } else { None };
+        let declared =
+            (is_watch && !types.is_empty()).then(|| declared_types(Body(types), &catalog));
+        let declared = declared.transpose()?.unwrap_or_default();
         let Prepared { statement, params, description, .. } =
-            planning::within(LIMITS, || Prepared::bind(parsed, &[], catalog.clone(), None))?;
+            planning::within(LIMITS, || Prepared::bind(parsed, &declared, catalog.clone(), zone))?;
         let command = match statement {
             Statement::DropCache { name, if_exists } => {
                 Command::Edit(Edit { name, sql: None, may_skip: if_exists, tick: None })
             }
+            Statement::Watch(watch) => Command::Watch(watch, catalog),
             Statement::ShowCaches => Command::ShowCaches,
             Statement::ShowUncachedQueries => Command::ShowUncached,
             Statement::Show { name } if name == "tributary.tables" => {
@@ -144,6 +158,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             }
             Command::EvictCache { name } => {
                 (self.evict_cache(name, own, &upstream).await.map(nothing)?, "EVICT CACHE")
+            }
+            Command::Watch(watch, catalog) => {
+                (Vec::new(), self.watch((watch, catalog), params).await?)
             }
             Command::ShowCaches => (self.show_caches(own, &upstream).await?, "SHOW"),
             Command::ShowUncached => (self.suggest(&upstream).await?, "SHOW"),

@@ -243,7 +243,7 @@ impl Cached {
 }
 
 /// The end of a `Parse`. An enum has its oid upstream.
-fn declared_types(mut body: Body, catalog: &Catalog) -> SqlResult<Vec<Option<Type>>> {
+pub fn declared_types(mut body: Body, catalog: &Catalog) -> SqlResult<Vec<Option<Type>>> {
     let declared = (0..body.count()?).map(|_| match body.int()? as u32 {
         0 => Ok(None),
         oid if catalog.enums.contains_key(&oid) => Ok(Some(Type::Enum(oid))),

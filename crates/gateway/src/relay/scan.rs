@@ -458,7 +458,9 @@ impl<'a> Words<'a> {
         // The planner calls any function that is said to be immutable.
         let planning = Effects { reads: true, ..none };
         match verb {
-            b"create" | b"drop" | b"evict" if second.is("cache") => of(Kind::Own, none),
+            b"create" | b"drop" | b"evict" | b"watch" | b"unwatch" if second.is("cache") => {
+                of(Kind::Own, none)
+            }
             b"show" if second.is("caches") || second.is("uncached") || self.names_ours() => {
                 of(Kind::Own, none)
             }

@@ -273,6 +273,16 @@ impl Vetted {
         self.unfit.is_none() && self.hook.is_none() && !self.session.0.contains("pg_temp")
     }
 
+    /// Whether it may read the whole of a table, and that table's bare name stands for it.
+    pub fn may_read(&self, table: u32) -> bool {
+        self.readable.contains(&table)
+    }
+
+    /// Why no cache can serve it.
+    pub fn unfitness(&self) -> Option<&str> {
+        self.unfit.as_deref().or(self.hook.as_deref())
+    }
+
     /// Why this session cannot be served a query.
     pub fn objection(&self, cached: &Cached) -> Option<&str> {
         let is_foreign = |zone: &Zone| !self.zones.iter().any(|it| it.0 == *zone && it.1);
@@ -289,7 +299,7 @@ impl Vetted {
         } else if self.unfit.is_none() && cached.zones.iter().any(is_foreign) {
             Some("PostgreSQL has other rules for its time zone than are built into Tributary")
         } else {
-            self.unfit.as_deref().or(self.hook.as_deref())
+            self.unfitness()
         }
     }
 

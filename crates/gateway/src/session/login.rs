@@ -44,7 +44,7 @@ fn needed(statement: &Statement) -> Access {
         Transaction(_) | DiscardAll | DiscardSequences | Deallocate(_) | Nothing { .. } => {
             Access::ReadOnly
         }
-        SetConstraints { .. } => Access::ReadOnly,
+        SetConstraints { .. } | Watch(_) => Access::ReadOnly,
         Declare { .. } | Fetch { .. } | Close(_) => Access::ReadOnly,
         // What they name is judged when it runs.
         Prepare { .. } | Execute { .. } => Access::ReadOnly,

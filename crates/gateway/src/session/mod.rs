@@ -45,6 +45,7 @@ mod set;
 mod settings;
 mod statements;
 mod swap;
+mod watch;
 mod write;
 
 use std::sync::Arc;
@@ -89,6 +90,7 @@ use crate::Shared;
 use crate::codec::{Output, Tag, Unsent};
 use crate::prepared::Prepared;
 use crate::sampler::Countdown;
+use crate::watching::Watching;
 
 /// A client: what it has seen, its settings, its prepared statements and its transaction.
 pub struct Session {
@@ -100,6 +102,7 @@ pub struct Session {
     pub(crate) blocks: Blocks,
     pub(crate) named: Named,
     pub(crate) cursors: Cursors,
+    pub(crate) watching: Watching,
     deferred: Deferred,
     next_sample: Countdown,
 }
@@ -159,6 +162,7 @@ impl Session {
             unsent: Unsent::new(shared.results.clone()),
             named: Named::default(),
             cursors: Cursors::default(),
+            watching: Watching::default(),
             deferred: Deferred::default(),
             next_sample: shared.sampler.countdown(),
             shared,
@@ -404,6 +408,7 @@ impl Session {
             Statement::EvictCache { cache, arguments } => {
                 self.definer().evict_cache(*cache, arguments.as_deref(), catalog).await?
             }
+            Statement::Watch(watch) => self.watch(watch, call).await?,
             Statement::Explain(inner) if let Statement::Execute { name, arguments } = &**inner => {
                 self.explain_named(name, arguments, call)?
             }
@@ -470,6 +475,7 @@ impl Session {
         }
         self.cursors.close(None)?;
         self.named.clear();
+        self.watching = Watching::default();
         Ok(Tag::plain("DISCARD ALL"))
     }
 

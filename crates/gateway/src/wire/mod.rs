@@ -159,6 +159,9 @@ async fn converse(
         }
         let size = message_size(&input)?;
         let Some(size) = size.filter(|size| *size <= input.len()) else {
+            if protocol.is_listening() && protocol.session.watching.is_due() {
+                protocol.session.tell_news()?;
+            }
             send(stream, protocol).await?;
             match size {
                 Some(size) if size > BUFFER_BYTES => {
@@ -174,6 +177,7 @@ async fn converse(
                         biased;
                         () = shared.connections.closing() => return Ok(()),
                         received = receive(stream, &mut input) => received?,
+                        () = protocol.session.watching.due(), if protocol.is_listening() => {}
                         () = loss_of(protocol.session.advisory_locks()) => return Err(lock_lost()),
                         error = protocol.session.idled_out(), if protocol.is_idle() => {
                             return Err(error.into());

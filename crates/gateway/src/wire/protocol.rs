@@ -103,6 +103,14 @@ impl Protocol {
         matches!(self.mode, Mode::Normal) && !self.session.has_deferred()
     }
 
+    /// Whether it has watches, and may be told of them now.
+    #[inline]
+    pub fn is_listening(&self) -> bool {
+        self.session.watching.watches().is_some()
+            && self.is_idle()
+            && !self.session.blocks.is_open()
+    }
+
     pub fn has_finished_reply(&self) -> bool {
         self.finished_reply
     }

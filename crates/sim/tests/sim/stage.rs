@@ -99,6 +99,11 @@ impl Stage {
         String::from_utf8_lossy(&replies).into_owned()
     }
 
+    /// One that shows all that came before.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch.get()
+    }
+
     /// Later statements need not see the earlier ones.
     pub fn forget_epoch(&self) {
         self.epoch.take();

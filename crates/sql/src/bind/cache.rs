@@ -1,15 +1,15 @@
-//! `CREATE CACHE` and `EVICT CACHE`.
+//! `CREATE CACHE`, and the statements that name its keys.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tributary_schema::{Catalog, Query};
-use tributary_value::{AmbientCall, Comparison, Expr, SqlResult, Type};
+use tributary_schema::{CacheId, Catalog, Query};
+use tributary_value::{AmbientCall, Comparison, Expr, Function, SqlResult, Type};
 
 use super::{Binder, assume_default_path, bind};
 use crate::ast::{N, Node};
 use crate::build;
 use crate::error::{bail, error, unsupported};
-use crate::{Parsed, Statement};
+use crate::{Parsed, Statement, Watch};
 
 pub(super) fn create(
     name: &str,
@@ -89,36 +89,62 @@ fn gather_lists(query: &mut Query) {
     });
 }
 
-pub(super) fn evict(name: &str, nodes: &[Node], catalog: &Catalog) -> SqlResult<Statement> {
-    let Some(cache) = catalog.cache_named(name) else {
-        bail!(UNDEFINED_OBJECT, "cache \"{name}\" does not exist");
-    };
-    let params = &cache.query.params;
-    if nodes.is_empty() {
-        return Ok(Statement::EvictCache { cache: cache.id, arguments: None });
+impl Binder<'_> {
+    pub(super) fn evict(&mut self, name: &str, nodes: &[Node]) -> SqlResult<Statement> {
+        let (cache, arguments) = self.cache_key(name, nodes, true, "EVICT CACHE")?;
+        Ok(Statement::EvictCache { cache, arguments })
     }
-    if nodes.len() != params.len() {
-        bail!(
-            SYNTAX_ERROR,
-            "cache \"{name}\" takes {} arguments, not {}",
-            params.len(),
-            nodes.len()
-        );
-    }
-    let arguments = nodes.iter().zip(params).map(|(node, ty)| argument(node, *ty, catalog));
-    Ok(Statement::EvictCache {
-        cache: cache.id,
-        arguments: Some(arguments.collect::<SqlResult<_>>()?),
-    })
-}
 
-/// Where the cache has an `IN` list, one value stands for a list of one.
-fn argument(node: &Node, ty: Type, catalog: &Catalog) -> SqlResult<Expr> {
-    let bind = |ty| Binder::new(catalog).constant(node, ty, "EVICT CACHE");
-    match (bind(ty), ty.element(), &node.node) {
-        (Err(_), Some(element), Some(N::AConst(_) | N::TypeCast(_))) => {
-            Ok(build::array(vec![bind(element)?]))
+    pub(super) fn watch(
+        &mut self,
+        is_on: bool,
+        name: &str,
+        nodes: &[Node],
+    ) -> SqlResult<Statement> {
+        let construct = if is_on { "WATCH CACHE" } else { "UNWATCH CACHE" };
+        let (cache, arguments) = self.cache_key(name, nodes, !is_on, construct)?;
+        let is_ambient = |it: &Expr| matches!(it, Expr::Call(Function::Ambient(_), _));
+        if arguments.iter().flatten().any(|argument| argument.contains(&is_ambient)) {
+            return unsupported(format!("a function such as now() in {construct}"));
         }
-        (bound, ..) => bound,
+        Ok(Statement::Watch(Watch { is_on, cache, arguments, params: self.param_types()? }))
+    }
+
+    /// A cache and its arguments. There are none if the statement `may_name_all` its keys, and does.
+    fn cache_key(
+        &mut self,
+        name: &str,
+        nodes: &[Node],
+        may_name_all: bool,
+        construct: &'static str,
+    ) -> SqlResult<(CacheId, Option<Vec<Expr>>)> {
+        let Some(cache) = self.catalog.cache_named(name) else {
+            bail!(UNDEFINED_OBJECT, "cache \"{name}\" does not exist");
+        };
+        let params = &cache.query.params;
+        if nodes.is_empty() && may_name_all {
+            return Ok((cache.id, None));
+        }
+        if nodes.len() != params.len() {
+            bail!(
+                SYNTAX_ERROR,
+                "cache \"{name}\" takes {} arguments, not {}",
+                params.len(),
+                nodes.len()
+            );
+        }
+        let arguments =
+            nodes.iter().zip(params).map(|(it, ty)| self.key_argument(it, *ty, construct));
+        Ok((cache.id, Some(arguments.collect::<SqlResult<_>>()?)))
+    }
+
+    /// Where the cache has an `IN` list, one value stands for a list of one.
+    fn key_argument(&mut self, node: &Node, ty: Type, construct: &'static str) -> SqlResult<Expr> {
+        match (self.constant(node, ty, construct), ty.element(), &node.node) {
+            (Err(_), Some(element), Some(N::AConst(_) | N::TypeCast(_))) => {
+                Ok(build::array(vec![self.constant(node, element, construct)?]))
+            }
+            (bound, ..) => bound,
+        }
     }
 }

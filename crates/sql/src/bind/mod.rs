@@ -188,7 +188,11 @@ impl<'a> Binder<'a> {
                 Ok(Statement::DropCache { name: name.clone(), if_exists: *if_exists })
             }
             Syntax::EvictCache { name, arguments } => {
-                cache::evict(name, arguments, catalog).map_err(|error| parsed.locate(error))
+                self.evict(name, arguments).map_err(|error| parsed.locate(error))
+            }
+            Syntax::Watch { is_on, name, arguments } => {
+                self.params = Some(declared.iter().map(|ty| ty.unwrap_or(Type::Unknown)).collect());
+                self.watch(*is_on, name, arguments).map_err(|error| parsed.locate(error))
             }
             Syntax::ShowCaches => Ok(Statement::ShowCaches),
             Syntax::ShowUncachedQueries => Ok(Statement::ShowUncachedQueries),

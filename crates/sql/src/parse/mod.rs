@@ -72,6 +72,12 @@ pub(crate) enum Syntax {
         name: String,
         arguments: Vec<Node>,
     },
+    /// `WATCH CACHE`, or if it is not on, `UNWATCH CACHE`.
+    Watch {
+        is_on: bool,
+        name: String,
+        arguments: Vec<Node>,
+    },
     ShowCaches,
     ShowUncachedQueries,
     /// See [`Parsed::without_tree`].
@@ -132,6 +138,11 @@ impl Parsed {
     /// For a `CREATE CACHE` with a `clock_tick`: that, in microseconds.
     pub fn clock_tick(&self) -> Option<i64> {
         if let Syntax::CreateCache { tick, .. } = &*self.syntax { *tick } else { None }
+    }
+
+    /// Whether it is `WATCH CACHE` or `UNWATCH CACHE`.
+    pub fn is_watch(&self) -> bool {
+        matches!(*self.syntax, Syntax::Watch { .. })
     }
 
     /// For an `EVICT CACHE`: the name of the cache.
@@ -347,6 +358,13 @@ impl Tokens<'_> {
             let arguments;
             ((origin, arguments), claim) = claimed(self.tokens, || self.arguments())?;
             Syntax::EvictCache { name, arguments }
+        } else if let is_on = self.take(&["watch", "cache"])
+            && (is_on || self.take(&["unwatch", "cache"]))
+        {
+            let name = self.name()?;
+            let arguments;
+            ((origin, arguments), claim) = claimed(self.tokens, || self.arguments())?;
+            Syntax::Watch { is_on, name, arguments }
         } else if self.take(&["show", "caches"]) {
             Syntax::ShowCaches
         } else if self.take(&["show", "uncached", "queries"]) {
@@ -392,7 +410,9 @@ impl Tokens<'_> {
     fn arguments(&mut self) -> SqlResult<(usize, Vec<Node>)> {
         const PREFIX: &str = "EXECUTE x";
         let range = self.range();
-        if self.tokens.first().is_none_or(|next| next.token() != Token::Ascii40) {
+        if self.take(&["(", ")"])
+            || self.tokens.first().is_none_or(|next| next.token() != Token::Ascii40)
+        {
             return Ok((range.start, Vec::new()));
         }
         let N::ExecuteStmt(pg::ExecuteStmt { params, .. }) =

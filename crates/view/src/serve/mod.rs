@@ -23,6 +23,7 @@ use tributary_value::{Cause, SqlError, SqlResult, SqlState};
 
 use self::direct::Direct;
 use self::elsewhere::Elsewhere;
+pub use self::fill::{Evaluator, Order, Piece};
 use self::filler::{Answer, Filler, Standing};
 use self::forward::{Forwarder, Owner, Unheard};
 pub use self::list::List;

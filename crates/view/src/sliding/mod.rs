@@ -27,7 +27,7 @@ use crate::published::{CacheHandle, Slider};
 use crate::request::{Request, Served};
 
 /// One read, on its way down the levels.
-struct Descent<'a> {
+pub struct Descent<'a> {
     request: &'a Request<'a>,
     slider: &'a Slider,
     sliding: &'a Sliding,
@@ -41,7 +41,7 @@ struct Descent<'a> {
 impl<'a> Descent<'a> {
     /// None if the read is better off with its bounds in its key. The answer has to hold for all the arguments
     /// from the request's to the `latest`, if those are given.
-    fn start(request: &'a Request<'a>, latest: Option<&[Value]>, host: &Host) -> Option<Self> {
+    pub fn start(request: &'a Request<'a>, latest: Option<&[Value]>, host: &Host) -> Option<Self> {
         let slider = request.cache.slider.as_ref()?;
         let sliding = request.cache.definition.clock.sliding.as_deref()?;
         let is_settled = |at: usize| {
@@ -63,7 +63,7 @@ impl<'a> Descent<'a> {
         Some(Self { request, slider, sliding, spans, level: 0, env })
     }
 
-    fn request(&self) -> Request<'_> {
+    pub fn request(&self) -> Request<'_> {
         let cache = &self.slider.held;
         Request { cache, args: &self.env[..cache.arguments()], ..*self.request }
     }
@@ -75,7 +75,7 @@ impl<'a> Descent<'a> {
     }
 
     /// Goes on to the next level that is worth a try, if there is one.
-    fn advance(&mut self) -> bool {
+    pub fn advance(&mut self) -> bool {
         while self.narrow() {
             let (slot, hash) = self.slider.slot(self.request().args);
             if slot.load(Relaxed) != hash {
@@ -91,7 +91,7 @@ impl<'a> Descent<'a> {
     }
 
     /// Turns the `held` rows, which are in `out` from `start`, into the answer. None, and no rows, if they are too few.
-    fn finish(
+    pub fn finish(
         &mut self,
         held: Served,
         start: usize,

@@ -122,14 +122,19 @@ impl<C: Client> RelayedSession<'_, C> {
                 self.begin_script(text);
                 return Ok(());
             }
-            kind => (self.other_action(kind, text, draft)?, Params::new()),
+            kind => (self.other_action(kind, (text, &[]), draft)?, Params::new()),
         };
         let portal = Portal { action, params, formats: ColumnFormats::new() };
         self.describe_rows(&portal.action, &[]);
         self.execute(portal, 0, draft).await
     }
 
-    fn other_action(&self, kind: Kind, text: &[u8], draft: &mut Draft) -> Attempt<Action> {
+    fn other_action(
+        &self,
+        kind: Kind,
+        (text, types): (&[u8], &[u8]),
+        draft: &mut Draft,
+    ) -> Attempt<Action> {
         match kind {
             Kind::Begin(tag) => Ok(Action::Begin(tag, Bytes::copy_from_slice(text))),
             Kind::End(tag) => Ok(Action::End(tag)),
@@ -145,7 +150,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 } else {
                     str::from_utf8(text).ok().or_relay()?
                 };
-                let own = self.understand(kind, text)?;
+                let own = self.understand(kind, text, types)?;
                 draft.has_own = true;
                 Ok(Action::Own(Box::new(own)))
             }
@@ -172,7 +177,7 @@ impl<C: Client> RelayedSession<'_, C> {
             Kind::Explain { has_params: true } => {
                 return Err(Stop::Unexplained(statement.definition));
             }
-            kind => _ = self.other_action(kind, statement.text().or_relay()?, draft)?,
+            kind => _ = self.other_action(kind, text_and_types(&statement)?, draft)?,
         }
         draft.parsed.retain(|(earlier, _)| **earlier != *name);
         draft.parsed.push((name.into(), statement));
@@ -200,7 +205,7 @@ impl<C: Client> RelayedSession<'_, C> {
             return Err(Stop::Unexplained(statement.definition));
         }
         draft.has_named_control |= !name.is_empty() && !statement.is_own();
-        self.other_action(statement.traits.kind, statement.text().or_relay()?, draft)
+        self.other_action(statement.traits.kind, text_and_types(&statement)?, draft)
     }
 
     async fn bind(&mut self, mut body: Body<'_>, draft: &mut Draft) -> Attempt<()> {
@@ -222,7 +227,10 @@ impl<C: Client> RelayedSession<'_, C> {
     fn portal_of(&mut self, name: &[u8], body: Body, draft: &mut Draft) -> Attempt<Portal> {
         let action = self.action_of(name, draft)?;
         let (types, columns) = action.signature();
-        let catalog = action.cached().map(|cached| &*cached.prepared.catalog);
+        let catalog = match &action {
+            Action::Own(own) => own.catalog(),
+            _ => action.cached().map(|cached| &*cached.prepared.catalog),
+        };
         let read = read_bind(body, types, columns, self.reader.zone(), catalog);
         let (params, formats) =
             if matches!(action, Action::Own(_)) { read? } else { read.or_relay()? };
@@ -341,6 +349,11 @@ impl Action {
             _ => (&[], 0),
         }
     }
+}
+
+fn text_and_types(statement: &Statement) -> Attempt<(&[u8], &[u8])> {
+    let mut body = Body(&statement.definition);
+    Ok((body.name().or_relay()?, body.0))
 }
 
 /// The rest of a `Bind`, from after its names.

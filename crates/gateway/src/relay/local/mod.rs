@@ -15,6 +15,7 @@ mod read;
 mod readiness;
 mod recheck;
 mod routing;
+mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
