@@ -18,16 +18,25 @@ const heading = ({ id, title, author, votes }) => html`
     <a href="/threads/${id}">${title}</a> <small class="author">${author}</small>
   </article>`;
 
+const liveVotes = html`
+  <script>
+    new EventSource("/live" + location.pathname).onmessage = ({ data }) => {
+      for (const [id, votes] of JSON.parse(data)) document.querySelector("#thread-" + id + " .votes")?.replaceChildren(votes);
+    };
+  </script>`;
+
 export const threads = (title, rows) => html`
   <h1>${title}</h1>
   ${rows.length ? rows.map(heading) : html`<p>Nothing yet. Follow someone from one of their threads.`}
-  ${form("/threads", "title", "Start a thread", "Post")}`;
+  ${form("/threads", "title", "Start a thread", "Post")}
+  ${liveVotes}`;
 
 export const thread = (row, comments) => html`
   ${heading(row)}
   <form method="post" action="/users/${row.author_id}/followers"><button>Follow ${row.author}</button></form>
   ${form(`/threads/${row.id}/comments`, "body", "Add a comment", "Comment")}
-  ${comments.map(({ author, body }) => html`<p class="comment"><small>${author}</small> ${body}</p>`)}`;
+  ${comments.map(({ author, body }) => html`<p class="comment"><small>${author}</small> ${body}</p>`)}
+  ${liveVotes}`;
 
 export const problem = (message) => html`<p>${message} <a href="/">Back to the front page</a>`;
 

@@ -5,6 +5,7 @@ import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { text } from "node:stream/consumers";
 import pg from "pg";
+import { openWatches } from "./data/live.js";
 import * as pages from "./pages.js";
 
 const { PORT = 3000, DATA_LAYER = "tributary", DATABASE_URL = "postgres://tributary@127.0.0.1:7400/tributary" } = process.env;
@@ -33,11 +34,41 @@ const routes = {
   },
 };
 
+// The query behind each page whose votes are live.
+const liveReads = {
+  "GET /live/": () => ["front_page"],
+  "GET /live/feed": ({ user }) => ["feed", Number(user ?? 0)],
+  "GET /live/threads/:id": ({ id }) => ["thread", Number(id)],
+};
+
 const problem = (status, message) => ({ status, page: pages.problem(message) });
 
-async function answer(request, visitor) {
-  const [, before, id, after] = new URL(request.url, "http://site").pathname.match(/^(\D*)(\d{1,15})?(.*)$/);
-  const name = `${request.method} ${before}${id ? ":id" : ""}${after}`;
+function routeOf(request) {
+  const [, before, id, after] = request.url.split("?")[0].match(/^(\D*)(\d{1,15})?(.*)$/);
+  return { id, name: `${request.method} ${before}${id ? ":id" : ""}${after}` };
+}
+
+/** Sends a page its votes, as server-sent events, whenever they may have changed. */
+function streamVotes(response, [name, ...values]) {
+  // 204 tells the browser not to ask again.
+  if (!watch) return response.writeHead(204).end();
+  response.writeHead(200, { "Content-Type": "text/event-stream" });
+  // One read at a time, so that an older answer never follows a newer. Changes that come meanwhile share the next.
+  let [turn, waiting] = [Promise.resolve()];
+  async function send() {
+    const visitor = waiting;
+    waiting = undefined;
+    const rows = await visit(visitor, ({ read }) => read(name, ...values));
+    await new Promise((sent) => response.write(`data: ${JSON.stringify(rows.map(({ id, votes }) => [id, votes]))}\n\n`, sent));
+  }
+  const stop = watch(name, values, (token) => {
+    if (!waiting) turn = turn.then(send).catch(() => response.destroy());
+    waiting = { token };
+  });
+  response.once("close", stop);
+}
+
+async function answer(request, { name, id }, visitor) {
   if (!routes[name]) return problem(404, "There is no such page.");
   const isPost = request.method === "POST";
   if (isPost && !(request.headers["content-length"] <= MAX_FORM_BYTES)) return problem(413, "That is too long.");
@@ -60,7 +91,9 @@ async function answer(request, visitor) {
 async function serve(request, response) {
   const cookie = (name, pattern) => request.headers.cookie?.match(`(?:^|; )${name}=(${pattern})(?:;|$)`)?.[1];
   const visitor = { user: cookie("user", "\\d{1,15}"), token: cookie("token", "[\\w.-]+") };
-  const { status = 200, page, me, next } = await answer(request, visitor).catch((error) => {
+  const route = routeOf(request);
+  if (liveReads[route.name]) return streamVotes(response, liveReads[route.name]({ ...route, ...visitor }));
+  const { status = 200, page, me, next } = await answer(request, route, visitor).catch((error) => {
     console.error(error);
     return problem(503, "Something went wrong. Please try again.");
   });
@@ -73,6 +106,7 @@ async function serve(request, response) {
 const pool = new pg.Pool({ connectionString: DATABASE_URL }).on("error", console.error);
 await pool.query(await readFile(new URL("schema.sql", import.meta.url), "utf8"));
 const visit = await (await import(`./data/${DATA_LAYER}.js`)).open(pool);
+const watch = DATA_LAYER === "tributary" && openWatches(DATABASE_URL);
 const server = createServer(serve).listen(PORT, "127.0.0.1", () => {
   console.log(`Quillhouse is at http://127.0.0.1:${server.address().port}/`);
 });

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { before, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import pg from "pg";
+import { reads } from "../../examples/quillhouse/data/queries.js";
 import { startBrowser, startCluster, startPostgres, startRedis, startUntil } from "./support.js";
 
 const SERVER = fileURLToPath(new URL("../../examples/quillhouse/server.js", import.meta.url));
@@ -24,6 +25,8 @@ async function submit(page, name, text) {
 /** Each check is of the first page that loads. Nothing here waits for a cache to catch up. */
 async function tour(one, other) {
   const [dana, emil] = [await newPage(), await newPage()];
+  // Or a page that loaded with old votes could put itself right before it was checked.
+  for (const page of [dana, emil]) await page.route("**/live/**", (route) => route.fulfill({ status: 204 }));
   const shown = async (page, url, selector) => (await page.goto(url), page.locator(selector).allTextContents());
   await dana.goto(one);
   await submit(dana, "Sign in", "dana");
@@ -66,6 +69,35 @@ test("on Tributary, a vote through one node is seen through another", async () =
 
   await page.context().addCookies([{ name: "token", value: "mangled", url: one }]);
   assert.equal((await page.goto(one)).status(), 200);
+});
+
+test("on Tributary, open pages show votes as they are cast, without loading again", async () => {
+  const nodes = startCluster(30);
+  const [one, other] = [await startApp({ DATABASE_URL: nodes[0].url }), await startApp({ DATABASE_URL: nodes[1].url })];
+  const [front, thread, voter] = [await newPage(), await newPage(), await newPage()];
+  await front.goto(other);
+  await thread.goto(`${other}threads/3`);
+  let loads = 0;
+  for (const page of [front, thread]) page.on("load", () => loads++);
+  async function vote(name, votes) {
+    await voter.context().clearCookies();
+    await voter.goto(one);
+    await submit(voter, "Sign in", name);
+    await press(voter, voter.locator("#thread-3 button"));
+    for (const page of [front, thread]) await page.locator("#thread-3 .votes").getByText(votes, { exact: true }).waitFor();
+  }
+  await vote("dana", "1");
+
+  const db = new pg.Client(nodes[2].url);
+  await db.connect();
+  await db.query("EVICT CACHE front_page; EVICT CACHE thread");
+  await vote("emil", "2");
+
+  // This ends the server's watches with an error, so it has to connect again.
+  await db.query("DROP CACHE thread");
+  await db.query(`CREATE CACHE thread AS ${reads.thread}`).finally(() => db.end());
+  await vote("fay", "3");
+  assert.deepEqual([loads, ...front.problems, ...thread.problems], [0]);
 });
 
 test("on PostgreSQL and Redis, the site is the same", async () => {

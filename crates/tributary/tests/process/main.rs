@@ -25,3 +25,4 @@ mod restart;
 mod security;
 mod transfer;
 mod upgrades;
+mod watches;

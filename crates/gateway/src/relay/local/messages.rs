@@ -352,8 +352,8 @@ impl Action {
 }
 
 fn text_and_types(statement: &Statement) -> Attempt<(&[u8], &[u8])> {
-    let mut body = Body(&statement.definition);
-    Ok((body.name().or_relay()?, body.0))
+    let text = statement.text().or_relay()?;
+    Ok((text, &statement.definition[text.len() + 1..]))
 }
 
 /// The rest of a `Bind`, from after its names.

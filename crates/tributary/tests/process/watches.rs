@@ -1,0 +1,195 @@
+//! `WATCH CACHE` through a stock driver, on a cluster's own tables and in front of a PostgreSQL.
+
+use std::future::poll_fn;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio::time::timeout;
+use tokio_postgres::types::Type;
+use tokio_postgres::{AsyncMessage, Client, NoTls};
+
+use crate::cluster::{Cluster, connect};
+use crate::follow::{Pair, answer, run, until};
+
+const SCORE: &str = "SELECT count(*) FROM votes WHERE thread = 7";
+const SCHEMA: [&str; 4] = [
+    "CREATE TYPE mood AS ENUM ('glad', 'sad')",
+    "CREATE TABLE votes (thread int, voter int, note text, mood mood, at timestamptz, PRIMARY KEY (thread, voter))",
+    "CREATE CACHE score AS SELECT count(*) FROM votes WHERE thread = $1",
+    "CREATE CACHE \"Odd one\" AS SELECT voter FROM votes WHERE note = $1 AND mood = $2 AND at = $3",
+];
+
+/// A channel and its payload, or the SQLSTATE that has ended the connection.
+type Heard = Result<(String, Value), String>;
+
+struct Listener {
+    client: Client,
+    heard: UnboundedReceiver<Heard>,
+}
+
+fn state_of(error: tokio_postgres::Error) -> String {
+    error.code().map_or("closed", |code| code.code()).into()
+}
+
+impl Listener {
+    async fn open(url: &str) -> Listener {
+        let (client, mut driver) = tokio_postgres::connect(url, NoTls).await.unwrap();
+        let (sender, heard) = unbounded_channel();
+        tokio::spawn(async move {
+            while let Some(message) = poll_fn(|context| driver.poll_message(context)).await {
+                match message {
+                    Ok(AsyncMessage::Notification(it)) => {
+                        _ = sender.send(Ok((it.channel().into(), it.payload().parse().unwrap())))
+                    }
+                    Ok(_) => {}
+                    Err(error) => return drop(sender.send(Err(state_of(error)))),
+                }
+            }
+        });
+        Listener { client, heard }
+    }
+
+    async fn next(&mut self) -> Heard {
+        let next = timeout(Duration::from_secs(120), self.heard.recv()).await;
+        next.expect("neither a notification nor an error came").unwrap_or(Err("closed".into()))
+    }
+
+    /// Of a statement that may have found its connection ended.
+    async fn outcome<T>(&mut self, result: Result<T, tokio_postgres::Error>) -> Result<(), String> {
+        match result.map(drop).map_err(state_of) {
+            Err(state) if state == "closed" => Err(self.end().await),
+            outcome => outcome,
+        }
+    }
+
+    async fn run(&mut self, sql: &str) -> Result<(), String> {
+        self.outcome(self.client.batch_execute(sql).await).await
+    }
+
+    async fn end(&mut self) -> String {
+        loop {
+            if let Err(state) = self.next().await {
+                return state;
+            }
+        }
+    }
+
+    /// Reads with each notification's token, until that gives this score.
+    async fn hear_of(&mut self, score: &str, reader: &Client) -> Result<(), String> {
+        loop {
+            let (channel, payload) = self.next().await?;
+            assert_eq!((&*channel, &payload["key"]), ("score", &json!(["7"])));
+            let token = payload["token"].as_str().unwrap();
+            run(reader, &format!("SET tributary.token = '{token}'")).await;
+            if answer(reader, SCORE).await == score {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// A node that is starved of time loses its lease, and says so. As an app would, the story then starts again.
+async fn listening(url: &str, story: impl AsyncFn(&mut Listener) -> Result<(), String>) {
+    until("a node to keep its lease", async || {
+        let outcome = story(&mut Listener::open(url).await).await;
+        outcome.inspect_err(|state| assert_eq!(state, "40001")).is_ok()
+    })
+    .await;
+}
+
+async fn tour(url: &str, writer: &Client, reader: &Client) {
+    for sql in SCHEMA {
+        run(reader, sql).await;
+    }
+    listening(url, async |listener| {
+        run(reader, "DELETE FROM votes").await;
+        listener.run("SET TimeZone = 'Asia/Tokyo'").await?;
+        let watch = "WATCH CACHE \"Odd one\" ($1, 'sad', '2030-01-01 09:00')";
+        listener.outcome(listener.client.execute(watch, &[&"\"é\"\n"]).await).await?;
+        run(writer, "INSERT INTO votes VALUES (1, 1, E'\"é\"\\n', 'sad', '2030-01-01 00:00Z')")
+            .await;
+        let (channel, payload) = listener.next().await?;
+        let key = json!(["\"é\"\n", "sad", "2030-01-01 00:00:00+00"]);
+        assert_eq!((&*channel, &payload["key"]), ("Odd one", &key));
+        Ok(())
+    })
+    .await;
+    listening(url, async |listener| {
+        run(reader, "DELETE FROM votes").await;
+        listener.run("WATCH CACHE score (6)").await?;
+        listener.run("DISCARD ALL").await?;
+        listener
+            .run("WATCH CACHE score (8); WATCH CACHE score (9); UNWATCH CACHE score (8)")
+            .await?;
+        let typed =
+            listener.client.query_typed("WATCH CACHE score ($1)", &[(&7i16, Type::INT2)]).await;
+        listener.outcome(typed).await?;
+        listener.outcome(listener.client.execute("UNWATCH CACHE score ($1)", &[&9]).await).await?;
+        run(writer, "INSERT INTO votes VALUES (6, 1), (8, 1), (9, 1)").await;
+        let disturbances = [
+            "SELECT 1",
+            "EVICT CACHE score",
+            "ALTER TABLE votes ADD IF NOT EXISTS weight int DEFAULT 1",
+            "ALTER TABLE votes ALTER thread TYPE bigint",
+        ];
+        for (voter, disturbance) in (1..).zip(disturbances) {
+            run(reader, disturbance).await;
+            run(writer, &format!("INSERT INTO votes VALUES (7, {voter})")).await;
+            listener.hear_of(&voter.to_string(), reader).await?;
+        }
+        run(writer, "TRUNCATE votes").await;
+        listener.hear_of("0", reader).await
+    })
+    .await;
+    listening(url, async |listener| {
+        run(reader, "CREATE CACHE IF NOT EXISTS total AS SELECT count(*) FROM votes").await;
+        listener.run("WATCH CACHE total").await?;
+        run(reader, "DROP CACHE total").await;
+        Some(listener.end().await).filter(|state| state != "42704").map_or(Ok(()), Err)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn changes_to_own_tables_are_told() {
+    let cluster = Cluster::start(2);
+    let url = |node| format!("postgres://tributary@127.0.0.1:{}/tributary", cluster.port(node));
+    tour(&url(1), &connect(&url(1)).await.unwrap(), &connect(&url(0)).await.unwrap()).await;
+}
+
+#[tokio::test]
+async fn changes_to_a_postgresql_are_told_but_only_to_those_who_may_read_them() {
+    let pair = Pair::start(2).await;
+    let url = |user| format!("postgres://{user}@127.0.0.1:{}/app", pair.cluster.port(1));
+    let (direct, through) = (pair.direct("app").await, pair.through(0, "app").await);
+    tour(&url("app"), &direct, &through).await;
+
+    run(&through, "CREATE ROLE guest LOGIN").await;
+    let is_denied = |state: String| if state == "42501" { Ok(()) } else { Err(state) };
+    listening(&url("guest"), async |it| {
+        is_denied(it.run("WATCH CACHE score (7)").await.unwrap_err())
+    })
+    .await;
+    listening(&url("guest"), async |listener| {
+        run(&through, "DELETE FROM votes; GRANT SELECT ON votes TO guest").await;
+        listener.run("WATCH CACHE score (7); WATCH CACHE score (8)").await?;
+        run(&direct, "INSERT INTO votes VALUES (7, 1)").await;
+        listener.hear_of("1", &through).await?;
+        run(&through, "REVOKE SELECT ON votes FROM guest").await;
+        run(&direct, "INSERT INTO votes VALUES (8, 1)").await;
+        is_denied(listener.hear_of("never", &through).await.unwrap_err())
+    })
+    .await;
+
+    listening(&url("app"), async |listener| {
+        listener.run("WATCH CACHE score (7)").await?;
+        run(&connect(&pair.postgres.connection_string()).await.unwrap(), CUT_OFF_FOLLOWER).await;
+        assert_eq!(listener.end().await, "40001");
+        Ok(())
+    })
+    .await;
+}
+
+const CUT_OFF_FOLLOWER: &str = "BEGIN; ALTER ROLE follower NOLOGIN; COMMIT;
+    SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'follower'";
