@@ -178,6 +178,19 @@ fn constraints<'a>(table: &'a Table, catalog: &'a Viewpoint) -> Vec<Constraint<'
     all
 }
 
+/// The key of `table` that has just these columns, in any order.
+pub fn key_on<'a>(
+    table: &'a Table,
+    columns: &[usize],
+    catalog: &'a Viewpoint,
+) -> Option<Constraint<'a>> {
+    constraints(table, catalog).into_iter().find(|key| {
+        matches!(key.kind, "p" | "u")
+            && key.columns.len() == columns.len()
+            && columns.iter().all(|it| key.columns.contains(it))
+    })
+}
+
 fn table_and_indexes<'a>(table: &'a Table, catalog: &'a Viewpoint) -> SqlResult<Vec<Relation<'a>>> {
     let mut constraints = constraints(table, catalog);
     let (oid, mut all) = (oid_of(table.id.0), Vec::new());

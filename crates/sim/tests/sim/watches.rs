@@ -80,7 +80,7 @@ async fn a_watch_on_any_node_outlasts_evictions_migrations_and_large_writes() {
         ("INSERT INTO votes VALUES (7, 1)", "1"),
         ("EVICT CACHE score; INSERT INTO votes VALUES (7, 2)", "2"),
         ("ALTER TABLE votes ADD weight int DEFAULT 1; INSERT INTO votes VALUES (7, 3)", "3"),
-        ("ALTER TABLE votes ALTER thread TYPE bigint; INSERT INTO votes VALUES (7, 4)", "4"),
+        ("ALTER TABLE votes ALTER weight TYPE bigint; INSERT INTO votes VALUES (7, 4)", "4"),
         ("TRUNCATE votes", "0"),
         ("INSERT INTO votes SELECT n, 1 FROM generate_series(1, 20000) n", "1"),
         ("BEGIN; DELETE FROM votes WHERE thread = 7; ALTER TABLE votes DROP weight; COMMIT", "0"),
@@ -257,11 +257,35 @@ async fn no_page_is_left_behind_by_writes_that_race_its_checks() {
     assert_eq!(stale_pages(&stage, 40, async |_| {}).await, (0, 360));
 }
 
+/// A follow makes a feed read more, and changes nothing in it until its author appears, a little later each time.
+async fn feeds_that_lack_a_new_author(stage: &Stage) -> usize {
+    let mut lacking = 0;
+    for (delay, id) in (0..40).zip(100..) {
+        stage.run(&format!("INSERT INTO threads VALUES ({id}, {id}, 0)")).await;
+        let mut page = Page::open(stage, id % 3, CACHES[1], id).await.unwrap();
+        page.expect("").await;
+        let follow = format!("INSERT INTO follows VALUES ({id}, {id})");
+        let appear = async {
+            sleep(Duration::from_millis(delay)).await;
+            stage.run(&format!("INSERT INTO users VALUES ({id}, 'new')")).await
+        };
+        tokio::join!(biased; stage.run(&follow), appear, page.refresh()).2.unwrap();
+        lacking += usize::from(page.shown != format!("{id},0,new,0"));
+    }
+    lacking
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_to_what_a_key_has_only_just_come_to_read_is_told() {
+    let stage = furnish(Stage::spread_out().await).await;
+    assert_eq!(feeds_that_lack_a_new_author(&stage).await, 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_watch_that_is_deaf_while_it_looks_leaves_one_behind() {
     let stage = furnish(Stage::spread_out().await).await;
     stage.fleet.nodes().iter().for_each(|node| node.host.plant(Bug::WatchDeafWhileLooking));
-    assert_ne!(stale_pages(&stage, 40, async |_| {}).await.0, 0);
+    assert_ne!(feeds_that_lack_a_new_author(&stage).await, 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -98,7 +98,8 @@ async fn listening(url: &str, story: impl AsyncFn(&mut Listener) -> Result<(), S
     .await;
 }
 
-async fn tour(url: &str, writer: &Client, reader: &Client) {
+/// Only PostgreSQL lets the column that is `widened` be one that a cache reads.
+async fn tour(url: &str, widened: &str, writer: &Client, reader: &Client) {
     for sql in SCHEMA {
         run(reader, sql).await;
     }
@@ -131,7 +132,7 @@ async fn tour(url: &str, writer: &Client, reader: &Client) {
             "SELECT 1",
             "EVICT CACHE score",
             "ALTER TABLE votes ADD IF NOT EXISTS weight int DEFAULT 1",
-            "ALTER TABLE votes ALTER thread TYPE bigint",
+            &format!("ALTER TABLE votes ALTER {widened} TYPE bigint"),
         ];
         for (voter, disturbance) in (1..).zip(disturbances) {
             run(reader, disturbance).await;
@@ -155,7 +156,8 @@ async fn tour(url: &str, writer: &Client, reader: &Client) {
 async fn changes_to_own_tables_are_told() {
     let cluster = Cluster::start(2);
     let url = |node| format!("postgres://tributary@127.0.0.1:{}/tributary", cluster.port(node));
-    tour(&url(1), &connect(&url(1)).await.unwrap(), &connect(&url(0)).await.unwrap()).await;
+    tour(&url(1), "weight", &connect(&url(1)).await.unwrap(), &connect(&url(0)).await.unwrap())
+        .await;
 }
 
 #[tokio::test]
@@ -163,7 +165,7 @@ async fn changes_to_a_postgresql_are_told_but_only_to_those_who_may_read_them() 
     let pair = Pair::start(2).await;
     let url = |user| format!("postgres://{user}@127.0.0.1:{}/app", pair.cluster.port(1));
     let (direct, through) = (pair.direct("app").await, pair.through(0, "app").await);
-    tour(&url("app"), &direct, &through).await;
+    tour(&url("app"), "thread", &direct, &through).await;
 
     run(&through, "CREATE ROLE guest LOGIN").await;
     let is_denied = |state: String| if state == "42501" { Ok(()) } else { Err(state) };
