@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tributary_sim::Layout;
 
+use crate::listener::Listener;
 use crate::stage::{MISSES, Stage};
 
 const RECIPES: &str = include_str!("../../../../docs/recipes.md");
@@ -14,11 +15,19 @@ async fn each_recipe_gives_what_it_says_from_its_caches() {
         let stage = Stage::without_tables(Layout::default()).await;
         let blocks = recipe.split("```sql\n").skip(1).filter_map(|it| it.split("```").next());
         let (mut statement, mut result, mut queries) = (String::new(), String::new(), 0);
+        let mut watcher: Option<Listener> = None;
         for line in blocks.flat_map(str::lines) {
             if let Some(expected) = line.strip_prefix("-->") {
                 assert_eq!(result, expected.trim(), "in {recipe}");
             } else if let Some(seconds) = line.strip_suffix(" seconds later") {
                 tokio::time::sleep(Duration::from_secs(seconds[3..].parse().unwrap())).await;
+            } else if line.starts_with("WATCH") {
+                let listener = Listener::open(&stage.fleet, 1).await.unwrap();
+                watcher.insert(listener).run(line).await.unwrap();
+            } else if let Some(expected) = line.strip_prefix("-- notified on ") {
+                let told = watcher.as_mut().unwrap().next(Duration::from_secs(1)).await;
+                let told = told.unwrap().expect("a notification comes");
+                assert_eq!(format!("{} with the key {}", told.channel, told.key), expected);
             } else if let Some(end) = line.strip_suffix(';') {
                 let sql = std::mem::take(&mut statement) + end;
                 queries += u64::from(sql.trim().starts_with("SELECT"));
