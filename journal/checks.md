@@ -1049,3 +1049,56 @@ In front of a PostgreSQL, the scripts used the default settings, and compared ea
 The test of tokens' times follows its narrower promise.
 
 **Not checked:** failovers, `--exclude`, the limits on automatic copies, E17's times, overload by writes or connections, and release builds. No run confirmed that a subplan was shared, and every run was short.
+
+## Pooling, watches, excerpts, helpings and the tempo
+
+These are optimised builds with no profile. A run had six or eight cores, on a machine with a load of 50 to 80. *Outside* is the second checker, whose faults overlap and include power cuts.
+*Ballast* is `--ballast 5000` with a storage cache of 256 KiB.
+
+| commit | tool | seed | nodes | seconds | faults and options | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| the tempo, unmerged | history | 80001 | 3 | 20 | `--thrifty --rush --joins` | kept |
+| helpings, unmerged | history | 80002 | 3 | 20 | `--thrifty --rush --joins --traps sum` | kept |
+| | history | 80003 | 3 | 20 | `restart-beside-dead` | kept |
+| `3139da5` | outside | 82001 | 3, 5, 12 | 40 | all; on five nodes with `--thrift always` | all three kept |
+| | history | 81001 | 3 | 25 | `--secure --backups --foreign-keys --migrations` | kept |
+| | | | 3 | 20 | `storm`, and `resume`, with `--locks` | both kept |
+| | | | 5 | 20 | `crash-beside-dead` | kept |
+| | | | 5, 12 | 20 | `--thrifty --joins`, ballast | both kept |
+| | | | 12 | 20 | `--thrifty --rush --joins` | kept |
+| | | | 17 | 15 | `delay` | kept |
+| | | | 3 | 25 | `--follow --kept --pool 8 --joins` | kept |
+| | | | 3 | 15 | `autoscale`, `--follow --kept` | kept |
+| | | | 5 | 20 | `migrate`, `--follow --kept --pool 8 --foreign-keys` | kept |
+| | | | 12 | 20 | `--follow --kept`, twice | **Heals, Enough.** Kept results answered 67 and 21 reads, of the 200 needed, so the final reads were not made. No answer was wrong. |
+
+### Aimed by hand
+
+| aim | promises | what was done | outcome |
+| --- | --- | --- | --- |
+| pooling | F8, F16 | 67 stories of settings, roles, statements, locks, temporary tables and sequences, straight on PostgreSQL and through two backends that three other sessions take between steps. | Before the merge, **another session saw a temporary table made under `EXPLAIN ANALYZE`.** It does not on `3139da5`. **Five stories still differ there.** Three get `55000` from a first `currval` or `lastval`, one loses a setting named with `U&"…"`, and one loses `isn_weak(true)`. |
+| watches | W1 | Listeners read only when told to. Bursts of writes race with kills, pauses, cuts, evictions, migrations and a dropped slot. Then each last reading is held against PostgreSQL. | None was left behind after 55 bursts and 13,000 notifications, in both modes, before the merge |
+| failover | F2, F7 | A standby that lacks the last commits is promoted, under a pool, a cache and a kept result. | Before the merge, writes resumed in 0.4 s. Old sessions ended, no read showed a lost commit, and both were served again. |
+| `--exclude` | F14 | A table is excluded before it is read, and two while they are served. One is included again. | None stayed published or was served, and the first was on no node's disk |
+| `SET ROLE` | S6 | Twelve stories, with savepoints, prepared statements, and roles that are dropped or lowered. | None gained a right. The first run failed by the script's own mistake: only an administrator may name another login. |
+| a lost shard | E5 | Of seven nodes, all three replicas of a shard die. 40 cached keys are read on each survivor. | On `3139da5` and on `c0c3872`, which has no excerpts, all 160 reads were served under `--thrift always`. By default 12 got `40001`, presumably for keys whose owners had died. With two nodes dead, all were served. |
+| earlier scripts | B15, E9, F2 to F5, F15 | Kept rows, roles and settings, pools in both modes, and four stories of harmed disks. Those no longer demand that one of three heals alone, which went with vouchers. | All agreed on `3139da5` |
+
+### The original scripts
+
+Of 143, 135 exit with 0 on `3139da5`. Three or four ran at once on eight cores.
+
+| script | why not | adapted copy |
+| --- | --- | --- |
+| o5, w13 | That commit has no `WATCH` and no `WITH RECURSIVE`. | |
+| a2 | It does not expect the 503 that `/readyz` gives. | passes |
+| t3 | It waits for a lock that its own other session holds. | not run |
+| g3 | Its control query is cached automatically, and so is not listed as uncached. | passes with `--auto-cache off` |
+| g9 | Its uncached read is cached automatically, so there is no wait to skip. | With `--auto-cache off` it **showed its defect once** (2.8 ms against 0.1), and not in two more runs, nor in nine on earlier builds. The cause is unknown. |
+| k1, k5 | A busy node keeps too few of the keys that they read once. | Both pass with `--thrift never`. |
+
+On `c0c3872`, g3, g9 and k1 break in the same way. k5 just passed its set-up there, and then lost a fifth of its keys.
+
+**Changed tests.** Each change to an existing test was read against its diff. None is less strict, but the tests of a crash beside a dead node among three went with that promise.
+
+**Not checked:** a watcher's rights, pooling under passwords and TLS, leases on a really slow network, compression between machines, and builds with a profile. No run confirmed that helpings or excerpts were in use, and every run was short.
