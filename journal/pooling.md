@@ -32,6 +32,7 @@ A session that lacks one gets a new backend if the node has the password, and is
 - A session was judged only by the code that exists when it moves. A setting made by a function that had since been dropped would have gone to the next session. A changed stamp now forces a listing and a reset.
 - A session's cancellations were aimed at its backend only after its first move, so most went nowhere. Three older tests hung.
 - A new session could be parked, and its backend closed, just before another's first custom setting was found. It then had none that suited it, in 4 runs of 10. Naming one now warns the family at once.
+- A count of free connections was added to the node's backends as of a later moment. In a burst of logins, PostgreSQL refused one in 1 run of 10.
 - Waiting for a backend did not count against `statement_timeout`, and the history check found statements a second late.
 
 ## Figures

@@ -55,7 +55,7 @@ use self::buffers::{Inbound, poll_drain};
 use self::completion::Completion;
 use self::conversation::{Conversation, Finished, Reply};
 use self::parking::Tenancy;
-use self::pool::{Backend, Census, Member, Origin, Pool};
+use self::pool::{Backend, Member, Origin, Pool};
 use self::scan::Effects;
 use self::spillway::{Spill, Spillway};
 use crate::codec::{Output, Unsent};
@@ -171,9 +171,9 @@ async fn enter(
         let mut login =
             login::log_in(client, (server, proven), (code, startup), shared.secrets.is_some())
                 .await?;
-        let Some(door) = door else { return Ok((login, None)) };
+        let Some(mut door) = door else { return Ok((login, None)) };
         let nodes = shared.cluster.membership().live_nodes().len();
-        let Some(census) = Census::take(&mut login.backend, nodes).await else {
+        let Some(census) = door.census(&mut login.backend, nodes).await else {
             return Ok((login, None));
         };
         login.disguise_key(shared.host.random());

@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::conversation::put_statement;
-use super::pool::{Backend, Census, Door, Member, STANDSTILL, names_statements};
+use super::pool::{Backend, Door, Member, STANDSTILL, names_statements};
 use super::{Client, Ended, RelayedSession, login, loss};
 use crate::codec::{Body, Output, messages};
 use crate::staleness;
@@ -141,14 +141,14 @@ impl<C: Client> RelayedSession<'_, C> {
         }
     }
 
-    async fn open_backend(&mut self, member: &Member, door: Door) -> SqlResult<Backend> {
+    async fn open_backend(&mut self, member: &Member, mut door: Door) -> SqlResult<Backend> {
         let (family, shared) = (&member.family, self.shared());
         let password = family.password.lock().clone().ok_or_else(loss)?;
         let opening = async {
             let mut backend =
                 login::log_in_again(&family.origin, &shared.relaying.proven, &password).await?;
             let census =
-                Census::take(&mut backend, shared.cluster.membership().live_nodes().len()).await;
+                door.census(&mut backend, shared.cluster.membership().live_nodes().len()).await;
             let unlike =
                 || SqlError::new(SqlState::INVALID_AUTHORIZATION, "a login is not as it was");
             Ok((

@@ -124,7 +124,7 @@ impl Pool {
         let mut state = self.state.lock();
         may(&mut state).then(|| {
             state.opening += 1;
-            Door(self.clone())
+            Door { pool: self.clone(), opened: state.opened }
         })
     }
 
@@ -140,15 +140,24 @@ impl Pool {
 }
 
 /// The right to have one login under way.
-pub struct Door(Arc<Pool>);
+pub struct Door {
+    pool: Arc<Pool>,
+    opened: usize,
+}
 
 impl Drop for Door {
     fn drop(&mut self) {
-        self.0.change(|state| state.opening -= 1);
+        self.pool.change(|state| state.opening -= 1);
     }
 }
 
 impl Door {
+    /// As [`Census::take`].
+    pub async fn census(&mut self, backend: &mut Backend, nodes: usize) -> Option<Census> {
+        self.opened = self.pool.state.lock().opened;
+        Census::take(backend, nodes).await
+    }
+
     /// For a session that has logged in, and so has a backend. `task` is its own.
     pub fn join(
         self,
@@ -156,10 +165,10 @@ impl Door {
         (origin, password): (Origin, Option<Vec<u8>>),
         census: &Census,
     ) -> Member {
-        let (pool, seat) = (self.0.clone(), Arc::new(Seat::new(task)));
+        let (pool, seat) = (self.pool.clone(), Arc::new(Seat::new(task)));
         let family = pool.change(|state| {
             let family = state.join(origin, &seat);
-            state.resize(census);
+            state.resize(census, self.opened);
             family
         });
         *family.password.lock() = password;
@@ -223,10 +232,10 @@ impl Member {
     }
 
     /// For a backend that it has opened for itself.
-    pub fn adopt(&self, _door: Door, census: &Census) {
+    pub fn adopt(&self, door: Door, census: &Census) {
         self.pool.change(|state| {
             state.adopt(&self.family, &self.seat);
-            state.resize(census);
+            state.resize(census, door.opened);
         });
     }
 

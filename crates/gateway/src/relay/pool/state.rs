@@ -126,6 +126,8 @@ pub struct State {
     /// What PostgreSQL had room for at the last login.
     found: Size,
     pub open: usize,
+    /// How many there have ever been.
+    pub opened: usize,
     pub opening: usize,
     pub closing: usize,
     pub pinned: usize,
@@ -136,8 +138,13 @@ impl State {
         self.chosen.map_or(self.found, |it| Size { backends: it as usize, logins: LOGINS })
     }
 
-    pub fn resize(&mut self, census: &Census) {
-        self.found = census.size(self.open);
+    /// For a census that was asked for when so many had been `opened`. It has counted those of them that are
+    /// still open, and perhaps any later login. The size moves only as far as it must to fit that.
+    pub fn resize(&mut self, census: &Census, opened: usize) {
+        let least = census.size((self.open + opened + 1).saturating_sub(self.opened));
+        let most = census.size(self.open + self.opening - 1);
+        self.found =
+            Size { backends: self.found.backends.max(least.backends).min(most.backends), ..most };
     }
 
     pub fn has_room(&self) -> bool {
@@ -198,6 +205,7 @@ impl State {
     pub fn adopt(&mut self, family: &Family, seat: &Arc<Seat>) {
         self.kin(family).holders.push(seat.clone());
         self.open += 1;
+        self.opened += 1;
     }
 
     pub fn set_pinned(&mut self, seat: &Seat, is_pinned: bool) {
