@@ -19,6 +19,7 @@ mod map;
 mod mutation;
 mod names;
 mod ordering;
+mod over;
 mod plan;
 mod rel;
 mod renew;
@@ -55,6 +56,7 @@ pub use names::{
     schema_among, schema_name,
 };
 pub use ordering::Ordering;
+pub use over::*;
 pub use plan::*;
 pub use rel::*;
 pub use restoring::Restoring;

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use tributary_value::{AmbientCall, Direction, Expr, Type};
 
-use crate::{RowLock, TableId};
+use crate::{Over, RowLock, TableId};
 
 /// A `SELECT`, bound to a catalog.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,6 +102,23 @@ pub enum Rel {
         input: Box<Rel>,
         locks: Vec<RowLock>,
     },
+    /// Appends a column for each call.
+    Window {
+        input: Box<Rel>,
+        over: Over,
+    },
+    /// The rows of `first`, then those that `step` makes of them, and so on until it makes none. If
+    /// `distinct`, a row that has come before is left out. The step is one level deeper.
+    Recursive {
+        first: Box<Rel>,
+        step: Box<Rel>,
+        distinct: bool,
+    },
+    /// Within a step, the rows that it starts from. `row` has an `Outer` for each of their columns,
+    /// whose depth says which recursion is meant. Nothing else refers to that level.
+    Working {
+        row: Vec<Expr>,
+    },
 }
 
 /// Whether a left row without a match is kept.
@@ -150,6 +167,19 @@ pub enum AggregateFunction {
     BoolOr,
     Array,
     String { separator: String },
+    /// A variance, or if it `is_root` a standard deviation.
+    Spread { of_sample: bool, is_root: bool },
+    PercentileCont,
+    PercentileDisc,
+    Mode,
+}
+
+impl AggregateFunction {
+    /// Whether it is written with `WITHIN GROUP`. Its values are then those of its one sort key, and its
+    /// argument is the fraction, which is the same for every row.
+    pub fn is_ordered_set(&self) -> bool {
+        matches!(self, Self::PercentileCont | Self::PercentileDisc | Self::Mode)
+    }
 }
 
 impl Rel {
@@ -199,6 +229,9 @@ impl Rel {
             Rel::Subquery { input, .. } => input.width() + 1,
             Rel::Aggregate { groups, aggregates, .. } => groups.len() + aggregates.len(),
             Rel::Union { inputs } => inputs[0].width(),
+            Rel::Window { input, over } => input.width() + over.calls.len(),
+            Rel::Recursive { first, .. } => first.width(),
+            Rel::Working { row } => row.len(),
             Rel::Filter { input, .. }
             | Rel::DistinctOn { input, .. }
             | Rel::Sort { input, .. }

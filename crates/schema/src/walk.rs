@@ -1,6 +1,6 @@
 //! Traversals of a [`Rel`].
 //!
-//! A subquery, or the right side of a lateral join, is one *level* deeper than its operator. An
+//! A subquery, the step of a recursion, or the right side of a lateral join, is one *level* deeper than its operator. An
 //! `Outer` reference escapes from a tree if its depth is at least the level at which it stands.
 
 use tributary_value::{Expr, planning};
@@ -21,12 +21,15 @@ macro_rules! traversals {
                     vec![(left, 0), (right, usize::from(*lateral))]
                 }
                 Rel::Subquery { input, query, .. } => vec![(input, 0), (query, 1)],
+                Rel::Recursive { first, step, .. } => vec![(first, 0), (step, 1)],
+                Rel::Working { .. } => Vec::new(),
                 Rel::Union { inputs } => inputs.$iter().map(|input| (input, 0)).collect(),
                 Rel::Filter { input, .. }
                 | Rel::Project { input, .. }
                 | Rel::Aggregate { input, .. }
                 | Rel::DistinctOn { input, .. }
                 | Rel::Sort { input, .. }
+                | Rel::Window { input, .. }
                 | Rel::Lock { input, .. }
                 | Rel::Limit { input, .. } => vec![(input, 0)],
             }
@@ -38,7 +41,9 @@ macro_rules! traversals {
                 Rel::Table { .. } | Rel::System { .. } | Rel::Subquery { .. } | Rel::Union { .. } => {
                     Vec::new()
                 }
-                Rel::Lock { .. } => Vec::new(),
+                Rel::Lock { .. } | Rel::Recursive { .. } => Vec::new(),
+                Rel::Window { over, .. } => over.$expressions(),
+                Rel::Working { row } => row.$iter().collect(),
                 Rel::Values { rows, .. } => rows.$iter().flatten().collect(),
                 Rel::Unnest { array: expr }
                 | Rel::Filter { condition: expr, .. }

@@ -31,6 +31,9 @@ impl SqlState {
     pub const INVALID_TIME_ZONE_DISPLACEMENT: Self = Self(*b"22009");
     pub const SUBSTRING_ERROR: Self = Self(*b"22011");
     pub const DIVISION_BY_ZERO: Self = Self(*b"22012");
+    pub const INVALID_FRAME_OFFSET: Self = Self(*b"22013");
+    pub const INVALID_ARGUMENT_FOR_NTILE: Self = Self(*b"22014");
+    pub const INVALID_ARGUMENT_FOR_NTH_VALUE: Self = Self(*b"22016");
     pub const INVALID_ARGUMENT_FOR_LOG: Self = Self(*b"2201E");
     pub const INVALID_ARGUMENT_FOR_POWER: Self = Self(*b"2201F");
     pub const INVALID_REGULAR_EXPRESSION: Self = Self(*b"2201B");
@@ -87,6 +90,8 @@ impl SqlState {
     pub const INVALID_COLUMN_REFERENCE: Self = Self(*b"42P10");
     pub const INVALID_TABLE_DEFINITION: Self = Self(*b"42P16");
     pub const INDETERMINATE_DATATYPE: Self = Self(*b"42P18");
+    pub const INVALID_RECURSION: Self = Self(*b"42P19");
+    pub const WINDOWING_ERROR: Self = Self(*b"42P20");
     pub const OUT_OF_MEMORY: Self = Self(*b"53200");
     pub const TOO_MANY_CONNECTIONS: Self = Self(*b"53300");
     pub const PROGRAM_LIMIT_EXCEEDED: Self = Self(*b"54000");

@@ -161,7 +161,10 @@ impl Numeric {
     /// It must not be negative.
     pub(crate) fn sqrt(&self) -> SqlResult<Numeric> {
         let scale = (QUOTIENT_DIGITS - 2 * self.leading_group().0 - 1).max(self.scale());
-        let scale = scale.min(MAX_QUOTIENT_SCALE);
+        self.sqrt_at(scale.min(MAX_QUOTIENT_SCALE))
+    }
+
+    pub(crate) fn sqrt_at(&self, scale: i64) -> SqlResult<Numeric> {
         let (units, _) = self.0.with_scale(2 * (scale + 1)).into_bigint_and_scale();
         Self::rounded(BigDecimal::new(units.sqrt(), scale + 1), scale)
     }

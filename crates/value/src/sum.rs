@@ -152,7 +152,7 @@ impl Sum {
         })
     }
 
-    fn numeric(&self) -> SqlResult<Numeric> {
+    pub(crate) fn numeric(&self) -> SqlResult<Numeric> {
         match &self.total {
             Total::Int(total) => Ok(Numeric::scaled(*total, 0)),
             Total::Numeric(total, scales) => Numeric::new(total.clone(), largest_scale(scales)),

@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use futures::TryStreamExt;
 use rustc_hash::FxHashMap;
 use tributary_schema::{Aggregate, AggregateFunction, SortKey};
-use tributary_value::{Direction, Expr, Row, Scope, SqlResult, Sum, Value, meter};
+use tributary_value::{Direction, Expr, Moments, Row, Scope, SqlResult, Sum, Value, meter};
 
-use super::{Operator, write_key};
+use super::{Operator, percentile, write_key};
 use crate::scalar::row_size;
 use crate::tables::Batches;
 
@@ -31,13 +31,16 @@ struct Accumulator {
     sorted: BTreeMap<Vec<u8>, Vec<Value>>,
 }
 
-#[derive(Default)]
-enum State {
+#[derive(Clone, Default)]
+pub(super) enum State {
     #[default]
     Empty,
     Count(i64),
     Sum(Box<Sum>),
     Extreme(Value),
+    Spread(Box<Moments>),
+    /// Of an ordered set: its fraction, and its values in any order.
+    Set(Value, Vec<Value>),
     Array(Vec<Value>),
     Text(String),
 }
@@ -56,8 +59,11 @@ impl Accumulator {
         }
         let value = eval(&aggregate.argument)?;
         meter::spend(20 + value.weight() as u64)?;
+        if aggregate.function.is_ordered_set() {
+            return Ok(self.state.add_to_set(value, eval(&aggregate.order[0].expr)?));
+        }
         if !aggregate.distinct && aggregate.order.is_empty() {
-            return Ok(self.state.add(&aggregate.function, value));
+            return self.state.add(&aggregate.function, value);
         }
         let mut place = Vec::new();
         for SortKey { expr, direction } in &aggregate.order {
@@ -78,30 +84,72 @@ impl Accumulator {
     fn finish(mut self, aggregate: &Aggregate) -> SqlResult<Value> {
         let mut bytes = 0;
         for value in self.sorted.into_values().flatten() {
-            bytes += self.state.add(&aggregate.function, value);
+            bytes += self.state.add(&aggregate.function, value)?;
             // This counts more than the value will weigh, which is checked below.
             meter::check_size(bytes / 4)?;
             meter::spend(0)?;
         }
-        match (self.state, &aggregate.function) {
+        self.state.finish(aggregate)
+    }
+}
+
+impl State {
+    pub fn finish(self, aggregate: &Aggregate) -> SqlResult<Value> {
+        match (self, &aggregate.function) {
             (State::Empty, AggregateFunction::Count) => Ok(Value::Int(0)),
             (State::Empty, _) => Ok(Value::Null),
             (State::Count(count), _) => Ok(Value::Int(count)),
             (State::Sum(sum), AggregateFunction::Avg) => sum.avg(),
             (State::Sum(sum), _) => sum.sum(aggregate.argument_type),
             (State::Extreme(value), _) => Ok(value),
+            (State::Spread(moments), &AggregateFunction::Spread { of_sample, is_root }) => {
+                moments.spread(of_sample, is_root)
+            }
+            (State::Spread(_), _) => unreachable!("only a spread has moments"),
+            (State::Set(fraction, mut values), function) => {
+                percentile::check(&fraction, !values.is_empty())?;
+                meter::spend(100 * values.len() as u64)?;
+                values.sort_by(|a, b| aggregate.order[0].direction.compare(a, b));
+                match values.is_empty() {
+                    true => Ok(Value::Null),
+                    false => percentile::of_sorted(function, &values, &fraction),
+                }
+            }
             (State::Array(values), _) => Value::try_array(values.into_iter().map(Ok)),
             (State::Text(text), _) => meter::check_size(text.len()).map(|()| Value::text(text)),
         }
     }
-}
 
-impl State {
+    fn add_to_set(&mut self, fraction: Value, value: Value) -> usize {
+        let bytes = size_of::<Value>() + value.heap_size();
+        let value = Some(value).filter(|it| !it.is_null());
+        match self {
+            State::Set(_, values) => values.extend(value),
+            _ => *self = State::Set(fraction, Vec::from_iter(value)),
+        }
+        bytes
+    }
+
+    /// Takes back a value that was added. If that cannot be done exactly, the state is of no more use.
+    pub fn remove(&mut self, aggregate: &Aggregate, value: &Value) -> bool {
+        match self {
+            _ if value.is_null() => return aggregate.function != AggregateFunction::Array,
+            State::Count(count) => *count -= 1,
+            // The extreme is then another row's.
+            State::Extreme(best) => return value.sql_cmp(best).is_ne(),
+            _ if aggregate.argument_type.is_float() => return false,
+            State::Sum(sum) => sum.add(value, -1),
+            State::Spread(moments) => return moments.add(value, -1).is_ok(),
+            _ => return false,
+        }
+        true
+    }
+
     /// Returns about how many bytes the state grew by.
-    fn add(&mut self, function: &AggregateFunction, value: Value) -> usize {
+    pub fn add(&mut self, function: &AggregateFunction, value: Value) -> SqlResult<usize> {
         use AggregateFunction as F;
         if value.is_null() && *function != F::Array {
-            return 0;
+            return Ok(0);
         }
         let grows = matches!(function, F::Array | F::String { .. });
         let bytes = if grows { size_of::<Value>() + value.heap_size() } else { 0 };
@@ -113,18 +161,24 @@ impl State {
             (State::Array(values), _) => values.push(value),
             (State::Text(text), F::String { separator }) => {
                 text.extend([separator, value.as_str().unwrap_or_default()]);
-                return bytes + separator.len();
+                return Ok(bytes + separator.len());
             }
             (_, F::Count) => *self = State::Count(1),
             (_, F::Sum | F::Avg) => {
                 *self = State::Sum(Box::default());
-                return size_of::<Sum>() + self.add(function, value);
+                return Ok(size_of::<Sum>() + self.add(function, value)?);
             }
+            (State::Spread(moments), _) => moments.add(&value, 1)?,
+            (_, F::Spread { .. }) => {
+                *self = State::Spread(Box::default());
+                return Ok(size_of::<Moments>() + self.add(function, value)?);
+            }
+            (_, F::PercentileCont | F::PercentileDisc | F::Mode) => unreachable!("it has a set"),
             (_, F::Min | F::Max | F::BoolAnd | F::BoolOr) => *self = State::Extreme(value),
             (_, F::Array) => *self = State::Array(vec![value]),
             (_, F::String { .. }) => *self = State::Text(value.as_str().unwrap_or_default().into()),
         }
-        bytes
+        Ok(bytes)
     }
 }
 

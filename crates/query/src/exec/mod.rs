@@ -11,15 +11,21 @@ mod in_order;
 mod join;
 mod lock;
 mod once;
+mod partition;
+mod percentile;
 mod read;
+mod recursion;
 mod shortlist;
 mod sort;
 mod walk;
+mod window;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 pub use aggregate::aggregate;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+pub use partition::extend_partition;
+pub use recursion::endless_recursion;
 pub(crate) use read::{fetch, fetch_selected};
 use rustc_hash::FxHashSet;
 pub(crate) use shortlist::Shortlists;
@@ -327,6 +333,9 @@ impl<'a, 'e> Operator<'a, 'e> {
             PlanNode::Limit { input, limit, offset } => {
                 self.limit(self.run(input, probe), limit, offset).unwrap_or_else(failure)
             }
+            PlanNode::Window { input, over } => self.window(self.run(input, probe), over),
+            PlanNode::Recursion(recursion) => self.recursion(recursion),
+            PlanNode::Working { levels_out } => self.working(*levels_out),
             PlanNode::Shared(shared) => self.shared(shared),
             PlanNode::Once(once) => self.once(once),
             PlanNode::Lock(lock) => self.lock(lock, probe),

@@ -23,10 +23,21 @@ use crate::tables::Batches;
 pub(super) struct Run<'a> {
     id: u64,
     outer: Option<&'a Run<'a>>,
+    /// If it is a round of a recursion, the rows that it starts from.
+    working: &'a [Row],
 }
 
-impl Run<'_> {
-    pub const STATEMENT: Self = Run { id: 0, outer: None };
+impl<'a> Run<'a> {
+    pub const STATEMENT: Self = Run { id: 0, outer: None, working: &[] };
+
+    pub fn on(self, working: &'a [Row]) -> Self {
+        Run { working, ..self }
+    }
+
+    pub fn working(&self, levels_out: usize) -> &'a [Row] {
+        let round = std::iter::successors(Some(self), |run| run.outer).nth(levels_out);
+        round.expect("working rows are read only within their step").working
+    }
 }
 
 type Kept<'e> = Arc<OnceCell<(Vec<Row>, Charge<'e>)>>;
@@ -40,7 +51,7 @@ pub(super) struct Drawn<'e> {
 
 impl<'e> Drawn<'e> {
     pub fn start<'a>(&self, outer: &'a Run<'a>) -> Run<'a> {
-        Run { id: self.runs.fetch_add(1, Ordering::Relaxed) + 1, outer: Some(outer) }
+        Run { id: self.runs.fetch_add(1, Ordering::Relaxed) + 1, outer: Some(outer), working: &[] }
     }
 
     pub fn end(&self, run: &Run) {

@@ -108,7 +108,7 @@ fn find_choices<'a>(
 fn chooses_rows(rel: &Rel) -> bool {
     match rel {
         Rel::Limit { limit: None, offset: None | Some(Expr::Const(Value::Int(0))), .. } => false,
-        _ => matches!(rel, Rel::Limit { .. } | Rel::DistinctOn { .. }),
+        _ => matches!(rel, Rel::Limit { .. } | Rel::DistinctOn { .. } | Rel::Window { .. }),
     }
 }
 
@@ -126,7 +126,8 @@ pub(super) fn chooses_values(rel: &Rel, catalog: &Catalog) -> bool {
             match function {
                 F::Count | F::BoolAnd | F::BoolOr => false,
                 F::Min | F::Max => is_spelled(),
-                F::Sum | F::Avg => ty.is_float() || *distinct && is_spelled(),
+                F::PercentileCont | F::PercentileDisc | F::Mode => !has_one_spelling(&order[0].expr, input, catalog),
+ F::Sum | F::Avg | F::Spread { .. } => ty.is_float() || *distinct && is_spelled(),
                 _ if *distinct => is_spelled(),
                 _ => order.is_empty(),
             }
@@ -145,7 +146,7 @@ fn has_one_spelling(expr: &Expr, input: &Rel, catalog: &Catalog) -> bool {
     }
 }
 
-fn is_plain(rel: &Rel, at: usize, catalog: &Catalog) -> bool {
+pub(super) fn is_plain(rel: &Rel, at: usize, catalog: &Catalog) -> bool {
     match rel {
         Rel::Table { table, .. } => {
             let column = catalog.tables.get(table).and_then(|table| table.columns.get(at));
@@ -163,6 +164,7 @@ fn is_plain(rel: &Rel, at: usize, catalog: &Catalog) -> bool {
         | Rel::Sort { input, .. }
         | Rel::Limit { input, .. }
         | Rel::Lock { input, .. }
+        | Rel::Window { input, .. }
         | Rel::DistinctOn { input, .. }
         | Rel::Subquery { input, .. } => at < input.width() && is_plain(input, at, catalog),
         _ => false,

@@ -125,6 +125,9 @@ fn describe(node: &PlanNode) -> (Option<String>, Vec<&Plan>) {
         PlanNode::Union { inputs } => ("Union", inputs.iter().collect()),
         PlanNode::Sort { input, keep: None, .. } => ("Sort", vec![input]),
         PlanNode::Sort { input, keep: Some(_), .. } => ("Top-k", vec![input]),
+        PlanNode::Window { input, .. } => ("Window functions", vec![input]),
+        PlanNode::Recursion(it) => ("Recursion", vec![&it.first, &it.step]),
+        PlanNode::Working { .. } => ("Rows of the level before", Vec::new()),
         PlanNode::Limit { input, .. } => ("Limit", vec![input]),
         PlanNode::Lock(lock) => {
             ("Lock rows", vec![lock.head.as_ref().map_or(&lock.input, |it| &it.0)])

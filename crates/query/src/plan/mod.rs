@@ -13,7 +13,9 @@ mod copies;
 mod explain;
 mod join;
 mod orderings;
+mod recursion;
 mod seed;
+mod window;
 
 use std::collections::BTreeSet;
 
@@ -21,8 +23,9 @@ pub(crate) use access::{Access, IndexOrder, Part, Path};
 pub(crate) use bounds::{Bounds, fixed_value};
 pub use explain::scans_a_table;
 pub(crate) use explain::{explain, may_stop_among_ties};
+pub(crate) use recursion::Recursion;
 use tributary_schema::{
-    Aggregate, Catalog, JoinKind, Rel, RowLock, SortKey, SourceId, SubqueryKind,
+    Aggregate, Catalog, JoinKind, Over, Rel, RowLock, SortKey, SourceId, SubqueryKind,
 };
 use tributary_value::{AmbientCall, Comparison, Direction, Expr, SqlResult, Value, planning};
 
@@ -103,6 +106,16 @@ pub(crate) enum PlanNode {
         input: Box<Plan>,
         limit: Option<Expr>,
         offset: Option<Expr>,
+    },
+    /// Its input is in the [whole order](Over::whole_order).
+    Window {
+        input: Box<Plan>,
+        over: Over,
+    },
+    Recursion(Box<Recursion>),
+    /// The rows that a round starts from. 0 stands for the step that it is directly in.
+    Working {
+        levels_out: usize,
     },
     Shared(Box<Shared>),
     Once(Box<Once>),
@@ -335,6 +348,16 @@ impl Planner<'_> {
             Rel::System { name, width } => PlanNode::System { name: name.clone(), width: *width },
             Rel::Values { rows, .. } => PlanNode::Values { rows: rows.clone() },
             Rel::Unnest { array } => PlanNode::Unnest { array: array.clone() },
+            Rel::Working { .. } => {
+                let nearest = outer_references(rel).pop_first();
+                PlanNode::Working { levels_out: nearest.expect("a recursion has columns").0 }
+            }
+            Rel::Recursive { first, step, distinct } => {
+                return self.recursion(rel, [first, step], *distinct, demand.filters);
+            }
+            Rel::Window { input, over } => {
+                return self.choice(rel, demand, |it, demand| it.window(rel, input, over, demand));
+            }
             Rel::Table { table, width } => return self.table(*table, *width, demand),
             Rel::Filter { input, condition } => {
                 demand.filters.splice(..0, conjuncts(condition));
@@ -387,13 +410,7 @@ impl Planner<'_> {
                 if demand.columns.is_empty() && demand.filters.is_empty() {
                     return self.limit(rel, input, limit, offset, demand);
                 }
-                let Some(slot) = self.copies.slot_of(rel) else {
-                    return self.alike(rel, |it| it.limit(rel, input, limit, offset, demand));
-                };
-                let columns = self.copies.columns_of(rel, &demand);
-                let all = Demand { columns, ..Demand::default() };
-                let whole = self.alike(rel, |it| it.limit(rel, input, limit, offset, all))?;
-                return Ok(self.copy(rel, slot, whole, demand));
+                return self.choice(rel, demand, |it, all| it.limit(rel, input, limit, offset, all));
             }
         };
         Ok(self.filtered(Plan::leaf(leaf, rel), demand.filters))
@@ -453,6 +470,21 @@ impl Planner<'_> {
         let plan = plan(self);
         self.is_steady = before;
         plan
+    }
+
+    /// Plans an operator whose rows depend on how ties fall, so that all its [copies] agree.
+    fn choice(
+        &mut self,
+        rel: &Rel,
+        demand: Demand,
+        plan: impl FnOnce(&mut Self, Demand) -> SqlResult<Plan>,
+    ) -> SqlResult<Plan> {
+        let Some(slot) = self.copies.slot_of(rel) else {
+            return self.alike(rel, |it| plan(it, demand));
+        };
+        let all = Demand { columns: self.copies.columns_of(rel, &demand), ..Demand::default() };
+        let whole = self.alike(rel, |it| plan(it, all))?;
+        Ok(self.copy(rel, slot, whole, demand))
     }
 
     /// One of the [copies] of `rel`. Whichever is asked first runs its `input` for them all.
