@@ -203,6 +203,8 @@ impl<'a> Tracer<'a> {
                     .map(|at| followed.attribute(at).map(trace).unwrap_or_default())
                     .collect())
             }
+            Rel::Window { .. } => Err("it has a window function".into()),
+            Rel::Recursive { .. } | Rel::Working { .. } => Err("it has WITH RECURSIVE".into()),
             Rel::System { .. } => Err("it reads a system catalog".into()),
             Rel::Project { columns, .. } => {
                 columns.iter().map(|column| self.expr(column)).collect()

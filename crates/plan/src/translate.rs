@@ -85,6 +85,10 @@ impl Translator<'_> {
             Rel::Subquery { kind, input, query } => return self.subquery(*kind, input, query),
             Rel::DistinctOn { input, on } => return self.distinct_on(input, on),
             Rel::Sort { input, by } => return self.sort(input, by),
+            Rel::Window { .. } => return Err(SqlError::unsupported("caching a window function")),
+            Rel::Recursive { .. } | Rel::Working { .. } => {
+                return Err(SqlError::unsupported("caching WITH RECURSIVE"));
+            }
             Rel::Lock { .. } => unreachable!("no cache locks rows"),
             Rel::Limit { input, limit, offset } => {
                 let mut input = self.unlimited(input)?;
@@ -517,7 +521,10 @@ fn primary_order(block: &Block) -> impl Iterator<Item = SortKey> {
 }
 
 fn is_sum(aggregate: &Aggregate) -> bool {
-    matches!(aggregate.function, AggregateFunction::Sum | AggregateFunction::Avg)
+    matches!(
+        aggregate.function,
+        AggregateFunction::Sum | AggregateFunction::Avg | AggregateFunction::Spread { .. }
+    )
 }
 
 /// Adds a paddable select to `block` as an outer item, and returns its padded columns.

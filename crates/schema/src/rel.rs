@@ -166,9 +166,14 @@ pub enum AggregateFunction {
     BoolAnd,
     BoolOr,
     Array,
-    String { separator: String },
+    String {
+        separator: String,
+    },
     /// A variance, or if it `is_root` a standard deviation.
-    Spread { of_sample: bool, is_root: bool },
+    Spread {
+        of_sample: bool,
+        is_root: bool,
+    },
     PercentileCont,
     PercentileDisc,
     Mode,

@@ -64,6 +64,8 @@ fn clause_of(rel: &Rel) -> &'static str {
         Rel::Sort { .. } => "ORDER BY",
         Rel::Limit { .. } => "LIMIT or OFFSET",
         Rel::Lock { .. } => "FOR UPDATE",
+        Rel::Window { .. } => "a window function",
+        Rel::Recursive { .. } | Rel::Working { .. } => "WITH RECURSIVE",
     }
 }
 

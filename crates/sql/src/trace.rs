@@ -101,7 +101,14 @@ impl Traced {
 /// Those outside its expressions, in order, each with whether [`widen`] comes to it.
 fn scans(rel: &Rel, is_reached: bool) -> Vec<(TableId, bool)> {
     let is_reached = is_reached
-        && !matches!(rel, Rel::Aggregate { .. } | Rel::DistinctOn { .. } | Rel::Union { .. });
+        && !matches!(
+            rel,
+            Rel::Aggregate { .. }
+                | Rel::DistinctOn { .. }
+                | Rel::Union { .. }
+                | Rel::Window { .. }
+                | Rel::Recursive { .. }
+        );
     match rel {
         Rel::Table { table, .. } => vec![(*table, is_reached)],
         Rel::Subquery { input, .. } => scans(input, is_reached),

@@ -62,7 +62,8 @@ impl Moments {
             return Ok(Value::float(if spread.is_nan() { NAN } else { spread }));
         }
         let (sum, count) = (self.values.numeric()?, Numeric::from(count));
-        let excess = self.squares.numeric()?.multiply(&count)?.add(&sum.multiply(&sum)?.negate())?;
+        let excess =
+            self.squares.numeric()?.multiply(&count)?.add(&sum.multiply(&sum)?.negate())?;
         if excess.is_zero() || excess.is_negative() {
             return Ok(Value::Numeric(0.into()));
         }

@@ -85,7 +85,8 @@ impl<'a> Partition<'a> {
 
     fn value(&self, call: &WindowCall, at: usize) -> SqlResult<Value> {
         use WindowFunction as F;
-        let argument = |index: usize, row: usize| (self.eval)(&call.arguments[index], &self.rows[row]);
+        let argument =
+            |index: usize, row: usize| (self.eval)(&call.arguments[index], &self.rows[row]);
         let framed = || self.frame(&call.frame, at).map(|parts| parts.into_iter().flatten());
         let ordinal = |before: usize| Ok(Value::Int(before as i64 + 1));
         let share = |part: usize, all: usize| Ok(Value::float(part as f64 / all.max(1) as f64));
@@ -97,7 +98,8 @@ impl<'a> Partition<'a> {
             F::PercentRank => return share(self.peers(at).start, length - 1),
             F::CumeDist => return share(self.peers(at).end, length),
             F::Ntile => {
-                let tiles = positive(argument(0, 0)?, "ntile", SqlState::INVALID_ARGUMENT_FOR_NTILE)?;
+                let tiles =
+                    positive(argument(0, 0)?, "ntile", SqlState::INVALID_ARGUMENT_FOR_NTILE)?;
                 return tiles.map_or(Ok(Value::Null), |tiles| ordinal(tile(at, length, tiles)));
             }
             F::Lag | F::Lead => {

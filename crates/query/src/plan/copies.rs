@@ -126,8 +126,10 @@ pub(super) fn chooses_values(rel: &Rel, catalog: &Catalog) -> bool {
             match function {
                 F::Count | F::BoolAnd | F::BoolOr => false,
                 F::Min | F::Max => is_spelled(),
-                F::PercentileCont | F::PercentileDisc | F::Mode => !has_one_spelling(&order[0].expr, input, catalog),
- F::Sum | F::Avg | F::Spread { .. } => ty.is_float() || *distinct && is_spelled(),
+                F::PercentileCont | F::PercentileDisc | F::Mode => {
+                    !has_one_spelling(&order[0].expr, input, catalog)
+                }
+                F::Sum | F::Avg | F::Spread { .. } => ty.is_float() || *distinct && is_spelled(),
                 _ if *distinct => is_spelled(),
                 _ => order.is_empty(),
             }

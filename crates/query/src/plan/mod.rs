@@ -410,7 +410,8 @@ impl Planner<'_> {
                 if demand.columns.is_empty() && demand.filters.is_empty() {
                     return self.limit(rel, input, limit, offset, demand);
                 }
-                return self.choice(rel, demand, |it, all| it.limit(rel, input, limit, offset, all));
+                return self
+                    .choice(rel, demand, |it, all| it.limit(rel, input, limit, offset, all));
             }
         };
         Ok(self.filtered(Plan::leaf(leaf, rel), demand.filters))

@@ -142,11 +142,18 @@ impl Binder<'_> {
 
     fn inline_cte(&mut self, index: usize) -> SqlResult<Named> {
         let cte = &mut self.ctes[index];
-        if cte.is_volatile && cte.is_used {
+        if cte.is_volatile && cte.uses > 0 {
             return unsupported("a volatile function in a WITH query that is read more than once");
         }
-        cte.is_used = true;
-        let (mut rel, scope) = (cte.named.rel.clone(), cte.named.scope.clone());
+        cte.uses += 1;
+        let Some(named) = &cte.named else {
+            let name = &cte.name;
+            bail!(
+                INVALID_RECURSION,
+                "recursive query \"{name}\" does not have the form non-recursive-term UNION [ALL] recursive-term"
+            );
+        };
+        let (mut rel, scope) = (named.rel.clone(), named.scope.clone());
         shift(&mut rel, (self.levels.len() - cte.levels) as isize);
         self.charge(rel_size(&rel))?;
         Ok(Named { rel, scope })

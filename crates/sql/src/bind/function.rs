@@ -12,8 +12,10 @@ use tributary_value::{
 
 use super::scope::Clause;
 use super::select::direction;
+use super::statistics::statistic;
 use super::subquery::{AGGREGATES, APPENDED, Appended};
 use super::types::{Typed, array_of, check_elements, check_equality, check_not_jsonb, check_order};
+use super::window::window_function;
 use super::{Binder, check_list, json};
 use crate::ast::{self, Node, each, pg, required};
 use crate::error::{bail, refuse, unsupported};
@@ -31,6 +33,12 @@ pub(super) const AGGREGATES_HERE: &[&str] = &[
     "array_agg",
     "string_agg",
 ];
+
+const IN_AGGREGATE: Clause = Clause::row("the arguments of an aggregate");
+
+pub(super) fn is_aggregate(name: &str) -> bool {
+    AGGREGATES_HERE.contains(&name) || json::AGGREGATES.contains(&name) || statistic(name).is_some()
+}
 
 /// How an aggregate is computed.
 pub(super) struct Plan {
@@ -66,11 +74,17 @@ impl Binder<'_> {
             return Ok((self.window(name, call, window)?, false));
         }
         refuse(&[
-            (call.agg_within_group, "WITHIN GROUP"),
+            (
+                call.agg_within_group && !statistic(name).is_some_and(|it| it.is_ordered_set()),
+                "WITHIN GROUP",
+            ),
             (call.func_variadic, "VARIADIC"),
             (matches!(name, "enum_first" | "enum_last" | "enum_range"), name),
         ])?;
-        if AGGREGATES_HERE.contains(&name) || json::AGGREGATES.contains(&name) {
+        if window_function(name).is_some() {
+            bail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause");
+        }
+        if is_aggregate(name) {
             return Ok((self.aggregate(name, call, name == "count")?, false));
         }
         if call.agg_star
@@ -182,14 +196,8 @@ impl Binder<'_> {
         call: &pg::FuncCall,
         takes_rows: bool,
     ) -> SqlResult<Typed> {
-        let inner = Clause::row("the arguments of an aggregate");
-        let (aggregate, result) = self.in_clause(inner, |binder| {
-            let plan = match json::AGGREGATES.contains(&name) {
-                true => binder.json_aggregate(name, call)?,
-                false => binder.plain_aggregate(name, call, takes_rows)?,
-            };
-            binder.aggregate_parts(plan, call)
-        })?;
+        let (aggregate, result) =
+            self.in_clause(IN_AGGREGATE, |binder| binder.aggregate_call(name, call, takes_rows))?;
         let keys = aggregate.order.iter().map(|key| &key.expr);
         let (mut reaches, mut is_volatile) = (BTreeSet::new(), false);
         for input in [&aggregate.argument].into_iter().chain(&aggregate.filter).chain(keys) {
@@ -211,6 +219,29 @@ impl Binder<'_> {
         });
         check_list(level.aggregates.len())?;
         Ok(Typed::new(result.expr.map_columns(|_| AGGREGATES + index), result.ty))
+    }
+
+    /// The aggregate, and the result over a row of only its value.
+    pub(super) fn aggregate_call(
+        &mut self,
+        name: &str,
+        call: &pg::FuncCall,
+        takes_rows: bool,
+    ) -> SqlResult<(Aggregate, Typed)> {
+        let plan = match statistic(name) {
+            Some(function) => return self.statistic(name, function, call),
+            None if json::AGGREGATES.contains(&name) => self.json_aggregate(name, call)?,
+            None => self.plain_aggregate(name, call, takes_rows)?,
+        };
+        self.aggregate_parts(plan, call).map(|(aggregate, result, _)| (aggregate, result))
+    }
+
+    /// For a call of a window function.
+    pub(super) fn check_outside_aggregate(&mut self) -> SqlResult<()> {
+        if self.level().clause.name == IN_AGGREGATE.name {
+            bail!(GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
+        }
+        Ok(())
     }
 
     /// Which rows `expr` reads, counted outwards from its own, also by way of its subqueries. An
@@ -258,11 +289,12 @@ impl Binder<'_> {
         Ok(Plan { function, argument, result: Typed::new(Expr::Column(0), result) })
     }
 
-    fn aggregate_parts(
+    /// Also gives the plan's result, and the types of the sort keys.
+    pub(super) fn aggregate_parts(
         &mut self,
         plan: Plan,
         call: &pg::FuncCall,
-    ) -> SqlResult<(Aggregate, Typed)> {
+    ) -> SqlResult<(Aggregate, Typed, Vec<Type>)> {
         let Plan { function, argument: Typed { expr: argument, ty: argument_type, .. }, result } =
             plan;
         if call.agg_distinct {
@@ -272,7 +304,7 @@ impl Binder<'_> {
         let filter =
             call.agg_filter.as_deref().map(|node| self.boolean(node, "FILTER")).transpose()?;
         self.skip_effects(&argument, filter.iter().cloned().map(super::subquery::is_not_true))?;
-        let mut order = Vec::new();
+        let (mut order, mut types) = (Vec::new(), Vec::new());
         for by in each!(SortBy, call.agg_order) {
             let mut key = self.expr(required(&by.node)?)?;
             self.skip_effects(&key.expr, filter.iter().cloned().map(super::subquery::is_not_true))?;
@@ -284,10 +316,15 @@ impl Binder<'_> {
                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"
                 );
             }
+            types.push(key.ty);
             order.push(SortKey { expr: key.expr, direction: direction(by)? });
         }
         let distinct = call.agg_distinct;
-        Ok((Aggregate { function, argument, argument_type, distinct, filter, order }, result))
+        Ok((
+            Aggregate { function, argument, argument_type, distinct, filter, order },
+            result,
+            types,
+        ))
     }
 }
 

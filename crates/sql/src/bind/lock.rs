@@ -126,6 +126,9 @@ fn lock_tables(rel: &mut Rel, how: (Strength, WhenLocked), catalog: &Catalog) ->
         }
         Rel::Limit { input, .. } => lock_tables(input, how, catalog).map(|()| lift(input)),
         Rel::Subquery { input, .. } => lock_tables(input, how, catalog),
+        Rel::Window { .. } => unsupported("FOR UPDATE with a window function"),
+        // No clause reaches into a query of `WITH`.
+        Rel::Recursive { .. } => Ok(()),
         Rel::Aggregate { .. } | Rel::DistinctOn { .. } | Rel::Union { .. } => {
             unsupported("FOR UPDATE with grouping, DISTINCT, UNION or FULL JOIN")
         }

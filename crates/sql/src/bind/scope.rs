@@ -1,9 +1,12 @@
 //! What names mean: the columns of `FROM`, at each level of subquery.
 
-use tributary_schema::{Aggregate, Catalog, Field, SystemRelation, Table};
+use std::collections::BTreeMap;
+
+use tributary_schema::{Aggregate, Catalog, Field, Over, SystemRelation, Table};
 use tributary_value::{Expr, SqlError, SqlResult, Type, Value, planning};
 
 use super::Binder;
+use super::frame::Window;
 use super::subquery::Appended;
 use super::types::Typed;
 use crate::ast::{self, pg};
@@ -193,15 +196,23 @@ pub(super) struct Clause {
     pub subqueries: bool,
     pub aggregates: bool,
     pub sets: bool,
+    pub windows: bool,
     /// Whether it is an entry of `ORDER BY` or the like.
     pub is_key: bool,
 }
 
 impl Clause {
-    pub const SELECT: Clause = Clause { sets: true, ..Clause::grouped("SELECT") };
+    pub const SELECT: Clause = Clause { sets: true, windows: true, ..Clause::grouped("SELECT") };
 
     pub const fn scalar(name: &'static str) -> Clause {
-        Clause { name, subqueries: false, aggregates: false, sets: false, is_key: false }
+        Clause {
+            name,
+            subqueries: false,
+            aggregates: false,
+            windows: false,
+            sets: false,
+            is_key: false,
+        }
     }
 
     pub const fn row(name: &'static str) -> Clause {
@@ -224,6 +235,9 @@ pub(super) struct Level {
     pub aggregates: Vec<Aggregate>,
     /// Which of `appended` is `count(*) OVER ()`.
     pub total: Option<usize>,
+    /// One for each call of a window function.
+    pub windows: Vec<Over>,
+    pub named_windows: BTreeMap<String, Window>,
 }
 
 pub(super) fn find<'a>(columns: &'a [Output], name: &str) -> SqlResult<Option<&'a Output>> {
@@ -251,8 +265,17 @@ impl Binder<'_> {
         clause: Clause,
         bind: impl FnOnce(&mut Self) -> SqlResult<T>,
     ) -> SqlResult<(T, Scope)> {
-        let (appended, aggregates) = Default::default();
-        self.levels.push(Level { scope, clause, hidden: false, appended, aggregates, total: None });
+        let (appended, aggregates, windows, named_windows) = Default::default();
+        self.levels.push(Level {
+            scope,
+            clause,
+            hidden: false,
+            appended,
+            aggregates,
+            total: None,
+            windows,
+            named_windows,
+        });
         let bound = bind(self);
         let level = self.levels.pop().expect("levels are pushed and popped in pairs");
         Ok((bound?, level.scope))

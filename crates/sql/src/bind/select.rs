@@ -8,15 +8,13 @@
 
 use pg_query::protobuf::a_const::Val;
 use pg_query::protobuf::{LimitOption, SetOperation, SortByDir, SortByNulls};
-use tributary_schema::{Rel, SortKey};
-use tributary_value::{
-    AmbientCall, CatalogCall, Direction, Expr, Function, SqlResult, Type, Value,
-};
+use tributary_schema::{Over, Rel, SortKey};
+use tributary_value::{Direction, Expr, Function, SqlResult, Type};
 
 use super::expr::{column_name, is_named_by_subquery, is_star};
 use super::from::Named;
 use super::scope::{Clause, Output, Scope};
-use super::subquery::{AGGREGATES, Stage};
+use super::subquery::{AGGREGATES, Stage, WINDOWS};
 use super::types::{Typed, check_equality, check_not_jsonb, check_order, distinct_rows};
 use super::{Binder, check_list, lock};
 use crate::ast::{self, N, Node, each, pg, required};
@@ -41,11 +39,12 @@ impl Selection {
 /// A query of `WITH`, which is inlined wherever it is named.
 pub(super) struct Cte {
     pub name: String,
-    pub named: Named,
+    /// `None` while the first term of a recursive one is bound.
+    pub named: Option<Named>,
     /// How many levels there were where it was bound.
     pub levels: usize,
     pub is_volatile: bool,
-    pub is_used: bool,
+    pub uses: usize,
 }
 
 /// The clauses that are evaluated after grouping.
@@ -116,7 +115,6 @@ impl Binder<'_> {
     fn select_once(&mut self, select: &pg::SelectStmt) -> SqlResult<Selection> {
         refuse(&[
             (select.into_clause.is_some(), "SELECT INTO"),
-            (!select.window_clause.is_empty(), "WINDOW"),
             (select.limit_option() == LimitOption::WithTies, "FETCH ... WITH TIES"),
         ])?;
         let clauses = lock::clauses(select)?;
@@ -154,44 +152,24 @@ impl Binder<'_> {
                 bail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
             }
             let query = ast::select(required(&cte.ctequery)?)?;
+            let alias = pg::Alias { aliasname: name.clone(), colnames: cte.aliascolnames.clone() };
             let Named { rel, scope } = if with.recursive {
-                self.empty_recursion(&name, query)?
+                refuse(&[
+                    (cte.search_clause.is_some(), "SEARCH"),
+                    (cte.cycle_clause.is_some(), "CYCLE"),
+                ])?;
+                self.recursion(&alias, query)?
             } else {
                 self.subquery_rows(query)?
             };
-            let alias = pg::Alias { aliasname: name.clone(), colnames: cte.aliascolnames.clone() };
             let (levels, is_volatile) = (self.levels.len(), rel.is_volatile());
             let rel = if is_volatile { Rel::once(rel) } else { rel };
             let named = Named { rel, scope: scope.aliased(Some(&alias)).at(cte.location)? };
-            self.ctes.push(Cte { name, named, levels, is_volatile, is_used: false });
+            self.ctes.push(Cte { name, named: Some(named), levels, is_volatile, uses: 0 });
         }
         let bound = bind(self);
         self.ctes.truncate(outer);
         bound
-    }
-
-    /// Recursion is not supported, but tools use it to search the catalogs for what cannot exist here.
-    /// If its first term has no row, neither has the whole. So that term runs, and fails at any row.
-    fn empty_recursion(&mut self, name: &str, query: &pg::SelectStmt) -> SqlResult<Named> {
-        const CONSTRUCT: &str = "WITH RECURSIVE";
-        let first = query.larg.as_deref().filter(|_| query.op() == SetOperation::SetopUnion);
-        let (Some(first), Some(step)) = (first, query.rarg.as_deref()) else {
-            return unsupported(CONSTRUCT);
-        };
-        let Named { rel, scope } = self.subquery_rows(first)?;
-        let is_about_catalog =
-            rel.tables().is_empty() && rel.any(&|rel| matches!(rel, Rel::System { .. }));
-        refuse(&[(!is_about_catalog || rel.width() == 0 || !starts_from(step, name), CONSTRUCT)])?;
-        // The limit keeps the filter from being pushed down, and the column from being hoisted.
-        let any = Rel::Limit {
-            input: Box::new(rel),
-            limit: Some(Expr::Const(Value::Int(1))),
-            offset: None,
-        };
-        let args = vec![Expr::Const(Value::text(CONSTRUCT)), build::is_null(Expr::Column(0))];
-        let condition =
-            Expr::Call(Function::Ambient(AmbientCall::Catalog(CatalogCall::Refuse)), args);
-        Ok(Named { rel: Rel::Filter { input: Box::new(any), condition }, scope })
     }
 
     /// The `ORDER BY` and `LIMIT` of a `VALUES` or a set operation.
@@ -206,6 +184,7 @@ impl Binder<'_> {
     }
 
     fn clauses(&mut self, from: Rel, select: &pg::SelectStmt) -> SqlResult<Selection> {
+        self.name_windows(&select.window_clause)?;
         let mut tail = Tail { outputs: self.targets(&select.target_list)?, ..Tail::default() };
         let mut stage = Stage::new(from);
         self.where_clause(&mut stage, select.where_clause.as_deref())?;
@@ -222,18 +201,21 @@ impl Binder<'_> {
         if !select.locking_clause.is_empty() && (is_grouped || !select.distinct_clause.is_empty()) {
             return unsupported("FOR UPDATE with grouping or DISTINCT");
         }
+        let mut windows = std::mem::take(&mut self.level().windows);
         if is_grouped {
-            stage = self.group(stage, groups, tail.expressions())?;
+            let of_windows = windows.iter_mut().flat_map(Over::expressions_mut);
+            stage = self.group(stage, groups, tail.expressions().chain(of_windows))?;
         }
         if let Some(having) = tail.having.take() {
             self.place_filter(&mut stage, having)?;
         }
-        let has_window = self.level().total.is_some();
+        let has_window = self.level().total.is_some() || !windows.is_empty();
         refuse(&[(
             has_window && !select.locking_clause.is_empty(),
             "FOR UPDATE with a window function",
         )])?;
         self.count_window(&stage.rel)?;
+        self.place_windows(&mut stage, windows)?;
         self.finish(stage, tail, select)
     }
 
@@ -375,11 +357,15 @@ impl Binder<'_> {
         let level = self.level();
         let mut read: Vec<_> = groups.iter().flat_map(Expr::columns).collect();
         while let Some(column) = read.pop() {
+            if column >= WINDOWS
+                || level.total.is_some_and(|at| column == super::subquery::APPENDED + at)
+            {
+                bail!(WINDOWING_ERROR, "window functions are not allowed in GROUP BY");
+            }
             if column >= AGGREGATES {
                 bail!(GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
             }
             if let Some(index) = column.checked_sub(super::subquery::APPENDED) {
-                refuse(&[(level.total == Some(index), "a window function in GROUP BY")])?;
                 let mut columns =
                     crate::reference::correlated_columns(&level.appended[index].query);
                 columns.sort_unstable();
@@ -509,17 +495,6 @@ impl Binder<'_> {
         }
         Ok(Some(count).filter(|count| *count != Expr::NULL))
     }
-}
-
-/// Whether `select` reads `name` first, and so has rows only if that has.
-fn starts_from(select: &pg::SelectStmt, name: &str) -> bool {
-    let mut item = select.from_clause.first().and_then(|node| node.node.as_ref());
-    while let Some(N::JoinExpr(join)) = item
-        && matches!(join.jointype(), pg::JoinType::JoinInner | pg::JoinType::JoinLeft)
-    {
-        item = join.larg.as_ref().and_then(|node| node.node.as_ref());
-    }
-    matches!(item, Some(N::RangeVar(it)) if it.relname == name && it.schemaname.is_empty())
 }
 
 fn output_named(outputs: &[Output], name: &str, clause: &str) -> SqlResult<Option<usize>> {

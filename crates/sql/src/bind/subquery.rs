@@ -27,6 +27,8 @@ use crate::reference::{
 pub(super) const APPENDED: usize = 1 << 28;
 /// The placeholder of a level's first aggregate.
 pub(super) const AGGREGATES: usize = 1 << 29;
+/// The placeholder of a level's first call of a window function.
+pub(super) const WINDOWS: usize = 1 << 30;
 
 #[derive(Clone, Debug)]
 pub(super) struct Appended {

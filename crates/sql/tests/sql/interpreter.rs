@@ -88,6 +88,9 @@ impl Database {
                 .into_iter()
                 .map(|(_, mut rows)| rows.remove(0))
                 .collect(),
+            Rel::Window { .. } | Rel::Recursive { .. } | Rel::Working { .. } => {
+                unreachable!("the query tester covers these")
+            }
             Rel::Union { inputs } => inputs
                 .iter()
                 .map(|input| self.rows(input, scope))
@@ -225,6 +228,10 @@ impl Database {
                 values.iter().max_by(by_sql).unwrap().clone()
             }
             AggregateFunction::Array => Value::array(values),
+            AggregateFunction::Spread { .. }
+            | AggregateFunction::PercentileCont
+            | AggregateFunction::PercentileDisc
+            | AggregateFunction::Mode => unreachable!("the query tester covers these"),
             AggregateFunction::String { separator } => Value::text(
                 values.iter().filter_map(Value::as_str).collect::<Vec<_>>().join(separator),
             ),
