@@ -33,7 +33,7 @@ mod write;
 pub use ambient::{Environment, SessionState, clock};
 pub use copy::{CopyIn, CopyOut, Outlet};
 pub use engine::{Context, Engine, Outcome};
-pub use exec::{aggregate, endless_recursion, extend_partition};
+pub use exec::aggregate;
 pub use locks::Locks;
 pub use plan::scans_a_table;
 pub use tables::MemoryTables;

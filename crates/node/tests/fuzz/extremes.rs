@@ -152,3 +152,16 @@ fn no_size_of_query_stops_a_node() {
     let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
     thread.spawn(move || simulated.block_on(try_each_size())).unwrap().join().unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_recursion_stops_at_its_limit_once_a_write_makes_a_cycle() {
+    let cluster = &mut start().await;
+    run(cluster, "CREATE TABLE t (id int PRIMARY KEY, parent int)").await;
+    run(cluster, "INSERT INTO t VALUES (1, NULL), (2, 1)").await;
+    let sql = "WITH RECURSIVE up AS (SELECT * FROM t WHERE id = 2
+        UNION ALL SELECT t.* FROM t JOIN up ON t.id = up.parent) TABLE up";
+    assert_eq!(run(cluster, sql).await.rows.len(), 2);
+    run(cluster, "UPDATE t SET parent = 2 WHERE id = 1").await;
+    let reply = attempt(cluster, sql).await.to_string();
+    assert!(reply.contains("did not end within 10000 levels"), "{reply}");
+}

@@ -21,6 +21,7 @@ mod queries;
 mod run;
 mod script;
 mod tables;
+mod windows;
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};

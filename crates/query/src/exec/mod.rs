@@ -24,9 +24,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 pub use aggregate::aggregate;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-pub use partition::extend_partition;
 pub(crate) use read::{fetch, fetch_selected};
-pub use recursion::endless_recursion;
 use rustc_hash::FxHashSet;
 pub(crate) use shortlist::Shortlists;
 use tokio::time::Instant;

@@ -1,4 +1,4 @@
-//! Computes window functions over one sorted partition. Caches use this too, so both give the same values.
+//! Computes window functions over one sorted partition.
 //!
 //! An aggregate follows its frame: it takes in the rows that enter, and gives back those that leave.
 //! One that cannot give a row back starts again, as in PostgreSQL.
@@ -16,7 +16,7 @@ use tributary_value::{Expr, Interval, Row, SqlError, SqlResult, SqlState, Value,
 use super::aggregate::State;
 
 /// Appends the value of each call to the `rows` of one partition, which are in the window's order.
-pub fn extend_partition(
+pub(super) fn extend_partition(
     over: &Over,
     rows: &mut [Row],
     eval: &dyn Fn(&Expr, &[Value]) -> SqlResult<Value>,

@@ -10,7 +10,6 @@ use super::scope::{Clause, Scope};
 use super::select::{Cte, Selection};
 use super::types::{check_equality, check_not_jsonb, common};
 use super::{Binder, check_depth};
-use crate::Feature;
 use crate::ast::{pg, required};
 use crate::error::{bail, refuse};
 use crate::reference::reference;
@@ -70,7 +69,6 @@ impl Binder<'_> {
             (first.width() == 0, "UNION of no columns"),
         ])?;
         self.fit_step(&mut step, &scope, name, !query.all)?;
-        self.note(|notes| notes.add(Feature::Recursion));
         let rel = Rel::Recursive {
             first: Box::new(first),
             step: Box::new(step.into_rel()),

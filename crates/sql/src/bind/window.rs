@@ -13,7 +13,6 @@ use super::subquery::{Stage, WINDOWS};
 use super::total::is_total;
 use super::types::Typed;
 use super::{Binder, check_depth, check_list};
-use crate::Feature;
 use crate::ast::pg;
 use crate::error::{bail, refuse};
 
@@ -72,7 +71,6 @@ impl Binder<'_> {
             (call.agg_distinct, "DISTINCT in a window function"),
             (!call.agg_order.is_empty(), "ORDER BY in the arguments of a window function"),
         ])?;
-        self.note(|notes| notes.add(Feature::Unsurveyed));
         let inner = Clause::grouped("the arguments of a window function");
         let (function, arguments, result) =
             self.in_clause(inner, |binder| binder.window_call(name, call))?;

@@ -52,7 +52,7 @@ CREATE TABLE empty (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), made timestam
 CREATE VIEW a_later_view AS SELECT 0 AS id;
 CREATE VIEW big_orders AS SELECT id, amount FROM orders WHERE amount > 100;
 CREATE OR REPLACE VIEW a_later_view AS SELECT id FROM big_orders;
-CREATE VIEW ranked AS SELECT id, rank() OVER (ORDER BY amount) FROM orders;
+CREATE VIEW ranked AS SELECT id FROM orders ORDER BY amount FETCH FIRST 3 ROWS WITH TIES;
 CREATE MATERIALIZED VIEW takings AS SELECT sum(amount) FROM orders;
 CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
 CREATE TRIGGER audit BEFORE INSERT ON orders FOR EACH ROW EXECUTE FUNCTION pass();
