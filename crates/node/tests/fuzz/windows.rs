@@ -54,7 +54,9 @@ fn every_kind_of_frame_agrees_with_postgres() {
 
 #[test]
 fn windows_and_recursions_agree_with_postgres() {
-    compare_uncached(&Vec::from_iter(include_str!("windows.sql").lines().map(String::from)));
+    let (queries, errors) = include_str!("windows.sql").split_once("-- Errors\n").unwrap();
+    compare_uncached(&Vec::from_iter(queries.lines().map(String::from)));
+    compare([COMMENTS].into_iter().chain(errors.lines()).map(change).collect());
 }
 
 #[test]

@@ -2,12 +2,12 @@
 CREATE TABLE t (a int PRIMARY KEY, b jsonb, c int[])
 --> table t (a integer!, b jsonb, c integer[]) key [0] revision 0
 CREATE VIEW v AS SELECT a FROM t
-SELECT rank() OVER () FROM t
---> 0A000: a window function is not supported (at 8)
+SELECT count(DISTINCT a) OVER () FROM t
+--> 0A000: DISTINCT in a window function is not supported (at 8)
 SELECT a FROM t GROUP BY ROLLUP (a)
 --> 0A000: GROUPING SETS, ROLLUP or CUBE is not supported
-SELECT stddev(a) FROM t
---> 0A000: the function stddev(integer) is not supported (at 8)
+SELECT bit_or(a) FROM t
+--> 0A000: the function bit_or(integer) is not supported (at 8)
 SELECT (SELECT max(t.a)) FROM t
 --> 0A000: an aggregate of an outer query's columns is not supported (at 16)
 SELECT t FROM t
@@ -40,8 +40,8 @@ SELECT xmlconcat('<a/>')
 --> 0A000: XML is not supported
 SELECT CASE random() WHEN 1 THEN 1 WHEN 2 THEN 2 END
 --> 0A000: a volatile function whose value is used more than once is not supported (at 8)
-WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r
---> 0A000: WITH RECURSIVE is not supported
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL TABLE r) CYCLE n SET seen USING path SELECT * FROM r
+--> 0A000: CYCLE is not supported
 WITH d AS (DELETE FROM t RETURNING a) SELECT * FROM d
 --> 0A000: INSERT, UPDATE or DELETE within another statement is not supported
 WITH r AS (SELECT random()) SELECT * FROM r x, r y
@@ -104,8 +104,8 @@ SELECT ARRAY[ARRAY[a]]::text[] FROM t
 --> 0A000: an array of more than one dimension is not supported (at 23)
 SELECT width_bucket(1.5, 0, 10, 5)
 --> 0A000: the function width_bucket(numeric, integer, integer, integer) is not supported (at 8)
-SELECT stddev(DISTINCT a) FROM t
---> 0A000: the function stddev(integer) is not supported (at 8)
+SELECT bit_or(DISTINCT a) FROM t
+--> 0A000: the function bit_or(integer) is not supported (at 8)
 SELECT '[1]'::jsonb @? '$[0]'
 --> 0A000: the operator jsonb @? unknown is not supported (at 21)
 SELECT '1'::pg_lsn
