@@ -135,4 +135,8 @@ fixtures!(
     bbb366f_following_stopped,
     bbb366f_following_killed,
     cad0be8_then_bbb366f_killed,
+    format9_stopped,
+    format9_killed,
+    format9_following_stopped,
+    format9_following_killed,
 );
