@@ -390,7 +390,7 @@ struct Words<'a> {
     names_catalog: bool,
     /// It would see its own portal there, unless it is a simple query.
     lists_portals: bool,
-    asks_process: bool,
+    may_pin: bool,
 }
 
 pub fn is_harmless(word: &[u8]) -> bool {
@@ -450,7 +450,7 @@ impl<'a> Words<'a> {
             b"share" | b"serializable" | b"repeatable" => self.isolates = true,
             b"execute" => self.calls_unknown = true,
             b"tributary_shard_of" => self.asks_tributary = true,
-            b"pg_backend_pid" => self.asks_process = true,
+            b"pg_backend_pid" | b"create" => self.may_pin = true,
             b"pg_cursors" => self.lists_portals = true,
             _ => {}
         }
@@ -530,7 +530,7 @@ impl<'a> Words<'a> {
             "declare",
             "close",
         ];
-        self.calls_unknown || self.asks_process || verbs.iter().any(|it| self.first[0].is(it))
+        self.calls_unknown || self.may_pin || verbs.iter().any(|it| self.first[0].is(it))
     }
 
     fn parsing(&self) -> Parsing {

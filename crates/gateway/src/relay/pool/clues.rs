@@ -75,12 +75,14 @@ impl Clues {
         match word {
             "insert" | "update" | "delete" | "merge" | "copy" => self.draws = true,
             "temp" | "temporary" | "pg_temp" | "hold" | "pg_settings" => self.leaves = true,
+            // An `EXPLAIN ANALYZE` can come before it.
+            "create" => self.is_opaque = true,
             _ if !is_boundary(last) => {}
             "set" | "reset" => self.note_set(rest),
             "listen" | "unlisten" | "prepare" | "deallocate" | "discard" | "close" => {
                 self.leaves = true
             }
-            "load" | "do" | "create" => self.is_opaque = true,
+            "load" | "do" => self.is_opaque = true,
             _ => {}
         }
     }
@@ -98,6 +100,8 @@ impl Clues {
             rest.iter().skip(1).step_by(2).take_while(|it| **it == Token::Mark(b'.')).count();
         let parts = rest.iter().step_by(2).take(dots + 1).filter_map(|it| name_of(*it));
         self.note_setting(Vec::from_iter(parts).join("."));
+        // A name may be spelt with escapes, after `U&`.
+        self.is_opaque |= rest.contains(&Token::Mark(b'&'));
         let mut words = rest.windows(2).take(2);
         self.is_opaque |= words.any(|it| it[0].is("authorization") && !it[1].is("default"));
     }

@@ -18,7 +18,7 @@ SELECT proname::text,
     CASE WHEN lanname IN ('sql', 'plpgsql') THEN concat((
                 SELECT string_agg('SET ' || name || ';', '')
                 FROM unnest(proconfig) entry, split_part(entry, '=', 1) name WHERE name LIKE '%.%'),
-            CASE prosrc WHEN '' THEN pg_get_functiondef(p.oid) ELSE prosrc END)
+            CASE prosrc WHEN '' THEN substr(pg_get_functiondef(p.oid), length('CREATE ')) ELSE prosrc END)
         WHEN prosrc = 'set_limit' THEN 'SET pg_trgm.similarity_threshold'
     END,
     CASE WHEN prorettype = 'trigger'::regtype THEN 'writes'

@@ -147,6 +147,8 @@ async fn what_cannot_be_moved_pins_its_session() {
         ("SELECT pg_advisory_lock(1)", "SELECT pg_advisory_unlock(1)", "t", "f"),
         ("SELECT lock()", "SELECT pg_advisory_unlock(1)", "t", "f"),
         ("CREATE TEMP TABLE mine AS SELECT 1", "TABLE mine", "1", "42P01"),
+        ("EXPLAIN ANALYZE CREATE TEMP TABLE mine AS SELECT 1", "TABLE mine", "1", "42P01"),
+        (r#"SET U&"\0061".d = 1"#, "SHOW a.d", "1", "42704"),
         ("DECLARE c CURSOR WITH HOLD FOR SELECT 1", "FETCH c", "1", "34000"),
         ("PREPARE p AS SELECT 1", "EXECUTE p", "1", "26000"),
         ("SELECT run('SET a.b = 1')", "SHOW a.b", "1", "42704"),
