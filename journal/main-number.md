@@ -53,3 +53,49 @@ no module's share different by half a point. `--thrift never` changed nothing th
 
 So the cause probably came after `ff84a342`. In that profile, the stretches in which a core served nobody were mostly idling and compactions of the last level. The generator was late too, on cores of its own.
 One suspect is the change that keeps Ribbon filters to the last level, which was never timed.
+
+## After helpings
+
+[The cause of the fall was found](helpings.md). **The number is now 1.13 times `bbb366f` with profiles and 1.19 without, against the aim of 2.5.** The ranges overlap in both.
+The method was the same, each table on a machine of its own. No answer was wrong or stale. Without profiles:
+
+| build | reads/s/core | peak of the warm-up | cores at work | hits, % | read p99, ms | ack p99 | visible p99 | peak, MiB | waited for the host, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `bbb366f` | 20,558 | 158,580 | 4.90 | 87.07 | 4.48 | 20.4 | 24.7 | 1,956 | 0.81 |
+| `87d9a824` | 26,554 | 204,763 | 4.84 | 83.94 | 3.73 | 22.3 | 23.3 | 1,826 | 0.23 |
+| `bbb366f` | 21,088 | 162,684 | 4.69 | 87.24 | 4.03 | 19.6 | 21.1 | 1,777 | 0.24 |
+| `87d9a824` | 25,029 | 217,505 | 4.72 | 83.95 | 2.69 | 20.9 | 20.9 | 1,874 | 0.32 |
+| `bbb366f` | 22,210 | 181,976 | 4.74 | 87.23 | 3.39 | 19.5 | 19.3 | 1,807 | 0.24 |
+| `87d9a824` | 21,457 | 198,223 | 4.78 | 83.82 | 2.38 | 20.7 | 23.0 | 1,907 | 5.24 |
+
+Each with its own fresh profile. Watches, window functions and some fixes came after `d6dad3fb`.
+
+| build | reads/s/core | peak of the warm-up | cores at work | hits, % | read p99, ms | ack p99 | visible p99 | peak, MiB | waited for the host, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `bbb366f` | 26,245 | 202,340 | 5.33 | 86.97 | 4.70 | 22.7 | 24.4 | 1,879 | 0.36 |
+| `d6dad3fb` | 28,925 | 223,116 | 5.11 | 83.85 | 3.97 | 23.8 | 24.0 | 1,840 | 2.04 |
+| `bbb366f` | 25,101 | 218,105 | 4.85 | 87.27 | 4.87 | 21.5 | 23.0 | 1,817 | 1.71 |
+| `d6dad3fb` | 29,582 | 202,263 | 4.74 | 83.56 | 2.81 | 20.1 | 21.5 | 1,845 | 6.01 |
+| `bbb366f` | 28,940 | 197,977 | 5.43 | 87.05 | 4.83 | 22.0 | 21.8 | 1,915 | 0.69 |
+| `d6dad3fb` | 30,235 | 206,804 | 4.83 | 83.69 | 2.73 | 20.7 | 23.3 | 1,823 | 1.15 |
+
+A fixed rate of 33,600 for each core had passed on the machine where the fix was made. That had a warm restart and no search, and `bbb366f` was not run beside it, so it says nothing of the ratio.
+Ours stops with 0.9 to 1.2 cores only polling, and the profile adds less to it than to `bbb366f`. Neither is explained.
+
+`baseline` was not run again. It [never meets the limit](baseline.md). The last release's comparisons with both rivals in one sitting, and with data on disk, are [here](benchmarks-928db49.md).
+
+### What is left
+
+Every sample of one node at 165,000 requests a second, in a build with no profile, before the write buffer was doubled. The floor is a prototype with no replication, whose CPU goes mostly to the kernel's sockets.
+
+| | µs a request |
+| --- | --- |
+| the kernel, for clients | 6.9 |
+| direct fills: mirrors 1.5, the store 1.5, operators and rendering 2.9 | 5.9 |
+| the protocol and hits | 2.3 |
+| compaction and charts | 2.6 |
+| applying, and the log | 2.6 |
+| maintenance, Raft, peers, writes' sessions, the workers' loop and the rest | 8.2 |
+| **all but polling** | **28.5** |
+
+The aim needs about 13 µs, of which the kernel would take half. No function of ours has over 1.2% of the samples.
