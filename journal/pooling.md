@@ -31,11 +31,13 @@ A session that lacks one gets a new backend if the node has the password, and is
 - Only sessions that were sure to be movable were asked to shed a surplus. Two that had each run a `SET` then kept two backends for ever.
 - A session was judged only by the code that exists when it moves. A setting made by a function that had since been dropped would have gone to the next session. A changed stamp now forces a listing and a reset.
 - A session's cancellations were aimed at its backend only after its first move, so most went nowhere. Three older tests hung.
+- A new session could be parked, and its backend closed, just before another's first custom setting was found. It then had none that suited it, in 4 runs of 10. Naming one now warns the family at once.
+- A count of free connections was added to the node's backends as of a later moment. In a burst of logins, PostgreSQL refused one in 1 run of 10.
 - Waiting for a backend did not count against `statement_timeout`, and the history check found statements a second late.
 
 ## Figures
 
-One run each of `pgbench -S`, with the pooler on one core and no caches. Tributary was an optimised build with no profile, from before the last three fixes.
+One run each of `pgbench -S`, with the pooler on one core and no caches. Tributary was an optimised build with no profile, from before the last three fixes, and before every handover had a reset.
 
 | | clients | statements a second | of a core | all logged in |
 | --- | --- | --- | --- | --- |
@@ -48,7 +50,7 @@ So the aim, PgBouncer's rate for each core, is missed: we have 59% of it. It has
 ## Known gaps
 
 - The name of a custom setting is missed if only a function has it, and that is dropped before any survey. The value is then lost at a move.
-- A function that is made, called and dropped between two moves of one session leaves the stamp as it was. What it set can then stay on the backend.
+- A function that is made, called and dropped between two moves of one session leaves the stamp as it was. So a session that has had its backend for 100 ms is always listed. After a shorter stay, what such a function set is lost. It reaches no other session, since a backend is reset at every handover, at the cost of a round trip.
 - An unnamed statement is not moved if the `Parse` that should have replaced it was skipped. A `Bind` of it then fails.
-- `tributary-check --seconds 10 --follow --pool 12 --fault restart-postgres --seed 0` breaks no promise, but does too little to tell: it set 33 tokens, of 50 needed. So it is not among the tests.
+- `tributary-check --seconds 10 --follow --pool 12 --fault restart-postgres --seed 0` breaks no promise, but does too little to tell: it set 33 tokens, of 50 needed. With `--kept --fault kill --seed 1`, 8 runs of 11 passed, and the others set 44 to 48. So neither is among the tests.
 - A move in the simulator is not tested, since following is not simulated. The history check has `--pool`.

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -18,6 +19,9 @@ use super::pool::{
 };
 use super::{Client, Ended, RelayedSession};
 use crate::session::Name;
+
+/// About a hundred times as long as PostgreSQL takes to list a session's state.
+const BRIEF_STAY: Duration = Duration::from_millis(100);
 
 /// A session's dealings with the pool.
 #[derive(Default)]
@@ -33,6 +37,12 @@ pub struct Tenancy {
     /// Whether its backend may remember a number that it drew from a sequence.
     has_drawn: bool,
     is_asked: bool,
+    /// Its share of [`Family::unlisted`].
+    unlisted: Option<Arc<()>>,
+    /// Whether it may have run any on its present backend.
+    has_run_code: bool,
+    /// When it was given its backend, unless that is the one it logged in with.
+    pub seated: Option<Instant>,
 }
 
 impl Tenancy {
@@ -59,8 +69,16 @@ impl<C: Client> RelayedSession<'_, C> {
         let (trail, tenancy) = (&mut self.talk.trail, &mut self.tenancy);
         let Some(member) = &tenancy.member else { return };
         trail.has_run |= !finished.is_inert;
+        tenancy.has_run_code |= !finished.is_inert;
         trail.clues.is_opaque |= finished.effects.defines;
-        tenancy.is_stuck &= !(trail.has_lingered || tenancy.is_in_doubt);
+        if tenancy.is_stuck && !trail.clues.is_opaque && (trail.has_lingered || tenancy.is_in_doubt)
+        {
+            tenancy.is_stuck = false;
+            member.unpin();
+        }
+        if trail.has_lingered && tenancy.settings.lack_any(&trail.clues.customs) {
+            tenancy.unlisted = Some(member.family.unlisted.clone());
+        }
         if trail.clues.recalls {
             member.family.recalls.store(true, Relaxed);
         }
@@ -100,7 +118,10 @@ impl<C: Client> RelayedSession<'_, C> {
         self.tenancy.is_in_doubt = false;
         // A late cancellation would have found the backend idle, and must not hit a question of ours.
         member.aim(None).await;
-        if !self.pack(&member.family).await? || self.needs_what_cannot_be_listed(&member.family) {
+        let is_movable = self.pack(&member.family).await?;
+        // One that has just made custom settings of its own would be kept for the other's sake, and that for its.
+        let is_wary = self.tenancy.unlisted.take().is_none();
+        if !is_movable || self.needs_what_cannot_be_listed(&member.family, is_wary) {
             self.tenancy.is_stuck = true;
             member.pin();
         } else if self.could_park() {
@@ -111,9 +132,12 @@ impl<C: Client> RelayedSession<'_, C> {
         Ok(())
     }
 
-    fn needs_what_cannot_be_listed(&self, family: &Family) -> bool {
+    fn needs_what_cannot_be_listed(&self, family: &Family, is_wary: bool) -> bool {
         // It could be left with no backend that lacks a custom setting which it lacks.
-        let is_choosy = || !family.customs.lock().is_subset(&self.tenancy.settings.customs);
+        let is_choosy = || {
+            is_wary && Arc::strong_count(&family.unlisted) > 1
+                || !family.customs.lock().is_subset(&self.tenancy.settings.customs)
+        };
         self.tenancy.has_drawn && family.recalls.load(Relaxed)
             || is_choosy() && family.password.lock().is_none()
     }
@@ -121,7 +145,9 @@ impl<C: Client> RelayedSession<'_, C> {
     fn vacate(&mut self, member: &Member) {
         let Some(mut backend) = self.backend.take() else { return };
         backend.settings = self.tenancy.settings.clone();
-        if std::mem::take(&mut self.talk.trail.has_gap) {
+        self.talk.trail.has_gap = false;
+        // So that keeping one session's role and settings from the next rests on no reading of code.
+        if std::mem::take(&mut self.tenancy.has_run_code) {
             backend.settings = backend.settings.spoiled().into();
         }
         backend.has_drawn = std::mem::take(&mut self.tenancy.has_drawn);
@@ -144,15 +170,21 @@ impl<C: Client> RelayedSession<'_, C> {
             self.talk.trail.clues.is_opaque = true;
             return Ok(false);
         }
+        // Listing costs little beside so long a stay, and finds what no survey can.
+        let is_brief = self.tenancy.seated.is_some_and(|it| it.elapsed() < BRIEF_STAY);
+        self.talk.trail.has_gap |= self.talk.trail.has_run && !is_brief;
+        clues.leaves |= self.talk.trail.has_gap;
         if clues.leaves {
             clues.customs.extend(family.customs.lock().iter().cloned());
             clues.customs.extend(self.tenancy.settings.names().cloned());
-            // If it stays pinned, the code that these came from may be gone by the next time.
-            self.talk.trail.clues.add(&Clues { draws: false, ..clues.clone() });
         }
         let customs = clues.leaves.then_some(&clues.customs);
         let must_list = clues.leaves || self.talk.moving.has_changed;
         let is_movable = !must_list || Box::pin(self.list_belongings(family, customs)).await?;
+        if !is_movable {
+            // The code that these came from may be gone by the next time.
+            self.talk.trail.clues.add(&Clues { draws: false, ..clues });
+        }
         if !self.tenancy.is_in_doubt {
             let trail = &mut self.talk.trail;
             (trail.has_lingered, trail.has_run, trail.has_written) = (false, false, false);

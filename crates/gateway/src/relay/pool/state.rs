@@ -37,6 +37,8 @@ pub struct Family {
     pub survey: tokio::sync::Mutex<Option<Survey>>,
     /// The custom settings that any of its backends has.
     pub customs: Mutex<BTreeSet<String>>,
+    /// Shared with each session that has named one more, until that has been looked at.
+    pub unlisted: Arc<()>,
     /// Whether any of its sessions may have called `currval` or `lastval`.
     pub recalls: AtomicBool,
     /// Whether it has ever stood still, and so needs the backends of sessions that have written too.
@@ -124,6 +126,8 @@ pub struct State {
     /// What PostgreSQL had room for at the last login.
     found: Size,
     pub open: usize,
+    /// How many there have ever been.
+    pub opened: usize,
     pub opening: usize,
     pub closing: usize,
     pub pinned: usize,
@@ -134,8 +138,13 @@ impl State {
         self.chosen.map_or(self.found, |it| Size { backends: it as usize, logins: LOGINS })
     }
 
-    pub fn resize(&mut self, census: &Census) {
-        self.found = census.size(self.open);
+    /// For a census that was asked for when so many had been `opened`. It has counted those of them that are
+    /// still open, and perhaps any later login. The size moves only as far as it must to fit that.
+    pub fn resize(&mut self, census: &Census, opened: usize) {
+        let least = census.size((self.open + opened + 1).saturating_sub(self.opened));
+        let most = census.size(self.open + self.opening - 1);
+        self.found =
+            Size { backends: self.found.backends.max(least.backends).min(most.backends), ..most };
     }
 
     pub fn has_room(&self) -> bool {
@@ -182,6 +191,7 @@ impl State {
             password,
             survey,
             customs,
+            unlisted: Arc::default(),
             recalls,
             is_pressed,
             is_short,
@@ -195,6 +205,7 @@ impl State {
     pub fn adopt(&mut self, family: &Family, seat: &Arc<Seat>) {
         self.kin(family).holders.push(seat.clone());
         self.open += 1;
+        self.opened += 1;
     }
 
     pub fn set_pinned(&mut self, seat: &Seat, is_pinned: bool) {
@@ -240,6 +251,8 @@ impl State {
             let excess = self.open.saturating_sub(size);
             let owed = if excess > 0 { excess.min(kin.spare(floor)) } else { 0 };
             let closed = owed.min(kin.free.len()).max(kin.free.len().saturating_sub(kin.parked()));
+            // One with fewer custom settings suits more sessions.
+            kin.free.sort_by_key(|it| std::cmp::Reverse(it.settings.customs.len()));
             surplus.extend(kin.free.drain(..closed));
             self.open -= closed;
             kin.hand_over();
