@@ -13,7 +13,7 @@ use rustix::process::Signal;
 use tokio_postgres::Client;
 
 use super::{Pair, answer, run, until};
-use crate::cluster::succeed;
+use crate::cluster::{succeed, tributary};
 
 /// Its rows are far more than the sockets hold, so a copy that nobody reads stays under way.
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, n int, pad text);
@@ -172,6 +172,9 @@ async fn a_copy_that_an_operator_cancels_goes_on_from_its_last_row() {
     scene.gate.wanted.store(1, SeqCst);
     let disturb = async {
         until("a copy", async || scene.gate.is_stalling.load(SeqCst)).await;
+        // The sockets can hold all that the gate has passed on, and the copy would then have no last row.
+        let status = format!("status --peer {}", scene.pair.cluster.describe(0, "peer"));
+        until("a row", async || succeed(&mut tributary(&status)).contains(" rows")).await;
         assert_eq!(answer(&scene.admin, cancel).await, "t");
         until("another piece", async || scene.pieces() != (1, 0)).await;
         scene.gate.is_stalling.store(false, SeqCst);
