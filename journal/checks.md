@@ -1052,7 +1052,9 @@ The test of tokens' times follows its narrower promise.
 
 ## Pooling, watches, excerpts, helpings and the tempo
 
-These are optimised builds with no profile. A run had six or eight cores, on a machine with a load of 50 to 80. *Outside* is the second checker, whose faults overlap and include power cuts.
+**One promise failed on the last code, `57beee6`: with a small pool, statements outlive their timeout.** No history had a wrong answer or a lost write.
+
+The histories are of optimised builds. A run had six or eight cores, on a machine with a load of 20 to 130. *Outside* is the second checker, whose faults overlap and include power cuts.
 *Ballast* is `--ballast 5000` with a storage cache of 256 KiB.
 
 | commit | tool | seed | nodes | seconds | faults and options | verdict |
@@ -1071,18 +1073,34 @@ These are optimised builds with no profile. A run had six or eight cores, on a m
 | | | | 3 | 15 | `autoscale`, `--follow --kept` | kept |
 | | | | 5 | 20 | `migrate`, `--follow --kept --pool 8 --foreign-keys` | kept |
 | | | | 12 | 20 | `--follow --kept`, twice | **Heals, Enough.** Kept results answered 67 and 21 reads, of the 200 needed, so the final reads were not made. No answer was wrong. |
+| | | | 3 | 25 | `--thrifty --rush --joins --traps` | kept |
+| | | | 5 | 25 | `--rush --joins --migrations --locks` | kept |
+| `8d9f532` | outside | 82002 | 3, 5, 12 | 40 | all; on five nodes with `--thrift always` | all three kept |
+| `8d9f532`, and again `57beee6` | history | 81002 | 3 | 25 | `--thrifty --rush --joins --traps` | kept |
+| | | | 5 | 25 | `--rush --joins --migrations --locks` | kept |
+| | | | 5 | 20 | `--thrifty --joins`, ballast | kept |
+| | | | 12 | 20 | `--thrifty --rush --joins` | kept |
+| | | | 3 | 25 | `--follow --kept --pool 8 --joins` | **Deadline, on both.** During `empty-disk-lagging`, statements ended up to 3.0 and 4.5 s late. |
+| | | | 5 | 20 | `migrate`, `--follow --kept --pool 8 --foreign-keys` | kept |
+| | | | 12 | 20 | `--follow --kept`, and `--follow --pool 8 --joins` | both kept |
+| `57beee6` | history | 81002 | 3 | 25 | `--follow --kept --joins` | kept, at most 0.5 s late |
+
+The last row is the failed run without its pool, so the lateness probably comes from waiting for backends. Its cause was not traced, and it is [a known issue](../docs/known-issues.md#late-errors).
+`57beee6` differs from `8d9f532` only in which statements pin a session. Nothing was changed for the two failures on twelve nodes, and their seed was not run on later code.
 
 ### Aimed by hand
 
 | aim | promises | what was done | outcome |
 | --- | --- | --- | --- |
-| pooling | F8, F16 | 67 stories of settings, roles, statements, locks, temporary tables and sequences, straight on PostgreSQL and through two backends that three other sessions take between steps. | Before the merge, **another session saw a temporary table made under `EXPLAIN ANALYZE`.** It does not on `3139da5`. **Five stories still differ there.** Three get `55000` from a first `currval` or `lastval`, one loses a setting named with `U&"…"`, and one loses `isn_weak(true)`. |
+| pooling | F8, F16 | 67 stories of settings, roles, statements, locks, temporary tables and sequences, straight on PostgreSQL and through two backends that three other sessions take between steps. | Before the merge, **another session saw a temporary table made under `EXPLAIN ANALYZE`.** A setting named with `U&"…"` was lost. `3a07b90` fixes both. **On `57beee6` three stories still get `55000` from a first `currval` or `lastval`.** `isn_weak(true)` was lost in three runs of four, and is not fixed. A story can miss a defect: the table's leak did not show on `3139da5` or `8d9f532`, which lack its fix. |
 | watches | W1 | Listeners read only when told to. Bursts of writes race with kills, pauses, cuts, evictions, migrations and a dropped slot. Then each last reading is held against PostgreSQL. | None was left behind after 55 bursts and 13,000 notifications, in both modes, before the merge |
 | failover | F2, F7 | A standby that lacks the last commits is promoted, under a pool, a cache and a kept result. | Before the merge, writes resumed in 0.4 s. Old sessions ended, no read showed a lost commit, and both were served again. |
 | `--exclude` | F14 | A table is excluded before it is read, and two while they are served. One is included again. | None stayed published or was served, and the first was on no node's disk |
 | `SET ROLE` | S6 | Twelve stories, with savepoints, prepared statements, and roles that are dropped or lowered. | None gained a right. The first run failed by the script's own mistake: only an administrator may name another login. |
 | a lost shard | E5 | Of seven nodes, all three replicas of a shard die. 40 cached keys are read on each survivor. | On `3139da5` and on `c0c3872`, which has no excerpts, all 160 reads were served under `--thrift always`. By default 12 got `40001`, presumably for keys whose owners had died. With two nodes dead, all were served. |
 | earlier scripts | B15, E9, F2 to F5, F15 | Kept rows, roles and settings, pools in both modes, and four stories of harmed disks. Those no longer demand that one of three heals alone, which went with vouchers. | All agreed on `3139da5` |
+| watches, merged | W1 | The same with splits, on 5 and 12 thrifty nodes, and on three with a pool in front of a PostgreSQL. | None was left behind after 112 bursts, on `8d9f532` (5, 12) and `57beee6` (5, 3). **One more run failed:** in front of a PostgreSQL, a cache of a window is accepted but always relayed, and `WATCH` says that it does not exist. The script now leaves those out, as it does refused ones. |
+| windows and recursion | Q1, Q2 | 79 queries with random frames, against PostgreSQL after every few writes. Only one could be cached. | 9,600 reads agreed, before the merge and on `8d9f532`. The failover, `--exclude` and `SET ROLE` passed again there. |
 
 ### The original scripts
 
@@ -1098,7 +1116,9 @@ Of 143, 135 exit with 0 on `3139da5`. Three or four ran at once on eight cores.
 | k1, k5 | A busy node keeps too few of the keys that they read once. | Both pass with `--thrift never`. |
 
 On `c0c3872`, g3, g9 and k1 break in the same way. k5 just passed its set-up there, and then lost a fifth of its keys.
+On `8d9f532`, 137 exit with 0: o5 and w13 pass, and the other six break as before. They were not run on `57beee6`.
 
 **Changed tests.** Each change to an existing test was read against its diff. None is less strict, but the tests of a crash beside a dead node among three went with that promise.
+One new test was loosened before it was merged: `a_busy_node_asks_the_owner_of_a_key_whose_shard_is_gone` first allowed no refusal, and now allows under half as many as for unread keys, since the node owns some keys itself.
 
 **Not checked:** a watcher's rights, pooling under passwords and TLS, leases on a really slow network, compression between machines, and builds with a profile. No run confirmed that helpings or excerpts were in use, and every run was short.
