@@ -12,8 +12,32 @@ A rehearsal on a few machines comes first. It asks only whether the scripts work
 
 ## The answers
 
-No, yes in part, and no. [docs/scale.md](../docs/scale.md) has the figures. The peak on 40 servers rose from [754,000](second-large-runs.md) reads a second to 2.06M, but clients' traffic no longer crosses the tunnel,
+No, yes in part, and no. The figures are [below](#the-figures), and [the last runs](#the-last-runs) came later. The peak on 40 servers rose from [754,000](second-large-runs.md) reads a second to 2.06M, but clients' traffic no longer crosses the tunnel,
 which took the bare server from 1.2M to 8.5M. So that says little about Tributary. On 1,000 nodes, writes rose from 7,500 to 58,000, on twice the cores and beside few reads.
+
+## The figures
+
+On 40 servers, the quickest of 48, each with 850 MB of mirrors. A read cost 64 µs on average, from which we projected at most 6.4 cores for each of 400 servers.
+
+| build | seconds | reads/s | writes/s | read p50 | read p99: median server, all | write p50 | visible p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `847b686a` | 20, cold | 393,603 | 5,984 | 4 ms | 61 ms, 287 ms | 119 ms | 238 ms |
+| | 20 | 1,143,362 | 17,274 | 9 ms | 65 ms, 5.0 s | 125 ms | 311 ms |
+| | 300 | 1,669,786 | 25,423 | 38 ms | 4.5 s, 29 s | 193 ms | 483 ms |
+| | 10 | 1,846,251 | 28,177 | 5.2 s | 11 s, 36 s | 5.2 s | 754 ms |
+| `abac547c`, which is earlier | 15 | 1,758,679 | 26,391 | 35 ms | 758 ms, 10 s | 270 ms | 418 ms |
+| | 10 | **2,058,019** | 31,273 | 819 ms | 4.0 s, 12 s | 1.0 s | 492 ms |
+| the same, with 1 GiB for results | 10 | 2,540,524 | 33,873 | 1.8 s | 11 s, 43 s | 4.5 s | 590 ms |
+
+Through the faults, at `abac547c`, every promise was kept over 47,223 acknowledged writes. Cutting off a zone took reads to 390,000 a second, of the 960,000 offered to the rest. On 1,000 nodes, at `847b686a`:
+
+| offered: reads, writes | seconds | reads/s | writes/s | read p50 | write p99 | visible p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200,000 and 60,000, from cold | the first 30 | 176,661 | 7,191 | 2.1 s | 27 s | 17 s |
+| | the third 30 | 194,947 | 18,754 | 168 ms | 75 s | 6.0 s |
+| 48,700 and 14,600, warm | 15 | 48,571 | 13,655 | 7 ms | 1.9 s | 311 ms |
+| 97,500 and 29,300 | 20 | 96,035 | 24,156 | 32 ms | 3.6 s | 1.6 s |
+| 19,500 and 58,500 | 30 | 19,458 | **57,671** | 22 ms | 2.2 s | 557 ms |
 
 ## The rehearsal
 
@@ -68,3 +92,48 @@ Since then nodes keep [excerpts](excerpts.md), compress on a slow network, and [
 1. With a thirteenth of the replies' bytes, do 40 servers hold 4M reads and 60,000 writes a second? If not, are their cores now full while the tunnel is not, and with what?
 2. Do 1,000 nodes take 60,000 writes beside 200,000 reads from cold? That needs an epoch to settle in about 1.3 s, where it took 2.5. Do the laggards that now lose their leases sooner swamp the root with questions?
 3. Is every promise still kept through the loss of a server, of the sequencer's leader and of a zone?
+
+## The last runs
+
+At `3139da57` the answers are no, no and yes. These were other machines, and we did not pick the quickest, so small differences from the runs above mean little. `herd` and `crash` were not repeated.
+
+| 40 servers, in order | offered | seconds | reads/s | writes/s | read p50 | read p99 | visible p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| a ramp, from cold | 400,000 | 15 | 393,314 | 5,946 | 9 ms | 6.0 s | 541 ms |
+| | 1.2M | 30 | 495,464 | 7,605 | 152 ms | 16 s | 1.1 s |
+| | 2M | 15 | 1,037,308 | 15,207 | 20 s | 31 s | 885 ms |
+| | 2.8M | 15 | 1,705,814 | 26,277 | 13 s | 36 s | 918 ms |
+| | 3.4M | 15 | 1,747,825 | 26,561 | 13 s | 45 s | 721 ms |
+| | 4.06M | 15 | 1,736,257 | 26,403 | 13 s | 42 s | 639 ms |
+| five minutes | 1.8M | 60 | 1,735,676 | 26,356 | 1.5 ms | 13 s | 360 ms |
+| | | 60 | 1,711,138 | 26,038 | 1.7 ms | 23 s | 344 ms |
+| | | 60 | 1,738,769 | 26,542 | 3.3 ms | 21 s | 418 ms |
+| | | 60 | 1,599,936 | 24,403 | 344 ms | 20 s | 524 ms |
+| | | 60 | 1,549,442 | 23,579 | 5.6 s | 23 s | 541 ms |
+| straight after | 2.8M | 10 | 1,685,917 | 25,751 | 7.1 s | 22 s | 573 ms |
+| | 4.06M | 10 | 1,940,518 | 28,603 | 10 s | 22 s | 590 ms |
+| beside the history check | 1.26M | 20 | 1,230,024 | 18,633 | 2.1 ms | 508 ms | 1.1 s |
+| a server is killed | | 25 | 1,215,226 | 18,522 | 2.0 ms | 705 ms | 1.1 s |
+| the sequencer's leader is killed | | 25 | 1,210,716 | 18,395 | 3.0 ms | 28 s | 1.1 s |
+| a zone is cut off | | 40 | 1,114,428 | 16,969 | 41 ms | 19 s | 1.9 s |
+
+**The cold start was much worse than before.** Two machines were losing two thirds of their time, and some mirrors were still being filled a minute into the ramp, eight minutes after the load.
+Only the first step held, so the five minutes were run near the ramp's plateau, and that did not hold either.
+
+| on 40 servers | before | in the fifth minute |
+| --- | --- | --- |
+| calls to another node, for each read | 0.25 | 0.043 |
+| bytes of peers' replies, for each read | 1,400 | 94 |
+| hits | 67 to 80% | 41% |
+| CPU for each read | 64 µs | 94 µs |
+| mirrors and excerpts, on the median server | 850 MB | 1.5 GB |
+| reads a second, over the five minutes | 1.67M | 1.67M |
+
+**Excerpts emptied the tunnel, and gained no reads.** A node now computes what it used to ask of an owner that mostly had it. Only 4% of comment pages and 6% of top threads were hits, and the cores are full.
+The one profile that we read was flat. Compression saved about 1% of the bytes in the ramp, and nothing in the fifth minute. What did improve is the median read, from 38 ms to 8, and the loss of a zone, through which the rest served nearly all that they were offered.
+More memory for results was not tried on this build, and is the first thing to try.
+
+**1,000 nodes** ran for 150 s, not the 180 planned, and [docs/scale.md](../docs/scale.md#1000-nodes) has each step. The third 30 s had 22,018 writes a second from 39 generators, against 18,754 from 40.
+The sequencer went from term 4 to 21 in the first minute, nodes on working machines were declared down throughout, and 123 were called slow.
+A machine vanished after about 100 s, with its generator's record. It may have been taken away or run out of memory, though the others used at most 13 GB of 32. The other generators' 517,028 rows were all right afterwards.
+Reading the nodes' metrics timed out just then, so **we do not know what the longer leases did**, or whether laggards swamp the root.
