@@ -82,6 +82,14 @@ Each with its own fresh profile. Watches, window functions and some fixes came a
 A fixed rate of 33,600 for each core had passed on the machine where the fix was made. That had a warm restart and no search, and `bbb366f` was not run beside it, so it says nothing of the ratio.
 Ours stops with 0.9 to 1.2 cores only polling, and the profile adds less to it than to `bbb366f`. Neither is explained.
 
+These are single runs on a third machine, two at a time on separate cores, with `d6dad3fb` and its profile.
+
+- Five minutes at a fixed 27,906 reads/s/core, with no search: p99 0.86 ms, ack p99 17.8, visible p99 18.4, 1,946 MiB at peak, and nothing wrong.
+- The floor, on one core at scale 0.005: 127,459 reads/s. We have 23% of that, against an aim of 60%.
+- The other apps at scale 0.2 for 4 s, in pages a second against `bbb366f`: `docket` 35,255 and 32,223, and **`huddle` 20,478 and 23,952, which is slower**. `bazaar` made 24,336, and `bbb366f` twice ended it with `40003`.
+
+Zipf 0.8 and data on disk were not compared.
+
 `baseline` was not run again. It [never meets the limit](baseline.md). The last release's comparisons with both rivals in one sitting, and with data on disk, are [here](benchmarks-928db49.md).
 
 ### What is left
