@@ -1,5 +1,7 @@
 # Pooling by transaction
 
+**It has since been [deleted](bugs/po2-shared-backends-leaked-and-lost-state.md).** The last commit that has it is `6b053e90`.
+
 **Problem.** Each client had its own backend, so with PostgreSQL's defaults the 96th was refused. The last commit without a pool is `24cd450d`.
 Pooling is on by default, so it must not change what a program means. PgBouncer's transaction mode does: it loses `SET`, `LISTEN` and advisory locks silently.
 

@@ -1,6 +1,5 @@
 //! One run, from an empty cluster to a history: on local processes, or on given hosts.
 
-use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,9 +57,6 @@ pub struct Options {
     /// Have it keep PostgreSQL's replies, and add readers that go between those, the caches and PostgreSQL
     #[arg(long, requires = "follow")]
     pub kept: bool,
-    /// Have each node's clients share so many backends, and add some whose sessions have state
-    #[arg(long, requires = "follow", value_name = "N")]
-    pub pool: Option<NonZeroU32>,
     /// How many rows the one transaction of the fault huge-write changes
     #[arg(long, default_value_t = 1_000_000, value_name = "N")]
     pub huge_rows: i64,
@@ -165,7 +161,6 @@ async fn on_processes(options: &Options, dir: PathBuf, recorder: &Arc<Recorder>)
         thrifty: options.thrifty,
         follows: options.follow,
         keeps_results: options.kept,
-        pool: options.pool,
         proxied: kinds.contains(&Kind::Delay),
     };
     let mut cluster = Cluster::start(config.clone(), recorder.clone()).await?;
@@ -174,8 +169,6 @@ async fn on_processes(options: &Options, dir: PathBuf, recorder: &Arc<Recorder>)
         target: Postgres::target(),
         bulk_rows,
         keeps_results: options.kept,
-        is_pooled: options.pool.is_some(),
-        moves: 0.into(),
     });
     let load =
         Load::prepare(recorder.clone(), cluster.targets(), upstream, options.extras()).await?;
@@ -185,7 +178,7 @@ async fn on_processes(options: &Options, dir: PathBuf, recorder: &Arc<Recorder>)
         .then(|| tokio::spawn(backup::take_some(load.clone(), config.clone(), duration)));
     let saboteur = Saboteur::new(&mut cluster, load.clone(), options.seed);
     let ran = saboteur.run(&kinds, duration).and_then(|()| load.check_results_were_kept()).await;
-    match ran.and_then(|()| load.check_sessions_moved()) {
+    match ran {
         Ok(()) => load.finish(clients, options.settling()).await,
         Err(error) => {
             recorder.stuck(format!("{error:#}"));

@@ -142,7 +142,6 @@ async fn start(node: Arc<Node>, Start { server, choices }: Start) -> SqlResult<V
 
 fn choose(mut catalog: Catalog, choices: &Choices) -> SqlResult<Catalog> {
     let upstream = upstream_mut(&mut catalog)?;
-    upstream.pool = choices.pool.unwrap_or(upstream.pool);
     let Automatic { is_on, excluded, .. } = &mut upstream.automatic;
     choices.include.iter().for_each(|name| _ = excluded.remove(&Automatic::spelling(name)));
     excluded.extend(choices.exclude.iter().map(|name| Automatic::spelling(name)));

@@ -170,8 +170,6 @@ pub struct Choices {
     /// Tables to keep out, and to let in again.
     pub exclude: Vec<String>,
     pub include: Vec<String>,
-    /// A new value for [`tributary_schema::Upstream::pool`].
-    pub pool: Option<Option<u32>>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -41,8 +41,7 @@ pub struct Upstream {
     pub automatic: Automatic,
     #[serde(default)]
     pub watched: Watchlist,
-    /// How many connections each node's clients share. With 0 each has its own. With `None` they have
-    /// their own until PostgreSQL is nearly full.
+    /// Nothing reads it. It keeps its place in the stored catalog.
     #[serde(default)]
     pub pool: Option<u32>,
 }

@@ -1,6 +1,8 @@
 //! `tributary follow` and `unfollow`. A node does the work, since it is the nodes that have to reach
 //! PostgreSQL.
 
+use std::convert::Infallible;
+
 use anyhow::{Result, anyhow};
 use tributary_follow::Status;
 use tributary_schema::Server;
@@ -34,17 +36,13 @@ pub struct Options {
     /// Undo an earlier --exclude
     #[arg(long, value_name = "TABLE", value_delimiter = ',')]
     include: Vec<String>,
-    /// How many connections to PostgreSQL each node's clients share. With 0 each client has its own, and
-    /// with `auto` until PostgreSQL is nearly full [default: auto, when following begins]
-    #[arg(long, value_name = "N", value_parser = pool)]
-    pool: Option<PoolSize>,
+    #[arg(long, hide = true, value_parser = refuse_pool)]
+    pool: Option<Infallible>,
 }
 
-/// `None` is `auto`.
-type PoolSize = Option<u32>;
-
-fn pool(text: &str) -> Result<PoolSize, &'static str> {
-    (text != "auto").then(|| text.parse().map_err(|_| "expected a number, or auto")).transpose()
+fn refuse_pool(_: &str) -> Result<Infallible, &'static str> {
+    Err("each client has its own connection to PostgreSQL. Leave --pool out. \
+         For more clients than PostgreSQL allows, put PgBouncer in front of the nodes (docs/pooling.md)")
 }
 
 impl Follow {
@@ -63,7 +61,6 @@ pub async fn start(at: &Peer, server: Server, options: &Options) -> Result<()> {
         is_automatic: options.auto_cache.as_ref().map(|it| it == "on"),
         exclude: options.exclude.clone(),
         include: options.include.clone(),
-        pool: options.pool,
     };
     let name = format!("database {} at {}:{}", server.database, server.host, server.port);
     let advice = tributary_follow::follow(&at.host().await?, &at.peer, server, choices).await;

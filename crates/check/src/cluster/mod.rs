@@ -52,7 +52,6 @@ pub struct Config {
     pub certs: Option<PathBuf>,
     pub follows: bool,
     pub keeps_results: bool,
-    pub pool: Option<std::num::NonZeroU32>,
 }
 
 impl Config {
@@ -213,11 +212,7 @@ impl Cluster {
             cluster.postgres = Some(Postgres::start(&cluster.config.dir).await?);
             let auto_cache =
                 ["--auto-cache", if cluster.config.keeps_results { "on" } else { "off" }];
-            let pool = cluster.config.pool.map(|size| format!("--pool={size}"));
-            output(
-                cluster.config.tool("follow", 1).arg(Postgres::url()).args(auto_cache).args(pool),
-            )
-            .await?;
+            output(cluster.config.tool("follow", 1).arg(Postgres::url()).args(auto_cache)).await?;
         }
         Ok(cluster)
     }

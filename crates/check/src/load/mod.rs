@@ -7,7 +7,6 @@ mod batch;
 mod clients;
 mod kin;
 mod locks;
-mod lodgers;
 mod registry;
 mod session;
 mod tickets;
@@ -264,11 +263,6 @@ impl Load {
         let sequences = if self.upstream.is_none() { self.targets().len() } else { 0 };
         for slot in 0..sequences {
             tasks.spawn(tickets::drawer(client(), slot, sequences));
-        }
-        for slot in
-            0..if self.is_pooled() { lodgers::LODGERS_PER_NODE * self.targets().len() } else { 0 }
-        {
-            tasks.spawn(lodgers::lodger(client(), slot));
         }
         tasks
     }

@@ -522,7 +522,7 @@ pub fn judge_counts(counts: &[u64]) -> Reply {
     }
 }
 
-pub fn judge_error(error: &Error) -> Reply {
+fn judge_error(error: &Error) -> Reply {
     error.as_db_error().map_or(Reply::Lost, |error| judge_state(error.code(), error.message()))
 }
 

@@ -1,7 +1,6 @@
 //! What is added to the load when the cluster follows a PostgreSQL.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -24,9 +23,6 @@ pub struct Upstream {
     pub target: Target,
     pub bulk_rows: i64,
     pub keeps_results: bool,
-    pub is_pooled: bool,
-    /// How often a lodger has found itself on another backend.
-    pub moves: AtomicU64,
 }
 
 impl Upstream {
@@ -37,8 +33,6 @@ impl Upstream {
             ["1::bigint", "2::bigint", "3::bigint", "4::bigint", "5::bigint"];
         match route {
             _ if !self.keeps_results => None,
-            // The other would pin its session.
-            Route::Uncached if self.is_pooled => Some("inet_client_port()::bigint"),
             Route::Uncached => Some("pg_backend_pid()::bigint"),
             _ if rand::random_bool(0.5) => None,
             _ => CONSTANTS.get(rand::random::<u32>().trailing_zeros() as usize).copied(),

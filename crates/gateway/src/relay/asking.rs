@@ -94,18 +94,14 @@ impl<C: Client> RelayedSession<'_, C> {
             return Err(Ended);
         }
         put_message(&mut self.talk.to_send, b'S', &[]);
-        if self.backend.is_none() {
-            _ = Box::pin(self.take_seat(false)).await?;
-        }
-        self.is_asking = true;
-        let wire = &mut self.backend.as_mut().ok_or(Ended)?.wire;
+        let wire = self.backend.as_mut().ok_or(Ended)?;
         wire.send(&self.talk.to_send.split()).await.map_err(|_| Ended)?;
         let (mut found, mut bytes) = (Ok(Vec::new()), 0);
         loop {
             let size = size_of_message(&self.replies.buffer)?;
             let Some(size) = size.filter(|size| *size <= self.replies.buffer.len()) else {
                 // It may wait for a lock for as long as another holds that.
-                let stream = &mut self.backend.as_mut().ok_or(Ended)?.wire.stream;
+                let stream = &mut self.backend.as_mut().ok_or(Ended)?.stream;
                 let filled = poll_fn(|context| self.replies.poll_fill(stream, context));
                 tokio::select! {
                     biased;
@@ -132,7 +128,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 }
                 (b'Z', _) => {
                     self.talk.set_status(message.body.first().copied().unwrap_or(b'I'));
-                    (self.last_words, self.is_asking) = (None, false);
+                    self.last_words = None;
                     return Ok(found);
                 }
                 _ => {}

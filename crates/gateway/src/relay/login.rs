@@ -2,8 +2,7 @@
 //!
 //! Its challenges and the client's answers are passed on as they are, so the node learns no password.
 //! The exception is SCRAM with TLS on both sides, which is designed to fail through a relay. The
-//! client is then asked for its password, inside TLS, and the node does the SCRAM. The pool keeps a password
-//! that was given so, to log in again.
+//! client is then asked for its password, inside TLS, and the node does the SCRAM.
 //!
 //! With `channel_binding=require`, a client is relayed only to a server that has the certificate to
 //! which a login of the cluster's own was bound. That holds however the client logs in.
@@ -11,7 +10,7 @@
 //! Invariant: a secure node lets nobody in whom PostgreSQL did not ask for a password. PostgreSQL
 //! sees only the node's address, so a rule that trusts it would trust the world.
 
-use bytes::{Bytes, BytesMut};
+use bytes::BytesMut;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
@@ -21,19 +20,16 @@ use tributary_upstream::{
 };
 use tributary_value::{SqlError, SqlResult, SqlState};
 
-use super::pool::{Backend, Origin};
 use super::scan::as_name;
 use super::{Client, LOGIN_PATIENCE};
-use crate::codec::{Body, messages};
+use crate::codec::Body;
 use crate::wire::CANCEL_REQUEST;
 
 /// The client has not yet logged in, and no step of that is nearly so long.
 const MAX_RESPONSE_BYTES: usize = 64 << 10;
 
 pub struct Login {
-    pub backend: Backend,
-    /// What would log in again, if the node has learnt that. It is empty if nothing was asked for.
-    pub password: Option<Vec<u8>>,
+    pub backend: Wire,
     /// What the client has yet to be sent, up to its first `ReadyForQuery`.
     pub greeting: BytesMut,
     /// PostgreSQL's process id, and the start of the secret with which the client cancels.
@@ -78,47 +74,12 @@ fn parameter<'a>(startup: &'a [u8], wanted: &str) -> Option<&'a [u8]> {
     pairs.filter(|(name, _)| *name == wanted.as_bytes()).last().map(|(_, value)| value)
 }
 
-/// Whether it is not for replication.
-pub fn is_ordinary(startup: &[u8]) -> bool {
-    parameter(startup, "replication").is_none()
-}
-
-pub fn startup_packet(code: i32, startup: &[u8]) -> Vec<u8> {
-    packet(code, &[KEEPALIVE_SETTINGS, startup].concat())
-}
-
 /// Ends once PostgreSQL has acted on it, or cannot be reached.
 pub async fn cancel(server: &Server, key: &[u8]) {
     if let Ok(mut wire) = Wire::open(server).await
         && wire.send(&packet(CANCEL_REQUEST, key)).await.is_ok()
     {
         _ = timeout(LOGIN_PATIENCE, wire.receive()).await;
-    }
-}
-
-/// Repeats a client's login without the client.
-pub async fn log_in_again(origin: &Origin, proven: &Proven, password: &[u8]) -> SqlResult<Backend> {
-    let mut backend = Backend::new(Wire::open(&origin.server).await?);
-    proven.check(&origin.server, &backend.wire).await?;
-    backend.wire.send(&origin.packet).await?;
-    loop {
-        let message = backend.wire.receive().await?;
-        match (message.tag, &message.body[..]) {
-            (b'E', _) => return Err(message.error()),
-            (b'R', [0, 0, 0, 0]) => {}
-            (b'R', [0, 0, 0, 10, offered @ ..]) => {
-                prove_by_scram(&mut backend.wire, password, offered, origin.server.is_bound).await?
-            }
-            (b'R', [0, 0, 0, 3]) => {
-                let mut out = BytesMut::new();
-                put_message(&mut out, b'p', &[password, b"\0"]);
-                backend.wire.send(&out).await?;
-            }
-            (b'R', _) => return Err(SqlError::unsupported("this way of logging in")),
-            (b'K', key) => backend.key = Bytes::copy_from_slice(key),
-            (b'Z', _) => return Ok(backend),
-            _ => {}
-        }
     }
 }
 
@@ -131,23 +92,22 @@ pub async fn log_in(
     let database =
         parameter(startup, "database").filter(|it| !it.is_empty()).or(parameter(startup, "user"));
     let is_in_database = database.map(as_name) == Some(as_name(server.database.as_bytes()));
-    let is_followed = is_in_database && is_ordinary(startup);
+    let is_followed = is_in_database && parameter(startup, "replication").is_none();
     let user = String::from_utf8_lossy(parameter(startup, "user").unwrap_or_default()).into_owned();
     let wire = Wire::open(server).await?;
     proven.check(server, &wire).await?;
     let mut login = Login {
-        backend: Backend::new(wire),
-        password: Some(Vec::new()),
+        backend: wire,
         greeting: BytesMut::new(),
         key: 0,
         is_in_database,
         is_followed,
         user,
     };
-    login.backend.wire.send(&startup_packet(code, startup)).await?;
+    login.backend.send(&packet(code, &[KEEPALIVE_SETTINGS, startup].concat())).await?;
     let mut was_asked = false;
     loop {
-        let message = login.backend.wire.receive().await?;
+        let message = login.backend.receive().await?;
         let (tag, body) = (message.tag, &message.body[..]);
         match (tag, body) {
             (b'E', _) => return Err(message.error()),
@@ -160,10 +120,7 @@ pub async fn log_in(
             _ => put_message(&mut login.greeting, tag, &[body]),
         }
         match (tag, body.first_chunk()) {
-            (b'K', Some(key)) => {
-                (login.key, login.backend.key) =
-                    (u64::from_be_bytes(*key), Bytes::copy_from_slice(body))
-            }
+            (b'K', Some(key)) => login.key = u64::from_be_bytes(*key),
             (b'Z', _) => return Ok(login),
             _ => {}
         }
@@ -177,16 +134,6 @@ fn trusted() -> SqlError {
 }
 
 impl Login {
-    /// Gives the client a secret that PostgreSQL would refuse, since its backend may come to serve another.
-    pub fn disguise_key(&mut self, random: u64) {
-        self.key ^= u64::from(random as u32 | 1);
-        let at: usize =
-            messages(&self.greeting).take_while(|it| it[0] != b'K').map(<[u8]>::len).sum();
-        if let Some(key) = self.greeting.get_mut(at + 5..at + 13) {
-            key.copy_from_slice(&self.key.to_be_bytes());
-        }
-    }
-
     async fn challenge(
         &mut self,
         client: &mut impl Client,
@@ -195,19 +142,16 @@ impl Login {
         must_bind: bool,
     ) -> SqlResult<()> {
         let is_sasl = message.body.starts_with(&[0, 0, 0, 10]);
-        if is_sasl && is_secure && self.backend.wire.certificate.is_some() {
+        if is_sasl && is_secure && self.backend.certificate.is_some() {
             let response = self.ask(client, &[0, 0, 0, 3]).await?;
             let (password, offered) = (Body(&response).name()?, &message.body[4..]);
-            self.password = Some(password.into());
-            return prove_by_scram(&mut self.backend.wire, password, offered, must_bind).await;
+            return prove_by_scram(&mut self.backend, password, offered, must_bind).await;
         }
         // The client cannot bind to a channel that it does not see.
         let challenge = if is_sasl { b"\0\0\0\x0aSCRAM-SHA-256\0\0" } else { &message.body[..] };
         let (response, mut out) = (self.ask(client, challenge).await?, BytesMut::new());
-        self.password =
-            Body(&response).name().ok().filter(|_| challenge == [0, 0, 0, 3]).map(Vec::from);
         put_message(&mut out, b'p', &[&response]);
-        self.backend.wire.send(&out).await
+        self.backend.send(&out).await
     }
 
     async fn ask(&mut self, client: &mut impl Client, challenge: &[u8]) -> SqlResult<Vec<u8>> {

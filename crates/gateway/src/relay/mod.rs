@@ -1,6 +1,6 @@
 //! Serves the clients of a cluster that follows a PostgreSQL.
 //!
-//! Each client has a connection upstream, its own or the `pool`'s, and whatever it sends is passed on byte for
+//! Each client has a connection upstream of its own, and whatever it sends is passed on byte for
 //! byte, unless all of a batch can be answered here: by caches (`local`), or because it is about
 //! Tributary (`own`). A cached read that fails for any reason is sent upstream after all.
 //!
@@ -18,12 +18,9 @@ mod lifting;
 mod local;
 mod login;
 mod own;
-mod parking;
-mod pool;
 mod requests;
 mod routes;
 mod scan;
-mod seating;
 mod spillway;
 mod vet;
 mod zones;
@@ -46,16 +43,14 @@ use tributary_host::workers::HangUp;
 use tributary_host::{Counter, Host, MetricName};
 use tributary_kept::Keeper;
 use tributary_schema::{Server, TableId, Upstream};
-use tributary_upstream::is_listening;
+use tributary_upstream::{Wire, is_listening};
 use tributary_value::wire::{Format, write_data_row};
-use tributary_value::{SqlError, SqlResult, SqlState, Type, Value};
+use tributary_value::{SqlError, SqlState, Type, Value};
 use tributary_view::Views;
 
 use self::buffers::{Inbound, poll_drain};
 use self::completion::Completion;
 use self::conversation::{Conversation, Finished, Reply};
-use self::parking::Tenancy;
-use self::pool::{Backend, Member, Origin, Pool};
 use self::scan::Effects;
 use self::spillway::{Spill, Spillway};
 use crate::codec::{Output, Unsent};
@@ -67,8 +62,6 @@ use crate::{Gateway, Shared};
 
 /// A client that has not logged in may hold a connection to PostgreSQL no longer than this.
 const LOGIN_PATIENCE: Duration = Duration::from_secs(30);
-/// How long a client may wait for its turn to log in. Thousands can arrive at once.
-const QUEUE_PATIENCE: Duration = Duration::from_secs(60);
 /// Nothing is added to a buffer that has this much waiting to be sent.
 const BACKLOG_BYTES: usize = 128 << 10;
 /// A larger batch is relayed, and a larger message is passed on as it arrives.
@@ -93,7 +86,6 @@ pub struct Relaying {
     keeper: Arc<Keeper>,
     zones: zones::Verdicts,
     proven: login::Proven,
-    pub pool: Arc<Pool>,
     spillway: Spillway,
     /// The last version of the catalog under which PostgreSQL refused a witness. A grant makes another.
     witness_refused: AtomicU64,
@@ -119,7 +111,6 @@ impl Relaying {
             routes: Default::default(),
             zones: Default::default(),
             proven: Default::default(),
-            pool: Pool::new(host),
             spillway: Spillway::new(),
             witness_refused: Default::default(),
             cached_reads,
@@ -144,47 +135,11 @@ pub async fn serve(
 }
 
 /// The client takes the closing of its connection to mean that this has been acted on, and sends its next
-/// statement then. Unless its session is pooled it has PostgreSQL's own key, which any node can pass on.
+/// statement then. It has PostgreSQL's own key, which any node can pass on.
 async fn cancel(shared: &Shared, server: &Server, key: Vec<u8>) {
     // The session's node first, so that a read which it relays meanwhile is not missed by both.
-    if !crate::cancel::anywhere(shared, key.get(..8).unwrap_or_default()).await {
-        login::cancel(server, &key).await;
-    }
-}
-
-/// Logs a client in, and gives it a place in the pool unless its backend must be its own.
-async fn enter(
-    shared: &Shared,
-    Upstream { server, pool: size, .. }: &Upstream,
-    client: &mut impl Client,
-    (code, startup): (i32, &[u8]),
-) -> SqlResult<(login::Login, Option<Member>)> {
-    let Relaying { pool, proven, .. } = &shared.relaying;
-    let mut door = None;
-    if *size != Some(0) && login::is_ordinary(startup) {
-        door = Some(
-            timeout(QUEUE_PATIENCE, pool.enter(*size)).await.map_err(|_| seating::exhausted())?,
-        );
-    }
-    let slow = |_| SqlError::new(SqlState::CONNECTION_FAILURE, "logging in took too long");
-    let entry = async {
-        let mut login =
-            login::log_in(client, (server, proven), (code, startup), shared.secrets.is_some())
-                .await?;
-        let Some(mut door) = door else { return Ok((login, None)) };
-        let nodes = shared.cluster.membership().live_nodes().len();
-        let Some(census) = door.census(&mut login.backend, nodes).await else {
-            return Ok((login, None));
-        };
-        login.disguise_key(shared.host.random());
-        let (identity, packet) = (census.identity.clone(), login::startup_packet(code, startup));
-        let origin = Origin { identity, packet, server: server.clone() };
-        let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-        let member = door.join((login.key, task), (origin, login.password.take()), &census);
-        member.aim(Some(&login.backend)).await;
-        Ok((login, Some(member)))
-    };
-    timeout(LOGIN_PATIENCE, entry).await.map_err(slow)?
+    crate::cancel::anywhere(shared, key.get(..8).unwrap_or_default()).await;
+    login::cancel(server, &key).await;
 }
 
 async fn admit(
@@ -201,12 +156,14 @@ async fn admit(
     let canceller = Arc::<Canceller>::default();
     _ = hang_up.map(|hang_up| canceller.hang_up.set(hang_up));
     let entry = async {
-        let (login, member) =
-            Box::pin(enter(shared, upstream, &mut client, (code, &startup))).await?;
+        let (to, is_secure) = ((server, &shared.relaying.proven), shared.secrets.is_some());
+        let login = Box::pin(login::log_in(&mut client, to, (code, &startup), is_secure));
+        let slow = |_| SqlError::new(SqlState::CONNECTION_FAILURE, "logging in took too long");
+        let login = timeout(LOGIN_PATIENCE, login).await.map_err(slow)??;
         let seat = shared.connections.admit(login.key << 1, &login.user, canceller.clone()).await?;
-        Ok((login, member, seat))
+        Ok((login, seat))
     };
-    let (mut login, member, _seat) = match entry.await {
+    let (mut login, _seat) = match entry.await {
         Ok(entry) => entry,
         Err(error @ SqlError { state, .. }) => {
             shared.metrics.failed_logins.add((state == SqlState::INVALID_PASSWORD).into());
@@ -226,10 +183,8 @@ async fn admit(
         out: Output(login.greeting),
         completion: Completion::default(),
         unsent: Unsent::new(shared.results.clone()),
-        replies: Inbound { buffer: std::mem::take(&mut login.backend.wire.input), passing: 0 },
+        replies: Inbound { buffer: std::mem::take(&mut login.backend.input), passing: 0 },
         backend: Some(login.backend),
-        tenancy: Tenancy::of(member),
-        is_asking: false,
         unread: 0,
         reader: local::Reader::default(),
         seen: Floor::default(),
@@ -283,11 +238,8 @@ struct RelayedSession<'a, C> {
     out: Output,
     completion: Completion,
     unsent: Unsent,
-    /// `None` while it is parked, or has lost PostgreSQL.
-    backend: Option<Backend>,
-    tenancy: Tenancy,
-    /// Whether a batch of ours is unanswered.
-    is_asking: bool,
+    /// `None` once it has lost PostgreSQL.
+    backend: Option<Wire>,
     replies: Inbound,
     /// Towards the client, and towards PostgreSQL.
     is_unflushed: [bool; 2],
@@ -363,9 +315,6 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             if !has_input {
                 Box::pin(self.lose_upstream()).await?;
             }
-            if self.tenancy.stir() {
-                Box::pin(self.park()).await?;
-            }
         }
     }
 
@@ -387,11 +336,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             }
             // If this fails, what PostgreSQL last said is still to be read.
             if let Some(backend) = &mut self.backend
-                && let Poll::Ready(Err(_)) = poll_drain(
-                    &mut backend.wire.stream,
-                    (&mut self.talk.to_send, to_upstream),
-                    context,
-                )
+                && let Poll::Ready(Err(_)) =
+                    poll_drain(&mut backend.stream, (&mut self.talk.to_send, to_upstream), context)
             {
                 self.talk.to_send.clear();
             }
@@ -401,16 +347,13 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 && self.replies.buffer.len() < HELD_BYTES
                 && let Some(backend) = &mut self.backend
             {
-                match self.replies.poll_fill(&mut backend.wire.stream, context) {
+                match self.replies.poll_fill(&mut backend.stream, context) {
                     Poll::Ready(Err(Ended)) => return Poll::Ready(Ok(false)),
                     read => has_news |= read.is_ready(),
                 }
             }
             if is_resting && sent.is_ready() && closing.as_mut().poll(context).is_ready() {
                 return Poll::Ready(Err(Ended));
-            }
-            if is_resting && self.could_park() && self.tenancy.rest() {
-                return Poll::Ready(Ok(true));
             }
             if self.requests.buffer.len() < HELD_BYTES {
                 has_news |= self.requests.poll_fill(&mut self.client, context)?.is_ready();
@@ -459,7 +402,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
 
     /// Ends the session as PostgreSQL did, unless that is out of reach and the session allows old answers.
     async fn lose_upstream(&mut self) -> Result<(), Ended> {
-        (self.backend, self.tenancy.member) = (None, None);
+        self.backend = None;
         self.lost = Some(self.freshness().now());
         if !self.talk.is_idle() || self.talk.in_upstream_block() || self.staleness().is_zero() {
             return Err(Ended);
@@ -478,10 +421,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         let farewell = async {
             _ = self.client.write_all(&self.out.0).await;
             _ = self.client.shutdown().await;
-            // That the client has gone is no longer a reason to stop waiting.
-            self.canceller = Arc::default();
-            _ = Box::pin(self.bequeath()).await;
-            if let Some(Backend { wire, .. }) = &mut self.backend {
+            if let Some(wire) = &mut self.backend {
                 // The client may have left without waiting for its last requests to be answered.
                 _ = wire.stream.write_all(&self.talk.to_send).await;
                 _ = wire.stream.shutdown().await;
@@ -491,7 +431,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     }
 
     fn mind_silence(&self, minds: bool) {
-        self.backend.iter().for_each(|it| it.wire.stream.mind_silence(minds));
+        self.backend.iter().for_each(|it| it.stream.mind_silence(minds));
     }
 
     fn take_replies(&mut self) -> Result<(), Ended> {
@@ -561,7 +501,6 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         let is_monotonic = self.reader.is_monotonic();
         self.reader.note(&finished);
         self.account_for(&finished);
-        self.note_trail(&finished);
         let Finished { effects, committed, has_failed, has_said_commit, .. } = finished;
         let (shared, freshness) = (self.shared(), self.freshness());
         self.completion.release(&mut self.out.0);

@@ -42,8 +42,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 }
                 Next::Whole(size) => {
                     let buffer = std::mem::take(&mut self.requests.buffer);
-                    let is_worth_waiting = self.may_be_answered(&buffer[..size])
-                        || self.would_meet_stubs(&buffer[..size]);
+                    let is_worth_waiting = self.may_be_answered(&buffer[..size]);
                     self.requests.buffer = buffer;
                     if is_worth_waiting {
                         break;
@@ -51,13 +50,7 @@ impl<C: Client> RelayedSession<'_, C> {
                     let batch = self.requests.buffer.split_to(size);
                     self.forward_batch(&batch)?;
                 }
-                // Others may want the backend, so it is not told.
-                Next::Foreign if self.is_leaving() && self.talk.is_idle() => return Err(Ended),
-                Next::Foreign if self.is_leaving() && self.talk.will_be_answered() => break,
                 Next::Foreign => {
-                    if self.backend.is_none() {
-                        _ = Box::pin(self.take_seat(false)).await?;
-                    }
                     let Some(message) = self.requests.take()? else { break };
                     self.forward(&message, self.requests.passing == 0)?;
                 }
@@ -65,11 +58,6 @@ impl<C: Client> RelayedSession<'_, C> {
             tokio::task::coop::consume_budget().await;
         }
         Ok(())
-    }
-
-    fn is_leaving(&self) -> bool {
-        self.requests.buffer.first() == Some(&b'X')
-            && self.tenancy.member.as_ref().is_some_and(|it| it.has_parked())
     }
 
     /// What is put off needs the connection for itself at the commit, so nothing is pipelined
@@ -131,15 +119,6 @@ impl<C: Client> RelayedSession<'_, C> {
     async fn answer_or_forward(&mut self, batch: &[u8]) -> Result<(), Ended> {
         if self.answer(batch).await? {
             return Ok(());
-        }
-        if self.backend.is_none() {
-            let is_whole = messages(batch).last().is_some_and(|last| last[0] != b'H');
-            if let Err(cancelled) = Box::pin(self.take_seat(is_whole)).await? {
-                return Box::pin(self.refuse(batch, cancelled)).await;
-            }
-        }
-        if self.would_meet_stubs(batch) {
-            Box::pin(self.fill_stubs()).await?;
         }
         if !self.has_caches() {
             // A `BEGIN` then goes upstream at once, before any query behind it has been looked at.

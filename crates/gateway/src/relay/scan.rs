@@ -121,8 +121,6 @@ pub struct Traits {
     /// Whether some sessions read it otherwise. The kind is then right only for the usual ones.
     pub is_ambiguous: bool,
     pub parsing: Parsing,
-    /// Whether its own words may leave something in the session, or take something away.
-    pub may_linger: bool,
 }
 
 impl Traits {
@@ -134,7 +132,6 @@ impl Traits {
         is_preparable: false,
         is_ambiguous: false,
         parsing: Parsing::MayWrite,
-        may_linger: true,
     };
 
     pub fn of(text: &[u8]) -> Traits {
@@ -159,7 +156,6 @@ impl Traits {
     fn allow_for(&mut self, other: Traits) {
         self.effects |= Effects { reads: true, writes: true, ..other.effects };
         (self.is_preparable, self.is_ambiguous) = (false, true);
-        self.may_linger |= other.may_linger;
         if self.parsing == Parsing::Nothing && other.parsing != Parsing::Nothing {
             self.parsing = Parsing::MayWrite;
         }
@@ -177,7 +173,6 @@ impl Traits {
             all.kind = if has_own { Kind::Script } else { Kind::Other };
             all.effects |= next.effects;
             all.is_preparable = false;
-            all.may_linger |= next.may_linger;
             if next.frees != Frees::None {
                 all.frees = if all.frees == Frees::None { next.frees } else { Frees::All };
             }
@@ -242,7 +237,7 @@ fn statements(mut tokens: Tokens) -> impl Iterator<Item = (std::ops::Range<usize
                 Words::read(tokens.by_ref().take_while(|token| *token != Token::Mark(b';')));
             if words.count > 0 {
                 let (mut traits, text) = (words.traits(), &tokens.text[start..tokens.at]);
-                (traits.parsing, traits.may_linger) = (words.parsing(), words.may_linger());
+                traits.parsing = words.parsing();
                 let is_freeing = |word: &[u8]| word.eq_ignore_ascii_case(b"deallocate");
                 if words.first[0].is("do") && text.windows(10).any(is_freeing) {
                     traits.frees = Frees::All;
@@ -390,10 +385,9 @@ struct Words<'a> {
     names_catalog: bool,
     /// It would see its own portal there, unless it is a simple query.
     lists_portals: bool,
-    may_pin: bool,
 }
 
-pub fn is_harmless(word: &[u8]) -> bool {
+fn is_harmless(word: &[u8]) -> bool {
     static WORDS: std::sync::LazyLock<rustc_hash::FxHashSet<&[u8]>> =
         std::sync::LazyLock::new(|| HARMLESS.split_ascii_whitespace().map(str::as_bytes).collect());
     WORDS.contains(word)
@@ -450,7 +444,6 @@ impl<'a> Words<'a> {
             b"share" | b"serializable" | b"repeatable" => self.isolates = true,
             b"execute" => self.calls_unknown = true,
             b"tributary_shard_of" => self.asks_tributary = true,
-            b"pg_backend_pid" | b"create" => self.may_pin = true,
             b"pg_cursors" => self.lists_portals = true,
             _ => {}
         }
@@ -516,21 +509,6 @@ impl<'a> Words<'a> {
             | b"release" => of(Kind::Other, none),
             _ => Traits::UNKNOWN,
         }
-    }
-
-    fn may_linger(&self) -> bool {
-        let verbs = [
-            "set",
-            "reset",
-            "discard",
-            "listen",
-            "unlisten",
-            "prepare",
-            "deallocate",
-            "declare",
-            "close",
-        ];
-        self.calls_unknown || self.may_pin || verbs.iter().any(|it| self.first[0].is(it))
     }
 
     fn parsing(&self) -> Parsing {

@@ -109,8 +109,7 @@ impl Gateway {
             return self.serve_session(stream, hang_up).await;
         };
         let encrypted = async {
-            let cancel =
-                |key: Vec<u8>| async move { _ = crate::cancel::anywhere(&self.0, &key).await };
+            let cancel = |key: Vec<u8>| async move { crate::cancel::anywhere(&self.0, &key).await };
             if let Some(stream) = login::encrypt(stream, secrets, cancel).await {
                 self.serve_session(stream, hang_up).await;
             }

@@ -13,7 +13,6 @@
 //! as soon as PostgreSQL may have freed it. One that is not known is relayed, and may do anything.
 //! A batch that reads, or has a literal parsed, is taken to have written, unless its witness says otherwise.
 
-mod moving;
 mod ours;
 mod recheck;
 mod replies;
@@ -26,12 +25,9 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 use tributary_upstream::{Message, Rows, put_message};
 
-use self::moving::Moving;
-pub use self::moving::{Prepared, put_statement};
 use self::ours::{OURS, OWN_STATEMENT_REPLIES};
 pub use self::ours::{close_own_portal, put_own_definition, put_own_statement, put_settings};
 use super::completion::Simple;
-use super::pool::Trail;
 use super::routes::Route;
 use super::scan::{Effects, Frees, Kind, Parsing, Traits, as_name, has_ascii_trails};
 use crate::codec::{Body, messages};
@@ -45,7 +41,7 @@ const NO_ID: &[u8] = b"D\0\0\0\x0a\0\x01\xff\xff\xff\xff";
 
 #[derive(Clone)]
 pub struct Statement {
-    /// The body of its `Parse`, from after the name. Empty if it has a name, and no cache could serve it.
+    /// The body of its `Parse`, from after the name. Empty if a cache could not serve it.
     pub definition: Bytes,
     pub traits: Traits,
     /// The last way in which it was understood here.
@@ -141,10 +137,6 @@ pub struct Batch {
     is_translated: bool,
     /// One for each `Parse` that has not been answered.
     parses: VecDeque<Parse>,
-    /// For each `Close` that has not been answered, whether we added it.
-    closes: VecDeque<bool>,
-    /// Whether the next columns are those of the unnamed statement.
-    is_describing_unnamed: bool,
     /// How many of its messages of the extended protocol have not been answered.
     unanswered: usize,
     is_skipping: bool,
@@ -173,9 +165,7 @@ type Agreement = (Name, Arc<Route>);
 
 /// Why a statement is being described.
 enum Describer {
-    Client {
-        is_unnamed: bool,
-    },
+    Client,
     Agreement(Agreement),
     /// It was withheld, and the client was told the columns of this route.
     Doubt(Arc<Route>),
@@ -192,7 +182,7 @@ impl Describer {
             Describer::KeptDoubt(told) => {
                 columns(told.clone()) != columns(Bytes::copy_from_slice(description))
             }
-            Describer::Client { .. } | Describer::Agreement(_) => false,
+            Describer::Client | Describer::Agreement(_) => false,
         }
     }
 }
@@ -213,11 +203,8 @@ impl Batch {
         }
         if tag == b't'
             && let Some(describer) = self.describes.pop_front()
+            && !matches!(describer, Describer::Client)
         {
-            if let Describer::Client { is_unnamed } = describer {
-                self.is_describing_unnamed = is_unnamed;
-                return false;
-            }
             if let Describer::Agreement(agreement) = &describer
                 && agreement.1.takes(&message[5..])
             {
@@ -330,10 +317,6 @@ pub struct Conversation {
     has_ascii_trails: bool,
     /// Whether its `client_encoding` is other than UTF-8.
     pub has_other_encoding: bool,
-    /// Whether the time zone or the order of dates has changed while it had a statement.
-    has_changed_settings: bool,
-    pub trail: Trail,
-    pub moving: Moving,
 }
 
 impl Conversation {
@@ -358,11 +341,6 @@ impl Conversation {
     /// Whether the last batch has been begun upstream, and so has to end there.
     pub fn is_mid_batch(&self) -> bool {
         self.batches.back().is_some_and(|batch| batch.end == End::Open)
-    }
-
-    /// Whether PostgreSQL has yet to answer something, and is not known to need more from the client first.
-    pub fn will_be_answered(&self) -> bool {
-        !(self.is_idle() || self.is_mid_batch() || self.is_copying_in)
     }
 
     pub fn in_upstream_block(&self) -> bool {
@@ -393,7 +371,6 @@ impl Conversation {
         let mut body = Body(body);
         match (body.name().unwrap_or_default(), body.name().unwrap_or_default()) {
             (b"TimeZone" | b"DateStyle", _) => {
-                self.has_changed_settings |= !self.statements.is_empty();
                 self.statements.values_mut().for_each(|it| it.predates_settings = true);
             }
             (b"standard_conforming_strings", value) => self.has_backslash_escapes = value != b"on",
@@ -472,7 +449,6 @@ impl Conversation {
     pub fn forget(&mut self, name: &[u8]) {
         self.remove(name);
         if !name.is_empty() {
-            self.moving.note_replaced(as_name(name));
             let parses = self.pending_parses().filter(|it| *it.name == *as_name(name));
             parses.for_each(|it| it.statement = None);
         }
@@ -494,12 +470,8 @@ impl Conversation {
     fn free(&mut self, frees: &Frees) {
         match frees {
             Frees::None => {}
-            Frees::One(name) => {
-                self.renew_stub(as_name(name));
-                self.forget(name);
-            }
+            Frees::One(name) => self.forget(name),
             Frees::All => {
-                self.moving.has_changed = true;
                 (self.prepared_recheck, self.lasting) = (None, Vec::new());
                 self.statements.retain(|name, _| name.is_empty());
                 self.statement_bytes = self.statements.values().map(Statement::bytes).sum();
@@ -561,15 +533,8 @@ impl Conversation {
         match tag {
             b'P' => {
                 let name = as_name(body.name().unwrap_or_default());
-                let mut statement =
-                    is_whole.then(|| Statement { agreed, ..Statement::new(body.0) });
-                let text = Body(body.0).name().ok().filter(|_| is_whole);
-                self.note_text(text, statement.as_ref().map_or(&Traits::UNKNOWN, |it| &it.traits));
+                let statement = is_whole.then(|| Statement { agreed, ..Statement::new(body.0) });
                 if name.is_empty() {
-                    // It may have to be parsed again, on another backend.
-                    if let Some(it) = statement.as_mut().filter(|it| it.definition.is_empty()) {
-                        it.definition = Bytes::copy_from_slice(body.0);
-                    }
                     self.remove(name);
                 }
                 let batch = self.open_batch();
@@ -583,10 +548,6 @@ impl Conversation {
                 let portal = body.name().ok().map(Name::from);
                 let is_named = !body.0.starts_with(&[0]);
                 traits = body.name().map_or(Traits::UNKNOWN, |name| self.uses(name));
-                self.note_run(&traits);
-                if traits.may_linger {
-                    self.note_binding(Body(body.0));
-                }
                 // Statements are listed only for the sake of those that could be answered here.
                 let is_doubtful =
                     is_named && (traits.kind != Kind::Select || self.may_have_replaced());
@@ -605,26 +566,18 @@ impl Conversation {
             }
             b'S' if self.is_mid_batch() && self.open_batch().ends_in_query => self.call_witness(),
             b'D' if body.byte() == Ok(b'S') => {
-                let is_unnamed = body.0.starts_with(&[0]);
                 // It is parsed again, and fixes a snapshot, only if a definition has changed.
                 let described = body.name().map(|name| self.uses(name)).unwrap_or_default();
                 let batch = self.open_batch();
                 batch.has_parsed_literal |= described.parsing != Parsing::Nothing;
-                batch.describes.push_back(Describer::Client { is_unnamed });
+                batch.describes.push_back(Describer::Client);
             }
-            b'C' => {
-                if body.byte() == Ok(b'S') {
-                    _ = body.name().map(|name| self.forget(name));
-                }
-                self.open_batch().closes.push_back(false);
-            }
+            b'C' if body.byte() == Ok(b'S') => _ = body.name().map(|name| self.forget(name)),
             b'Q' => {
                 self.remove(b"");
                 self.is_portal_unfinished = false;
                 let text = body.name();
                 traits = text.as_ref().map_or(Traits::UNKNOWN, |text| Traits::of(text));
-                self.note_text(text.clone().ok(), &traits);
-                self.note_run(&traits);
                 // PostgreSQL may be skipping to a `Sync` after any other kind of batch.
                 let is_clear = self.batches.back().is_none_or(|batch| batch.end == End::Sync);
                 if let Ok(text) = text
@@ -638,10 +591,7 @@ impl Conversation {
                     return traits.kind;
                 }
             }
-            b'F' => {
-                traits.effects = Effects { defines: false, ..Effects::ANY };
-                self.trail.clues.is_opaque = true;
-            }
+            b'F' => traits.effects = Effects { defines: false, ..Effects::ANY },
             b'c' | b'f' if self.is_copying_in => self.is_copying_in = false,
             b'c' | b'f' => {
                 if let Some(batch) = self.batches.back_mut().filter(|batch| batch.unanswered > 0) {
@@ -710,7 +660,6 @@ impl Conversation {
     /// Makes sure that PostgreSQL has a statement, and says what it does.
     fn uses(&mut self, name: &[u8]) -> Traits {
         let name = as_name(name);
-        self.fill_stub(name);
         let Some(statement) = self.statements.get(name) else {
             let parse = self.pending_parses().rfind(|parse| *parse.name == *name);
             let statement = parse.and_then(|parse| parse.statement.as_ref());
@@ -721,7 +670,10 @@ impl Conversation {
         let told = statement.agreed.clone().map(Describer::Doubt).or(told);
         // Again and again, until one is known not to have been skipped.
         if name.is_empty() && self.is_unnamed_withheld {
-            self.parse_unseen(name, &definition);
+            let batch = self.open_batch();
+            batch.parses.push_back(Parse { name: Name::new(), statement: None, is_hidden: true });
+            batch.unanswered += 1;
+            put_message(&mut self.to_send, b'P', &[b"\0", &definition]);
             // PostgreSQL cannot know what the client was told, and a migration may have changed that.
             if let Some(doubt) = told {
                 self.describe(b"", doubt);

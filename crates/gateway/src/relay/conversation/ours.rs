@@ -7,7 +7,6 @@ use tributary_kept::{FACTS, HIDDEN};
 use tributary_upstream::{identifier, literal, put_message};
 
 use super::Conversation;
-use crate::relay::pool::STAMP;
 use crate::relay::vet::BEARINGS;
 
 /// The name of our own statement and portal upstream, which no client would choose for one of its own.
@@ -71,11 +70,6 @@ impl Conversation {
         let array =
             format!("{{{}}}", Vec::from_iter(relations.iter().map(u32::to_string)).join(","));
         self.put_lasting(b"tributary\x01hidden\0", HIDDEN, &[array]);
-    }
-
-    /// The same for [`STAMP`].
-    pub fn ask_stamp(&mut self) {
-        self.put_lasting(b"tributary\x01stamp\0", STAMP, &[]);
     }
 
     /// Runs a statement that stays prepared, since planning it takes longer than running it.

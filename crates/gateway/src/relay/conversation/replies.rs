@@ -2,7 +2,6 @@
 //!
 //! Invariant: a reply is hidden only if it answers a message that we added.
 
-use bytes::Bytes;
 use tokio::time::Instant;
 
 use super::{Batch, Conversation, End, Finished, Parse, Reply, Witness};
@@ -40,16 +39,6 @@ impl Conversation {
         if batch.hides(message, is_answer) {
             return Reply::Hide;
         }
-        if tag == b'3' && batch.closes.pop_front() == Some(true) {
-            batch.unanswered = batch.unanswered.saturating_sub(1);
-            return Reply::Hide;
-        }
-        if is_answer && std::mem::take(&mut batch.is_describing_unnamed) && tag == b'T' {
-            self.moving.unnamed_columns = Some(Bytes::copy_from_slice(&message[5..]));
-        }
-        if tag == b'C' && matches!(&message[5..], b"DISCARD ALL\0" | b"DEALLOCATE ALL\0") {
-            self.moving.note_all_freed();
-        }
         let is_preparable = || PREPARABLE.iter().any(|it| message[5..].starts_with(it));
         batch.may_have_run_replacement |=
             batch.has_bound_name && (tag == b's' || (tag == b'C' && is_preparable()));
@@ -68,10 +57,9 @@ impl Conversation {
             _ if is_answer => batch.unanswered = batch.unanswered.saturating_sub(1),
             _ => {}
         }
-        let parse = self.batches[0].parses.pop_front_if(|_| tag == b'1');
-        match parse.inspect(|it| self.note_accepted(it)) {
-            Some(Parse { is_hidden: true, name, .. }) => {
-                self.is_unnamed_withheld &= !name.is_empty();
+        match self.batches[0].parses.pop_front_if(|_| tag == b'1') {
+            Some(Parse { is_hidden: true, .. }) => {
+                self.is_unnamed_withheld = false;
                 return Reply::Hide;
             }
             // A later message may already have replaced the unnamed one.
@@ -111,7 +99,6 @@ impl Conversation {
         first.has_more_than_queries = true;
         first.has_bound_name |= next.has_bound_name;
         first.parses.extend(next.parses);
-        first.closes.extend(next.closes);
         first.describes.extend(next.describes);
         first.witness = next.witness;
         let [before, after] = next.early_copy_ends;

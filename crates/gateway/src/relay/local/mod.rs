@@ -259,13 +259,6 @@ impl<C: Client> RelayedSession<'_, C> {
         }
     }
 
-    /// Answers a batch that PostgreSQL has not been sent with an error.
-    pub(super) async fn refuse(&mut self, batch: &[u8], error: SqlError) -> Result<(), Ended> {
-        self.fail_block().await?;
-        self.conclude(batch, Draft::default(), Some(error));
-        Ok(())
-    }
-
     fn conclude(&mut self, batch: &[u8], draft: Draft, error: Option<SqlError>) {
         self.spill = None;
         for (name, statement) in draft.parsed {

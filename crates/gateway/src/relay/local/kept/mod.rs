@@ -222,10 +222,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         let answer = self.inquire(&question, &mut unshown).await?;
         self.reader.unshown = unshown;
         for (name, value) in names.iter().zip(answer.or_relay()?.into_iter().flatten()) {
-            if value.is_some() && self.reader.defined_settings.insert(name.clone()) {
-                // A fill may have defined it, and no relayed statement.
-                self.talk.trail.note_custom(name);
-            }
+            self.reader.defined_settings.extend(value.is_some().then(|| name.clone()));
             self.reader.settings.insert(name.clone(), value);
         }
         Ok(())
