@@ -23,6 +23,8 @@ pub const ADMIN_PASSWORD: &str = "admin.password";
 pub(crate) const ADMIN_VERIFIER: &str = "admin.verifier";
 /// Peers check a certificate for this name, not for an address, so that adding a node needs none.
 pub(crate) const NODE_NAME: &str = "node.tributary.internal";
+/// The common name of an operator's certificate, which has no other.
+pub(crate) const ADMIN_NAME: &str = "Tributary admin";
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const CA_DAYS: u32 = 3650;
@@ -49,7 +51,7 @@ pub fn make(dir: &Path, hosts: &[String]) -> Result<Vec<String>> {
     let mut node = params("Tributary node", [&names, hosts].concat(), LEAF_DAYS)?;
     node.extended_key_usages = vec![ServerAuth, ClientAuth];
     maker.leaf("node", node)?;
-    let mut admin = params("Tributary admin", Vec::new(), LEAF_DAYS)?;
+    let mut admin = params(ADMIN_NAME, Vec::new(), LEAF_DAYS)?;
     admin.extended_key_usages = vec![ClientAuth];
     maker.leaf("admin", admin)?;
     maker.password()?;

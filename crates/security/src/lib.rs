@@ -6,11 +6,15 @@
 
 pub mod certs;
 mod client;
+mod conninfo;
+mod destination;
+mod members;
 mod old_certificates;
 pub mod scram;
 mod tls;
 mod upstream;
 
-pub use client::{connect, https_get};
+pub use client::https_get;
+pub use destination::{Destination, connect};
 pub use tls::{NodeSecrets, PeerClient, TlsServer};
 pub use upstream::{Trust, encrypt_to, end_point};

@@ -25,6 +25,7 @@ use x509_cert::Certificate;
 use x509_cert::der::Decode;
 
 use crate::certs::{self, ADMIN_VERIFIER, CA_CERTIFICATE, NODE_NAME};
+use crate::members::Members;
 use crate::scram::Verifier;
 
 /// All that a secure node is given.
@@ -54,9 +55,9 @@ impl NodeSecrets {
         let signature = certificate.signature_algorithm.oid.to_string();
         let for_peers = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(
+            .with_client_cert_verifier(Arc::new(Members(
                 WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?,
-            )
+            )))
             .with_single_cert(chain.clone(), key.clone_key())?;
         let for_clients = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?

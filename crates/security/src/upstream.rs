@@ -188,7 +188,7 @@ pub(crate) fn may_limit_names(authority: &CertificateDer) -> bool {
 }
 
 /// The common name counts only in a certificate that has no other, like that of PostgreSQL's manual.
-fn has_common_name(certificate: &Certificate, host: &str) -> bool {
+pub(crate) fn has_common_name(certificate: &Certificate, host: &str) -> bool {
     let mut parts = certificate.tbs_certificate.subject.0.iter().flat_map(|part| part.0.iter());
     let name = parts.find(|part| part.oid == COMMON_NAME);
     !has_extension(certificate, ALTERNATIVE_NAMES)

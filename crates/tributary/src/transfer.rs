@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 use tributary_backup::{Manifest, Totals};
 use tributary_import::{Lane, Progress};
-use tributary_security::connect;
+use tributary_security::Destination;
 
 use crate::admin::Peer;
 use crate::size::Size;
@@ -137,12 +137,15 @@ pub struct Import {
 
 impl Import {
     pub async fn run(self) -> Result<()> {
-        let source = async || connect(&self.from).await.context("cannot connect to the source");
+        let from = Destination::read(&self.from).context("cannot connect to the source")?;
+        let source = async || from.connect().await.context("cannot connect to the source");
         let mut lanes = Vec::new();
         for into in self.into.iter().cycle().take(self.jobs.get()) {
             lanes.push(Lane {
                 source: source().await?,
-                target: connect(&with_password(into)).await.context("cannot connect to --into")?,
+                target: async { target(into)?.connect().await }
+                    .await
+                    .context("cannot connect to --into")?,
             });
         }
         let ticker = Ticker::new();
@@ -164,10 +167,12 @@ impl Import {
     }
 }
 
-fn with_password(url: &str) -> String {
-    let Ok(password) = std::env::var("TRIBUTARY_PASSWORD") else { return url.into() };
-    let encoded: String = password.bytes().map(|byte| format!("%{byte:02X}")).collect();
-    format!("{url}{}password={encoded}", if url.contains('?') { '&' } else { '?' })
+fn target(url: &str) -> Result<Destination> {
+    let mut target = Destination::read(url)?;
+    if let Ok(password) = std::env::var("TRIBUTARY_PASSWORD") {
+        target.config.password(password);
+    }
+    Ok(target)
 }
 
 /// Progress on standard error: one line that is redrawn on a terminal, and now and then in a log.

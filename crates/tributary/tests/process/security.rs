@@ -37,7 +37,12 @@ pub fn admin_url(cluster: &Cluster, node: usize) -> String {
 
 /// Or the SQLSTATE of the refusal.
 async fn log_in(url: String) -> Result<Client, String> {
-    tributary_security::connect(&url).await.map_err(|error| state(&error.downcast().unwrap()))
+    let mut to = tributary_security::Destination::read(&url).unwrap();
+    // In a URL, an empty password counts as none.
+    if to.config.get_password().is_none() {
+        to.config.password("");
+    }
+    to.connect().await.map_err(|error| state(&error.downcast().unwrap()))
 }
 
 fn state(error: &tokio_postgres::Error) -> String {
@@ -48,7 +53,7 @@ async fn outcome(client: &Client, sql: &str) -> String {
     client.batch_execute(sql).await.map_or_else(|error| state(&error), |()| "ok".into())
 }
 
-fn complaint(command: &mut Command) -> String {
+pub fn complaint(command: &mut Command) -> String {
     let output = command.output().unwrap();
     assert!(!output.status.success(), "{command:?} succeeded");
     String::from_utf8(output.stderr).unwrap()
