@@ -27,6 +27,7 @@
 //! ```
 
 mod boots;
+pub mod door;
 pub mod flights;
 mod link;
 pub mod memory;

@@ -28,11 +28,12 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tributary_security::{NodeSecrets, PeerClient, TlsServer};
 
 use crate::boots::Tidings;
+use crate::door::Door;
 use crate::link::{Kind, Link, Packet, encode, frame};
 use crate::squeeze::Opened;
 use crate::workers::{Socket, Workers};
@@ -55,7 +56,7 @@ const DIAL_SPACING: Duration = Duration::from_millis(2);
 const DIAL_BURST: u32 = 128;
 /// Ample for TLS on a busy machine, and a stranger who says nothing holds a socket no longer.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Connections that have yet to say who they are. More wait in the kernel, and take no descriptor.
+/// Connections that have yet to say who they are.
 /// They get an eighth of the descriptors at most, since a node that cannot open a file has to stop.
 const MAX_HANDSHAKES: usize = 1024;
 #[cfg(target_os = "linux")]
@@ -298,31 +299,20 @@ fn configure(stream: TcpStream) -> io::Result<Box<dyn Bare>> {
 }
 
 async fn accept(host: Host, listener: TcpListener, tls: Option<TlsServer>) {
-    let strangers = Arc::new(Semaphore::new(MAX_HANDSHAKES.min(descriptors() / 8)));
-    while let Ok(stranger) = strangers.clone().acquire_owned().await {
-        match listener.accept().await {
-            Ok((stream, remote)) => {
-                let (node, tls) = (host.clone(), tls.clone());
-                host.spawn(async move {
-                    if let Err(error) = answer(&node, stream, tls, stranger).await {
-                        tracing::debug!(%remote, %error, "connection from a peer ended");
-                    }
-                });
+    let mut door = Door::new(listener, MAX_HANDSHAKES.min(descriptors() / 8));
+    loop {
+        let (stream, seat) = door.accept().await;
+        let (node, tls, remote) = (host.clone(), tls.clone(), stream.peer_addr().ok());
+        host.spawn(seat.hold(async move {
+            if let Err(error) = answer(&node, stream, tls).await {
+                tracing::debug!(?remote, %error, "a peer's handshake failed");
             }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a peer");
-                sleep(CONNECT_STAGGER).await;
-            }
-        }
+        }));
     }
 }
 
-async fn answer(
-    host: &Host,
-    stream: TcpStream,
-    tls: Option<TlsServer>,
-    stranger: OwnedSemaphorePermit,
-) -> io::Result<()> {
+/// A caller that has said who it is gets a task of its own, and needs no seat.
+async fn answer(host: &Host, stream: TcpStream, tls: Option<TlsServer>) -> io::Result<()> {
     let stream = configure(stream)?;
     let handshake = async {
         match tls {
@@ -334,9 +324,14 @@ async fn answer(
         }
     };
     let theirs = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-    drop(stranger);
     let Some((stream, hello)) = theirs else { return Ok(()) };
-    serve_caller(host, stream, hello).await
+    let (node, remote) = (host.clone(), hello.from.clone());
+    host.spawn(async move {
+        if let Err(error) = serve_caller(&node, stream, hello).await {
+            tracing::debug!(%remote, %error, "connection from a peer ended");
+        }
+    });
+    Ok(())
 }
 
 /// Reads a caller's hello. `None` if its connection has moved to the punctual thread, which then watches the

@@ -1,13 +1,12 @@
 //! A node's HTTP port, for the dashboard, probes and monitoring. It answers from the moment the
 //! process starts.
 //!
-//! Invariant: a new connection is always served at once. If there are too many, the oldest makes
-//! way, so that idle sockets can neither block a probe nor use up the descriptors.
+//! Invariant: every connection stays a stranger to its [`Door`], and makes way if there are too
+//! many, so that idle sockets can neither block a probe nor use up the descriptors.
 //!
 //! A node that is protected only by listening on loopback answers only to loopback's names. A web page
 //! could otherwise have its own name lead here, and read the dashboard.
 
-use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -24,9 +23,8 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::oneshot;
-use tokio::time::sleep;
 use tributary_epoch::NodeState;
+use tributary_host::door::Door;
 use tributary_host::{Host, tcp};
 use tributary_node::Node;
 use tributary_security::NodeSecrets;
@@ -103,28 +101,11 @@ pub async fn accept<F>(host: &Host, listener: TcpListener, serve: impl Fn(TcpStr
 where
     F: Future<Output = anyhow::Result<()>> + Send + 'static,
 {
-    // Dropping a seat ends its connection.
-    let mut seats = VecDeque::<oneshot::Sender<()>>::new();
-    let most = MAX_CONNECTIONS.min(tcp::descriptors() / 16);
+    let mut door = Door::new(listener, MAX_CONNECTIONS.min(tcp::descriptors() / 16));
     loop {
-        let Ok((stream, _)) = listener.accept().await else {
-            sleep(PATIENCE / 100).await;
-            continue;
-        };
+        let (stream, seat) = door.accept().await;
         _ = stream.set_nodelay(true);
-        seats.retain(|seat| !seat.is_closed());
-        if seats.len() >= most {
-            seats.pop_front();
-        }
-        let ((seat, unseated), serving) = (oneshot::channel(), serve(stream));
-        seats.push_back(seat);
-        host.spawn(async move {
-            tokio::select! {
-                biased;
-                _ = serving => {}
-                _ = unseated => {}
-            }
-        });
+        host.spawn(seat.hold(serve(stream)));
     }
 }
 

@@ -8,7 +8,7 @@ use std::task::{Poll, Waker};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tributary_host::workers::go_last;
-use tributary_host::{Gauge, Host};
+use tributary_host::{Gauge, Host, door};
 use tributary_value::share::Login;
 use tributary_value::{SqlError, SqlResult, SqlState};
 
@@ -69,6 +69,7 @@ impl Connections {
         role: &str,
         canceller: Arc<Canceller>,
     ) -> SqlResult<Listing<'_>> {
+        door::welcome().await;
         let task = std::future::poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         let mut open = self.open.lock();
         if open.len() >= self.limit {

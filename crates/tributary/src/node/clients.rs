@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tributary_host::door::Door;
 use tributary_host::tcp;
 use tributary_host::workers::{Socket, Workers, go_last};
 use tributary_value::{SqlError, SqlState};
@@ -40,21 +40,16 @@ pub async fn accept(
     max_connections: usize,
 ) {
     let sockets = max_connections.saturating_add(STARTING_CLIENTS).min(tcp::descriptors() / 2);
-    let sockets = Arc::new(Semaphore::new(sockets));
-    while let Ok(socket) = sockets.clone().acquire_owned().await {
+    let mut door = Door::new(listener, sockets);
+    loop {
         // A dead node's clients all come at once, and hits must not wait for the whole crowd.
         go_last().await;
-        match listener.accept().await {
-            Ok((stream, _)) => workers.spawn_client(serve_client(stream, process.clone(), socket)),
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a client");
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-        }
+        let (stream, seat) = door.accept().await;
+        workers.spawn_client(seat.hold(serve_client(stream, process.clone())));
     }
 }
 
-async fn serve_client(stream: TcpStream, process: Arc<Process>, _socket: OwnedSemaphorePermit) {
+async fn serve_client(stream: TcpStream, process: Arc<Process>) {
     let keepalive = TcpKeepalive::new().with_time(Duration::from_secs(60));
     if stream.set_nodelay(true).and(SockRef::from(&stream).set_tcp_keepalive(&keepalive)).is_err() {
         return;

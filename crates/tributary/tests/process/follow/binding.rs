@@ -16,7 +16,7 @@ use crate::cluster::{Cluster, connect, succeed, tributary};
 const REQUIRE: &str = "?channel_binding=require";
 
 /// With a new certificate. Every role but the superuser logs in by `method`. Returns where its authority is.
-fn restart_with_tls(postgres: &Postgres, method: &str) -> tempfile::TempDir {
+pub fn restart_with_tls(postgres: &Postgres, method: &str) -> tempfile::TempDir {
     let dir = tempfile::tempdir().unwrap();
     certs::make(dir.path(), &[]).unwrap();
     for (theirs, ours) in [("server.crt", "node.crt"), ("server.key", "node.key")] {

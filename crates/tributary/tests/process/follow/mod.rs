@@ -5,7 +5,7 @@
 
 mod access;
 mod automatic;
-mod binding;
+pub mod binding;
 mod clock;
 mod copying;
 mod drivers;
