@@ -21,7 +21,7 @@ use tributary_upstream::{Connection, Lsn};
 use tributary_value::{SqlError, SqlResult};
 
 use super::backlog::{Cut, FLUSHING};
-use super::flush;
+use super::flush::FLUSH;
 use super::herald::Herald;
 use super::start::promptly;
 use super::stream::{MAX_CHANGES, Transaction};
@@ -132,7 +132,6 @@ async fn answer(
     mut inbox: mpsc::Receiver<Responder<Glance>>,
 ) -> SqlResult<Infallible> {
     let mut connection = connect(node).await?;
-    let flush = flush::prepare(&mut connection).await?;
     let (mut watch, mut passed, mut stamped) =
         (Watch::default(), None, (String::new(), Instant::now()));
     loop {
@@ -149,7 +148,7 @@ async fn answer(
         }
         if passed.as_ref() != Some(&cut.snapshot) {
             if !cut.is_flushed && timeout(FLUSHING, ledger.until_passed(&cut)).await.is_err() {
-                promptly(connection.query(flush)).await?;
+                promptly(connection.query(FLUSH)).await?;
             }
             ledger.until_passed(&cut).await;
         }

@@ -1,22 +1,10 @@
 //! Making PostgreSQL flush its log, which it does for a commit that has logged something.
 //!
-//! Invariant: what is logged is nothing that another slot's consumer is sent. Some stop at a logical message.
+//! Invariant: a flush leaves nothing in the database, runs no code of the app's, and logs nothing that a slot's
+//! consumer is sent.
 
-use tributary_upstream::Connection;
-use tributary_value::SqlResult;
-
-use super::start::promptly;
-
-/// Any role may. It leaves dead rows in the catalogs, so it is not the first choice for frequent use.
-pub const CHANGE_CATALOGS: &str = "SELECT lo_unlink(lo_create(0))";
-
-/// Returns a statement that flushes the log when it is run on `connection`.
-pub async fn prepare(connection: &mut Connection) -> SqlResult<&'static str> {
-    let may = "SELECT has_database_privilege(current_database(), 'TEMPORARY')";
-    if promptly(connection.query_one(may)).await? != ["t"] {
-        return Ok(CHANGE_CATALOGS);
-    }
-    promptly(connection.query("CREATE TEMPORARY TABLE tributary_flush ()")).await?;
-    // An exclusive lock is logged, for the sake of standbys.
-    Ok("BEGIN; LOCK pg_temp.tributary_flush; COMMIT")
-}
+/// The message is logged, and then rolled back, since some consumers stop at one. Other ways leave a mark: a
+/// temporary table keeps `VACUUM` from lowering the database's age, and a large object leaves dead rows in the catalogs.
+pub const FLUSH: &str =
+    "BEGIN; SAVEPOINT flush; SELECT pg_logical_emit_message(true, 'tributary', '');
+    ROLLBACK TO flush; COMMIT";

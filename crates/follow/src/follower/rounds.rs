@@ -22,6 +22,7 @@ use super::announcer::{Applied, announce};
 use super::backlog::{Backlog, Batch, Cut, Mark};
 use super::barriers::Barriers;
 use super::copy::CopyResult;
+use super::flush::FLUSH;
 use super::publisher::publish_watched;
 use super::rows::{Misfit, Translator};
 use super::slot::Slot;
@@ -30,7 +31,7 @@ use super::stream::{Stream, Transaction};
 use super::tables::Tables;
 use super::thrift::economise;
 use super::watch::Watch;
-use super::{Task, flush, superseded};
+use super::{Task, superseded};
 use crate::catalog;
 use crate::messages::Need;
 use crate::survey::{Probe, Survey, Surveyor};
@@ -126,7 +127,6 @@ impl Follower {
     }
 
     pub async fn run(mut self) -> SqlResult<Infallible> {
-        let flush = flush::prepare(&mut self.surveyor.connection).await?;
         let _announcer =
             Task(self.node.host.spawn(announce(self.node.clone(), self.stream.ledger.clone())));
         let term = self.position.term;
@@ -141,7 +141,7 @@ impl Follower {
             }
             self.is_busy = self.reconciled.is_some() && self.apply().await?;
             self.tell();
-            self.nudge(flush).await?;
+            self.nudge().await?;
             if Instant::now() >= self.next_chores {
                 self.do_chores().await?;
             }
@@ -230,12 +230,12 @@ impl Follower {
     }
 
     /// A commit may be shown before it is flushed. PostgreSQL flushes its log for a commit of ours.
-    async fn nudge(&mut self, flush: &str) -> SqlResult<()> {
+    async fn nudge(&mut self) -> SqlResult<()> {
         if self.next_nudge().is_some_and(|at| at <= Instant::now())
             && let Some((_, Cut { is_flushed, .. })) = self.backlog.unflushed()
         {
             *is_flushed = true;
-            promptly(self.surveyor.connection.query(flush)).await?;
+            promptly(self.surveyor.connection.query(FLUSH)).await?;
         }
         Ok(())
     }

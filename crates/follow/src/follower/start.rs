@@ -25,7 +25,7 @@ use tributary_upstream::{Commit, Connection, Lsn, Replication};
 use tributary_value::{Expr, Row, SqlError, SqlResult, Value};
 
 use super::backlog::{Held, Mark};
-use super::flush::CHANGE_CATALOGS;
+use super::flush::FLUSH;
 use super::pieces::session_prefix;
 use super::publishing::outlast_transactions;
 use super::rounds::Follower;
@@ -306,7 +306,7 @@ async fn renew_publication(surveyor: &mut Surveyor, name: &str) -> SqlResult<Str
         "SELECT FROM pg_publication WHERE pubname = '{name}' AND pg_has_role(pubowner, 'USAGE')"
     );
     let change = if surveyor.connection.query(&is_ours).await?.is_empty() {
-        CHANGE_CATALOGS.into()
+        "SELECT lo_unlink(lo_create(0))".into()
     } else {
         format!("ALTER PUBLICATION {name} SET (publish = 'insert, update, delete, truncate')")
     };
@@ -357,7 +357,7 @@ pub async fn mark_lineage(
 async fn skip_doubtful_start(connection: &mut Connection, name: &str) -> SqlResult<Lsn> {
     outlast_transactions(connection).await?;
     // A slot goes no further than the log is flushed, which this commit sees to.
-    let mark = format!("SELECT pg_current_wal_insert_lsn(); {CHANGE_CATALOGS}");
+    let mark = format!("SELECT pg_current_wal_insert_lsn(); {FLUSH}");
     let [end] = promptly(connection.query_one(&mark)).await?;
     let advance = format!("SELECT end_lsn FROM pg_replication_slot_advance('{name}', '{end}')");
     let [start] = connection.query_one(&advance).await?;

@@ -12,6 +12,7 @@ mod drivers;
 mod exactness;
 mod extensions;
 mod failover;
+mod footprint;
 mod harmless;
 mod history;
 mod kept;
