@@ -1,10 +1,12 @@
 //! The stream of a logical replication slot, in the `pgoutput` format.
 //!
-//! Commits come in their order. From PostgreSQL 14, a large transaction comes in *parts* while it is
-//! still open, between others, so that the server need not go through all of it at its commit. Values
-//! are in the text format.
+//! Commits come in their order, and values are in the text format. From PostgreSQL 14, a large transaction comes
+//! in *parts* while it is still open, between others, so that the server need not go through all of it at its commit.
+//!
+//! Invariant: no row of a part is passed on, only which tables it touched. The server does not always say
+//! that a part was rolled back to a savepoint, and may read later parts by an outdated definition.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -16,17 +18,17 @@ use crate::{Connection, Lsn, Reader, put_message};
 /// Where a message of the stream says what kind of change it is.
 const KIND_AT: usize = 30;
 
-type Layouts = BTreeMap<u32, Arc<Layout>>;
-
 pub struct Replication {
     connection: Connection,
-    layouts: Layouts,
-    /// Those that each transaction in parts has been sent, which may be of definitions that only it sees.
-    private_layouts: BTreeMap<u32, Layouts>,
+    /// The last that was sent for each table, in whatever transaction. The server holds one description of a
+    /// table at a time, and once that is replaced, sends it before any transaction's next change.
+    layouts: BTreeMap<u32, Arc<Layout>>,
+    /// The tables that each open transaction's parts have touched. One that has only emitted a message has none.
+    touched: BTreeMap<u32, BTreeSet<u32>>,
     /// The transaction of which a part is arriving.
     part: Option<u32>,
     /// Whether the server sends a small transaction that has changed nothing that is published.
-    pub sends_empty: bool,
+    sends_empty: bool,
     /// What is left of a message that is of no use.
     skipping: usize,
 }
@@ -81,8 +83,6 @@ impl Change {
 pub enum Deed {
     Change(Change),
     Truncate(Vec<u32>),
-    /// A call of `pg_logical_emit_message`.
-    Message,
 }
 
 pub enum Event {
@@ -91,21 +91,11 @@ pub enum Event {
     },
     Deed(Deed),
     Commit(Commit),
-    /// Of the open transaction `xid`, by itself or a subtransaction.
-    Part {
-        xid: u32,
-        by: u32,
-        deed: Deed,
-    },
-    /// Of a transaction that came in parts.
+    /// Of a transaction that came in parts. It may have changed any row of these tables, and no other.
     LateCommit {
         xid: u32,
         commit: Commit,
-    },
-    /// Undoes such a transaction, or the deeds `of` one of its subtransactions.
-    Abort {
-        xid: u32,
-        of: u32,
+        tables: BTreeSet<u32>,
     },
     /// Outside a transaction, this says that every commit up to here has been sent.
     Keepalive {
@@ -135,8 +125,8 @@ impl Replication {
     }
 
     fn new(connection: Connection, sends_empty: bool) -> Replication {
-        let (layouts, private_layouts, part, skipping) = Default::default();
-        Replication { connection, layouts, private_layouts, part, sends_empty, skipping }
+        let (layouts, touched, part, skipping) = Default::default();
+        Replication { connection, layouts, touched, part, sends_empty, skipping }
     }
 
     /// Shows that we are alive. It claims to have flushed nothing, and such a connection is never
@@ -160,9 +150,7 @@ impl Replication {
     /// May be dropped at any point, and called again.
     pub async fn next(&mut self) -> SqlResult<Event> {
         loop {
-            if let Some(event) = self.skip_logical_messages().await? {
-                return Ok(event);
-            }
+            self.skip_logical_messages().await?;
             let message = self.connection.0.receive().await?;
             let event = match message.tag {
                 // A change may be kept for long, and a slice would keep all of the socket's buffer.
@@ -177,9 +165,8 @@ impl Replication {
         }
     }
 
-    /// Any role may emit one of a gigabyte, so they are dropped as they arrive. It stops at one that
-    /// is in a part.
-    async fn skip_logical_messages(&mut self) -> SqlResult<Option<Event>> {
+    /// Any role may emit one of a gigabyte, so they are dropped as they arrive.
+    async fn skip_logical_messages(&mut self) -> SqlResult<()> {
         let wire = &mut self.connection.0;
         loop {
             let skipped = self.skipping.min(wire.input.len());
@@ -190,14 +177,15 @@ impl Replication {
             };
             let input = &wire.input[..];
             let is_logical = || (input[0], input[5], input[KIND_AT]) == (b'd', b'w', b'M');
-            let by = input.get(KIND_AT + 1..).and_then(<[u8]>::first_chunk).copied();
-            match (input.first_chunk().map(size), by.map(u32::from_be_bytes)) {
-                (Some(size), _) if size <= KIND_AT + 4 => return Ok(None),
-                (Some(_), Some(_)) if !is_logical() => return Ok(None),
-                (Some(size), Some(by)) => {
+            match input.first_chunk().map(size) {
+                Some(size) if size <= KIND_AT => return Ok(()),
+                Some(size) if input.len() > KIND_AT => {
+                    if !is_logical() {
+                        return Ok(());
+                    }
                     self.skipping = size;
                     if let Some(xid) = self.part {
-                        return Ok(Some(Event::Part { xid, by, deed: Deed::Message }));
+                        self.touched.entry(xid).or_default();
                     }
                 }
                 _ => wire.fill().await?,
@@ -215,17 +203,10 @@ impl Replication {
         match kind {
             b'B' => return Ok(Some(Event::Begin { xid: body.take(16).and(body.u32())? })),
             b'C' => return Ok(Some(Event::Commit(commit(body)?))),
-            b'c' => {
-                let xid = body.u32()?;
-                // The server now takes them to have been sent for all.
-                let private = self.private_layouts.remove(&xid).unwrap_or_default();
-                private.into_values().for_each(|layout| self.share(layout));
-                return Ok(Some(Event::LateCommit { xid, commit: commit(body)? }));
-            }
+            b'c' => return Ok(Some(self.late_commit(body.u32()?, commit(body)?))),
             b'A' => {
-                let (xid, of) = (body.u32()?, body.u32()?);
-                self.private_layouts.remove(&of);
-                return Ok(Some(Event::Abort { xid, of }));
+                // This is the id of a subtransaction, unless all is undone.
+                self.touched.remove(&body.take(4).and(body.u32())?);
             }
             b'S' => self.part = Some(body.u32()?),
             b'E' => self.part = None,
@@ -235,47 +216,38 @@ impl Replication {
         Ok(None)
     }
 
-    fn decode_deed(&mut self, kind: u8, mut body: Reader) -> SqlResult<Option<Event>> {
-        let by = self.part.map(|_| body.u32()).transpose()?;
-        let deed = match kind {
-            b'I' | b'U' | b'D' => Deed::Change(self.change(kind, body)?),
-            b'T' => {
-                let (count, _options) = (body.u32()?, body.u8()?);
-                Deed::Truncate((0..count).map(|_| body.u32()).collect::<SqlResult<_>>()?)
+    fn late_commit(&mut self, xid: u32, commit: Commit) -> Event {
+        match self.touched.remove(&xid) {
+            // Read again, it may not come in parts, and would then not come at all.
+            None if !self.sends_empty => {
+                Event::Keepalive { position: commit.end, wants_reply: false }
             }
-            b'R' => {
-                let layout = Arc::new(layout(body)?);
-                match self.part {
-                    Some(xid) => {
-                        _ = self
-                            .private_layouts
-                            .entry(xid)
-                            .or_default()
-                            .insert(layout.table, layout)
-                    }
-                    None => self.share(layout),
-                }
-                return Ok(None);
-            }
-            _ => return Err(garbled("kind of change")),
-        };
-        Ok(Some(match self.part.zip(by) {
-            Some((xid, by)) => Event::Part { xid, by, deed },
-            None => Event::Deed(deed),
-        }))
-    }
-
-    /// A table that one transaction has committed changes to has no other's definition pending.
-    fn share(&mut self, layout: Arc<Layout>) {
-        for layouts in self.private_layouts.values_mut().chain([&mut self.layouts]) {
-            layouts.insert(layout.table, layout.clone());
+            tables => Event::LateCommit { xid, commit, tables: tables.unwrap_or_default() },
         }
     }
 
+    fn decode_deed(&mut self, kind: u8, mut body: Reader) -> SqlResult<Option<Event>> {
+        let _subtransaction = self.part.map(|_| body.u32()).transpose()?;
+        match (kind, self.part) {
+            (b'R', _) => {
+                let layout = layout(body)?;
+                self.layouts.insert(layout.table, Arc::new(layout));
+            }
+            (b'I' | b'U' | b'D', Some(xid)) => {
+                _ = self.touched.entry(xid).or_default().insert(body.u32()?)
+            }
+            (b'T', Some(xid)) => self.touched.entry(xid).or_default().extend(truncated(body)?),
+            (b'I' | b'U' | b'D', None) => {
+                return Ok(Some(Event::Deed(Deed::Change(self.change(kind, body)?))));
+            }
+            (b'T', None) => return Ok(Some(Event::Deed(Deed::Truncate(truncated(body)?)))),
+            _ => return Err(garbled("kind of change")),
+        }
+        Ok(None)
+    }
+
     fn change(&self, kind: u8, mut body: Reader) -> SqlResult<Change> {
-        let layouts = self.part.map_or(Some(&self.layouts), |xid| self.private_layouts.get(&xid));
-        let table = body.u32()?;
-        let layout = layouts.and_then(|it| it.get(&table)).ok_or_else(|| garbled("table"))?.clone();
+        let layout = self.layouts.get(&body.u32()?).ok_or_else(|| garbled("table"))?.clone();
         let mut change = Change { layout, is_insert: kind == b'I', old: None, new: None };
         while !body.0.is_empty() {
             let side = if body.u8()? == b'N' { &mut change.new } else { &mut change.old };
@@ -296,6 +268,11 @@ fn put_status(out: &mut BytesMut, received: Lsn, flushed: Lsn, wants_reply: bool
 
 fn commit(mut body: Reader) -> SqlResult<Commit> {
     Ok(Commit { end: Lsn(body.take(9).and(body.u64())?), time: body.u64()? })
+}
+
+fn truncated(mut body: Reader) -> SqlResult<Vec<u32>> {
+    let (count, _options) = (body.u32()?, body.u8()?);
+    (0..count).map(|_| body.u32()).collect()
 }
 
 fn layout(mut body: Reader) -> SqlResult<Layout> {

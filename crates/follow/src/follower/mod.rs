@@ -12,7 +12,6 @@ mod flush;
 mod herald;
 mod load;
 mod pace;
-mod parts;
 mod pieces;
 mod publisher;
 mod publishing;

@@ -474,7 +474,7 @@ impl Follower {
             };
             let mut spoiled = spoils.iter().filter_map(|oid| translator.tables.get(oid).copied());
             if let Some(followed) = spoiled.find(|followed| !is_in_copy(followed)) {
-                let why = "it was truncated, or a transaction was too large for one write";
+                let why = "it was truncated, or changed by a very large transaction";
                 return Ok(Err((followed, Misfit::Lost(why.into()))));
             }
             for change in changes {

@@ -17,7 +17,6 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 use super::Task;
 use super::announcer::Ledger;
 use super::backlog::Mark;
-use super::parts::Parts;
 use super::start::promptly;
 use crate::{Node, slot_name, upstream_of};
 
@@ -62,7 +61,7 @@ impl Transaction {
         let change = match deed {
             Deed::Change(change) if !self.spoils.contains(&change.layout.table) => change,
             Deed::Truncate(tables) => return self.spoils.extend(tables),
-            Deed::Change(_) | Deed::Message => return,
+            Deed::Change(_) => return,
         };
         self.bytes += change.bytes();
         self.changes.push(change);
@@ -96,7 +95,6 @@ impl Stream {
             room: room.clone(),
             node: node.clone(),
             replication,
-            parts: Parts::default(),
             ledger: ledger.clone(),
             backlog_end: Some(backlog_end),
             released: released.subscribe(),
@@ -152,7 +150,6 @@ struct Reader {
     room: Arc<Semaphore>,
     node: Arc<Node>,
     replication: Replication,
-    parts: Parts,
     ledger: Arc<Ledger>,
     /// Until it has been reached.
     backlog_end: Option<Lsn>,
@@ -239,19 +236,15 @@ impl Reader {
         match event {
             Event::Begin { xid } => open.xid = Some(xid),
             Event::Deed(deed) => open.add(deed),
-            Event::Part { xid, by, deed } => self.parts.add(xid, by, deed),
-            Event::Abort { xid, of } => self.parts.abort(xid, of),
-            Event::LateCommit { xid, commit } => {
-                let (deeds, mut whole) = (
-                    self.parts.take(xid),
-                    Transaction { end: commit.end, ..Transaction::default() },
-                );
-                // A stream that is retraced may not have it in parts, and must have the same commits.
-                if !deeds.is_empty() || self.replication.sends_empty {
-                    (whole.xid, whole.commit) = (Some(xid), Some(commit));
-                }
-                deeds.into_iter().for_each(|deed| whole.add(deed));
-                return Ok(Some(whole));
+            Event::LateCommit { xid, commit, tables: spoils } => {
+                let (xid, end, commit) = (Some(xid), commit.end, Some(commit));
+                return Ok(Some(Transaction {
+                    xid,
+                    end,
+                    commit,
+                    spoils,
+                    ..Transaction::default()
+                }));
             }
             Event::Commit(commit) => {
                 (open.end, open.commit) = (commit.end, Some(commit));

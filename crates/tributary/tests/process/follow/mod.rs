@@ -19,6 +19,7 @@ mod kept;
 mod migrations;
 mod operations;
 mod outage;
+mod parts;
 mod pooling;
 mod relay;
 mod releases;

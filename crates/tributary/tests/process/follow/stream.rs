@@ -9,8 +9,7 @@ async fn open_transactions_come_in_parts_and_count_only_as_they_commit() {
     const SUM: &str = "SELECT count(*), sum(n) FROM t";
     let pair = Pair::prepare(1, "").await;
     let admin = pair.direct("postgres").await;
-    let settings = "ALTER ROLE follower SET logical_decoding_work_mem = '64kB';
-        ALTER ROLE follower SET log_statement = 'all'";
+    let settings = "ALTER ROLE follower SET logical_decoding_work_mem = '64kB'";
     run(&admin, settings).await;
     succeed(pair.cluster.up_command().args(["--follow", &pair.upstream_url("follower")]));
     let client = pair.through(0, "app").await;
@@ -49,7 +48,6 @@ async fn open_transactions_come_in_parts_and_count_only_as_they_commit() {
     }
     run(&admin, "SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots").await;
     pair.agree(&pair.through(0, "app").await, SUM).await;
-    assert_eq!(pair.copies(), 1);
     let streamed = "SELECT stream_txns > 0 FROM pg_stat_replication_slots";
     until("PostgreSQL to have sent parts", async || answer(&admin, streamed).await == "t").await;
 }
