@@ -51,6 +51,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind PostgreSQL, which gets all its reads and keeps its log meanwhile."
 
+      - alert: TributaryAwaitsFailover
+        expr: tributary_follow_awaits_operator == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "PostgreSQL cannot be followed, and another of its hosts has been promoted. Tributary moves there only when told."
+
       - alert: TributaryTableNotFollowed
         expr: tributary_follow_table{state="upstream"} == 1
         for: 15m

@@ -24,7 +24,7 @@ const STATUS_PATIENCE: Duration = Duration::from_secs(2);
 /// Time for a follower to notice that it is no longer wanted.
 const STOP_PAUSE: Duration = Duration::from_millis(250);
 
-fn unready(message: impl Into<String>) -> SqlError {
+pub(crate) fn unready(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
 }
 
@@ -102,12 +102,13 @@ pub(crate) fn answer_operators(node: &Arc<Node>) {
 }
 
 async fn start(node: Arc<Node>, Start { server, choices }: Start) -> SqlResult<Vec<String>> {
-    let old = node.cluster.catalog().upstream.as_ref().map(|upstream| upstream.server.clone());
-    let server = failover::choose_primary(server, old.as_ref()).await;
+    let old = node.cluster.catalog().upstream.clone();
+    let server = failover::choose_primary(server, old.as_deref()).await?;
     let needs_limit = old.is_none() && !choices.may_be_unlimited;
     let mut advice = check(&server, &slot_name(node.cluster.id()), needs_limit).await?;
-    if let Some(Server { host, port, .. }) = old.filter(|old| !old.is_at(&server)) {
-        let name = slot_name(node.cluster.id());
+    if let Some(old) = old.as_ref().filter(|old| !old.server.is_at(&server)) {
+        advice.extend(failover::check_move(&node, old, &server).await?);
+        let (Server { host, port, .. }, name) = (&old.server, slot_name(node.cluster.id()));
         advice.push(format!(
             "If {host}:{port} is another server, run this there, or it will keep its log for ever:\n    \
              SELECT pg_drop_replication_slot('{name}');"
@@ -117,6 +118,11 @@ async fn start(node: Arc<Node>, Start { server, choices }: Start) -> SqlResult<V
         let mut next = catalog.clone();
         match next.upstream.as_mut().map(Arc::make_mut) {
             Some(upstream) if upstream.server == server => {}
+            Some(upstream)
+                if old.as_ref().is_none_or(|old| !old.server.is_at(&upstream.server)) =>
+            {
+                return Err(unready("the cluster was given another address meanwhile; try again"));
+            }
             Some(upstream) if upstream.server.database == server.database => {
                 // The follower starts again, and finds out whether its copies are still good.
                 (upstream.server, upstream.term) = (server.clone(), 0);

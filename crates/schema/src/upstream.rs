@@ -47,6 +47,11 @@ pub struct Upstream {
 }
 
 impl Upstream {
+    /// The start of the lineage, which names the server's system and timeline. No copy is of that alone.
+    pub fn history(&self) -> &str {
+        self.lineage.match_indices('/').nth(1).map_or(&self.lineage, |(at, _)| &self.lineage[..at])
+    }
+
     /// Names the running server that the follower last read.
     pub fn incarnation(&self) -> &str {
         self.fingerprint.split('/').next().unwrap_or_default()
@@ -101,7 +106,7 @@ impl Catalog {
     pub(crate) fn disown_copies(&mut self) {
         self.drop_copies();
         if let Some(upstream) = self.upstream.as_mut().map(Arc::make_mut) {
-            (upstream.term, upstream.lineage) = (0, String::new());
+            (upstream.term, upstream.lineage) = (0, upstream.history().into());
         }
     }
 }

@@ -39,7 +39,7 @@ use tributary_upstream::Connection;
 use tributary_value::{SqlError, SqlState};
 
 pub(crate) use self::publishing::outlast_transactions;
-pub(crate) use self::start::drop_slot;
+pub(crate) use self::start::{drop_slot, stored_place};
 use crate::messages::{AskReport, Barrier, Glance, Listen, Report, Savings};
 use crate::{Follow, Node, catalog, failover, follower_of, until_following, upstream_mut};
 
@@ -58,10 +58,28 @@ pub struct Desk {
     /// With its term.
     ledger: Mutex<Option<(u64, Arc<announcer::Ledger>)>>,
     report: Mutex<Report>,
+    /// The address of a host that has been promoted while ours cannot be followed.
+    promoted: Mutex<Option<String>>,
     takings: thrift::Takings,
     pace: pace::Pace,
     /// How often PostgreSQL has failed to send the stream since the position last moved.
     stream_failures: AtomicU32,
+}
+
+impl Desk {
+    /// The host that the operator has to decide on.
+    fn undecided(&self) -> Option<String> {
+        let is_troubled = self.report.lock().trouble.is_some();
+        self.promoted.lock().clone().filter(|_| is_troubled)
+    }
+
+    fn full_report(&self) -> Report {
+        let mut report = self.report.lock().clone();
+        if let Some((trouble, host)) = report.trouble.as_mut().zip(self.undecided()) {
+            *trouble += &format!("; {host} has been promoted: to move there, run tributary follow");
+        }
+        report
+    }
 }
 
 type Asked = (Barrier, Responder<Barrier>);
@@ -108,7 +126,7 @@ pub fn answer_peers(node: &Arc<Node>) {
     });
     let follower = node.clone();
     node.host.on_request(move |_, AskReport, responder| {
-        responder.reply(follower.desk.report.lock().clone());
+        responder.reply(follower.desk.full_report());
     });
 }
 
@@ -120,6 +138,12 @@ pub async fn take_turns(node: &Arc<Node>) {
         "tributary_follow_slot_bytes",
         "The log that PostgreSQL keeps for this cluster's slot. Only the follower reports it.",
         move || reporter.desk.report.lock().slot_bytes.unwrap_or(0) as f64,
+    );
+    let reporter = node.clone();
+    node.host.metrics().gauge_fn(
+        "tributary_follow_awaits_operator",
+        "1 while PostgreSQL cannot be followed and another host has been promoted. Only the follower reports it.",
+        move || reporter.desk.undecided().is_some().into(),
     );
     let until_turn_is = async |wanted: bool| {
         while Follow(node.clone()).is_follower() != wanted {
@@ -135,10 +159,21 @@ pub async fn take_turns(node: &Arc<Node>) {
         tokio::select! {
             () = keep_following(node) => {}
             () = until_turn_is(false) => {}
+            () = until_moved(node) => {}
             () = gauge_tables(node) => {}
             () = failover::tidy_standbys(node) => {}
         }
         *node.desk.report.lock() = Report::default();
+        *node.desk.promoted.lock() = None;
+    }
+}
+
+/// Returns once the cluster has another address or login. The follower may be waiting for the old server for good.
+async fn until_moved(node: &Node) {
+    let server = |catalog: &Catalog| catalog.upstream.as_ref().map(|it| it.server.clone());
+    let before = server(&node.cluster.catalog());
+    while server(&node.cluster.catalog()) == before {
+        sleep(TURN_CHECK).await;
     }
 }
 
@@ -177,7 +212,8 @@ async fn keep_following(node: &Arc<Node>) {
             tracing::warn!(%error, "not following PostgreSQL; trying again");
         }
         last = Some(error);
-        _ = failover::seek_primary(node).await;
+        let promoted = failover::seek_primary(node).await;
+        *node.desk.promoted.lock() = promoted.unwrap_or_default();
         sleep(RETRY).await;
     }
 }

@@ -57,6 +57,12 @@ pub struct Bookmark {
 }
 
 impl Bookmark {
+    fn blank(node: &Node, term: u64) -> SqlResult<Bookmark> {
+        let catalog = node.cluster.catalog();
+        let table = catalog.tables[&upstream_of(&catalog)?.position].clone();
+        Ok(Bookmark { table, term, mark: Mark::default() })
+    }
+
     fn rows(&self, Mark { lsn, last, held }: &Mark) -> Vec<Row> {
         let fixed = [[self.term, lsn.0], [last.time, last.end.0], [held.len() as u64, 0]];
         let pairs = fixed.into_iter().chain(held.iter().map(|it| [it.after.0, it.end.0]));
@@ -81,17 +87,12 @@ impl Bookmark {
 
     /// Puts our term in the row, after which no earlier follower can write.
     async fn take(node: &Node, term: u64) -> SqlResult<(Bookmark, Epoch)> {
-        let catalog = node.cluster.catalog();
-        let table = catalog.tables[&upstream_of(&catalog)?.position].clone();
-        let mut bookmark = Bookmark { table, term, mark: Mark::default() };
+        let mut bookmark = Bookmark::blank(node, term)?;
         let (mut pairs, epoch) = bookmark.read(node, bookmark.claim()).await?;
         let count = pairs[2][0] as i64;
         if count > 0 {
             // If another follower has changed them since, we shall never write.
-            let keys = (3..3 + count).map(|at| vec![Value::Int(at)]);
-            let reads =
-                keys.map(|key| Verb::Update { key, filter: None, set: vec![(1, Expr::Column(1))] });
-            pairs.extend(bookmark.read(node, reads.collect()).await?.0);
+            pairs.extend(bookmark.read(node, (3..3 + count).map(reading).collect()).await?.0);
         }
         let held = pairs[3..].iter().map(|&[after, end]| Held { after: Lsn(after), end: Lsn(end) });
         let last = Commit { time: pairs[1][0], end: Lsn(pairs[1][1]) };
@@ -121,6 +122,17 @@ impl Bookmark {
         let pairs = (0..count).map(pair).collect::<Option<_>>();
         Ok((pairs.ok_or_else(|| SqlError::internal("there is no position"))?, epoch))
     }
+}
+
+/// Leaves that row of the bookmark as it is.
+fn reading(at: i64) -> Verb {
+    Verb::Update { key: vec![Value::Int(at)], filter: None, set: vec![(1, Expr::Column(1))] }
+}
+
+/// How far the stream has been followed, which any node may ask.
+pub async fn stored_place(node: &Node) -> SqlResult<Lsn> {
+    let (pairs, _) = Bookmark::blank(node, 0)?.read(node, vec![reading(0)]).await?;
+    Ok(Lsn(pairs[0][1]))
 }
 
 async fn write(node: &Node, ops: Vec<Op>) -> SqlResult<(Vec<Row>, Epoch)> {
@@ -269,7 +281,8 @@ async fn verify_history(
     let has_held =
         pending.iter().filter(|it| it.end <= mark.lsn && !it.is_news()).count() == mark.held.len();
     if !has_held || last != Some(mark.last).filter(|last| last.end > from) {
-        begin_lineage(node, position.term, "").await?;
+        let history = upstream_of(&node.cluster.catalog())?.history().to_owned();
+        begin_lineage(node, position.term, &history).await?;
         return Err(SqlError::refused("PostgreSQL's history is not the one that was followed"));
     }
     Ok(pending)

@@ -49,6 +49,11 @@ impl Failover {
         admin
     }
 
+    pub fn url_of_both(&self, pair: &Pair) -> String {
+        let hosts = [&self.other, &pair.postgres].map(|it| format!("127.0.0.1:{}", it.port()));
+        format!("postgres://follower@{}/app", hosts.join(","))
+    }
+
     pub fn lead_to(&self, postgres: &Postgres) {
         self.target.store(postgres.port(), SeqCst);
     }
@@ -75,7 +80,7 @@ fn forward(target: Arc<AtomicU16>) -> u16 {
 }
 
 /// A write through one node shows on another, first by way of PostgreSQL and then from a cache.
-async fn expect_followed(pair: &Pair, now: &str) {
+pub async fn expect_followed(pair: &Pair, now: &str) {
     let reader = pair.through(0, "app").await;
     pair.expect_cached(&reader, READ, now).await;
     run(&pair.through(2, "app").await, "UPDATE t SET n = 100").await;
@@ -154,20 +159,18 @@ async fn each_session_reads_its_own_server_while_the_old_primary_runs_on() {
 }
 
 /// With a URL that names the standby, and then the primary.
-async fn with_both_hosts() -> (Pair, Failover) {
+pub async fn with_both_hosts() -> (Pair, Failover) {
     let pair = Pair::prepare(3, "").await;
     run(&pair.direct("postgres").await, "ALTER ROLE follower SET log_statement = 'all'").await;
     let failover = Failover { other: Postgres::start(), target: Arc::default() };
     failover.copy(&pair);
     failover.other.resume();
-    let hosts = [&failover.other, &pair.postgres].map(|it| format!("127.0.0.1:{}", it.port()));
-    let url = format!("postgres://follower@{}/app", hosts.join(","));
-    succeed(pair.cluster.up_command().args(["--follow", &url]));
+    succeed(pair.cluster.up_command().args(["--follow", &failover.url_of_both(&pair)]));
     run(&pair.through(0, "app").await, TABLE).await;
     (pair, failover)
 }
 
-async fn until_each_node_relays(pair: &Pair) {
+pub async fn until_each_node_relays(pair: &Pair) {
     for node in 0..3 {
         let url = format!("postgres://app@127.0.0.1:{}/app", pair.cluster.port(node));
         until("the new address", async || connect(&url).await.is_ok()).await;
@@ -175,7 +178,7 @@ async fn until_each_node_relays(pair: &Pair) {
 }
 
 #[tokio::test]
-async fn a_promoted_standby_is_followed_unasked_and_the_old_primary_never_again() {
+async fn a_promoted_standby_is_followed_when_asked_and_the_old_primary_never_again() {
     let (mut pair, mut failover) = with_both_hosts().await;
     let standby = format!("postgres://postgres@127.0.0.1:{}/app", failover.other.port());
     let standby = connect(&standby).await.unwrap();
@@ -185,6 +188,9 @@ async fn a_promoted_standby_is_followed_unasked_and_the_old_primary_never_again(
     pair.postgres.stop();
     failover.other.resume();
     failover.promote(&mut pair).await;
+    for url in [pair.upstream_url("follower"), failover.url_of_both(&pair)] {
+        succeed(tool(&pair.cluster, "follow").arg(url));
+    }
     until_each_node_relays(&pair).await;
     expect_followed(&pair, "0").await;
 
@@ -241,6 +247,7 @@ async fn tables_are_copied_after_a_failover_only_if_the_standby_lacks_the_slot()
     until("the standby", async || answer(&admin, streaming).await == "1").await;
     pair.postgres.stop();
     run(&failover.promote(&mut pair).await, "UPDATE t SET n = n + 1").await;
+    succeed(tool(&pair.cluster, "follow").arg(failover.url_of_both(&pair)));
     until_each_node_relays(&pair).await;
     expect_followed(&pair, "6").await;
     assert_eq!(pair.copies() == 0, keeps_slots);

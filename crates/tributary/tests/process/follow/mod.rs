@@ -17,6 +17,7 @@ mod harmless;
 mod history;
 mod kept;
 mod migrations;
+mod moves;
 mod operations;
 mod outage;
 mod parts;

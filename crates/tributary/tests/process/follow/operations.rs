@@ -17,7 +17,7 @@ pub fn tool(cluster: &Cluster, arguments: &str) -> Command {
     tributary(&format!("{arguments} --peer {}", cluster.describe(0, "peer")))
 }
 
-fn complaint(mut command: Command) -> String {
+pub fn complaint(mut command: Command) -> String {
     let output = command.output().unwrap();
     assert!(!output.status.success(), "{command:?} succeeded");
     String::from_utf8(output.stderr).unwrap()

@@ -1,0 +1,139 @@
+//! The cluster leaves a primary only with proof, or on the operator's word.
+
+use std::process::Command;
+
+use tributary_testkit::Postgres;
+
+use super::failover::{Failover, expect_followed, until_each_node_relays, with_both_hosts};
+use super::operations::{READ, complaint, tool};
+use super::{Pair, answer, run, until};
+use crate::cluster::{connect, succeed};
+
+/// The URL's other host has been promoted, and the primary has since set the value to 1.
+async fn forked() -> (Pair, Failover) {
+    let (pair, failover) = with_both_hosts().await;
+    let copy = connect(&url_of(&failover.other, "postgres")).await.unwrap();
+    until("the standby to have the table", async || answer(&copy, READ).await == "0").await;
+    assert_eq!(answer(&copy, "SELECT pg_promote()").await, "t");
+    let client = pair.through(0, "app").await;
+    run(&client, "UPDATE t SET n = 1").await;
+    pair.expect_cached(&client, READ, "1").await;
+    (pair, failover)
+}
+
+fn url_of(postgres: &Postgres, user: &str) -> String {
+    format!("postgres://{user}@127.0.0.1:{}/app", postgres.port())
+}
+
+fn follow(pair: &Pair, url: &str) -> Command {
+    tool(&pair.cluster, &format!("follow {url}"))
+}
+
+/// The cluster must stay with the pair's server, and come to say that the other has been promoted.
+async fn expect_to_wait(pair: &Pair, other: &Postgres) {
+    until("the operator to be told", async || {
+        let status =
+            String::from_utf8(tool(&pair.cluster, "status").output().unwrap().stdout).unwrap();
+        assert!(!status.contains(&format!(":{}/app", other.port())), "{status}");
+        let alerts = |node| pair.cluster.metric(node, "tributary_follow_awaits_operator") == 1.0;
+        status.contains(&format!(":{} has been promoted", other.port())) && (0..3).any(alerts)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_primary_that_has_no_room_for_the_follower_is_not_left() {
+    let (pair, failover) = forked().await;
+    let (admin, reader) = (pair.direct("postgres").await, pair.through(0, "app").await);
+    pair.expect_cached(&reader, READ, "1").await;
+    run(&admin, "ALTER ROLE follower CONNECTION LIMIT 0").await;
+    run(
+        &admin,
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'follower'",
+    )
+    .await;
+    expect_to_wait(&pair, &failover.other).await;
+    assert!(
+        complaint(follow(&pair, &failover.url_of_both(&pair))).contains("too many connections")
+    );
+    run(&pair.through(1, "app").await, "UPDATE t SET n = n + 1").await;
+    assert_eq!([answer(&reader, READ).await, answer(&admin, READ).await], ["2", "2"]);
+    run(&admin, "ALTER ROLE follower CONNECTION LIMIT -1").await;
+    expect_followed(&pair, "2").await;
+}
+
+#[tokio::test]
+async fn a_primary_that_restarts_is_not_left_for_a_copy_that_lacks_its_writes() {
+    let (pair, failover) = forked().await;
+    pair.postgres.stop();
+    expect_to_wait(&pair, &failover.other).await;
+    let said = complaint(follow(&pair, &failover.url_of_both(&pair)));
+    assert!(said.contains("may lack acknowledged writes"), "{said}");
+    pair.postgres.resume();
+    expect_followed(&pair, "1").await;
+}
+
+#[tokio::test]
+async fn an_earlier_timeline_is_never_gone_back_to() {
+    let (mut pair, mut failover) = forked().await;
+    std::mem::swap(&mut pair.postgres, &mut failover.other);
+    succeed(&mut follow(&pair, &pair.upstream_url("follower")));
+    expect_followed(&pair, "0").await;
+    pair.postgres.stop();
+    assert!(complaint(follow(&pair, &failover.url_of_both(&pair))).contains("cannot reach"));
+    let said = complaint(follow(&pair, &url_of(&failover.other, "follower")));
+    assert!(said.contains("earlier timeline"), "{said}");
+    pair.postgres.resume();
+    expect_followed(&pair, "100").await;
+}
+
+#[tokio::test]
+async fn a_running_primary_is_not_left_while_a_node_could_go_on_writing_to_it() {
+    let (pair, failover) = forked().await;
+    let url = url_of(&failover.other, "follower");
+    pair.cluster.kill(2);
+    let said = complaint(follow(&pair, &url));
+    assert!(
+        said.contains(&format!("{} is out of reach", pair.cluster.describe(2, "peer"))),
+        "{said}"
+    );
+    pair.postgres.stop();
+    succeed(&mut follow(&pair, &url));
+    pair.expect_cached(&pair.through(0, "app").await, READ, "0").await;
+}
+
+#[tokio::test]
+async fn a_write_that_the_old_primary_finishes_after_a_move_is_not_acknowledged() {
+    let (pair, failover) = forked().await;
+    let (writer, admin) = (pair.through(1, "app").await, pair.direct("postgres").await);
+    run(&admin, "SELECT pg_advisory_lock(1)").await;
+    let moving = async {
+        let waiting = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted";
+        until("the write to wait", async || answer(&admin, waiting).await == "1").await;
+        succeed(&mut follow(&pair, &url_of(&failover.other, "follower")));
+        run(&admin, "SELECT pg_advisory_unlock(1)").await;
+    };
+    let write = answer(&writer, "UPDATE t SET n = 7 FROM pg_advisory_lock(1) RETURNING n");
+    assert_eq!(tokio::join!(write, moving).0, "57P01");
+}
+
+#[tokio::test]
+async fn a_primary_that_has_become_a_standby_of_another_host_is_left_unasked() {
+    let (mut pair, mut failover) = with_both_hosts().await;
+    let standby = connect(&url_of(&failover.other, "postgres")).await.unwrap();
+    until("the standby to have the table", async || answer(&standby, READ).await == "0").await;
+    // It sends all its log before it stops.
+    pair.postgres.stop();
+    failover.promote(&mut pair).await;
+    let primary = format!("primary_conninfo = '{}'", pair.postgres.connection_string());
+    failover.other.shell(&format!(
+        "touch data/standby.signal; echo \"{primary}\" >> data/postgresql.auto.conf"
+    ));
+    failover.other.resume();
+    let address = format!(":{}/app", pair.postgres.port());
+    until("the move", async || succeed(&mut tool(&pair.cluster, "status")).contains(&address))
+        .await;
+    failover.other.stop();
+    until_each_node_relays(&pair).await;
+    expect_followed(&pair, "0").await;
+}
