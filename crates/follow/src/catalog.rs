@@ -26,6 +26,8 @@ pub struct Findings {
     pub spoiled: BTreeSet<TableId>,
     /// Copies that have caught up, with the membership of the publication that they began under.
     pub copied: BTreeMap<TableId, u32>,
+    /// Copies whose every change of definition the stream has passed.
+    pub settled: BTreeSet<TableId>,
     /// Why each of these tables is not being copied for now.
     pub setbacks: BTreeMap<String, String>,
     /// Columns that cannot be held, by their table's storage and their number.
@@ -55,6 +57,8 @@ pub fn begin(catalog: &Catalog, server: Server) -> Catalog {
         obstacles: BTreeMap::new(),
         caches: BTreeMap::new(),
         watched: Default::default(),
+        in_transition: BTreeSet::new(),
+        may_be_unlimited: false,
         pool: None,
         automatic: Automatic { is_on: true, ..Automatic::default() },
     }));
@@ -108,6 +112,7 @@ pub fn reconcile(catalog: &Catalog, survey: &Survey, findings: &Findings) -> Sql
     let mut next = catalog.clone();
     next.tables.retain(|_, table| table.hidden);
     let (mut tables, mut obstacles) = (BTreeMap::new(), BTreeMap::new());
+    let mut in_transition = BTreeSet::new();
     for name in wanted_tables(old) {
         let before = old.tables.get(&name);
         let Some(relation) = survey.relations.get(&name) else {
@@ -124,6 +129,13 @@ pub fn reconcile(catalog: &Catalog, survey: &Survey, findings: &Findings) -> Sql
                 let copied = findings.copied.get(&before.id).copied();
                 carry_on(before, catalog.tables.get(&before.id)?, &relation, copied)
             });
+        if let Some((before, (now, _))) = before.zip(kept.as_ref()) {
+            let is_pending =
+                old.in_transition.contains(&now.id) && !findings.settled.contains(&now.id);
+            if is_pending || numbers(&before.relation) != numbers(&now.relation) {
+                in_transition.insert(now.id);
+            }
+        }
         let (followed, table) = kept.unwrap_or_else(|| fresh(TableId(next.next_id()), relation));
         next.tables.insert(table.id, Arc::new(table));
         tables.insert(name, followed);
@@ -131,6 +143,7 @@ pub fn reconcile(catalog: &Catalog, survey: &Survey, findings: &Findings) -> Sql
     next.enums = enums_of(&tables);
     record(upstream_mut(&mut next)?, survey, tables, obstacles);
     upstream_mut(&mut next)?.watched = watchlist::reconcile(old, &survey.watched);
+    upstream_mut(&mut next)?.in_transition = in_transition;
     let unchanged = if findings.has_judged_caches {
         unchanged_tables(&next, catalog)?
     } else {
@@ -187,6 +200,10 @@ fn with_irregulars(
     relation
 }
 
+fn numbers(relation: &Relation) -> Vec<i16> {
+    relation.attributes.iter().map(|attribute| attribute.number).collect()
+}
+
 fn numbered(relation: &Relation, number: i16) -> Option<&Attribute> {
     relation.attributes.iter().find(|attribute| attribute.number == number)
 }
@@ -226,7 +243,7 @@ fn column(attribute: &Attribute, relation: &Relation) -> Column {
 
 /// A table that is yet to be copied. The copy learns its own membership of the publication.
 fn fresh(id: TableId, relation: Relation) -> (Followed, Table) {
-    let numbers: Vec<_> = relation.attributes.iter().map(|attribute| attribute.number).collect();
+    let numbers = numbers(&relation);
     let columns = relation.attributes.iter().map(|attribute| column(attribute, &relation));
     let mut key: Vec<_> =
         relation.key.iter().filter_map(|key| numbers.iter().position(|it| it == key)).collect();
@@ -254,8 +271,13 @@ fn carry_on(
     let identity = |it: &Relation| (it.oid, it.storage, it.key.clone());
     let added: Vec<_> =
         relation.attributes.iter().filter(|it| it.number > before.relation.last_number).collect();
-    // A column that came and went unseen, or a name that has moved, makes rows in the stream ambiguous.
+    let has_dropped = before.relation.attributes.len() + added.len() != relation.attributes.len();
+    // The stream does not number a row's columns, and they may have had any names between two surveys. Only
+    // if they have just come, or just gone, does their count say which they are.
     let is_traceable = identity(&before.relation) == identity(relation)
+        && (added.is_empty() || !has_dropped)
+        // A finished copy notices two rows with one key. One that is under way does not.
+        && (before.is_copied || before.relation.key_index == relation.key_index)
         && i32::from(relation.last_number - before.relation.last_number) == added.len() as i32
         && relation.attributes.iter().all(|it| keeps_its_meaning(it, before, table));
     if !is_traceable {

@@ -41,6 +41,13 @@ pub struct Upstream {
     pub automatic: Automatic,
     #[serde(default)]
     pub watched: Watchlist,
+    /// The copies that have gained or lost a column which the stream has yet to pass. Only the follower that
+    /// saw that can read their changes, so the next one copies them again.
+    #[serde(default)]
+    pub in_transition: BTreeSet<TableId>,
+    /// Whether a slot may be made on a server that keeps any amount of log for it.
+    #[serde(default)]
+    pub may_be_unlimited: bool,
     /// Nothing reads it. It keeps its place in the stored catalog.
     #[serde(default)]
     pub pool: Option<u32>,
@@ -218,6 +225,9 @@ pub struct Relation {
     /// rows too, but PostgreSQL lets only such a key stand for the other columns in a `GROUP BY`.
     #[serde(default)]
     pub is_key_primary: bool,
+    /// The oid of the key's index. Between two, the key may not have been unique.
+    #[serde(default)]
+    pub key_index: Option<u32>,
     pub attributes: Vec<Attribute>,
     /// The highest number that a column has ever had.
     pub last_number: i16,

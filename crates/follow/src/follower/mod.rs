@@ -23,6 +23,7 @@ mod start;
 mod stream;
 mod tables;
 mod thrift;
+mod transitions;
 mod watch;
 
 use std::sync::Arc;

@@ -141,6 +141,9 @@ impl Follower {
             }
             self.is_busy = self.reconciled.is_some() && self.apply().await?;
             self.tell();
+            if self.tables.settle(upstream_of(&self.checked.1)?, self.backlog.reached()) {
+                self.reconciled = None;
+            }
             self.nudge().await?;
             if Instant::now() >= self.next_chores {
                 self.do_chores().await?;
@@ -467,10 +470,11 @@ impl Follower {
         catalog: &'c Catalog,
     ) -> SqlResult<Result<Vec<Op>, (&'c Followed, Misfit)>> {
         let (mut translator, mut ops) =
-            (Translator::new(catalog, &self.tables.earlier)?, Vec::new());
+            (Translator::new(catalog, &self.tables.transitions)?, Vec::new());
         for Transaction { xid, changes, spoils, .. } in self.backlog.transactions(batch) {
+            let Some(xid) = *xid else { continue };
             let is_in_copy = |followed: &&Followed| {
-                self.tables.copies.get(&followed.id).zip(*xid).is_some_and(|(it, xid)| it.has(xid))
+                self.tables.copies.get(&followed.id).is_some_and(|it| it.has(xid))
             };
             let mut spoiled = spoils.iter().filter_map(|oid| translator.tables.get(oid).copied());
             if let Some(followed) = spoiled.find(|followed| !is_in_copy(followed)) {
@@ -480,7 +484,7 @@ impl Follower {
             for change in changes {
                 let followed = translator.tables.get(&change.layout.table).copied();
                 if let Some(followed) = followed.filter(|followed| followed.is_copied)
-                    && let Err(misfit) = translator.translate(change, &mut ops)
+                    && let Err(misfit) = translator.translate(xid, change, &mut ops)
                 {
                     return Ok(Err((followed, misfit)));
                 }
@@ -531,7 +535,7 @@ impl Follower {
     /// Lets go of a batch, but for its changes to tables that are being copied.
     fn set_aside(&mut self, batch: Batch, catalog: &Catalog) -> SqlResult<()> {
         self.are_readers_recalled &= !batch.is_whole;
-        let mut translator = Translator::new(catalog, &self.tables.earlier)?;
+        let mut translator = Translator::new(catalog, &self.tables.transitions)?;
         let mut failed = BTreeMap::new();
         for Transaction { xid, changes, .. } in self.backlog.remove(batch) {
             let Some(xid) = xid else { continue };
@@ -543,7 +547,7 @@ impl Follower {
                     continue;
                 };
                 let mut ops = Vec::new();
-                let kept = translator.translate(&change, &mut ops);
+                let kept = translator.translate(xid, &change, &mut ops);
                 let kept = kept.and_then(|()| copy.set_aside(xid, &catalog.tables[&id], ops));
                 failed.extend(kept.err().map(|misfit| (id, misfit)));
             }

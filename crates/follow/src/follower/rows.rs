@@ -1,7 +1,7 @@
 //! Turns the stream's changes into ops for the shards.
 //!
 //! A change names its columns as they were when it was made, which may be before the DDL that the
-//! catalog already shows. So each is matched with a definition that its table has had.
+//! catalog already shows. So each is matched with a definition that it [can have been made under](super::transitions).
 //!
 //! Invariant: every op expects the table to be as PostgreSQL's was, so a copy that has gone astray
 //! is found out, and made again.
@@ -9,11 +9,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tributary_schema::{Catalog, Followed, Relation, Table, TableId};
+use tributary_schema::{Catalog, Followed, Relation, Table};
 use tributary_shard::{Expect, OnDuplicate, Op, Verb};
 use tributary_upstream::{Cell, Change, Layout, Tuple};
 use tributary_value::{Expr, Row, SqlError, SqlResult, Value};
 
+use super::transitions::Transitions;
 use crate::holding::Decoder;
 use crate::upstream_of;
 
@@ -64,20 +65,19 @@ struct Origin {
 }
 
 impl Mapping {
-    /// `earlier` are the definitions that this copy has had before its present one.
+    /// Those of the `definitions` that have the same count of columns have the same columns.
     fn new(
         layout: &Layout,
         followed: &Followed,
         table: Arc<Table>,
-        earlier: &[Relation],
+        definitions: &[Relation],
     ) -> Result<Mapping, Misfit> {
-        let mut readings = earlier.iter().chain([&followed.relation]).filter_map(|relation| {
+        let numbers = definitions.iter().find_map(|relation| {
             let sent = relation.attributes.iter().filter(|attribute| !attribute.is_generated);
             let columns = layout.columns.iter().map(|(name, ty)| (name, *ty));
             let fits = sent.clone().map(|it| (&it.name, it.declared)).eq(columns);
             fits.then(|| sent.map(|attribute| attribute.number).collect::<Vec<_>>())
         });
-        let numbers = readings.next().filter(|first| readings.all(|other| other == *first));
         let numbers = numbers.ok_or(Misfit::Lost("its columns changed too quickly".into()))?;
         let source = |column| {
             let attribute = followed.attribute(column)?;
@@ -161,32 +161,37 @@ impl Mapping {
 /// Turns changes into ops under one catalog.
 pub struct Translator<'c, 'e> {
     catalog: &'c Catalog,
-    earlier: &'e BTreeMap<TableId, Vec<Relation>>,
+    transitions: &'e Transitions,
     /// By oid.
     pub tables: BTreeMap<u32, &'c Followed>,
-    mappings: BTreeMap<u32, (Arc<Layout>, Mapping)>,
+    /// Each with the layout and the definitions that it is for.
+    mappings: BTreeMap<u32, (Arc<Layout>, &'e [Relation], Mapping)>,
 }
 
-impl<'c, 'e> Translator<'c, 'e> {
-    pub fn new(
-        catalog: &'c Catalog,
-        earlier: &'e BTreeMap<TableId, Vec<Relation>>,
-    ) -> SqlResult<Self> {
+impl<'c: 'e, 'e> Translator<'c, 'e> {
+    pub fn new(catalog: &'c Catalog, transitions: &'e Transitions) -> SqlResult<Self> {
         let tables =
             upstream_of(catalog)?.tables.values().map(|it| (it.relation.oid, it)).collect();
-        Ok(Translator { catalog, earlier, tables, mappings: BTreeMap::new() })
+        Ok(Translator { catalog, transitions, tables, mappings: BTreeMap::new() })
     }
 
-    pub fn translate(&mut self, change: &Change, ops: &mut Vec<Op>) -> Result<(), Misfit> {
+    /// For a change of the transaction `xid`.
+    pub fn translate(
+        &mut self,
+        xid: u32,
+        change: &Change,
+        ops: &mut Vec<Op>,
+    ) -> Result<(), Misfit> {
         let (layout, oid) = (&change.layout, change.layout.table);
-        if !self.mappings.get(&oid).is_some_and(|(known, _)| Arc::ptr_eq(known, layout)) {
-            let followed =
-                self.tables.get(&oid).ok_or(Misfit::Lost("it is not followed".into()))?;
+        let followed =
+            *self.tables.get(&oid).ok_or_else(|| Misfit::Lost("it is not followed".into()))?;
+        let definitions = self.transitions.definitions(followed, xid);
+        let known = self.mappings.get(&oid);
+        if !known.is_some_and(|it| Arc::ptr_eq(&it.0, layout) && std::ptr::eq(it.1, definitions)) {
             let table = self.catalog.tables[&followed.id].clone();
-            let earlier = self.earlier.get(&followed.id).map_or(&[][..], Vec::as_slice);
-            self.mappings
-                .insert(oid, (layout.clone(), Mapping::new(layout, followed, table, earlier)?));
+            let mapping = Mapping::new(layout, followed, table, definitions)?;
+            self.mappings.insert(oid, (layout.clone(), definitions, mapping));
         }
-        self.mappings[&oid].1.ops(change, ops)
+        self.mappings[&oid].2.ops(change, ops)
     }
 }

@@ -45,7 +45,7 @@ const SLOT_POLL: Duration = Duration::from_millis(20);
 /// Only a new slot gets past it.
 const STREAM_ATTEMPTS: u32 = 3;
 /// Part of the lineage, so that copies which were kept under earlier rules are made again.
-const RULES: u32 = 3;
+const RULES: u32 = 4;
 
 /// The rows that say who follows, and how much of the stream has been applied. The first has the
 /// term and the place, the second the last commit, and the third how many more there are: one for

@@ -1,6 +1,6 @@
 //! What the follower knows of the tables beyond what the catalog says.
 //!
-//! Invariant: none of it is needed after a change of follower. Copies that were under way begin again.
+//! Invariant: none of it is needed after a change of follower. Copies that were under way or in transition begin again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,16 +8,15 @@ use std::time::Duration;
 
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
-use tributary_schema::{Catalog, Relation, TableId, Upstream};
+use tributary_schema::{Catalog, TableId, Upstream};
 use tributary_value::SqlResult;
 
 use super::copy::{Copy, CopyResult};
+use super::transitions::Transitions;
 use crate::catalog::Findings;
 use crate::survey::Probe;
 use crate::{Node, upstream_of};
 
-/// Definitions that are remembered for each table. The stream is seldom more than one behind.
-const HISTORY: usize = 16;
 /// A copy that fails is tried again after this long, which doubles until all have succeeded.
 const SETBACK: Duration = Duration::from_secs(1);
 /// Each attempt reads the whole table, so a hopeless one must be rare.
@@ -29,7 +28,7 @@ pub struct Tables {
     pub findings: Findings,
     pub copies: BTreeMap<TableId, Copy>,
     pub outcomes: (mpsc::UnboundedSender<CopyResult>, mpsc::UnboundedReceiver<CopyResult>),
-    pub earlier: BTreeMap<TableId, Vec<Relation>>,
+    pub transitions: Transitions,
     turns: Arc<Semaphore>,
     setbacks_end: Instant,
     next_setback: Duration,
@@ -40,12 +39,15 @@ impl Tables {
         let unfinished = upstream.tables.values().filter(|table| !table.is_copied);
         Tables {
             findings: Findings {
-                spoiled: unfinished.map(|it| it.id).collect(),
+                spoiled: unfinished
+                    .map(|it| it.id)
+                    .chain(upstream.in_transition.iter().copied())
+                    .collect(),
                 ..Findings::default()
             },
             copies: BTreeMap::new(),
             outcomes: mpsc::unbounded_channel(),
-            earlier: BTreeMap::new(),
+            transitions: Transitions::default(),
             turns: Arc::new(Semaphore::new(COPIES_AT_ONCE)),
             setbacks_end: Instant::now(),
             next_setback: SETBACK,
@@ -63,6 +65,13 @@ impl Tables {
     pub fn end_setbacks(&mut self) -> bool {
         Instant::now() >= self.setbacks_end
             && !std::mem::take(&mut self.findings.setbacks).is_empty()
+    }
+
+    /// Returns whether the catalog has to be told that some copy is no longer in transition.
+    pub fn settle(&mut self, upstream: &Upstream, reached: Instant) -> bool {
+        self.transitions.pass(reached);
+        self.findings.settled = self.transitions.settled(&upstream.in_transition);
+        !self.findings.settled.is_empty()
     }
 
     /// Whether a copy needs a later cut than one that was asked for at `moment`.
@@ -94,17 +103,12 @@ impl Tables {
         self.findings.spoiled.clear();
         self.findings.copied.clear();
         self.copies.retain(|id, _| catalog.tables.contains_key(id));
-        self.earlier.retain(|id, _| catalog.tables.contains_key(id));
+        self.findings.settled.clear();
         let is_copying = |name: &String| tables.get(name).is_some_and(|it| !it.is_copied);
         node.desk.report.lock().copies.retain(|name, _| is_copying(name));
         for (name, followed) in tables {
-            let before = old.tables.get(name).filter(|before| before.id == followed.id);
-            if let Some(before) =
-                before.filter(|it| it.relation.attributes != followed.relation.attributes)
-            {
-                let earlier = self.earlier.entry(followed.id).or_default();
-                earlier.drain(..earlier.len().saturating_sub(HISTORY));
-                earlier.push(before.relation.clone());
+            if let Some(before) = old.tables.get(name).filter(|before| before.id == followed.id) {
+                self.transitions.note(before, followed, &probe.snapshot);
             }
             if !followed.is_copied && !self.copies.contains_key(&followed.id) {
                 let (snapshot, done) = (probe.snapshot.clone(), self.outcomes.0.clone());

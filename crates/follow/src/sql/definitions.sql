@@ -9,11 +9,10 @@ identified_by_generated (oid) AS NOT MATERIALIZED (
     WHERE attgenerated <> '' AND NOT attisdropped AND relreplident = 'f'
         AND current_setting('server_version_num')::int >= 180000),
 tables AS (
-    SELECT c.*, m.oid AS membership, is_partial,
-        (SELECT (indkey::int2[])[0:indnkeyatts - 1] FROM pg_index
-         WHERE indrelid = c.oid AND indisvalid AND indimmediate
-            AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END) AS key
+    SELECT c.*, m.oid AS membership, is_partial, (indkey::int2[])[0:indnkeyatts - 1] AS key, indexrelid AS key_index
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace LEFT JOIN members m ON prrelid = c.oid
+    LEFT JOIN pg_index ON indrelid = c.oid AND indisvalid AND indimmediate
+        AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END
     WHERE nspname = 'public' AND relname = ANY($1) AND relkind IN ('r', 'p', 'v', 'm', 'f')),
 -- Each column with its type, and then with the type beneath each domain.
 layers AS (
@@ -113,7 +112,7 @@ SELECT json_build_object(
                     AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END)),
     'relations', coalesce(json_object_agg(relname, json_build_object(
         'oid', oid::int8, 'name', relname, 'storage', relfilenode::int8, 'membership', membership::int8,
-        'key', coalesce(key, '{}'), 'last_number', relnatts,
+        'key', coalesce(key, '{}'), 'key_index', key_index::int8, 'last_number', relnatts,
         'is_key_primary', EXISTS (SELECT FROM pg_index WHERE indrelid = tables.oid
             AND indisprimary AND indimmediate AND (indkey::int2[])[0:indnkeyatts - 1] <@ key),
         'obstacle', CASE

@@ -223,6 +223,14 @@ async fn what_spoils_the_pieces_so_far_starts_the_copy_again() {
 }
 
 #[tokio::test]
+async fn keys_that_are_renumbered_without_their_index_lose_no_row_of_a_copy() {
+    let scene = Scene::new(&format!("{TABLE}; ALTER TABLE t REPLICA IDENTITY FULL")).await;
+    let renumber = "DELETE FROM t WHERE id = 6; ALTER TABLE t DROP CONSTRAINT t_pkey;
+        UPDATE t SET id = id + 1 WHERE id <= 5; ALTER TABLE t ADD PRIMARY KEY (id)";
+    scene.copy_through(TOTALS, &[renumber]).await;
+}
+
+#[tokio::test]
 async fn a_copy_goes_on_after_any_key_and_minds_its_collation() {
     let table = r"CREATE TYPE mood AS ENUM ('z', 'a'); CREATE DOMAIN feeling AS mood;
         CREATE TABLE t (n int, pad text, name varchar(20), mood feeling, PRIMARY KEY (mood, name));

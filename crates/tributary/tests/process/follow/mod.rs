@@ -29,6 +29,7 @@ mod silence;
 mod stream;
 mod switches;
 mod tampered;
+mod transitions;
 
 use std::time::{Duration, Instant};
 

@@ -1,0 +1,49 @@
+//! A change is applied only under a definition that is certain.
+
+use super::parts::with_sender_behind;
+use super::{Pair, answer, run, until};
+
+const ROWS: &str = "SELECT * FROM t ORDER BY id";
+
+async fn with_table() -> Pair {
+    let pair = Pair::start(1).await;
+    let table = "CREATE TABLE t (id int PRIMARY KEY, state text); INSERT INTO t VALUES (1, 'old')";
+    run(&pair.through(0, "app").await, &format!("{table}; CREATE CACHE c AS {ROWS}")).await;
+    pair
+}
+
+#[tokio::test]
+async fn a_column_that_is_filled_under_a_dropped_ones_name_has_its_values() {
+    let fill = "ALTER TABLE t ADD state text DEFAULT 'unpaid'; UPDATE t SET state = 'paid';
+        ALTER TABLE t RENAME state TO status";
+    let drop = "ALTER TABLE t DROP state";
+    for steps in [[drop, fill], ["", &format!("{drop}; {fill}")]] {
+        let pair = with_table().await;
+        let client = pair.through(0, "app").await;
+        for step in steps {
+            run(&client, step).await;
+            pair.agree(&client, ROWS).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_new_follower_gives_no_old_value_to_a_column_that_took_its_name() {
+    let pair = with_table().await;
+    let (admin, client) = (pair.direct("postgres").await, pair.through(0, "app").await);
+    // Whether this can be bound shows which definition the catalog has.
+    run(&client, "CREATE CACHE named AS SELECT state FROM t").await;
+    let has_state = async || !answer(&client, "SHOW CACHES").await.contains("upstream: column");
+    let migrate = async {
+        run(&admin, "INSERT INTO t VALUES (2, 'revoked')").await;
+        run(&admin, "ALTER TABLE t RENAME state TO spare").await;
+        until("the name to go", async || !has_state().await).await;
+        run(&admin, "ALTER TABLE t ADD state text").await;
+        until("the name to return", &has_state).await;
+        pair.cluster.down();
+        run(&admin, "ALTER TABLE t DROP spare").await;
+    };
+    with_sender_behind(&pair, migrate).await;
+    pair.cluster.up();
+    pair.expect_cached(&pair.through(0, "app").await, ROWS, "1|NULL;2|NULL").await;
+}
