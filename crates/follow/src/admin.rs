@@ -148,6 +148,7 @@ async fn start(node: Arc<Node>, Start { server, choices }: Start) -> SqlResult<V
 
 fn choose(mut catalog: Catalog, choices: &Choices) -> SqlResult<Catalog> {
     let upstream = upstream_mut(&mut catalog)?;
+    upstream.may_be_unlimited |= choices.may_be_unlimited;
     let Automatic { is_on, excluded, .. } = &mut upstream.automatic;
     choices.include.iter().for_each(|name| _ = excluded.remove(&Automatic::spelling(name)));
     excluded.extend(choices.exclude.iter().map(|name| Automatic::spelling(name)));

@@ -10,6 +10,8 @@ mod barriers;
 mod copy;
 mod flush;
 mod herald;
+mod labels;
+mod leaving;
 mod load;
 mod pace;
 mod pieces;
@@ -62,6 +64,7 @@ pub struct Desk {
     /// The address of a host that has been promoted while ours cannot be followed.
     promoted: Mutex<Option<String>>,
     takings: thrift::Takings,
+    renewals: labels::Renewals,
     pace: pace::Pace,
     /// How often PostgreSQL has failed to send the stream since the position last moved.
     stream_failures: AtomicU32,
@@ -202,7 +205,10 @@ async fn relieve_the_stranded(node: &Node) {
 async fn keep_following(node: &Arc<Node>) {
     let mut last = None;
     loop {
-        let Err(error) = async { start::start(node).await?.run().await }.await;
+        let error = tokio::select! {
+            Err(error) = async { start::start(node).await?.run().await } => error,
+            error = leaving::until_shutdown(node) => error,
+        };
         let had_started = {
             let mut report = node.desk.report.lock();
             report.copies.clear();

@@ -22,6 +22,7 @@ use tributary_schema::{Attribute, Followed, Relation, Table};
 use tributary_upstream::{Connection, Rows, Snapshot, copied_fields, identifier, literal};
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Value, row};
 
+use super::labels;
 use super::load::{BATCH_ROWS, Load};
 use super::publishing::await_stream;
 use super::rows::Misfit;
@@ -232,6 +233,10 @@ impl Reader {
             surveyor.connection.query("COMMIT").await?;
         }
         await_stream(&mut surveyor.connection, &self.slot, (self.table.id, &self.name)).await?;
+        let has_enum = self.followed()?.relation.attributes.iter().any(|it| it.labels.is_some());
+        if has_enum && labels::may_go_stale(&self.node, &mut surveyor.connection).await? {
+            self.node.desk.renewals.ask().await?;
+        }
         Ok(membership.ok_or_else(changed)?)
     }
 

@@ -35,7 +35,7 @@ pub async fn await_stream(
 
 /// Before the releases of May 2025, a transaction that was open while a table was published could
 /// leave the WAL sender thinking that it is not, after which it sent none of the table's changes.
-fn forgets_new_members(version: u32) -> bool {
+pub fn forgets_new_members(version: u32) -> bool {
     let fixes = [130_021, 140_018, 150_013, 160_009, 170_005];
     fixes.iter().any(|fix| version / 10_000 == fix / 10_000 && version < *fix)
 }

@@ -23,9 +23,10 @@ use super::backlog::{Backlog, Batch, Cut, Mark};
 use super::barriers::Barriers;
 use super::copy::CopyResult;
 use super::flush::FLUSH;
+use super::leaving::check_database;
 use super::publisher::publish_watched;
 use super::rows::{Misfit, Translator};
-use super::slot::Slot;
+use super::slot::{Slot, reopen};
 use super::start::{Bookmark, WRITE_PATIENCE, mark_lineage, promptly, slot_bytes};
 use super::stream::{Stream, Transaction};
 use super::tables::Tables;
@@ -145,6 +146,7 @@ impl Follower {
                 self.reconciled = None;
             }
             self.nudge().await?;
+            self.renew_sender().await?;
             if Instant::now() >= self.next_chores {
                 self.do_chores().await?;
             }
@@ -243,8 +245,21 @@ impl Follower {
         Ok(())
     }
 
+    /// For the copies that [have asked](super::labels).
+    async fn renew_sender(&mut self) -> SqlResult<()> {
+        let askers = self.node.desk.renewals.take_due(self.backlog.reached());
+        if !askers.is_empty() {
+            let (connection, from) = (&mut self.surveyor.connection, self.backlog.applied().lsn);
+            self.stream = reopen(&self.node, connection, &self.stream, from, None).await?;
+            self.backlog.rewind();
+            askers.into_iter().for_each(|it| _ = it.send(()));
+        }
+        Ok(())
+    }
+
     async fn do_chores(&mut self) -> SqlResult<()> {
         self.next_chores = Instant::now() + CHORES;
+        promptly(check_database(&mut self.surveyor.connection)).await?;
         if self.store_position().await? {
             let connection = &mut self.surveyor.connection;
             let released =

@@ -22,15 +22,16 @@ use tributary_epoch::Epoch;
 use tributary_schema::{Catalog, Server, Table, Upsert};
 use tributary_shard::{OnDuplicate, Op, Verb};
 use tributary_upstream::{Commit, Connection, Lsn, Replication};
-use tributary_value::{Expr, Row, SqlError, SqlResult, Value};
+use tributary_value::{Expr, Row, SqlError, SqlResult, SqlState, Value};
 
 use super::backlog::{Held, Mark};
 use super::flush::FLUSH;
 use super::pieces::session_prefix;
 use super::publishing::outlast_transactions;
 use super::rounds::Follower;
+use super::slot::reopen;
 use super::stream::{Stream, Transaction};
-use super::superseded;
+use super::{labels, superseded};
 use crate::failover::History;
 use crate::survey::Surveyor;
 use crate::{Node, catalog, slot_name, upstream_mut, upstream_of};
@@ -187,6 +188,9 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
     let from = match resumed {
         Some(confirmed) => confirmed,
         None => {
+            if !upstream.may_be_unlimited {
+                promptly(check_limit(&mut surveyor.connection, &name)).await?;
+            }
             tracing::info!(slot = name, "making a new slot; all tables will be copied");
             // The lineage has only the history until the position belongs to the new slot.
             begin_lineage(node, term, &format!("{system}/{timeline}")).await?;
@@ -210,9 +214,19 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
         // Standbys that are set up for it then keep a copy of the slot.
         promptly(replication.query(&format!("ALTER_REPLICATION_SLOT {name} (FAILOVER)"))).await?;
     }
-    let replication = promptly(Replication::start(replication, &name, from)).await?;
+    let replication = promptly(Replication::start(replication, &name, from)).await;
+    // That is how PostgreSQL says that a slot can no longer be read.
+    let replication = replication.inspect_err(|error| {
+        let is_spent = error.state == SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE;
+        node.desk.stream_failures.fetch_add(is_spent.into(), Relaxed);
+    })?;
     let mut stream = Stream::start(node, replication, end, Arc::default());
-    let pending = verify_history(node, &mut stream, from, &position).await?;
+    let mut pending = verify_history(node, &mut stream, from, &position).await?;
+    let connection = &mut surveyor.connection;
+    if from != position.mark.lsn && promptly(labels::may_go_stale(node, connection)).await? {
+        pending.truncate(position.mark.held.len());
+        stream = reopen(node, connection, &stream, position.mark.lsn, None).await?;
+    }
     if is_promoted && resumed.is_some() {
         rename_lineage(node, term, &format!("{}@{origin}", lineage(&publication)), |it| {
             Ok(it.clone())
@@ -222,6 +236,21 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
     tracing::info!(slot = name, from = %position.mark.lsn, "following PostgreSQL");
     node.desk.report.lock().trouble = None;
     Follower::new(node.clone(), surveyor, publication, stream, pending, position, epoch)
+}
+
+/// Fails if a slot would be a new risk to the server's disk. A promoted standby has settings of its own.
+async fn check_limit(connection: &mut Connection, name: &str) -> SqlResult<()> {
+    let unlimited = format!(
+        "SELECT WHERE current_setting('max_slot_wal_keep_size') = '-1'
+         AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '{name}')"
+    );
+    if connection.query(&unlimited).await?.is_empty() {
+        return Ok(());
+    }
+    Err(SqlError::refused(
+        "a slot would keep PostgreSQL's log without limit; set max_slot_wal_keep_size, \
+         or run tributary follow with --unlimited-slot",
+    ))
 }
 
 /// A connection for replication, to the very server that `connection` is to.
@@ -386,10 +415,11 @@ pub async fn slot_bytes(connection: &mut Connection, name: &str) -> SqlResult<Op
 }
 
 /// Ends any connection that is using the slot, such as that of a follower that is paused. Returns
-/// how far the slot is confirmed, if it exists and can still be read.
+/// how far the slot is confirmed, if it exists and can still be read in this database.
 pub async fn free_slot(connection: &mut Connection, name: &str) -> SqlResult<Option<Lsn>> {
     let sql = format!(
-        "SELECT pg_terminate_backend(active_pid), CASE WHEN wal_status <> 'lost' THEN confirmed_flush_lsn END
+        "SELECT pg_terminate_backend(active_pid),
+            CASE WHEN wal_status <> 'lost' AND database = current_database() THEN confirmed_flush_lsn END
          FROM pg_replication_slots WHERE slot_name = '{name}'"
     );
     loop {

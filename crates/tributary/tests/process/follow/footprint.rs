@@ -1,8 +1,11 @@
 //! What the follower's own sessions and its slot leave in PostgreSQL, and whom they hold up.
 
-use super::operations::{READ, TABLE};
+use tributary_testkit::Postgres;
+
+use super::failover::Failover;
+use super::operations::{READ, TABLE, tool};
 use super::{Pair, answer, run, until};
-use crate::cluster::succeed;
+use crate::cluster::{connect, succeed};
 
 #[tokio::test]
 async fn a_followed_database_can_be_frozen() {
@@ -44,4 +47,103 @@ async fn flushing_the_log_runs_no_ddl_and_makes_no_object() {
         pair.expect_cached(&client, READ, &n.to_string()).await;
     }
     assert_eq!(next_oid().await, before + 1);
+}
+
+#[tokio::test]
+async fn a_promoted_standby_gets_no_slot_without_a_limit() {
+    let (mut pair, mut failover) = Failover::start(1).await;
+    failover.copy(&pair);
+    failover.other.shell("echo max_slot_wal_keep_size = -1 >> data/postgresql.auto.conf");
+    pair.postgres.stop();
+    failover.other.resume();
+    let admin = failover.promote(&mut pair).await;
+    failover.lead_to(&pair.postgres);
+    until("the reason", async || {
+        assert_eq!(answer(&admin, "SELECT count(*) FROM pg_replication_slots").await, "0");
+        succeed(&mut tool(&pair.cluster, "status")).contains("max_slot_wal_keep_size")
+    })
+    .await;
+    run(&admin, "ALTER SYSTEM SET max_slot_wal_keep_size = '1GB'").await;
+    run(&admin, "SELECT pg_reload_conf()").await;
+    pair.expect_cached(&pair.through(0, "app").await, READ, "0").await;
+}
+
+#[tokio::test]
+async fn a_database_can_be_cloned_and_swapped_for_its_clone_which_is_then_followed() {
+    let pair = Pair::start(1).await;
+    let admin = connect(&pair.postgres.connection_string()).await.unwrap();
+    run(&pair.through(0, "app").await, TABLE).await;
+    run(&admin, "CREATE DATABASE saved TEMPLATE app OWNER app").await;
+    run(&pair.through(0, "app").await, "UPDATE t SET n = 1").await;
+    pair.expect_cached(&pair.through(0, "app").await, READ, "1").await;
+    run(&admin, "ALTER DATABASE app RENAME TO broken; ALTER DATABASE saved RENAME TO app").await;
+    pair.expect_cached(&pair.through(0, "app").await, READ, "0").await;
+}
+
+#[tokio::test]
+async fn a_smart_shutdown_ends() {
+    let pair = Pair::start(1).await;
+    pair.postgres.shell(&format!("{} stop -D data -m smart", Postgres::binary("pg_ctl").display()));
+}
+
+#[tokio::test]
+async fn a_follower_that_waits_for_its_slot_takes_up_a_new_address() {
+    let (pair, other) = (Pair::start(1).await, Pair::prepare(1, "").await);
+    let (admin, forgotten) = (pair.direct("postgres").await, pair.direct("app").await);
+    run(&forgotten, "BEGIN; SELECT txid_current()").await;
+    let name = answer(&admin, "SELECT pubname FROM pg_publication").await;
+    run(&admin, &format!("DROP PUBLICATION {name}")).await;
+    until("the slot to wait", async || {
+        succeed(&mut tool(&pair.cluster, "status")).contains("slot waits")
+    })
+    .await;
+    succeed(tool(&pair.cluster, "follow").arg(other.upstream_url("follower")));
+    let admin = other.direct("postgres").await;
+    until("a stream", async || {
+        answer(&admin, "SELECT active FROM pg_replication_slots").await == "t"
+    })
+    .await;
+}
+
+/// With `*` as the synchronous standbys, so that the slot is moved by a query.
+async fn with_any_standby() -> Pair {
+    let pair = Pair::start(1).await;
+    let admin = pair.direct("postgres").await;
+    run(&pair.through(0, "app").await, TABLE).await;
+    run(&admin, "ALTER SYSTEM SET synchronous_commit = local").await;
+    run(&admin, "ALTER SYSTEM SET synchronous_standby_names = '*'").await;
+    run(&admin, "SELECT pg_reload_conf()").await;
+    pair
+}
+
+#[tokio::test]
+async fn a_slow_advance_of_the_slot_does_not_put_off_the_next() {
+    let pair = with_any_standby().await;
+    let admin = pair.direct("postgres").await;
+    let slow = "ALTER FUNCTION pg_replication_slot_advance RENAME TO pg_advance;
+        CREATE FUNCTION pg_catalog.pg_replication_slot_advance(name, pg_lsn) RETURNS pg_lsn LANGUAGE sql
+        AS 'SELECT pg_sleep(3); SELECT end_lsn FROM pg_advance($1, $2)'";
+    run(&admin, slow).await;
+    for _ in 0..2 {
+        let end =
+            answer(&admin, "UPDATE t SET n = n + 1 RETURNING pg_current_wal_insert_lsn()").await;
+        let is_past = format!("SELECT confirmed_flush_lsn >= '{end}' FROM pg_replication_slots");
+        until("the slot to advance", async || answer(&admin, &is_past).await == "t").await;
+    }
+}
+
+/// It can fail only on PostgreSQL 17 or later.
+#[tokio::test]
+async fn the_follower_waits_in_no_query_for_a_standby_that_is_down() {
+    let pair = with_any_standby().await;
+    let admin = pair.direct("postgres").await;
+    if answer(&admin, "SHOW server_version_num").await.as_str() < "17" {
+        return;
+    }
+    run(&admin, "SELECT pg_create_physical_replication_slot('standby', true)").await;
+    run(&pair.through(0, "app").await, "UPDATE t SET n = 1").await;
+    run(&admin, "ALTER SYSTEM SET synchronized_standby_slots = 'standby'").await;
+    // Longer than the follower leaves between advances.
+    run(&admin, "SELECT pg_reload_conf(), pg_sleep(13); SET lock_timeout = '20s'").await;
+    run(&admin, "CREATE INDEX CONCURRENTLY ON t (n)").await;
 }

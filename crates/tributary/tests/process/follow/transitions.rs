@@ -47,3 +47,19 @@ async fn a_new_follower_gives_no_old_value_to_a_column_that_took_its_name() {
     pair.cluster.up();
     pair.expect_cached(&pair.through(0, "app").await, ROWS, "1|NULL;2|NULL").await;
 }
+
+/// It can fail only on a release from before May 2025.
+#[tokio::test]
+async fn labels_that_are_renamed_beside_an_open_transaction_do_not_stay_in_the_stream() {
+    let pair = Pair::start(1).await;
+    let (client, open) = (pair.through(0, "app").await, pair.direct("app").await);
+    let table =
+        "CREATE TYPE plan AS ENUM ('basic', 'pro'); CREATE TABLE t (id int PRIMARY KEY, plan plan)";
+    run(&client, &format!("{table}; CREATE CACHE c AS {ROWS}")).await;
+    run(&open, "BEGIN; INSERT INTO t VALUES (1, 'pro')").await;
+    run(&client, "ALTER TYPE plan RENAME VALUE 'pro' TO 'top'; ALTER TYPE plan RENAME VALUE 'basic' TO 'pro'").await;
+    run(&open, "COMMIT").await;
+    pair.expect_cached(&pair.through(0, "app").await, ROWS, "1|top").await;
+    run(&client, "INSERT INTO t VALUES (2, 'top')").await;
+    pair.expect_cached(&client, ROWS, "1|top;2|top").await;
+}
