@@ -13,7 +13,9 @@ use tributary_schema::{
 };
 use tributary_sql::Needs;
 use tributary_value::planning::{self, Limits};
-use tributary_value::{ArrayOp, Comparison, Expr, Function, PatternOp, TextOp, Type, Zone};
+use tributary_value::{
+    ArrayOp, Comparison, Expr, Function, PatternOp, SqlState, TextOp, Type, Value, Zone,
+};
 
 use crate::holding::{Holding, limitation, stored_type};
 
@@ -321,6 +323,7 @@ impl<'a> Tracer<'a> {
         if matches!(function, Function::Greatest | Function::Least) {
             return self.ordered(args);
         }
+        check_pattern(function, args)?;
         let trace = self.operands(args)?;
         match function {
             Function::Pattern(Like) => Ok(Trace::default()),
@@ -365,6 +368,23 @@ impl<'a> Tracer<'a> {
             _ => Ok(Trace { is_text: true, ..trace }),
         }
     }
+}
+
+/// A pattern or a template that Tributary lacks is refused only when a row reaches it, so it is tried on a blank one.
+fn check_pattern(function: Function, args: &[Expr]) -> Checked<()> {
+    if !matches!(function, Function::Pattern(_) | Function::Template(_)) {
+        return Ok(());
+    }
+    // A blank of the wrong type fails in another way.
+    for blank in [Value::text(""), Value::Timestamp(0)] {
+        let values = args.iter().map(|arg| Expr::Const(arg.as_const().unwrap_or(&blank).clone()));
+        if let Err(error) = Expr::Call(function, values.collect()).eval(&[], &Default::default())
+            && error.state == SqlState::NOT_SUPPORTED
+        {
+            return Err(error.message);
+        }
+    }
+    Ok(())
 }
 
 fn zone_named(name: &Expr) -> Option<Zone> {

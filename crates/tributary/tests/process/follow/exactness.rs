@@ -479,3 +479,21 @@ async fn no_cache_answers_a_query_that_backslash_quote_forbids() {
     pair.expect_cached(&client, "SELECT id FROM t WHERE label = 'it''s'", "1").await;
     assert_eq!(answer(&client, ESCAPED).await, "22P06");
 }
+
+#[tokio::test]
+async fn a_cache_whose_constant_pattern_is_lacking_is_not_said_to_serve() {
+    let pair = Pair::start(1).await;
+    let client = pair.through(0, "app").await;
+    let table = "CREATE TABLE notes (id int PRIMARY KEY, day timestamp, body text);
+        INSERT INTO notes VALUES (1, '2024-01-01', 'a b'); CREATE CACHE plain AS SELECT id FROM notes";
+    run(&client, table).await;
+    for (name, what, expected, reason) in [
+        ("a", "to_char(day, 'DDth')", "01st", "to_char with"),
+        ("b", r"body ~ '\ya\y'", "t", "regular expression"),
+        ("c", "format('%I', body)", "\"a b\"", "format() specifier"),
+    ] {
+        let sql = format!("SELECT {what} FROM notes WHERE id = 1");
+        run(&client, &format!("CREATE CACHE {name} AS {sql}")).await;
+        pair.expect_relayed(&client, &sql, expected, reason).await;
+    }
+}
