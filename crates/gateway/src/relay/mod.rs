@@ -289,6 +289,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
 
     async fn run(&mut self) -> Result<std::convert::Infallible, Ended> {
         loop {
+            self.check_address()?;
             let taken = self.take_replies();
             if let Some(need) = self.owed.take() {
                 Box::pin(self.freshness().await_everywhere(need)).await;

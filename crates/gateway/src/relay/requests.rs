@@ -67,21 +67,23 @@ impl<C: Client> RelayedSession<'_, C> {
             && matches!(self.requests.buffer.first(), Some(b'B'..=b'F' | b'P' | b'Q'))
     }
 
-    /// Ends a session whose server is no longer the one that is followed. Nobody else would see its writes.
+    /// Ends a session whose server is no longer the one that is followed. Nobody else would see its writes,
+    /// so it may neither send another nor be told of one.
     pub(super) fn check_address(&mut self) -> Result<(), Ended> {
         let cluster = &self.shared().cluster;
-        if self.requests.buffer.is_empty() || self.address_checked == cluster.catalog_version() {
+        if self.address_checked == cluster.catalog_version() {
             return Ok(());
         }
         let catalog = cluster.catalog();
         if catalog.upstream.as_ref().is_none_or(|upstream| upstream.server.is_at(self.server)) {
             self.address_checked = catalog.version;
-        } else if self.talk.is_idle() && self.replies.passing == 0 {
+            return Ok(());
+        }
+        if self.replies.passing == 0 {
             let message = "the cluster has been given another address for PostgreSQL";
             self.out.fatal(&SqlError::new(SqlState::ADMIN_SHUTDOWN, message));
-            return Err(Ended);
         }
-        Ok(())
+        Err(Ended)
     }
 
     fn next_batch(&self) -> Result<Next, Ended> {

@@ -83,7 +83,9 @@ async fn a_database_can_be_cloned_and_swapped_for_its_clone_which_is_then_follow
 #[tokio::test]
 async fn a_smart_shutdown_ends() {
     let pair = Pair::start(1).await;
-    pair.postgres.shell(&format!("{} stop -D data -m smart", Postgres::binary("pg_ctl").display()));
+    let pg_ctl = Postgres::binary("pg_ctl");
+    pair.postgres.shell(&format!("{} stop -D data -m smart --no-wait", pg_ctl.display()));
+    until("the end", async || pair.postgres.log().contains("database system is shut down")).await;
 }
 
 #[tokio::test]
