@@ -30,7 +30,12 @@ pub(crate) fn unready(message: impl Into<String>) -> SqlError {
 
 /// Fails with all that keeps the server from being followed, each with its remedy. Otherwise it
 /// returns advice. What `slot` already has is not asked for again.
-async fn check(server: &Server, slot: &str, needs_limit: bool) -> SqlResult<Vec<String>> {
+async fn check(
+    server: &Server,
+    slot: &str,
+    needs_limit: bool,
+    is_new_role: bool,
+) -> SqlResult<Vec<String>> {
     let mut connection = Connection::open(server).await?;
     let sql = include_str!("sql/requirements.sql").replace("$1", &literal(slot));
     let (mut faults, mut advice) = (Vec::new(), Vec::new());
@@ -38,6 +43,7 @@ async fn check(server: &Server, slot: &str, needs_limit: bool) -> SqlResult<Vec<
         let [Some(kind), Some(text)] = &row[..] else { continue };
         match &**kind {
             "fault" => faults.push(text.clone()),
+            "unowned" if is_new_role => faults.push(text.clone()),
             "unlimited" if needs_limit => {
                 faults.push(format!("{text}\n  Or give --unlimited-slot, to take that risk."))
             }
@@ -66,8 +72,8 @@ pub async fn follow(
     ask(host, peer, Start { server, choices }).await?
 }
 
-/// For `tributary unfollow`: has the node at `peer` end the following of PostgreSQL.
-pub async fn unfollow(host: &Host, peer: &Address) -> SqlResult<()> {
+/// For `tributary unfollow`: has the node at `peer` end the following of PostgreSQL. It returns advice.
+pub async fn unfollow(host: &Host, peer: &Address) -> SqlResult<Vec<String>> {
     ask(host, peer, Stop).await?
 }
 
@@ -105,7 +111,9 @@ async fn start(node: Arc<Node>, Start { server, choices }: Start) -> SqlResult<V
     let old = node.cluster.catalog().upstream.clone();
     let server = failover::choose_primary(server, old.as_deref()).await?;
     let needs_limit = old.is_none() && !choices.may_be_unlimited;
-    let mut advice = check(&server, &slot_name(node.cluster.id()), needs_limit).await?;
+    let is_new_role = old.as_ref().is_some_and(|old| old.server.user != server.user);
+    let mut advice =
+        check(&server, &slot_name(node.cluster.id()), needs_limit, is_new_role).await?;
     if let Some(old) = old.as_ref().filter(|old| !old.server.is_at(&server)) {
         advice.extend(failover::check_move(&node, old, &server).await?);
         let (Server { host, port, .. }, name) = (&old.server, slot_name(node.cluster.id()));
@@ -180,7 +188,7 @@ fn is_empty(catalog: &Catalog) -> bool {
     !has_tables && catalog.views.is_empty() && catalog.caches.is_empty()
 }
 
-async fn stop(node: &Node) -> SqlResult<()> {
+async fn stop(node: &Node) -> SqlResult<Vec<String>> {
     let server = upstream_of(&node.cluster.catalog())?.server.clone();
     let end = |catalog: &Catalog| {
         let mut next = Catalog { upstream: None, ..catalog::emptied(catalog)? };
@@ -196,7 +204,14 @@ async fn stop(node: &Node) -> SqlResult<()> {
         follower::drop_slot(&mut connection, &name).await?;
         connection.query(&drop_publication).await
     };
-    tidy.await.map(drop).map_err(|error| {
+    let remind = |Server { host, port, .. }| {
+        format!(
+            "If {host}:{port} was ever followed, run this there, or it will keep its log for ever:\n    \
+             SELECT pg_drop_replication_slot('{name}');"
+        )
+    };
+    let untidied = failover::drop_other_slots(&server, &name, false).await;
+    tidy.await.map(|_| untidied.into_iter().map(remind).collect()).map_err(|error| {
         unready(format!(
             "the cluster no longer follows, but could not tidy up ({}). Run this there, or \
              PostgreSQL will keep its log for ever:\n  SELECT pg_drop_replication_slot('{name}');\n  \

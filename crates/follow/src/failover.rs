@@ -214,19 +214,25 @@ pub async fn seek_primary(node: &Node) -> SqlResult<Option<String>> {
     node.alter(switch).await.map(|()| None)
 }
 
-/// Drops our slot on a primary that has become a standby, where it would keep the log. It never ends.
-pub async fn tidy_standbys(node: &Node) {
-    let drop = format!(
-        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots s
-         WHERE slot_name = '{}' AND pg_is_in_recovery() AND to_jsonb(s) ->> 'synced' IS DISTINCT FROM 'true'",
-        slot_name(node.cluster.id())
+/// Drops our slot on the other hosts, where it would keep the log. Returns those on which that failed.
+pub async fn drop_other_slots(server: &Server, slot: &str, only_standbys: bool) -> Vec<Server> {
+    let sql = format!(
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots s WHERE slot_name = '{slot}'
+         AND (pg_is_in_recovery() OR NOT {only_standbys}) AND to_jsonb(s) ->> 'synced' IS DISTINCT FROM 'true'"
     );
+    let tidy = async |other: Server| {
+        let dropped = in_time(async { Connection::open(&other).await?.query(&sql).await }).await;
+        dropped.is_err().then_some(other)
+    };
+    join_all(server.successors().map(tidy)).await.into_iter().flatten().collect()
+}
+
+/// Does so on a primary that has become a standby. It never ends.
+pub async fn tidy_standbys(node: &Node) {
     loop {
         sleep(TIDYING).await;
         let Some(upstream) = node.cluster.catalog().upstream.clone() else { continue };
-        for standby in Vec::from_iter(upstream.server.successors()) {
-            _ = timeout(PATIENCE, async { Connection::open(&standby).await?.query(&drop).await })
-                .await;
-        }
+        // Another primary may be ours by another name.
+        drop_other_slots(&upstream.server, &slot_name(node.cluster.id()), true).await;
     }
 }

@@ -25,7 +25,7 @@ requests! {
     Savings("follow.savings", Data) -> ();
     AskReport("follow.report", Data) -> Report;
     Start("follow.start", Data) -> SqlResult<Vec<String>>;
-    Stop("follow.stop", Data) -> SqlResult<()>;
+    Stop("follow.stop", Data) -> SqlResult<Vec<String>>;
     AskStatus("follow.status", Data) -> Option<Status>;
     Enter("follow.enter", Control) -> ();
     AskVacancy("follow.vacancy", Control) -> bool;

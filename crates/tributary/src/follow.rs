@@ -6,6 +6,7 @@ use std::convert::Infallible;
 use anyhow::{Result, anyhow};
 use tributary_follow::Status;
 use tributary_schema::Server;
+use tributary_value::SqlResult;
 
 use crate::admin::Peer;
 
@@ -40,6 +41,19 @@ pub struct Options {
     pool: Option<Infallible>,
 }
 
+impl Options {
+    /// Whether they ask for more than the environment does, which may be meant for other commands.
+    pub fn are_given(&self) -> bool {
+        let differs = |value: &str, variable| {
+            !value.is_empty() && std::env::var(variable).as_deref() != Ok(value)
+        };
+        self.unlimited_slot
+            || !self.exclude.is_empty()
+            || differs(&self.include.join(","), "TRIBUTARY_INCLUDE")
+            || differs(self.auto_cache.as_deref().unwrap_or_default(), "TRIBUTARY_AUTO_CACHE")
+    }
+}
+
 fn refuse_pool(_: &str) -> Result<Infallible, &'static str> {
     Err("each client has its own connection to PostgreSQL. Leave --pool out. \
          For more clients than PostgreSQL allows, put PgBouncer in front of the nodes (docs/pooling.md)")
@@ -55,6 +69,13 @@ pub fn server(url: &str) -> Result<Server> {
     tributary_upstream::parse_url(url).map_err(|message| anyhow!(message))
 }
 
+fn advise(advice: SqlResult<Vec<String>>) -> Result<()> {
+    for advice in advice.map_err(|error| anyhow!(error.message))? {
+        eprintln!("note: {advice}");
+    }
+    Ok(())
+}
+
 pub async fn start(at: &Peer, server: Server, options: &Options) -> Result<()> {
     let choices = tributary_follow::Choices {
         may_be_unlimited: options.unlimited_slot,
@@ -64,9 +85,7 @@ pub async fn start(at: &Peer, server: Server, options: &Options) -> Result<()> {
     };
     let name = format!("database {} at {}:{}", server.database, server.host, server.port);
     let advice = tributary_follow::follow(&at.host().await?, &at.peer, server, choices).await;
-    for advice in advice.map_err(|error| anyhow!(error.message))? {
-        eprintln!("note: {advice}");
-    }
+    advise(advice)?;
     println!("following {name}; a table is copied when a cache first needs it");
     Ok(())
 }
@@ -80,7 +99,7 @@ pub struct Unfollow {
 impl Unfollow {
     pub async fn run(self) -> Result<()> {
         let stopped = tributary_follow::unfollow(&self.at.host().await?, &self.at.peer).await;
-        stopped.map_err(|error| anyhow!(error.message))?;
+        advise(stopped)?;
         println!("no longer following; the slot and the publication are gone");
         Ok(())
     }

@@ -143,6 +143,9 @@ impl Cpus {
 impl Up {
     pub async fn run(self) -> Result<()> {
         let upstream = self.follow.as_deref().map(follow::server).transpose()?;
+        if upstream.is_none() && self.following.are_given() {
+            bail!("--include, --exclude, --auto-cache and --unlimited-slot need --follow");
+        }
         durable::dir(&self.dir).with_context(|| format!("cannot make {}", self.dir.display()))?;
         let dir = &self.dir.canonicalize()?;
         let mut manifest = self.plan(dir)?;

@@ -23,6 +23,8 @@ SELECT kind, text FROM (VALUES
     ('fault', NOT has_database_privilege(current_database(), 'CREATE')
             AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = $1),
         format(E'The role may not make a publication:\n    GRANT CREATE ON DATABASE %I TO %I;', current_database(), current_user)),
+    ('unowned', EXISTS (SELECT FROM pg_publication WHERE pubname = $1 AND NOT pg_has_role(pubowner, 'USAGE')),
+        format(E'The role could not take a table out of the publication:\n    ALTER PUBLICATION %I OWNER TO %I;', $1, current_user)),
     ('fault', NOT EXISTS (SELECT FROM pg_language WHERE lanname = 'plpgsql' AND has_language_privilege(oid, 'USAGE')),
         format(E'The role may not use PL/pgSQL:\n    CREATE EXTENSION IF NOT EXISTS plpgsql; GRANT USAGE ON LANGUAGE plpgsql TO %I;', current_user)),
     ('unlimited', current_setting('max_slot_wal_keep_size', true) = '-1',

@@ -75,7 +75,9 @@ impl<C: Client> RelayedSession<'_, C> {
             return Ok(());
         }
         let catalog = cluster.catalog();
-        if catalog.upstream.as_ref().is_none_or(|upstream| upstream.server.is_at(self.server)) {
+        let now = catalog.upstream.as_ref().map(|upstream| &upstream.server);
+        // Whether its commits wait for the caches was settled by the database that was followed at its login.
+        if now.is_none_or(|now| now.is_at(self.server) && now.database == self.server.database) {
             self.address_checked = catalog.version;
             return Ok(());
         }

@@ -24,6 +24,7 @@ mod parts;
 mod pooling;
 mod relay;
 mod releases;
+mod reruns;
 #[cfg(target_os = "linux")]
 mod silence;
 mod stream;
