@@ -23,4 +23,4 @@ The stored place can be a second behind for tables with no cache, so it guards a
 
 **Cost.** After a primary's crash, a URL of several hosts no longer fails over until an operator or a hook runs `follow`, or the old primary rejoins as a standby.
 
-**Tests.** `follow/moves.rs`. Two tests of `follow/failover.rs` relied on the unasked move. They now run `follow`, and keep their assertions.
+**Tests.** `follow/moves.rs`, and `a_follower_that_waits_for_its_slot_takes_up_a_new_address`. Two tests of `follow/failover.rs` relied on the unasked move. They now run `follow`, and keep their assertions.

@@ -47,7 +47,7 @@ async fn rows_that_are_rolled_back_without_a_word_reach_no_cache() {
     let (pair, app) = with_small_parts().await;
     // Memory fills in the middle of a large value, so the savepoint is spilled before it is sent.
     let import = "BEGIN; INSERT INTO t VALUES (0); SAVEPOINT import; INSERT INTO t VALUES (1), (2);
-        INSERT INTO other SELECT repeat('x', 200000) FROM generate_series(1, 3)";
+        INSERT INTO other SELECT repeat('x', 10000000)";
     run(&app, import).await;
     until_sent(&pair).await;
     run(&app, "ROLLBACK TO import; COMMIT").await;
@@ -57,8 +57,10 @@ async fn rows_that_are_rolled_back_without_a_word_reach_no_cache() {
 #[tokio::test]
 async fn a_row_that_is_sent_by_an_outdated_definition_loses_no_value() {
     let (pair, app) = with_small_parts().await;
+    run(&app, "CREATE TABLE jobs (id int)").await;
     let work = async {
-        let begin = "BEGIN; INSERT INTO other VALUES ('a'); SAVEPOINT import; INSERT INTO other VALUES ('b')";
+        let begin =
+            "BEGIN; INSERT INTO jobs VALUES (1); SAVEPOINT import; INSERT INTO other VALUES ('b')";
         run(&app, begin).await;
         run(&pair.direct("app").await, "ALTER TABLE t ADD score int").await;
         let end = format!("{BULK}; ROLLBACK TO import; INSERT INTO t VALUES (1, 2, 3); COMMIT");
