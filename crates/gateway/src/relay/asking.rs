@@ -1,6 +1,7 @@
 //! Running statements of our own in a client's session.
 //!
-//! Invariant: PostgreSQL is idle before and after, and the client is shown none of the replies.
+//! Invariant: PostgreSQL is idle before and after, and the client is shown none of the replies. Only what
+//! follows our [`Seal`] counts as an answer.
 
 use std::future::poll_fn;
 
@@ -9,7 +10,9 @@ use tributary_upstream::{Message, Rows, put_message};
 use tributary_value::{SqlError, SqlResult};
 
 use super::buffers::size_of_message;
-use super::{Client, Ended, RelayedSession, conversation};
+use super::conversation::{self, Seal};
+use super::{Client, Ended, RelayedSession, astray};
+use crate::codec::Output;
 
 /// No more is held of the reply to a batch of ours, as when a result has grown since it was sighted.
 const COLLECTED_BYTES: usize = 16 << 20;
@@ -17,8 +20,6 @@ const COLLECTED_BYTES: usize = 16 << 20;
 pub const SAVE: &str = "SAVEPOINT \"tributary\x01relay\"";
 pub const UNDO: &str = "ROLLBACK TO \"tributary\x01relay\"";
 pub const RELEASE: &str = "RELEASE \"tributary\x01relay\"";
-/// A syntax error, which says in PostgreSQL's log why it was sent.
-const FAIL: &str = "cancelled while Tributary held the statement";
 
 impl<C: Client> RelayedSession<'_, C> {
     /// Runs a query of ours in the client's session, which must be idle. The client's output may
@@ -29,10 +30,6 @@ impl<C: Client> RelayedSession<'_, C> {
         aside: &mut BytesMut,
     ) -> Result<SqlResult<Rows>, Ended> {
         conversation::put_own_statement(&mut self.talk.to_send, sql.as_bytes());
-        self.collect_rows(aside).await
-    }
-
-    async fn collect_rows(&mut self, aside: &mut BytesMut) -> Result<SqlResult<Rows>, Ended> {
         let rows = self.collect(b"D", aside).await?;
         Ok(rows.and_then(|rows| rows.iter().map(Message::row).collect()))
     }
@@ -44,21 +41,11 @@ impl<C: Client> RelayedSession<'_, C> {
         sql: &str,
         aside: &mut BytesMut,
     ) -> Result<SqlResult<Rows>, Ended> {
-        self.inquire_by(|out| conversation::put_own_statement(out, sql.as_bytes()), aside).await
-    }
-
-    /// The same for whatever messages are `put` in a batch.
-    pub(super) async fn inquire_by(
-        &mut self,
-        put: impl FnOnce(&mut BytesMut),
-        aside: &mut BytesMut,
-    ) -> Result<SqlResult<Rows>, Ended> {
         if !self.talk.in_upstream_block() || self.talk.status() == b'E' {
-            put(&mut self.talk.to_send);
-            return self.collect_rows(aside).await;
+            return self.ask(sql, aside).await;
         }
         conversation::put_own_statement(&mut self.talk.to_send, SAVE.as_bytes());
-        put(&mut self.talk.to_send);
+        conversation::put_own_statement(&mut self.talk.to_send, sql.as_bytes());
         let answer = self.ask(RELEASE, aside).await?;
         if self.talk.status() == b'E' {
             conversation::close_own_portal(&mut self.talk.to_send);
@@ -67,21 +54,6 @@ impl<C: Client> RelayedSession<'_, C> {
             _ = self.ask(RELEASE, aside).await?;
         }
         Ok(answer)
-    }
-
-    /// Leaves the client's transaction, if it has one, as an error of PostgreSQL's own would.
-    pub(super) async fn fail_block(&mut self) -> Result<(), Ended> {
-        if self.talk.status() != b'T' {
-            return Ok(());
-        }
-        if let Some(begin) = self.talk.withheld_begin.take() {
-            conversation::put_own_statement(&mut self.talk.to_send, &begin);
-        }
-        let mut aside = BytesMut::new();
-        _ = self.ask(FAIL, &mut aside).await?;
-        self.out.0.extend_from_slice(&aside);
-        // The cancellation itself may have ended the `BEGIN`. Nothing may run outside the transaction.
-        if self.talk.status() == b'E' { Ok(()) } else { Err(Ended) }
     }
 
     /// Ends a batch of ours, and returns its replies that have one of these tags.
@@ -93,10 +65,13 @@ impl<C: Client> RelayedSession<'_, C> {
         if self.lost.is_some() {
             return Err(Ended);
         }
-        put_message(&mut self.talk.to_send, b'S', &[]);
+        let (seal, mut batch) = (Seal(self.shared().host.random()), BytesMut::new());
+        seal.put(&mut batch);
+        batch.extend_from_slice(&self.talk.to_send.split());
+        put_message(&mut batch, b'S', &[]);
         let wire = self.backend.as_mut().ok_or(Ended)?;
-        wire.send(&self.talk.to_send.split()).await.map_err(|_| Ended)?;
-        let (mut found, mut bytes) = (Ok(Vec::new()), 0);
+        wire.send(&batch).await.map_err(|_| Ended)?;
+        let (mut found, mut bytes, mut is_sealed) = (Ok(Vec::new()), 0, false);
         loop {
             let size = size_of_message(&self.replies.buffer)?;
             let Some(size) = size.filter(|size| *size <= self.replies.buffer.len()) else {
@@ -114,10 +89,18 @@ impl<C: Client> RelayedSession<'_, C> {
             let message = Message { tag: whole[0], body: whole.slice(5..) };
             bytes += size + size_of::<Message>();
             match (message.tag, &mut found) {
+                _ if seal.is_in(&whole) => is_sealed = true,
+                // PostgreSQL can send some of these at any time, and an error is never taken for an answer.
+                (tag, Ok(_)) if !is_sealed && !b"13AENS".contains(&tag) => {
+                    let mut farewell = Output(BytesMut::new());
+                    farewell.fatal(&astray());
+                    self.last_words = Some(farewell.0.freeze());
+                    return Err(Ended);
+                }
                 (b'D' | b'd', Ok(_)) if bytes > COLLECTED_BYTES => {
                     found = Err(SqlError::unsupported("so large a reply"))
                 }
-                (tag, Ok(found)) if tags.contains(&tag) => found.push(message),
+                (tag, Ok(found)) if is_sealed && tags.contains(&tag) => found.push(message),
                 (b'E', _) => (found, self.last_words) = (Err(message.error()), Some(whole)),
                 (b'A' | b'S', _) => {
                     self.seen = self.freshness().floor();

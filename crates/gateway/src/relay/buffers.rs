@@ -20,27 +20,41 @@ pub struct Inbound {
     pub buffer: BytesMut,
     /// How many more belong to a large message whose start has been passed on.
     pub passing: usize,
+    /// Whether its start was dropped instead.
+    pub is_dropping: bool,
 }
 
 impl Inbound {
     /// Returns whether a message starts next.
     pub fn pass_on(&mut self, out: &mut BytesMut) -> bool {
         let length = self.passing.min(self.buffer.len());
-        out.extend_from_slice(&self.buffer[..length]);
+        if !self.is_dropping {
+            out.extend_from_slice(&self.buffer[..length]);
+        }
         self.buffer.advance(length);
         self.passing -= length;
         self.passing == 0
     }
 
     /// The next message, or as much of a large one as is ever held.
+    pub fn peek(&self) -> Result<Option<&[u8]>, Ended> {
+        Ok(size_of_message(&self.buffer)?.and_then(|size| self.buffer.get(..size.min(HELD_BYTES))))
+    }
+
     pub fn take(&mut self) -> Result<Option<Bytes>, Ended> {
-        let Some(size) = size_of_message(&self.buffer)? else { return Ok(None) };
-        let held = size.min(HELD_BYTES);
-        if self.buffer.len() < held {
-            return Ok(None);
-        }
-        self.passing = size - held;
+        let Some(held) = self.peek()?.map(<[u8]>::len) else { return Ok(None) };
+        (self.passing, self.is_dropping) =
+            (size_of_message(&self.buffer)?.unwrap_or(held) - held, false);
         Ok(Some(self.buffer.split_to(held).freeze()))
+    }
+
+    /// For a `batch` that was split off, and of which only so much was `used`.
+    pub fn put_back(&mut self, mut batch: BytesMut, used: usize) {
+        if used < batch.len() {
+            batch.advance(used);
+            batch.unsplit(std::mem::take(&mut self.buffer));
+            self.buffer = batch;
+        }
     }
 
     pub fn poll_fill(

@@ -4,13 +4,11 @@
 //!
 //! Invariant: bytes in a column of text are in the session's encoding already.
 
-use bytes::BytesMut;
 use tributary_schema::Field;
 use tributary_upstream::{literal, put_message};
 use tributary_value::wire::{self, Format};
 use tributary_value::{Row, SqlState, Type, Value};
 
-use super::conversation::put_own_statement;
 use super::local::{Attempt, Stop};
 use super::{Client, Ended, RelayedSession};
 use crate::codec::messages;
@@ -111,19 +109,6 @@ impl<C: Client> RelayedSession<'_, C> {
 
 /// Rows.
 impl<C: Client> RelayedSession<'_, C> {
-    /// What a statement with one column of text returns, just as PostgreSQL has encoded it.
-    pub(super) async fn lines_of(&mut self, sql: &str) -> Attempt<Vec<Value>> {
-        put_own_statement(&mut self.talk.to_send, sql.as_bytes());
-        let mut aside = BytesMut::new();
-        let rows = self.collect(b"D", &mut aside).await?;
-        self.out.0.extend_from_slice(&aside);
-        // After the count of fields and the length of the first.
-        Ok(rows?
-            .iter()
-            .map(|row| Value::Bytes(row.body.get(6..).unwrap_or_default().into()))
-            .collect())
-    }
-
     pub(super) async fn put_own_rows(
         &mut self,
         mut rows: Vec<Row>,

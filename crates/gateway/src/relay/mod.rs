@@ -14,6 +14,7 @@ mod caches;
 mod completion;
 mod conversation;
 mod encoding;
+mod explain;
 mod lifting;
 mod local;
 mod login;
@@ -21,11 +22,11 @@ mod own;
 mod requests;
 mod routes;
 mod scan;
+mod script;
 mod spillway;
 mod vet;
 mod zones;
 
-use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
@@ -44,14 +45,15 @@ use tributary_host::{Counter, Host, MetricName};
 use tributary_kept::Keeper;
 use tributary_schema::{Server, TableId, Upstream};
 use tributary_upstream::{Wire, is_listening};
-use tributary_value::wire::{Format, write_data_row};
-use tributary_value::{SqlError, SqlState, Type, Value};
+use tributary_value::{SqlError, SqlState};
 use tributary_view::Views;
 
 use self::buffers::{Inbound, poll_drain};
-use self::completion::Completion;
+use self::completion::{Completion, Simple};
 use self::conversation::{Conversation, Finished, Reply};
+use self::explain::Footnote;
 use self::scan::Effects;
+use self::script::{Script, Sequel};
 use self::spillway::{Spill, Spillway};
 use crate::codec::{Output, Unsent};
 use crate::sampler::Countdown;
@@ -183,13 +185,13 @@ async fn admit(
         out: Output(login.greeting),
         completion: Completion::default(),
         unsent: Unsent::new(shared.results.clone()),
-        replies: Inbound { buffer: std::mem::take(&mut login.backend.input), passing: 0 },
+        replies: Inbound { buffer: std::mem::take(&mut login.backend.input), ..Inbound::default() },
         backend: Some(login.backend),
         unread: 0,
         reader: local::Reader::default(),
         seen: Floor::default(),
         epoch: Epoch::default(),
-        script: VecDeque::new(),
+        script: Script::default(),
         owed: None,
         spill: None,
         put_off: Vec::new(),
@@ -215,6 +217,13 @@ struct Ended;
 
 fn loss() -> SqlError {
     SqlError::new(SqlState::CONNECTION_FAILURE, "the connection to PostgreSQL was lost")
+}
+
+fn astray() -> SqlError {
+    SqlError::new(
+        SqlState::PROTOCOL_VIOLATION,
+        "Tributary has lost its place in PostgreSQL's replies",
+    )
 }
 
 /// For an `ErrorResponse`.
@@ -250,8 +259,7 @@ struct RelayedSession<'a, C> {
     /// The client may have seen all that is under this floor, or in that epoch.
     seen: Floor,
     epoch: Epoch,
-    /// The pieces of a simple query that have yet to run, each as a message.
-    script: VecDeque<Bytes>,
+    script: Script,
     /// What every node has to show first, if the output acknowledges a commit.
     owed: Option<Need>,
     /// Held while PostgreSQL answers a read that a cache should have.
@@ -263,8 +271,8 @@ struct RelayedSession<'a, C> {
     obstruction: Obstruction,
     /// The end of a reply waits for that to be done. This says whether its batch failed.
     committing: Option<bool>,
-    /// One more line for the plan that PostgreSQL is about to send.
-    footnote: Option<Value>,
+    /// For the plan that PostgreSQL is about to send.
+    footnote: Option<Footnote>,
     /// An error that PostgreSQL sent unasked, as it does before it closes a connection.
     last_words: Option<Bytes>,
     /// When the connection upstream was lost. Only a session that allows old answers outlives that.
@@ -405,7 +413,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     async fn lose_upstream(&mut self) -> Result<(), Ended> {
         self.backend = None;
         self.lost = Some(self.freshness().now());
-        if !self.talk.is_idle() || self.talk.in_upstream_block() || self.staleness().is_zero() {
+        if !self.talk.is_idle() || !self.talk.is_block_blank() || self.staleness().is_zero() {
             return Err(Ended);
         }
         sleep(STOPPING).await;
@@ -456,18 +464,14 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 b'T' => self.note_description(&message[5..]),
                 _ => {}
             }
-            if let Some(line) = self.footnote.take_if(|_| *message == *b"C\0\0\0\x0cEXPLAIN\0") {
-                write_data_row(&mut self.out.0, [(&line, Type::Text, Format::Text)]);
-            }
             let query = self.talk.answering();
             match self.talk.receive(&message) {
-                Reply::Show => self.completion.show(&message, query, &mut self.out.0),
-                Reply::Hide => {}
+                Reply::Show => self.show(&message, query),
+                Reply::Hide => self.replies.is_dropping = true,
                 Reply::Ready(finished) => self.finish(finished),
                 Reply::Rechecked(answer) => self.take_recheck(answer),
-                Reply::Outdated => {
-                    let message = "cached plan must not change result type";
-                    self.out.fatal(&SqlError::new(SqlState::NOT_SUPPORTED, message));
+                Reply::Fatal(error) => {
+                    self.out.fatal(&error);
                     return Err(Ended);
                 }
                 Reply::Broken => {
@@ -483,6 +487,18 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             self.owe(committed);
         }
         Ok(())
+    }
+
+    /// For a reply to the client's own messages, or to a piece of them.
+    fn show(&mut self, message: &[u8], query: Option<Simple>) {
+        let is_replaced =
+            self.footnote.as_mut().is_some_and(|it| it.amend(message, &mut self.out.0));
+        if is_replaced || self.script.hides(message[0]) {
+            self.replies.is_dropping = true;
+            return;
+        }
+        let query = if self.script.is_at_bracket() { Some(Simple::Translated) } else { query };
+        self.completion.show(message, query, &mut self.out.0);
     }
 
     /// Holds the output until every node shows what was committed.
@@ -504,7 +520,6 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         self.account_for(&finished);
         let Finished { effects, committed, has_failed, has_said_commit, .. } = finished;
         let (shared, freshness) = (self.shared(), self.freshness());
-        self.completion.release(&mut self.out.0);
         if finished.is_witness_refused {
             shared.relaying.witness_refused.fetch_max(self.last_sent_under, Relaxed);
         }
@@ -526,11 +541,14 @@ impl<'a, C: Client> RelayedSession<'a, C> {
 
     /// Ends the reply to a batch, unless that was only a piece of a script.
     fn ready(&mut self, has_failed: bool) {
-        if has_failed {
-            self.script.clear();
+        let sequel = self.script.end_piece(has_failed, self.talk.status());
+        if sequel != Sequel::Commit {
+            self.completion.release(&mut self.out.0);
         }
-        if self.script.is_empty() {
-            self.out.ready(self.talk.status());
+        match sequel {
+            Sequel::Ready => self.out.ready(self.talk.status()),
+            Sequel::Skip => self.talk.skip_to_sync(),
+            Sequel::More | Sequel::Commit => {}
         }
     }
 }

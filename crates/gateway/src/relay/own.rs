@@ -1,23 +1,20 @@
 //! Tributary's own statements, in front of a PostgreSQL.
 //!
-//! An error in one does not fail the transaction that PostgreSQL has open.
-//!
 //! Invariant: none shows a row of a table.
 
 use std::sync::Arc;
 
 use bytes::BytesMut;
-use tributary_follow::{Candidate, Follow, Need};
+use tributary_follow::{Candidate, Follow};
 use tributary_schema::{Catalog, Field, Upstream};
 use tributary_sql::{Statement, Watch};
 use tributary_upstream::Rows;
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Type, Value, planning};
 
 use super::caches::Edit;
-use super::conversation::WITNESS;
 use super::local::{Attempt, Stop};
-use super::routes::{LIMITS, Route, declared_types};
-use super::scan::{Kind, after_first_word};
+use super::routes::{LIMITS, declared_types};
+use super::scan::Kind;
 use super::{Client, RelayedSession};
 use crate::codec::{Body, RowDescription};
 use crate::ledger::AskUsage;
@@ -47,18 +44,13 @@ enum Command {
     ShowTables,
     ShowToken,
     SetToken(Option<String>, &'static str),
-    Explain {
-        has_params: bool,
-    },
+    /// Of a simple query with parameters.
+    Explain,
     /// Of the cluster's own state, such as `tributary.nodes`.
     Select,
 }
 
 impl Own {
-    pub fn is_transactional(&self) -> bool {
-        matches!(self.command, Command::Edit(_))
-    }
-
     /// The one that knows the types of its parameters, if any may be an enum.
     pub fn catalog(&self) -> Option<&Catalog> {
         if let Command::Watch(_, catalog) = &self.command { Some(catalog) } else { None }
@@ -95,8 +87,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             params: Vec::new(),
             description,
         };
-        if let Kind::Explain { has_params } = kind {
-            return Ok(own(Command::Explain { has_params }, texts(&["QUERY PLAN"])));
+        if let Kind::Explain { .. } = kind {
+            return Ok(own(Command::Explain, texts(&["QUERY PLAN"])));
         }
         let parsed = tributary_sql::parse(text)?.pop();
         if let Some((name, if_not_exists, sql)) =
@@ -179,9 +171,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 token.as_deref().map_or(Ok(()), |token| self.merge_token(token)).map(nothing)?,
                 *tag,
             ),
-            Command::Explain { has_params } => {
-                let lines = self.explain(&own.text, *has_params).await?;
-                (lines.into_iter().map(|line| vec![line]).collect(), "EXPLAIN")
+            Command::Explain => {
+                let lines = self.explain_shape(&own.text).await?;
+                (lines.into_iter().map(|line| vec![Value::text(line)]).collect(), "EXPLAIN")
             }
             Command::Select => {
                 let viewer = self.viewer_of(own, &upstream).await?;
@@ -290,7 +282,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         let cluster = &self.shared().cluster;
         let mut token =
             cluster.print_token(cluster.issue(self.epoch.max(shown.unwrap_or_default())));
-        token.extend(shown.is_none().then_some(BEYOND));
+        token.extend((shown.is_none() || self.talk.has_written()).then_some(BEYOND));
         token
     }
 
@@ -311,104 +303,5 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             self.seen = self.freshness().floor();
         }
         Ok(())
-    }
-
-    /// A cache's plan, or else PostgreSQL's and then the reason, so that tools find what they expect.
-    async fn explain(&mut self, text: &str, has_params: bool) -> Attempt<Vec<Value>> {
-        let sql = after_first_word(text).trim().trim_end_matches(';');
-        let why = match self.served_by(sql, self.route_text(sql)).await? {
-            Ok(plan) => return Ok(plan.into_iter().map(Value::text).collect()),
-            Err(why) => why,
-        };
-        let mut plan = Vec::new();
-        if !has_params {
-            self.reader.distrust(false);
-            self.talk.may_have_freed = true;
-            plan = self.lines_of(text).await?;
-            self.account_for_planning().await?;
-        }
-        plan.push(Value::text(format!("Sent to PostgreSQL: {why}")));
-        Ok(plan)
-    }
-
-    /// For the `definition` of an `EXPLAIN` that is about to be relayed.
-    pub(super) async fn add_footnote(&mut self, definition: &[u8]) -> Attempt<()> {
-        let text = Body(definition).text().ok().filter(|_| !self.talk.has_other_encoding);
-        let text = text.ok_or(Stop::RelayedSession)?;
-        let sql = after_first_word(text);
-        let route = self.route(&definition[text.len() - sql.len()..]);
-        let line = match self.served_by(sql.trim().trim_end_matches(';'), route).await? {
-            Ok(plan) => plan.into_iter().next(),
-            Err(why) => Some(format!("Sent to PostgreSQL: {why}")),
-        };
-        self.footnote = line.map(Value::text);
-        Ok(())
-    }
-
-    /// The planner may have called a function that writes, though it is said to be immutable.
-    async fn account_for_planning(&mut self) -> Attempt<()> {
-        self.vet_in_mid_batch().await?;
-        if self.talk.in_upstream_block() {
-            match self.inquire_upstream(WITNESS).await {
-                Ok(rows) if rows == [[None]] => {}
-                Err(Stop::Ended) => return Err(Stop::Ended),
-                _ => self.talk.note_write(),
-            }
-        } else if self.freshness().may_hide_commits() {
-            self.seen = self.freshness().floor();
-            self.freshness().await_everywhere(Need::Everything).await;
-        }
-        Ok(())
-    }
-
-    async fn served_by(
-        &mut self,
-        sql: &str,
-        route: Option<Arc<Route>>,
-    ) -> Attempt<Result<Vec<String>, String>> {
-        if let Some(objection) = route.as_ref().and_then(|it| it.objection.clone()) {
-            return Ok(Err(objection));
-        }
-        let shared = self.shared();
-        let Some((route, cached)) = route.as_ref().and_then(|it| Some((it, it.cached.as_ref()?)))
-        else {
-            return Ok(Err(self.why_uncached(sql).await));
-        };
-        if !self.talk.is_plain() {
-            return Ok(Err("this transaction has written, locked, or set something".into()));
-        }
-        if let Some(objection) = self.vetted(route)?.objection(cached) {
-            return Ok(Err(objection.into()));
-        }
-        let Some((matched, _)) = cached.prepared.cache(&shared.views) else {
-            return Ok(Err("its cache is being built".into()));
-        };
-        if !self.is_fresh_enough() {
-            return Ok(Err(format!("the caches are {:.1?} behind", self.freshness().lag())));
-        }
-        let shards = shared.cluster.membership().shards().len();
-        let plan = tributary_plan::explain(&cached.prepared.catalog, &matched.cache, shards);
-        Ok(Ok([format!("Served by cache {}", matched.cache.name)]
-            .into_iter()
-            .chain(plan)
-            .collect()))
-    }
-
-    async fn why_uncached(&self, sql: &str) -> String {
-        let scratch = self.follow().scratch(sql).await;
-        match scratch.and_then(|scratch| Ok((Candidate::of(sql, &scratch)?, scratch))) {
-            Err(error) => format!("it cannot be cached: {}", error.message),
-            Ok((Candidate { problem: Some(problem), .. }, _)) => problem,
-            Ok((candidate, scratch)) => {
-                match candidate.wanted_as(&scratch, &mut Default::default()) {
-                    Some((name, wanted)) => {
-                        let state =
-                            wanted.problem.as_deref().unwrap_or("its tables are being copied");
-                        format!("cache {name} is not in use: {state}")
-                    }
-                    None => "no cache has its shape".into(),
-                }
-            }
-        }
     }
 }

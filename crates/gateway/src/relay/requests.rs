@@ -4,12 +4,13 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::BytesMut;
-use tributary_upstream::put_message;
 use tributary_value::{SqlError, SqlState};
 
 use super::buffers::size_of_message;
-use super::scan::{self, Kind, Traits};
+use super::conversation::Turn;
+use super::local::Outcome;
+use super::scan::{Kind, Traits};
+use super::script::Script;
 use super::{BACKLOG_BYTES, Client, Ended, HELD_BYTES, RelayedSession, SURELY_RECEIVED};
 use crate::codec::{Body, messages};
 
@@ -28,17 +29,30 @@ impl<C: Client> RelayedSession<'_, C> {
             if !self.requests.pass_on(&mut self.talk.to_send) {
                 break;
             }
+            self.talk.mark_failed_copy();
             let may_answer = self.talk.is_idle() && self.replies.passing == 0;
-            if let Some(piece) = self.script.pop_front_if(|_| may_answer) {
+            if may_answer && let Some(piece) = self.script.next(self.talk.status()) {
                 self.answer_or_forward(&piece).await?;
                 continue;
+            }
+            let is_next = self.script.is_empty() || self.talk.is_copying();
+            let Some(message) = self.requests.peek()?.filter(|_| is_next) else { break };
+            match self.talk.turn_of(message) {
+                Turn::Now => {}
+                Turn::Later => break,
+                Turn::Never => {
+                    self.requests.take()?;
+                    self.requests.is_dropping = true;
+                    continue;
+                }
             }
             match self.next_batch()? {
                 Next::Incomplete => break,
                 _ if self.must_wait_for_commit() => break,
                 Next::Whole(size) if may_answer => {
                     let batch = self.requests.buffer.split_to(size);
-                    self.answer_or_forward(&batch).await?;
+                    let used = self.answer_or_forward(&batch).await?;
+                    self.requests.put_back(batch, used);
                 }
                 Next::Whole(size) => {
                     let buffer = std::mem::take(&mut self.requests.buffer);
@@ -48,7 +62,8 @@ impl<C: Client> RelayedSession<'_, C> {
                         break;
                     }
                     let batch = self.requests.buffer.split_to(size);
-                    self.forward_batch(&batch)?;
+                    let used = self.forward_batch(&batch)?;
+                    self.requests.put_back(batch, used);
                 }
                 Next::Foreign => {
                     let Some(message) = self.requests.take()? else { break };
@@ -92,11 +107,8 @@ impl<C: Client> RelayedSession<'_, C> {
         let (buffer, mut at, mut is_bound) = (&self.requests.buffer, 0, false);
         while let Some(size) = size_of_message(&buffer[at..])? {
             let (tag, end) = (buffer[at], at + size);
-            let is_copy = matches!(tag, b'c' | b'd' | b'f');
-            if !self.script.is_empty() && !is_copy {
-                return Ok(Next::Incomplete);
-            }
             if self.talk.is_mid_batch()
+                || self.talk.is_copying()
                 || end > HELD_BYTES
                 || !matches!(tag, b'B'..=b'E' | b'H' | b'P' | b'Q' | b'S')
             {
@@ -120,9 +132,20 @@ impl<C: Client> RelayedSession<'_, C> {
         Ok(if buffer.len() >= HELD_BYTES { Next::Foreign } else { Next::Incomplete })
     }
 
-    async fn answer_or_forward(&mut self, batch: &[u8]) -> Result<(), Ended> {
-        if self.answer(batch).await? {
-            return Ok(());
+    /// Returns how much of the batch it has dealt with.
+    async fn answer_or_forward(&mut self, batch: &[u8]) -> Result<usize, Ended> {
+        match self.answer(batch).await? {
+            Outcome::Answered(used) => return Ok(used),
+            Outcome::Unbegun(until) => {
+                let used = self.forward_messages(&batch[..until])?;
+                // Inside a transaction, a `Sync` changes nothing.
+                if used == until {
+                    self.forward(b"S\0\0\0\x04", true)?;
+                    self.script = Script::opening();
+                }
+                return Ok(used);
+            }
+            Outcome::Unanswered => {}
         }
         if !self.has_caches() {
             // A `BEGIN` then goes upstream at once, before any query behind it has been looked at.
@@ -132,21 +155,25 @@ impl<C: Client> RelayedSession<'_, C> {
     }
 
     /// Also times it, if it has a query.
-    fn forward_batch(&mut self, batch: &[u8]) -> Result<(), Ended> {
+    fn forward_batch(&mut self, batch: &[u8]) -> Result<usize, Ended> {
         let timed = self.begin_timing(batch);
-        messages(batch).try_for_each(|message| self.forward(message, true))?;
+        let used = self.forward_messages(batch)?;
         timed.into_iter().for_each(|timed| self.talk.time_last_batch(timed));
         self.recheck_ahead();
-        Ok(())
+        Ok(used)
     }
 
-    /// Makes the next batches of a simple query that has statements of ours among others.
-    pub(super) fn begin_script(&mut self, text: &[u8]) {
-        self.script.extend(scan::pieces(text).into_iter().map(|piece| {
-            let mut message = BytesMut::new();
-            put_message(&mut message, b'Q', &[piece, b"\0"]);
-            message.freeze()
-        }));
+    /// Returns how many bytes came before the first whose turn it is not.
+    fn forward_messages(&mut self, batch: &[u8]) -> Result<usize, Ended> {
+        let mut used = 0;
+        for message in messages(batch) {
+            if self.talk.turn_of(message) != Turn::Now {
+                break;
+            }
+            self.forward(message, true)?;
+            used += message.len();
+        }
+        Ok(used)
     }
 
     fn forward(&mut self, message: &[u8], is_whole: bool) -> Result<(), Ended> {
@@ -179,7 +206,12 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         self.reader.close_portal();
         self.note_sent(message.len());
-        if self.talk.send(message, is_whole, agreed) == Kind::Select {
+        let kind = self.talk.send(message, is_whole, agreed);
+        if matches!(kind, Kind::Own | Kind::Script) {
+            // PostgreSQL takes a token for any setting. This covers all that one could stand for.
+            self.seen = self.freshness().floor();
+        }
+        if kind == Kind::Select {
             self.shared().relaying.relayed_reads.increment();
         } else if matches!(tag, b'P' | b'Q')
             && self.is_in_database

@@ -121,6 +121,8 @@ pub struct Traits {
     /// Whether some sessions read it otherwise. The kind is then right only for the usual ones.
     pub is_ambiguous: bool,
     pub parsing: Parsing,
+    /// Whether it may be a `COPY`, and so ask the client for data.
+    pub may_copy: bool,
 }
 
 impl Traits {
@@ -132,6 +134,7 @@ impl Traits {
         is_preparable: false,
         is_ambiguous: false,
         parsing: Parsing::MayWrite,
+        may_copy: true,
     };
 
     pub fn of(text: &[u8]) -> Traits {
@@ -156,6 +159,7 @@ impl Traits {
     fn allow_for(&mut self, other: Traits) {
         self.effects |= Effects { reads: true, writes: true, ..other.effects };
         (self.is_preparable, self.is_ambiguous) = (false, true);
+        self.may_copy |= other.may_copy;
         if self.parsing == Parsing::Nothing && other.parsing != Parsing::Nothing {
             self.parsing = Parsing::MayWrite;
         }
@@ -173,6 +177,7 @@ impl Traits {
             all.kind = if has_own { Kind::Script } else { Kind::Other };
             all.effects |= next.effects;
             all.is_preparable = false;
+            all.may_copy |= next.may_copy;
             if next.frees != Frees::None {
                 all.frees = if all.frees == Frees::None { next.frees } else { Frees::All };
             }
@@ -210,18 +215,6 @@ fn decodings(text: &[u8]) -> impl Iterator<Item = Cow<'_, [u8]>> {
     [Cow::Borrowed(text)].into_iter().chain([true, false].into_iter().filter_map(decode))
 }
 
-/// Splits a script into Tributary's statements, and the runs of others between them.
-pub fn pieces(text: &[u8]) -> Vec<&[u8]> {
-    let mut pieces: Vec<(std::ops::Range<usize>, bool)> = Vec::new();
-    for (range, traits) in statements(Tokens::new(text, false)) {
-        match (pieces.last_mut(), traits.kind == Kind::Own) {
-            (Some((run, false)), false) => run.end = range.end,
-            (_, is_own) => pieces.push((range, is_own)),
-        }
-    }
-    pieces.into_iter().map(|(range, _)| &text[range]).collect()
-}
-
 /// What follows the first word.
 pub fn after_first_word(text: &str) -> &str {
     let mut tokens = Tokens::new(text.as_bytes(), false);
@@ -229,7 +222,7 @@ pub fn after_first_word(text: &str) -> &str {
     text.get(tokens.at..).unwrap_or_default()
 }
 
-fn statements(mut tokens: Tokens) -> impl Iterator<Item = (std::ops::Range<usize>, Traits)> {
+pub fn statements(mut tokens: Tokens) -> impl Iterator<Item = (std::ops::Range<usize>, Traits)> {
     std::iter::from_fn(move || {
         while tokens.at < tokens.text.len() {
             let start = tokens.at;
@@ -237,7 +230,7 @@ fn statements(mut tokens: Tokens) -> impl Iterator<Item = (std::ops::Range<usize
                 Words::read(tokens.by_ref().take_while(|token| *token != Token::Mark(b';')));
             if words.count > 0 {
                 let (mut traits, text) = (words.traits(), &tokens.text[start..tokens.at]);
-                traits.parsing = words.parsing();
+                (traits.parsing, traits.may_copy) = (words.parsing(), words.first[0].is("copy"));
                 let is_freeing = |word: &[u8]| word.eq_ignore_ascii_case(b"deallocate");
                 if words.first[0].is("do") && text.windows(10).any(is_freeing) {
                     traits.frees = Frees::All;
@@ -383,8 +376,8 @@ struct Words<'a> {
     asks_tributary: bool,
     /// A superuser can change definitions by writing to one.
     names_catalog: bool,
-    /// It would see its own portal there, unless it is a simple query.
-    lists_portals: bool,
+    /// It could tell the extended protocol from a simple query, by its portal or by its statement's start.
+    sees_protocol: bool,
 }
 
 fn is_harmless(word: &[u8]) -> bool {
@@ -444,7 +437,7 @@ impl<'a> Words<'a> {
             b"share" | b"serializable" | b"repeatable" => self.isolates = true,
             b"execute" => self.calls_unknown = true,
             b"tributary_shard_of" => self.asks_tributary = true,
-            b"pg_cursors" => self.lists_portals = true,
+            b"pg_cursors" | b"statement_timestamp" | b"query_start" => self.sees_protocol = true,
             _ => {}
         }
     }
@@ -457,6 +450,7 @@ impl<'a> Words<'a> {
         let session = Effects { alters_session: true, ..none };
         // The planner calls any function that is said to be immutable.
         let planning = Effects { reads: true, ..none };
+        let is_preparable = !self.has_params && !self.sees_protocol;
         match verb {
             b"create" | b"drop" | b"evict" | b"watch" | b"unwatch" if second.is("cache") => {
                 of(Kind::Own, none)
@@ -466,13 +460,13 @@ impl<'a> Words<'a> {
             }
             b"set" if self.names_ours() => of(Kind::Own, none),
             b"select" | b"with" | b"table" if self.asks_tributary => of(Kind::Own, none),
-            b"select" | b"with" | b"table" | b"values" => Traits {
-                is_preparable: !self.has_params && !self.lists_portals,
-                ..of(Kind::Select, self.of_query())
-            },
-            b"explain" if second.is("select") || second.is("with") => {
-                of(Kind::Explain { has_params: self.has_params }, planning)
+            b"select" | b"with" | b"table" | b"values" => {
+                Traits { is_preparable, ..of(Kind::Select, self.of_query()) }
             }
+            b"explain" if second.is("select") || second.is("with") => Traits {
+                is_preparable,
+                ..of(Kind::Explain { has_params: self.has_params }, planning)
+            },
             b"explain" | b"declare" => of(Kind::Other, self.of_query()),
             b"insert" | b"update" | b"delete" | b"merge" | b"copy" => of(
                 Kind::Other,

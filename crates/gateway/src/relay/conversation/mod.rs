@@ -1,9 +1,8 @@
 //! What has been sent upstream and not yet answered, and what that has made of the session. It does
 //! no I/O.
 //!
-//! A *batch* is all that one `ReadyForQuery` answers. Three things are kept from PostgreSQL until it
-//! needs them: an unnamed statement that a cache has served, a `BEGIN`, and local settings. They are then sent ahead
-//! of the message that needs them, and their replies are hidden.
+//! A *batch* is all that one `ReadyForQuery` answers. Some things are [withheld] from PostgreSQL until it
+//! needs them. They are then sent ahead of the message that needs them, and their replies are hidden.
 //!
 //! Any query may write, through a view, a policy or an operator, and no reply says so. So a *witness*
 //! is put before the `Sync`: a statement of ours that asks whether the transaction has an id. A simple
@@ -16,17 +15,25 @@
 mod ours;
 mod recheck;
 mod replies;
+mod turns;
+mod withheld;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 use tributary_upstream::{Message, Rows, put_message};
+use tributary_value::SqlError;
 
-use self::ours::{OURS, OWN_STATEMENT_REPLIES};
-pub use self::ours::{close_own_portal, put_own_definition, put_own_statement, put_settings};
+pub use self::ours::{
+    STAND_IN, Seal, close_own_portal, put_own_definition, put_own_statement, put_settings,
+};
+use self::turns::Copying;
+pub use self::turns::Turn;
+pub use self::withheld::SpentPortal;
+use self::withheld::Withheld;
 use super::completion::Simple;
 use super::routes::Route;
 use super::scan::{Effects, Frees, Kind, Parsing, Traits, as_name, has_ascii_trails};
@@ -35,7 +42,7 @@ use crate::session::Name;
 
 /// No more statements are remembered while those that are take this much.
 const MAX_STATEMENT_BYTES: usize = 64 << 20;
-pub const WITNESS: &str = "SELECT pg_catalog.txid_current_if_assigned()";
+const WITNESS: &str = "SELECT pg_catalog.txid_current_if_assigned()";
 /// A `DataRow` of one null.
 const NO_ID: &[u8] = b"D\0\0\0\x0a\0\x01\xff\xff\xff\xff";
 
@@ -51,6 +58,8 @@ pub struct Statement {
     /// Whether the time zone or the order of dates has changed since it was prepared.
     pub predates_settings: bool,
     pub keeping: Keeping,
+    /// For one of Tributary's: whether a `DEALLOCATE` was sent, which may have failed.
+    pub may_be_freed: bool,
     /// The body of the `RowDescription` that a kept result has shown the client, if it is withheld.
     pub told: Option<Bytes>,
 }
@@ -79,6 +88,7 @@ impl Statement {
             agreed: None,
             predates_settings: false,
             keeping: Keeping::Unknown,
+            may_be_freed: false,
             told: None,
         }
     }
@@ -89,7 +99,7 @@ impl Statement {
     }
 
     pub fn is_own(&self) -> bool {
-        matches!(self.traits.kind, Kind::Own | Kind::Explain { has_params: false })
+        self.traits.kind == Kind::Own
     }
 
     fn bytes(&self) -> usize {
@@ -126,6 +136,7 @@ pub struct Batch {
     /// anything else, a witness might be in another transaction, or fix the snapshot of one too soon.
     ends_in_query: bool,
     has_bound_query: bool,
+    has_bound_copy: bool,
     has_parsed_literal: bool,
     /// A function can put any query or write in the place of a named statement, however harmless that was.
     has_bound_name: bool,
@@ -144,9 +155,6 @@ pub struct Batch {
     has_said_commit: bool,
     /// Whether a reply has acknowledged a commit, and nothing has been made to wait for it yet.
     has_early_commit: bool,
-    /// How many `CopyDone`s or `CopyFail`s were sent ahead of PostgreSQL's asking for the data: before
-    /// its `Sync`, and after.
-    early_copy_ends: [usize; 2],
     /// One for each `Describe` of a statement that has not been answered.
     describes: VecDeque<Describer>,
     /// Ours, between its parameters and its columns.
@@ -158,6 +166,8 @@ pub struct Batch {
     has_more_than_queries: bool,
     /// The rows so far, if it is a recheck and so none of the client's.
     recheck: Option<Rows>,
+    /// That recheck's, until PostgreSQL has repeated it.
+    seal: Option<Seal>,
 }
 
 /// That PostgreSQL understands the statement of this name as this route does.
@@ -274,10 +284,10 @@ pub enum Reply {
     Ready(Finished),
     /// A recheck has ended, with an answer unless it failed or a notification came meanwhile.
     Rechecked(Option<Rows>),
-    /// PostgreSQL refused a `BEGIN` that the client was told had succeeded.
+    /// PostgreSQL refused a setting that the client was told had been made.
     Broken,
-    /// It is about to send other columns than the client was told of.
-    Outdated,
+    /// The session cannot go on.
+    Fatal(SqlError),
 }
 
 #[derive(Default)]
@@ -287,22 +297,21 @@ pub struct Conversation {
     pub calls_witnesses: bool,
     /// Whether code of the database's own may have run, and freed a statement, since they were listed.
     pub may_have_freed: bool,
-    /// If PostgreSQL has the recheck prepared, whether that lists them.
-    prepared_recheck: Option<bool>,
-    /// The names of our other statements that it has.
-    pub lasting: Vec<&'static [u8]>,
     statements: FxHashMap<Name, Statement>,
     statement_bytes: usize,
-    /// Whether PostgreSQL lacks the unnamed statement.
-    is_unnamed_withheld: bool,
-    /// The text of a `BEGIN` that PostgreSQL has not been sent.
-    pub withheld_begin: Option<Bytes>,
-    /// The same for what the client has set until its transaction ends.
-    pub withheld_settings: Vec<(String, String)>,
-    /// Replies to those which are still to come.
+    pub withheld: Withheld,
+    /// How many of the next replies are to what had been withheld.
     hidden_replies: usize,
     batches: VecDeque<Batch>,
-    is_copying_in: bool,
+    /// Whether a `Flush` of ours follows the client's last message.
+    has_flushed: bool,
+    copying: Copying,
+    /// Whether any portal may be of a `COPY`.
+    has_copy_portal: bool,
+    /// Whether a `Parse` of the unnamed statement has been sent since that was last forgotten.
+    has_parsed_unnamed: bool,
+    /// The relations that the open transaction is known to hold locks on.
+    pub locked: FxHashSet<u32>,
     /// Whether the unnamed portal upstream may have rows left.
     is_portal_unfinished: bool,
     /// Set by any rollback, to a savepoint too. It is for its reader to clear.
@@ -387,9 +396,14 @@ impl Conversation {
         self.block.defines
     }
 
-    /// For a write by a statement of ours, in the client's transaction.
-    pub fn note_write(&mut self) {
-        self.block.writes = true;
+    /// Whether it may have written.
+    pub fn has_written(&self) -> bool {
+        self.block.writes
+    }
+
+    /// Whether PostgreSQL has run nothing of any effect in it.
+    pub fn is_block_blank(&self) -> bool {
+        !self.block_has_failed && self.block == Effects::default()
     }
 
     /// Which kind of simple query PostgreSQL is answering, if any.
@@ -401,7 +415,7 @@ impl Conversation {
 
     /// For `ReadyForQuery`.
     pub fn status(&self) -> u8 {
-        match (self.block_has_failed, self.in_block || self.withheld_begin.is_some()) {
+        match (self.block_has_failed, self.in_block) {
             (true, _) => b'E',
             (false, true) => b'T',
             (false, false) => b'I',
@@ -410,20 +424,15 @@ impl Conversation {
 
     pub fn set_status(&mut self, status: u8) {
         (self.in_block, self.block_has_failed) = (status != b'I', status == b'E');
+        if status != b'T' {
+            self.withheld.settings.clear();
+            self.locked.clear();
+        }
+        self.withheld.portal.take_if(|_| status == b'I');
     }
 
     pub fn statement(&mut self, name: &[u8]) -> Option<&mut Statement> {
         self.statements.get_mut(as_name(name))
-    }
-
-    /// For a statement that PostgreSQL is not told of: the unnamed one, or one of Tributary's.
-    pub fn withhold(&mut self, name: &[u8], statement: Statement) {
-        self.remember(name, statement);
-        self.is_unnamed_withheld |= name.is_empty();
-    }
-
-    pub fn is_withheld(&self, name: &[u8]) -> bool {
-        name.is_empty() && self.is_unnamed_withheld
     }
 
     fn remember(&mut self, name: &[u8], statement: Statement) {
@@ -439,61 +448,64 @@ impl Conversation {
         let name = as_name(name);
         let removed = self.statements.remove(name);
         self.statement_bytes -= removed.map_or(0, |statement| name.len() + statement.bytes());
-        self.is_unnamed_withheld &= !name.is_empty();
+        self.withheld.has_statement &= !name.is_empty();
     }
 
     fn pending_parses(&mut self) -> impl DoubleEndedIterator<Item = &mut Parse> {
         self.batches.iter_mut().flat_map(|batch| &mut batch.parses)
     }
 
-    pub fn forget(&mut self, name: &[u8]) {
+    fn forget(&mut self, name: &[u8]) {
         self.remove(name);
         if !name.is_empty() {
             let parses = self.pending_parses().filter(|it| *it.name == *as_name(name));
             parses.for_each(|it| it.statement = None);
+        } else if std::mem::take(&mut self.has_parsed_unnamed)
+            && let Some(last) = self.pending_parses().rfind(|it| it.name.is_empty())
+        {
+            last.statement = None;
         }
     }
 
     /// Whether a statement that PostgreSQL holds by name could be answered without it.
     pub fn has_answerable_names(&self) -> bool {
-        let is_answerable = |kind| matches!(kind, Kind::Select | Kind::Begin(_) | Kind::End(_));
+        let is_answerable = |kind| !matches!(kind, Kind::Other | Kind::Script);
         self.statements.iter().any(|(name, it)| !name.is_empty() && is_answerable(it.traits.kind))
     }
 
     /// Forgets the named statements that PostgreSQL, which must be idle, should have and has not.
     pub fn keep_only(&mut self, is_held: impl Fn(&[u8]) -> bool) {
-        let named = self.statements.iter().filter(|(name, it)| !name.is_empty() && !it.is_own());
-        let freed: Vec<_> = named.map(|it| it.0).filter(|name| !is_held(name)).cloned().collect();
+        let named = self.statements.keys().filter(|name| !name.is_empty());
+        let freed: Vec<_> = named.filter(|name| !is_held(name)).cloned().collect();
         freed.iter().for_each(|name| self.remove(name));
+        self.statements.values_mut().for_each(|it| it.may_be_freed = false);
     }
 
     fn free(&mut self, frees: &Frees) {
-        match frees {
-            Frees::None => {}
-            Frees::One(name) => self.forget(name),
-            Frees::All => {
-                (self.prepared_recheck, self.lasting) = (None, Vec::new());
-                self.statements.retain(|name, _| name.is_empty());
-                self.statement_bytes = self.statements.values().map(Statement::bytes).sum();
-                self.pending_parses()
-                    .filter(|it| !it.name.is_empty())
-                    .for_each(|it| it.statement = None);
+        let is_freed = |name: &[u8]| match frees {
+            Frees::None => false,
+            Frees::One(freed) => name == as_name(freed),
+            Frees::All => !name.is_empty(),
+        };
+        let names = match frees {
+            Frees::None => return,
+            Frees::One(name) => vec![Name::from(as_name(name))],
+            Frees::All => self.statements.keys().cloned().collect(),
+        };
+        for name in names.iter().filter(|name| !name.is_empty()) {
+            match self.statement(name).filter(|it| it.is_own()) {
+                Some(own) => own.may_be_freed = true,
+                None => self.remove(name),
             }
         }
+        self.pending_parses().filter(|it| is_freed(&it.name)).for_each(|it| it.statement = None);
     }
 
     /// The batch that the next message belongs to.
     fn open_batch(&mut self) -> &mut Batch {
         if !self.is_mid_batch() {
             self.batches.push_back(Batch::default());
-            // No `Sync` follows, so if this fails, nothing runs outside the transaction.
-            if let Some(begin) = self.withheld_begin.take() {
-                put_own_statement(&mut self.to_send, &begin);
-                self.hidden_replies = OWN_STATEMENT_REPLIES;
-            }
-            let settings = std::mem::take(&mut self.withheld_settings);
-            put_settings(&mut self.to_send, &settings);
-            self.hidden_replies += settings.len() * OWN_STATEMENT_REPLIES;
+            self.send_withheld();
         }
         self.batches.back_mut().expect("one was just opened")
     }
@@ -525,17 +537,26 @@ impl Conversation {
         }
     }
 
-    /// Sends a message, or the start of one that is too large to hold. Returns the kind of statement
-    /// that it runs. `agreed` is for a `Parse`.
+    /// Sends a message, or the start of one that is too large to hold, whose [turn](Self::turn_of) has come.
+    /// Returns the kind of statement that it runs. `agreed` is for a `Parse`.
     pub fn send(&mut self, message: &[u8], is_whole: bool, agreed: Option<Arc<Route>>) -> Kind {
         let (tag, mut body) = (message[0], Body(&message[5..]));
         let mut traits = Traits::default();
+        self.has_flushed = tag == b'H';
         match tag {
+            _ if self.copying == Copying::Reading => {
+                if matches!(tag, b'c' | b'f') {
+                    self.copying = Copying::Ending;
+                }
+                self.to_send.extend_from_slice(message);
+                return traits.kind;
+            }
             b'P' => {
                 let name = as_name(body.name().unwrap_or_default());
                 let statement = is_whole.then(|| Statement { agreed, ..Statement::new(body.0) });
                 if name.is_empty() {
-                    self.remove(name);
+                    self.forget(name);
+                    self.has_parsed_unnamed = true;
                 }
                 let batch = self.open_batch();
                 batch.note_parsing(
@@ -545,13 +566,16 @@ impl Conversation {
             }
             b'B' => {
                 self.is_portal_unfinished |= body.0.starts_with(&[0]);
+                self.withheld.portal.take_if(|_| body.0.starts_with(&[0]));
                 let portal = body.name().ok().map(Name::from);
                 let is_named = !body.0.starts_with(&[0]);
                 traits = body.name().map_or(Traits::UNKNOWN, |name| self.uses(name));
                 // Statements are listed only for the sake of those that could be answered here.
                 let is_doubtful =
                     is_named && (traits.kind != Kind::Select || self.may_have_replaced());
+                self.has_copy_portal |= traits.may_copy;
                 let batch = self.open_batch();
+                batch.has_bound_copy = std::mem::take(&mut traits.may_copy);
                 batch.has_more_than_queries |= traits.kind != Kind::Select;
                 batch.has_bound_name |= is_doubtful;
                 batch.may_have_run_replacement |= is_doubtful && traits.kind == Kind::Select;
@@ -560,11 +584,18 @@ impl Conversation {
             }
             b'E' => {
                 self.is_portal_unfinished &= body.0 != [0; 5];
+                if body.0.starts_with(&[0]) {
+                    self.send_withheld_portal(true);
+                }
+                let has_copy_portal = self.has_copy_portal;
                 let batch = self.open_batch();
-                traits.effects.reads = batch.portal.as_deref() != body.name().ok();
+                let is_older = batch.portal.as_deref() != body.name().ok();
+                traits.effects.reads = is_older;
+                traits.may_copy = if is_older { has_copy_portal } else { batch.has_bound_copy };
                 batch.ends_in_query = batch.has_bound_query;
             }
             b'S' if self.is_mid_batch() && self.open_batch().ends_in_query => self.call_witness(),
+            b'D' if body.0 == b"P\0" => self.send_withheld_portal(false),
             b'D' if body.byte() == Ok(b'S') => {
                 // It is parsed again, and fixes a snapshot, only if a definition has changed.
                 let described = body.name().map(|name| self.uses(name)).unwrap_or_default();
@@ -572,10 +603,11 @@ impl Conversation {
                 batch.has_parsed_literal |= described.parsing != Parsing::Nothing;
                 batch.describes.push_back(Describer::Client);
             }
+            b'C' if body.0 == b"P\0" => self.withheld.portal = None,
             b'C' if body.byte() == Ok(b'S') => _ = body.name().map(|name| self.forget(name)),
             b'Q' => {
-                self.remove(b"");
-                self.is_portal_unfinished = false;
+                self.forget(b"");
+                (self.is_portal_unfinished, self.withheld.portal) = (false, None);
                 let text = body.name();
                 traits = text.as_ref().map_or(Traits::UNKNOWN, |text| Traits::of(text));
                 // PostgreSQL may be skipping to a `Sync` after any other kind of batch.
@@ -592,13 +624,10 @@ impl Conversation {
                 }
             }
             b'F' => traits.effects = Effects { defines: false, ..Effects::ANY },
-            b'c' | b'f' if self.is_copying_in => self.is_copying_in = false,
-            b'c' | b'f' => {
-                if let Some(batch) = self.batches.back_mut().filter(|batch| batch.unanswered > 0) {
-                    batch.early_copy_ends[usize::from(batch.end != End::Open)] += 1;
-                }
-            }
             _ => {}
+        }
+        if traits.may_copy {
+            self.copying = Copying::Maybe;
         }
         self.free(&traits.frees);
         self.count(tag, traits.effects);
@@ -641,17 +670,13 @@ impl Conversation {
     }
 
     fn count(&mut self, tag: u8, effects: Effects) {
-        // PostgreSQL ignores a `Sync` in the middle of a `COPY`.
-        let is_answered =
-            matches!(tag, b'B'..=b'F' | b'P' | b'Q') || (tag == b'S' && !self.is_copying_in);
-        if !is_answered {
+        if !matches!(tag, b'B'..=b'F' | b'P' | b'Q' | b'S') {
             return;
         }
         let batch = self.open_batch();
         batch.effects |= effects;
         match tag {
             b'S' => batch.end = End::Sync,
-            b'Q' | b'F' if batch.is_skipping => {}
             b'Q' | b'F' => batch.end = End::Query,
             _ => batch.unanswered += 1,
         }
@@ -660,24 +685,14 @@ impl Conversation {
     /// Makes sure that PostgreSQL has a statement, and says what it does.
     fn uses(&mut self, name: &[u8]) -> Traits {
         let name = as_name(name);
-        let Some(statement) = self.statements.get(name) else {
+        let Some(statement) = self.statements.get(name).filter(|it| !it.may_be_freed) else {
             let parse = self.pending_parses().rfind(|parse| *parse.name == *name);
             let statement = parse.and_then(|parse| parse.statement.as_ref());
             return statement.map_or(Traits::UNKNOWN, |statement| statement.traits.clone());
         };
-        let (traits, definition) = (statement.traits.clone(), statement.definition.clone());
-        let told = statement.told.clone().map(Describer::KeptDoubt);
-        let told = statement.agreed.clone().map(Describer::Doubt).or(told);
-        // Again and again, until one is known not to have been skipped.
-        if name.is_empty() && self.is_unnamed_withheld {
-            let batch = self.open_batch();
-            batch.parses.push_back(Parse { name: Name::new(), statement: None, is_hidden: true });
-            batch.unanswered += 1;
-            put_message(&mut self.to_send, b'P', &[b"\0", &definition]);
-            // PostgreSQL cannot know what the client was told, and a migration may have changed that.
-            if let Some(doubt) = told {
-                self.describe(b"", doubt);
-            }
+        let traits = statement.traits.clone();
+        if name.is_empty() {
+            self.send_withheld_statement();
         }
         traits
     }

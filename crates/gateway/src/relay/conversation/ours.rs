@@ -1,6 +1,7 @@
 //! The messages that run a statement of ours in a client's session.
 //!
-//! Invariant: none disturbs the client's unnamed statement or portal.
+//! Invariant: none disturbs the client's unnamed statement or portal. None stays prepared, since the client
+//! could put another under its name.
 
 use bytes::BytesMut;
 use tributary_kept::{FACTS, HIDDEN};
@@ -14,10 +15,38 @@ pub const OURS: &[u8] = b"tributary\x01relay\0";
 /// How many messages PostgreSQL sends in reply to [`put_own_statement`].
 pub const OWN_STATEMENT_REPLIES: usize = 6;
 
+/// What PostgreSQL holds under the name of a statement of Tributary's, as the body of a `Parse`.
+pub const STAND_IN: &[u8] = b"DO $$BEGIN RAISE feature_not_supported USING MESSAGE = \
+    'a statement of Tributary''s cannot follow one of PostgreSQL''s in a batch'; END$$\0\0\0";
+
+/// A number that no client can know, which PostgreSQL repeats at the start of its reply to a batch of ours.
+/// So however the replies were counted, those to a client's own statements cannot pass for an answer.
+#[derive(Clone, Copy)]
+pub struct Seal(pub u64);
+
+impl Seal {
+    /// It is given as the types of an empty statement's parameters, which takes no snapshot, needs no
+    /// right, and works in a failed transaction.
+    pub fn put(self, out: &mut BytesMut) {
+        put_own_definition(out, &[&b"\0\0\x02"[..], &self.0.to_be_bytes()].concat(), None);
+    }
+
+    pub fn is_in(self, message: &[u8]) -> bool {
+        message[0] == b't' && message.get(7..) == Some(&self.0.to_be_bytes()[..])
+    }
+}
+
 pub fn put_own_statement(out: &mut BytesMut, sql: &[u8]) {
+    put_own_query(out, sql, &[]);
+}
+
+fn put_own_query(out: &mut BytesMut, sql: &[u8], arguments: &[String]) {
+    let sized = |it: &String| [&(it.len() as u32).to_be_bytes(), it.as_bytes()].concat();
+    let (count, values) =
+        (arguments.len() as u16, Vec::from_iter(arguments.iter().flat_map(sized)));
     put_message(out, b'C', &[b"S", OURS]);
     put_message(out, b'P', &[OURS, sql, b"\0\0\0"]);
-    put_message(out, b'B', &[OURS, OURS, &[0; 6]]);
+    put_message(out, b'B', &[OURS, OURS, &[0; 2], &count.to_be_bytes(), &values, &[0; 2]]);
     put_execution(out);
     put_message(out, b'C', &[b"S", OURS]);
 }
@@ -57,33 +86,18 @@ pub fn close_own_portal(out: &mut BytesMut) {
 impl Conversation {
     /// Adds [`BEARINGS`] to a batch of ours.
     pub fn take_bearings(&mut self) {
-        self.put_lasting(b"tributary\x01bearings\0", &BEARINGS, &[]);
+        put_own_query(&mut self.to_send, BEARINGS.as_bytes(), &[]);
     }
 
     /// The same for [`FACTS`].
     pub fn ask_facts(&mut self, arguments: &[String]) {
-        self.put_lasting(b"tributary\x01facts\0", FACTS, arguments);
+        put_own_query(&mut self.to_send, FACTS.as_bytes(), arguments);
     }
 
     /// The same for [`HIDDEN`].
     pub fn ask_hidden(&mut self, relations: &[u32]) {
         let array =
             format!("{{{}}}", Vec::from_iter(relations.iter().map(u32::to_string)).join(","));
-        self.put_lasting(b"tributary\x01hidden\0", HIDDEN, &[array]);
-    }
-
-    /// Runs a statement that stays prepared, since planning it takes longer than running it.
-    fn put_lasting(&mut self, name: &'static [u8], sql: &str, arguments: &[String]) {
-        let out = &mut self.to_send;
-        if !self.lasting.contains(&name) {
-            self.lasting.push(name);
-            put_message(out, b'C', &[b"S", name]);
-            put_message(out, b'P', &[name, sql.as_bytes(), b"\0\0\0"]);
-        }
-        let sized = |it: &String| [&(it.len() as u32).to_be_bytes(), it.as_bytes()].concat();
-        let (count, values) =
-            (arguments.len() as u16, Vec::from_iter(arguments.iter().flat_map(sized)));
-        put_message(out, b'B', &[OURS, name, &[0; 2], &count.to_be_bytes(), &values, &[0; 2]]);
-        put_execution(out);
+        put_own_query(&mut self.to_send, HIDDEN.as_bytes(), &[array]);
     }
 }

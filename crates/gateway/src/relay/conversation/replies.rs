@@ -3,12 +3,15 @@
 //! Invariant: a reply is hidden only if it answers a message that we added.
 
 use tokio::time::Instant;
+use tributary_value::{SqlError, SqlState};
 
 use super::{Batch, Conversation, End, Finished, Parse, Reply, Witness};
 use crate::relay::scan::Effects;
 
 /// The tags of statements that may have committed by the time that they complete.
 const COMMITTING: &[&[u8]] = &[b"COMMIT\0", b"COMMIT PREPARED\0", b"CALL\0", b"DO\0"];
+/// Those after which a transaction, or its last savepoint, has lost its locks and portals.
+const ENDING: &[&[u8]] = &[b"COMMIT\0", b"ROLLBACK\0", b"PREPARE TRANSACTION\0"];
 /// How the tags begin of the statements that `PREPARE` takes.
 const PREPARABLE: &[&[u8]] = &[b"SELECT", b"INSERT", b"UPDATE", b"DELETE", b"MERGE"];
 
@@ -17,24 +20,38 @@ impl Conversation {
     pub fn receive(&mut self, message: &[u8]) -> Reply {
         let tag = message[0];
         let is_answer = matches!(tag, b'1'..=b'3' | b'C' | b'I' | b'T' | b'n' | b's');
-        if self.hidden_replies > 0 && (is_answer || tag == b'E') {
+        if self.hidden_replies > 0 && is_answer {
             self.hidden_replies -= 1;
-            return if is_answer { Reply::Hide } else { Reply::Broken };
+            return Reply::Hide;
+        }
+        // Such an error counts as that of the client's next message. A simple query would never be answered.
+        if tag == b'E'
+            && std::mem::take(&mut self.hidden_replies) > 0
+            && self.batches.front().is_none_or(|it| it.unanswered == 0)
+        {
+            return Reply::Broken;
         }
         if tag == b'S' {
             self.note_setting(&message[5..]);
         }
-        if let Some(reply) = self.receive_recheck(message) {
+        if let Some(reply) =
+            self.receive_recheck(message).or_else(|| self.receive_for_copy(message))
+        {
             return reply;
         }
         if tag == b'Z' {
             return Reply::Ready(self.finish(message.get(5).copied().unwrap_or(b'I')));
         }
         self.has_rolled_back |= tag == b'C' && message[5..] == *b"ROLLBACK\0";
+        if tag == b'C' && ENDING.contains(&&message[5..]) {
+            self.locked.clear();
+            self.withheld.portal = None;
+        }
         let Some(batch) = self.batches.front_mut() else { return Reply::Show };
         if tag == b'T' && batch.describing.as_ref().is_some_and(|it| it.is_outdated(&message[5..]))
         {
-            return Reply::Outdated;
+            let message = "cached plan must not change result type";
+            return Reply::Fatal(SqlError::new(SqlState::NOT_SUPPORTED, message));
         }
         if batch.hides(message, is_answer) {
             return Reply::Hide;
@@ -46,48 +63,25 @@ impl Conversation {
         batch.has_early_commit |= tag == b'C' && COMMITTING.contains(&&message[5..]);
         match tag {
             b'E' => {
-                (batch.has_failed, self.is_copying_in) = (true, false);
+                batch.has_failed = true;
                 batch.is_skipping |= batch.unanswered > 0;
                 while self.batches[0].is_skipping && self.batches[0].end == End::Query {
                     self.extend_first();
                 }
             }
-            b'G' if batch.unanswered > 0 => self.begin_copy(),
             b'D' => batch.timed.iter_mut().for_each(|timed| timed.bytes += message.len()),
             _ if is_answer => batch.unanswered = batch.unanswered.saturating_sub(1),
             _ => {}
         }
         match self.batches[0].parses.pop_front_if(|_| tag == b'1') {
             Some(Parse { is_hidden: true, .. }) => {
-                self.is_unnamed_withheld = false;
+                self.withheld.has_statement = false;
                 return Reply::Hide;
             }
-            // A later message may already have replaced the unnamed one.
-            Some(Parse { name, statement: Some(statement), .. })
-                if !name.is_empty() || !self.replaces_unnamed() =>
-            {
-                self.remember(&name, statement)
-            }
+            Some(Parse { name, statement: Some(statement), .. }) => self.remember(&name, statement),
             _ => {}
         }
         Reply::Show
-    }
-
-    /// For a `COPY` in the extended protocol. PostgreSQL ignores every `Sync` until its data ends,
-    /// which the client may or may not have sent by now.
-    fn begin_copy(&mut self) {
-        while self.batches[0].early_copy_ends[0] == 0 && self.batches[0].end == End::Sync {
-            self.extend_first();
-        }
-        match &mut self.batches[0].early_copy_ends[0] {
-            0 => self.is_copying_in = true,
-            ends => *ends -= 1,
-        }
-    }
-
-    fn replaces_unnamed(&mut self) -> bool {
-        self.batches.iter().any(|batch| batch.end == End::Query || batch.is_translated)
-            || self.pending_parses().any(|parse| parse.name.is_empty())
     }
 
     /// For when the message that ended the first batch will not be answered.
@@ -101,8 +95,6 @@ impl Conversation {
         first.parses.extend(next.parses);
         first.describes.extend(next.describes);
         first.witness = next.witness;
-        let [before, after] = next.early_copy_ends;
-        first.early_copy_ends = [first.early_copy_ends.iter().sum::<usize>() + before, after];
         (first.end, first.unanswered) = (next.end, first.unanswered + next.unanswered);
     }
 
@@ -124,13 +116,14 @@ impl Conversation {
                 statement.agreed = Some(route);
             }
         }
-        let is_outside = self.block == Effects::default() && status == b'I';
-        let is_inert = is_outside
+        let is_inert = self.block == Effects::default()
             && !runs_code
             && !has_failed
             && Effects { commits: false, ..effects } == Effects::default();
         self.set_status(status);
-        self.is_portal_unfinished &= self.in_block || !self.is_idle();
+        let has_portals = self.in_block || !self.is_idle();
+        self.is_portal_unfinished &= has_portals;
+        self.has_copy_portal &= has_portals;
         self.block |= Effects { writes: effects.writes || may_have_written, ..effects };
         let committed = match self.in_block {
             false => std::mem::take(&mut self.block),

@@ -1,7 +1,7 @@
 //! What `now()` would be, for a read that PostgreSQL does not run.
 //!
 //! Each vetting reads PostgreSQL's clock, and this node's own counts on from there. In a transaction
-//! `now()` stands still, so PostgreSQL is sent the `BEGIN` and asked when that was.
+//! `now()` stands still, so PostgreSQL is asked when that began.
 //!
 //! Invariant: the range holds PostgreSQL's time, unless its clock was set within the last second.
 
@@ -9,8 +9,7 @@ use std::ops::RangeInclusive;
 
 use bytes::BytesMut;
 
-use super::{Attempt, Draft, OrRelay, Stop, require};
-use crate::relay::conversation::put_own_statement;
+use super::{Attempt, Draft, OrRelay, Stop};
 use crate::relay::{Client, RelayedSession, vet};
 
 /// Two clocks that are being slewed differ by less than one part in this many.
@@ -35,24 +34,16 @@ impl<C: Client> RelayedSession<'_, C> {
             draft.time = draft.time.take().or_else(|| self.postgres_time());
             return draft.time.clone().or_relay();
         }
+        self.begin_upstream(draft)?;
         if self.reader.block_time.is_none() {
-            self.reader.block_time = Box::pin(self.ask_block_time(draft)).await?;
+            self.reader.block_time = Box::pin(self.ask_block_time()).await?;
         }
         self.reader.block_time.map(|time| time..=time).or_relay()
     }
 
-    async fn ask_block_time(&mut self, draft: &mut Draft) -> Attempt<Option<i64>> {
+    async fn ask_block_time(&mut self) -> Attempt<Option<i64>> {
         let (question, mut aside) = (format!("SELECT {}", vet::time("now")), BytesMut::new());
-        let answer = match draft.begin.take() {
-            Some(begin) => {
-                // One of this batch would be sent again if the batch were relayed.
-                require(!draft.has_begun)?;
-                self.talk.withheld_begin = None;
-                put_own_statement(&mut self.talk.to_send, &begin);
-                self.ask(&question, &mut aside).await?
-            }
-            None => self.inquire(&question, &mut aside).await?,
-        };
+        let answer = self.inquire(&question, &mut aside).await?;
         self.reader.unshown.extend_from_slice(&aside);
         match (answer, self.talk.status()) {
             (answer, b'T') => {

@@ -1,24 +1,28 @@
 //! Running the messages of a batch, as PostgreSQL would.
 //!
-//! Invariant: the statements and the `BEGIN` that a batch leaves behind go into its draft, and so are
+//! Invariant: the statements and the portal that a batch leaves behind go into its draft, and so are
 //! kept only if all of it is answered.
 
 use std::sync::Arc;
 
-use bytes::{BufMut, Bytes};
+use bytes::{BufMut, Bytes, BytesMut};
 use smallvec::SmallVec;
 use tributary_follow::is_array_of_enum;
 use tributary_kept::Kept;
 use tributary_schema::Catalog;
+use tributary_upstream::put_message;
 use tributary_value::wire::Format;
 use tributary_value::{SqlError, SqlState, Type, Value, Zone};
 
+use super::block::Begin;
 use super::{Attempt, Draft, OrRelay, Params, Stop, require};
 use crate::codec::{Body, Signal, Tag, is_instant, messages};
-use crate::relay::conversation::Statement;
+use crate::relay::conversation::{STAND_IN, SpentPortal, Statement};
+use crate::relay::explain::Explained;
 use crate::relay::own::Own;
 use crate::relay::routes::{Cached, Route};
 use crate::relay::scan::{Kind, Traits};
+use crate::relay::script::Script;
 use crate::relay::{Client, RelayedSession};
 
 /// The unnamed portal.
@@ -40,23 +44,22 @@ enum Action {
 
 impl<C: Client> RelayedSession<'_, C> {
     pub(super) async fn run_batch(&mut self, batch: &[u8], draft: &mut Draft) -> Attempt<()> {
-        if self.reader.is_skipping {
-            return Ok(());
-        }
         self.reader.is_lone_read = messages(batch).filter(|it| it[0] == b'E').nth(1).is_none();
+        let start = self.out.0.len();
         for message in messages(batch) {
             let (tag, mut body) = (message[0], Body(&message[5..]));
+            (draft.used, draft.last) = (draft.used + message.len(), tag);
             match tag {
-                b'B' => self.bind(body, draft).await?,
+                b'B' => self.bind(body, batch, draft).await?,
                 b'E' => {
                     let (portal, limit) = (body.name().or_relay()?, body.int().or_relay()?);
                     require(portal.is_empty() && body.0.is_empty())?;
                     let portal = self.reader.portal.take().or_relay()?;
-                    self.execute(portal, limit, draft).await?;
+                    self.execute(portal, limit, &batch[draft.used..], draft).await?;
                 }
                 b'Q' if message.len() == batch.len() => self.query(body, draft).await?,
-                b'P' => self.parse(body, draft)?,
-                b'D' => self.describe(body, draft).await?,
+                b'P' => self.parse(body, draft).await?,
+                b'D' => self.describe(body, &batch[draft.used..], draft).await?,
                 b'C' => self.close_unnamed(body, draft)?,
                 // A portal outlives a `Flush`, and in a transaction a `Sync`, so PostgreSQL has to have it.
                 b'S' if self.talk.in_upstream_block() || draft.begin.is_some() => {
@@ -66,16 +69,16 @@ impl<C: Client> RelayedSession<'_, C> {
                 b'H' => {}
                 _ => return Err(Stop::RelayedSession),
             }
+            if draft.is_final {
+                return Ok(());
+            } else if !draft.is_unproven {
+                draft.sound = self.out.0.len() - start;
+            }
         }
-        let is_flushed = || messages(batch).last().is_some_and(|last| last[0] == b'H');
-        require(!(self.has_open_portal(draft) && is_flushed()))?;
-        require(!draft.is_unproven)?;
+        require(!(self.has_open_portal(draft) && draft.last == b'H'))?;
+        require(!draft.is_unproven && (draft.begin.is_none() || self.lost.is_some()))?;
         // Only now, so that a batch which is relayed anyway is not vetted first.
-        if draft.has_named_control && !draft.has_own && self.talk.may_have_freed {
-            require(!self.talk.has_other_encoding)?;
-            return Err(Stop::Unvetted);
-        }
-        Ok(())
+        self.trust_named_control(draft)
     }
 
     /// Whether the client could ask for more of the unnamed portal, in a batch that is relayed.
@@ -87,16 +90,9 @@ impl<C: Client> RelayedSession<'_, C> {
     fn close_unnamed(&mut self, body: Body, draft: &mut Draft) -> Attempt<()> {
         match body.0 {
             b"P\0" => {
-                // Otherwise it may be for a portal that PostgreSQL has.
-                require(!self.talk.in_upstream_block() || draft.reads > 0 || draft.has_own)?;
-                (self.reader.portal, draft.is_suspended) = (None, false);
+                (self.reader.portal, draft.is_suspended, draft.portal) = (None, false, Some(None));
             }
-            b"S\0" => {
-                let parsed = draft.parsed.iter().position(|(name, _)| name.is_empty());
-                draft.parsed.remove(parsed.or_relay()?);
-                // PostgreSQL must not be left with an earlier one.
-                require(self.talk.statement(b"").is_none())?;
-            }
+            b"S\0" => draft.drop_unnamed(),
             _ => return Err(Stop::RelayedSession),
         }
         self.out.signal(Signal::CloseComplete);
@@ -106,6 +102,8 @@ impl<C: Client> RelayedSession<'_, C> {
     async fn query(&mut self, mut body: Body<'_>, draft: &mut Draft) -> Attempt<()> {
         let text = body.name().or_relay()?;
         require(body.0.is_empty())?;
+        draft.drop_unnamed();
+        (self.reader.portal, draft.portal) = (None, (self.talk.status() != b'E').then_some(None));
         let (action, params) = match Traits::of(text).kind {
             Kind::Select => {
                 let text = str::from_utf8(text).ok().or_relay()?;
@@ -119,30 +117,47 @@ impl<C: Client> RelayedSession<'_, C> {
             }
             Kind::Script => {
                 require(self.talk.reads_alike(text))?;
-                self.begin_script(text);
+                self.script = Script::of(text);
                 return Ok(());
+            }
+            Kind::Explain { has_params: false } => {
+                require(self.talk.reads_alike(text) && self.talk.status() != b'E')?;
+                let definition = [text, &[0; 3]].concat().into();
+                return Err(Stop::Unexplained(
+                    Explained { definition, ahead: 0, is_replaceable: true }.into(),
+                ));
             }
             kind => (self.other_action(kind, (text, &[]), draft)?, Params::new()),
         };
         let portal = Portal { action, params, formats: ColumnFormats::new() };
         self.describe_rows(&portal.action, &[]);
-        self.execute(portal, 0, draft).await
+        self.execute(portal, 0, &[], draft).await
     }
 
     fn other_action(
         &self,
         kind: Kind,
         (text, types): (&[u8], &[u8]),
-        draft: &mut Draft,
+        draft: &Draft,
     ) -> Attempt<Action> {
         match kind {
-            Kind::Begin(tag) => Ok(Action::Begin(tag, Bytes::copy_from_slice(text))),
-            Kind::End(tag) => Ok(Action::End(tag)),
+            Kind::Begin(tag) if !self.talk.in_upstream_block() => {
+                // Such a session outlives PostgreSQL only if it finds the loss before anything is relayed.
+                if self.must_renew_vetting() && !self.staleness().is_zero() {
+                    return Err(Stop::Unvetted);
+                }
+                Ok(Action::Begin(tag, Bytes::copy_from_slice(text)))
+            }
+            Kind::End(tag) if draft.begin.is_some() => Ok(Action::End(tag)),
             Kind::Own | Kind::Explain { .. } => {
-                require(self.talk.reads_alike(text))?;
-                // PostgreSQL would plan it without them.
-                require(kind == Kind::Own || draft.settings.is_empty())?;
-                // An `EXPLAIN` is passed on as it came, and no cache serves another encoding.
+                require(self.talk.reads_alike(text) && !draft.is_unproven)?;
+                self.begin_upstream(draft)?;
+                self.trust_named_control(draft)?;
+                if self.talk.status() == b'E' {
+                    let message = "current transaction is aborted, commands ignored until end of transaction block";
+                    return Err(SqlError::new(SqlState::IN_FAILED_SQL_TRANSACTION, message).into());
+                }
+                // No cache serves another encoding, which is all that an `EXPLAIN` has to say.
                 let is_foreign =
                     kind == Kind::Own && self.talk.has_other_encoding && !text.is_ascii();
                 let text = if is_foreign {
@@ -151,38 +166,61 @@ impl<C: Client> RelayedSession<'_, C> {
                     str::from_utf8(text).ok().or_relay()?
                 };
                 let own = self.understand(kind, text, types)?;
-                draft.has_own = true;
                 Ok(Action::Own(Box::new(own)))
             }
             _ => Err(Stop::RelayedSession),
         }
     }
 
-    fn parse(&mut self, mut body: Body, draft: &mut Draft) -> Attempt<()> {
+    async fn parse(&mut self, mut body: Body<'_>, draft: &mut Draft) -> Attempt<()> {
         let name = body.name().or_relay()?;
         let mut statement = Statement::new(body.0);
         require(self.talk.status() != b'E' && !draft.is_unproven)?;
-        // PostgreSQL has to know every name, since SQL can use it too.
-        require(name.is_empty() || (statement.is_own() && self.talk.statement(name).is_none()))?;
+        if name.is_empty() {
+            draft.drop_unnamed();
+        }
         match statement.traits.kind {
+            Kind::Explain { .. } => draft.is_unproven = true,
+            // PostgreSQL has to know every name, since SQL can use it too.
+            Kind::Own if !name.is_empty() => {
+                require(!self.has_open_portal(draft))?;
+                self.other_action(Kind::Own, text_and_types(&statement)?, draft)?;
+                Box::pin(self.prepare_stand_in(name)).await?;
+                draft.is_final = true;
+            }
+            _ if !name.is_empty() => return Err(Stop::RelayedSession),
             Kind::Select => {
                 let route = self.route(body.0).or_relay()?;
                 draft.is_unproven = route.may_be_kept;
                 if !route.may_be_kept {
-                    self.permit(&route)?;
+                    let cached = self.permit(&route)?;
+                    self.lock_tables(cached, draft).await?;
                     statement.agreed = Some(route.clone());
                 }
                 statement.route = Some(route);
             }
-            Kind::Explain { has_params: true } => {
-                return Err(Stop::Unexplained(statement.definition));
-            }
             kind => _ = self.other_action(kind, text_and_types(&statement)?, draft)?,
         }
-        draft.parsed.retain(|(earlier, _)| **earlier != *name);
         draft.parsed.push((name.into(), statement));
         self.out.signal(Signal::ParseComplete);
         Ok(())
+    }
+
+    async fn prepare_stand_in(&mut self, name: &[u8]) -> Attempt<()> {
+        put_message(&mut self.talk.to_send, b'P', &[name, b"\0", STAND_IN]);
+        let mut aside = BytesMut::new();
+        let prepared = self.collect(b"", &mut aside).await?;
+        self.reader.unshown.extend_from_slice(&aside);
+        Ok(prepared.map(drop)?)
+    }
+
+    /// As the batch has left it so far.
+    fn statement_in<'s>(&'s mut self, draft: &'s Draft, name: &[u8]) -> Attempt<&'s Statement> {
+        match draft.parsed.iter().find(|it| *it.0 == *name) {
+            Some((_, statement)) => Ok(statement),
+            None if name.is_empty() && draft.has_dropped_unnamed => Err(Stop::RelayedSession),
+            None => self.talk.statement(name).map(|it| &*it).or_relay(),
+        }
     }
 
     fn action_of(&mut self, name: &[u8], draft: &mut Draft) -> Attempt<Action> {
@@ -199,18 +237,35 @@ impl<C: Client> RelayedSession<'_, C> {
             require(self.is_agreed(name, &route) && !(has_date_literal && is_outdated))?;
             return Ok(Action::Read(route));
         }
-        let statement =
-            drafted.cloned().or_else(|| self.talk.statement(name).cloned()).or_relay()?;
-        if statement.traits.kind == (Kind::Explain { has_params: true }) {
-            return Err(Stop::Unexplained(statement.definition));
+        let statement = self.statement_in(draft, name)?.clone();
+        require(self.talk.status() != b'E')?;
+        if statement.may_be_freed {
+            self.talk.may_have_freed = true;
+            return Err(Stop::Unvetted);
         }
         draft.has_named_control |= !name.is_empty() && !statement.is_own();
         self.other_action(statement.traits.kind, text_and_types(&statement)?, draft)
     }
 
-    async fn bind(&mut self, mut body: Body<'_>, draft: &mut Draft) -> Attempt<()> {
-        require(body.name().or_relay()?.is_empty())?;
-        let name = body.name().or_relay()?;
+    async fn bind(&mut self, mut body: Body<'_>, batch: &[u8], draft: &mut Draft) -> Attempt<()> {
+        let (portal, name) = (body.name().or_relay()?, body.name().or_relay()?);
+        let status = self.talk.status();
+        let Statement { definition, traits, .. } = self.statement_in(draft, name)?;
+        if let Kind::Explain { has_params } = traits.kind {
+            let (before, after) = batch.split_at(draft.used);
+            let next = messages(after).find(|it| it[0] != b'D').or_relay()?;
+            let mut execution = Body(&next[5..]);
+            require(status != b'E' && next[0] == b'E' && execution.name() == Ok(portal))?;
+            return Err(Stop::Unexplained(Box::new(Explained {
+                definition: definition.clone(),
+                ahead: messages(before).filter(|it| it[0] == b'E').count(),
+                is_replaceable: !has_params && execution.int() == Ok(0),
+            })));
+        }
+        require(portal.is_empty())?;
+        let may_last = status != b'I' || !batch.ends_with(b"S\0\0\0\x04");
+        let spent = (may_last && traits.kind == Kind::Select)
+            .then(|| SpentPortal { definition: definition.clone(), binding: body.0.into() });
         let portal = match self.kept_statement(name, Some(body.0), draft).await? {
             Some(kept) => Portal {
                 action: Action::Kept(kept),
@@ -219,7 +274,7 @@ impl<C: Client> RelayedSession<'_, C> {
             },
             None => self.portal_of(name, body, draft)?,
         };
-        (self.reader.portal, draft.is_suspended) = (Some(portal), false);
+        (self.reader.portal, draft.is_suspended, draft.portal) = (Some(portal), false, Some(spent));
         self.out.signal(Signal::BindComplete);
         Ok(())
     }
@@ -237,11 +292,29 @@ impl<C: Client> RelayedSession<'_, C> {
         Ok(Portal { action, params, formats })
     }
 
-    async fn describe(&mut self, mut body: Body<'_>, draft: &mut Draft) -> Attempt<()> {
+    async fn describe(
+        &mut self,
+        mut body: Body<'_>,
+        rest: &[u8],
+        draft: &mut Draft,
+    ) -> Attempt<()> {
         let (what, name) = (body.byte().or_relay()?, body.name().or_relay()?);
         let portal = match (what, name) {
             (b'P', b"") => self.reader.portal.take().or_relay()?,
             (b'S', _) => {
+                if matches!(self.statement_in(draft, name)?.traits.kind, Kind::Explain { .. }) {
+                    draft.is_unproven = true;
+                    return Ok(());
+                }
+                // A vetting would fix the snapshot of a transaction, which a `Describe` alone does not.
+                let is_alone = draft.parsed.is_empty() && !rest.starts_with(b"B");
+                let is_own = self.statement_in(draft, name)?.is_own();
+                require(
+                    is_own
+                        || !(is_alone
+                            && self.talk.in_upstream_block()
+                            && self.talk.locked.is_empty()),
+                )?;
                 if let Some(kept) = self.kept_statement(name, None, draft).await? {
                     self.out.0.extend_from_slice(&kept.description);
                     return Ok(());
@@ -276,11 +349,17 @@ impl<C: Client> RelayedSession<'_, C> {
         true
     }
 
-    async fn execute(&mut self, portal: Portal, limit: i32, draft: &mut Draft) -> Attempt<()> {
+    async fn execute(
+        &mut self,
+        portal: Portal,
+        limit: i32,
+        rest: &[u8],
+        draft: &mut Draft,
+    ) -> Attempt<()> {
         let Portal { action, params, formats } = portal;
-        let in_block = self.talk.in_upstream_block() || draft.begin.is_some();
         let tag = match action {
             Action::Read(route) => {
+                self.lock_tables(route.cached.as_ref().or_relay()?, draft).await?;
                 let start = self.out.0.len();
                 let rows = self.read(&route, &params, &formats, draft).await?;
                 draft.reads += 1;
@@ -294,8 +373,9 @@ impl<C: Client> RelayedSession<'_, C> {
                 return self.unsent.cover(self.out.0.len()).or_relay();
             }
             Action::Begin(tag, text) => {
-                require(!in_block && self.has_caches())?;
-                (draft.begin, draft.has_begun) = (Some(text), true);
+                require(draft.begin.is_none() && self.has_caches())?;
+                draft.begin =
+                    Some(Begin { text, until: draft.used, may_end: self.may_end_block(rest) });
                 Tag::plain(tag)
             }
             Action::End(tag) => {
@@ -303,14 +383,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 draft.begin.take().map(|_| Tag::plain(tag)).or_relay()?
             }
             Action::Own(own) => {
-                // After this statement, the batch could not start again for a read that follows it.
-                if self.must_renew_vetting() {
-                    Box::pin(self.renew_vetting()).await?;
-                }
-                if let Some(begin) = draft.begin.take_if(|_| own.is_transactional()) {
-                    (self.talk.withheld_begin, draft.is_final) = (None, true);
-                    Box::pin(self.ask_upstream(&String::from_utf8_lossy(&begin))).await?;
-                }
+                require(!draft.is_unproven)?;
                 let (rows, tag) = Box::pin(self.run_own(&own, &params)).await?;
                 draft.is_final = true;
                 Box::pin(self.put_own_rows(rows, own.fields(), &formats)).await?;
@@ -333,6 +406,13 @@ impl<C: Client> RelayedSession<'_, C> {
         self.out.0.truncate(start + shown);
         self.out.signal(Signal::PortalSuspended);
         true
+    }
+}
+
+impl Draft {
+    fn drop_unnamed(&mut self) {
+        self.parsed.retain(|(name, _)| !name.is_empty());
+        self.has_dropped_unnamed = true;
     }
 }
 

@@ -1,13 +1,15 @@
 //! Answering a batch without PostgreSQL.
 //!
 //! It is all or nothing. The messages are run in turn, and if any cannot be answered exactly, the
-//! output is taken back and the whole batch is relayed. So every error is PostgreSQL's own.
+//! output is taken back and the whole batch is relayed. So a query's error is PostgreSQL's own. A statement of
+//! Tributary's cannot be taken back, so the messages after one count as another batch.
 //!
 //! Invariant: an answer is given only if, under one version of the catalog, the session was vetted,
 //! the query was routed and the cache was read.
 
 mod accounts;
 mod behind;
+mod block;
 mod clock;
 mod kept;
 mod messages;
@@ -21,13 +23,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::BytesMut;
 use smallvec::SmallVec;
 use tributary_value::{SqlError, Value, Zone};
 
+use self::block::Begin;
 use self::messages::Portal;
 use self::readiness::Efforts;
-use super::conversation::{Conversation, Finished, Statement};
+use super::conversation::{Finished, SpentPortal, Statement};
+use super::explain::Explained;
 use super::routes::Route;
 use super::vet::Vetted;
 use super::{Client, Ended, RelayedSession};
@@ -58,8 +62,6 @@ pub struct Reader {
     /// Whether this batch runs nothing but the read at hand.
     is_lone_read: bool,
     portal: Option<Portal>,
-    /// After an error in a statement of ours, until `Sync`.
-    is_skipping: bool,
     /// The last query that was found to have no cache.
     missed: Option<Arc<Route>>,
     /// A hash of that with its values, if its result might be kept.
@@ -132,15 +134,26 @@ pub enum Stop {
     Zones(Vec<Zone>),
     /// This text has yet to be converted from the session's encoding.
     Undecoded(Vec<u8>),
-    /// It has this definition of an `EXPLAIN` with parameters, which PostgreSQL answers and we add to.
-    Unexplained(Bytes),
+    /// It has an `EXPLAIN`, which PostgreSQL answers and we add to.
+    Unexplained(Box<Explained>),
+    /// PostgreSQL has yet to be sent so much of it, which ends with a `BEGIN`.
+    Unbegun(usize),
     /// The caches are late, or have refused a fill.
     Unready,
-    /// While it waited for them.
+    /// While it waited for them, or for PostgreSQL.
     Cancelled(SqlError),
     /// In one of Tributary's own statements.
     Failed(SqlError),
     Ended,
+}
+
+/// What has become of a batch.
+pub enum Outcome {
+    /// So many of its bytes.
+    Answered(usize),
+    /// As [`Stop::Unbegun`].
+    Unbegun(usize),
+    Unanswered,
 }
 
 pub type Attempt<T> = Result<T, Stop>;
@@ -183,108 +196,135 @@ struct Draft {
     /// Its `now()`, once a read outside a block has needed that.
     time: Option<std::ops::RangeInclusive<i64>>,
     parsed: SmallVec<[(Name, Statement); 1]>,
-    begin: Option<Bytes>,
-    /// Whether that is this batch's own.
-    has_begun: bool,
-    /// As [`Conversation::withheld_settings`].
+    /// Whether it has destroyed the unnamed statement that the session had.
+    has_dropped_unnamed: bool,
+    /// What it has left in the place of the unnamed portal, if that could be used again.
+    portal: Option<Option<SpentPortal>>,
+    begin: Option<Begin>,
+    /// All that the transaction has set, and PostgreSQL has not been told of.
     settings: Vec<(String, String)>,
     /// Whether it has parsed a query that PostgreSQL is not known to accept.
     is_unproven: bool,
     reads: u64,
     /// Whether the unnamed portal has stopped at a limit. The rest of its rows are not kept.
     is_suspended: bool,
-    has_own: bool,
     /// Whether it has used a `BEGIN` or an end of a transaction that PostgreSQL holds by name.
     has_named_control: bool,
-    /// A statement of ours has run, so it is too late to relay the batch.
+    /// Whether its last message has done what cannot be taken back.
     is_final: bool,
-}
-
-impl Draft {
-    fn new(talk: &Conversation) -> Draft {
-        let (begin, settings) = (talk.withheld_begin.clone(), talk.withheld_settings.clone());
-        Draft { begin, settings, ..Draft::default() }
-    }
+    /// How many of its bytes it has run, and the tag of the last message in them.
+    used: usize,
+    last: u8,
+    /// How many bytes of its output are right, even if the rest is not answered.
+    sound: usize,
 }
 
 impl<C: Client> RelayedSession<'_, C> {
-    /// Returns false, having sent nothing, if the batch is for PostgreSQL. That must be idle.
-    pub(super) async fn answer(&mut self, batch: &[u8]) -> Result<bool, Ended> {
+    fn draft(&self) -> Draft {
+        let begin = (self.lost.is_some() && self.talk.in_upstream_block()).then(Begin::default);
+        Draft { begin, settings: self.talk.withheld.settings.clone(), ..Draft::default() }
+    }
+
+    /// PostgreSQL must be idle, and is sent none of the batch.
+    pub(super) async fn answer(&mut self, batch: &[u8]) -> Result<Outcome, Ended> {
         (self.reader.missed, self.reader.sighted) = (None, None);
         self.reader.decoded.clear();
         self.canceller.clear();
         if self.following.is_none() {
-            return Ok(false);
+            return Ok(Outcome::Unanswered);
         }
         let mut efforts = Efforts::default();
-        loop {
+        let (draft, error) = loop {
             self.note_lapse();
-            let (start, mut draft) = (self.out.0.len(), Draft::new(&self.talk));
-            let error = match self.run_batch(batch, &mut draft).await {
-                Ok(()) => None,
-                Err(Stop::Ended) => {
-                    self.out.take_back(start);
-                    return Err(Ended);
-                }
-                Err(Stop::Failed(error)) => Some(error),
-                Err(_) if draft.is_final => Some(SqlError::unsupported(
-                    "one of Tributary's statements in a batch with others",
-                )),
-                Err(stop) => {
-                    self.out.take_back(start);
-                    self.out.0.extend_from_slice(&std::mem::take(&mut self.reader.unshown));
-                    let remedied = match stop {
-                        Stop::RelayedSession => Err(stop),
-                        stop => Box::pin(self.remedy(stop, &mut efforts)).await,
-                    };
-                    // PostgreSQL has ignored a cancellation that came while the batch was held here.
-                    match (remedied, self.canceller.check_is_not_cancelled()) {
-                        (Err(Stop::Ended), _) => return Err(Ended),
-                        (Err(Stop::Cancelled(error)), _) | (_, Err(error)) => {
-                            Box::pin(self.fail_block()).await?;
-                            draft = Draft::default();
-                            Some(error)
-                        }
-                        (Ok(()), _) => continue,
-                        (Err(_), _) => return Ok(false),
-                    }
-                }
+            let (start, mut draft) = (self.out.0.len(), self.draft());
+            let stop = match self.run_batch(batch, &mut draft).await {
+                Ok(()) => return Ok(self.conclude(draft)),
+                Err(Stop::Failed(error)) => break (draft, error),
+                Err(stop) => stop,
             };
-            let (start, must_encode) = (self.out.0.len(), error.is_some());
-            self.conclude(batch, draft, error);
-            if must_encode {
-                Box::pin(self.encode_diagnostics(start)).await?;
+            let sound = self.out.0.get(start..start + draft.sound).unwrap_or_default().to_vec();
+            self.out.take_back(start);
+            self.out.0.extend_from_slice(&std::mem::take(&mut self.reader.unshown));
+            let remedied = match stop {
+                Stop::RelayedSession | Stop::Ended => Err(stop),
+                stop => Box::pin(self.remedy(stop, &mut efforts)).await,
+            };
+            // PostgreSQL has ignored a cancellation that came while the batch was held here.
+            match (remedied, self.canceller.check_is_not_cancelled()) {
+                (Err(Stop::Ended), _) => return Err(Ended),
+                (Err(Stop::Cancelled(error)), _) | (_, Err(error)) => {
+                    self.out.0.extend_from_slice(&sound);
+                    break (draft, error);
+                }
+                (Ok(()), _) => {}
+                (Err(Stop::Unbegun(until)), _) => return Ok(Outcome::Unbegun(until)),
+                (Err(_), _) => return Ok(Outcome::Unanswered),
             }
-            return Ok(true);
-        }
+        };
+        Box::pin(self.fail(batch, draft, &error)).await?;
+        Ok(Outcome::Answered(batch.len()))
     }
 
-    fn conclude(&mut self, batch: &[u8], draft: Draft, error: Option<SqlError>) {
+    fn conclude(&mut self, draft: Draft) -> Outcome {
+        let (used, last) = (draft.used, draft.last);
+        if self.lost.is_some() {
+            self.talk.set_status(if draft.begin.is_some() { b'T' } else { b'I' });
+        }
+        self.keep(draft);
+        if matches!(last, b'Q' | b'S') {
+            self.end_answer(false);
+        }
+        Outcome::Answered(used)
+    }
+
+    /// Answers the message at which a batch has stopped with an error, and skips the rest.
+    async fn fail(
+        &mut self,
+        batch: &[u8],
+        mut draft: Draft,
+        error: &SqlError,
+    ) -> Result<(), Ended> {
+        if draft.is_unproven {
+            draft.has_dropped_unnamed |= draft.parsed.drain(..).any(|it| it.0.is_empty());
+        }
+        let begin = draft.begin.take();
+        self.keep(draft);
+        (self.footnote, self.reader.portal) = (None, None);
+        let start = self.out.0.len();
+        self.out.error(error);
+        self.encode_diagnostics(start).await?;
+        self.fail_block(begin).await?;
+        match batch[0] == b'Q' || messages(batch).last().is_some_and(|last| last[0] == b'S') {
+            true => self.end_answer(true),
+            false => self.talk.skip_to_sync(),
+        }
+        Ok(())
+    }
+
+    fn keep(&mut self, draft: Draft) {
         self.spill = None;
+        if draft.has_dropped_unnamed {
+            self.talk.drop_unnamed();
+        }
         for (name, statement) in draft.parsed {
             self.talk.withhold(&name, statement);
         }
-        (self.talk.withheld_begin, self.talk.withheld_settings) = (draft.begin, draft.settings);
+        draft.portal.into_iter().for_each(|portal| self.talk.replace_portal(portal));
+        if self.talk.status() == b'T' {
+            self.talk.withheld.settings = draft.settings;
+        }
         self.out.0.extend_from_slice(&std::mem::take(&mut self.reader.unshown));
         if draft.reads > 0 {
             (self.reader.foresight, self.reader.detour) = (recheck::FORESIGHT, Duration::ZERO);
         }
         self.shared().relaying.cached_reads.add(draft.reads);
-        if let Some(error) = &error {
-            self.out.error(error);
-            self.reader.is_skipping = true;
+    }
+
+    fn end_answer(&mut self, has_failed: bool) {
+        if self.talk.status() == b'I' {
+            self.reader.portal = None;
+            self.talk.replace_portal(None);
         }
-        let last = messages(batch).last().map_or(b'H', |message| message[0]);
-        if last == b'Q' && self.reader.is_skipping && error.is_none() {
-            return;
-        }
-        if last == b'Q' {
-            self.talk.forget(b"");
-        }
-        if last != b'H' {
-            self.reader.portal.take_if(|_| last == b'Q' || self.talk.status() == b'I');
-            self.reader.is_skipping = false;
-            self.ready(error.is_some());
-        }
+        self.ready(has_failed);
     }
 }

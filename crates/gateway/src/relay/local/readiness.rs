@@ -94,7 +94,7 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// As [`Self::vet`], but a session that allows old answers outlives the loss of PostgreSQL, for as
     /// long as its last vetting is young enough.
-    pub(super) async fn renew_vetting(&mut self) -> Result<bool, Ended> {
+    async fn renew_vetting(&mut self) -> Result<bool, Ended> {
         let (freshness, allows) = (self.freshness(), self.staleness());
         let asked = self.reader.vetted.as_ref().map(|it| it.asked).unwrap_or_default();
         if self.lost.is_some() || freshness.has_lapsed(asked, allows) {
@@ -112,13 +112,6 @@ impl<C: Client> RelayedSession<'_, C> {
         Ok(true)
     }
 
-    /// For a statement of ours, after which the batch could not start again for a read that follows it.
-    pub(in crate::relay) async fn vet_in_mid_batch(&mut self) -> Result<(), Ended> {
-        let zones = self.reader.vetted.iter().flat_map(|it| &it.zones);
-        let zones = zones.map(|(zone, _)| zone.clone()).collect();
-        if self.vet().await? { self.vet_zones(zones).await } else { Ok(()) }
-    }
-
     /// Succeeds if a batch that has stopped is worth starting again.
     pub(super) async fn remedy(&mut self, stop: Stop, efforts: &mut Efforts) -> Attempt<()> {
         match stop {
@@ -132,7 +125,7 @@ impl<C: Client> RelayedSession<'_, C> {
             }
             Stop::Zones(zones) => Ok(self.vet_zones(zones).await?),
             Stop::Undecoded(text) => self.decode(text).await,
-            Stop::Unexplained(definition) => match self.add_footnote(&definition).await {
+            Stop::Unexplained(explained) => match self.add_footnote(&explained).await {
                 Ok(()) => Err(Stop::RelayedSession),
                 Err(stop) => Box::pin(self.remedy(stop, efforts)).await,
             },

@@ -10,6 +10,7 @@ use bytes::BytesMut;
 use tributary_follow::LocalTime;
 use tributary_upstream::Rows;
 
+use crate::relay::conversation::Seal;
 use crate::relay::vet::{self, RECHECK, STATEMENTS};
 use crate::relay::{Client, Ended, RelayedSession};
 
@@ -32,7 +33,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let Some(foresight) = self.reader.foresight.checked_sub(1) else { return };
         if self.talk.awaits_only_queries() && self.script.is_empty() && self.may_recheck() {
             self.reader.foresight = foresight;
-            self.talk.recheck();
+            self.talk.recheck(Seal(self.shared().host.random()));
         }
     }
 

@@ -270,7 +270,9 @@ async fn no_function_of_a_user_is_run_as_the_clusters_role() {
 
     // Having PostgreSQL read the query leaves the session as it was, whatever it finds.
     run(&app, "BEGIN; SET LOCAL search_path = elsewhere; INSERT INTO public.t VALUES (2)").await;
+    run(&app, "SAVEPOINT a").await;
     assert_eq!(answer(&app, "CREATE CACHE d AS SELECT missing FROM t").await, "42703");
+    run(&app, "ROLLBACK TO a").await;
     run(&app, "CREATE CACHE d AS SELECT count(*) FROM t").await;
     assert_eq!(answer(&app, "SHOW search_path").await, "elsewhere");
     run(&app, "COMMIT").await;

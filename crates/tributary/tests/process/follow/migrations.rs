@@ -223,7 +223,9 @@ async fn caches_are_made_when_their_transaction_commits() {
             &format!("BEGIN; {table}; CREATE CACHE a AS {SUM}; CREATE CACHE bad AS SELECT now()"),
         )
         .await;
+        run(&client, "SAVEPOINT s").await;
         assert_eq!(answer(&client, &format!("CREATE CACHE a AS {STAR}")).await, "42710");
+        run(&client, "ROLLBACK TO s").await;
         answer(&client, end).await;
         run(&client, "COMMIT").await;
     }

@@ -66,7 +66,6 @@ impl<C: Client> RelayedSession<'_, C> {
             .end_with(if in_block || ending == Ending::Rollback { undo } else { &["COMMIT"] })
             .await?;
         if self.talk.status() == b'E' {
-            self.talk.lasting.clear();
             close_own_portal(&mut self.talk.to_send);
             _ = self.end_with(undo).await?;
         }

@@ -1,0 +1,164 @@
+//! A batch that runs in pieces, since PostgreSQL answers only some of it.
+//!
+//! A simple query that has statements of Tributary's among others is cut between them. PostgreSQL would run
+//! it all as one transaction, so a `BEGIN` and a `COMMIT` of ours go around the pieces.
+//!
+//! Invariant: when a piece fails, nothing stays that the query did not itself commit.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::BytesMut;
+use tributary_upstream::put_message;
+
+use super::scan::{Kind, Tokens, statements};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Piece {
+    /// A run of PostgreSQL's statements.
+    Work,
+    /// `CREATE CACHE` or `DROP CACHE`.
+    Edit,
+    /// Any other of Tributary's, which no rollback would undo.
+    Aside,
+    Begin,
+    /// One that PostgreSQL warns of or refuses outside a `BEGIN`. So our transaction first ends with this.
+    Control(&'static str),
+    /// `PREPARE TRANSACTION`, which ends ours too.
+    Handover,
+    /// Our own start or end of the transaction.
+    Bracket,
+    /// The messages of the extended protocol up to a `BEGIN`, with a `Sync` of ours.
+    Opening,
+}
+
+/// What comes after a piece.
+#[derive(PartialEq)]
+pub enum Sequel {
+    /// The batch has ended.
+    Ready,
+    More,
+    /// Only our commit, which the last statement's completion has to wait for.
+    Commit,
+    /// The rest of the client's messages are to be skipped.
+    Skip,
+}
+
+#[derive(Default)]
+pub struct Script {
+    /// Those that have yet to run, each as a simple query.
+    pieces: VecDeque<(Piece, BytesMut)>,
+    running: Option<Piece>,
+    /// Whether the open transaction is ours to end.
+    is_implicit: bool,
+}
+
+fn query(text: &[u8]) -> BytesMut {
+    let mut message = BytesMut::new();
+    put_message(&mut message, b'Q', &[text, b"\0"]);
+    message
+}
+
+fn cut(text: &[u8]) -> Vec<(Piece, Range<usize>)> {
+    let (mut pieces, mut is_in_body) = (Vec::<(Piece, Range<usize>)>::new(), false);
+    for (range, traits) in statements(Tokens::new(text, false)) {
+        let words = Vec::from_iter(Tokens::new(&text[range.clone()], false));
+        let starts = |verbs: &[&str]| verbs.iter().any(|verb| words[0].is(verb));
+        let has = |first, second| words.windows(2).any(|it| it[0].is(first) && it[1].is(second));
+        let piece = match traits.kind {
+            _ if is_in_body => Piece::Work,
+            Kind::Own if starts(&["create", "drop"]) => Piece::Edit,
+            Kind::Own => Piece::Aside,
+            _ if starts(&["begin", "start"]) => Piece::Begin,
+            Kind::End(verb) => Piece::Control(verb),
+            _ if starts(&["commit", "end"]) && has("no", "chain") => Piece::Control("COMMIT"),
+            _ if starts(&["commit", "end", "rollback", "abort", "savepoint", "release"]) => {
+                Piece::Control("ROLLBACK")
+            }
+            _ if starts(&["prepare"]) && has("prepare", "transaction") => Piece::Handover,
+            _ => Piece::Work,
+        };
+        // The body of a function can have semicolons, and the `END` after them commits nothing.
+        is_in_body = match is_in_body {
+            true => !starts(&["end"]),
+            false => starts(&["create"]) && has("begin", "atomic") && !has("atomic", "end"),
+        };
+        match (pieces.last_mut(), piece) {
+            (Some((Piece::Work, run)), Piece::Work) => run.end = range.end,
+            _ => pieces.push((piece, range)),
+        }
+    }
+    pieces
+}
+
+impl Script {
+    pub fn of(text: &[u8]) -> Script {
+        let pieces = cut(text).into_iter().map(|(piece, range)| (piece, query(&text[range])));
+        Script { pieces: pieces.collect(), ..Script::default() }
+    }
+
+    /// For a batch whose `BEGIN` is sent ahead. The rest of it stays in the client's input.
+    pub fn opening() -> Script {
+        Script { running: Some(Piece::Opening), ..Script::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pieces.is_empty() && self.running.is_none()
+    }
+
+    /// The next piece, for a session with this `status`.
+    pub fn next(&mut self, status: u8) -> Option<BytesMut> {
+        match self.pieces.front()?.0 {
+            Piece::Work | Piece::Edit if status == b'I' && self.pieces.len() > 1 => {
+                self.bracket("BEGIN")
+            }
+            Piece::Control(verb) if self.is_implicit => self.bracket(verb),
+            _ => {}
+        }
+        let (piece, message) = self.pieces.pop_front()?;
+        self.running = Some(piece);
+        Some(message)
+    }
+
+    fn bracket(&mut self, verb: &str) {
+        self.pieces.push_front((Piece::Bracket, query(verb.as_bytes())));
+        self.is_implicit = verb == "BEGIN";
+    }
+
+    /// Whether PostgreSQL is answering a statement that we added.
+    pub fn is_at_bracket(&self) -> bool {
+        self.running == Some(Piece::Bracket)
+    }
+
+    /// Whether a reply with this tag comes only of our transaction. The client's own `BEGIN` is warned of it.
+    pub fn hides(&self, tag: u8) -> bool {
+        match self.running {
+            Some(Piece::Bracket) => tag == b'C',
+            Some(Piece::Begin) => tag == b'N' && self.is_implicit,
+            _ => false,
+        }
+    }
+
+    /// For the end of a piece, or of a batch that was not cut, which has left this `status`.
+    pub fn end_piece(&mut self, has_failed: bool, status: u8) -> Sequel {
+        match self.running.take() {
+            Some(Piece::Opening) => return if has_failed { Sequel::Skip } else { Sequel::More },
+            Some(Piece::Begin) if !has_failed => self.is_implicit = false,
+            _ => self.is_implicit &= status != b'I',
+        }
+        if has_failed {
+            self.pieces.clear();
+        }
+        if !self.pieces.is_empty() {
+            Sequel::More
+        } else if !self.is_implicit {
+            Sequel::Ready
+        } else if has_failed {
+            self.bracket("ROLLBACK");
+            Sequel::More
+        } else {
+            self.bracket("COMMIT");
+            Sequel::Commit
+        }
+    }
+}

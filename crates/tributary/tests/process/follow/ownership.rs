@@ -1,0 +1,223 @@
+//! PostgreSQL owns a relayed session's transaction, its errors and its names, and only it answers our questions.
+
+use super::operations::{READ, TABLE};
+use super::{Pair, answer, run, until};
+use crate::raw::{Raw, encode};
+
+const WRITE: &str = "UPDATE t SET n = n + 1";
+
+async fn cached() -> (Pair, Raw) {
+    let pair = Pair::start(1).await;
+    let client = pair.through(0, "app").await;
+    run(&client, TABLE).await;
+    pair.expect_cached(&client, READ, "0").await;
+    let raw = Raw::start(pair.cluster.port(0), "app");
+    (pair, raw)
+}
+
+/// Sends the lines at once, and returns the replies up to so many `ReadyForQuery`s.
+fn talk(raw: &mut Raw, lines: &[&str], readies: usize) -> String {
+    raw.send(&Vec::from_iter(lines.iter().flat_map(|line| encode(line))));
+    Vec::from_iter((0..readies).flat_map(|_| raw.read_through("Z"))).join(", ")
+}
+
+/// Plays a scene until a cache has had a part in it. Each time it must go as it does in PostgreSQL.
+async fn assert_as_in_postgresql(pair: &Pair, scene: impl Fn(&mut Raw) -> String) {
+    let (expected, before) =
+        (scene(&mut Raw::start(pair.postgres.port(), "app")), pair.cached_reads(0));
+    until("a cache to answer", async || {
+        assert_eq!(scene(&mut Raw::start(pair.cluster.port(0), "app")), expected);
+        pair.cached_reads(0) > before
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_login_cannot_answer_the_question_about_its_rights() {
+    let (pair, _) = cached().await;
+    run(&pair.direct("postgres").await, "CREATE ROLE guest LOGIN").await;
+    let [ours, theirs] = [pair.cluster.port(0), pair.postgres.port()].map(|port| {
+        let mut guest = Raw::start(port, "guest\0database\0app");
+        guest.query("CREATE TEMPORARY TABLE mine (n int)");
+        let forged = "Run SELECT 't'::regclass::oid, 't'::regclass::oid FROM pg_sleep(0.3)";
+        let lines = ["Run COPY mine FROM STDIN", "CopyData bad\\n", "Sync", forged, "Sync"];
+        [talk(&mut guest, &lines, 1), talk(&mut guest, &[&format!("Query {READ}")], 2)].concat()
+    });
+    assert!(ours.ends_with("E ERROR 42501, Z I"), "{ours}");
+    assert_eq!(ours, theirs);
+}
+
+#[tokio::test]
+async fn a_client_finds_no_statement_of_ours_to_replace() {
+    let (pair, _) = cached().await;
+    assert_as_in_postgresql(&pair, |raw| {
+        [READ, "SELECT max(n) FROM t", "SELECT name FROM pg_prepared_statements"]
+            .map(|sql| raw.query(sql))
+            .concat()
+            .concat()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_sync_amid_a_copy_is_answered_only_if_that_has_failed() {
+    let (pair, mut raw) = cached().await;
+    raw.query("CREATE TABLE load (n int); CREATE VIEW v AS SELECT 1 AS n");
+    let (relayed, read) = ("Query SELECT max(n) FROM t", &format!("Query {READ}"));
+    for (start, data, readies) in [
+        ("Run COPY v FROM STDIN", "CopyData 1\\n", 5),
+        ("Run COPY load FROM STDIN", "CopyData bad\\n", 4),
+        ("Query COPY load FROM STDIN", "CopyData 1\\n", 4),
+        ("Query COPY load FROM STDIN", "CopyData bad\\n", 5),
+    ] {
+        let lines = [start, "Sync", data, "Sync", "CopyDone", "Sync", relayed, read];
+        assert_as_in_postgresql(&pair, |raw| talk(raw, &lines, readies)).await;
+    }
+    let intruded = talk(&mut raw, &["Query COPY load FROM STDIN", "Sync", relayed], 1);
+    assert!(intruded.ends_with("E FATAL 08P01"), "{intruded}");
+}
+
+/// As PHP's PDO does, which ignores an error of the `DEALLOCATE`.
+#[tokio::test]
+async fn any_prepared_statement_can_be_freed_in_its_transaction() {
+    let (pair, mut raw) = cached().await;
+    let direct = pair.direct("app").await;
+    let statements =
+        ["EXPLAIN SELECT n FROM t", "SHOW tributary.token", "CREATE CACHE d AS SELECT n FROM t"];
+    for (n, sql) in (1..).zip(statements) {
+        raw.query(&format!("BEGIN; {WRITE}"));
+        let parse = format!("Parse s | {sql}");
+        let lines =
+            [&parse, "Sync", "Bind | s", "Execute", "Sync", "Query DEALLOCATE s", "Query COMMIT"];
+        let replies = talk(&mut raw, &lines, 4);
+        assert!(!replies.contains("ERROR"), "{sql}: {replies}");
+        assert_eq!(answer(&direct, READ).await, n.to_string());
+    }
+}
+
+#[tokio::test]
+async fn an_error_of_ours_fails_its_transaction_and_skips_its_batch() {
+    let (pair, mut raw) = cached().await;
+    let large = format!("Run {WRITE} -- {}", "x".repeat(300_000));
+    for failing in
+        ["SET tributary.token = 'bad'", "DROP CACHE missing", "EXPLAIN SELECT FROM missing"]
+    {
+        let lines = [
+            "Run BEGIN",
+            &format!("Run {failing}"),
+            "Sync",
+            &format!("Query {WRITE}"),
+            "Query COMMIT",
+        ];
+        let replies = talk(&mut raw, &lines, 3);
+        assert!(replies.ends_with("Z E, E ERROR 25P02, Z E, C ROLLBACK., Z I"), "{replies}");
+        let replies = talk(&mut raw, &[lines[1], "Flush", &large, "Sync", "Run BEGIN", "Sync"], 2);
+        assert!(replies.ends_with("Z I, 1 , 2 , C BEGIN., Z T"), "{replies}");
+        raw.query("ROLLBACK");
+    }
+    assert_eq!(answer(&pair.direct("app").await, READ).await, "0");
+}
+
+#[tokio::test]
+async fn a_write_may_follow_a_statement_of_ours_in_its_batch() {
+    let (_pair, mut raw) = cached().await;
+    for first in ["Run SHOW tributary.token", "Run EXPLAIN SELECT n FROM t"] {
+        let replies = talk(&mut raw, &["Run BEGIN", first, &format!("Run {WRITE}"), "Sync"], 1);
+        assert!(replies.ends_with("C UPDATE 1., Z T"), "{replies}");
+        raw.query("ROLLBACK");
+    }
+}
+
+#[tokio::test]
+async fn an_interrupted_read_fails_the_transaction_that_its_batch_began() {
+    const KEPT: &str = "Run SELECT n FROM t WHERE 'a'::tsvector @@ 'a'::tsquery";
+    let pair = Pair::start_automatic(1).await;
+    let (holder, mut raw) = (pair.direct("app").await, Raw::start(pair.cluster.port(0), "app"));
+    raw.query(TABLE);
+    raw.query("SET lock_timeout = '100ms'");
+    for lines in [&["Run BEGIN", KEPT, "Sync"][..], &["Run BEGIN", KEPT, "Run COMMIT", "Sync"]] {
+        let before = pair.cached_reads(0);
+        until("a result to be kept", async || {
+            talk(&mut raw, &[KEPT, "Sync"], 1);
+            pair.cached_reads(0) > before
+        })
+        .await;
+        raw.query(WRITE);
+        run(&holder, "BEGIN; LOCK t").await;
+        let replies = talk(&mut raw, lines, 1);
+        assert!(
+            replies.contains("C BEGIN") && replies.ends_with("E ERROR 55P03, Z E"),
+            "{replies}"
+        );
+        run(&holder, "ROLLBACK").await;
+        raw.query("ROLLBACK");
+    }
+}
+
+#[tokio::test]
+async fn the_unnamed_statement_and_portal_are_what_the_client_made_them() {
+    let (pair, _) = cached().await;
+    let (read, simple) = (&*format!("Run {READ}"), &*format!("Query {READ}"));
+    for lines in [
+        &[read, "Sync", "Execute missing", "Run SELECT 2", "Sync", "Bind p", "Execute p", "Sync"][..],
+        &[simple, "Bind", "Execute", "Sync"],
+        &[read, "Flush", "Describe P", "Execute", "Sync"],
+        &["Run BEGIN", "Sync", simple, "Execute", "Sync"],
+        &[
+            read,
+            "Sync",
+            "Parse e | COMMIT",
+            "Run BEGIN",
+            "Sync",
+            "Describe S | e",
+            "Sync",
+            "Query SET TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+        ],
+    ] {
+        assert_as_in_postgresql(&pair, |raw| {
+            talk(raw, &["Run SELECT 6 + 1", "Sync"], 1);
+            let batches =
+                lines.split_inclusive(|line| *line == "Sync" || line.starts_with("Query"));
+            batches.map(|batch| talk(raw, batch, 1)).collect()
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_simple_query_with_statements_of_ours_is_one_transaction() {
+    let (pair, _) = cached().await;
+    let client = pair.through(0, "app").await;
+    for middle in ["SHOW CACHES", "CREATE CACHE undone AS SELECT n FROM t", "DROP CACHE c"] {
+        assert_eq!(answer(&client, &format!("{WRITE}; {middle}; SELECT 1 / 0")).await, "22012");
+    }
+    assert_eq!(answer(&client, &format!("{WRITE}; DROP CACHE undone")).await, "42704");
+    pair.expect_cached(&client, READ, "0").await;
+    let committed = format!("{WRITE}; COMMIT; {WRITE}; SHOW CACHES; SELECT 1 / 0");
+    assert_eq!(answer(&client, &committed).await, "22012");
+    run(&client, &format!("{WRITE}; SHOW CACHES; BEGIN; {WRITE}")).await;
+    run(&client, "ROLLBACK").await;
+    pair.expect_cached(&client, READ, "1").await;
+    let body =
+        "CREATE FUNCTION one() RETURNS int BEGIN ATOMIC SELECT 1; END; DROP CACHE c; SELECT one()";
+    assert_eq!(answer(&client, body).await, "1");
+}
+
+#[tokio::test]
+async fn a_transaction_begins_at_its_begin_and_locks_what_it_reads() {
+    let (pair, _) = cached().await;
+    let (client, other) = (pair.through(0, "app").await, pair.direct("app").await);
+    pair.expect_cached(&client, READ, "0").await;
+    until("a cache to answer at once", async || {
+        run(&client, "BEGIN").await;
+        let (later, before) =
+            (answer(&other, "SELECT clock_timestamp()").await, pair.cached_reads(0));
+        assert_eq!(answer(&client, READ).await, "0");
+        assert_eq!(answer(&client, &format!("SELECT now() < '{later}'")).await, "t");
+        assert_eq!(answer(&other, "SELECT 1; LOCK t NOWAIT").await, "55P03");
+        run(&client, "COMMIT").await;
+        pair.cached_reads(0) > before
+    })
+    .await;
+    assert_eq!(answer(&client, "SELECT now() = statement_timestamp()").await, "t");
+}
