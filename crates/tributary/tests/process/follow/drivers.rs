@@ -48,6 +48,8 @@ async fn closes_and_flushes_keep_no_read_from_its_cache() {
     expect_hit(&pair, &[], &[(&read, "C"), (&["Run SELECT 1 / 0", "Sync"], "Z")]).await;
     let closing = [PARSE, "Bind | | 1", "Execute", "Close S", "Sync"];
     expect_hit(&pair, &[], &[(&closing, "Z"), (&["Bind | | 1", "Sync"], "Z")]).await;
+    let (parse, after) = ([PARSE, "Describe S", "Sync"], ["Bind | | 1", "Sync"]);
+    expect_hit(&pair, &[], &[(&parse, "Z"), (&closing[1..], "Z"), (&after, "Z")]).await;
     // A portal that is left open at a `Flush` goes on.
     let (bound, stopped) =
         ([PARSE, "Bind | | 1", "Flush"], [PARSE, "Bind | | 1", "Execute | 1", "Flush"]);
