@@ -16,6 +16,7 @@ use crate::fetch::{self, PAGE_WEIGHT};
 use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::sequencer::command::{Answer, Census, Request, Stake};
+use crate::sequencer::ledger::REMEMBERED_SWAPS;
 use crate::sequencer::service::Reply;
 use crate::sequences::numbers::Lines;
 use crate::{
@@ -256,11 +257,18 @@ impl Cluster {
             }
             let since = catalog.since.max(current.since);
             let delta = Arc::new(Delta { since, ..Delta::between(&current, &catalog) });
-            match self.ask(Request::SwapCatalog { nonce, expected, delta }).await {
-                Ok(Answer::Done(epoch)) => Ok(self.wait_everywhere(epoch).await),
-                Ok(Answer::Rejected(epoch)) => {
+            let term = self.node().pulse().term;
+            match self.ask_with_term(Request::SwapCatalog { nonce, expected, delta }).await {
+                Ok((Answer::Done(epoch), _)) => Ok(self.wait_everywhere(epoch).await),
+                Ok((Answer::Rejected(epoch), answering_term)) => {
                     self.wait_epoch(epoch).await;
-                    Err(CatalogError::Conflict)
+                    // An earlier try may have succeeded unheard. The sequencer would say so, unless later swaps
+                    // have pushed that out of its memory, or a new leader has rebuilt its state from the nodes'.
+                    let swaps = self.catalog_version().saturating_sub(expected);
+                    match swaps <= REMEMBERED_SWAPS as u64 && answering_term == term {
+                        true => Err(CatalogError::Conflict),
+                        false => Err(CatalogError::OutcomeUnknown),
+                    }
                 }
                 _ => Err(CatalogError::OutcomeUnknown),
             }

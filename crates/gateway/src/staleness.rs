@@ -26,7 +26,7 @@ pub(crate) async fn assure(cluster: &Cluster, allowed: Duration) -> SqlResult<()
         return Ok(());
     }
     cluster.assure().await.map_err(|_| {
-        let hint = format!("Use another node, or allow older answers with {SETTING}.");
+        let hint = format!("Use another node, or let reads give older answers with {SETTING}.");
         SqlError::refused(
             "this node is cut off from the sequencer, and may lack acknowledged writes",
         )

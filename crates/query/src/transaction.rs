@@ -200,7 +200,7 @@ impl Transaction {
     }
 
     /// Whether its commit notices any row that its searches missed.
-    pub fn checks_searches(&self) -> bool {
+    fn checks_searches(&self) -> bool {
         self.isolation == Isolation::Serializable
     }
 

@@ -34,9 +34,8 @@ const LEAST_RETENTION: Duration = Duration::from_secs(1);
 const MARKS_PER_STEP: usize = 8;
 /// Bounds the frames that loading has to replay.
 const CHECKPOINT_INTERVAL: u64 = 1 << 14;
-/// A swap that is asked for again must get its first answer. Its caller gives up long before this
-/// many others.
-const REMEMBERED_SWAPS: usize = 256;
+/// A swap that is asked for again gets its first answer, if it is among the last so many.
+pub(crate) const REMEMBERED_SWAPS: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Counters {

@@ -8,7 +8,7 @@ pub(crate) mod command;
 mod doubt;
 mod inquest;
 mod leader;
-mod ledger;
+pub(crate) mod ledger;
 pub(crate) mod local;
 pub(crate) mod policy;
 mod rebuild;

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use tributary_epoch::{Cluster, Epoch, Unreachable};
 use tributary_host::{Bug, Host};
 use tributary_query::{Context, Engine, Outcome, SessionState};
-use tributary_schema::{Catalog, TableId};
+use tributary_schema::Catalog;
 use tributary_shard::Shards;
 use tributary_value::heap::Account;
 use tributary_value::{Expr, SqlError, SqlResult, SqlState, Value, planning};
@@ -25,16 +25,13 @@ use crate::staleness;
 /// that is cut off, so it is short.
 const TOKEN_PATIENCE: Duration = Duration::from_millis(50);
 
-/// How long the reads of a transaction are put off for the sake of writes that it may never make.
-pub const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);
-
 /// It knows nothing of transactions, statements or output.
 pub struct Caller {
     host: Host,
     /// The node's.
     max_staleness: Duration,
-    /// This node has been found to be current since the statement began.
-    is_assured: bool,
+    /// The most by which this node has been found to lag, since the statement began and its last message came.
+    assured: Option<Duration>,
     pub cluster: Cluster,
     pub shards: Shards,
     pub progress: Progress,
@@ -74,7 +71,7 @@ impl Caller {
         Caller {
             host,
             max_staleness,
-            is_assured: false,
+            assured: None,
             viewer: None,
             queries: None,
             cluster,
@@ -117,13 +114,18 @@ impl Caller {
     /// Starts the `statement_timeout` of whatever runs next.
     pub fn start_clock(&mut self) {
         self.resume_clock(Duration::ZERO);
+        self.forget_assurance();
+    }
+
+    /// For a message that may have been sent after this node was last found to be current.
+    pub fn forget_assurance(&mut self) {
+        self.assured = None;
     }
 
     /// The same for a statement that has `spent` some of it already.
     pub fn resume_clock(&mut self, spent: Duration) {
         let left = self.locals.settings.timeout().saturating_sub(spent);
         (self.locals.deadline, self.interrupts.limit) = (Instant::now() + left, None);
-        self.is_assured = false;
     }
 
     /// Begins DDL or a `COPY`, whose only limit is a timeout that the client has chosen.
@@ -157,14 +159,28 @@ impl Caller {
     /// Waits until this node holds all that the session has seen, and all that anyone had been told was
     /// written when the statement began.
     pub async fn catch_up(&mut self) -> SqlResult<()> {
-        if !self.is_assured && !self.cluster.holds_lease() {
-            let allowed = self.settings().max_staleness().min(self.max_staleness);
-            let assured = Box::pin(staleness::assure(&self.cluster, allowed));
-            self.interrupts.guard(self.locals.deadline, assured).await.flatten()?;
-        }
-        self.is_assured = true;
-        self.settings().check_login()?;
+        self.assure(self.allowed_staleness()).await?;
         self.catch_up_with_itself().await
+    }
+
+    /// How old the session's answers may be.
+    pub fn allowed_staleness(&self) -> Duration {
+        self.settings().max_staleness().min(self.max_staleness)
+    }
+
+    /// Waits until this node has every write and change of the catalog that was acknowledged more than
+    /// `allowed` ago, and checks the session's login by that.
+    pub async fn assure(&mut self, allowed: Duration) -> SqlResult<()> {
+        let is_planted = allowed.is_zero() && self.host.has_bug(Bug::MinorityAcceptsWrites);
+        if self.assured.is_none_or(|lag| lag > allowed) && !is_planted {
+            let is_leased = self.cluster.holds_lease();
+            if !is_leased {
+                let assured = Box::pin(staleness::assure(&self.cluster, allowed));
+                self.interrupts.guard(self.locals.deadline, assured).await.flatten()?;
+            }
+            self.assured = Some(if is_leased { Duration::ZERO } else { allowed });
+        }
+        self.settings().check_login()
     }
 
     /// Waits only for what the session itself has seen or written.
@@ -204,31 +220,8 @@ impl Caller {
 
     fn rise_to(&mut self, confirmed: Result<Epoch, Unreachable>) -> SqlResult<Epoch> {
         let refused = |_| SqlError::refused("this node cannot reach the sequencer");
-        self.is_assured |= confirmed.is_ok();
+        self.assured = confirmed.map_or(self.assured, |_| Some(Duration::ZERO));
         confirmed.map_err(refused).inspect(|epoch| self.progress.raise(*epoch))
-    }
-
-    /// Raises the session past the last writes for the former names and columns of `tables`, or else
-    /// of all, and returns that epoch. A shard takes those until it has logged the change, which may be
-    /// after others have seen it. A copy or a backfill would leave them behind.
-    pub async fn fence_changes(
-        &mut self,
-        tables: Option<&[TableId]>,
-        deadline: Instant,
-    ) -> SqlResult<Epoch> {
-        let epoch = self.interrupts.guard(deadline, self.shards.fence_changes(tables)).await?;
-        self.progress.raise(epoch);
-        Ok(epoch)
-    }
-
-    /// Before a snapshot at which a transaction may go on to search for rows to write. If this
-    /// takes too long, it can still do all else.
-    pub async fn prepare_snapshot(&mut self) -> SqlResult<()> {
-        let deadline = self.locals.deadline.min(Instant::now() + SNAPSHOT_PATIENCE);
-        match self.fence_changes(None, deadline).await {
-            Err(error) if error.state != SqlState::REFUSED => Err(error),
-            _ => Ok(()),
-        }
     }
 
     /// Releases the result of a write once all that it reveals is settled, be it an error.

@@ -14,7 +14,7 @@ use tributary_epoch::{Cluster, Epoch};
 use tributary_schema::{Catalog, Rel};
 use tributary_value::{Cause, SqlError, SqlResult};
 
-use super::block::{Block, Blocks};
+use super::block::Blocks;
 use super::caller::Caller;
 
 /// A read that a shard has overtaken starts again after this long,
@@ -39,11 +39,6 @@ pub async fn epoch_for(
     blocks: &mut Blocks,
     catalog: &Arc<Catalog>,
 ) -> SqlResult<Epoch> {
-    let is_trusted =
-        |block: &Block| block.transaction.will_trust_snapshot() && !block.is_unconfirmed;
-    if blocks.open.as_deref().is_some_and(is_trusted) {
-        caller.prepare_snapshot().await?;
-    }
     caller.progress.raise(Epoch(catalog.since));
     caller.catch_up().await?;
     epoch_now(caller, blocks, catalog)

@@ -12,7 +12,7 @@ use tributary_sql::{Control, Modes};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::block::Blocks;
-use super::caller::{Caller, SNAPSHOT_PATIENCE};
+use super::caller::Caller;
 use super::catalog::{epoch_for, is_outdated};
 use super::cursors::Cursors;
 use crate::Shared;
@@ -20,6 +20,9 @@ use crate::codec::{Output, Tag};
 
 /// How long the commit of a `COPY` may take, elections included.
 const COPY_PATIENCE: Duration = Duration::from_secs(30);
+
+/// How long the reads of a transaction are put off for the sake of writes that it may never make.
+const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Begins and ends a session's transaction blocks.
 pub struct Controller<'a> {
@@ -77,6 +80,9 @@ impl Controller<'_> {
         pinned: Option<Arc<Catalog>>,
     ) -> SqlResult<()> {
         let started = Instant::now();
+        if transaction.has_writes() {
+            self.caller.assure(Duration::ZERO).await?;
+        }
         let is_locked = |catalog: &Catalog| transaction.involves(|it| catalog.lessee(it).is_some());
         self.caller.await_unlocked(self.caller.locals.deadline, is_locked).await?;
         self.caller.settings().check_login()?;
@@ -172,7 +178,7 @@ impl Controller<'_> {
         match confirmed {
             Ok(epoch) => {
                 block.transaction.confirm(epoch);
-                self.caller.prepare_snapshot().await
+                Ok(())
             }
             Err(error) if error.state == SqlState::REFUSED => Ok(()),
             Err(error) => Err(error),

@@ -115,7 +115,11 @@ impl Copier<'_> {
         failure: Option<&str>,
         is_last: bool,
     ) -> SqlResult<Tag> {
-        if is_last && self.caller.settings().check_login().is_ok() {
+        if failure.is_none()
+            && let Err(error) = self.caller.assure(Duration::ZERO).await
+        {
+            copying.copy.interrupt(error);
+        } else if is_last {
             copying.copy.note_last();
         }
         self.heed_interrupts(&mut copying);

@@ -3,11 +3,12 @@
 //! DDL that is a transaction of its own builds the next catalog from this node's and swaps it in at
 //! the sequencer, starting over if another got there first. It locks nothing, and a new constraint
 //! is checked while writes go on. If it is cut short meanwhile, it is [taken back](crate::leases).
-//! With other statements, or if it [needs locks](Ddl::needs_locks), it is part of a [migration](super::migration).
+//! With other statements, if it [needs locks](Ddl::needs_locks), or if it [reshapes] a table, it is part of a
+//! [migration](super::migration).
 //! Neither has a `statement_timeout`, unless the client has chosen one.
 //!
-//! Invariant: when DDL has committed, every node that is up has the change, and what it built is
-//! readable.
+//! Invariants: a table loses its name or changes its columns only after every shard is fenced. When DDL has
+//! committed, every node that is up has the change, and what it built is readable.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,8 +27,8 @@ use super::migrator::Migrator;
 use super::set::apply_set_config;
 use super::settings::NO_TIMEOUT;
 use super::swap::{
-    MAX_ATTEMPTS, PATIENCE, await_earlier_writes, await_finished, await_published, contended,
-    enforce_revocations, fence, leave_as_it_is, swap,
+    MAX_ATTEMPTS, PATIENCE, await_finished, await_published, contended, enforce_revocations, fence,
+    leave_as_it_is, swap,
 };
 use crate::Shared;
 use crate::codec::{Output, Tag};
@@ -44,6 +45,15 @@ fn no_such_cache(name: &str) -> SqlError {
 fn new_indexes(old: &Catalog, new: &Catalog) -> Vec<SourceId> {
     let indexes = new.tables.values().flat_map(|table| &table.indexes);
     indexes.map(|index| index.source).filter(|source| !old.sources.contains_key(source)).collect()
+}
+
+/// Whether `new` drops a table, or gives one another name or other columns. Whoever sees that must also see
+/// the last write that any shard takes for the table as it was.
+fn reshapes(old: &Catalog, new: &Catalog) -> bool {
+    old.tables.edits(&new.tables).into_iter().any(|(id, new)| {
+        let old = old.tables.get(&id).filter(|old| !old.hidden);
+        old.is_some_and(|old| new.is_none_or(|it| it.name != old.name || it.columns != old.columns))
+    })
 }
 
 /// The change that gives each of these sequences its next value.
@@ -134,19 +144,16 @@ impl Definer<'_> {
         Err(contended())
     }
 
+    /// It leaves a block open if it has needed one.
     pub async fn run_ddl(&mut self, ddl: &Ddl) -> SqlResult<Tag> {
         self.caller.settings().check_writable(ddl.tag())?;
         self.caller.stop_clock();
-        if ddl.needs_locks() {
-            self.blocks.begin_implicitly(self.caller.settings());
-        }
         let ddl = ddl.at(self.blocks.started());
         let tag = Tag::plain(ddl.tag());
-        match self.blocks.open {
-            Some(_) => self.define_in_block(ddl).await?,
-            None => self.define_alone(ddl).await?,
+        if self.blocks.is_open() || ddl.needs_locks() || !self.define_alone(ddl.clone()).await? {
+            self.blocks.begin_implicitly(self.caller.settings());
+            self.define_in_block(ddl).await?;
         }
-        self.caller.start_clock();
         Ok(tag)
     }
 
@@ -174,31 +181,34 @@ impl Definer<'_> {
         self.migrator().run_tasks(&tasks, &unconfirmed).await
     }
 
-    async fn define_alone(&mut self, ddl: Ddl) -> SqlResult<()> {
+    /// Says false, having done nothing, if it would have to fence the shards first.
+    async fn define_alone(&mut self, ddl: Ddl) -> SqlResult<bool> {
         // However this ends, dropping the tenancy has whatever is still unfinished taken back.
         let tenancy = self.shared.tenants.admit(&self.shared.host, &self.shared.cluster);
         let (owner, cluster) = (tenancy.id, self.shared.cluster.clone());
         let seen = self.caller.progress.epoch();
         let apply = move |old: &Catalog| {
             let Applied { mut catalog, notices, follow_up } = tributary_sql::apply_ddl(old, &ddl)?;
+            // Nobody sees what a follow-up adds before that has fenced them.
+            if follow_up.is_none() && reshapes(old, &catalog) {
+                return Ok((old.clone(), None));
+            }
             // The new names may not be read with the rows of before the writes that led up to them.
             catalog.since = seen.max(cluster.newest()).0;
             if let Some(FollowUp { addition, .. }) = &follow_up {
                 catalog.start_statement(owner, addition.clone());
             }
-            let rewritten = old.rewritten.edits(&catalog.rewritten);
-            let reshapes = rewritten.iter().any(|(_, revision)| revision.is_some());
             let indexes = new_indexes(old, &catalog);
-            Ok((catalog, (notices, follow_up, reshapes, indexes)))
+            Ok((catalog, Some((notices, follow_up, indexes))))
         };
-        let (notices, follow_up, reshapes, indexes) = self.alter(apply).await?;
+        let Some((notices, follow_up, indexes)) = self.alter(apply).await? else {
+            return Ok(false);
+        };
         self.notify(notices);
-        match follow_up {
-            Some(follow_up) => self.follow_up(&follow_up, owner).await?,
-            None if reshapes => await_earlier_writes(self.caller, self.out).await,
-            None => {}
+        if let Some(follow_up) = follow_up {
+            self.follow_up(&follow_up, owner).await?;
         }
-        self.await_built(&indexes).await
+        self.await_built(&indexes).await.map(|()| true)
     }
 
     /// Checks a new constraint against the rows that came before it, and keeps or drops it.

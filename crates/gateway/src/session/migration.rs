@@ -12,6 +12,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tributary_query::{Amended, Transaction};
 use tributary_schema::{Catalog, Delta, Lease, Map, Role, SequenceId, Sql, Table, TableId, View};
@@ -133,7 +134,7 @@ fn subjects(old: &Catalog, new: &Catalog, tables: &BTreeSet<TableId>) -> BTreeSe
     subjects
 }
 
-pub fn overtaken() -> SqlError {
+fn overtaken() -> SqlError {
     SqlError::refused("could not serialize access due to a concurrent change of the catalog")
 }
 
@@ -333,6 +334,7 @@ impl Migration {
             if !self.is_only_writes {
                 caller.allow(PATIENCE);
             }
+            caller.assure(Duration::ZERO).await?;
             let id = self.tenancy.id;
             let is_taken = |catalog: &Catalog| {
                 transaction.involves(|table| catalog.lessee(table).is_some_and(|it| it != id))

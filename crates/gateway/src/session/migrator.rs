@@ -18,7 +18,7 @@ use super::catalog::outdated;
 use super::interrupts::{check_deadline, timed_out};
 use super::migration::{Alteration, CatalogEdit, Migration};
 use super::settings::NO_TIMEOUT;
-use super::swap::{MAX_ATTEMPTS, PATIENCE, await_finished, contended, fence, swap};
+use super::swap::{MAX_ATTEMPTS, PATIENCE, await_finished, await_shards, contended, fence, swap};
 use crate::Shared;
 use crate::codec::Tag;
 
@@ -218,6 +218,9 @@ impl<'a> Migrator<'a> {
             let patience = if migration.lease.locked.is_empty() { NO_TIMEOUT } else { PATIENCE };
             self.caller.await_unlocked(Instant::now() + patience, is_taken).await?;
             return Ok(false);
+        }
+        if lease.locked.difference(&migration.lease.locked).any(|it| base.tables.contains_key(it)) {
+            await_shards(self.caller).await?;
         }
         let mut next = Catalog { version: base.version + 1, ..Catalog::clone(&base) };
         next.last_id = next.last_id.max(last_id.unwrap_or(0));

@@ -45,6 +45,7 @@ mod set;
 mod settings;
 mod statements;
 mod swap;
+mod vouch;
 mod watch;
 mod write;
 
@@ -54,7 +55,7 @@ use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_query::{Locks, Schedule, SessionState};
 use tributary_schema::{Catalog, Query};
-use tributary_sql::{Arguments, Statement};
+use tributary_sql::{Arguments, Ddl, Statement};
 use tributary_value::heap::Claim;
 use tributary_value::wire::Format;
 use tributary_value::{Cause, Expr, SqlError, SqlResult, SqlState, Value};
@@ -270,6 +271,7 @@ impl Session {
 
     /// Runs a statement that was admitted. `try_hit` is false if [`Reader::hit`] just failed.
     pub(crate) async fn run(&mut self, call: Call<'_>, try_hit: bool) -> SqlResult<Done> {
+        self.binder().vouch_for(call.prepared).await?;
         self.authorize(call.prepared)?;
         let began = Instant::now();
         loop {
@@ -398,7 +400,7 @@ impl Session {
                 let schedule = Schedule { keys: keys.clone(), is_deferred: *is_deferred };
                 self.controller().set_constraints(schedule, catalog).await?
             }
-            Statement::Ddl(ddl) => self.definer().run_ddl(ddl).await?,
+            Statement::Ddl(ddl) => self.define(ddl).await?,
             Statement::Role(change) => change_roles(self.definer(), change).await?,
             Statement::CreateCache { .. } => self.definer().create_cache(call.prepared).await?,
             Statement::DropCache { name, if_exists } => {
@@ -460,6 +462,17 @@ impl Session {
             Statement::Nothing { tag } => Tag::plain(tag),
         };
         Ok(Done::Complete(tag))
+    }
+
+    /// DDL that is a transaction of its own has committed before its tag is sent, and within its timeout.
+    async fn define(&mut self, ddl: &Ddl) -> SqlResult<Tag> {
+        let is_alone = !self.blocks.is_open();
+        let tag = self.definer().run_ddl(ddl).await?;
+        if is_alone {
+            Box::pin(self.controller().commit_open()).await?;
+        }
+        self.caller.start_clock();
+        Ok(tag)
     }
 
     /// What the session has seen stays, since going backwards is never of use to a client.
@@ -545,6 +558,7 @@ impl Session {
         arguments: &Arguments,
         call: Call<'_>,
     ) -> SqlResult<Done> {
+        self.binder().vouch_for_named(name.as_bytes()).await?;
         let prepared = &self.binder().statement(name.as_bytes())?.0.clone();
         if matches!(prepared.statement, Statement::Execute { .. }) {
             return Err(SqlError::unsupported("EXECUTE of an EXECUTE"));

@@ -219,6 +219,11 @@ impl<'a> Binder<'a> {
         declared: &[Option<Type>],
     ) -> SqlResult<Option<Arc<Prepared>>> {
         catch_up_to_bind(self.caller, self.blocks).await?;
+        if !self.caller.is_vouched_for()
+            && let Some(prepared) = self.common().get(text, declared)
+        {
+            self.vouch_for(&prepared).await?;
+        }
         Ok(self.common().get(text, declared))
     }
 
@@ -329,15 +334,33 @@ impl<'a> Binder<'a> {
         declared: &[Option<Type>],
     ) -> SqlResult<Arc<Prepared>> {
         self.blocks.admit(parsed.as_ref())?;
-        // Without a lease, an error may come of DDL that this node has yet to hear of. Whatever binds is bound
-        // again if need be, before it is run.
-        if !self.shared.cluster.holds_lease() {
-            if let Ok(prepared) = Box::pin(self.bind_now(parsed.clone(), declared)).await {
-                return Ok(prepared);
+        if !self.caller.is_vouched_for() {
+            match Box::pin(self.bind_now(parsed.clone(), declared)).await {
+                Ok(prepared) => {
+                    self.vouch_for(&prepared).await?;
+                    if prepared.catalog.version == self.blocks.catalog_version() {
+                        return Ok(prepared);
+                    }
+                }
+                Err(_) => Box::pin(self.caller.vouch_for_error(parsed.as_ref())).await?,
             }
-            self.caller.catch_up().await?;
         }
         self.bind_now(parsed, declared).await
+    }
+
+    /// See [`Caller::vouch_for`].
+    pub async fn vouch_for(&mut self, prepared: &Prepared) -> SqlResult<()> {
+        if !self.caller.is_vouched_for() {
+            Box::pin(self.caller.vouch_for(&prepared.statement)).await?;
+        }
+        self.blocks.refresh_catalog();
+        Ok(())
+    }
+
+    /// The same for the statement of this name, if there is one.
+    pub async fn vouch_for_named(&mut self, name: &[u8]) -> SqlResult<()> {
+        let Ok(held) = self.named.get(name).cloned() else { return Ok(()) };
+        self.vouch_for(&held.0).await
     }
 
     async fn bind_now(

@@ -1,10 +1,11 @@
 //! Replacing the cluster's catalog, and waiting for that to take effect. Both lone DDL and
 //! migrations are made of these steps.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use tributary_epoch::{CatalogError, Epoch};
+use tributary_epoch::{CatalogError, Epoch, Membership};
 use tributary_schema::{Catalog, SourceId};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
@@ -73,13 +74,29 @@ pub async fn await_finished(caller: &mut Caller, catalog: &Catalog) -> SqlResult
 pub async fn fence(caller: &mut Caller, catalog: &Catalog) -> SqlResult<()> {
     let fence = caller.shards.fence(catalog);
     let fence = caller.interrupts.cancellable(tokio::time::timeout(PATIENCE, fence)).await?;
-    caller.progress.raise(fence.map_err(|_| SqlError::refused("a shard cannot be reached"))?);
+    caller.progress.raise(fence.map_err(|_| out_of_reach())?);
     Ok(())
 }
 
-/// After a change of the catalog, so that whatever is read next, on any connection, has the last
-/// writes from before it. A shard without a majority takes none.
-pub async fn await_earlier_writes(caller: &mut Caller, out: &mut Output) {
+/// Waits until every shard has a majority. A table's writers must not wait behind a [`fence`] that cannot end.
+pub async fn await_shards(caller: &mut Caller) -> SqlResult<()> {
+    let mut membership = caller.cluster.watch_membership();
+    let are_all_there = |now: &Arc<Membership>| now.shards().all(|it| now.is_available(it.id));
+    let there =
+        tokio::time::timeout(PATIENCE, async { drop(membership.wait_for(are_all_there).await) });
+    caller.interrupts.cancellable(there).await?.map_err(|_| out_of_reach())
+}
+
+fn out_of_reach() -> SqlError {
+    SqlError::refused("a shard cannot be reached")
+}
+
+/// If a role has lost rights since `old`, waits until no shard has a leader that has not heard. It does without
+/// a shard that has no majority: a node that has not heard either has no lease, and so begins no write.
+pub async fn enforce_revocations(caller: &mut Caller, old: &Catalog, out: &mut Output) {
+    if caller.cluster.revocations().last() <= old.version {
+        return;
+    }
     let Caller { cluster, shards, progress, interrupts, .. } = caller;
     let fenced = async {
         progress.raise(shards.fence_available(&cluster.catalog()).await);
@@ -89,13 +106,6 @@ pub async fn await_earlier_writes(caller: &mut Caller, out: &mut Output) {
     if interrupts.guard(Instant::now() + PATIENCE, fenced).await.is_err() {
         let message = "writes from before the change may still be on their way to a shard";
         out.warning(SqlState::WARNING, message);
-    }
-}
-
-/// If a role has lost rights since `old`, waits until no shard has a leader that has not heard.
-pub async fn enforce_revocations(caller: &mut Caller, old: &Catalog, out: &mut Output) {
-    if caller.cluster.revocations().last() > old.version {
-        await_earlier_writes(caller, out).await;
     }
 }
 

@@ -28,7 +28,6 @@ use super::block::Blocks;
 use super::caller::Caller;
 use super::catalog::{catch_up_to_bind, epoch_for, is_outdated};
 use super::ddl::{Definer, restart};
-use super::migration::overtaken;
 use super::migrator::Migrator;
 use super::set::apply_set_config;
 use super::statements::{Common, as_told};
@@ -235,6 +234,7 @@ impl Writer<'_> {
     }
 
     async fn buffer(&mut self, prepared: &Prepared, params: &[Value]) -> SqlResult<Affected> {
+        self.caller.assure(Duration::ZERO).await?;
         let block = self.blocks.begin_implicitly(self.caller.settings());
         if analysed(prepared).searches() {
             block.transaction.confirm(self.caller.confirm(self.caller.locals.deadline).await?);
@@ -272,23 +272,7 @@ impl Writer<'_> {
             }
             _ => {}
         }
-        self.fence_search(analysed(prepared)).await?;
         epoch_for(self.caller, self.blocks, catalog).await
-    }
-
-    /// See [`Caller::fence_changes`]. A table that is held has been fenced already.
-    async fn fence_search(&mut self, write: &PreparedWrite) -> SqlResult<()> {
-        let transaction = &self.blocks.open.as_ref().expect("a block is open").transaction;
-        let mut tables = write.tables_searched();
-        tables.retain(|table| !transaction.holds(*table));
-        if tables.is_empty() || transaction.checks_searches() {
-            return Ok(());
-        }
-        let fenced = self.caller.fence_changes(Some(&tables), self.caller.locals.deadline).await?;
-        match transaction.is_before(fenced) {
-            true => Err(overtaken().with_detail("A table that it reads has just been altered.")),
-            false => Ok(()),
-        }
     }
 
     pub async fn write_in_block(&mut self, call: Call<'_>) -> SqlResult<Tag> {
@@ -336,14 +320,6 @@ impl Writer<'_> {
                 Ok(catalog) => catalog,
                 Err(error) => return (Err(error), 0),
             };
-            let tables: Vec<_> =
-                deferred.writes.iter().flat_map(|it| it.0.tables_searched()).collect();
-            let deadline = self.caller.locals.deadline;
-            if !tables.is_empty()
-                && let Err(error) = self.caller.fence_changes(Some(&tables), deadline).await
-            {
-                return (Err(error), 0);
-            }
             let (epoch, started) = (self.caller.read_epoch(), Some(&self.blocks.started()));
             let mut context = Context { started, ..self.caller.locals.context(&catalog, epoch) };
             let (outcome, culprit) =
@@ -373,12 +349,8 @@ impl Writer<'_> {
 
     /// Returns the catalog that all of the writes are now bound to.
     async fn prepare_to_send(&mut self, deferred: &mut Deferred) -> SqlResult<Arc<Catalog>> {
-        // A write that only the shards evaluate follows the session's earlier ones in their logs.
-        if deferred.writes.iter().all(|(write, _)| write.is_blind()) {
-            catch_up_to_bind(self.caller, self.blocks).await?;
-        } else {
-            self.caller.catch_up().await?;
-        }
+        self.caller.assure(Duration::ZERO).await?;
+        catch_up_to_bind(self.caller, self.blocks).await?;
         loop {
             let catalog = self.shared.cluster.catalog();
             for (gap, (write, _)) in deferred.gaps.iter_mut().zip(&mut deferred.writes) {

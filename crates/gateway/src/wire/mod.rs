@@ -163,6 +163,7 @@ async fn converse(
                 protocol.session.tell_news()?;
             }
             send(stream, protocol).await?;
+            protocol.session.caller.forget_assurance();
             match size {
                 Some(size) if size > BUFFER_BYTES => {
                     receive_large(shared, stream, protocol, &input, size).await?;

@@ -125,7 +125,7 @@ impl Protocol {
     pub fn answer_hit(&mut self, input: &[u8], size: usize) -> Option<usize> {
         // The lease first, since only what is looked at afterwards is sure to be current.
         let may_answer = matches!(input[0], BIND | QUERY)
-            && self.session.caller.cluster.holds_lease()
+            && self.session.caller.is_vouched_for()
             && matches!(self.mode, Mode::Normal)
             && self.portals.are_closed()
             && !self.session.blocks.is_open()
@@ -146,7 +146,7 @@ impl Protocol {
     /// Returns false if the message is left for [`Protocol::handle`].
     pub fn handle_at_once(&mut self, tag: u8, body: &[u8]) -> bool {
         // First, since only what is looked at afterwards is sure to be current.
-        let may_be_stale = tag == EXECUTE && !self.session.caller.cluster.holds_lease();
+        let may_be_stale = !matches!(tag, CLOSE | SYNC) && !self.session.caller.is_vouched_for();
         if may_be_stale || !matches!(self.mode, Mode::Normal) || !self.session.is_at_rest() {
             return false;
         }
@@ -214,7 +214,12 @@ impl Protocol {
         {
             self.spent = self.session.caller.time_spent();
         }
-        self.end_script().await
+        self.end_script().await?;
+        // The messages of one statement that came together need only one question to the sequencer.
+        if !matches!(tag, PARSE | BIND | DESCRIBE) && !self.session.has_deferred() {
+            self.session.caller.forget_assurance();
+        }
+        Ok(())
     }
 
     /// After a panic the session's own state cannot be trusted, and a write may have committed. So
@@ -274,9 +279,17 @@ impl Protocol {
             PARSE => Box::pin(self.parse(body)).await,
             BIND => {
                 catch_up_to_bind(&mut self.session.caller, &mut self.session.blocks).await?;
+                let mut names = Body(body.0);
+                let (_portal, statement) = (names.name()?, names.name()?);
+                self.session.binder().vouch_for_named(statement).await?;
                 self.bind(body)
             }
-            DESCRIBE => self.describe(body),
+            DESCRIBE => {
+                if let [b'S', name @ ..] = body.0 {
+                    self.session.binder().vouch_for_named(Body(name).name()?).await?;
+                }
+                self.describe(body)
+            }
             EXECUTE => self.execute(body, later).await,
             CLOSE => {
                 if body.0.first() == Some(&b'S') {

@@ -182,7 +182,7 @@ async fn a_change_of_a_role_is_not_applied_to_another_of_its_name() {
 }
 
 /// Delays all that goes to or from `slow`.
-fn slow_down(network: &Network, nodes: &[Node], slow: &Node) {
+pub fn slow_down(network: &Network, nodes: &[Node], slow: &Node) {
     let conditions = Conditions { delay: Duration::from_millis(60), ..Conditions::default() };
     for node in nodes.iter().filter(|node| node.host.address() != slow.host.address()) {
         network.set_link_conditions(node.host.address(), slow.host.address(), conditions);
@@ -221,12 +221,14 @@ async fn a_copy_that_does_not_wait_for_a_lone_rename_to_return_misses_no_row() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lost_shard_holds_up_no_lone_change_of_columns_and_no_search_of_other_shards() {
+async fn a_lost_shard_refuses_a_change_of_columns_but_holds_up_no_write_or_search_of_other_shards()
+{
     let init = Init { nodes: 5, shards: Some(10), replicas: 3 };
     let (network, nodes) = common::start_with(71, init).await;
     let mut session = nodes[0].gateway.session();
     run(&mut session, "CREATE TABLE t (k int, id int, PRIMARY KEY (k, id))").await;
     run(&mut session, "INSERT INTO t SELECT k, 1 FROM generate_series(1, 20) k").await;
+    run(&mut session, "ALTER TABLE t ADD n int; CREATE ROLE x").await;
     nodes[3..].iter().for_each(|node| network.kill(node.host.address()));
     sleep(Duration::from_secs(5)).await;
     let mut reachable = Vec::new();
@@ -235,11 +237,19 @@ async fn a_lost_shard_holds_up_no_lone_change_of_columns_and_no_search_of_other_
         reachable.extend(written.map(|_| k));
     }
     assert!((1..20).contains(&reachable.len()), "{reachable:?}");
-    timeout(Duration::from_secs(1), run(&mut session, "ALTER TABLE t ADD n int")).await.unwrap();
-    for (k, level) in reachable.iter().zip(["REPEATABLE READ", "READ COMMITTED"]) {
-        let fill = format!("BEGIN ISOLATION LEVEL {level}; UPDATE t SET n = 1 WHERE k = {k}");
-        run(&mut session, &format!("{fill}; COMMIT")).await;
-    }
+    let others = async {
+        sleep(Duration::from_secs(1)).await;
+        for (k, level) in reachable.iter().zip(["REPEATABLE READ", "READ COMMITTED"]) {
+            let fill = format!("BEGIN ISOLATION LEVEL {level}; UPDATE t SET n = 1 WHERE k = {k}");
+            run(&mut session, &format!("{fill}; COMMIT")).await;
+        }
+        run(&mut session, "DROP ROLE x; CREATE TABLE new (id int)").await;
+    };
+    let mut changer = nodes[1].gateway.session();
+    let change = attempt(&mut changer, "ALTER TABLE t ADD m int");
+    let ends = tokio::join!(biased; change, timeout(Duration::from_secs(2), others));
+    assert_eq!(ends, (REFUSED, Ok(())));
+    assert_eq!(attempt(&mut changer, "SELECT m FROM t").await, Err(SqlState::UNDEFINED_COLUMN));
 }
 
 #[tokio::test(start_paused = true)]

@@ -376,15 +376,6 @@ impl PreparedWrite {
         write.key.is_none() && rows.any(&|rel| matches!(rel, Rel::Table { .. }))
     }
 
-    /// The tables that it reads, if it [searches](Self::searches).
-    pub fn tables_searched(&self) -> Vec<TableId> {
-        let Kind::Rows(write) = &self.0 else { return Vec::new() };
-        let (Action::Insert { rows, .. }
-        | Action::Update { target: rows, .. }
-        | Action::Delete { target: rows }) = &write.action;
-        if write.key.is_none() { rows.tables() } else { Vec::new() }
-    }
-
     /// The table whose rows it updates or deletes, unless it names the one row by its key.
     pub(crate) fn searched_table(&self) -> Option<TableId> {
         let Kind::Rows(write) = &self.0 else { return None };

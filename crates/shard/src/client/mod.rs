@@ -84,7 +84,6 @@ struct Parts {
     lookups: Arc<Lookups>,
     writer: Arc<Writer>,
     tenancies: Arc<Tenancies>,
-    fences: fence::Fences,
 }
 
 impl Shards {
@@ -116,7 +115,7 @@ impl Shards {
         Gatherer::start(lookups.clone());
         crate::snapshot::serve(host, cluster.clone(), service.clone());
         fleet.host_shards(service::Hosting { service, fetcher: fetcher.clone(), store, replicas });
-        Shards(Arc::new(Parts { fetcher, lookups, writer, tenancies, fences: Default::default() }))
+        Shards(Arc::new(Parts { fetcher, lookups, writer, tenancies }))
     }
 
     /// Where this node's fills and uncached reads wait for their turn.
@@ -238,18 +237,12 @@ impl Shards {
     /// An epoch that shows every write that any shard took before it had `catalog`. This waits for
     /// as long as a shard is out of reach, so the caller bounds it.
     pub async fn fence(&self, catalog: &Catalog) -> Epoch {
-        fence::fence(&self.0.fetcher, catalog, false).await.0
+        fence::fence(&self.0.fetcher, catalog, false).await
     }
 
     /// The same for the shards that have a majority.
     pub async fn fence_available(&self, catalog: &Catalog) -> Epoch {
-        fence::fence(&self.0.fetcher, catalog, true).await.0
-    }
-
-    /// An epoch that shows what those shards took for `tables`, or else for any table, before it was
-    /// last [rewritten](Catalog::rewritten). Only this node's first call after that has to ask them.
-    pub async fn fence_changes(&self, tables: Option<&[TableId]>) -> Epoch {
-        self.0.fences.of_changes(&self.0.fetcher, tables).await
+        fence::fence(&self.0.fetcher, catalog, true).await
     }
 
     /// For one session. It costs nothing until it takes a lock.

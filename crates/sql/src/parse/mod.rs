@@ -127,6 +127,11 @@ impl Parsed {
             if matches!(control.kind(), TransStmtCommit | TransStmtRollback | TransStmtRollbackTo))
     }
 
+    /// Whether it is a `SELECT`, `VALUES` or `TABLE`.
+    pub fn is_select(&self) -> bool {
+        matches!(&*self.syntax, Syntax::Postgres(N::SelectStmt(_)))
+    }
+
     /// For a `CREATE CACHE`: its name, whether it has `IF NOT EXISTS`, and the text of its query.
     pub fn as_create_cache(&self) -> Option<(&str, bool, &str)> {
         let Syntax::CreateCache { name, if_not_exists, select, .. } = &*self.syntax else {
