@@ -395,6 +395,11 @@ impl Cluster {
         self.node().lease.is_held()
     }
 
+    /// For how long no epoch can settle without this node, whatever becomes of it.
+    pub fn lease_left(&self) -> Duration {
+        self.node().lease.left()
+    }
+
     /// Returns once every epoch that had settled when this was called is [shown](Self::shown). Without a lease
     /// it asks the root. It fails once the node [is adrift](Self::is_adrift).
     pub async fn assure(&self) -> Result<(), Unreachable> {

@@ -4,6 +4,10 @@
 #![recursion_limit = "256"]
 
 mod common;
+#[path = "migrations/doubts.rs"]
+mod doubts;
+#[path = "migrations/fences.rs"]
+mod fences;
 #[path = "migrations/meanwhile.rs"]
 mod meanwhile;
 #[path = "migrations/timeouts.rs"]

@@ -66,6 +66,9 @@ pub trait Environment: Send + Sync {
         false
     }
 
+    /// The session is about to call for an advisory lock, whose loss has to end it.
+    fn watch_advisory(&self, _locks: &Locks) {}
+
     /// Fails if the client has cancelled the statement, gone, or lost its rights.
     fn check_is_wanted(&self) -> SqlResult<()> {
         Ok(())
@@ -83,8 +86,6 @@ pub struct SessionState {
     pub lease: Option<LeaseId>,
     /// From its first write or lock on.
     pub locks: Option<Locks>,
-    /// Whether it has ever called for an advisory lock.
-    pub is_advised: bool,
     /// What its client has yet to be told.
     pub warnings: Vec<String>,
 }
@@ -292,7 +293,7 @@ impl<'a> Ambience<'a> {
     async fn advise(&self, call: Advisory, key: Row) -> SqlResult<()> {
         let outside = || SqlError::unsupported("an advisory lock outside a query or a write");
         let locking = self.locking.ok_or_else(outside)?;
-        self.state.lock().session.is_advised = true;
+        self.state.lock().session.locks.iter().for_each(|it| self.environment.watch_advisory(it));
         let answer = locking.advise(call, &key).await?;
         let State { session, tape, .. } = &mut *self.state.lock();
         if let (Advisory::Unlock { is_shared }, Value::Bool(false)) = (call, &answer) {

@@ -161,7 +161,7 @@ pub(crate) enum Declined {
     Busy,
     /// The shard has not been sequenced for a while, so nothing that it logs would be visible.
     Stalled,
-    /// The leader cannot tell the time on the call's clock. This is what its own shows.
+    /// The leader cannot tell the time on the call's clock, or the call has expired. This is what its own shows.
     OtherClock(Clock, ClusterTime),
 }
 
@@ -213,6 +213,8 @@ pub(crate) struct Submit {
     /// For each write, when the leader must stop proposing it. Its caller gives up soon after, and may
     /// then write again by way of another node.
     pub cutoffs: Vec<ClusterTime>,
+    /// If it comes later than this, its sender may be long dead, and has to show otherwise by calling again.
+    pub expires: ClusterTime,
     pub clock: Clock,
     /// For the writes whose writers hold locks here, by position.
     pub passes: BTreeMap<usize, Pass>,
@@ -259,6 +261,7 @@ pub(crate) struct Canvass {
     pub prepare: Prepare,
     /// As for a [`Submit`]. The transaction's deadline does not say on which sequencer's clock it is.
     pub cutoff: ClusterTime,
+    pub expires: ClusterTime,
     pub clock: Clock,
     pub pass: Option<Pass>,
 }

@@ -129,6 +129,10 @@ impl Lease {
         self.host.boot_clock() < self.until.get() || self.host.has_bug(Bug::LeaseNeverRunsOut)
     }
 
+    pub fn left(&self) -> Duration {
+        self.until.get().saturating_sub(self.host.boot_clock())
+    }
+
     /// See [`Cluster::staleness`](crate::Cluster::staleness).
     pub fn staleness(&self) -> Duration {
         self.host.boot_clock().saturating_sub(self.until.get().max(self.assured.get()))

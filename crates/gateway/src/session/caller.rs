@@ -11,11 +11,12 @@ use tributary_epoch::{Cluster, Epoch, Unreachable};
 use tributary_host::{Bug, Host};
 use tributary_query::{Context, Engine, Outcome, SessionState};
 use tributary_schema::Catalog;
-use tributary_shard::Shards;
+use tributary_shard::{Commit, Shards, Suspects};
 use tributary_value::heap::Account;
 use tributary_value::{Expr, SqlError, SqlResult, SqlState, Value, planning};
 
 use super::clock::SessionClock;
+use super::doubt::{Doubt, Inquiry};
 use super::interrupts::{Interrupts, check_deadline};
 use super::progress::{Progress, explain_wait};
 use super::settings::{NO_TIMEOUT, Settings};
@@ -35,6 +36,8 @@ pub struct Caller {
     pub cluster: Cluster,
     pub shards: Shards,
     pub progress: Progress,
+    /// Into its writes whose outcomes are unknown, and those of the sessions whose tokens it has.
+    inquiry: Option<Box<Inquiry>>,
     pub clock: SessionClock,
     pub locals: Locals,
     pub interrupts: Interrupts,
@@ -77,6 +80,7 @@ impl Caller {
             cluster,
             shards,
             progress: Progress::default(),
+            inquiry: None,
             clock: SessionClock::default(),
             interrupts: Interrupts::new(deadline, settings.canceller.clone()),
             locals: Locals { settings, state: SessionState::default(), deadline },
@@ -222,6 +226,59 @@ impl Caller {
         let refused = |_| SqlError::refused("this node cannot reach the sequencer");
         self.assured = confirmed.map_or(self.assured, |_| Some(Duration::ZERO));
         confirmed.map_err(refused).inspect(|epoch| self.progress.raise(*epoch))
+    }
+
+    /// Has later statements wait for the fate of these writes too.
+    pub fn add_doubt(&mut self, doubt: Doubt) {
+        let doubt = self.doubt().unwrap_or_default().and(doubt);
+        self.inquiry =
+            Some(Box::new(Inquiry::start(doubt, &self.host, &self.cluster, &self.shards)));
+    }
+
+    /// What is still in doubt. The session rises past what no longer is.
+    #[inline]
+    pub fn doubt(&mut self) -> Option<Doubt> {
+        let inquiry = self.inquiry.as_ref()?;
+        let Some(&epoch) = inquiry.end.peek() else { return Some(inquiry.doubt) };
+        self.progress.raise(epoch);
+        self.inquiry = None;
+        None
+    }
+
+    /// Waits until nothing is in doubt, if what is `matters`.
+    pub async fn settle_doubt(&mut self, matters: impl FnOnce(&Doubt) -> bool) -> SqlResult<()> {
+        let (Some(doubt), Some(inquiry)) = (self.doubt().filter(matters), &self.inquiry) else {
+            return Ok(());
+        };
+        let settled = match doubt.is_stuck(&self.cluster) {
+            true => Err(SqlError::refused("a shard or the sequencer cannot be reached")),
+            false => self.interrupts.guard(self.locals.deadline, inquiry.end.clone()).await,
+        };
+        let why =
+            "The outcome of an earlier write is still unknown, and the answer may depend on it.";
+        self.progress.raise(settled.map_err(|error| error.with_detail(why))?);
+        self.inquiry = None;
+        Ok(())
+    }
+
+    /// [`Caller::acknowledge`] for a client's write, which leaves that `doubt` if its outcome is unknown.
+    pub async fn conclude<T>(
+        &mut self,
+        outcome: Outcome<T>,
+        doubt: impl FnOnce() -> Doubt,
+    ) -> SqlResult<T> {
+        let commit = outcome.commit;
+        let result = self.acknowledge(outcome).await;
+        if result.as_ref().is_err_and(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
+            let shards = match commit {
+                Some(Commit::Logged { shard, .. }) => Suspects::of([shard.0]),
+                Some(Commit::Sequenced(_)) => Suspects::default(),
+                Some(Commit::InDoubt(shards)) => shards,
+                None => Suspects::ALL,
+            };
+            self.add_doubt(Doubt { shards, ..doubt() });
+        }
+        result
     }
 
     /// Releases the result of a write once all that it reveals is settled, be it an error.

@@ -15,6 +15,7 @@ use super::block::Blocks;
 use super::caller::Caller;
 use super::catalog::{epoch_for, is_outdated};
 use super::cursors::Cursors;
+use super::doubt::Doubt;
 use crate::Shared;
 use crate::codec::{Output, Tag};
 
@@ -83,7 +84,8 @@ impl Controller<'_> {
         if transaction.has_writes() {
             self.caller.assure(Duration::ZERO).await?;
         }
-        let is_locked = |catalog: &Catalog| transaction.involves(|it| catalog.lessee(it).is_some());
+        let is_locked =
+            |catalog: &Catalog| transaction.tables().any(|it| catalog.lessee(it).is_some());
         self.caller.await_unlocked(self.caller.locals.deadline, is_locked).await?;
         self.caller.settings().check_login()?;
         let catalog = pinned.unwrap_or_else(|| self.shared.cluster.catalog());
@@ -91,13 +93,14 @@ impl Controller<'_> {
         let mut context = self.caller.locals.context(&catalog, epoch);
         // A write that found its work done is acknowledged like any other: once that work shows everywhere.
         let has_run_write = transaction.has_run_write();
+        let doubt = Doubt::of_tables(transaction.tables());
         let outcome = transaction.commit(&mut context).await;
         self.caller.locals.deadline = context.deadline;
         let has_only_read = !has_run_write && outcome.commit.is_none();
         if has_only_read && outcome.result.is_ok() && outcome.epoch <= epoch {
             return Ok(());
         }
-        let result = self.caller.acknowledge(outcome).await;
+        let result = self.caller.conclude(outcome, || doubt).await;
         self.shared.metrics.writes.observe(started.elapsed());
         result
     }

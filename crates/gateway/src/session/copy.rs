@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_query::{CopyIn, CopyOut, Outlet};
-use tributary_schema::{Catalog, CopyFormat, CopyFrom, CopyOptions, Field};
+use tributary_schema::{Catalog, CopyFormat, CopyFrom, CopyOptions, Field, TableId};
 use tributary_sql::Statement;
 use tributary_value::heap::{Account, Claim};
 use tributary_value::{Row, SqlError, SqlResult, SqlState, meter};
@@ -20,6 +20,7 @@ use super::block::Blocks;
 use super::caller::Caller;
 use super::catalog::epoch_for;
 use super::ddl::Definer;
+use super::doubt::Doubt;
 use super::interrupts::check_deadline;
 use super::set::apply_set_config;
 use super::settings::COPY_IN_BATCHES;
@@ -38,6 +39,7 @@ const PIECE_PATIENCE: Duration = Duration::from_secs(600);
 pub struct Copying {
     copy: CopyIn,
     catalog: Arc<Catalog>,
+    table: TableId,
     limit: Instant,
 }
 
@@ -83,7 +85,12 @@ impl Copier<'_> {
             started.note_first();
         }
         self.out.start_copy(b'G', copy.fields.len(), copy.options.format == CopyFormat::Binary);
-        Ok(Done::CopyIn(Box::new(Copying { copy: started, catalog: catalog.clone(), limit })))
+        Ok(Done::CopyIn(Box::new(Copying {
+            copy: started,
+            catalog: catalog.clone(),
+            table: copy.table,
+            limit,
+        })))
     }
 
     fn heed_interrupts(&self, copying: &mut Copying) {
@@ -134,7 +141,11 @@ impl Copier<'_> {
         // An error says how many rows were loaded, which no error about waiting may replace.
         let failure = outcome.result.as_ref().err().cloned();
         self.caller.progress.raise(outcome.epoch);
-        let rows = self.caller.acknowledge(outcome).await.map_err(|error| failure.unwrap_or(error));
+        let rows = self
+            .caller
+            .conclude(outcome, || Doubt::of_tables([copying.table]))
+            .await
+            .map_err(|error| failure.unwrap_or(error));
         // A default may have called `set_config`.
         Ok(Tag::counted("COPY", apply_set_config(self.caller, self.blocks, rows)?))
     }

@@ -3,16 +3,19 @@
 //! A session has one timer for life. Moving a timer later is one uncontended write, where making a
 //! new one for each forwarded read would take the runtime's timer lock twice.
 
-use std::pin::Pin;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, Sleep};
 use tributary_host::workers::{HangUp, Presence};
+use tributary_query::Locks;
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 /// Work that never pauses keeps its connection from asking a client that has finished sending
@@ -37,6 +40,8 @@ pub struct Canceller {
     /// For an evaluation, which does not wait. Each message from the client clears it.
     is_cancelled: AtomicBool,
     pub hang_up: OnceLock<HangUp>,
+    /// The locks of a session that has ever called for an advisory one.
+    pub advisory: OnceLock<Locks>,
     /// Since when such work has known that its client has finished sending.
     unasked_since: Mutex<Option<Instant>>,
 }
@@ -87,7 +92,38 @@ impl Canceller {
         if self.has_client_gone() {
             return Err(SqlError::new(SqlState::CONNECTION_FAILURE, "the client has disconnected"));
         }
+        self.check_has_its_locks()?;
         self.check_is_not_cancelled()
+    }
+
+    pub fn check_has_its_locks(&self) -> SqlResult<()> {
+        if self.advisory.get().is_some_and(Locks::has_lost_advisory) {
+            Err(lock_lost())
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Runs all of a session's `work`, and drops it wherever it is if the session loses an advisory lock.
+    pub async fn while_it_has_its_locks<F: Future>(
+        &self,
+        mut work: Pin<&mut F>,
+    ) -> SqlResult<F::Output> {
+        let loss = || async {
+            let Some(locks) = self.advisory.get() else { return std::future::pending().await };
+            Box::pin(locks.advisory_lost()).await
+        };
+        let mut lost = pin!(loss());
+        poll_fn(|context| {
+            self.check_has_its_locks()?;
+            if let Poll::Ready(output) = work.as_mut().poll(context) {
+                return Poll::Ready(Ok(output));
+            }
+            // The work may have taken a lock just now.
+            lost.set(loss());
+            lost.as_mut().poll(context).map(|()| Err(lock_lost()))
+        })
+        .await
     }
 
     pub fn check_is_not_cancelled(&self) -> SqlResult<()> {
@@ -162,6 +198,13 @@ pub fn check_deadline(deadline: Instant) -> SqlResult<()> {
 
 pub fn timed_out() -> SqlError {
     SqlError::refused("canceling statement due to statement timeout")
+}
+
+/// A client takes such a lock to be its own for as long as it is connected, so nothing less would tell it.
+fn lock_lost() -> SqlError {
+    let message = "terminating connection because an advisory lock was lost";
+    let detail = "This node could not reach the leader that keeps the lock.";
+    SqlError::new(SqlState::ADMIN_SHUTDOWN, message).with_detail(detail)
 }
 
 pub fn cancelled() -> SqlError {

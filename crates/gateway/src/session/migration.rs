@@ -20,6 +20,7 @@ use tributary_sql::reads_column;
 use tributary_value::{Enum, SqlError, SqlResult, SqlState};
 
 use super::caller::Caller;
+use super::doubt::Doubt;
 use super::swap::{
     MAX_ATTEMPTS, PATIENCE, await_everywhere, await_published, contended, enforce_revocations,
     leave_as_it_is, swap,
@@ -337,7 +338,7 @@ impl Migration {
             caller.assure(Duration::ZERO).await?;
             let id = self.tenancy.id;
             let is_taken = |catalog: &Catalog| {
-                transaction.involves(|table| catalog.lessee(table).is_some_and(|it| it != id))
+                transaction.tables().any(|table| catalog.lessee(table).is_some_and(|it| it != id))
             };
             caller.await_unlocked(caller.locals.deadline, is_taken).await?;
             self.rebase(caller.cluster.catalog())?;
@@ -350,7 +351,11 @@ impl Migration {
             caller.locals.deadline = context.deadline;
             let sources = next.sources.keys().filter(|id| !current.sources.contains_key(*id));
             let sources: Vec<_> = sources.copied().collect();
-            let committed = match caller.acknowledge(outcome).await? {
+            let doubt = || match self.is_only_writes {
+                true => Doubt::of_tables(transaction.tables()),
+                false => Doubt::of_catalog(current.version),
+            };
+            let committed = match caller.conclude(outcome, doubt).await? {
                 // No definition has changed, and what is left of its lease ends with its tenancy.
                 Amended::Committed(_) | Amended::Needless if self.is_only_writes => return Ok(()),
                 Amended::Committed(epoch) => {

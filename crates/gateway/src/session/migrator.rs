@@ -18,7 +18,9 @@ use super::catalog::outdated;
 use super::interrupts::{check_deadline, timed_out};
 use super::migration::{Alteration, CatalogEdit, Migration};
 use super::settings::NO_TIMEOUT;
-use super::swap::{MAX_ATTEMPTS, PATIENCE, await_finished, await_shards, contended, fence, swap};
+use super::swap::{
+    MAX_ATTEMPTS, PATIENCE, await_finished, await_shards, contended, fence, swap_unseen,
+};
 use crate::Shared;
 use crate::codec::Tag;
 
@@ -230,7 +232,7 @@ impl<'a> Migrator<'a> {
             SqlState::OUTCOME_UNKNOWN => SqlError::refused("the sequencer cannot be reached"),
             _ => error,
         };
-        if !swap(self.caller, &base, next.clone()).await.map_err(unseen)? {
+        if !swap_unseen(self.caller, &base, next.clone()).await.map_err(unseen)? {
             return Ok(false);
         }
         let migration = self.blocks.open.as_mut().and_then(|block| block.migration.as_mut());

@@ -31,6 +31,7 @@ mod copy;
 mod cursors;
 mod ddl;
 mod direct;
+mod doubt;
 mod interrupts;
 mod login;
 mod migration;
@@ -53,7 +54,7 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
-use tributary_query::{Locks, Schedule, SessionState};
+use tributary_query::Schedule;
 use tributary_schema::{Catalog, Query};
 use tributary_sql::{Arguments, Ddl, Statement};
 use tributary_value::heap::Claim;
@@ -253,12 +254,6 @@ impl Session {
             Box::pin(tokio::time::sleep(limit)).await;
             SqlError::new(state, format!("terminating connection due to {timeout} timeout"))
         }
-    }
-
-    /// Those of a session that has ever called for an advisory lock.
-    pub(crate) fn advisory_locks(&self) -> Option<&Locks> {
-        let SessionState { locks, is_advised, .. } = &self.caller.locals.state;
-        locks.as_ref().filter(|_| *is_advised)
     }
 
     /// Whether nothing has to be waited for before a statement is bound or read.
@@ -484,7 +479,7 @@ impl Session {
         self.caller.locals.settings.reset_all();
         self.caller.locals.settings.set(settings::ROLE, None, false)?;
         if let Some(locks) = std::mem::take(&mut self.caller.locals.state).locks {
-            locks.unlock_all().await;
+            self.caller.locals.state.locks.insert(locks).unlock_all().await;
         }
         self.cursors.close(None)?;
         self.named.clear();

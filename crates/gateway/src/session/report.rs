@@ -185,8 +185,9 @@ impl Reports<'_> {
                 return Ok(self.caller.settings().all().map(row).collect());
             }
             settings::TOKEN => {
+                let doubt = self.caller.doubt().map_or(String::new(), |it| it.to_string());
                 let token = self.caller.progress.token(&self.shared.cluster);
-                &self.caller.clock.stamp(self.shared.cluster.print_token(token))
+                &self.caller.clock.stamp(self.shared.cluster.print_token(token) + doubt.as_str())
             }
             _ => self.caller.settings().get(name).ok_or_else(|| settings::unrecognized(name))?,
         };

@@ -8,6 +8,7 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 use super::block::Blocks;
 use super::caller::Caller;
 use super::clock::SessionClock;
+use super::doubt::Doubt;
 use super::login::Actor;
 use super::settings::{
     AUTHORIZATION, DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, NO_ROLE, READ_ONLY, ROLE,
@@ -112,6 +113,7 @@ pub fn reset_all(caller: &mut Caller, blocks: &mut Blocks) -> SqlResult<Tag> {
 /// statement that waits: a client that ignored a failed `SET` would otherwise go backwards.
 fn merge_token(caller: &mut Caller, token: &str) -> SqlResult<Epoch> {
     let (token, time) = SessionClock::unstamp(token);
+    let (token, doubt) = Doubt::split_off(token);
     let token = caller.cluster.read_token(token).map_err(|error| {
         let message = format!("invalid value for parameter \"{TOKEN}\": {error}");
         SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
@@ -119,6 +121,7 @@ fn merge_token(caller: &mut Caller, token: &str) -> SqlResult<Epoch> {
     })?;
     caller.progress.merge(&caller.cluster, token);
     caller.raise_clock(time);
+    doubt.into_iter().for_each(|doubt| caller.add_doubt(doubt));
     // It may stand for an epoch that has yet to be made.
-    Ok(if caller.progress.has_claim() { Epoch(u64::MAX) } else { token.epoch })
+    Ok(if caller.progress.has_claim() || doubt.is_some() { Epoch(u64::MAX) } else { token.epoch })
 }

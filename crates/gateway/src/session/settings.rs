@@ -585,6 +585,10 @@ impl Environment for Settings {
         self.has_chosen_timeout()
     }
 
+    fn watch_advisory(&self, locks: &tributary_query::Locks) {
+        self.canceller.advisory.get_or_init(|| locks.clone());
+    }
+
     fn check_is_wanted(&self) -> SqlResult<()> {
         self.check_login()?;
         self.canceller.check()

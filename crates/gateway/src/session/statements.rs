@@ -351,7 +351,7 @@ impl<'a> Binder<'a> {
     /// See [`Caller::vouch_for`].
     pub async fn vouch_for(&mut self, prepared: &Prepared) -> SqlResult<()> {
         if !self.caller.is_vouched_for() {
-            Box::pin(self.caller.vouch_for(&prepared.statement)).await?;
+            Box::pin(self.caller.vouch_for(prepared)).await?;
         }
         self.blocks.refresh_catalog();
         Ok(())

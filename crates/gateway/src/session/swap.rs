@@ -10,6 +10,7 @@ use tributary_schema::{Catalog, SourceId};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::caller::Caller;
+use super::doubt::Doubt;
 use super::interrupts::check_deadline;
 use super::settings::NO_TIMEOUT;
 use crate::codec::Output;
@@ -38,6 +39,15 @@ pub async fn leave_as_it_is(caller: &mut Caller, current: &Catalog) -> SqlResult
 
 /// Says false if the catalog's version was no longer `current`'s.
 pub async fn swap(caller: &mut Caller, current: &Catalog, next: Catalog) -> SqlResult<bool> {
+    let swapped = swap_unseen(caller, current, next).await;
+    if swapped.as_ref().is_err_and(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
+        caller.add_doubt(Doubt::of_catalog(current.version));
+    }
+    swapped
+}
+
+/// The same for a change that no statement can see, and whose fate none need wait for.
+pub async fn swap_unseen(caller: &mut Caller, current: &Catalog, next: Catalog) -> SqlResult<bool> {
     check_connected(caller)?;
     // This goes by `current` or a later catalog, and with a later one the swap fails.
     caller.settings().check_login()?;
@@ -111,6 +121,7 @@ pub async fn enforce_revocations(caller: &mut Caller, old: &Catalog, out: &mut O
 
 /// Waits until every node that is up has the change that the session has just committed.
 pub async fn await_everywhere(caller: &mut Caller, epoch: Epoch) -> SqlResult<()> {
+    caller.progress.raise(epoch);
     let deadline = caller.interrupts.within_limit(Instant::now() + PATIENCE);
     let known = tokio::time::timeout_at(deadline, caller.cluster.wait_everywhere(epoch));
     let message = "the transaction has committed, but not every node has heard of it";

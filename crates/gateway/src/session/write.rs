@@ -28,6 +28,7 @@ use super::block::Blocks;
 use super::caller::Caller;
 use super::catalog::{catch_up_to_bind, epoch_for, is_outdated};
 use super::ddl::{Definer, restart};
+use super::doubt::Doubt;
 use super::migrator::Migrator;
 use super::set::apply_set_config;
 use super::statements::{Common, as_told};
@@ -235,6 +236,11 @@ impl Writer<'_> {
 
     async fn buffer(&mut self, prepared: &Prepared, params: &[Value]) -> SqlResult<Affected> {
         self.caller.assure(Duration::ZERO).await?;
+        // In a transaction even a blind write reads its row, and tells what it found.
+        let tables = || analysed(prepared).tables(&prepared.catalog);
+        self.caller
+            .settle_doubt(|doubt| tables().iter().any(|it| doubt.tables.may_have(it.id.0)))
+            .await?;
         let block = self.blocks.begin_implicitly(self.caller.settings());
         if analysed(prepared).searches() {
             block.transaction.confirm(self.caller.confirm(self.caller.locals.deadline).await?);
@@ -335,7 +341,11 @@ impl Writer<'_> {
                 || catalog.version == self.blocks.catalog_version()
                 || Instant::now() >= self.caller.locals.deadline
             {
-                return (self.caller.acknowledge(outcome).await, culprit);
+                let doubt = || {
+                    let tables = deferred.writes.iter().flat_map(|(it, _)| it.tables(&catalog));
+                    Doubt::of_tables(tables.map(|table| table.id))
+                };
+                return (self.caller.conclude(outcome, doubt).await, culprit);
             }
         }
     }

@@ -5,8 +5,8 @@
 //! never arrives. But a closed socket answers any data with a reset. So such a client is sent a
 //! message that the protocol allows at any time, and that tells it nothing new.
 //!
-//! Invariant: the work is given up only when the connection has been reset, and its session is then
-//! dropped with it. To the cluster that is like the death of the node, for that one transaction.
+//! Invariant: the work is given up only when the connection has been reset, or was closed while this node stood
+//! still. Its session is then dropped with it. To the cluster that is like the death of the node, for that one transaction.
 
 use std::future::poll_fn;
 use std::io;
@@ -14,7 +14,7 @@ use std::pin::{Pin, pin};
 use std::time::Duration;
 
 use tokio::io::{AsyncWrite, AsyncWriteExt};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 use tributary_host::workers::{HangUp, Presence};
 
 use crate::session::Canceller;
@@ -70,7 +70,7 @@ async fn ask(
     started: Instant,
     unsent: &mut &[u8],
 ) -> io::Result<std::convert::Infallible> {
-    sleep_until(started + GRACE).await;
+    _ = timeout_at(started + GRACE, hang_up.passes(Presence::Finished)).await;
     loop {
         let presence = hang_up.presence();
         if presence == Presence::Gone {

@@ -24,7 +24,6 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tributary_host::workers::{HangUp, Socket};
-use tributary_query::Locks;
 use tributary_value::heap::Claim;
 use tributary_value::share;
 use tributary_value::{SqlError, SqlState};
@@ -127,9 +126,14 @@ impl Gateway {
         let mut listing = None;
         let served = async {
             listing = Some(startup::accept(&self.0, &mut stream, &mut protocol.session).await?);
-            converse(&self.0, &mut stream, &mut protocol).await
+            let canceller = protocol.session.canceller().clone();
+            canceller
+                .while_it_has_its_locks(pin!(converse(&self.0, &mut stream, &mut protocol)))
+                .await?
         };
-        if let Err(Closed::Fatal(error)) = served.await {
+        if let Err(Closed::Fatal(error)) = served.await
+            && !protocol.is_sending
+        {
             tracing::debug!(%error, "closing a client's connection");
             startup::say_farewell(&mut stream, protocol.sendable(), &error).await;
         }
@@ -179,7 +183,6 @@ async fn converse(
                         () = shared.connections.closing() => return Ok(()),
                         received = receive(stream, &mut input) => received?,
                         () = protocol.session.watching.due(), if protocol.is_listening() => {}
-                        () = loss_of(protocol.session.advisory_locks()) => return Err(lock_lost()),
                         error = protocol.session.idled_out(), if protocol.is_idle() => {
                             return Err(error.into());
                         }
@@ -189,9 +192,7 @@ async fn converse(
             }
             continue;
         };
-        if protocol.session.advisory_locks().is_some_and(Locks::has_lost_advisory) {
-            return Err(lock_lost());
-        }
+        canceller.check_has_its_locks()?;
         let (tag, body) = (input[0], &input[HEADER_BYTES..size]);
         is_new &= tag != protocol::BIND;
         let is_statement = matches!(tag, protocol::QUERY | protocol::EXECUTE);
@@ -219,19 +220,6 @@ async fn converse(
             tokio::task::yield_now().await;
         }
     }
-}
-
-/// Ends if the session loses an advisory lock.
-async fn loss_of(locks: Option<&Locks>) {
-    let Some(locks) = locks else { return std::future::pending().await };
-    Box::pin(locks.advisory_lost()).await
-}
-
-/// A client takes such a lock to be its own for as long as it is connected, so nothing less would tell it.
-fn lock_lost() -> Closed {
-    let message = "terminating connection because an advisory lock was lost";
-    let detail = "This node could not reach the leader that keeps the lock.";
-    SqlError::new(SqlState::ADMIN_SHUTDOWN, message).with_detail(detail).into()
 }
 
 async fn receive(
@@ -289,8 +277,9 @@ async fn receive_large(
 }
 
 async fn send(stream: &mut (impl AsyncWrite + Unpin), protocol: &mut Protocol) -> io::Result<()> {
-    let bytes = protocol.sendable();
-    if !bytes.is_empty() {
+    if !protocol.sendable().is_empty() {
+        protocol.is_sending = true;
+        let bytes = protocol.sendable();
         let mut claim = Claim::default();
         if bytes.len() < LARGE_MESSAGE_BYTES && claim.resize(bytes.len()).is_ok() {
             stream.write_all(bytes).await?;

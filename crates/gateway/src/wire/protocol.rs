@@ -51,6 +51,8 @@ pub struct Protocol {
     spent: Duration,
     /// Whether the request under way has already [missed](Outcome::Missed).
     has_missed: bool,
+    /// Whether the client may have been sent half a message, so that it can be told nothing else.
+    pub is_sending: bool,
 }
 
 enum Mode {
@@ -90,6 +92,7 @@ impl Protocol {
             finished_reply: false,
             spent: Duration::ZERO,
             has_missed: false,
+            is_sending: false,
         }
     }
 
@@ -116,7 +119,7 @@ impl Protocol {
     }
 
     pub fn mark_sent(&mut self) {
-        self.finished_reply = false;
+        (self.finished_reply, self.is_sending) = (false, false);
         self.session.out.0.clear();
         self.session.unsent.sent(|| self.portals.bytes_of_rows());
     }
@@ -226,6 +229,7 @@ impl Protocol {
     /// the connection ends, as it would if the node had died. Nor is anything run that a client sent
     /// before it disconnected.
     async fn fail(&mut self, error: SqlError) -> Result<(), Closed> {
+        self.session.canceller().check_has_its_locks()?;
         if error.is_panic() || error.state == SqlState::CONNECTION_FAILURE {
             return Err(Closed::Fatal(error));
         }
@@ -245,7 +249,10 @@ impl Protocol {
         let Mode::CopyOut(export) = std::mem::replace(&mut self.mode, Mode::Normal) else {
             unreachable!("only called during COPY")
         };
-        let result = match self.session.copier().copy_to(export, client).await? {
+        self.is_sending = true;
+        let copied = self.session.copier().copy_to(export, client).await?;
+        self.is_sending = false;
+        let result = match copied {
             Ok(tag) => {
                 self.session.out.complete(tag);
                 self.run_script().await

@@ -18,6 +18,7 @@ mod cores;
 mod queue;
 mod relief;
 mod socket;
+mod stalls;
 mod timers;
 mod worker;
 

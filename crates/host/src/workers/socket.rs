@@ -10,7 +10,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mio::{Events, Interest, Registry, Token};
 use parking_lot::{Mutex, MutexGuard};
@@ -20,7 +20,7 @@ use slab::Slab;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::coop;
 
-use super::{DOING, Doing};
+use super::{DOING, Doing, stalls};
 
 /// How many ready sockets one poll returns. Any others come with the next.
 const EVENTS: usize = 1024;
@@ -57,14 +57,21 @@ struct Direction {
     is_closed: bool,
     /// The connection has been reset, or has timed out.
     is_broken: bool,
+    /// When its last event came, if it is [a client's](Socket::hang_up).
+    heard: Option<Instant>,
+    /// The client closed it while this process stood still. By now that client may have done by way of
+    /// another node what it last asked for here, and more, so none of that is read.
+    is_abandoned: bool,
     waiter: Option<Waker>,
 }
 
 impl Direction {
     /// Returns `is_closed`.
-    fn take(&mut self, context: &Context) -> Poll<bool> {
-        if std::mem::take(&mut self.is_ready) {
-            return Poll::Ready(self.is_closed);
+    fn take(&mut self, context: &Context) -> Poll<io::Result<bool>> {
+        if self.is_abandoned {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        } else if std::mem::take(&mut self.is_ready) {
+            return Poll::Ready(Ok(self.is_closed));
         }
         self.waiter = Some(context.waker().clone());
         Poll::Pending
@@ -72,7 +79,9 @@ impl Direction {
 
     fn presence(&self) -> Presence {
         match self {
-            Direction { is_broken: true, .. } => Presence::Gone,
+            Direction { is_broken: true, .. } | Direction { is_abandoned: true, .. } => {
+                Presence::Gone
+            }
             Direction { is_closed: true, .. } => Presence::Finished,
             Direction { is_ready: true, .. } => Presence::Sending,
             _ => Presence::Quiet,
@@ -116,13 +125,17 @@ impl Watch<'_> {
     }
 
     pub fn wake_ready(self) {
-        let open = self.sockets.open.lock();
+        let (open, mut now) = (self.sockets.open.lock(), None);
         for event in &self.poller.1 {
             let Some(socket) = open.get(event.token().0) else { continue };
             let is_closed = event.is_read_closed() || event.is_error();
             if event.is_readable() || is_closed {
                 let mut read = socket.read.lock();
                 read.is_broken |= event.is_error() || event.is_write_closed();
+                if let Some(heard) = read.heard {
+                    read.is_abandoned |= is_closed && !read.is_closed && stalls::has_stalled(heard);
+                    read.heard = Some(*now.get_or_insert_with(Instant::now));
+                }
                 let waiter = read.give(is_closed);
                 drop(read);
                 waiter.into_iter().for_each(Waker::wake);
@@ -184,8 +197,9 @@ impl HangUp {
 }
 
 impl Socket {
-    /// For noticing that the other end has gone, while nothing is reading.
+    /// For noticing that the other end has gone, while nothing is reading. From now on it is taken for a client's.
     pub fn hang_up(&self) -> HangUp {
+        self.readiness.read.lock().heard = Some(stalls::watch());
         HangUp(self.readiness.clone())
     }
 
@@ -232,7 +246,7 @@ impl AsyncRead for Socket {
     ) -> Poll<io::Result<()>> {
         let budget = ready!(coop::poll_proceed(context));
         loop {
-            let is_closed = ready!(self.readiness.read.lock().take(context));
+            let is_closed = ready!(self.readiness.read.lock().take(context))?;
             // SAFETY: `recv` only ever writes initialized bytes.
             let room = unsafe { buffer.unfilled_mut() };
             let (length, is_full) = match recv(&self.stream, room, RecvFlags::empty()) {
@@ -267,7 +281,7 @@ impl Socket {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 sent => return Poll::Ready(sent),
             }
-            ready!(self.readiness.write.lock().take(context));
+            ready!(self.readiness.write.lock().take(context))?;
         }
     }
 }

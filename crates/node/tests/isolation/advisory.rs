@@ -104,3 +104,28 @@ async fn a_session_that_loses_its_lock_is_ended_before_another_has_it() {
     let farewell = timeout(Duration::ZERO, holder.farewell()).await.expect("it has not been told");
     assert!(farewell.starts_with("57P01"), "{farewell}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_session_that_loses_its_lock_is_ended_in_the_middle_of_a_statement_too() {
+    let (lock, write) = ("SELECT pg_advisory_lock(1)", "INSERT INTO t VALUES (1)");
+    for (first, second) in [(lock, write), ("", &format!("{lock}; {write}"))] {
+        let (network, nodes) = wire::start(0).await;
+        let (mut holder, mut waiter) =
+            (Connection::to(&nodes[0]).await, Connection::to(&nodes[1]).await);
+        let mut blocker = Connection::to(&nodes[2]).await;
+        blocker.ok("CREATE TABLE t (id int PRIMARY KEY)").await;
+        blocker.ok("BEGIN; LOCK t").await;
+        holder.ok(&format!("SET statement_timeout = '1min'; {first}")).await;
+        holder.send(b'Q', &format!("{second}\0")).await;
+        let granted = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            network.isolate(nodes[0].host.address());
+            while waiter.query(lock).await.is_err() {}
+        };
+        tokio::select! {
+            biased;
+            told = holder.farewell() => assert!(told.starts_with("57P01")),
+            () = granted => panic!("two have the lock during {second}"),
+        }
+    }
+}

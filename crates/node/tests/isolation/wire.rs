@@ -100,12 +100,12 @@ impl Connection {
         }
     }
 
-    /// The error with which the server ends an idle connection.
+    /// The error with which the server ends the connection.
     pub async fn farewell(&mut self) -> String {
         self.receive(b"E").await.unwrap_err()
     }
 
-    async fn send(&mut self, kind: u8, body: &str) {
+    pub async fn send(&mut self, kind: u8, body: &str) {
         let length = (body.len() as u32 + 4).to_be_bytes();
         self.0.write_all(&[&[kind][..], &length, body.as_bytes()].concat()).await.unwrap();
     }

@@ -70,7 +70,7 @@ impl CheckedLoader {
     /// The next batch may hold the children of this one.
     async fn await_visible(&mut self, engine: &Engine, outcome: Outcome<()>) -> SqlResult<()> {
         self.epoch = self.epoch.max(outcome.epoch);
-        if let Some(commit) = outcome.commit {
+        if let Some(commit) = outcome.commit.filter(|it| it.is_known()) {
             let visible = timeout_at(Instant::now() + PATIENCE, engine.shards().visible(commit));
             let unseen =
                 |_| SqlError::new(SqlState::OUTCOME_UNKNOWN, "the rows are not yet visible");

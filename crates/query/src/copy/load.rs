@@ -188,6 +188,7 @@ impl Loader {
         let Some((batch, write)) = self.in_flight.pop_front() else { return Ok(None) };
         let unknown = Written { result: Err(WriteError::Unknown), commit: None };
         let Written { result, commit } = write.await.unwrap_or(unknown);
+        let commit = commit.filter(Commit::is_known);
         if let Some(commit) = commit.filter(|new| !self.commits.iter().any(|old| old.covers(new))) {
             self.commits.retain(|old| !commit.covers(old));
             self.commits.push(commit);

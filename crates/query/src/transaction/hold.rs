@@ -56,13 +56,12 @@ impl Transaction {
         self.steps.iter().flat_map(|step| &step.ops)
     }
 
-    /// Whether its commit would write or check a table that `test` picks.
-    pub fn involves(&self, test: impl Fn(TableId) -> bool) -> bool {
+    /// The tables that its commit would write or check, some more than once.
+    pub fn tables(&self) -> impl Iterator<Item = TableId> {
         self.own_ops()
             .map(|op| op.table)
             .chain(self.tables_owed())
             .chain(self.revisions.tables_locked())
-            .any(test)
     }
 
     /// Starts to hold `tables`, which are as the shards have them. `epoch` must show the last write

@@ -10,15 +10,14 @@ use super::{Fetcher, ReadClass};
 use crate::messages::{Answer, Question};
 
 /// A shard that does not answer is usually electing a leader, which takes several of these.
-const RETRY: Duration = Duration::from_millis(100);
+pub(super) const RETRY: Duration = Duration::from_millis(100);
 
 /// See [`Shards::fence`](super::Shards::fence). If it `spares_lost` shards, it leaves out those without a majority.
 pub(super) async fn fence(fetcher: &Fetcher, catalog: &Catalog, spares_lost: bool) -> Epoch {
     let (cluster, mut passed) = (&fetcher.cluster, BTreeSet::new());
     let clear = |shard| async move {
         let (installed, _) = pass(fetcher, shard, catalog.version, Position(0)).await;
-        let (_, visible) = pass(fetcher, shard, catalog.version, installed).await;
-        cluster.wait_covered(shard, visible).await;
+        resolved(fetcher, shard, installed).await;
     };
     let clear_or_skip = |shard| async move {
         let mut membership = cluster.watch_membership();
@@ -38,6 +37,12 @@ pub(super) async fn fence(fetcher: &Fetcher, catalog: &Catalog, spares_lost: boo
         }
         futures::future::join_all(shards.into_iter().map(clear_or_skip)).await;
     }
+}
+
+/// Waits for an epoch that covers the shard's log `through` there, and has decided all that was prepared by then.
+pub(super) async fn resolved(fetcher: &Fetcher, shard: ShardId, through: Position) {
+    let (_, visible) = pass(fetcher, shard, 0, through).await;
+    fetcher.cluster.wait_covered(shard, visible).await;
 }
 
 async fn pass(

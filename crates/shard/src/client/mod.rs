@@ -17,6 +17,7 @@
 
 pub(crate) mod changes;
 mod cover;
+mod doubt;
 mod epochs;
 mod error;
 mod fence;
@@ -38,6 +39,7 @@ mod write;
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use tributary_epoch::{Epoch, Span};
@@ -48,6 +50,7 @@ use tributary_schema::{Catalog, Definition, KeyHash, Source, SourceId, TableId, 
 use tributary_store::Store;
 
 pub(crate) use self::changes::Trail;
+pub use self::doubt::Suspects;
 pub use self::error::{LockError, ReadError, WriteError};
 pub(crate) use self::fetch::Fetcher;
 use self::gather::Gatherer;
@@ -313,6 +316,7 @@ impl Shards {
                 self.0.fetcher.cluster.wait_covered(shard, position).await
             }
             Commit::Sequenced(epoch) => epoch,
+            Commit::InDoubt(shards) => doubt::settle(&self.0, shards).boxed().await,
         }
     }
 }

@@ -29,7 +29,7 @@ use super::route::{Leaders, Miss, Route};
 use super::write::{LOST, REVOKED, Returned, Routed};
 use super::{Commit, WriteError, Written};
 use crate::locks::wire::Pass;
-use crate::messages::{Clock, Results, Submit, encoded_size};
+use crate::messages::{Results, Submit, encoded_size};
 use crate::{Failure, Op, Request, RequestId};
 
 /// One request can travel while another is being logged. More would only make each smaller.
@@ -337,7 +337,7 @@ impl Delivery {
         while let Some(first_deadline) = self.deadlines().min() {
             // Early enough for the caller to be told for certain.
             let last_call = self.started + first_deadline.duration_since(self.started) * 4 / 5;
-            let outcome = route.call(self.message(last_call, route.time())).await;
+            let outcome = route.call(self.message(last_call, &route)).await;
             // On a busy machine an election can take seconds, though nothing has failed.
             let is_electing = matches!(outcome, Err(Miss::NoLeader)) && route.are_all_up();
             let reason = match outcome {
@@ -375,7 +375,8 @@ impl Delivery {
         listening.map(|(deadline, _)| *deadline)
     }
 
-    fn message(&mut self, last_call: Instant, (clock, time): (Clock, ClusterTime)) -> Submit {
+    fn message(&mut self, last_call: Instant, route: &Route) -> Submit {
+        let (clock, time) = route.time();
         let left = last_call.saturating_duration_since(Instant::now());
         self.request.last_try |= left.is_zero();
         self.request.low_water = self.outbox.lock().open_sequences.first().copied().unwrap_or(0);
@@ -386,16 +387,17 @@ impl Delivery {
             locked: self.locked,
             patience: left.min(PATIENCE),
             cutoffs: self.cutoffs(time),
+            expires: time + route.validity(),
             clock,
             passes: self.passes.clone(),
         }
     }
 
-    /// A little before each deadline, since the leader's idea of the time may lag.
+    /// A little before each deadline, since the leader's idea of the time may lag. A write whose caller has gone is late.
     fn cutoffs(&self, time: ClusterTime) -> Vec<ClusterTime> {
         let now = Instant::now();
-        let cutoff = |waiting: &Option<(Instant, _)>| {
-            let (deadline, _) = waiting.as_ref()?;
+        let cutoff = |waiting: &Option<(Instant, oneshot::Sender<_>)>| {
+            let (deadline, _) = waiting.as_ref().filter(|(_, caller)| !caller.is_closed())?;
             let margin = (deadline.duration_since(self.started) / 10).min(MAX_CUTOFF_MARGIN);
             Some(time + deadline.checked_duration_since(now + margin)?)
         };

@@ -4,6 +4,9 @@
 //! it is abandoned as soon as this node hears of another leader. If only the link from here is
 //! broken, there will be no other, so the next call goes by way of a third node. A call that has
 //! been lost in a cut is repeated when that ends, since others may be waiting for its writer's locks.
+//!
+//! Invariant: a leader takes a write only if it comes within the lease under which it was sent, or in prompt
+//! reply to that leader. So what the network still holds of a dead node cannot land on its clients' later writes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +31,9 @@ const TIME_PER_BYTE: Duration = Duration::from_nanos(80);
 const PAUSE: Duration = Duration::from_millis(20);
 /// The probe is answered from memory, so missing this means that the link is at fault.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// A reply is prompt within twice the last round trip, and this long.
+const PROMPT: Duration = Duration::from_millis(50);
 
 /// How much longer than a trifle so many ops and bytes may take.
 pub(super) fn time_for(ops: usize, bytes: usize) -> Duration {
@@ -100,11 +106,16 @@ pub(super) struct Route<'a> {
     has_seen_a_cut: bool,
     /// What a leader said of its own clock, and when that arrived.
     reading: Option<(Clock, ClusterTime, Instant)>,
+    /// What the size of a call adds to its way.
+    carriage: Duration,
+    /// If the leader has just told its time: how long that call took.
+    round_trip: Option<Duration>,
 }
 
 impl<'a> Route<'a> {
     pub fn new(leaders: &'a Leaders, shard: ShardId, ops: usize, bytes: usize) -> Self {
-        let timeout = FIRST_TIMEOUT + time_for(ops, bytes) + 2 * leaders.cluster.leeway();
+        let carriage = time_for(ops, bytes);
+        let timeout = FIRST_TIMEOUT + carriage + 2 * leaders.cluster.leeway();
         Self {
             leaders,
             shard,
@@ -115,6 +126,8 @@ impl<'a> Route<'a> {
             first_timeout: timeout,
             has_seen_a_cut: false,
             reading: None,
+            carriage,
+            round_trip: None,
         }
     }
 
@@ -127,8 +140,16 @@ impl<'a> Route<'a> {
         (Clock::Sequencer(term), time)
     }
 
+    /// For how long from now the leader may take the next call.
+    pub fn validity(&self) -> Duration {
+        let as_reply = self.round_trip.map_or(Duration::ZERO, |time| 2 * time + PROMPT);
+        self.leaders.cluster.lease_left().max(as_reply) + self.carriage
+    }
+
     /// Makes one call, at the likeliest node.
     pub async fn call<R: ForLeader>(&mut self, request: R) -> Result<R::Success, Miss> {
+        self.round_trip = None;
+        let began = Instant::now();
         let target = self.next_target().await.ok_or(Miss::NoLeader)?;
         let is_direct = || !self.leaders.health.needs_detour(&target);
         let was_direct = is_direct();
@@ -162,6 +183,7 @@ impl<'a> Route<'a> {
             Ok(Err(Declined::OtherClock(clock, time))) => {
                 (self.hint, self.misses) = (Some(target), 0);
                 self.reading = Some((clock, time, Instant::now()));
+                self.round_trip = Some(began.elapsed());
                 Miss::OtherClock
             }
             Err(CallError::NotDelivered) => Miss::NoLeader,

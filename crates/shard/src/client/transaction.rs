@@ -251,6 +251,7 @@ impl Spanning<'_> {
                 patient,
                 prepare: Prepare { transaction, last_try: false, ops },
                 cutoff: if left.is_zero() { ClusterTime(0) } else { time + left },
+                expires: time + route.validity(),
                 clock,
                 pass: part.pass,
             };

@@ -11,7 +11,7 @@ use tributary_schema::{BEING_MENDED, Catalog};
 use super::outbox::Outboxes;
 use super::route::Leaders;
 use super::transaction::{Part, Spanning};
-use super::{LockError, WriteError, planted};
+use super::{LockError, Suspects, WriteError, planted};
 use crate::locks::wire::Pass;
 use crate::messages::encoded_size;
 use crate::{Locks, Op, Reply, Verb};
@@ -30,9 +30,16 @@ pub enum Commit {
     Logged { shard: ShardId, position: Position },
     /// A write that spans shards, which this epoch committed.
     Sequenced(Epoch),
+    /// Its outcome is unknown. If it has happened, it is in the logs of these shards.
+    InDoubt(Suspects),
 }
 
 impl Commit {
+    /// Whether it is known where the write ended.
+    pub fn is_known(&self) -> bool {
+        !matches!(self, Commit::InDoubt(_))
+    }
+
     /// Whether `other` is certainly visible wherever this is, so that only this need be kept.
     pub fn covers(&self, other: &Commit) -> bool {
         match (self, other) {
@@ -50,7 +57,7 @@ impl Commit {
 pub struct Written {
     /// One reply for each op.
     pub result: Result<Vec<Reply>, WriteError>,
-    /// Present if `result` reveals the state of a shard, also when it is an error.
+    /// Present if `result` reveals the state of a shard, also when it is an error, or is unknown.
     pub commit: Option<Commit>,
 }
 
@@ -58,6 +65,16 @@ impl From<WriteError> for Written {
     /// For an error that reveals nothing.
     fn from(error: WriteError) -> Self {
         Self { result: Err(error), commit: None }
+    }
+}
+
+impl Written {
+    /// Notes which `shards` it was sent to, if that is all that is known.
+    fn sent_to(self, shards: Suspects) -> Written {
+        match self.result {
+            Err(WriteError::Unknown) => Written { commit: Some(Commit::InDoubt(shards)), ..self },
+            _ => self,
+        }
     }
 }
 
@@ -170,9 +187,11 @@ impl Writer {
                 Box::pin(planted::miswrite(self, destination, version, count, deadline)).await
             }
             Ok(Destination::One(shard, ops, pass)) => {
-                self.outboxes.submit(shard, version, (ops, pass), deadline).await
+                let written = self.outboxes.submit(shard, version, (ops, pass), deadline).await?;
+                Ok(written.sent_to(Suspects::of([shard.0])))
             }
             Ok(Destination::Several(parts)) => {
+                let shards = Suspects::of(parts.iter().map(|part| part.shard.0));
                 let spanning = Spanning {
                     leaders: &self.leaders,
                     retries: &self.retried_transactions,
@@ -182,7 +201,7 @@ impl Writer {
                     ops: count,
                     deadline,
                 };
-                Box::pin(spanning.run()).await
+                Ok(Box::pin(spanning.run()).await?.sent_to(shards))
             }
             Err(error) => Ok(error.into()),
         }

@@ -228,7 +228,7 @@ impl<'a> Leader<'a> {
             || self.telling.is_some() && is_untold(self.context)
         {
             job.decline(Declined::Busy);
-        } else if job.watch().reading.is_none() {
+        } else if job.watch().has_expired() {
             job.decline(Declined::OtherClock(Clock::Leader(self.term), self.own_time()));
         } else {
             self.in_demand = true;

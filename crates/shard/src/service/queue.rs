@@ -63,11 +63,17 @@ pub(super) struct Candidate {
 /// Tells the time on a call's clock, which the leader need only know when it admits the call.
 pub(super) struct Watch {
     pub clock: Clock,
+    expires: ClusterTime,
     /// The latest that it can have been, and when.
     pub reading: Option<(ClusterTime, Instant)>,
 }
 
 impl Watch {
+    /// Whether the call may have come too late to be admitted.
+    pub fn has_expired(&self) -> bool {
+        self.has_passed(self.expires)
+    }
+
     fn has_passed(&self, cutoff: ClusterTime) -> bool {
         self.reading.is_none_or(|(time, at)| time + at.elapsed() >= cutoff)
     }
@@ -75,8 +81,9 @@ impl Watch {
 
 impl Job {
     pub fn write(submit: Submit, responder: Responder<Submit>) -> (ShardId, Job) {
-        let Submit { shard, catalog, request, locked, patience, cutoffs, clock, passes } = submit;
-        let watch = Watch { clock, reading: None };
+        let Submit { shard, catalog, request, locked, patience, cutoffs, expires, clock, passes } =
+            submit;
+        let watch = Watch { clock, expires, reading: None };
         let now = Instant::now();
         let (last_try, until) = (request.last_try, now.checked_add(patience).unwrap_or(now));
         let command = Command::Write(vec![request]);
@@ -96,8 +103,9 @@ impl Job {
     }
 
     pub fn vote(canvass: Canvass, responder: Responder<Canvass>) -> (ShardId, Job) {
-        let Canvass { shard, catalog, age, locks, patient, prepare, cutoff, clock, pass } = canvass;
-        let watch = Watch { clock, reading: None };
+        let Canvass { shard, catalog, age, locks, patient, prepare, cutoff, expires, clock, pass } =
+            canvass;
+        let watch = Watch { clock, expires, reading: None };
         let (transaction, command) = (prepare.transaction.clone(), Command::Prepare(prepare));
         (
             shard,
@@ -389,6 +397,7 @@ mod tests {
                 patient: true,
                 prepare: Prepare { transaction: transaction.clone(), last_try: false, ops },
                 cutoff: ClusterTime(u64::MAX),
+                expires: ClusterTime(u64::MAX),
                 clock: Clock::Sequencer(node.cluster.steady_now().0),
                 pass: None,
             };

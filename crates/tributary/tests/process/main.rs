@@ -24,6 +24,7 @@ mod quillhouse;
 mod raw;
 mod restart;
 mod security;
+mod stalls;
 mod strangers;
 mod transfer;
 mod upgrades;
