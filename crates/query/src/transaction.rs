@@ -22,8 +22,8 @@ pub use hold::Amended;
 use rustc_hash::FxHashSet;
 use tributary_epoch::Epoch;
 use tributary_schema::{Cache, TableId};
-use tributary_shard::{LockMark, Op};
-use tributary_value::{Row, SqlError, SqlResult, SqlState, Value};
+use tributary_shard::{Disturbance, Expect, LockMark, Op, Verb};
+use tributary_value::{Row, SqlError, SqlResult, SqlState, Value, key};
 
 use self::confirm::Confirmation;
 use crate::ambient::clock;
@@ -309,11 +309,32 @@ impl Transaction {
         self.release(savepoint);
         self.unlock_since(Some(savepoint));
         if self.steps.len() > savepoint.steps {
-            self.steps.truncate(savepoint.steps);
+            let undone = self.steps.split_off(savepoint.steps);
+            if self.isolation == Isolation::Serializable {
+                self.keep_checks_of_keys(undone);
+            }
             self.overlay = Overlay::default();
             self.steps.iter().for_each(|step| self.overlay.apply(&step.edits));
             self.note_unguarded_answer();
         }
+    }
+
+    /// The client has seen that foreign keys allowed the `undone` steps: their parents were there, and those
+    /// that they took away had no other children. Only the steps' own ops were guarding that.
+    fn keep_checks_of_keys(&mut self, undone: Vec<Step>) {
+        let guard = |op: Op| {
+            let Verb::Read { key, .. } = &op.verb else { return None };
+            match op.expect {
+                Some(Expect::Undisturbed { by: Disturbance::Reference, .. }) => Some(op),
+                // A parent that it has written itself is guarded by what that write read.
+                Some(Expect::Referring) if !self.overlay.hides(op.table, &key::encode(key)) => {
+                    Some(Op { expect: Some(Expect::Count(1)), ..op })
+                }
+                _ => None,
+            }
+        };
+        let ops = undone.into_iter().flat_map(|step| step.ops);
+        self.read.record(ops.filter(|op| self.overlay.held(op.table).is_none()).filter_map(guard));
     }
 
     /// Gives up the locks that it has taken since `savepoint`, or else all. It can then only roll back so far.

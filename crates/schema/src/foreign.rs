@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Constraint, Declaration, TableId, Unique};
+use crate::{Catalog, Constraint, Declaration, Table, TableId, Unique};
 
 /// What becomes of a parent's children when it is deleted, or its key changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +88,15 @@ impl Catalog {
     /// Whether the rows from before it have been checked.
     pub fn is_valid_key(&self, key: &Declaration) -> bool {
         !self.unvalidated.contains(&(key.table, Constraint::Check(key.name.clone())))
+    }
+
+    /// The columns of `table` that a foreign key may rest on. A change of one has to wait for whoever holds the
+    /// row `FOR KEY SHARE`, as each new child does.
+    pub fn key_columns(&self, table: &Table) -> Vec<usize> {
+        let claimed = table.uniques.iter().flat_map(|unique| &unique.columns);
+        let declared = self.declarations_of(table.id).filter(|it| it.references.is_none());
+        let all = table.key.iter().chain(claimed).chain(declared.flat_map(|it| &it.columns));
+        all.copied().collect()
     }
 
     /// The `UNIQUE` whose claims stand for the key's parents, unless their own rows do because the

@@ -50,6 +50,7 @@ pub struct Deferred {
     claim: Claim,
     truncates: bool,
     searches: bool,
+    reads: bool,
 }
 
 impl Deferred {
@@ -142,12 +143,14 @@ impl Writer<'_> {
         // A `TRUNCATE` would erase what others wrote after the search, so it needs its lock.
         let needs_lock = (self.deferred.truncates || truncates(prepared))
             && (self.deferred.searches || !write.is_self_contained());
+        // Statements that read, one after another, could each find another state of their rows.
+        let is_atomic = write.is_self_contained()
+            && (self.deferred.is_empty() || write.is_blind() && !self.deferred.reads);
         self.blocks.open.is_none()
             && !needs_lock
             && !write.sets_config()
             && restarts(prepared).is_none()
-            && (write.is_self_contained()
-                || self.caller.settings().isolation() == Isolation::ReadCommitted)
+            && (is_atomic || self.caller.settings().isolation() == Isolation::ReadCommitted)
     }
 
     pub fn defer(&mut self, call: Call, is_fresh: bool) -> SqlResult<()> {
@@ -162,6 +165,7 @@ impl Writer<'_> {
         self.deferred.bytes += size_of::<Gap>() + statement + params.sum::<usize>();
         self.deferred.truncates |= truncates(call.prepared);
         self.deferred.searches |= !analysed(call.prepared).is_self_contained();
+        self.deferred.reads |= !analysed(call.prepared).is_blind();
         self.deferred.writes.push((analysed(call.prepared).clone(), call.params.to_vec()));
         self.deferred.gaps.push(Gap {
             offset: self.out.0.len(),

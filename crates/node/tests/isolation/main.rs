@@ -12,6 +12,7 @@ mod anomalies;
 mod common;
 mod effects;
 mod history;
+mod keys;
 mod locks;
 mod orderings;
 mod reshaped;

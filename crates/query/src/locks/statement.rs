@@ -456,8 +456,7 @@ impl<'a> Locking<'a> {
         before: Vec<Option<&[Value]>>,
         strength: Strength,
     ) -> SqlResult<Changed> {
-        let unique = table.uniques.iter().flat_map(|unique| &unique.columns);
-        let keyed: Vec<usize> = table.key.iter().chain(unique).copied().collect();
+        let keyed = self.catalog.key_columns(table);
         let is_same = |before: Option<&[Value]>, now: Option<&[Value]>| match (before, now) {
             (Some(a), Some(b)) if strength == Strength::KeyShare => {
                 pick(a, &keyed) == pick(b, &keyed)

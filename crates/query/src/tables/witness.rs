@@ -42,7 +42,7 @@ impl Evidence {
         if other.overflowed { self.overflow() } else { self.record(other.guards.ops) }
     }
 
-    fn record(&mut self, guards: impl IntoIterator<Item = Op>) {
+    pub fn record(&mut self, guards: impl IntoIterator<Item = Op>) {
         if self.overflowed
             || guards.into_iter().any(|guard| self.guards.push(guard).is_err())
             || self.guards.ops.len() > MAX_GUARDS

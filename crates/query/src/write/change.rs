@@ -113,11 +113,14 @@ impl<'a> Writer<'a> {
                 Expr::all(pins(table, &row, pinned).chain([short.clone()]))
             });
             self.change(RowChange { old: row, filter, set, optional }, &mut arrivals)?;
+            if self.draft.needs_locks && self.statement.locking().is_none() {
+                // It will be drafted again.
+                return Ok(());
+            }
             Size::check(arrivals.len())?;
             self.pace().await?;
         }
-        // A new unique value would pass a holder `FOR KEY SHARE`, and a move would queue for keys that its row
-        // may have left. To draft many rows again, under locks, would take more than twice as long.
+        // A move would queue for keys that its row may have left. Many rows that meet a lock start again anyway.
         self.draft.needs_locks |= is_small && set.is_some() && !self.rekeyed.is_empty();
         // Every key is given up before any is taken, so rows may trade places.
         self.waiting = 0;
@@ -128,10 +131,8 @@ impl<'a> Writer<'a> {
     /// can deadlock on the way there.
     fn modes_for(&self, set: Option<&[(usize, Expr)]>, rows: &[Row]) -> &'static [Mode] {
         let Some(set) = set else { return &REMOVAL };
-        let table = self.table();
         let changes_a_key = |(column, expr): &(usize, Expr)| {
-            let is_key = table.key.contains(column)
-                || table.uniques.iter().any(|unique| unique.columns.contains(column));
+            let is_key = self.write.target.keyed.contains(column);
             let value = |row| expr.eval(row, &Scope::new(self.params));
             is_key && rows.iter().any(|row| value(row).as_ref() != Ok(&row[*column]))
         };
@@ -237,10 +238,11 @@ impl<'a> Writer<'a> {
             (claims, target.claim(unique, &old), after)
         };
         let traded: Vec<_> = target.uniques().map(trade).filter(|(_, a, b)| a != b).collect();
-        if new.is_none() || moves || !traded.is_empty() {
+        let keeps_keys = |new: &Row| target.keyed.iter().all(|column| new[*column] == old[*column]);
+        if !new.as_ref().is_some_and(keeps_keys) {
             self.rekeyed.push((table, encoded.clone()));
-            // A swap or an update would let new children past.
-            self.draft.needs_locks |= new.is_some() && !moves && !target.children.is_empty();
+            // A swap or an update would pass new children, and others who hold the row `FOR KEY SHARE`.
+            self.draft.needs_locks |= new.is_some() && !moves;
         }
         let pinned = self.pinned_by(set.as_deref());
         let exact = !optional || !pinned.is_empty() || !traded.is_empty();

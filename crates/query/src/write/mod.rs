@@ -89,6 +89,8 @@ struct RowWrite {
 pub(crate) struct Target {
     pub table: Arc<Table>,
     claims: Vec<Arc<Table>>,
+    /// See [`Catalog::key_columns`].
+    keyed: Vec<usize>,
     /// The foreign keys by which its rows have parents, and those by which they have children.
     parents: Vec<Link>,
     children: Vec<Link>,
@@ -187,7 +189,13 @@ impl Target {
                 children.push(Link::new(key, catalog)?);
             }
         }
-        Ok(Self { claims: claims.collect::<SqlResult<_>>()?, table, parents, children })
+        Ok(Self {
+            claims: claims.collect::<SqlResult<_>>()?,
+            keyed: catalog.key_columns(&table),
+            table,
+            parents,
+            children,
+        })
     }
 
     /// Whether its rows need parents.
@@ -261,11 +269,9 @@ impl Target {
         Ok(())
     }
 
-    /// Whether changing `column` moves a row, a claim or a reference.
+    /// Whether changing `column` changes a key or a reference.
     fn is_keyed_by(&self, column: usize) -> bool {
-        let claimed = |unique: &Unique| unique.columns.contains(&column);
-        self.table.key.contains(&column)
-            || self.table.uniques.iter().any(claimed)
+        self.keyed.contains(&column)
             || self.linked_columns().any(|columns| columns.contains(&column))
     }
 
