@@ -27,8 +27,8 @@ use super::migrator::Migrator;
 use super::set::apply_set_config;
 use super::settings::NO_TIMEOUT;
 use super::swap::{
-    MAX_ATTEMPTS, PATIENCE, await_finished, await_published, contended, enforce_revocations, fence,
-    leave_as_it_is, swap,
+    MAX_ATTEMPTS, PATIENCE, await_finished, await_published, await_published_or_warn, contended,
+    enforce_revocations, fence, leave_as_it_is, swap,
 };
 use crate::Shared;
 use crate::codec::{Output, Tag};
@@ -207,8 +207,11 @@ impl Definer<'_> {
         self.notify(notices);
         if let Some(follow_up) = follow_up {
             self.follow_up(&follow_up, owner).await?;
+            await_published_or_warn(self.caller, self.out, &indexes).await;
+            return Ok(true);
         }
-        self.await_built(&indexes).await.map(|()| true)
+        let withdraw = |catalog: &Catalog| tributary_sql::withdraw_indexes(catalog, &indexes);
+        self.await_built(&indexes, withdraw).await.map(|()| true)
     }
 
     /// Checks a new constraint against the rows that came before it, and keeps or drops it.
@@ -279,12 +282,27 @@ impl Definer<'_> {
         rows.and_then(|rows| restarted.map(|()| rows))
     }
 
-    /// Nothing that a block defines is built before it commits.
-    async fn await_built(&mut self, sources: &[SourceId]) -> SqlResult<()> {
-        match self.blocks.open {
-            Some(_) => Ok(()),
-            None => await_published(self.caller, self.out, sources).await,
+    /// Nothing that a block defines is built before it commits. A lone statement has committed by now, so
+    /// it may say that it was cancelled only once `withdraw` has taken it back.
+    async fn await_built(
+        &mut self,
+        sources: &[SourceId],
+        withdraw: impl Fn(&Catalog) -> SqlResult<Catalog>,
+    ) -> SqlResult<()> {
+        if self.blocks.is_open() {
+            return Ok(());
         }
+        let Err(mut error) = await_published(self.caller, self.out, sources).await else {
+            return Ok(());
+        };
+        if error.state == SqlState::QUERY_CANCELED {
+            self.caller.interrupts.wind_up();
+            if self.alter_now(|catalog| Ok((withdraw(catalog)?, ()))).await.is_ok() {
+                return Err(error);
+            }
+        }
+        error.state = SqlState::OUTCOME_UNKNOWN;
+        Err(error.with_detail("It goes on being built, until it is dropped."))
     }
 
     /// For `setval`. As in PostgreSQL, it is rolled back only with a transaction that has made or
@@ -348,7 +366,12 @@ impl Definer<'_> {
         if existed {
             self.out.notice(&format!("cache \"{}\" already exists, skipping", cache.name));
         }
-        self.await_built(&cache.sources).await?;
+        let withdraw = |catalog: &Catalog| match !existed && catalog.caches.contains_key(&cache.id)
+        {
+            true => Ok(tributary_plan::drop_cache(catalog, cache.id)),
+            false => Ok(catalog.clone()),
+        };
+        self.await_built(&cache.sources, withdraw).await?;
         self.caller.start_clock();
         Ok(Tag::plain("CREATE CACHE"))
     }

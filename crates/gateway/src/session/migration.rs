@@ -22,8 +22,8 @@ use tributary_value::{Enum, SqlError, SqlResult, SqlState};
 use super::caller::Caller;
 use super::doubt::Doubt;
 use super::swap::{
-    MAX_ATTEMPTS, PATIENCE, await_everywhere, await_published, contended, enforce_revocations,
-    leave_as_it_is, swap,
+    MAX_ATTEMPTS, PATIENCE, await_everywhere, await_published_or_warn, contended,
+    enforce_revocations, leave_as_it_is, swap,
 };
 use crate::codec::Output;
 use crate::leases::Tenancy;
@@ -369,11 +369,7 @@ impl Migration {
             };
             if committed {
                 enforce_revocations(caller, current, out).await;
-                // It is too late to fail.
-                if let Err(error) = await_published(caller, out, &sources).await {
-                    let message = format!("an index or cache is not ready: {}", error.message);
-                    out.warning(SqlState::WARNING, &message);
-                }
+                await_published_or_warn(caller, out, &sources).await;
                 caller.start_clock();
                 return Ok(());
             }

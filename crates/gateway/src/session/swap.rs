@@ -138,12 +138,7 @@ pub async fn await_published(
         return Ok(());
     }
     let published = caller.cluster.wait_published(sources);
-    let published = caller.interrupts.cancellable(published).await.map_err(|mut error| {
-        if error.state == SqlState::REFUSED {
-            error.state = SqlState::OUTCOME_UNKNOWN;
-        }
-        error.with_detail("It goes on being built, until it is dropped.")
-    })?;
+    let published = caller.interrupts.cancellable(published).await?;
     // The statement has taken effect either way, so it must not say that it can be retried.
     match published {
         Ok(epoch) => caller.progress.raise(epoch),
@@ -153,4 +148,12 @@ pub async fn await_published(
         ),
     }
     Ok(())
+}
+
+/// The same for a change that it is too late to take back.
+pub async fn await_published_or_warn(caller: &mut Caller, out: &mut Output, sources: &[SourceId]) {
+    if let Err(error) = await_published(caller, out, sources).await {
+        let message = format!("an index or cache is not ready: {}", error.message);
+        out.warning(SqlState::WARNING, &message);
+    }
 }

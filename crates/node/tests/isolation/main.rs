@@ -8,6 +8,7 @@
 
 mod advisory;
 mod anomalies;
+mod builds;
 #[path = "../common/mod.rs"]
 mod common;
 mod effects;

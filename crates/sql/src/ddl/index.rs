@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pg_query::protobuf::SortBy;
-use tributary_schema::{Catalog, IndexKey, IndexPart, IndexText, Ordering, TableId};
+use tributary_schema::{Catalog, IndexKey, IndexPart, IndexText, Ordering, SourceId, TableId};
 use tributary_value::{Direction, SqlResult};
 
 use super::Editor;
@@ -25,6 +25,16 @@ pub fn build_indexes(catalog: &Catalog) -> Catalog {
         }
     }
     editor.catalog
+}
+
+/// `catalog` without the indexes that have these sources, whatever they are called by now.
+pub fn withdraw_indexes(catalog: &Catalog, sources: &[SourceId]) -> SqlResult<Catalog> {
+    let mut editor = Editor::new(catalog);
+    let indexes = catalog.tables.values().flat_map(|table| &table.indexes);
+    for index in indexes.filter(|index| sources.contains(&index.source)) {
+        editor.drop_index(&index.name, false)?;
+    }
+    Ok(editor.finish())
 }
 
 /// What PostgreSQL calls the elements of an index, for its name. One that repeats gets a number.

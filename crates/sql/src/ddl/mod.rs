@@ -29,7 +29,7 @@ use tributary_value::{SqlResult, Value, Zone};
 pub use self::follow_up::{
     FollowUp, Task, abandon, check_finished, is_being_altered, without_unfinished,
 };
-pub use self::index::build_indexes;
+pub use self::index::{build_indexes, withdraw_indexes};
 pub use self::lineage::reads_column;
 pub(crate) use self::names::{has_own_constraint, is_relation, table_with_index};
 pub use self::sequence::restart_sequence;
