@@ -17,7 +17,7 @@ use std::time::Duration;
 use tributary_query::{Amended, Transaction};
 use tributary_schema::{Catalog, Delta, Lease, Map, Role, SequenceId, Sql, Table, TableId, View};
 use tributary_sql::reads_column;
-use tributary_value::{Enum, SqlError, SqlResult, SqlState};
+use tributary_value::{Enum, SqlError, SqlResult};
 
 use super::caller::Caller;
 use super::doubt::Doubt;

@@ -52,6 +52,7 @@ mod write;
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_query::Schedule;
@@ -395,7 +396,7 @@ impl Session {
                 let schedule = Schedule { keys: keys.clone(), is_deferred: *is_deferred };
                 self.controller().set_constraints(schedule, catalog).await?
             }
-            Statement::Ddl(ddl) => self.define(ddl).await?,
+            Statement::Ddl(ddl) => self.define(ddl).boxed().await?,
             Statement::Role(change) => change_roles(self.definer(), change).await?,
             Statement::CreateCache { .. } => self.definer().create_cache(call.prepared).await?,
             Statement::DropCache { name, if_exists } => {
@@ -464,7 +465,7 @@ impl Session {
         let is_alone = !self.blocks.is_open();
         let tag = self.definer().run_ddl(ddl).await?;
         if is_alone {
-            Box::pin(self.controller().commit_open()).await?;
+            self.controller().commit_open().await?;
         }
         self.caller.start_clock();
         Ok(tag)
@@ -586,7 +587,7 @@ impl Session {
     ///
     /// The future must be run to its end, or the session dropped with it.
     pub async fn execute(&mut self, sql: &str, params: &[Value]) -> SqlResult<Answer> {
-        direct::execute(self, sql, params).await
+        direct::execute(self, sql, params).boxed().await
     }
 
     /// The highest epoch that the session has read or written at. After a read outside a

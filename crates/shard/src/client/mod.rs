@@ -240,12 +240,12 @@ impl Shards {
     /// An epoch that shows every write that any shard took before it had `catalog`. This waits for
     /// as long as a shard is out of reach, so the caller bounds it.
     pub async fn fence(&self, catalog: &Catalog) -> Epoch {
-        fence::fence(&self.0.fetcher, catalog, false).await
+        fence::fence(&self.0.fetcher, catalog, false).boxed().await
     }
 
     /// The same for the shards that have a majority.
     pub async fn fence_available(&self, catalog: &Catalog) -> Epoch {
-        fence::fence(&self.0.fetcher, catalog, true).await
+        fence::fence(&self.0.fetcher, catalog, true).boxed().await
     }
 
     /// For one session. It costs nothing until it takes a lock.
