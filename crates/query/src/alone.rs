@@ -323,7 +323,9 @@ impl Engine {
         replacement: Option<(&Catalog, &Catalog)>,
         context: &mut Context<'_>,
     ) -> Written {
-        if let Some(written) = self.without_sending(&ops) {
+        if let Some(written) = self.without_sending(&ops)
+            && !(ops.is_empty() && replacement.is_some())
+        {
             return written;
         }
         match locks.locker.write(catalog, ops, replacement, context.deadline).await {

@@ -15,6 +15,7 @@ mod effects;
 mod history;
 mod keys;
 mod locks;
+mod losses;
 mod orderings;
 mod reshaped;
 mod stage;

@@ -3,7 +3,7 @@
 //! Invariant: a commit succeeds only if every lock was held until then, and is never tried a second time.
 
 use tributary_schema::Catalog;
-use tributary_shard::{Op, WriteError, Written};
+use tributary_shard::{LockError, Op, WriteError, Written};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::{Isolation, Transaction};
@@ -21,7 +21,11 @@ impl Transaction {
         let catalog = &self.engine.cluster().catalog();
         let written = match self.final_ops(catalog, context).await {
             Ok(ops) if ops.is_empty() => {
-                return Outcome::at(context.epoch, locks.locker.check().map_err(SqlError::from));
+                // A node that is cut off has not heard of a loss, so the locks' keepers are asked.
+                let asked = locks.locker.write(catalog, ops, None, context.deadline).await;
+                let is_kept = asked.is_ok_and(|it| it.result.is_ok());
+                let kept = if is_kept { locks.locker.check() } else { Err(LockError::Lost) };
+                return Outcome::at(context.epoch, kept.map_err(SqlError::from));
             }
             Ok(ops) => self.engine.send_as(&locks, (catalog, ops), None, context).await,
             Err(error) => return Outcome::at(context.epoch, Err(error)),

@@ -34,7 +34,7 @@ pub enum Amended {
     Committed(Epoch),
     /// Nothing happened, since the catalog had changed. It may be tried again with the new one.
     Overtaken,
-    /// Nothing happened, since there is nothing to write.
+    /// Nothing happened, since there is nothing to write and no lock to prove.
     Needless,
 }
 
@@ -219,14 +219,16 @@ impl Transaction {
             return Outcome::at(epoch, Err(error));
         }
         let stored = Catalog { rewritten: current.rewritten.clone(), ..current.for_shards() };
+        let (locks, replacement) = (self.locks(context), Some((&**current, next)));
         // What a cache answered is read again as it was then, before any of its DDL.
         let before = &mut Context { catalog: current, session: context.session, ..*context };
         let ops = match self.final_ops(&stored, before).await {
-            Ok(ops) if ops.is_empty() => return Outcome::at(epoch, Ok(Amended::Needless)),
+            Ok(ops) if ops.is_empty() && !locks.locker.holds_any() => {
+                return Outcome::at(epoch, Ok(Amended::Needless));
+            }
             Ok(ops) => ops,
             Err(error) => return Outcome::at(epoch, Err(error)),
         };
-        let (locks, replacement) = (self.locks(context), Some((&**current, next)));
         let Written { result, commit } =
             self.engine.send_as(&locks, (&stored, ops), replacement, context).await;
         let is_overtaken = self.engine.cluster().catalog().version != current.version;

@@ -144,7 +144,7 @@ impl Writer {
         terms: (Claims, Passes<'_>),
         deadline: Instant,
     ) -> Result<Written, Held> {
-        if ops.is_empty() {
+        if ops.is_empty() && replacement.is_none() {
             return Ok(Written { result: Ok(Vec::new()), commit: None });
         }
         let (cluster, mut ops) = (&self.leaders.cluster, ops);
@@ -228,7 +228,8 @@ impl Writer {
         let hashes: Option<smallvec::SmallVec<[_; 4]>> = ops.iter().map(hash).collect();
         let hashes = hashes.ok_or(WriteError::Stale)?;
 
-        let first = membership.shard_of(hashes[0].unwrap_or(0));
+        let first = hashes.first().map(|hash| membership.shard_of(hash.unwrap_or(0)));
+        let first = first.or(passes.first().map(|(shard, _)| *shard)).ok_or(LOST)?;
         let on_first = |hash: &Option<u32>| hash.is_some_and(|h| membership.shard_of(h) == first);
         let sequenced = sequenced || passes.iter().any(|(shard, _)| *shard != first);
         if !sequenced && (membership.shards().len() == 1 || hashes.iter().all(on_first)) {
