@@ -20,7 +20,7 @@ use crate::Shared;
 use crate::codec::{Output, Tag};
 
 /// How long the commit of a `COPY` may take, elections included.
-const COPY_PATIENCE: Duration = Duration::from_secs(30);
+pub const COPY_PATIENCE: Duration = Duration::from_secs(30);
 
 /// How long the reads of a transaction are put off for the sake of writes that it may never make.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(1);

@@ -19,6 +19,7 @@ use tributary_value::{Row, SqlError, SqlResult, SqlState, meter};
 use super::block::Blocks;
 use super::caller::Caller;
 use super::catalog::epoch_for;
+use super::control::COPY_PATIENCE;
 use super::ddl::Definer;
 use super::doubt::Doubt;
 use super::interrupts::check_deadline;
@@ -34,6 +35,9 @@ use crate::wire::attend;
 const PIECE_BYTES: usize = 64 << 10;
 /// How long it waits for the client to take one. Meanwhile every replica keeps what is overwritten.
 const PIECE_PATIENCE: Duration = Duration::from_secs(600);
+
+/// Between looks at whether a cut has ended.
+const CUT_PAUSE: Duration = Duration::from_millis(100);
 
 /// A `COPY … FROM STDIN` that is waiting for data.
 pub struct Copying {
@@ -100,9 +104,28 @@ impl Copier<'_> {
         }
     }
 
+    /// Before a message that may commit rows: fails the copy, and says false, unless this node is current. One in
+    /// batches waits out a cut, since its client could only start the whole load again.
+    async fn assure(&mut self, copying: &mut Copying) -> bool {
+        let deadline = copying.limit.min(Instant::now() + COPY_PATIENCE);
+        self.caller.locals.deadline = deadline;
+        while let Err(error) = self.caller.assure(Duration::ZERO).await {
+            let may_wait = !self.blocks.is_open() && error.state == SqlState::REFUSED;
+            let pause = self.caller.interrupts.guard(deadline, tokio::time::sleep(CUT_PAUSE));
+            if let Err(error) = if may_wait { pause.await } else { Err(error) } {
+                copying.copy.interrupt(error);
+                return false;
+            }
+        }
+        true
+    }
+
     /// Returns false if the copy has failed, and is to be ended now. If it `has_next`, another `CopyData`
     /// has arrived whole.
     pub async fn copy_data(&mut self, copying: &mut Copying, data: &[u8], has_next: bool) -> bool {
+        if !self.blocks.is_open() {
+            self.assure(copying).await;
+        }
         self.heed_interrupts(copying);
         if has_next && copying.copy.gather(data) {
             return true;
@@ -122,11 +145,7 @@ impl Copier<'_> {
         failure: Option<&str>,
         is_last: bool,
     ) -> SqlResult<Tag> {
-        if failure.is_none()
-            && let Err(error) = self.caller.assure(Duration::ZERO).await
-        {
-            copying.copy.interrupt(error);
-        } else if is_last {
+        if failure.is_none() && self.assure(&mut copying).await && is_last {
             copying.copy.note_last();
         }
         self.heed_interrupts(&mut copying);

@@ -222,7 +222,7 @@ impl<'a> Binder<'a> {
         if !self.caller.is_vouched_for()
             && let Some(prepared) = self.common().get(text, declared)
         {
-            self.vouch_for(&prepared).await?;
+            self.vouch_for_types(&prepared).await?;
         }
         Ok(self.common().get(text, declared))
     }
@@ -337,7 +337,7 @@ impl<'a> Binder<'a> {
         if !self.caller.is_vouched_for() {
             match Box::pin(self.bind_now(parsed.clone(), declared)).await {
                 Ok(prepared) => {
-                    self.vouch_for(&prepared).await?;
+                    self.vouch_for_types(&prepared).await?;
                     if prepared.catalog.version == self.blocks.catalog_version() {
                         return Ok(prepared);
                     }
@@ -355,6 +355,12 @@ impl<'a> Binder<'a> {
         }
         self.blocks.refresh_catalog();
         Ok(())
+    }
+
+    /// The same before it is prepared, which fixes the types of any parameters and results for good.
+    async fn vouch_for_types(&mut self, prepared: &Prepared) -> SqlResult<()> {
+        let has_types = !prepared.params.is_empty() || prepared.description.is_some();
+        if has_types { self.vouch_for(prepared).await } else { Ok(()) }
     }
 
     /// The same for the statement of this name, if there is one.
