@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::{Group, ShardId};
 use tributary_host::memory::Conditions;
+use tributary_shard::{OnDuplicate, Op, Verb};
 use tributary_sim::{Fleet, Layout};
 use tributary_value::key::shard_hash;
-use tributary_value::{SqlResult, SqlState, Value};
+use tributary_value::{Expr, SqlResult, SqlState, Value};
 
 use crate::stage::Stage;
 
@@ -53,11 +54,23 @@ async fn write(fleet: &Fleet, node: usize, patience: Duration, sql: &str) -> Sql
     running.await.unwrap()
 }
 
+/// The same for `threads`, straight to the shards. No session would begin a write on a node in this state, but
+/// one that began it just before may get this far only now.
+async fn send(fleet: &Fleet, node: usize, patience: Duration, verbs: Vec<Verb>) -> SqlResult<()> {
+    let node = fleet.node(node).unwrap();
+    let (shards, catalog) = (node.shards.clone(), node.cluster.catalog());
+    let threads = catalog.table_named("threads").unwrap();
+    let ops = verbs.into_iter().map(|verb| Op::new(threads, verb)).collect();
+    let sent = async move { shards.write(&catalog, ops, Instant::now() + patience).await.result };
+    Ok(node.host.run(sent).await.unwrap().map(drop)?)
+}
+
 /// All nodes but the writer's stand still, and the sequencer's leader is lost meanwhile. The clock of
 /// the next one goes on from the last that it heard. Only then does the write arrive.
 async fn write_across_a_change_of_clocks(shards: usize) {
-    let rows = Vec::from_iter((101..=120).map(|id| format!("({id}, 0, 1)")));
-    let insert = format!("INSERT INTO threads VALUES {}", rows.join(", "));
+    let rows = (101..=120).map(|id| [id, 0, 1].map(Value::Int).to_vec());
+    let inserts =
+        Vec::from_iter(rows.map(|row| Verb::Insert { row, on_duplicate: OnDuplicate::Fail }));
     for arrival in (24..36).map(|quarters| quarters * SECOND / 4) {
         let (stage, far) = with_an_onlooker(shards).await;
         let (fleet, root) = (&stage.fleet, leader(&stage.fleet, Group::Sequencer));
@@ -67,7 +80,7 @@ async fn write_across_a_change_of_clocks(shards: usize) {
         fleet.kill(root);
         sleep(SECOND * 5 / 4).await;
         others().for_each(|node| delay(fleet, far, node, arrival));
-        let error = write(fleet, far, 5 * SECOND, &insert).await.unwrap_err();
+        let error = send(fleet, far, 5 * SECOND, inserts.clone()).await.unwrap_err();
         assert_eq!(error.state, SqlState::OUTCOME_UNKNOWN, "{error}");
         others().for_each(|node| fleet.resume(node));
         let near = others().next().unwrap();
@@ -123,7 +136,9 @@ async fn a_leader_that_lags_by_seconds_and_was_never_told_the_time_takes_no_late
     let set = |score| format!("UPDATE threads SET score = {score} {row}");
     let error = write(fleet, root, 3 * SECOND, &set(1)).await.unwrap_err();
     assert_eq!(error.state, SqlState::OUTCOME_UNKNOWN, "{error}");
-    write(fleet, late, 60 * SECOND, &set(2)).await.unwrap();
+    let (key, set) =
+        (vec![Value::Int(row_of(fleet, shard))], vec![(2, Expr::Const(Value::Int(2)))]);
+    send(fleet, late, 60 * SECOND, vec![Verb::Update { key, filter: None, set }]).await.unwrap();
     fleet.network.set_conditions(Conditions::default());
     sleep(20 * SECOND).await;
     assert_eq!(stage.on(root, &format!("{SCORES} {row}")).await, "2");
