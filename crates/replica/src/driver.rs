@@ -17,13 +17,12 @@ use tributary_host::{Address, Host, Responder, Vitals};
 use tributary_store::{Result, Store};
 
 use crate::cuts::{self, Cut};
-use crate::leaps::Leap;
 use crate::notes::Notes;
 use crate::recovery::Report;
 use crate::replica::Replica;
 use crate::rounds::Rounds;
 use crate::shared::{Metrics, Node, Shared};
-use crate::snapshot::{Applied, CONCURRENT_TRANSFERS, Chunk};
+use crate::snapshot::{CONCURRENT_TRANSFERS, Chunk, Summary};
 use crate::stalls::Stalls;
 use crate::storage::LogState;
 use crate::wire::{Body, Bundle, Envelope, Standing};
@@ -48,8 +47,7 @@ pub enum Event {
         group: Arc<Shared>,
         from: Address,
         term: u64,
-        applied: Applied,
-        leaps: Vec<Leap>,
+        summary: Box<Summary>,
         responder: Responder<Chunk>,
     },
     SnapshotSent {
@@ -258,14 +256,11 @@ impl Driver {
 
     fn receive(&mut self, from: &Address, bundle: Bundle) {
         let Bundle(envelopes, postmark) = bundle;
-        let is_dated =
-            |it: &Envelope| self.replicas.get(&it.group).is_some_and(|it| !it.group.urgent);
-        if envelopes.iter().any(is_dated) {
-            self.node.notes.raise(postmark);
-        }
         for envelope in envelopes {
             if self.replicas.contains_key(&envelope.group) {
-                self.with(envelope.group, |replica, turn| replica.receive(from, envelope, turn));
+                self.with(envelope.group, |replica, turn| {
+                    replica.receive(from, envelope, postmark, turn)
+                });
             } else if let Body::Survey(_) = envelope.body {
                 self.report_for_absent(from, &envelope);
             }
@@ -283,8 +278,10 @@ impl Driver {
         {
             let body =
                 Body::Report(Report { term, last: EntryId::default(), membership, vouches: false });
-            let (from_boot, standing) = (REMOVED_BOOT, Standing::Surveying);
-            self.turn.send(to.clone(), Envelope { group, from_boot, to_boot, standing, body });
+            let (from_boot, standing, descent) =
+                (REMOVED_BOOT, Standing::Surveying, Some(Default::default()));
+            self.turn
+                .send(to.clone(), Envelope { group, from_boot, to_boot, standing, descent, body });
         }
     }
 
@@ -318,10 +315,8 @@ impl Driver {
                     self.with_same(&group, |replica, turn| replica.flushed(index, turn));
                 }
             }
-            Event::Staged { group, from, term, applied, leaps, responder } => {
-                self.with_same(&group, |replica, _| {
-                    replica.offer_snapshot(&from, term, applied, &leaps)
-                });
+            Event::Staged { group, from, term, summary, responder } => {
+                self.with_same(&group, |replica, _| replica.offer_snapshot(&from, term, *summary));
                 responder.reply(true);
             }
             Event::SnapshotSent { group, to, transfer, arrived } => {

@@ -246,6 +246,14 @@ impl Replicas {
         }
     }
 
+    /// Whether that word covers this replica.
+    pub fn is_trusted(&self, group: GroupId) -> bool {
+        let groups = self.node.groups.lock();
+        groups
+            .get(&group)
+            .is_some_and(|it| it.is_trusted.load(std::sync::atomic::Ordering::Relaxed))
+    }
+
     /// Whether this node is stopped for most of its time, or its link is far narrower than others'.
     pub fn is_hampered(&self) -> bool {
         self.node.is_hampered()

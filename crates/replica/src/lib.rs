@@ -27,6 +27,7 @@ mod membership;
 mod notary;
 mod notes;
 mod pairing;
+mod pedigree;
 mod recovery;
 mod replica;
 mod rounds;

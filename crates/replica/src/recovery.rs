@@ -90,15 +90,21 @@ pub enum Obstacle {
     Damage,
     /// There is [`Evidence`] that committed entries are on none of the voters that reported.
     Loss,
+    /// These voters are of another [history](crate::pedigree), and no majority is of ours.
+    Strangers(BTreeSet<Address>),
 }
 
 impl fmt::Display for Obstacle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let list =
+            |nodes: &BTreeSet<_>| Vec::from_iter(nodes.iter().map(Address::as_str)).join(" and ");
         match self {
-            Obstacle::Silence(nodes) => {
-                let nodes: Vec<_> = nodes.iter().map(Address::as_str).collect();
-                write!(f, "waiting to hear from {}", nodes.join(" and "))
-            }
+            Obstacle::Silence(nodes) => write!(f, "waiting to hear from {}", list(nodes)),
+            Obstacle::Strangers(nodes) => write!(
+                f,
+                "this node's data is of another history than that of {}; see \"Two histories\" in the runbook",
+                list(nodes)
+            ),
             Obstacle::Damage => f.write_str("this node has lost data, and another is missing"),
             Obstacle::Loss => {
                 f.write_str("acknowledged writes are on none of the disks that answer")
@@ -108,7 +114,7 @@ impl fmt::Display for Obstacle {
 }
 
 /// A replica's answer to a survey.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     pub term: u64,
     pub last: EntryId,
@@ -128,6 +134,8 @@ enum Phase {
 pub struct Recovery {
     phase: Phase,
     reports: BTreeMap<Address, Report>,
+    /// Those of them that are of another history, and so count as blank.
+    strangers: BTreeSet<Address>,
     obstacle: Option<Obstacle>,
     barrier: Option<EntryId>,
     /// Whether the survey has ended without some member, on an operator's word.
@@ -141,6 +149,7 @@ impl Recovery {
         Self {
             phase: Phase::Surveying,
             reports: BTreeMap::new(),
+            strangers: BTreeSet::new(),
             obstacle: None,
             barrier: None,
             has_excused: false,
@@ -177,8 +186,15 @@ impl Recovery {
     pub fn record(&mut self, from: Address, report: Report) {
         self.newest.learn(&report.membership);
         if !self.is_over() {
+            self.strangers.remove(&from);
             self.reports.insert(from, report);
         }
+    }
+
+    /// Notes that a member has shown during this boot that it has nothing of our history but its start.
+    pub fn record_stranger(&mut self, from: Address) {
+        self.record(from.clone(), Report::default());
+        self.strangers.insert(from);
     }
 
     /// Drops what members have reported that have died since. Ours may be the best log that is left,
@@ -204,6 +220,7 @@ impl Recovery {
         let best = self.voters_logs().max()?;
         self.obstacle = self
             .lacks_reports(others, disk)
+            .or_else(|| self.lacks_kin())
             .or_else(|| Some(Obstacle::Loss).filter(|_| self.shows_loss(best, evidence)));
         let excuses =
             self.obstacle.is_none() && self.lacks_reports([].iter(), Disk::Doubtful).is_some();
@@ -261,6 +278,16 @@ impl Recovery {
             Disk::Damaged if may_excuse_members => Some(Obstacle::Damage),
             _ => Some(Obstacle::Silence(silent)),
         }
+    }
+
+    /// A blank voter would help either of two histories, so it must not be what decides between them.
+    fn lacks_kin(&self) -> Option<Obstacle> {
+        let voters = self.newest.with(Seat::Voter);
+        let strangers: BTreeSet<_> =
+            voters.clone().filter(|it| self.strangers.contains(*it)).cloned().collect();
+        let kin = self.voters_logs().filter(|last| last.index > 0).count();
+        (!strangers.is_empty() && 2 * kin <= voters.count())
+            .then_some(Obstacle::Strangers(strangers))
     }
 
     fn shows_loss(&self, best: EntryId, evidence: Evidence) -> bool {

@@ -20,6 +20,7 @@ use tributary_store::{KeyRange, Packer, Pairs, ParcelId, Reader, Result};
 use crate::apply::Job;
 use crate::leaps::Leap;
 use crate::membership::Seating;
+use crate::pedigree::Pedigree;
 use crate::shared::{Node, Shared};
 use crate::{EntryId, GroupId};
 
@@ -50,6 +51,7 @@ pub struct Summary {
     /// Where its keys are, in order.
     pub ranges: Vec<KeyRange>,
     pub leaps: Vec<Leap>,
+    pub pedigree: Pedigree,
     /// See [`Shared::births`].
     pub births: BTreeSet<EntryId>,
 }

@@ -15,7 +15,9 @@ use tributary_store::{Error, Result};
 use crate::cuts::Cut;
 use crate::leaps::LEAST_LEAP;
 use crate::membership::Seating;
+use crate::pedigree::{Descent, Kinship, Overlap, Pedigree};
 use crate::shared::{Node, OVERHEAD_BYTES, Shared};
+use crate::snapshot::Applied;
 use crate::{EntryId, GroupId, Log, LogWrite, format};
 
 /// How much of the applied log stays in memory, for followers that are a little behind.
@@ -72,6 +74,9 @@ pub struct Storage {
     last_index: u64,
     /// Where each term starts, the first at or before the base.
     terms: Vec<EntryId>,
+    pedigree: Pedigree,
+    /// As of the last save, like the pedigree. Raft may be further on with both.
+    committed: u64,
     recent: VecDeque<Entry>,
     recent_bytes: usize,
     reads_left: Cell<u8>,
@@ -94,19 +99,21 @@ enum Found {
 }
 
 impl Storage {
-    /// Reads a group's log, given that the store holds it through `applied`, under `membership`.
+    /// Reads a group's log, given that the store holds it through `applied`, which has this pedigree.
     /// Also returns the write that brings the disk into line.
     pub fn open(
         node: Arc<Node>,
         replica: &Shared,
         state: LogState,
-        applied: EntryId,
-        membership: &Seating,
+        &Applied { entry: applied, ref membership }: &Applied,
+        pedigree: Pedigree,
     ) -> Result<(Self, LogWrite)> {
         let group = replica.id;
         let mut storage = Self {
             last_index: node.log.last_index(group).unwrap_or(0).max(state.base.index),
             terms: vec![state.base],
+            pedigree,
+            committed: 0,
             keeps_commit: !replica.urgent,
             initial_conf: membership.conf_state(),
             recent: VecDeque::new(),
@@ -145,6 +152,8 @@ impl Storage {
             }
             storage.reset(applied);
         }
+        storage.find_reigns(applied)?;
+        storage.committed = storage.state.commit;
         if storage.state.term < applied.term {
             (storage.state.term, storage.state.vote) = (applied.term, raft::INVALID_ID);
         }
@@ -180,6 +189,27 @@ impl Storage {
         }
         self.terms = terms;
         Ok(())
+    }
+
+    /// Those that began after this entry.
+    fn find_reigns(&mut self, applied: EntryId) -> Result<()> {
+        for first in self.terms.iter().filter(|it| it.term > applied.term) {
+            let entries = self.read(first.index, first.index + 1, 0)?;
+            self.pedigree.begin(*first, &entries[0].data);
+        }
+        Ok(())
+    }
+
+    pub fn descent(&self, overlap: Overlap) -> Descent {
+        self.pedigree.descent(overlap, self.committed)
+    }
+
+    pub fn compare(&self, other: &Descent) -> (Kinship, Overlap) {
+        self.pedigree.compare(self.committed, other)
+    }
+
+    pub fn overlap_in(&self, term: u64) -> Overlap {
+        self.pedigree.overlap_in(term)
     }
 
     fn read(&self, low: u64, high: u64, max_bytes: usize) -> Result<Vec<Entry>> {
@@ -221,7 +251,7 @@ impl Storage {
     pub fn save(
         &mut self,
         hard: &HardState,
-        snapshot: Option<EntryId>,
+        snapshot: Option<(EntryId, Pedigree)>,
         entries: Vec<Entry>,
         committed: &[Entry],
     ) -> Option<LogWrite> {
@@ -230,29 +260,29 @@ impl Storage {
         let state_matters = (hard.term, hard.vote) != (self.state.term, self.state.vote)
             || snapshot.is_some()
             || entries.iter().chain(committed).any(|entry| !entry.context.is_empty());
+        self.committed = hard.commit;
         if !state_matters && entries.is_empty() {
             return None;
         }
-        let state_matters = state_matters || self.keeps_commit && hard.commit > self.state.commit;
-        if let Some(base) = snapshot {
+        let clear = snapshot.is_some();
+        if let Some((base, pedigree)) = snapshot {
             self.reset(base);
+            self.pedigree = pedigree;
         }
         if let Some(first) = entries.first().filter(|first| first.index <= self.last_index) {
             self.cut_after(first.index - 1, self.has_leapt(first.index - 1, hard.term));
         }
         self.append(&entries);
+        // The commit of a reign's first entry is what tells this history from another after a crash.
+        let is_new_reign = self.term_at(hard.commit) != self.term_at(self.state.commit);
+        let state_matters =
+            state_matters || is_new_reign || self.keeps_commit && hard.commit > self.state.commit;
         (self.state.term, self.state.vote, self.state.commit) = (hard.term, hard.vote, hard.commit);
         let state = state_matters.then(|| format::encode(&self.state));
-        Some(LogWrite {
-            group: self.group,
-            clear: snapshot.is_some(),
-            discard_through: None,
-            entries,
-            state,
-        })
+        Some(LogWrite { group: self.group, clear, discard_through: None, entries, state })
     }
 
-    fn last_entry(&self) -> EntryId {
+    pub fn last_entry(&self) -> EntryId {
         EntryId { term: self.term_at(self.last_index).unwrap_or(0), index: self.last_index }
     }
 
@@ -284,9 +314,12 @@ impl Storage {
             self.recent_bytes -= cost(&replaced);
         }
         self.terms.retain(|start| start.index < first.index);
+        self.pedigree.forget_from(first.index);
         for entry in entries {
             if self.terms.last().is_none_or(|start| start.term != entry.term) {
-                self.terms.push(EntryId { term: entry.term, index: entry.index });
+                let start = EntryId { term: entry.term, index: entry.index };
+                self.terms.push(start);
+                self.pedigree.begin(start, &entry.data);
             }
             self.recent_bytes += cost(entry);
             self.recent.push_back(entry.clone());

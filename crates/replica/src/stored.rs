@@ -5,6 +5,7 @@ pub use crate::format::{decode, decode_commands, encode, encode_under};
 pub use crate::leaps::Leap;
 pub use crate::notes::Losses;
 use crate::notes::Notes;
+pub use crate::pedigree::Pedigree;
 pub use crate::snapshot::Applied;
 pub use crate::storage::LogState;
 use crate::{Log, LogWrite};

@@ -12,6 +12,7 @@ use tributary_host::Lane;
 
 use crate::leaps::Leap;
 use crate::membership::Seating;
+use crate::pedigree::Descent;
 use crate::recovery::Report;
 use crate::{EntryId, GroupId, Postmark};
 
@@ -39,6 +40,8 @@ pub struct Envelope {
     /// The receiver's boot, as the sender knew it when it wrote the body. Zero if it knew none.
     pub to_boot: u64,
     pub standing: Standing,
+    /// Left out of a leader's and its followers' messages, once both boots are known to have its reign.
+    pub descent: Option<Descent>,
     pub body: Body,
 }
 
@@ -85,6 +88,11 @@ pub enum Body {
     /// Comes before a release, if the group has accepted a loss since the entry that was named.
     Leap(Leap),
     Pact(Parley),
+    /// The receiver's message was dropped, since its descent was of another history or said too little.
+    Unrecognised {
+        /// Whether the receiver has a seat, as far as the sender knows.
+        is_seated: bool,
+    },
 }
 
 /// See `replica/pact.rs`.
@@ -126,7 +134,7 @@ const KINDS: [MessageType; 9] = [
 #[derive(Serialize, Deserialize)]
 pub struct RaftMessage {
     kind: u8,
-    term: u64,
+    pub term: u64,
     log: EntryId,
     commit: EntryId,
     /// The hint of a rejection.

@@ -143,7 +143,7 @@ fn the_working_types_are_those_of_the_current_format() {
         stored::KnownGateway, shard::WriteResult, stored::Record, epoch::Command, epoch::Request,
         tributary_epoch::Frame, epoch::State, epoch::Counters, epoch::Mark, epoch::Open, epoch::Doubt,
         raft_records::LogState, raft_records::Record, raft_records::Manifest, raft_records::Leap,
-        tributary_replica::Postmark, raft_records::Losses, tributary_fleet::Charter,
+        tributary_replica::Postmark, raft_records::Losses, raft_records::Pedigree, tributary_fleet::Charter,
     );
     let advice = "If this format has been released, a change needs the next: see src/lib.rs. \
         If not, run this with RECORD=1.";

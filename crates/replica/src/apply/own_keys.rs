@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tributary_store::{Batch, KeyRange, Order, ParcelId, Result, Store};
 
 use crate::leaps::Leap;
+use crate::pedigree::Pedigree;
 use crate::snapshot::Applied;
 use crate::{EntryId, GroupId, format};
 
@@ -17,6 +18,7 @@ const RECORD: &[u8] = &[0];
 const MANIFEST: &[u8] = &[1, 0];
 const BIRTHS: &[u8] = &[2];
 const LEAPS: &[u8] = &[3];
+const PEDIGREE: &[u8] = &[4];
 
 /// What the machine's keys hold.
 #[derive(Serialize, Deserialize)]
@@ -104,13 +106,24 @@ impl OwnKeys {
         batch.put(self.key(LEAPS), format::encode(&leaps));
     }
 
-    pub fn delete_leaps(self, batch: &mut Batch) {
-        batch.delete(self.key(LEAPS));
+    /// Of a state that has applied this entry. One that a release without pedigrees has left behind is of no use.
+    pub fn pedigree(self, store: &dyn Store, applied: EntryId) -> Result<Pedigree> {
+        let stored = self.read::<Pedigree>(store, PEDIGREE)?;
+        Ok(stored.filter(|it| it.last_term() == Some(applied.term)).unwrap_or_default())
     }
 
-    /// Unlike the other keys, these are part of a snapshot.
-    pub fn range_of_leaps(self) -> KeyRange {
-        KeyRange::prefix(&self.key(LEAPS))
+    pub fn put_pedigree(self, pedigree: &Pedigree, batch: &mut Batch) {
+        batch.put(self.key(PEDIGREE), format::encode(pedigree));
+    }
+
+    pub fn delete_history(self, batch: &mut Batch) {
+        batch.delete(self.key(LEAPS));
+        batch.delete(self.key(PEDIGREE));
+    }
+
+    /// The leaps and the pedigree. Unlike the other keys, these are part of a snapshot.
+    pub fn range_of_history(self) -> KeyRange {
+        KeyRange { start: self.key(LEAPS).into(), ..KeyRange::prefix(&self.key(PEDIGREE)) }
     }
 
     pub fn put_record(self, record: &Record, batch: &mut Batch) {

@@ -21,6 +21,7 @@ use super::{AnyMachine, Job, Role};
 use crate::driver::Event;
 use crate::leaps::Leap;
 use crate::membership::{Seat, Seating};
+use crate::pedigree::Pedigree;
 use crate::replica::Replica;
 use crate::shared::{Node, Shared};
 use crate::snapshot::{Applied, Summary};
@@ -36,6 +37,8 @@ pub struct Slot {
     own_keys: OwnKeys,
     machine: Box<dyn AnyMachine>,
     applied: Applied,
+    /// Of the entries that have been applied.
+    pedigree: Pedigree,
     role: Role,
     jobs: VecDeque<Job>,
     incoming: Incoming,
@@ -55,6 +58,7 @@ impl Slot {
         let mut slot = Self {
             own_keys: OwnKeys(group.id),
             applied: Applied::default(),
+            pedigree: Pedigree::default(),
             role: Role::default(),
             jobs: VecDeque::new(),
             incoming: Incoming::Nothing,
@@ -75,7 +79,8 @@ impl Slot {
         slot.publish_status();
 
         let (node, Applied { entry, membership }) = (&slot.node, slot.applied.clone());
-        let (storage, write) = Storage::open(node.clone(), &slot.group, state, entry, &membership)?;
+        let (storage, write) =
+            Storage::open(node.clone(), &slot.group, state, &slot.applied, slot.pedigree.clone())?;
         let replica = Replica::new(node.clone(), slot.group.clone(), storage, entry, membership);
         _ = node.events.send(Event::Opened(Box::new(replica), write));
         Ok(slot)
@@ -90,6 +95,7 @@ impl Slot {
             return self.install_at_once(staged.ok_or_else(lost)?);
         };
         self.machine.load(applied.entry)?;
+        self.pedigree = self.own_keys.pedigree(&*store, applied.entry)?;
         self.applied = applied;
         self.incoming = staged.clone().map_or(Incoming::Nothing, Incoming::Staged);
         if self.applied.entry.index >= log.base.index {
@@ -181,6 +187,10 @@ impl Slot {
                 leaps.push(leap);
                 self.own_keys.put_leaps(&leaps, &mut batch);
             }
+            if job.entry.term != self.applied.entry.term {
+                self.pedigree.begin(job.entry, &job.commands);
+                self.own_keys.put_pedigree(&self.pedigree, &mut batch);
+            }
             self.applied.entry = job.entry;
             if let Some(membership) = job.membership {
                 self.applied.membership = membership;
@@ -208,14 +218,16 @@ impl Slot {
 
     fn summary(&self) -> Summary {
         let mut ranges = self.machine.ranges();
-        ranges.extend(self.has_leapt().then(|| self.own_keys.range_of_leaps()));
+        ranges.push(self.own_keys.range_of_history());
         ranges.sort_unstable_by(|a, b| a.start.cmp(&b.start));
         let (leaps, births) = (self.group.leaps.lock().clone(), self.group.births.lock().clone());
-        Summary { applied: self.applied.clone(), ranges, leaps, births }
-    }
-
-    fn has_leapt(&self) -> bool {
-        !self.group.leaps.lock().is_empty()
+        Summary {
+            applied: self.applied.clone(),
+            ranges,
+            leaps,
+            pedigree: self.pedigree.clone(),
+            births,
+        }
     }
 
     fn seat(&mut self) {
@@ -273,9 +285,7 @@ impl Slot {
     fn unload(&mut self) -> Batch {
         let mut batch = Batch::new();
         self.machine.ranges().into_iter().for_each(|range| batch.delete_range(range));
-        if self.has_leapt() {
-            self.own_keys.delete_leaps(&mut batch);
-        }
+        self.own_keys.delete_history(&mut batch);
         self.machine.unload();
         batch
     }

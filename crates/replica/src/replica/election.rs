@@ -28,9 +28,7 @@ const YIELDED_TURNS: usize = 3;
 #[derive(Default)]
 pub struct Timer {
     /// The last term known to have had a leader, or the one at which we regained our vote.
-    pub settled_term: u64,
-    /// The last tick at which there was a leader.
-    pub led_at: Option<u64>,
+    settled_term: u64,
     /// Added to the wait before a retry.
     jitter: u64,
     /// Whether to stand without waiting, having just regained our vote.
@@ -50,7 +48,7 @@ impl Replica {
     /// Called when the survey ends. If there is no leader, nobody's lease has to run out.
     pub(super) fn join_elections(&mut self) {
         let (settled_term, jitter) = (self.raft.raft.term, self.node.host.random());
-        self.election = Timer { settled_term, led_at: None, jitter, eager: true, vacancy: None };
+        self.election = Timer { settled_term, jitter, eager: true, vacancy: None };
         if self.raft.raft.leader_id == raft::INVALID_ID {
             self.raft.raft.election_elapsed = 0;
         }
@@ -121,7 +119,6 @@ impl Replica {
         let raft = &self.raft.raft;
         if raft.leader_id != raft::INVALID_ID {
             self.election.settled_term = raft.term;
-            self.election.led_at = Some(self.now);
             self.election.eager = false;
             if raft.election_elapsed <= LEASE_TICKS || self.is_leader() {
                 return;

@@ -21,14 +21,9 @@ use crate::EntryId;
 use crate::leaps::{LEAST_LEAP, LOSS_LEAP, Leap};
 use crate::membership::{Seat, Seating, raft_id};
 use crate::recovery::Evidence;
-use crate::wire::Standing;
 
 /// A leap is longer by a random number below this, so that two from the same term part as well.
 const LEAP_SPREAD: u64 = 1 << 20;
-/// How long those who have lost their leader try to elect one that they do not [suspect](Replica::suspects_fork).
-const SUSPICION_TICKS: u64 = 150;
-/// More elections than can be held in that time. Two leaps end closer together once in ten thousand times.
-const MISSED_TERMS: u64 = 64;
 
 impl Replica {
     /// Whether it is for the survey that has just ended to accept a loss. If other voters have their
@@ -71,18 +66,6 @@ impl Replica {
         self.join_elections();
     }
 
-    /// Whether a candidate whose log ends at `last` may be back from another leap than ours, which
-    /// chanced to go further. As leader it would stop all who went on without it. They had a leader
-    /// until it called, so they can elect one of their own, and it is then the one to stop.
-    /// One that is only a few elections ahead of that leader may be the only one left that can lead.
-    pub(super) fn suspects_fork(&self, candidate: u64, last: EntryId) -> bool {
-        !self.group.urgent
-            && last.term > self.election.settled_term + MISSED_TERMS
-            && self.peers.get(&candidate).is_some_and(|it| it.standing == Standing::CatchingUp)
-            && self.election.led_at.is_some_and(|at| self.now < at + SUSPICION_TICKS)
-            && !self.group.leaps.lock().is_empty()
-    }
-
     /// Whether one of these, which are in the leader's log, is in the place of another that we have
     /// committed. If so, the node stops.
     pub(super) fn stops_at_fork(&mut self, mut theirs: impl Iterator<Item = EntryId>) -> bool {
@@ -96,7 +79,7 @@ impl Replica {
             Ok(ours) => entry.term != ours,
         };
         let fork = theirs.find(|entry| entry.index <= log.committed && differs(entry));
-        fork.map(|entry| self.stop_at(entry.index)).is_some()
+        fork.map(|_| self.stop()).is_some()
     }
 
     /// Whether the group accepted at one of these a worse log than ours. If so, the node stops. Our
@@ -105,14 +88,14 @@ impl Replica {
         let last = self.last_entry();
         let is_past = |from| Leap { from, to: last }.is_loss();
         let missed = leaps.find(|it| it.is_loss() && last > it.from && !is_past(it.from));
-        missed.map(|leap| self.stop_at(leap.to.index)).is_some()
+        missed.map(|_| self.stop()).is_some()
     }
 
-    fn stop_at(&mut self, index: u64) {
+    pub(super) fn stop(&mut self) {
         (self.has_departed, self.has_stopped) = (true, true);
         self.node.host.fail(format!(
             "group {} went on without this node from a disk that was old or empty, and has another \
-             entry {index} than this node committed. This data directory may have the only copy of \
+             entry than this node committed. This data directory may have the only copy of \
              some writes, and nothing in it has been deleted. Move it away and start the node empty; \
              see \"Two histories\" in the runbook",
             self.group.id.0

@@ -16,10 +16,11 @@ use crate::apply::Job;
 use crate::driver::Turn;
 use crate::leaps::Leap;
 use crate::membership::raft_id;
+use crate::pedigree::{Kinship, Overlap};
 use crate::recovery::{Disk, Report, Rule};
-use crate::snapshot::Applied;
+use crate::snapshot::Summary;
 use crate::wire::{Body, Envelope, Standing};
-use crate::{EntryId, Evidence};
+use crate::{EntryId, Evidence, Postmark};
 
 /// A follower takes no entries while more than this waits for its machine.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
@@ -30,10 +31,23 @@ const LONE_WAIT_TICKS: u64 = 12;
 const GIVE_WAY_TICKS: u64 = 200;
 
 impl Replica {
-    pub fn receive(&mut self, from: &Address, envelope: Envelope, turn: &mut Turn) {
+    pub fn receive(
+        &mut self,
+        from: &Address,
+        envelope: Envelope,
+        postmark: Postmark,
+        turn: &mut Turn,
+    ) {
         let id = raft_id(from);
         if id == self.raft.raft.id {
             return;
+        }
+        let (kinship, overlap) = self.relation_to(&envelope);
+        // What the sequencer loses is made up for, so its spares are of no use to anyone.
+        let is_exempt =
+            self.group.urgent && matches!(envelope.body, Body::Spare(_) | Body::Release(..));
+        if matches!(kinship, Kinship::Stranger | Kinship::Unknown) && !is_exempt {
+            return self.hold_off(from, &envelope, (kinship, overlap), turn);
         }
         match envelope.body {
             Body::Spare(committed) => return self.answer_spare(from, committed, turn),
@@ -49,7 +63,9 @@ impl Replica {
             Body::Raft(_) if self.released || self.has_departed => return,
             _ => {}
         }
-        if self.meet(from, envelope.from_boot, envelope.standing) && self.recovery.is_surveying() {
+        if self.meet(from, envelope.from_boot, envelope.standing, overlap)
+            && self.recovery.is_surveying()
+        {
             self.send(id, Body::Survey(self.recovery.newest.clone()), turn);
         }
         self.heed_pact(id, turn);
@@ -59,8 +75,12 @@ impl Replica {
                 let message = message.unpack(id, self.raft.raft.id);
                 let message = message.filter(|it| !self.turns_away(id, it.msg_type, turn));
                 if let Some(message) =
-                    message.and_then(|message| self.admit(message, for_this_boot))
+                    message.and_then(|message| self.admit(message, for_this_boot, kinship))
                 {
+                    // A deposed leader may have been left in another history of the sequencer.
+                    if message.term >= self.raft.raft.term && !self.group.urgent {
+                        self.node.notes.raise(postmark);
+                    }
                     if !message.entries.is_empty() && !self.group.urgent {
                         turn.rounds.prompt(from);
                     }
@@ -74,7 +94,10 @@ impl Replica {
                     self.surveyors.push(id);
                 }
             }
-            Body::Report(report) if for_this_boot => {
+            Body::Report(mut report) if for_this_boot => {
+                if kinship == Kinship::Astray {
+                    report.last = report.last.min(self.last_entry());
+                }
                 self.recovery.record(from.clone(), report);
                 let has_surveyed = envelope.standing != Standing::Surveying;
                 self.peers.entry(id).and_modify(|peer| peer.has_surveyed |= has_surveyed);
@@ -86,7 +109,7 @@ impl Replica {
             }
             Body::Echo(meeting) if for_this_boot => self.take_echo(id, meeting, turn),
             Body::Pact(parley) if for_this_boot => self.take_parley(id, parley, turn),
-            Body::Pact(_) => {}
+            Body::Pact(_) | Body::Unrecognised { .. } => {}
             Body::Report(_) | Body::Barrier(_) | Body::Farewell { .. } | Body::Echo(_) => {}
             Body::Spare(_) | Body::Fork(_) | Body::Leap(_) | Body::Release(..) => {}
         }
@@ -124,7 +147,13 @@ impl Replica {
     }
 
     /// Notes that a peer was heard from. True if this boot of it is news.
-    fn meet(&mut self, address: &Address, boot: u64, standing: Standing) -> bool {
+    pub(super) fn meet(
+        &mut self,
+        address: &Address,
+        boot: u64,
+        standing: Standing,
+        overlap: Overlap,
+    ) -> bool {
         let id = raft_id(address);
         let peer = self.peers.entry(id).or_insert_with(|| Peer::new(address.clone()));
         let restarted = peer.boot != boot;
@@ -142,12 +171,17 @@ impl Replica {
             // What was written for the earlier boot must not be addressed to this one.
             raft.msgs.retain(|message| message.to != id);
         }
-        (peer.standing, peer.heard) = (standing, self.now);
+        (peer.standing, peer.heard, peer.overlap) = (standing, self.now, overlap);
         peer.has_surveyed |= standing.is_staying();
         restarted
     }
 
-    fn admit(&self, mut message: Message, for_this_boot: bool) -> Option<Message> {
+    fn admit(
+        &self,
+        mut message: Message,
+        for_this_boot: bool,
+        kinship: Kinship,
+    ) -> Option<Message> {
         let last = self.last_entry();
         let theirs = EntryId { term: message.log_term, index: message.index };
         let admitted = match message.msg_type {
@@ -165,7 +199,7 @@ impl Replica {
                 true
             }
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
-                if self.suspects_fork(message.from, theirs) =>
+                if kinship == Kinship::Astray =>
             {
                 false
             }
@@ -291,7 +325,12 @@ impl Replica {
     }
 
     /// Shows Raft a snapshot that is staged and flushed.
-    pub fn offer_snapshot(&mut self, from: &Address, term: u64, applied: Applied, leaps: &[Leap]) {
+    pub fn offer_snapshot(&mut self, from: &Address, term: u64, summary: Summary) {
+        let Summary { applied, leaps, pedigree, .. } = summary;
+        let descent = pedigree.descent(Overlap::Nothing, applied.entry.index);
+        if self.raft.store().compare(&descent).0 == Kinship::Stranger {
+            return self.group.enqueue(Job::Settle { install: false });
+        }
         let theirs = leaps.iter().map(|leap| leap.to).chain([applied.entry]);
         if term >= self.raft.raft.term
             && (self.stops_at_fork(theirs) || self.stops_at_leap(leaps.iter().copied()))
@@ -321,7 +360,7 @@ impl Replica {
         (self.applied.membership, self.true_seating) = (applied.membership.clone(), None);
         self.recovery.newest.learn(&applied.membership);
         self.meet_members();
-        self.restoring = Some(applied);
+        self.restoring = Some((applied, pedigree));
         self.proposed.clear();
     }
 }

@@ -15,6 +15,7 @@ mod lead;
 mod outbound;
 mod pact;
 mod release;
+mod strangers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use tributary_host::{AbortHandle, Address, Bug};
 use crate::apply::Role;
 use crate::driver::Turn;
 use crate::membership::{Seating, raft_id};
+use crate::pedigree::{Overlap, Pedigree};
 use crate::recovery::{Obstacle, Recovery};
 use crate::shared::{Node, Shared, Waiter};
 use crate::snapshot::Applied;
@@ -84,7 +86,7 @@ pub struct Replica {
     surveyors: Vec<u64>,
     unsynced: VecDeque<Unsynced>,
     /// A snapshot that Raft has taken, and the log has yet to.
-    restoring: Option<Applied>,
+    restoring: Option<(Applied, Pedigree)>,
     /// The entries proposed here and not yet committed, oldest first.
     proposed: VecDeque<(EntryId, Vec<Waiter>)>,
     /// Where the latest batches of proposals end, oldest first.
@@ -119,6 +121,11 @@ struct Peer {
     straggles_until: u64,
     /// It has recovered, or its survey had ended when it reported its term.
     has_surveyed: bool,
+    overlap: Overlap,
+    /// See [`strangers`].
+    is_stranger: bool,
+    /// It is one, and has said that we have a seat in its history.
+    has_seated_us: bool,
 }
 
 /// A snapshot on its way. Dropping this stops it.
@@ -157,6 +164,9 @@ impl Peer {
             freight: Default::default(),
             straggles_until: 0,
             has_surveyed: false,
+            overlap: Overlap::default(),
+            is_stranger: false,
+            has_seated_us: false,
         }
     }
 
@@ -246,7 +256,8 @@ impl Replica {
             return;
         }
         self.seek_release(turn);
-        if self.released {
+        self.count_strangers(turn);
+        if self.released || self.has_stopped {
             return;
         }
         self.complain();
@@ -345,6 +356,7 @@ impl Replica {
                 "a majority of this group's replicas have lost their data, so it stays stopped; \
                  bring back one of their disks, or see --accept-data-loss in the runbook"
             ),
+            Some(obstacle @ Obstacle::Strangers(_)) => tracing::error!(group, "{obstacle}"),
             Some(obstacle) => tracing::warn!(
                 group,
                 "{obstacle}; bring the missing node back, or see `tributary resume`"
@@ -406,7 +418,12 @@ impl Replica {
             Standing::Ready
         };
         let (group, from_boot, to_boot) = (self.group.id, self.boot, peer.boot);
-        Some((peer.address.clone(), Envelope { group, from_boot, to_boot, standing, body }))
+        let is_implied = matches!(&body, Body::Raft(it) if peer.overlap.term() == Some(it.term));
+        let descent = (!is_implied).then(|| self.raft.store().descent(peer.overlap));
+        Some((
+            peer.address.clone(),
+            Envelope { group, from_boot, to_boot, standing, descent, body },
+        ))
     }
 
     fn send(&self, to: u64, body: Body, turn: &mut Turn) {

@@ -18,7 +18,7 @@ use crate::membership::{Seat, Seating, raft_id};
 use crate::recovery::Rule;
 use crate::shared::Waiter;
 use crate::wire::{Body, BulkBundle, Bundle, Envelope, RaftMessage};
-use crate::{EntryId, ProposeError, format, storage};
+use crate::{EntryId, ProposeError, format, pedigree, storage};
 
 /// More than this would hold a core for too long at once.
 const IDLE_BACKLOG_BYTES: usize = 16 << 10;
@@ -63,11 +63,19 @@ impl Replica {
 
     fn handle_ready(&mut self, turn: &mut Turn) -> Result<()> {
         let mut ready = self.raft.ready();
-        let (hard, snapshot) = (self.raft.raft.hard_state(), self.restoring.take());
+        let (hard, (snapshot, pedigree)) =
+            (self.raft.raft.hard_state(), self.restoring.take().unzip());
         let base = snapshot.as_ref().map(|applied| applied.entry);
-        let (entries, storage) = (ready.take_entries(), self.raft.mut_store());
+        let promises = !ready.persisted_messages().is_empty();
+        let mut messages =
+            if promises { ready.take_persisted_messages() } else { ready.take_messages() };
+        let mut entries = ready.take_entries();
+        self.mark_reign(&mut entries, &mut messages);
+        let storage = self.raft.mut_store();
         base.into_iter().for_each(|base| storage.give_up_after(self.applied.entry.index, base));
-        if let Some(write) = storage.save(&hard, base, entries, ready.committed_entries()) {
+        if let Some(write) =
+            storage.save(&hard, base.zip(pedigree), entries, ready.committed_entries())
+        {
             turn.writes.push(write);
             let (turn, since) = (turn.number, self.now);
             self.unsynced.push_back(Unsynced {
@@ -78,9 +86,6 @@ impl Replica {
                 snapshot,
             });
         }
-        let promises = !ready.persisted_messages().is_empty();
-        let messages =
-            if promises { ready.take_persisted_messages() } else { ready.take_messages() };
         for message in messages {
             let waits = promises && message.msg_type != MessageType::MsgHeartbeatResponse;
             let way = self.way(&message);
@@ -102,6 +107,21 @@ impl Replica {
             None => self.raft.on_persist_ready(number),
         }
         committed.into_iter().try_for_each(|entry| self.hand_to_applier(entry, turn))
+    }
+
+    /// Raft leaves a new leader's first entry empty. This gives it its [mark](crate::pedigree), before any copy of it
+    /// is saved or sent. A boot is random, and leads only once in a term.
+    fn mark_reign(&self, entries: &mut [Entry], messages: &mut [Message]) {
+        let term = self.raft.raft.term;
+        if !self.is_leader() || self.raft.store().last_entry().term == term {
+            return;
+        }
+        let first = entries.iter().find(|it| it.term == term).map(|it| (it.term, it.index));
+        let copies =
+            entries.iter_mut().chain(messages.iter_mut().flat_map(|it| it.entries.iter_mut()));
+        for entry in copies.filter(|it| Some((it.term, it.index)) == first) {
+            entry.data = pedigree::first_entry(self.boot as u32);
+        }
     }
 
     fn way(&mut self, message: &Message) -> Way {

@@ -26,6 +26,7 @@ use super::Replica;
 use crate::EntryId;
 use crate::driver::Turn;
 use crate::leaps::{LEAST_LEAP, Leap};
+use crate::pedigree::Overlap;
 use crate::recovery::Evidence;
 use crate::wire::{Body, Envelope, Standing};
 
@@ -108,6 +109,7 @@ impl Replica {
     /// For one who need not be a peer, and does not become one.
     fn tell(&self, to: Address, body: Body, turn: &mut Turn) {
         let (group, from_boot, standing) = (self.group.id, self.boot, Standing::Surveying);
-        turn.send(to, Envelope { group, from_boot, to_boot: 0, standing, body });
+        let descent = Some(self.raft.store().descent(Overlap::Nothing));
+        turn.send(to, Envelope { group, from_boot, to_boot: 0, standing, descent, body });
     }
 }

@@ -36,9 +36,7 @@ fn a_late_node_does_not_stop_those_that_went_on_after_a_second_resume() {
     }
 }
 
-/// An open bug, in docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the others stopped")]
 fn a_late_node_does_not_stop_those_of_a_second_resume_that_restart_with_it() {
     for seed in 0..30 {
         let stopped = simulate(stopped_after_two_resumes(seed, 3, true));

@@ -298,7 +298,14 @@ fn a_follower_in_a_later_term_rejoins_although_its_first_answers_are_lost() {
             ..Message::default()
         }));
         let (group, standing) = (crate::GroupId(0), Standing::Ready);
-        let envelope = Envelope { group, from_boot: 1, to_boot: 0, standing, body };
+        let envelope = Envelope {
+            group,
+            from_boot: 1,
+            to_boot: 0,
+            standing,
+            descent: Some(Default::default()),
+            body,
+        };
         cluster
             .network
             .start("stranger:1")

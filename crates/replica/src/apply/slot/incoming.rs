@@ -17,7 +17,7 @@ use super::Slot;
 use crate::apply::Job;
 use crate::apply::own_keys::{Manifest, Record};
 use crate::driver::Event;
-use crate::snapshot::{self, Arrival, Chunk, Delivery, Summary};
+use crate::snapshot::{self, Arrival, Chunk, Delivery};
 
 pub(super) enum Incoming {
     Nothing,
@@ -86,16 +86,15 @@ impl Slot {
                 return Ok(());
             }
         };
-        let Summary { applied, ranges, leaps, births } = summary;
-        let (manifest, mut batch) =
-            (Manifest { applied: applied.clone(), parcel, ranges }, Batch::new());
-        self.note_births(&births, &mut batch);
+        let (applied, ranges) = (summary.applied.clone(), summary.ranges.clone());
+        let (manifest, mut batch) = (Manifest { applied, parcel, ranges }, Batch::new());
+        self.note_births(&summary.births, &mut batch);
         self.own_keys.put_manifest(&manifest, &mut batch);
         _ = claim.send(());
         self.node.store.write(&batch)?;
         self.incoming = Incoming::Staged(manifest);
-        let group = self.group.clone();
-        self.node.after_flush(Event::Staged { group, from, term, applied, leaps, responder });
+        let (group, summary) = (self.group.clone(), Box::new(summary));
+        self.node.after_flush(Event::Staged { group, from, term, summary, responder });
         Ok(())
     }
 
@@ -167,6 +166,7 @@ impl Slot {
         self.write_without_staging(batch)?;
         self.group.written.store(self.applied.entry.index, Release);
         *self.group.leaps.lock() = self.own_keys.leaps(&*self.node.store)?;
+        self.pedigree = self.own_keys.pedigree(&*self.node.store, self.applied.entry)?;
         self.machine.load(self.applied.entry)?;
         self.seat();
         self.node.metrics.snapshots.increment();
