@@ -659,28 +659,35 @@ impl Cluster {
         match history {
             None => epoch == Epoch(0) || !self.0.is_doubtful.load(Acquire),
             Some(_) if epoch > self.newest() => false,
-            Some(theirs) => self.issue(epoch).history.is_none_or(|ours| ours == theirs),
+            Some(token::MIXED) => false,
+            Some(mark) => self.node().timeline.read().state().lineage.includes(epoch, mark),
         }
     }
 
     /// Waits until it is known which epoch has all that a token covers. `None` if its own does.
     ///
     /// A sequencer that has lost epochs uses their numbers again, and what they covered is hidden until
-    /// it has heard every shard. So a token of a lost epoch waits for that. A bare one cannot be told from
-    /// a new one, and waits only while some write is known to be hidden.
-    pub async fn redeem(&self, token: Token) -> Option<Epoch> {
+    /// it has heard every shard. So a token of a lost epoch waits for that, and is then refused, unless a
+    /// rebuild has made up for that epoch. A bare one cannot be told from a new one, and waits only while some
+    /// write is known to be hidden.
+    pub async fn redeem(&self, token: Token) -> Result<Option<Epoch>, TokenError> {
         if token.history.is_none() {
             if !self.vouches_for(token) {
                 self.outlast(|it| it.holds_writes).await;
             }
-            return None;
+            return Ok(None);
         }
         tokio::select! {
             biased;
             () = self.wait_epoch(token.epoch) => {}
             Ok(_) = self.confirmed() => {}
         }
-        if self.vouches_for(token) { None } else { Some(self.outlast(|it| it.is_doubtful).await) }
+        if self.vouches_for(token) {
+            return Ok(None);
+        }
+        let newest = self.outlast(|it| it.is_doubtful).await;
+        let is_good = token.history == Some(token::MIXED) || self.vouches_for(token);
+        is_good.then_some(Some(newest)).ok_or(TokenError::OtherHistory)
     }
 }
 

@@ -41,6 +41,8 @@ pub enum TokenError {
     Malformed,
     #[error("the token is from another cluster")]
     OtherCluster,
+    #[error("the cluster has not made it, or has gone back to before it")]
+    OtherHistory,
 }
 
 /// Why a node cannot start, or an operator's request was not carried out. The text says what to do.

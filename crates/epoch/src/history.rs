@@ -4,7 +4,8 @@
 //! even in the same Raft terms. So each of its leaders draws a random *mark*, which names the epochs
 //! that it makes, and each frame says which mark the epoch before it had.
 //!
-//! A sequencer that is rebuilt begins a new *era*, whose numbers are far beyond any that were used.
+//! A sequencer that is rebuilt begins a new *era*, whose numbers are far beyond any that were used. It keeps the
+//! marks of the epochs that it has made up for.
 //!
 //! Invariant: two states with the same epoch and the same mark are the same state.
 
@@ -31,9 +32,18 @@ impl Lineage {
         self.0.push_back((epoch, mark));
     }
 
-    /// `None` if the epoch is from before what is remembered.
+    /// `None` if the epoch is from before what is remembered, or of an earlier era.
     pub fn mark_at(&self, epoch: Epoch) -> Option<u64> {
-        self.0.iter().rfind(|(first, _)| *first <= epoch).map(|(_, mark)| *mark)
+        let era = self.0.back()?.0.next_era();
+        let reign = self.0.iter().rfind(|(first, _)| *first <= epoch);
+        reign.filter(|(first, _)| first.next_era() == era).map(|(_, mark)| *mark)
+    }
+
+    /// Whether an epoch whose mark [starts](crate::token) like this led to the latest, or a rebuild has made up for it.
+    pub fn includes(&self, epoch: Epoch, mark: u32) -> bool {
+        let ends = self.0.iter().skip(1).map(|(first, _)| *first).chain([Epoch(u64::MAX)]);
+        self.0.front().is_none_or(|(first, _)| epoch < *first)
+            || self.0.iter().zip(ends).any(|((_, it), end)| *it as u32 == mark && epoch < end)
     }
 }
 

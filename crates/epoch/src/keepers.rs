@@ -94,7 +94,7 @@ fn keepers(membership: &Membership, turn: usize) -> (Vec<NodeId>, usize) {
 }
 
 /// Whether some majority of the voters, of whom there are few, is a minority of every shard.
-fn is_exposed(membership: &Membership) -> bool {
+pub(crate) fn is_exposed(membership: &Membership) -> bool {
     let voters = &membership.sequencer().replicas;
     let mut majorities =
         (0_u32..1 << voters.len()).filter(|set| set.count_ones() as usize == voters.len() / 2 + 1);

@@ -113,15 +113,21 @@ impl State {
         Postmark { time: epoch.0, history: self.lineage.mark_at(epoch).unwrap_or_default() }
     }
 
-    /// Whether that is this state, or one in its past.
+    /// Whether that is this state, or one in its past, or of an era that it has left behind.
     pub fn descends_from(&self, Postmark { time, history }: Postmark) -> bool {
         time <= self.epoch.0 && self.lineage.mark_at(Epoch(time)).is_none_or(|it| it == history)
+    }
+
+    /// The same, but an earlier era counts only as far as this one was built from it.
+    pub fn continues(&self, postmark: Postmark) -> bool {
+        self.descends_from(postmark)
+            && self.lineage.includes(Epoch(postmark.time), postmark.history as u32)
     }
 
     /// Whether the last change of the other's schema is in this state's past.
     pub fn has_schema_of(&self, other: &State) -> bool {
         let changed = other.postmark_at(other.schema.epoch);
-        self.descends_from(changed) || self.schema.catalog == other.schema.catalog
+        self.continues(changed) || self.schema.catalog == other.schema.catalog
     }
 
     /// Whether a frame of the next epoch was made from this very state.

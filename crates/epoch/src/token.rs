@@ -16,11 +16,13 @@ pub struct Token {
     pub(crate) history: Option<u32>,
 }
 
+/// In place of a mark, in a token that stands for several whose histories are not yet known.
+pub(crate) const MIXED: u32 = 0;
+
 impl Token {
-    /// One that covers both. If they differ in history it is of neither, and so is taken for lost.
+    /// One that covers both. If they differ, it is good only once no shard is in doubt.
     pub fn merge(self, other: Token) -> Token {
-        let neither = mix(u64::from(self.history.max(other.history).unwrap_or(0)) + 1) as u32;
-        let history = if self.history == other.history { self.history } else { Some(neither) };
+        let history = if self.history == other.history { self.history } else { Some(MIXED) };
         Token { epoch: self.epoch.max(other.epoch), history }
     }
 }

@@ -22,8 +22,8 @@ use crate::state::State;
 use crate::{ClusterTime, Epoch, NodeId, Position, ShardId, Split, Transaction, TransactionId};
 
 /// Why a node stays out of the cluster, and what to do about it.
-pub const FORKED: &str = "this node knows of epochs that the sequencer has lost, and both have \
-    changed the catalog since. Nothing has been deleted; see \"Two histories\" in the runbook";
+pub const FORKED: &str = "this node knows of epochs that the sequencer has gone on without, \
+    and that changed the catalog. Nothing has been deleted; see \"Two histories\" in the runbook";
 
 /// Asks a node for its [`Testimony`].
 #[derive(Serialize, Deserialize)]
@@ -38,6 +38,8 @@ pub(crate) struct Testimony {
     pub clock: ClusterTime,
     /// Its replica of the sequencer has been whole ever since a leader last made sure of the log.
     pub is_sound: bool,
+    /// An operator has said that the disk of that replica is current.
+    pub is_trusted: bool,
     /// Its log is known to lack its last writes, so all that it says may be of an earlier time.
     pub is_short: bool,
     /// Where that replica's log ended at this boot. `None` if it knows of no members.
@@ -173,6 +175,7 @@ impl Witness {
             remembers: self.with_latest(node, State::postmark),
             clock: node.map(Local::clock).unwrap_or_default(),
             is_sound: self.is_sound.load(Relaxed),
+            is_trusted: self.replicas.is_trusted(crate::ids::SEQUENCER),
             is_short: self.replicas.is_short(),
             opened_at,
         }

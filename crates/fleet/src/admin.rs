@@ -23,7 +23,7 @@ use tributary_host::{Address, Host, Lane, Message, Request};
 use crate::charter::Charter;
 use crate::join::Boot;
 use crate::placement::may_hide_seats;
-use crate::resume::{Inquiry, Resume, complaints};
+use crate::resume::{Boots, Inquiry, Resume, complaints};
 use crate::{checking, placement, seats};
 
 /// A small cluster gets several shards for each node, so that it can grow before they split. Each
@@ -121,15 +121,15 @@ pub async fn split(host: &Host, peer: &Address, shard: ShardId) -> Result<ShardI
 
 /// Which nodes are missing, and what the others wait for. It changes nothing.
 pub async fn inquire(host: &Host, peer: &Address) -> Result<Inquiry, Refusal> {
-    call_to_resume(host, peer, false).await
+    call_to_resume(host, peer, Boots::new()).await
 }
 
-/// Has every running node take its disk for current, and go on with a majority of each group.
+/// Has every node that was running when the operator was `shown` an inquiry take its disk for current, and go on with a majority of each group.
 /// Returns once all of them are up and take clients, or the others have stopped making progress.
-pub async fn resume(host: &Host, peer: &Address) -> Result<Inquiry, Refusal> {
+pub async fn resume(host: &Host, peer: &Address, shown: &Inquiry) -> Result<Inquiry, Refusal> {
     let (mut waiting, mut changed) = (BTreeMap::new(), Instant::now());
     loop {
-        let inquiry = call_to_resume(host, peer, true).await?;
+        let inquiry = call_to_resume(host, peer, shown.boots.clone()).await?;
         if inquiry.waiting != waiting {
             (waiting, changed) = (inquiry.waiting.clone(), Instant::now());
         }
@@ -140,12 +140,8 @@ pub async fn resume(host: &Host, peer: &Address) -> Result<Inquiry, Refusal> {
     }
 }
 
-async fn call_to_resume(
-    host: &Host,
-    peer: &Address,
-    trusts_disks: bool,
-) -> Result<Inquiry, Refusal> {
-    let inquiry = host.call(peer, Resume { trusts_disks }, STEP_TIMEOUT / 6).await;
+async fn call_to_resume(host: &Host, peer: &Address, trusted: Boots) -> Result<Inquiry, Refusal> {
+    let inquiry = host.call(peer, Resume { trusted }, STEP_TIMEOUT / 6).await;
     inquiry.map_err(|error| Refusal(format!("no node answers at {peer}: {error}")))
 }
 

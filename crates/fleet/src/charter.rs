@@ -32,6 +32,13 @@ pub(crate) const GREETING_TIMEOUT: Duration = Duration::from_millis(500);
 const ROUNDS_PER_WARNING: u64 = 100;
 /// Bounds what is remembered of strangers. It is more than any cluster has nodes.
 const MAX_CALLERS: usize = 1 << 14;
+/// If so many blank stores were once members, then with an old first node as many disks are lost as a shard
+/// usually has. So they are taken to be new.
+const NEW_STORES: usize = 2;
+
+const NO_WITNESS: &str = "this node's disk says that it is the whole cluster, and its --join peers are \
+    blank, so they cannot tell whether that has grown since. Start its other nodes if it has. If it \
+    is growing now, run `tributary resume --disks-are-current`";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Charter {
@@ -106,8 +113,19 @@ struct Known {
     is_unconfirmed: bool,
     /// It serves all the same. See [`Solos`].
     is_solo: bool,
+    /// An operator has said that the disk is current.
+    is_trusted: bool,
+    /// It waits for that, since its only witnesses are blank.
+    lacks_witness: bool,
     /// A voter of the grown cluster from which this disk's history has parted.
     rival: Option<Address>,
+}
+
+impl Known {
+    /// A charter that may be from before the cluster grew is not passed on, or it would come back as testimony.
+    fn shown_standing(&self) -> Standing {
+        if self.is_unconfirmed && !self.is_solo { Standing::Unchecked } else { self.standing }
+    }
 }
 
 /// Holds the node's charter.
@@ -150,6 +168,8 @@ impl Registry {
         let known = Known {
             is_unconfirmed: charter.as_ref().is_some_and(|it| it.is_only(host.address())),
             is_solo: false,
+            is_trusted: false,
+            lacks_witness: false,
             rival: None,
             charter,
             standing,
@@ -198,6 +218,16 @@ impl Registry {
 
     pub fn is_solo(&self) -> bool {
         self.known.lock().is_solo
+    }
+
+    /// Takes an operator's word that the disk is current.
+    pub fn trust_disk(&self) {
+        self.known.lock().is_trusted = true;
+    }
+
+    /// Why the node waits for that word, if it does.
+    pub fn complaint(&self) -> Option<String> {
+        self.known.lock().lacks_witness.then(|| NO_WITNESS.into())
     }
 
     pub fn set_admitted(&self) {
@@ -249,7 +279,7 @@ impl Registry {
             zone: self.zone.clone(),
             role: self.role,
             charter: known.charter.clone(),
-            standing: known.standing,
+            standing: known.shown_standing(),
             acquaintances: acquaintances.cloned().collect(),
         }
     }
@@ -257,7 +287,8 @@ impl Registry {
     /// Sends the greeting at once. The future takes in the answer.
     pub fn greet(&self, peer: &Address, canvass: bool) -> impl Future<Output = Option<Greeting>> {
         let known = self.known.lock();
-        let charter = known.charter.clone().filter(|_| known.standing > Standing::Unchecked);
+        let charter =
+            known.charter.clone().filter(|_| known.shown_standing() > Standing::Unchecked);
         drop(known);
         let call = self.host.call(peer, Hello { charter, canvass }, GREETING_TIMEOUT);
         let seed = self.seeds.contains(peer).then(|| peer.clone());
@@ -310,6 +341,7 @@ impl Registry {
     /// Settles whether a disk that says that this node is the whole cluster may be used, and how.
     pub async fn confirm_solitude(self: &Arc<Self>) {
         self.ask_witnesses().await;
+        self.known.lock().lacks_witness = false;
         let names_another = self.names_another();
         if self.take_verdict(names_another) {
             // `give_way` is stopping the node.
@@ -352,28 +384,46 @@ impl Registry {
 
     /// If the disk says that this node is the sequencer's only voter, waits until every `--join`
     /// peer has answered, or one has said otherwise. The cluster may have grown since, and then one
-    /// of them was the first to join.
+    /// of them was the first to join. One that is blank may have forgotten that.
     async fn ask_witnesses(&self) {
-        let is_alone = || self.charter().is_some_and(|it| it.is_only(self.host.address()));
-        let mut silent = self.seeds.clone();
-        silent.retain(|seed| seed != self.host.address());
+        let me = self.host.address();
+        let mut heard = BTreeMap::<Address, Greeting>::new();
         for round in 0_u64.. {
-            if silent.is_empty() || !is_alone() || self.known.lock().rival.is_some() {
+            if self.charter().is_none_or(|it| !it.is_only(me)) || self.known.lock().rival.is_some()
+            {
                 return;
             }
-            if round % ROUNDS_PER_WARNING == 1 {
+            let is_silent = |it: &Address| it != me && !heard.contains_key(it);
+            let silent = Vec::from_iter(self.seeds.iter().filter(|it| is_silent(it)).cloned());
+            if silent.is_empty() && (self.known.lock().is_trusted || self.rule_out_growth(&heard)) {
+                return;
+            }
+            self.known.lock().lacks_witness = silent.is_empty();
+            if round % ROUNDS_PER_WARNING == 1 && !silent.is_empty() {
                 tracing::warn!(
                     ?silent,
                     "waiting for --join peers, which may know of a larger cluster"
                 );
+            } else if round % ROUNDS_PER_WARNING == ROUNDS_PER_WARNING / 10 && silent.is_empty() {
+                tracing::warn!("{NO_WITNESS}");
             }
-            let greetings = join_all(silent.iter().map(|seed| self.greet(seed, false)));
+            let asked =
+                BTreeSet::from_iter(self.callers().into_iter().filter(is_silent).chain(silent));
+            let greetings = join_all(asked.iter().map(|peer| self.greet(peer, false)));
             let (greetings, ()) = join(greetings, sleep(HEARTBEAT)).await;
             // One that is still checking its disk has a charter, but has not let us take it.
-            let told = |it: Greeting| it.standing > Standing::Unchecked;
-            let mut answers = greetings.into_iter();
-            silent.retain(|_| !answers.next().flatten().is_some_and(told));
+            let told = |it: &Greeting| it.standing > Standing::Unchecked || it.address == *me;
+            let answers = asked.into_iter().zip(greetings);
+            heard.extend(answers.filter_map(|(peer, it)| Some((peer, it.filter(told)?))));
         }
+    }
+
+    /// Given that none of these knows of a larger cluster.
+    fn rule_out_growth(&self, heard: &BTreeMap<Address, Greeting>) -> bool {
+        let is_blank = |it: &&Greeting| it.charter.is_none();
+        let stores = heard.values().filter(is_blank).filter(|it| it.role == NodeRole::Store);
+        !self.seeds.iter().filter_map(|seed| heard.get(seed)).any(|it| is_blank(&it))
+            || BTreeSet::from_iter(stores.map(|it| &it.address)).len() >= NEW_STORES
     }
 
     /// Makes the charter durable, and returns it.

@@ -3,11 +3,10 @@
 //! They wait because their own disks might be old. The operator says that they are not, which makes
 //! them ordinary Raft replicas. So nothing is assumed of the missing node, and it may come back.
 //!
-//! Invariant: the operator's word covers only replicas that are open when it arrives, and ends with
-//! their boot.
+//! Invariant: the operator's word covers only the boots that were running before it was given, and ends with them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -29,11 +28,33 @@ pub struct Inquiry {
     pub missing: Vec<Address>,
     /// Those that are not yet up, and what each of them waits for.
     pub waiting: BTreeMap<Address, Vec<String>>,
+    /// Of those that answered.
+    pub boots: Boots,
 }
+
+impl Inquiry {
+    /// A node that waits, and whose boot was not among those `shown`.
+    pub fn started_since(&self, shown: &Inquiry) -> Option<&Address> {
+        self.waiting.keys().find(|node| self.boots.get(*node) != shown.boots.get(*node))
+    }
+}
+
+/// Nodes, each with the random number of one of its boots.
+pub type Boots = BTreeMap<Address, u64>;
 
 #[derive(Serialize, Deserialize)]
 struct Inquire {
-    trusts_disks: bool,
+    /// The boot whose disk is current, by the operator's word.
+    trusted: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Account {
+    boot: u64,
+    /// `None` if the node is up, and takes clients.
+    awaited: Option<Vec<String>>,
+    /// If it is a voter of the sequencer that has yet to join: the nodes that wait to join through it.
+    callers: Vec<Address>,
 }
 
 impl Message for Inquire {
@@ -42,22 +63,26 @@ impl Message for Inquire {
 }
 
 impl Request for Inquire {
-    /// `None` if the node is up, and takes clients.
-    type Response = Option<Vec<String>>;
+    type Response = Account;
 }
 
 pub(crate) fn serve(boot: &Arc<Boot>) {
-    let this = boot.clone();
-    boot.host.on_request(move |_, Inquire { trusts_disks }, responder| {
-        if trusts_disks {
+    let (this, number) = (boot.clone(), OnceLock::new());
+    boot.host.on_request(move |_, Inquire { trusted }, responder| {
+        let boot = *number.get_or_init(|| this.host.random());
+        if trusted == Some(boot) {
+            this.registry.trust_disk();
             this.replicas.trust_disk();
         }
-        responder.reply(awaited(&this));
+        let sequencer = this.entrance.sequencer();
+        let is_stuck = this.entrance.cluster().is_none() && sequencer.replica().is_some();
+        let callers = if is_stuck { this.registry.callers() } else { Vec::new() };
+        responder.reply(Account { boot, awaited: awaited(&this), callers });
     });
     let this = boot.clone();
-    boot.host.on_request(move |_, Resume { trusts_disks }, responder| {
+    boot.host.on_request(move |_, Resume { trusted }, responder| {
         let boot = this.clone();
-        this.host.spawn(async move { responder.reply(canvass(&boot, trusts_disks).await) });
+        this.host.spawn(async move { responder.reply(canvass(&boot, &trusted).await) });
     });
 }
 
@@ -99,8 +124,13 @@ pub(crate) fn complaints(boot: &Boot) -> Vec<String> {
     let line =
         |(obstacle, groups): (Obstacle, Vec<_>)| format!("{}: {obstacle}", groups.join(", "));
     let inquest = boot.entrance.sequencer().complaint();
-    let inquest = inquest.map(|why| format!("the sequencer has lost the end of its log: {why}"));
-    groups.into_iter().map(line).chain(inquest).chain(boot.rebuff.lock().clone()).collect()
+    groups
+        .into_iter()
+        .map(line)
+        .chain(inquest)
+        .chain(boot.registry.complaint())
+        .chain(boot.rebuff.lock().clone())
+        .collect()
 }
 
 fn name(group: GroupId) -> String {
@@ -110,19 +140,25 @@ fn name(group: GroupId) -> String {
     }
 }
 
-/// Asks every node that this one knows of. Until it has joined, that is the sequencer's voters.
-async fn canvass(boot: &Boot, trusts_disks: bool) -> Inquiry {
-    let mut nodes = BTreeSet::from([boot.host.address().clone()]);
-    nodes.extend(boot.registry.charter().into_iter().flat_map(|charter| charter.voters));
-    if let Some(cluster) = boot.entrance.cluster() {
-        nodes.extend(cluster.membership().nodes_with_disks().map(|member| member.address.clone()));
-    }
-    let calls = nodes.iter().map(|node| boot.host.call(node, Inquire { trusts_disks }, TIMEOUT));
-    let (answers, mut inquiry) = (join_all(calls).await, Inquiry::default());
-    for (node, answer) in nodes.into_iter().zip(answers) {
-        match answer {
-            Ok(complaints) => inquiry.waiting.extend(complaints.map(|it| (node, it))),
-            Err(_) => inquiry.missing.push(node),
+/// Asks every node that this one knows of, and any other that is trying to join.
+async fn canvass(boot: &Boot, trusted: &Boots) -> Inquiry {
+    let mut known = BTreeSet::from([boot.host.address().clone()]);
+    known.extend(boot.registry.charter().into_iter().flat_map(|charter| charter.voters));
+    known.extend(boot.entrance.sequencer().known_nodes());
+    let (mut asked, mut inquiry) = (known.clone(), Inquiry::default());
+    let mut next = Vec::from_iter(known.iter().cloned());
+    while !next.is_empty() {
+        let nodes = std::mem::take(&mut next);
+        let ask = |it| boot.host.call(it, Inquire { trusted: trusted.get(it).copied() }, TIMEOUT);
+        let answers = join_all(nodes.iter().map(ask)).await;
+        for (node, answer) in nodes.into_iter().zip(answers) {
+            let Ok(Account { boot, awaited, callers }) = answer else {
+                inquiry.missing.extend(known.take(&node));
+                continue;
+            };
+            inquiry.waiting.extend(awaited.map(|it| (node.clone(), it)));
+            inquiry.boots.insert(node, boot);
+            next.extend(callers.into_iter().filter(|it| asked.insert(it.clone())));
         }
     }
     let voters = boot.registry.charter().map(|charter| charter.voters).unwrap_or_default();
@@ -142,7 +178,7 @@ async fn canvass(boot: &Boot, trusts_disks: bool) -> Inquiry {
 /// An operator's call for [`canvass`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Resume {
-    pub trusts_disks: bool,
+    pub trusted: Boots,
 }
 
 impl Message for Resume {

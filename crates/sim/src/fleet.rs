@@ -13,7 +13,7 @@ use tributary_fleet::{Init, Inquiry};
 use tributary_host::{Address, Host};
 use tributary_host::{Bug, memory::Network};
 use tributary_node::{Config, Node};
-use tributary_replica::{MemoryLog, Replicas};
+use tributary_replica::{GroupId, Log, MemoryLog, Replicas};
 use tributary_store::{Error, MemoryStore};
 
 use crate::{Connection, Verdict};
@@ -84,6 +84,11 @@ impl Disk {
         let text: String =
             lost.map(|(_, file)| String::from_utf8_lossy(&file).into_owned()).collect();
         text.lines().map(String::from).collect()
+    }
+
+    pub fn has_log_of(&self, group: GroupId) -> bool {
+        let state = tributary_replica::stored::LogState::read(&self.log, group);
+        self.log.state(group).is_some() && state.is_ok_and(|it| !it.removed)
     }
 
     /// A copy of what is synced.
@@ -182,6 +187,8 @@ impl Fleet {
         if index == 1 && self.layout.nodes == 1 && self.network.is_running(&self.address(0)) {
             self.kill(0);
             self.boot(0);
+            let nodes = [self.address(0), self.address(1)];
+            self.operator.spawn(confirm_growth(self.operator.clone(), nodes));
         }
         index
     }
@@ -268,9 +275,18 @@ impl Fleet {
         self.kill(index);
     }
 
-    /// The operator's `tributary resume --disks-are-current`, through one machine.
+    /// The operator's `tributary resume --disks-are-current`, through one machine. It is run again if it says to.
     pub async fn resume_service(&self, index: usize) -> Verdict<Inquiry> {
-        tributary_fleet::resume(&self.operator, &self.address(index)).await.map_err(|it| it.0)
+        // A machine that has just been booted is not yet in touch with the others, and would be missing.
+        sleep(5 * POLL).await;
+        let peer = self.address(index);
+        loop {
+            let shown = tributary_fleet::inquire(&self.operator, &peer).await.map_err(|it| it.0)?;
+            let outcome = tributary_fleet::resume(&self.operator, &peer, &shown).await;
+            if !outcome.as_ref().is_ok_and(|it| it.started_since(&shown).is_some()) {
+                return outcome.map_err(|it| it.0);
+            }
+        }
     }
 
     pub fn cut_power(&self, index: usize) {
@@ -388,6 +404,18 @@ impl Fleet {
             }
         }
         Ok(())
+    }
+}
+
+/// Gives the first node the operator's word whenever it asks for that, until the second has joined.
+async fn confirm_growth(operator: Host, [first, second]: [Address; 2]) {
+    while tributary_fleet::status(&operator, &second).await.is_err() {
+        sleep(10 * POLL).await;
+        let Ok(mut shown) = tributary_fleet::inquire(&operator, &first).await else { continue };
+        if shown.waiting.get(&first).is_some_and(|why| why.concat().contains("growing now")) {
+            shown.boots.retain(|node, _| *node == first);
+            _ = timeout(10 * POLL, tributary_fleet::resume(&operator, &first, &shown)).await;
+        }
     }
 }
 

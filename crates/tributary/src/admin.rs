@@ -164,8 +164,13 @@ impl Resume {
         if !inquiry.waiting.is_empty() {
             println!("\n{ASSUMPTION}\n");
             ensure!(self.disks_are_current, "if that is so, add --disks-are-current");
-            let outcome = tributary_fleet::resume(&host, peer).await?;
+            let outcome = tributary_fleet::resume(&host, peer, &inquiry).await?;
             print_inquiry(&outcome);
+            if let Some(node) = outcome.started_since(&inquiry) {
+                anyhow::bail!(
+                    "{node} has started since. If its disk is current too, run this again"
+                );
+            }
             ensure!(outcome.waiting.is_empty(), "some nodes are not up yet; see the runbook");
         }
         println!("every running node is up");
@@ -173,7 +178,7 @@ impl Resume {
     }
 }
 
-fn print_inquiry(Inquiry { missing, waiting }: &Inquiry) {
+fn print_inquiry(Inquiry { missing, waiting, .. }: &Inquiry) {
     missing.iter().for_each(|node| println!("{node} does not answer"));
     for (node, complaints) in waiting {
         println!("{node} is not up");

@@ -150,9 +150,9 @@ impl Up {
         let dir = &self.dir.canonicalize()?;
         let mut manifest = self.plan(dir)?;
         // A cluster of one admits only nodes that its --join names, so it needs the new list.
-        if let Some(old) = Manifest::read(dir)?.filter(|old| old.nodes.len() == 1)
-            && manifest.nodes.len() > 1
-        {
+        let lone =
+            Manifest::read(dir)?.filter(|old| old.nodes.len() == 1 && manifest.nodes.len() > 1);
+        if let Some(old) = &lone {
             stop(&old.nodes).await?;
         }
         let certs_dir = self.certs_dir(dir);
@@ -176,7 +176,7 @@ impl Up {
             biased;
             failure = started.first_exit() => return failure,
             _ = tokio::signal::ctrl_c() => bail!("interrupted"),
-            served = timeout(START_PATIENCE, self.await_service(&mut manifest, certs_dir.clone())) => {
+            served = timeout(START_PATIENCE, self.await_service(&mut manifest, certs_dir.clone(), lone.is_some())) => {
                 served.with_context(|| format!("the nodes did not come up; their logs are in {}", dir.display()))??;
             }
         }
@@ -317,6 +317,7 @@ impl Up {
         &self,
         manifest: &mut Manifest,
         certs_dir: Option<PathBuf>,
+        was_alone: bool,
     ) -> Result<()> {
         for node in &manifest.nodes {
             node.await_ok("/healthz").await;
@@ -325,8 +326,18 @@ impl Up {
         let nodes = manifest.nodes.iter().filter(|node| !node.is_cache).count();
         let layout =
             if self.follow.is_some() { self.layout.for_following(nodes) } else { self.layout };
-        layout.init(&peer, nodes, |_| {}).await?;
         let host = peer.host().await?;
+        if was_alone {
+            // The manifest knows what the blank nodes cannot: that the cluster has not grown before.
+            let shown = loop {
+                match tributary_fleet::inquire(&host, &peer.peer).await {
+                    Ok(shown) => break shown,
+                    Err(_) => sleep(POLL).await,
+                }
+            };
+            tributary_fleet::resume(&host, &peer.peer, &shown).await?;
+        }
+        layout.init(&peer, nodes, |_| {}).await?;
         for node in &mut manifest.nodes {
             node.await_ok("/readyz").await;
             node.id = tributary_fleet::status(&host, &node.peer.to_string().into()).await?.node.0;

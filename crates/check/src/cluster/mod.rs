@@ -387,8 +387,14 @@ impl Cluster {
         async move { output(command.args(["--shard", &shard.to_string()])).await.map(drop) }
     }
 
+    /// Runs it again if it says to, since a node was still opening its disk.
     pub async fn resume(&self, through: usize) -> Result<()> {
-        output(self.config.tool("resume", through).arg("--disks-are-current")).await.map(drop)
+        loop {
+            match output(self.config.tool("resume", through).arg("--disks-are-current")).await {
+                Err(error) if error.to_string().contains("has started since") => {}
+                outcome => return outcome.map(drop),
+            }
+        }
     }
 
     pub async fn drain(&self, node: usize) -> Result<()> {

@@ -13,8 +13,10 @@
 //! If most voters know that their logs have lost their ends, it goes on only with a majority of every
 //! shard whose logs have not. Otherwise nobody may know of the last acknowledged writes.
 //!
-//! It cannot wait for a node that is down, so one that comes later is heard then. Meanwhile it
-//! decides no transaction that such a node may know the outcome of ([`super::doubt`]).
+//! Silence and a blank disk prove nothing, so it waits for a majority of every shard, unless an operator says
+//! that most voters' disks are current. A node that comes later is heard then. Meanwhile it decides no
+//! transaction that such a node may know the outcome of ([`super::doubt`]). But once the ledger has gone on,
+//! a state of another history replaces it only if that takes nothing away.
 //!
 //! Invariant: no node is admitted, and no request of its is taken, unless all that it knows of is in
 //! the ledger's past.
@@ -25,12 +27,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
-use tokio::time::{Instant, sleep};
 use tributary_host::{Address, Host};
 
 use super::command::Rebuilt;
 use super::rebuild::{self, Evidence};
-use crate::relay::HEARTBEAT;
+use crate::keepers::is_exposed;
 use crate::state::State;
 use crate::witness::{Audit, Findings, Recall, Recollect, Testify, Testimony};
 use crate::{
@@ -41,8 +42,6 @@ use crate::{
 const TESTIMONY_TIMEOUT: Duration = Duration::from_millis(500);
 /// Writes wait meanwhile, and a voter that is slower only makes the leader ask all nodes.
 const SOUNDNESS_TIMEOUT: Duration = Duration::from_millis(100);
-/// How long a majority of every shard is waited for. Nodes that start together are all up by then.
-const PATIENCE: Duration = Duration::from_secs(3);
 /// For a state, or for an entry of a shard's log.
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -70,9 +69,13 @@ pub(super) struct Inquest<'a> {
     /// The ledger has decided every transaction whose deadline is before this.
     pub decided_until: ClusterTime,
     pub aborted: BTreeSet<TransactionId>,
+    /// The shards that are in [doubt](super::doubt).
+    pub unheard: Vec<ShardId>,
     pub accepts_loss: bool,
     /// An earlier look has found a loss. That stands even if its witness has since died.
     pub has_lost: bool,
+    /// This leader has made epochs, so it has had its witnesses.
+    pub has_gone_on: bool,
 }
 
 pub(super) enum Verdict {
@@ -91,6 +94,8 @@ pub(super) enum Verdict {
         testimonies: Testimonies,
         is_proven: bool,
     },
+    /// It cannot tell without some of these nodes.
+    Unheard(BTreeSet<Address>),
     /// Nothing can be done for now, and why.
     Stopped(String),
 }
@@ -132,19 +137,47 @@ impl Inquest<'_> {
 
     /// The ledger may move on meanwhile, so the testimonies are held against a later look at it.
     pub async fn judge(open: impl Fn() -> Self) -> Verdict {
-        let deadline = Instant::now() + PATIENCE;
-        loop {
-            let (testimonies, latest) = open().canvass().await;
-            let this = open();
-            let latest = latest.filter(|latest| !this.state.descends_from(latest.postmark()));
-            let membership = &latest.as_ref().unwrap_or(&this.state).membership;
-            let has_answered = |node: &Address| testimonies.contains_key(node);
-            let is_heard = |shard| has_majority(membership, shard, has_answered);
-            if membership.shards().all(is_heard) || Instant::now() >= deadline {
-                return this.weigh(testimonies, latest);
-            }
-            sleep(HEARTBEAT).await;
+        let (testimonies, latest) = open().canvass().await;
+        let this = open();
+        let latest = latest.filter(|latest| !this.state.descends_from(latest.postmark()));
+        let awaited =
+            this.awaited(&latest.as_ref().unwrap_or(&this.state).membership, &testimonies);
+        let is_excused = this.has_gone_on
+            || this.are_most_voters(&testimonies, |it| it.is_sound || it.is_trusted);
+        match awaited.is_empty() || is_excused {
+            true => this.weigh(testimonies, latest),
+            false => Verdict::Unheard(awaited),
         }
+    }
+
+    /// The silent nodes without which nobody may know of the last change of the catalog.
+    ///
+    /// That was given to a majority of [some shard](crate::keepers), and to any other node that was running. So a
+    /// majority of each must answer. If most voters have restarted, a blank disk is no part of that majority. If
+    /// they can go back within what is promised, some shard must also be complete, since one of a majority may be
+    /// old, and the other have been down.
+    fn awaited(&self, membership: &Membership, testimonies: &Testimonies) -> BTreeSet<Address> {
+        let have_restarted = self.are_most_voters(testimonies, |it| !it.is_sound);
+        let silent = |shard: &ShardInfo| {
+            let nodes = shard.replication.replicas.iter().filter_map(|id| membership.address(*id));
+            Vec::from_iter(nodes.filter(|it| !testimonies.contains_key(*it)).cloned())
+        };
+        let is_witnessed = |shard: &ShardInfo| {
+            // Until a shard has had a leader, its nodes may have had nothing to remember.
+            let may_be_blank = !have_restarted || shard.replication.term == 0;
+            let is_witness = |it: &Testimony| it.remembers.is_some() || may_be_blank;
+            has_majority(membership, shard, |node| testimonies.get(node).is_some_and(is_witness))
+        };
+        let needs_one_complete = have_restarted
+            && membership.shards().all(|it| !silent(it).is_empty())
+            && is_exposed(membership);
+        let unwitnessed = membership.shards().filter(|it| needs_one_complete || !is_witnessed(it));
+        unwitnessed.flat_map(silent).collect()
+    }
+
+    fn are_most_voters(&self, testimonies: &Testimonies, is_so: fn(&Testimony) -> bool) -> bool {
+        let voters = self.voters.iter().filter_map(|voter| testimonies.get(voter));
+        2 * voters.filter(|it| is_so(it)).count() > self.voters.len()
     }
 
     /// Also returns the latest state that is not in the ledger's past, if a node has one.
@@ -188,14 +221,12 @@ impl Inquest<'_> {
                 return Verdict::Stopped("waiting for a node to send its state".into());
             }
             None if !is_proven && !self.have_disks_gone_back(&testimonies) => {
-                let is_sound = |it: &&Address| testimonies.get(*it).is_some_and(|it| it.is_sound);
-                let is_certain =
-                    2 * self.voters.iter().filter(is_sound).count() > self.voters.len();
+                let is_certain = self.are_most_voters(&testimonies, |it| it.is_sound);
                 return Verdict::Whole { outvoted: dissenters, is_certain };
             }
             None => (self.state.clone(), None),
             Some(latest) if self.is_untold(&latest, &testimonies) => (latest, None),
-            Some(latest) => match self.reconcile(latest) {
+            Some(latest) => match self.reconcile(latest, &dissenters) {
                 Some((basis, rival)) => (basis, Some(rival)),
                 None => return self.conflict(dissenters),
             },
@@ -227,22 +258,28 @@ impl Inquest<'_> {
     /// gone. What they did or decided counts for nothing.
     fn is_untold(&self, latest: &State, testimonies: &Testimonies) -> bool {
         let mut postmarks = testimonies.values().flat_map(Testimony::postmarks);
-        let voters = self.voters.iter().filter(|voter| testimonies.contains_key(*voter));
-        2 * voters.count() > self.voters.len()
-            && !latest.descends_from(self.state.postmark())
-            && postmarks.all(|it| latest.descends_from(it) || !self.state.descends_from(it))
+        self.are_most_voters(testimonies, |_| true)
+            && !latest.continues(self.state.postmark())
+            && postmarks.all(|it| latest.continues(it) || !self.state.descends_from(it))
     }
 
     /// The ledger's state and a witness's: first the one whose catalog has all that the other's has.
-    fn reconcile(&self, latest: State) -> Option<(State, State)> {
+    fn reconcile(&self, latest: State, dissenters: &BTreeSet<Address>) -> Option<(State, State)> {
         let version = |state: &State| state.schema.catalog.version;
-        let is_latest_better = if latest.descends_from(self.state.postmark()) {
+        // Either side may then have acknowledged rows.
+        let is_contested = self.hold_a_shard(dissenters);
+        let is_latest_better = if latest.continues(self.state.postmark()) {
             true
-        } else if self.state.has_schema_of(&latest) {
+        } else if self.state.has_schema_of(&latest)
+            && (!is_contested || has_room_for(&self.state, &latest))
+        {
             false
-        } else if latest.has_schema_of(&self.state) {
+        } else if latest.has_schema_of(&self.state)
+            && has_room_for(&latest, &self.state)
+            && (is_contested || self.are_awaited(dissenters))
+        {
             true
-        } else if self.accepts_loss {
+        } else if self.accepts_loss && is_contested {
             version(&latest) >= version(&self.state)
         } else {
             return None;
@@ -253,17 +290,29 @@ impl Inquest<'_> {
         })
     }
 
+    /// Whether these are a majority of some shard.
+    fn hold_a_shard(&self, nodes: &BTreeSet<Address>) -> bool {
+        let membership = &self.state.membership;
+        membership.shards().any(|shard| has_majority(membership, shard, |it| nodes.contains(it)))
+    }
+
+    /// Whether one of these has a replica of a shard that has not gone on without it.
+    fn are_awaited(&self, nodes: &BTreeSet<Address>) -> bool {
+        let membership = &self.state.membership;
+        let shards = self.unheard.iter().filter_map(|id| membership.shard(*id));
+        let mut replicas = shards.flat_map(|it| &it.replication.replicas);
+        replicas.any(|id| membership.address(*id).is_some_and(|it| nodes.contains(it)))
+    }
+
     /// A minority of every shard cannot stop the rest.
     fn conflict(&self, dissenters: BTreeSet<Address>) -> Verdict {
-        let membership = &self.state.membership;
-        let dissents = |node: &Address| dissenters.contains(node);
-        if !membership.shards().any(|shard| has_majority(membership, shard, dissents)) {
+        if !self.hold_a_shard(&dissenters) {
             return Verdict::Whole { outvoted: dissenters, is_certain: false };
         }
         let nodes: Vec<_> = dissenters.iter().map(Address::as_str).collect();
         Verdict::Stopped(format!(
-            "{} know of epochs that the sequencer has lost, and both sides have changed the catalog \
-             since. Nothing has been deleted; see \"Two histories\" in the runbook",
+            "{} know of epochs that the sequencer has gone on without, and the two catalogs \
+             differ. Nothing has been deleted; see \"Two histories\" in the runbook",
             nodes.join(", ")
         ))
     }
@@ -276,7 +325,14 @@ impl Inquest<'_> {
         let aborted = self.find_aborted(&basis.membership, doubts.keys().copied()).await;
         let outcomes = self.audit(&basis, doubts.into_values().collect()).await?;
         let times = testimonies.values().flat_map(Testimony::postmarks).map(|it| it.time);
+        // Shards that went on without a node, or on an operator's word, may lack what it knows of.
+        let are_shards_whole = !self.accepts_loss
+            && !testimonies.values().any(|it| it.is_trusted)
+            && !(self.has_gone_on && self.unheard.is_empty());
+        let is_kin = |it: &&Testimony| it.remembers.is_none_or(|it| basis.continues(it));
+        let heard = testimonies.values().filter(is_kin).flat_map(Testimony::postmarks);
         let evidence = Evidence {
+            made_up_for: are_shards_whole.then(|| heard.collect()),
             reached: times.fold(self.state.epoch.0, u64::max),
             logged_clock: self.decided_until,
             heard_clock: testimonies.values().map(|it| it.clock).fold(self.clock, Ord::max),
@@ -368,6 +424,13 @@ fn are_witnessed(membership: &Membership, testimonies: &Testimonies) -> bool {
     let remembers = |node: &Address| testimonies.get(node).is_some_and(|it| it.remembers.is_some());
     membership.shards().len() > 0
         && membership.shards().all(|shard| has_majority(membership, shard, remembers))
+}
+
+/// Whether every row that was written under `other` has its table and its shard in `state`.
+fn has_room_for(state: &State, other: &State) -> bool {
+    let tables = &state.schema.catalog.tables;
+    other.schema.catalog.tables.iter().all(|(id, table)| tables.get(id) == Some(table))
+        && other.shards.keys().eq(state.shards.keys())
 }
 
 fn has_majority(

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tributary_replica::Postmark;
 use tributary_schema::{Catalog, Delta, LEASED, Sequence, SourceId};
 
 use super::command::{CLOCK_LEASE, Rebuilt};
@@ -51,6 +52,9 @@ pub(super) struct Evidence {
     /// Those that the ledger, or the node that began them, knows to have been aborted.
     pub aborted: BTreeSet<TransactionId>,
     pub accepts_loss: bool,
+    /// What the witnesses of the basis's history have heard of. `None` if the shards may lack what the epochs
+    /// after the basis covered.
+    pub made_up_for: Option<Vec<Postmark>>,
 }
 
 /// Adds to `basis` what a state of another history has given out or decided.
@@ -64,7 +68,7 @@ pub(super) fn absorb(basis: &mut State, other: &State) {
 /// Fails, with a reason for the operator, if the shards know of more than can be made up for.
 pub(super) fn plan(basis: State, evidence: &Evidence, mark: u64) -> Result<Rebuilt, String> {
     let epoch = Epoch(evidence.reached.max(basis.epoch.0)).next_era();
-    let mut lineage = Lineage::default();
+    let mut lineage = lineage_of(&basis, evidence);
     lineage.begin(epoch, mark);
     let mut state = State { epoch, horizon: epoch, lineage: Arc::new(lineage), ..basis.clone() };
     // A lost epoch may have replaced any of them.
@@ -100,6 +104,20 @@ pub(super) fn plan(basis: State, evidence: &Evidence, mark: u64) -> Result<Rebui
     let clock = floors.fold(evidence.logged_clock.max(evidence.heard_clock), ClusterTime::max);
     let (clock, guesses) = (clock + 2 * CLOCK_LEASE, guesses.into_values().collect());
     Ok(Rebuilt { state, clock, shared: evidence.shared, guesses })
+}
+
+/// The marks whose tokens are still good. The last one's leader may have made more epochs than anyone knows of.
+fn lineage_of(basis: &State, evidence: &Evidence) -> Lineage {
+    let mut lineage = Lineage::clone(&basis.lineage);
+    let end = [Postmark { time: basis.epoch.next().0, history: 0 }];
+    let heard = evidence.made_up_for.as_deref().unwrap_or(&end);
+    let later = BTreeMap::from_iter(heard.iter().map(|it| (Epoch(it.time), it.history)));
+    for (&epoch, &mark) in later.range(basis.epoch.next()..) {
+        if lineage.mark_at(epoch) != Some(mark) {
+            lineage.begin(epoch, mark);
+        }
+    }
+    lineage
 }
 
 fn spare_numbers(catalog: &Catalog, sequence: &Sequence, drawn: u64) -> u64 {

@@ -164,6 +164,8 @@ pub struct Sequencer {
     /// No later epoch is given out. An election commits whatever ends the winner's log, and only
     /// its inquest shows whether that is of the cluster's history.
     vetted: Arc<AtomicU64>,
+    /// The last term in which it has made epochs.
+    led_term: AtomicU64,
     ruling: Mutex<Ruling>,
     /// A node has asked for something that knows of epochs which the ledger lacks.
     dissent: Notify,
@@ -188,6 +190,7 @@ impl Sequencer {
             leases: Mutex::new(Register::new(host.clone())),
             applied: Arc::default(),
             vetted: Arc::default(),
+            led_term: AtomicU64::new(u64::MAX),
             ruling: Mutex::default(),
             dissent: Notify::new(),
             strangers: Mutex::default(),
@@ -250,6 +253,14 @@ impl Sequencer {
     /// Why the sequencer makes no epochs although this replica leads it.
     pub fn complaint(&self) -> Option<String> {
         self.ruling.lock().complaint.clone()
+    }
+
+    /// The nodes with disks, by the latest state that this one has in memory or on its own disk.
+    pub fn known_nodes(&self) -> Vec<Address> {
+        let remembered = self.witness.recall(self.node().as_deref());
+        let logged = self.ledger.lock().state().clone();
+        let state = remembered.filter(|it| it.epoch > logged.epoch).unwrap_or(logged);
+        state.membership.nodes_with_disks().map(|member| member.address.clone()).collect()
     }
 
     pub(crate) fn attach(&self, node: Arc<dyn Local>) {
@@ -412,7 +423,7 @@ impl Sequencer {
     }
 
     fn inquest(&self, group: &Group<SequencerMachine>) -> Inquest<'_> {
-        let mut voters = group.status().voters;
+        let Status { mut voters, term, .. } = group.status();
         if voters.is_empty() {
             voters = self.policy.voters();
         }
@@ -433,8 +444,10 @@ impl Sequencer {
             clock,
             decided_until,
             aborted,
+            unheard: ledger.doubt().shards(),
             accepts_loss,
             has_lost,
+            has_gone_on: self.led_term.load(Relaxed) == term,
         }
     }
 
@@ -461,6 +474,7 @@ impl Sequencer {
                 sleep(HEARTBEAT).await;
             }
         }
+        self.led_term.store(term, Relaxed);
         let mut origin = None;
         loop {
             self.vetted.store(self.ledger.lock().state().epoch.0, Relaxed);
@@ -524,13 +538,19 @@ impl Sequencer {
     /// Returns whether it is certain that the ledger now lacks no decision.
     async fn make_whole(&self, group: &Group<SequencerMachine>, term: u64) -> bool {
         let began = Instant::now();
+        let lost = |why: &str| format!("the sequencer has lost the end of its log: {why}");
         loop {
             let complaint = match Inquest::judge(|| self.inquest(group)).await {
                 Verdict::Whole { outvoted, is_certain } => {
                     *self.ruling.lock() = Ruling { outvoted, ..Ruling::default() };
                     return is_certain;
                 }
-                Verdict::Stopped(why) => why,
+                Verdict::Unheard(nodes) => format!(
+                    "the sequencer has restarted, and is waiting to hear from {}, which may know of \
+                     more than its disks do; bring them back, or see `tributary resume`",
+                    Vec::from_iter(nodes.iter().map(Address::as_str)).join(" and ")
+                ),
+                Verdict::Stopped(why) => lost(&why),
                 Verdict::Lost { base, mut basis, rival, testimonies, is_proven } => {
                     self.ruling.lock().basis = Some(basis.clone());
                     rival.iter().for_each(|rival| absorb(&mut basis, rival));
@@ -543,8 +563,8 @@ impl Sequencer {
                             return true;
                         }
                         Err(_) if !is_proven && began.elapsed() > SUSPICION_PATIENCE => break,
-                        Ok(_) => "it is being rebuilt".into(),
-                        Err(why) => why,
+                        Ok(_) => lost("it is being rebuilt"),
+                        Err(why) => lost(&why),
                     }
                 }
             };
@@ -552,7 +572,7 @@ impl Sequencer {
             if began.elapsed() > 20 * HEARTBEAT {
                 let earlier = self.ruling.lock().complaint.replace(complaint.clone());
                 if earlier.as_ref() != Some(&complaint) {
-                    tracing::error!("the sequencer has lost the end of its log: {complaint}");
+                    tracing::error!("{complaint}");
                 }
             }
             sleep(2 * HEARTBEAT).await;

@@ -145,8 +145,29 @@ async fn a_cluster_of_one_restarts_alone_or_once_its_join_peers_know_no_better()
     harness.start(1, disk);
     sleep(millis(5000)).await;
     harness.start(2, Disk::default());
+    sleep(millis(30_000)).await;
+    assert!(harness.joined(1).is_none(), "a blank disk was taken for a witness");
+    let shown = inquire(&harness.operator, &address(1)).await.unwrap();
+    assert!(shown.waiting[&address(1)].concat().contains("tributary resume"), "{shown:?}");
+    resume(&harness.operator, &address(1), &shown).await.unwrap();
     harness.all_up().await;
     assert!(within(5000, harness.write(2, 1, 2)).await > written);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_first_disk_and_an_empty_second_are_no_cluster_of_their_own() {
+    let (mut harness, old) = grown_from_one().await;
+    harness.network.isolate(&address(3));
+    for (node, disk) in [(2, Disk::default()), (1, old)].map(|it| (harness.kill(it.0), it).1) {
+        harness.start(node, disk);
+    }
+    sleep(millis(30_000)).await;
+    assert!(harness.joined(1).is_none() && harness.joined(2).is_none());
+
+    // The second must not have learnt the old charter from the first, and give that as its own.
+    harness.name_in_join(2);
+    sleep(millis(30_000)).await;
+    assert!(harness.joined(1).is_none());
 }
 
 /// Grows a cluster of one that has restarted by itself. Returns a disk from before the growth.

@@ -114,9 +114,12 @@ async fn a_cluster_grows_from_one_node_and_outlives_it() {
     let mut harness = Harness::up(1, 1, Config::default()).await;
     let written = harness.write(1, 1, 1).await;
     assert!(drain(&harness.operator, &address(1), NodeId(1)).await.is_err());
+    harness.start(2, Disk::default());
+    sleep(millis(1000)).await;
     harness.name_in_join(2);
+    harness.all_up().await;
     harness.config.join = vec![address(1)];
-    for node in 2..=4 {
+    for node in 3..=4 {
         harness.start(node, Disk::default());
         harness.all_up().await;
     }

@@ -3,16 +3,19 @@
 //! Invariant: whatever the client has been told is visible at `epoch`. Nothing is read until this
 //! node holds that.
 
-use tributary_epoch::{Cluster, Epoch, Token};
+use tributary_epoch::{Cluster, Epoch, Token, TokenError};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::settings::TOKEN;
 
+/// Further ones are merged into one.
+const MOST_CLAIMS: usize = 64;
+
 #[derive(Default)]
 pub struct Progress {
     epoch: Epoch,
-    /// A token that has raised `epoch`, and that this node cannot yet vouch for.
-    claim: Option<Token>,
+    /// The tokens that have raised `epoch`, and that this node cannot yet vouch for.
+    claims: Vec<Token>,
 }
 
 impl Progress {
@@ -27,32 +30,39 @@ impl Progress {
     pub fn merge(&mut self, cluster: &Cluster, token: Token) {
         self.raise(token.epoch);
         if !cluster.vouches_for(token) {
-            self.claim = Some(self.claim.map_or(token, |claim| claim.merge(token)));
+            let is_full = self.claims.len() == MOST_CLAIMS;
+            let last = self.claims.pop_if(|_| is_full);
+            self.claims.push(last.map_or(token, |last| last.merge(token)));
         }
     }
 
     /// A claim keeps its history, or this node would pass a lost epoch off as its own.
     pub fn token(&self, cluster: &Cluster) -> Token {
-        let mut token = self.claim.unwrap_or_else(|| cluster.issue(self.epoch));
-        token.epoch = self.epoch;
-        token
+        let own = cluster.issue(self.epoch);
+        match self.claims.iter().copied().reduce(Token::merge) {
+            Some(claim) if claim.epoch == own.epoch => claim,
+            Some(claim) => claim.merge(own),
+            None => own,
+        }
     }
 
     pub fn has_claim(&self) -> bool {
-        self.claim.is_some()
+        !self.claims.is_empty()
     }
 
     pub fn is_reached(&self, cluster: &Cluster) -> bool {
-        self.claim.is_none() && self.epoch <= cluster.newest()
+        self.claims.is_empty() && self.epoch <= cluster.newest()
     }
 
     /// Waits until this node has the epoch. Anyone can write a token, so one that is ahead may be for
     /// an epoch that the sequencer has not made. The session then falls back to the newest, which is
     /// past all that it can really have seen, and fails this once. It may be dropped at any point, and called again.
     pub async fn await_epoch(&mut self, cluster: &Cluster) -> SqlResult<()> {
-        if let Some(claim) = self.claim {
-            self.epoch = cluster.redeem(claim).await.unwrap_or(self.epoch);
-            self.claim = None;
+        while let Some(&claim) = self.claims.last() {
+            let redeemed = cluster.redeem(claim).await;
+            self.claims.pop();
+            self.epoch = redeemed.unwrap_or(Some(cluster.newest())).unwrap_or(self.epoch);
+            redeemed.map_err(refuse)?;
         }
         tokio::select! {
             biased;
@@ -62,8 +72,7 @@ impl Progress {
                     return Ok(());
                 }
                 self.epoch = newest;
-                let message = format!("invalid value for parameter \"{TOKEN}\": the cluster has not made it");
-                Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message))
+                Err(refuse(TokenError::OtherHistory))
             }
         }
     }
@@ -73,4 +82,9 @@ pub fn explain_wait(error: SqlError) -> SqlError {
     error.with_detail(
         "This node has not caught up with what the session has already seen or written.",
     )
+}
+
+fn refuse(why: TokenError) -> SqlError {
+    let message = format!("invalid value for parameter \"{TOKEN}\": {why}");
+    SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
 }

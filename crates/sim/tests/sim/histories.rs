@@ -77,7 +77,7 @@ impl Cast {
     }
 }
 
-async fn boot_all(fleet: &Fleet) {
+pub async fn boot_all(fleet: &Fleet) {
     fleet.members().into_iter().for_each(|node| fleet.boot(node));
     let healthy = timeout(LONG, fleet.until_healthy()).await;
     assert!(healthy.is_ok(), "{:?} {:?}", fleet.ailment(), fleet.network.failures());
@@ -406,6 +406,7 @@ async fn a_token_is_honoured_while_a_shard_of_its_write_is_missing() {
 /// Unlike the stage's own, this token is the very text that the writer was given.
 #[tokio::test(start_paused = true)]
 async fn only_a_token_of_a_lost_epoch_waits_for_the_missing_shard() {
+    const NAMES: &str = "SELECT max(name) FROM users";
     let (stage, cast) = cast(8, 2).await;
     let (fleet, late, node) = (&stage.fleet, cast.witnesses[0], cast.losers[0]);
     let script = "UPDATE users SET name = 'after'; SHOW tributary.token";
@@ -432,7 +433,23 @@ async fn only_a_token_of_a_lost_epoch_waits_for_the_missing_shard() {
     }
     assert!(answered > 0);
     boot_all(fleet).await;
-    assert_eq!(with(&lost, "SELECT max(name) FROM users").await.unwrap(), "after");
+    // No node knows of its epoch, so it is like a token from before a rollback.
+    assert_eq!(with(&lost, NAMES).await.unwrap_err().state, SqlState::INVALID_PARAMETER_VALUE);
+    assert_eq!(with(&new, NAMES).await.unwrap(), "after");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_token_outlives_a_rebuild_that_made_up_for_its_epoch() {
+    for is_power_cut in [false, true] {
+        let (stage, cast) = cast(8, 2).await;
+        let disks = cast.part_voters(&stage.fleet).await;
+        write_what_will_be_forgotten(&stage, cast.client).await;
+        let token = stage.on(cast.client, "SHOW tributary.token").await;
+        cast.lose(&stage.fleet, disks, is_power_cut);
+        boot_all(&stage.fleet).await;
+        let script = format!("SET tributary.token = '{token}'; SELECT sum(n) FROM orders");
+        stage.expect(&script, "210").await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -544,8 +561,8 @@ async fn ddl_that_a_deposed_leader_never_committed_is_no_second_history() {
     assert!(rival.is_err() || stage.try_on(leader, "DROP ROLE rival").await.is_ok());
 }
 
-/// The other voters hear of nothing, and only they and the losers are started at first.
-async fn start_a_second_history() -> (Stage, Cast) {
+/// The other voters hear of nothing. All nodes are left to be booted.
+async fn lose_some_ddl() -> (Stage, Cast) {
     let (stage, cast) = cast(8, 2).await;
     let fleet = &stage.fleet;
     let disks = cast.losers.iter().map(|node| fleet.copy_disk(*node)).collect();
@@ -553,22 +570,48 @@ async fn start_a_second_history() -> (Stage, Cast) {
     sleep(Duration::from_secs(3)).await;
     stage.on(cast.client, "CREATE TABLE orders (id int PRIMARY KEY); CREATE ROLE clerk").await;
     cast.lose(fleet, disks, true);
+    (stage, cast)
+}
+
+/// Starts these nodes, none of which may serve. They must name one that they wait for.
+async fn expect_to_wait(fleet: &Fleet, nodes: &[usize], awaited: usize) {
+    nodes.iter().for_each(|node| fleet.boot(*node));
+    sleep(LONG).await;
+    assert!(fleet.nodes().is_empty(), "the sequencer went on without its witnesses");
+    let (operator, peer) = (fleet.network.start("inquirer"), fleet.address(nodes[0]));
+    let waiting = tributary_fleet::inquire(&operator, &peer).await.unwrap().waiting;
+    assert!(format!("{waiting:?}").contains(fleet.address(awaited).as_str()), "{waiting:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sequencer_on_old_disks_waits_for_witnesses_that_have_their_disks() {
+    for is_one_blank in [false, true] {
+        let (stage, cast) = lose_some_ddl().await;
+        let mut early = [&cast.losers[..], &cast.other_voters].concat();
+        if is_one_blank {
+            stage.fleet.empty_disk(cast.witnesses[0]);
+            early.push(cast.witnesses[0]);
+        }
+        expect_to_wait(&stage.fleet, &early, cast.witnesses[1]).await;
+        boot_all(&stage.fleet).await;
+        stage.run("INSERT INTO orders VALUES (1), (2), (3); DROP ROLE clerk").await;
+        stage.expect("SELECT count(*) FROM orders", "3").await;
+    }
+}
+
+/// Only the voters are started, and an operator says that their disks are current.
+async fn start_a_second_history() -> (Stage, Cast) {
+    let (stage, cast) = lose_some_ddl().await;
+    let fleet = &stage.fleet;
     cast.losers.iter().chain(&cast.other_voters).for_each(|node| fleet.boot(*node));
     sleep(Duration::from_secs(10)).await;
-    assert!(fleet.node(cast.losers[0]).is_some(), "the sequencer cannot wait for every node");
+    fleet.resume_service(cast.losers[0]).await.unwrap();
+    assert!(fleet.node(cast.losers[0]).is_some(), "the operator's word was not taken");
     (stage, cast)
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_witness_that_comes_late_is_still_heard() {
-    let (stage, _) = start_a_second_history().await;
-    boot_all(&stage.fleet).await;
-    stage.run("INSERT INTO orders VALUES (1), (2), (3); DROP ROLE clerk").await;
-    stage.expect("SELECT count(*) FROM orders", "3").await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_witness_is_heard_that_joined_in_the_lost_epochs() {
+async fn a_witness_that_joined_in_the_lost_epochs_is_heard_until_the_others_have_gone_on() {
     for is_late in [false, true] {
         let stage = Stage::with(Layout { nodes: 5, shards: 1, ..Layout::default() }).await;
         let fleet = &stage.fleet;
@@ -581,15 +624,20 @@ async fn a_witness_is_heard_that_joined_in_the_lost_epochs() {
             fleet.kill(witness);
         }
         disks.into_iter().enumerate().for_each(|(node, disk)| fleet.swap_disk(node, disk));
-        (0..5).for_each(|node| fleet.boot(node));
-        sleep(Duration::from_secs(10)).await;
+        for node in 0..5 {
+            fleet.boot(node);
+            sleep(Duration::from_secs(5)).await;
+        }
+        if is_late {
+            return crate::strangers::expect_kept_out(&stage, witness).await;
+        }
         boot_all(fleet).await;
         stage.on(witness, "DROP ROLE clerk").await;
     }
 }
 
-/// Restarts every node under the flag, after the operator has asked what is wrong, or has even `resumed`.
-async fn choose_between_two_histories(resumed: bool) -> Stage {
+/// Restarts every node under the flag, after the operator has asked what is wrong.
+async fn choose_between_two_histories() -> Stage {
     let (mut stage, cast) = start_a_second_history().await;
     let fleet = &stage.fleet;
     let mut connection = fleet.connect(cast.losers[0]).unwrap();
@@ -598,10 +646,7 @@ async fn choose_between_two_histories(resumed: bool) -> Stage {
     sleep(LONG).await;
     assert!(fleet.node(cast.client).is_none());
     let (operator, peer) = (fleet.network.start("inquirer"), fleet.address(cast.losers[0]));
-    let inquiry = match resumed {
-        true => tributary_fleet::resume(&operator, &peer).await.unwrap(),
-        false => tributary_fleet::inquire(&operator, &peer).await.unwrap(),
-    };
+    let inquiry = tributary_fleet::inquire(&operator, &peer).await.unwrap();
     assert!(format!("{inquiry:?}").contains("Two histories"), "{inquiry:?}");
 
     stage.fleet.layout.config.replicas.accepts_loss = true;
@@ -610,17 +655,10 @@ async fn choose_between_two_histories(resumed: bool) -> Stage {
     stage
 }
 
-#[tokio::test(start_paused = true)]
-async fn two_histories_that_both_changed_the_catalog_are_kept_apart_until_an_operator_chooses() {
-    let stage = choose_between_two_histories(false).await;
-    boot_all(&stage.fleet).await;
-    stage.expect("SELECT count(*) FROM orders", "0").await;
-}
-
 /// The disks were not current, so a shard has gone on without what a node that was kept out had committed.
 #[tokio::test(start_paused = true)]
-async fn a_resume_between_two_histories_stops_only_the_nodes_whose_entries_it_lost() {
-    let stage = choose_between_two_histories(true).await;
+async fn choosing_between_two_histories_stops_only_the_nodes_whose_entries_it_lost() {
+    let stage = choose_between_two_histories().await;
     let fleet = &stage.fleet;
     sleep(LONG).await;
     let [(stopped, why)] = &fleet.network.take_failures()[..] else { panic!("one is to stop") };
@@ -678,7 +716,8 @@ async fn a_node_that_returns_with_writes_that_the_others_went_on_without_stops()
         fleet.network.isolate(&fleet.address(0));
         fleet.swap_disk(1, old);
         (1..3).for_each(|node| fleet.boot(node));
-        assert!(fleet.resume_service(2).await.unwrap().waiting.is_empty());
+        let inquiry = fleet.resume_service(2).await.unwrap();
+        assert!(inquiry.waiting.is_empty(), "{inquiry:?}");
         stage.forget_epoch();
         insert(1, 100..200).await;
 

@@ -453,9 +453,10 @@ async fn a_late_child_of_a_split_that_was_lost_is_not_erased() {
     fleet.network.take_failures();
     fleet.boot(late);
     sleep(20 * SECOND).await;
-    assert_eq!((fleet.network.take_failures(), fleet.ailment()), (Vec::new(), None));
-    assert!(fleet.node(late).unwrap().replicas.remains().unwrap().contains_key(&child.group()));
-    assert_eq!(stage.on(late, "SELECT count(*) FROM threads").await, "300");
+    let [(stopped, why)] = &fleet.network.take_failures()[..] else { panic!("one is to stop") };
+    assert!(*stopped == fleet.address(late) && why.starts_with("group 2 went on"), "{why}");
+    assert!(fleet.copy_disk(late).has_log_of(child.group()));
+    stage.expect("SELECT count(*) FROM threads", "300").await;
 }
 
 /// Its rows are all in the log that the shard went on from, though that has been discarded since.

@@ -58,6 +58,7 @@ mod spares;
 mod stage;
 mod stoppages;
 mod stragglers;
+mod strangers;
 mod subplans;
 mod sweeps;
 mod tenancies;

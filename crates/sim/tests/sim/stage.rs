@@ -52,7 +52,11 @@ impl Stage {
         stage
     }
 
+    /// With `RUST_LOG` set, the nodes' logs are printed.
     pub async fn without_tables(layout: Layout) -> Stage {
+        if let Ok(filter) = tracing_subscriber::EnvFilter::try_from_default_env() {
+            _ = tracing_subscriber::fmt().with_env_filter(filter).without_time().try_init();
+        }
         Stage { fleet: Fleet::start(1, layout).await.unwrap(), epoch: Cell::default() }
     }
 
