@@ -1,4 +1,4 @@
-"""When following, revoking `txid_current_if_assigned` straight in PostgreSQL fails a relayed read. Needs PostgreSQL 15. It is minor: it ends by itself, and no answer is wrong.
+"""When following, revoking `txid_current_if_assigned` straight in PostgreSQL fails a relayed read. It is minor: it ends by itself, and no answer is wrong.
 
 What happens: the node adds a call of that function to each relayed read, until it is refused or the follower notices. The read that is refused gets 42501.
 What should: a read that PostgreSQL would answer is answered.

@@ -83,7 +83,7 @@ class Front(Cluster):
     "A cluster in front of `pg`."
     def __init__(s, pg, nodes=1, url=None, shards=1, **k):
         super().__init__(nodes=nodes, init=("--shards", str(shards)), **k); s.pg = pg
-        r = s.cli("follow", url or pg.url(), "--auto-cache=off"); assert r.returncode == 0, r.stderr
+        r = s.cli("follow", url or pg.url()); assert r.returncode == 0, r.stderr
         s.advice = r.stderr
         for i in range(nodes): assert until(lambda: s.session(i).one("SELECT current_database()") == "shop"), "a node does not relay"
     def conn(s, i=0, timeout=30, **k): return s.session(i, timeout=timeout) if hasattr(s, "pg") else super().conn(i, timeout, **k)
