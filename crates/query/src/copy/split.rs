@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use tributary_schema::{CopyFormat, CopyOptions};
-use tributary_value::{SqlError, SqlResult, SqlState};
+use tributary_value::{SqlError, SqlResult, SqlState, wire};
 
 /// What a binary stream starts with, before its flags and the length of its header extension.
 pub(super) const SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
@@ -130,6 +130,8 @@ impl Splitter {
             None => return Ok(false),
         };
         let line = &self.buffer[self.start..self.start + ending.start];
+        // Its fields would not show the bytes of a header, or a character that a quote has cut.
+        wire::utf8(line).map_err(|error| error.with_hint("Save the file as UTF-8."))?;
         self.start += ending.end;
         self.searched = 0;
         if line == b"\\." && !(self.options.format == CopyFormat::Csv && ending.is_empty()) {
@@ -423,6 +425,26 @@ mod tests {
             assert_eq!(split(CopyFormat::Text, b"a\\.b\n"), malformed);
             assert_eq!(split(CopyFormat::Text, b"a\\\\.b\n"), Ok(vec![vec![text("a\\.b")]]));
             assert_eq!(split(CopyFormat::Csv, b"\\."), Ok(vec![vec![text("\\.")]]));
+        }
+    }
+
+    #[test]
+    fn bytes_that_reach_no_field_must_be_utf8_too() {
+        let inputs: [&[u8]; 5] = [
+            b"\xff\xfei",
+            b"i\0d\0\n",
+            b"pr\xe9nom\nAnn\n",
+            b"name\n\xc3\"\xa9\"\n",
+            b"\xff\xfei\0d\0\r\0\n\x001\0",
+        ];
+        for format in [CopyFormat::Text, CopyFormat::Csv] {
+            let options = CopyOptions { header: true, ..options(format, b'"') };
+            for input in inputs {
+                let state = split(options.clone(), input, 1).map_err(|error| error.state);
+                assert_eq!(state, Err(SqlState::CHARACTER_NOT_IN_REPERTOIRE), "{input:?}");
+            }
+            let input = "\u{feff}prénom\nZoë\n".as_bytes();
+            assert_eq!(split(options, input, 1), Ok(vec![vec![text("Zoë")]]));
         }
     }
 

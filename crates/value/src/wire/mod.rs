@@ -109,7 +109,8 @@ pub(crate) fn read_labels(bytes: &[u8], ty: Type, format: Format) -> SqlResult<V
     }
 }
 
-fn utf8(bytes: &[u8]) -> SqlResult<&str> {
+/// The text of `bytes`, if PostgreSQL would take them for that.
+pub fn utf8(bytes: &[u8]) -> SqlResult<&str> {
     std::str::from_utf8(bytes).ok().filter(|text| !text.contains('\0')).ok_or_else(|| {
         SqlError::new(
             SqlState::CHARACTER_NOT_IN_REPERTOIRE,
