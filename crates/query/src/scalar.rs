@@ -61,12 +61,6 @@ pub(crate) fn pick(row: &[Value], columns: &[usize]) -> Row {
     columns.iter().map(|column| row[*column].clone()).collect()
 }
 
-/// A relation of just these rows, cut to `width`.
-pub(crate) fn values_of<'a>(rows: impl IntoIterator<Item = &'a Row>, width: usize) -> Rel {
-    let constants = |row: &Row| row[..width].iter().cloned().map(Expr::Const).collect();
-    Rel::Values { rows: rows.into_iter().map(constants).collect(), width }
-}
-
 /// About how much memory `row` keeps alive.
 pub(crate) fn row_size(row: &[Value]) -> usize {
     size_of::<Row>() + size_of_val(row) + row.iter().map(Value::heap_size).sum::<usize>()

@@ -37,6 +37,7 @@ mod upstream;
 pub mod varint;
 mod walk;
 mod watched;
+mod widen;
 
 pub use blob::Blob;
 pub use catalog::*;
@@ -71,3 +72,4 @@ pub use texts::*;
 pub use unfinished::Addition;
 pub use upstream::*;
 pub use watched::*;
+pub use widen::{Widened, widen};

@@ -27,7 +27,6 @@ mod statement;
 mod template;
 mod tick;
 mod trace;
-mod widen;
 
 pub use bind::{Arguments, Bound, Constants, bind, bind_in, needs_of_query};
 pub use ddl::{

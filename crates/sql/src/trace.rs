@@ -12,11 +12,10 @@
 use std::collections::BTreeSet;
 
 use pg_query::protobuf::JoinType;
-use tributary_schema::{Catalog, Query, Rel, TableId};
+use tributary_schema::{Catalog, Query, Rel, TableId, widen};
 use tributary_value::{Expr, Scope, Value};
 
 use crate::ast::{self, N, Node, each, pg};
-use crate::widen::widen;
 
 /// What a query's `FOR UPDATE`s cover.
 #[derive(Default)]

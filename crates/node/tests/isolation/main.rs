@@ -17,6 +17,7 @@ mod keys;
 mod locks;
 mod losses;
 mod orderings;
+mod rechecks;
 mod reshaped;
 mod stage;
 mod stories;

@@ -6,14 +6,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rustc_hash::{FxHashMap, FxHashSet};
-use tributary_schema::{Rel, RowLock, Table, WhenLocked};
-use tributary_value::{Expr, Row, SqlResult, Value, key};
+use rustc_hash::FxHashMap;
+use tributary_schema::{RowLock, Table, WhenLocked};
+use tributary_value::{Row, SqlResult, Value, key};
 
-use super::{Cursor, Operator, batches};
+use super::recheck::Stale;
+use super::{Cursor, Operator, batches, fetch};
 use crate::locks::{Changed, Locking};
 use crate::plan::{Access, Lock, Path, Plan, PlanNode};
-use crate::scalar::{is_value, pick, values_of};
+use crate::scalar::pick;
 use crate::tables::{Batches, table_of};
 
 /// How many more rows than it needs `SKIP LOCKED` offers the shards at once.
@@ -26,13 +27,12 @@ impl<'a> Operator<'a, '_> {
         let input = self.run(&plan.input, probe);
         let Some(locking) = self.statement().locking() else { return input };
         let input = match &plan.head {
-            Some(head) if !locking.has_written(&plan.source.tables()) => {
+            Some(head) if !locking.has_written(&plan.input.tables()) => {
                 self.head_first(locking, head, head.1, input)
             }
             _ => input,
         };
-        let (waiting, remade) = Default::default();
-        batches(Locked { operator: self, plan, locking, input, waiting, given: 0, remade })
+        batches(Locked { operator: self, plan, locking, input, waiting: VecDeque::new(), given: 0 })
     }
 
     /// The first `count` rows of `head`, and then the others that were not among them. Ties may fall otherwise
@@ -70,8 +70,9 @@ impl<'a> Operator<'a, '_> {
         count: usize,
     ) -> SqlResult<Option<(Vec<Row>, bool)>> {
         if let PlanNode::Sort { input, by, .. } = &plan.node
+            && let PlanNode::Source(source) = &input.node
             && let PlanNode::Read(access @ Access { path: Path::Scan | Path::Index { .. }, .. }) =
-                &input.node
+                &source.input.node
             && locking.follows_changes()
             && let Some(head) = self.shortlisted(locking, (access, by), count).await?
         {
@@ -92,8 +93,6 @@ struct Locked<'a, 'e> {
     input: Batches<'a>,
     waiting: VecDeque<Row>,
     given: usize,
-    /// The keys for which it has made all rows again. A join may have several with the same.
-    remade: FxHashSet<Vec<Option<Vec<u8>>>>,
 }
 
 /// `None` where an outer join found no row.
@@ -115,12 +114,9 @@ impl Cursor for Locked<'_, '_> {
             let keys: Vec<_> = rows.iter().filter_map(|row| key_of(lock, row)).collect();
             changes.push(self.locking.changes_at(self.table(lock)?, &keys, lock.strength).await?);
         }
-        let (mut kept, mut has_lost_any) = (Vec::new(), false);
-        for row in rows {
-            let before = kept.len();
-            self.renew(row, &changes, &mut kept).await?;
-            has_lost_any |= kept.len() == before;
-        }
+        let taken = rows.len();
+        let kept = self.renew(rows, &changes).await?;
+        let has_lost_any = kept.len() < taken;
         for (lock, changed) in self.plan.locks.iter().zip(changes).filter(|_| has_lost_any) {
             // A row that is skipped for having moved might as well still be locked.
             if lock.when_locked != WhenLocked::Skip {
@@ -179,45 +175,43 @@ impl<'e> Locked<'_, 'e> {
         Ok(passed)
     }
 
-    /// Adds `row` to `kept`, or else what has become of it. As in PostgreSQL, only the locked tables are
-    /// read anew.
-    async fn renew(&mut self, row: Row, changes: &[Changed], kept: &mut Vec<Row>) -> SqlResult<()> {
-        let Lock { locks, source, .. } = self.plan;
-        let keys: Vec<_> = locks.iter().map(|lock| key_of(lock, &row)).collect();
-        let versions = keys.iter().zip(changes).map(|(key, changed)| changed.get(key.as_ref()?));
-        let versions: Vec<Option<&Option<Row>>> = versions.collect();
-        if versions.iter().all(Option::is_none) {
-            kept.push(row);
-            return Ok(());
-        } else if versions.contains(&Some(&None)) || !self.remade.insert(keys) {
-            return Ok(());
-        }
-        let mut input = self.without_outer_rows(source)?;
-        let mut scans = input.scans_mut();
-        for (lock, version) in locks.iter().zip(versions) {
-            if let Some(Some(version)) = version {
-                *scans[lock.scan] = values_of([version], scans[lock.scan].width());
+    /// What has become of `rows`, in their order.
+    async fn renew(&mut self, rows: Vec<Row>, changes: &[Changed]) -> SqlResult<Vec<Row>> {
+        let Lock { locks, input, recheck, .. } = self.plan;
+        let (mut stale, mut fates) = (Vec::new(), FxHashMap::default());
+        for (at, row) in rows.iter().enumerate() {
+            let versions = locks.iter().zip(changes).map(|(lock, it)| it.get(&key_of(lock, row)?));
+            let versions: Vec<Option<&Option<Row>>> = versions.collect();
+            if versions.contains(&Some(&None)) {
+                fates.insert(at, None);
+            } else if versions.iter().any(Option::is_some) {
+                let versions = versions.into_iter().map(|it| it.cloned().flatten()).collect();
+                stale.push((at, Stale { row, versions }));
             }
         }
-        let same = locks.iter().flat_map(|lock| &lock.key).map(|at| is_value(*at, &row[*at]));
-        let rel = Rel::Filter { input: Box::new(input), condition: Expr::all(same) };
-        let rows = self.operator.statement().query(&rel, &[], self.operator.execution.tables);
-        kept.extend(Box::pin(rows).await?);
-        Ok(())
+        let (positions, mut stale): (Vec<_>, Vec<_>) = stale.into_iter().unzip();
+        if !stale.is_empty() {
+            self.add_unchanged(&mut stale).await?;
+            let remade = self.operator.recheck((input, recheck), &locks[0].key, &stale);
+            fates.extend(positions.into_iter().zip(Box::pin(remade).await?));
+        }
+        let renewed = rows
+            .into_iter()
+            .enumerate()
+            .filter_map(|(at, row)| fates.remove(&at).unwrap_or(Some(row)));
+        Ok(renewed.map(|row| recheck.narrow(row)).collect())
     }
 
-    fn without_outer_rows(&self, rel: &Rel) -> SqlResult<Rel> {
-        let (mut rel, mut outcome) = (rel.clone(), Ok(()));
-        rel.each_expression_mut(0, &mut |expr, level| {
-            expr.visit_mut(&mut |node| {
-                if let Expr::Outer { depth, column } = *node
-                    && let (Some(depth), Ok(())) = (depth.checked_sub(level), &outcome)
-                {
-                    let value = self.operator.eval(&Expr::Outer { depth, column }, &[]);
-                    outcome = value.map(|value| *node = Expr::Const(value));
-                }
-            });
-        });
-        outcome.map(|()| rel)
+    /// Fills in the locked rows that are as they were.
+    async fn add_unchanged(&mut self, stale: &mut [Stale<'_>]) -> SqlResult<()> {
+        for (nth, lock) in self.plan.locks.iter().enumerate() {
+            let lacking = stale.iter_mut().filter(|it| it.versions[nth].is_none());
+            let (keys, versions): (Vec<_>, Vec<_>) = lacking
+                .filter_map(|it| Some((key_of(lock, it.row)?, &mut it.versions[nth])))
+                .unzip();
+            let rows = fetch(self.operator.execution.tables, self.table(lock)?, &keys).await?;
+            versions.into_iter().zip(rows).for_each(|(version, row)| *version = row);
+        }
+        Ok(())
     }
 }

@@ -14,9 +14,13 @@ mod once;
 mod partition;
 mod percentile;
 mod read;
+mod recheck;
 mod recursion;
 mod shortlist;
 mod sort;
+mod target;
+#[cfg(test)]
+mod tests;
 mod walk;
 mod window;
 
@@ -27,6 +31,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 pub(crate) use read::{fetch, fetch_selected};
 use rustc_hash::FxHashSet;
 pub(crate) use shortlist::Shortlists;
+pub(crate) use target::Found;
 use tokio::time::Instant;
 use tributary_schema::{Catalog, Rel};
 use tributary_value::{
@@ -38,7 +43,7 @@ use crate::ambient::{Draws, World};
 use crate::budget::Budget;
 use crate::copy::Outlet;
 use crate::locks::Locking;
-use crate::plan::{IndexOrder, Plan, PlanNode, Planned};
+use crate::plan::{IndexOrder, Plan, PlanNode, Planned, Recheck};
 use crate::scalar::row_size;
 use crate::tables::{Batches, Tables};
 
@@ -95,6 +100,25 @@ impl<'a> Statement<'a> {
         tables: &dyn Tables,
         outlet: Option<&Outlet>,
     ) -> SqlResult<Vec<Row>> {
+        let (execution, scope) = (self.prepare(rel, false, params, tables)?, Scope::default());
+        let operator = execution.operator(&scope);
+        let mut rows = operator.run(&execution.plan, &[]);
+        let Some(outlet) = outlet else { return operator.collect(rows, usize::MAX).await };
+        while let Some(batch) = rows.try_next().await? {
+            self.pace(batch.len()).await?;
+            outlet.send(batch).await?;
+        }
+        Ok(Vec::new())
+    }
+
+    /// See [`Planned::new`].
+    fn prepare<'e>(
+        &'e self,
+        rel: &Rel,
+        is_target: bool,
+        params: &[Value],
+        tables: &'e dyn Tables,
+    ) -> SqlResult<Execution<'e>> {
         let (mut rel, effects) = (rel.clone(), Effects::of(rel));
         let mut resolved = Ok(());
         // The constants are all kept, so together they may take no more than one evaluation.
@@ -111,12 +135,14 @@ impl<'a> Statement<'a> {
             });
         });
         resolved?;
-        let Planned { plan, slots, lacking } =
-            Planned::new(&rel, self.catalog, &|id| tables.has_index(id))?;
+        let Planned { plan, recheck, slots, lacking } =
+            Planned::new(&rel, is_target, self.catalog, &|id| tables.has_index(id))?;
         let slots = (0..slots).map(|_| apply::Slot::default()).collect();
         let (kept, drawn) = (self.budget.charge().into(), once::Drawn::default());
-        let execution = Execution {
+        Ok(Execution {
             statement: self,
+            plan,
+            recheck,
             tables,
             slots,
             kept,
@@ -124,17 +150,7 @@ impl<'a> Statement<'a> {
             effects,
             lacking,
             rows_read: 0.into(),
-        };
-        let scope = Scope::default();
-        let operator =
-            Operator { execution: &execution, scope: &scope, run: &once::Run::STATEMENT };
-        let mut rows = operator.run(&plan, &[]);
-        let Some(outlet) = outlet else { return operator.collect(rows, usize::MAX).await };
-        while let Some(batch) = rows.try_next().await? {
-            self.pace(batch.len()).await?;
-            outlet.send(batch).await?;
-        }
-        Ok(Vec::new())
+        })
     }
 
     /// Replaces parameters, and the ambient calls that need not be made again for each row.
@@ -235,6 +251,8 @@ impl Effects {
 /// One evaluation of one plan.
 struct Execution<'a> {
     statement: &'a Statement<'a>,
+    plan: Plan,
+    recheck: Recheck,
     tables: &'a dyn Tables,
     slots: Vec<apply::Slot>,
     /// For what the slots hold.
@@ -244,6 +262,12 @@ struct Execution<'a> {
     /// See [`Planned::lacking`].
     lacking: Vec<IndexOrder>,
     rows_read: AtomicUsize,
+}
+
+impl<'e> Execution<'e> {
+    fn operator<'a>(&'a self, scope: &'a Scope<'a>) -> Operator<'a, 'e> {
+        Operator { execution: self, scope, run: &once::Run::STATEMENT }
+    }
 }
 
 /// Where an operator runs: in an execution, and for some outer rows.
@@ -316,8 +340,9 @@ impl<'a, 'e> Operator<'a, 'e> {
             }
             PlanNode::Join(join) => self.join(join, probe),
             PlanNode::Apply(apply) => self.apply(apply, probe),
+            PlanNode::Seeded { input, .. } if self.rechecks(input) => self.run(input, &[]),
             PlanNode::Seeded { values, input } => self.seeded(values, input),
-            PlanNode::Aggregate { input, groups, aggregates } => {
+            PlanNode::Aggregate { input, groups, aggregates, .. } => {
                 deferred(self.group(self.run(input, probe), groups, aggregates))
             }
             PlanNode::DistinctOn { input, on } => self.distinct(self.run(input, probe), on),
@@ -334,9 +359,13 @@ impl<'a, 'e> Operator<'a, 'e> {
             PlanNode::Window { input, over } => self.window(self.run(input, probe), over),
             PlanNode::Recursion(recursion) => self.recursion(recursion),
             PlanNode::Working { levels_out } => self.working(*levels_out),
+            PlanNode::Shared(shared) if self.rechecks(&shared.input) => {
+                self.run(&shared.input, &[])
+            }
             PlanNode::Shared(shared) => self.shared(shared),
             PlanNode::Once(once) => self.once(once),
             PlanNode::Lock(lock) => self.lock(lock, probe),
+            PlanNode::Source(source) => self.source(source, probe),
         }
     }
 

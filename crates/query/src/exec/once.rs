@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tributary_value::{Row, SqlResult};
 
+use super::recheck::Given;
 use super::{BATCH_ROWS, Operator};
 use crate::budget::Charge;
 use crate::plan::Once;
@@ -25,10 +26,20 @@ pub(super) struct Run<'a> {
     outer: Option<&'a Run<'a>>,
     /// If it is a round of a recursion, the rows that it starts from.
     working: &'a [Row],
+    given: &'a Given,
 }
 
 impl<'a> Run<'a> {
-    pub const STATEMENT: Self = Run { id: 0, outer: None, working: &[] };
+    pub const STATEMENT: Self = Run { id: 0, outer: None, working: &[], given: &Given::new() };
+
+    /// The same run, for a recheck.
+    pub fn over(&self, given: &'a Given) -> Self {
+        Run { given, ..*self }
+    }
+
+    pub fn given(&self) -> &'a Given {
+        self.given
+    }
 
     pub fn on(self, working: &'a [Row]) -> Self {
         Run { working, ..self }
@@ -51,7 +62,12 @@ pub(super) struct Drawn<'e> {
 
 impl<'e> Drawn<'e> {
     pub fn start<'a>(&self, outer: &'a Run<'a>) -> Run<'a> {
-        Run { id: self.runs.fetch_add(1, Ordering::Relaxed) + 1, outer: Some(outer), working: &[] }
+        Run {
+            id: self.runs.fetch_add(1, Ordering::Relaxed) + 1,
+            outer: Some(outer),
+            working: &[],
+            given: outer.given,
+        }
     }
 
     pub fn end(&self, run: &Run) {

@@ -1,7 +1,7 @@
 //! Finds the `LIMIT`s and `DISTINCT ON`s that a statement would evaluate more than once.
 //!
 //! A `WITH` query is written out wherever it is named, and the binder copies other subqueries too. A
-//! plan also runs a subquery for each outer row and for its seed, and one side of a join for each block.
+//! plan also runs a subquery for each outer row and for its seed. [Ties](super::ties) sees to the sides of joins.
 //! Among rows that tie, each copy would take those that it meets first. That depends on its plan, and
 //! even on where a page or a batch ends. So the copies must share one evaluation, or have no ties.
 //!
@@ -52,11 +52,10 @@ impl Copies {
         }
     }
 
-    /// Adds the `LIMIT`s of a join's side, outside its subqueries. A `DISTINCT ON` is left to be
-    /// narrowed to each block's keys.
-    pub fn add_of_side(&mut self, side: &Rel, slots: &mut usize) {
-        for (choice, level) in choices(side) {
-            if level == 0 && matches!(choice, Rel::Limit { .. }) {
+    /// Adds those of the subqueries of `rel`, which is planned twice, that read no outer row.
+    pub fn add_of_subqueries_in(&mut self, rel: &Rel, slots: &mut usize) {
+        for (choice, level) in choices(rel) {
+            if level > 0 && outer_references(choice).is_empty() {
                 self.add(anywhere(choice), slots);
             }
         }
@@ -64,10 +63,6 @@ impl Copies {
 
     fn add(&mut self, copy: Rel, slots: &mut usize) {
         self.slots.entry(copy).or_insert_with(|| std::mem::replace(slots, *slots + 1));
-    }
-
-    pub fn count(&self) -> usize {
-        self.slots.len()
     }
 
     /// Two that were merely written alike have one too. Either's rows will do for the other.

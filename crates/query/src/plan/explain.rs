@@ -1,6 +1,6 @@
 //! Draws a plan for `EXPLAIN`: one line for each operator, and how each table is read.
 
-use tributary_schema::{Catalog, Rel, SourceId, SubqueryKind};
+use tributary_schema::{Catalog, Rel, SourceId, SubqueryKind, TableId};
 use tributary_value::{Expr, Meter, SqlResult, meter};
 
 use super::{Access, Bounds, Combine, Part, Path, Plan, PlanNode, Planned};
@@ -17,13 +17,13 @@ pub(crate) fn explain(
             *expr = std::mem::replace(expr, Expr::NULL).fold()
         })
     });
-    draw(&Planned::new(&rel, catalog, published)?.plan, 0, &mut lines);
+    draw(&Planned::new(&rel, false, catalog, published)?.plan, 0, &mut lines);
     Ok(lines)
 }
 
 /// Whether evaluating `rel` reads some table whole, even with all the indexes that are being built.
 pub fn scans_a_table(rel: &Rel, catalog: &Catalog) -> bool {
-    Planned::new(rel, catalog, &|_| true).is_ok_and(|planned| planned.plan.scans())
+    Planned::new(rel, false, catalog, &|_| true).is_ok_and(|planned| planned.plan.scans())
 }
 
 /// Whether evaluating `rel` may end without having read all the rows that tie with one that it took.
@@ -37,7 +37,7 @@ pub(crate) fn may_stop_among_ties(rel: &Rel, catalog: &Catalog) -> bool {
     rel.any(&|rel| matches!(rel, Rel::Limit { input, .. } if !is_sorted(input)))
         || rel.any(&|rel| matches!(rel, Rel::Limit { .. }))
             && [false, true].into_iter().any(|has_indexes| {
-                Planned::new(rel, catalog, &|_| has_indexes)
+                Planned::new(rel, false, catalog, &|_| has_indexes)
                     .ok()
                     .is_none_or(|it| leaves_ties(&it.plan))
             })
@@ -63,6 +63,31 @@ impl Plan {
         nodes
             .filter_map(|node| if let PlanNode::Read(it) = node { Some(it) } else { None })
             .collect()
+    }
+
+    /// The slots of its [`Source`](super::Source)s.
+    pub fn sources(&self) -> impl Iterator<Item = usize> {
+        let nodes = self.nodes().into_iter();
+        nodes.filter_map(|node| if let PlanNode::Source(it) = node { Some(it.slot) } else { None })
+    }
+
+    pub fn tables(&self) -> Vec<TableId> {
+        self.reads().iter().map(|access| access.table.id).collect()
+    }
+
+    pub(super) fn chooses_values(&self) -> bool {
+        self.nodes().iter().any(|node| matches!(node, PlanNode::Aggregate { chooses: true, .. }))
+    }
+
+    /// Whether another plan of the same `FROM` might have other rows.
+    pub(super) fn chooses_in_a_source(&self) -> bool {
+        use PlanNode::{DistinctOn, Limit, Source, Window};
+        let chooses = |plan: &Plan| {
+            let mut nodes = plan.nodes().into_iter();
+            plan.chooses_values()
+                || nodes.any(|it| matches!(it, DistinctOn { .. } | Limit { .. } | Window { .. }))
+        };
+        self.nodes().iter().any(|node| matches!(node, Source(source) if chooses(&source.input)))
     }
 
     pub(super) fn scans(&self) -> bool {
@@ -99,6 +124,7 @@ fn describe(node: &PlanNode) -> (Option<String>, Vec<&Plan>) {
         PlanNode::Project { input, .. } | PlanNode::InOrder { input, .. } => {
             return (None, vec![input]);
         }
+        PlanNode::Source(source) => return (None, vec![&source.input]),
         PlanNode::Values { .. } => ("Values", Vec::new()),
         PlanNode::Unnest { .. } => ("Unnest", Vec::new()),
         PlanNode::Filter { input, .. } => ("Filter", vec![input]),

@@ -3,6 +3,7 @@
 use tributary_schema::{JoinKind, Rel};
 use tributary_value::{Expr, SqlResult};
 
+use super::ties::Rerun;
 use super::{Demand, Join, Plan, PlanNode, Planner, Traits, bare_column, equality, sorts, varies};
 use crate::scalar::{conjoin, conjuncts};
 
@@ -127,12 +128,12 @@ impl Planner<'_> {
         Ok((driver, other))
     }
 
-    /// A side that is probed is run again for each batch of the driver's rows.
+    /// It is run again for each block of the driver's rows, unless it is volatile.
     fn driven(&mut self, side: &Side) -> SqlResult<Plan> {
-        let (plan, known) = (self.plan(side.rel, side.driven())?, self.copies.count());
-        if plan.is_probed() {
-            self.copies.add_of_side(side.rel, &mut self.slots);
+        let mut plan = self.plan(side.rel, side.driven())?;
+        if !side.rel.is_volatile() {
+            self.keep_choices(&mut plan, Rerun::Whole);
         }
-        if self.copies.count() == known { Ok(plan) } else { self.plan(side.rel, side.driven()) }
+        Ok(plan)
     }
 }

@@ -12,21 +12,24 @@ mod bounds;
 mod copies;
 mod explain;
 mod join;
+mod lock;
 mod orderings;
+mod recheck;
 mod recursion;
 mod seed;
+mod ties;
 mod window;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use access::{Access, IndexOrder, Part, Path};
 pub(crate) use bounds::{Bounds, fixed_value};
 pub use explain::scans_a_table;
 pub(crate) use explain::{explain, may_stop_among_ties};
+pub(crate) use lock::Lock;
+pub(crate) use recheck::{Recheck, Source};
 pub(crate) use recursion::Recursion;
-use tributary_schema::{
-    Aggregate, Catalog, JoinKind, Over, Rel, RowLock, SortKey, SourceId, SubqueryKind,
-};
+use tributary_schema::{Aggregate, Catalog, JoinKind, Over, Rel, SortKey, SourceId, SubqueryKind};
 use tributary_value::{AmbientCall, Comparison, Direction, Expr, SqlResult, Value, planning};
 
 use self::copies::Copies;
@@ -87,6 +90,8 @@ pub(crate) enum PlanNode {
         input: Box<Plan>,
         groups: Vec<Expr>,
         aggregates: Vec<Aggregate>,
+        /// See [`copies::chooses_values`].
+        chooses: bool,
     },
     DistinctOn {
         input: Box<Plan>,
@@ -120,18 +125,7 @@ pub(crate) enum PlanNode {
     Shared(Box<Shared>),
     Once(Box<Once>),
     Lock(Box<Lock>),
-}
-
-/// Locks rows as they are asked for. See [`Rel::Lock`].
-pub(crate) struct Lock {
-    pub input: Plan,
-    /// The same for only so many of its first rows, which are nearly always enough. There is none if they need no sort.
-    pub head: Option<(Plan, usize)>,
-    pub locks: Vec<RowLock>,
-    /// What `input` was planned from, to make a row again from one that has changed.
-    pub source: Rel,
-    /// How many rows will be taken, if that is known.
-    pub rows: Option<usize>,
+    Source(Box<Source>),
 }
 
 /// Hashes a block of the driver's rows, and streams the other side past it.
@@ -273,6 +267,7 @@ impl Plan {
 
 pub(crate) struct Planned {
     pub plan: Plan,
+    pub recheck: Recheck,
     /// How many [`Shared`] and [`Once`] nodes there may be.
     pub slots: usize,
     /// The orderings that would have made for a better plan.
@@ -280,25 +275,26 @@ pub(crate) struct Planned {
 }
 
 impl Planned {
-    /// `published` says which indexes may be read.
+    /// `published` says which indexes may be read. If it `is_target`, the first table's rows will be locked.
     pub fn new(
         rel: &Rel,
+        is_target: bool,
         catalog: &Catalog,
         published: &dyn Fn(SourceId) -> bool,
     ) -> SqlResult<Self> {
-        let best = Self::supposing(true, rel, catalog, published)?;
+        let best = Self::supposing(true, (rel, is_target), catalog, published)?;
         let reads = best.plan.reads().into_iter();
         let lacking = Vec::from_iter(reads.filter_map(|access| access.path.lacking().cloned()));
         if lacking.is_empty() {
             return Ok(best);
         }
         drop(best);
-        Ok(Self { lacking, ..Self::supposing(false, rel, catalog, published)? })
+        Ok(Self { lacking, ..Self::supposing(false, (rel, is_target), catalog, published)? })
     }
 
     fn supposing(
         supposes: bool,
-        rel: &Rel,
+        (rel, is_target): (&Rel, bool),
         catalog: &Catalog,
         published: &dyn Fn(SourceId) -> bool,
     ) -> SqlResult<Self> {
@@ -313,13 +309,24 @@ impl Planned {
                     is_steady,
                     depth,
                     slots,
+                    sources: BTreeMap::new(),
                     alternatives: 64,
                 };
                 planner.copies.add_written_twice(rel, catalog, &mut planner.slots);
-                let plan = planner.plan(rel, Demand::all(rel))?;
+                let (plan, recheck) = match is_target {
+                    true => planner.target(rel)?,
+                    false => (planner.plan(rel, Demand::all(rel))?, Recheck::default()),
+                };
                 match planner.copies.for_another_pass() {
                     Some(wider) => copies = wider,
-                    None => return Ok(Self { plan, slots: planner.slots, lacking: Vec::new() }),
+                    None => {
+                        return Ok(Self {
+                            plan,
+                            recheck,
+                            slots: planner.slots,
+                            lacking: Vec::new(),
+                        });
+                    }
                 }
             }
         })
@@ -337,12 +344,19 @@ struct Planner<'a> {
     /// How many subqueries enclose the operator being planned.
     depth: usize,
     slots: usize,
+    /// The slot of each [`Source`] of the query being planned for a recheck, by its operator's address.
+    sources: BTreeMap<usize, usize>,
     /// How many more times a join may plan a side again, which is otherwise exponential.
     alternatives: usize,
 }
 
 impl Planner<'_> {
-    fn plan(&mut self, rel: &Rel, mut demand: Demand) -> SqlResult<Plan> {
+    fn new_slot(&mut self) -> usize {
+        self.slots += 1;
+        self.slots - 1
+    }
+
+    fn operator(&mut self, rel: &Rel, mut demand: Demand) -> SqlResult<Plan> {
         planning::checkpoint();
         let leaf = match rel {
             Rel::System { name, width } => PlanNode::System { name: name.clone(), width: *width },
@@ -434,8 +448,8 @@ impl Planner<'_> {
         let outer = |expr: &Expr| is_correlated(expr) && is_fixed(expr);
         let (keys, values) = filters.iter().filter_map(|f| equality(f, inner, outer)).unzip();
         let traits = Traits { correlated: true, ..input.traits };
-        let shared = Shared { slot: self.slots, input, keys, values, is_steady: self.is_steady };
-        self.slots += 1;
+        let is_steady = self.is_steady || input.chooses_values();
+        let shared = Shared { slot: self.new_slot(), input, keys, values, is_steady };
         Plan { node: PlanNode::Shared(Box::new(shared)), traits }
     }
 
@@ -454,8 +468,7 @@ impl Planner<'_> {
         let below = Demand { columns: demand.columns, ..Demand::default() };
         let input = self.plan(input, below.reading(&held))?;
         let traits = Traits { ordered: false, correlated: nearest.is_some(), ..input.traits };
-        let once = Once { slot: self.slots, input, levels_out };
-        self.slots += 1;
+        let once = Once { slot: self.new_slot(), input, levels_out };
         Ok(self.filtered(Plan { node: PlanNode::Once(Box::new(once)), traits }, held))
     }
 
@@ -466,8 +479,15 @@ impl Planner<'_> {
         rel: &Rel,
         plan: impl FnOnce(&mut Self) -> SqlResult<Plan>,
     ) -> SqlResult<Plan> {
-        let is_correlated = self.depth > 0 && !outer_references(rel).is_empty();
-        let before = std::mem::replace(&mut self.is_steady, is_correlated);
+        self.steadily(self.depth > 0 && !outer_references(rel).is_empty(), plan)
+    }
+
+    fn steadily(
+        &mut self,
+        is_steady: bool,
+        plan: impl FnOnce(&mut Self) -> SqlResult<Plan>,
+    ) -> SqlResult<Plan> {
+        let before = std::mem::replace(&mut self.is_steady, is_steady);
         let plan = plan(self);
         self.is_steady = before;
         plan
@@ -556,7 +576,7 @@ impl Planner<'_> {
             Combine::Column(kind) => seed::Seed::find(kind, query, width, &held),
             Combine::Lateral { .. } => None,
         };
-        if seed.is_some() || !references.is_empty() {
+        if seed.is_some() || !references.is_empty() || matches!(combine, Combine::Lateral { .. }) {
             self.copies.add_of_subquery(query, &mut self.slots);
         }
         let input = self.seeded(input, demand, seed)?;
@@ -613,10 +633,20 @@ impl Planner<'_> {
         let below = below.reading(rel.expressions());
         let extremes =
             if groups.is_empty() { self.extremes(input, aggregates, &below)? } else { None };
-        let input = extremes.map_or_else(|| self.plan(input, below), Ok)?;
+        let (chooses, columns) = (copies::chooses_values(rel, self.catalog), below.columns.clone());
+        let input = match extremes {
+            Some(extremes) => extremes,
+            // A condition on its keys may have it run for each outer row.
+            None if chooses => {
+                let rows = self.steadily(self.depth > 0, |it| it.plan(input, below))?;
+                rows.settled(input, &[], columns)
+            }
+            None => self.plan(input, below)?,
+        };
         let (single, groups, aggregates) =
             (groups.is_empty(), groups.to_vec(), aggregates.to_vec());
-        let mut plan = input.under(rel, |input| PlanNode::Aggregate { input, groups, aggregates });
+        let mut plan =
+            input.under(rel, |input| PlanNode::Aggregate { input, groups, aggregates, chooses });
         plan.traits.narrow |= single;
         Ok(self.filtered(plan.unordered(), held))
     }
@@ -633,44 +663,11 @@ impl Planner<'_> {
         demand.order.clear();
         demand.rename(|column| is_key(column).then_some(column));
         demand.rows = None;
-        let input = self.plan(input, demand.reading(on))?;
+        let demand = demand.reading(on);
+        let columns = demand.columns.clone();
+        let input = self.plan(input, demand)?.settled(input, &[], columns);
         let plan = input.under(rel, |input| PlanNode::DistinctOn { input, on: on.to_vec() });
         Ok(self.filtered(plan.unordered(), held))
-    }
-
-    /// As in PostgreSQL, a condition of the query around it spares rows their locks.
-    fn lock(&mut self, input: &Rel, locks: &[RowLock], mut demand: Demand) -> SqlResult<Plan> {
-        let mut held = demand.hold_back(|_| true);
-        held.extend(demand.filters.extract_if(.., |filter| is_correlated(filter)));
-        let source = match conjoin(demand.filters) {
-            Some(condition) => Rel::Filter { input: Box::new(input.clone()), condition },
-            None => input.clone(),
-        };
-        demand.columns.extend(locks.iter().flat_map(|lock| &lock.key));
-        let below = Demand { columns: demand.columns, probe: demand.probe, ..Demand::default() };
-        let below = below.reading(&held);
-        let input = self.plan(&source, below.clone())?;
-        // A sort above it takes every row.
-        let rows = demand.rows.filter(|_| held.is_empty() && demand.order.is_empty());
-        let has_head = sorts(&source) && !source.is_volatile() && !input.traits.probed;
-        let head =
-            rows.filter(|_| has_head).map(|rows| self.head(&source, rows, below)).transpose()?;
-        // Only a sort drops the rows that were not asked for.
-        let (input, head) = match head {
-            Some((head, _)) if !head.sorts() => (head, None),
-            head => (input, head),
-        };
-        let traits = Traits { ordered: false, ..input.traits };
-        let node =
-            PlanNode::Lock(Box::new(Lock { input, head, locks: locks.to_vec(), source, rows }));
-        Ok(self.filtered(Plan { node, traits }, held))
-    }
-
-    fn head(&mut self, source: &Rel, rows: usize, demand: Demand) -> SqlResult<(Plan, usize)> {
-        /// For the rows that other workers have, or have just finished with.
-        const SPARE_ROWS: usize = 32;
-        let rows = rows.saturating_add(SPARE_ROWS);
-        Ok((self.plan(source, Demand { rows: Some(rows), ..demand })?, rows))
     }
 
     fn union(&mut self, inputs: &[Rel], mut demand: Demand) -> SqlResult<Plan> {
@@ -693,7 +690,13 @@ impl Planner<'_> {
         demand.stops_early = keep.is_some();
         // Below, it only sizes the first page of an ordered read.
         demand.rows = keep.filter(|_| !demand.order.is_empty() && !sorts(input));
-        let input = self.plan(input, demand.reading(rel.expressions()))?;
+        let (demand, unsorted) = (demand.reading(rel.expressions()), input);
+        let columns = demand.columns.clone();
+        let mut input = self.plan(input, demand)?;
+        if input.is_probed() && keep.is_none() && exact.is_empty() {
+            input.traits.correlated |= rel.expressions().into_iter().any(varies);
+            return Ok(input.settled(unsorted, by, columns).unordered());
+        }
         if input.traits.ordered && (exact.is_empty() || !explain::leaves_ties(&input)) {
             return Ok(input.unordered());
         }

@@ -14,9 +14,9 @@ use super::draft::{Assurance, Draft};
 use super::enforce::{Changes, Views};
 use super::writer::{Arrival, Writer, equalities};
 use super::{Affected, RowWrite, Size, Target};
-use crate::exec::{Statement, fetch};
+use crate::exec::{Found, Statement, fetch};
 use crate::locks::{Locking, REMOVAL, overtaken};
-use crate::scalar::{conjoin, is_exactly, may_change, pick, row_size, values_of};
+use crate::scalar::{conjoin, is_exactly, may_change, pick, row_size};
 use crate::tables::{Overlaid, encoded_key, guard};
 
 /// A statement that changes more rows than this would seldom find them all unchanged at once.
@@ -80,13 +80,7 @@ impl<'a> Writer<'a> {
         target: &Rel,
         set: Option<&[(usize, Expr)]>,
     ) -> SqlResult<()> {
-        let (table, mut rows) = (self.table(), self.read(target).await?);
-        let mut seen = BTreeSet::new();
-        rows.retain(|row| seen.insert(encoded_key(table, row)));
-        if let Some(locking) = self.statement.locking().filter(|_| !rows.is_empty()) {
-            let modes = self.modes_for(set, &rows);
-            rows = Box::pin(self.lock_found(locking, (target, rows), modes)).await?;
-        }
+        let (table, rows) = (self.table(), Box::pin(self.find(target, set)).await?);
         let filter = self.write.filter.as_ref().map(|f| self.statement.resolve(f, self.params));
         let filter = filter.transpose()?;
         if rows.is_empty() {
@@ -127,55 +121,64 @@ impl<'a> Writer<'a> {
         self.admit(arrivals).await
     }
 
-    /// How to lock `rows` at first. One that turns out to need more gets that later, but two transactions
+    /// One row of `target` for each row of the table that is to change.
+    async fn find(&mut self, target: &Rel, set: Option<&[(usize, Expr)]>) -> SqlResult<Vec<Row>> {
+        let mut found = self.statement.find(target, self.params, self.searched).await?;
+        Size::check(found.rows.len())?;
+        if let Some(locking) = self.statement.locking().filter(|_| !found.rows.is_empty()) {
+            let modes = self.modes_for(set, &found);
+            self.lock_found(locking, &mut found, modes).await?;
+        }
+        let (mut rows, mut seen) = (found.into_rows(), BTreeSet::new());
+        rows.retain(|row| seen.insert(encoded_key(self.table(), row)));
+        Ok(rows)
+    }
+
+    /// How to lock the rows at first. One that turns out to need more gets that later, but two transactions
     /// can deadlock on the way there.
-    fn modes_for(&self, set: Option<&[(usize, Expr)]>, rows: &[Row]) -> &'static [Mode] {
+    fn modes_for(&self, set: Option<&[(usize, Expr)]>, found: &Found) -> &'static [Mode] {
         let Some(set) = set else { return &REMOVAL };
         let changes_a_key = |(column, expr): &(usize, Expr)| {
             let is_key = self.write.target.keyed.contains(column);
+            let expr = found.widen(expr);
             let value = |row| expr.eval(row, &Scope::new(self.params));
-            is_key && rows.iter().any(|row| value(row).as_ref() != Ok(&row[*column]))
+            is_key && found.rows.iter().any(|row| value(row).as_ref() != Ok(&row[*column]))
         };
         if set.iter().any(changes_a_key) { &REMOVAL } else { &[Mode::NoKeyUpdate] }
     }
 
-    /// Locks the `rows` that `target` gave. Each that another has changed meanwhile goes through `target`
-    /// again, against the other tables as they were. So it is in PostgreSQL.
+    /// Locks the rows that were `found`, and rechecks each that another has changed meanwhile.
     async fn lock_found(
         &mut self,
         locking: &Locking<'_>,
-        (target, mut rows): (&Rel, Vec<Row>),
+        found: &mut Found<'_>,
         modes: &[Mode],
-    ) -> SqlResult<Vec<Row>> {
-        let (table, mark) = (self.table(), locking.mark());
+    ) -> SqlResult<()> {
+        let (table, mark, rows) = (self.table(), locking.mark(), &found.rows);
         let mut keys: Vec<_> = rows.iter().map(|row| (table, encoded_key(table, row))).collect();
         // So that two statements cannot deadlock for having found their rows in different ways.
         keys.sort_unstable_by(|a, b| a.1.cmp(&b.1));
+        keys.dedup_by(|a, b| a.1 == b.1);
         locking.lock(&keys, modes).await?;
         let mut changed =
-            locking.changes_to(table, &rows, (Strength::Update, locking.found_at)).await?;
+            locking.changes_to(table, rows, (Strength::Update, locking.found_at)).await?;
         // Only a search has a confirmed epoch. Any other may lack a deletion from before the statement began.
         let deleted =
             locking.deleted(table, keys.iter().map(|it| &it.1), self.write.key.is_some())?;
         self.draft.saw_deletion = !deleted.is_empty();
         changed.extend(deleted);
         if changed.is_empty() {
-            return Ok(rows);
+            return Ok(());
         } else if locking.is_alone && self.write.filter.is_none() && !self.draft.saw_deletion {
             // Then its subqueries and joins see the change as well.
             return Err(overtaken());
         } else if self.write.key.is_none() {
             locking.check_not_moved(table, changed.keys()).await?;
         }
-        rows.retain(|row| !changed.contains_key(&encoded_key(table, row)));
-        let (mut target, mut seen) = (target.clone(), BTreeSet::new());
-        let scan = target.scans_mut().swap_remove(0);
-        *scan = values_of(changed.values().flatten(), scan.width());
-        let renewed = self.read(&target).await?.into_iter();
-        rows.extend(renewed.filter(|row| seen.insert(encoded_key(table, row))));
+        found.recheck(table, &changed).await?;
         let gone = changed.into_iter().filter(|(_, row)| row.is_none());
         locking.release(mark, gone.map(|(key, _)| (table.id, key))).await;
-        Ok(rows)
+        Ok(())
     }
 
     /// `set`, without the columns that joins and subqueries have added to `row`. A subquery's failure

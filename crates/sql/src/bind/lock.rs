@@ -7,14 +7,13 @@
 //! Invariant: a clause covers its tables or is refused. Lifting changes no row of the query.
 
 use pg_query::protobuf::{LockClauseStrength, LockWaitPolicy};
-use tributary_schema::{Catalog, Rel, RowLock, Strength, WhenLocked};
+use tributary_schema::{Catalog, Rel, RowLock, Strength, WhenLocked, Widened, widen};
 use tributary_value::{Expr, SqlResult};
 
 use super::Binder;
 use crate::ast::{N, Node, each, pg};
 use crate::build;
 use crate::error::{At, error, unsupported};
-use crate::widen::{Widened, widen};
 
 /// One `FOR UPDATE`, of the query whose `FROM` is being bound.
 pub(super) struct LockClause {

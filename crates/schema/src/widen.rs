@@ -2,13 +2,12 @@
 //!
 //! Invariant: the relation keeps its rows, and only gains columns.
 
-use tributary_schema::Rel;
 use tributary_value::Expr;
 
-use crate::reference::{reference, rewrite};
+use crate::Rel;
 
 /// Where things are in the rows of a relation that has gained columns.
-pub(crate) struct Widened {
+pub struct Widened {
     /// For each column that it had.
     pub places: Vec<usize>,
     /// The columns of each key, in the order in which they were found.
@@ -27,8 +26,10 @@ impl Widened {
     }
 
     fn follow_at(&self, expr: &mut Expr, level: usize) {
-        rewrite(expr, |reach, at| {
-            reference(reach, if reach == level { self.places[at] } else { at })
+        expr.visit_mut(&mut |node| match node {
+            Expr::Column(at) if level == 0 => *at = self.places[*at],
+            Expr::Outer { depth, column: at } if *depth + 1 == level => *at = self.places[*at],
+            _ => {}
         });
     }
 }
@@ -39,7 +40,7 @@ type Finder<'a> = &'a mut dyn FnMut(&mut Rel, usize) -> Option<Vec<Vec<usize>>>;
 
 /// Has each `Project` keep the keys that `find` names. It adds no operator, which would read the column
 /// of a subquery that has failed where nothing needs it. It stops at grouping and at `UNION`.
-pub(crate) fn widen(rel: &mut Rel, find: Finder) -> Widened {
+pub fn widen(rel: &mut Rel, find: Finder) -> Widened {
     widen_after(rel, 0, find)
 }
 
