@@ -23,6 +23,7 @@ mod operations;
 mod outage;
 mod ownership;
 mod parts;
+mod pgbouncer;
 mod pooling;
 mod relay;
 mod releases;
