@@ -9,7 +9,7 @@ stopped all following (fo16). From PostgreSQL 17, `pg_upgrade` refused the slot 
 such a table. Making it is DDL, and dropping it at shutdown is a commit that the slot never confirms.
 
 **Fix.** A flush is a transaction that emits a logical message in a savepoint, and rolls that back (`follower/flush.rs`). It has logged something, so its
-commit is flushed, and no slot sends what was rolled back.
+commit is flushed, and no slot sends what was rolled back. `follow` asks for the right to emit one, without which a test of this fix saw slots made without end (fa5).
 
 Not chosen: `lo_unlink(lo_create(0))`, the earlier fallback. Each call leaves dead rows in two catalogs, one of them shared. Flushes are most frequent, up to
 200 a second, beside an open transaction, which is just when no `VACUUM` can remove those rows.

@@ -10,5 +10,6 @@
 | fo17 | A database that was swapped for its clone was never followed. | The slot's database was ignored. | A slot of another database counts as lost, as does one that PostgreSQL refuses three times. | `a_database_can_be_cloned_and_swapped_for_its_clone_which_is_then_followed` |
 | re13 | The database could not be cloned or renamed. | Our sessions never left. | The follower looks each second for the lock that such a statement holds, and leaves. | the same |
 | re14 | A smart shutdown never ended. | No session is told of one. | The follower logs in every ten seconds, and leaves on `57P03`. | `a_smart_shutdown_ends` |
+| fa4 | A test of those two fixes: both failed again once a query had been repeated. | The appraiser of automatic caches kept a session too. | It is closed when the node's lease lapses. | `a_database_whose_queries_have_been_appraised_can_be_cloned` |
 
 **Cost.** One read of `pg_locks` a second, and one login in ten seconds. With `*`, a busy server's stream stops every ten seconds. All are unmeasured.

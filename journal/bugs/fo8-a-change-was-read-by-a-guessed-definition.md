@@ -13,6 +13,7 @@ The replay of a copy took the key to have been unique throughout.
 - A commit is matched only with the definitions of the two surveys that it lies between (`follower/transitions.rs`). That also ends fo8 when its steps are separate transactions.
 - A copy is kept only if columns just came or just went between those two. Their count then says which they are.
 - The catalog lists the copies for which the stream has yet to pass such a change, and a new follower copies them again.
+- A copy is made again when one survey finds two labels of an enum that are new to it, as in a new column. They may have traded names since a row was written. A test of this fix found that (fa1).
 - A copy that is under way starts again when its key's index is another.
 
 The catalog has new fields with defaults, so stored ones open as they are. Copies that were kept under the earlier rules are made again, once.

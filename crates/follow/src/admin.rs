@@ -114,8 +114,11 @@ async fn start(node: Arc<Node>, Start { server, choices }: Start) -> SqlResult<V
     let is_new_role = old.as_ref().is_some_and(|old| old.server.user != server.user);
     let mut advice =
         check(&server, &slot_name(node.cluster.id()), needs_limit, is_new_role).await?;
+    let mut history = None;
     if let Some(old) = old.as_ref().filter(|old| !old.server.is_at(&server)) {
-        advice.extend(failover::check_move(&node, old, &server).await?);
+        let (found, warning) = failover::check_move(&node, old, &server).await?;
+        history = Some(found);
+        advice.extend(warning);
         let (Server { host, port, .. }, name) = (&old.server, slot_name(node.cluster.id()));
         advice.push(format!(
             "If {host}:{port} is another server, run this there, or it will keep its log for ever:\n    \
@@ -134,6 +137,7 @@ async fn start(node: Arc<Node>, Start { server, choices }: Start) -> SqlResult<V
             Some(upstream) if upstream.server.database == server.database => {
                 // The follower starts again, and finds out whether its copies are still good.
                 (upstream.server, upstream.term) = (server.clone(), 0);
+                history.iter().for_each(|it| upstream.history.clone_from(it));
             }
             Some(_) => {
                 return Err(unready("the cluster follows another database; unfollow it first"));

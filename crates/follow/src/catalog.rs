@@ -49,6 +49,7 @@ pub fn begin(catalog: &Catalog, server: Server) -> Catalog {
         follower: None,
         term: 0,
         lineage: String::new(),
+        history: String::new(),
         fingerprint: String::new(),
         release: None,
         collation: Default::default(),
@@ -303,19 +304,24 @@ fn keeps_its_meaning(attribute: &Attribute, before: &Followed, table: &Table) ->
     let is_name_clear = old.is_some_and(|old| old.name == attribute.name)
         || table.columns.iter().all(|column| column.name != attribute.name);
     is_name_clear
+        && are_labels_clear(old, attribute)
         && old.is_none_or(|old| {
-            let mut labels = old.labels.iter().flatten();
-            let labels_stay = labels.all(|(id, label)| {
-                attribute.labels.as_ref().is_some_and(|labels| labels.get(id) == Some(label))
-            });
             // Plans rely on a modifier to give each value one spelling, and totals one scale. The
             // length of a `varchar` says nothing of how its values are held.
             let modifier =
                 |it: &Attribute| (stored_type(it) != Type::Varchar).then_some(it.modifier);
             let kind =
                 |it: &Attribute| (it.declared, it.is_generated, stored_type(it), modifier(it));
-            labels_stay && kind(old) == kind(attribute) && old.missing == attribute.missing
+            kind(old) == kind(attribute) && old.missing == attribute.missing
         })
+}
+
+/// Whether a label in the stream can mean only one value. Two that are new may have traded names since a row was written.
+fn are_labels_clear(old: Option<&Attribute>, new: &Attribute) -> bool {
+    let none = BTreeMap::new();
+    let [old, new] =
+        [old, Some(new)].map(|it| it.and_then(|it| it.labels.as_ref()).unwrap_or(&none));
+    old.iter().all(|(id, label)| new.get(id) == Some(label)) && new.len() <= old.len() + 1
 }
 
 /// The tables whose queries mean the same under both catalogs.

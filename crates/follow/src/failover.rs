@@ -18,7 +18,7 @@ use tributary_value::{SqlError, SqlResult, SqlState};
 
 use crate::admin::unready;
 use crate::messages::AskReport;
-use crate::{Node, follower, slot_name, upstream_mut, upstream_of};
+use crate::{Node, follower_of, slot_name, upstream_mut, upstream_of};
 
 /// For each host to say what it is.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -38,6 +38,10 @@ impl History {
         let mut parts = lineage.splitn(3, '/');
         let (system, timeline) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
         Some((History { system, timeline }, parts.next().unwrap_or_default()))
+    }
+
+    fn name(self) -> String {
+        format!("{}/{}", self.system, self.timeline)
     }
 
     pub fn is_after(self, earlier: History) -> bool {
@@ -108,7 +112,7 @@ async fn may_be_primary(server: &Server) -> bool {
 }
 
 fn followed(upstream: &Upstream) -> Option<History> {
-    History::of(&upstream.lineage).map(|it| it.0)
+    History::of(&upstream.history).or(History::of(&upstream.lineage)).map(|it| it.0)
 }
 
 fn address(server: &Server) -> String {
@@ -148,12 +152,14 @@ pub async fn choose_primary(given: Server, current: Option<&Upstream>) -> SqlRes
     }
 }
 
-/// Fails unless an operator may move the cluster to `next`, which is at another address. It returns advice.
-pub async fn check_move(node: &Node, now: &Upstream, next: &Server) -> SqlResult<Option<String>> {
+/// Fails unless an operator may move the cluster to `next`, which is at another address. It returns that
+/// server's history, and advice.
+pub async fn check_move(
+    node: &Node,
+    now: &Upstream,
+    next: &Server,
+) -> SqlResult<(String, Option<String>)> {
     let (identity, old, new) = (Identity::of(next).await?, address(&now.server), address(next));
-    if identity.incarnation == now.incarnation() {
-        return Ok(None);
-    }
     if followed(now).is_some_and(|it| it.is_after(identity.history)) {
         return Err(unready(format!(
             "{new} is on an earlier timeline than {old}, and lacks the writes since the failover. \
@@ -162,20 +168,22 @@ pub async fn check_move(node: &Node, now: &Upstream, next: &Server) -> SqlResult
     }
     // The same URL may only be a script's, which is run again while the primary restarts.
     if next.successors().any(|it| it.is_at(&now.server)) {
-        let place = follower::stored_place(node).await?;
-        if !followed(now).is_some_and(|it| identity.continues(it, place)) {
+        let end = node.report_of(follower_of(&node.cluster)).await.and_then(|it| it.log_end);
+        if !followed(now).zip(end).is_some_and(|(it, end)| identity.continues(it, Lsn(end))) {
             return Err(unready(format!(
-                "{new} was promoted without the log of {old} up to {place}, so it may lack \
-                 acknowledged writes. To follow it all the same, leave {old} out of the URL."
+                "{new} is not known to have all the log of {old}, so it may lack acknowledged writes. \
+                 To follow it all the same, leave {old} out of the URL."
             )));
         }
     }
-    let Some(absent) = absent_node(node).await else { return Ok(None) };
+    let absent = absent_node(node).await.filter(|_| identity.incarnation != now.incarnation());
+    let Some(absent) = absent else { return Ok((identity.history.name(), None)) };
     let risk = format!("The node {} is out of reach, and may still write to {old}", absent.address);
     if may_be_primary(&now.server).await {
         return Err(unready(format!("{risk}. Stop that server first, or bring the node back.")));
     }
-    Ok(Some(format!("{risk}. Keep that server stopped until the node is back.")))
+    let advice = format!("{risk}. Keep that server stopped until the node is back.");
+    Ok((identity.history.name(), Some(advice)))
 }
 
 /// One that would not hear of a new address.
@@ -198,8 +206,10 @@ pub async fn seek_primary(node: &Node) -> SqlResult<Option<String>> {
     // It is asked first, since a standby's log never ends beyond where its primary's does later.
     let ours = Identity::of(&upstream.server).await;
     let later = promoted(&upstream.server, followed(&upstream)).await;
-    let next = match &later[..] {
-        [(next, theirs)] if ours.is_ok_and(|ours| ours.is_standby_of(theirs)) => next,
+    let (next, history) = match &later[..] {
+        [(next, theirs)] if ours.is_ok_and(|ours| ours.is_standby_of(theirs)) => {
+            (next, theirs.history)
+        }
         _ => return Ok(later.first().map(|(it, _)| address(it))),
     };
     tracing::warn!(host = next.host, port = next.port, "another host is the primary; following it");
@@ -207,7 +217,7 @@ pub async fn seek_primary(node: &Node) -> SqlResult<Option<String>> {
         let mut catalog = catalog.clone();
         let current = upstream_mut(&mut catalog)?;
         if current.server == upstream.server {
-            (current.server, current.term) = (next.clone(), 0);
+            (current.server, current.history, current.term) = (next.clone(), history.name(), 0);
         }
         Ok(catalog)
     };

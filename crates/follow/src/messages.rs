@@ -115,6 +115,8 @@ pub struct Report {
     pub trouble: Option<String>,
     /// Whether that is because it cannot reach PostgreSQL.
     pub is_stranded: bool,
+    /// Where PostgreSQL's log was last seen to end, unless it has been running unwatched since.
+    pub log_end: Option<u64>,
     pub slot_bytes: Option<u64>,
     pub copies: BTreeMap<String, Progress>,
 }

@@ -24,6 +24,10 @@ pub struct Upstream {
     pub term: u64,
     /// Names the server's history, our publication and where the stream began. Copies from another lineage are worthless.
     pub lineage: String,
+    /// The system and timeline that were last found at the address, as a lineage begins. Clients may have
+    /// written there although no stream has begun.
+    #[serde(default)]
+    pub history: String,
     /// Changes with any definition or privilege that matters to a cache. It begins with the
     /// [incarnation](Upstream::incarnation).
     pub fingerprint: String,
@@ -54,11 +58,6 @@ pub struct Upstream {
 }
 
 impl Upstream {
-    /// The start of the lineage, which names the server's system and timeline. No copy is of that alone.
-    pub fn history(&self) -> &str {
-        self.lineage.match_indices('/').nth(1).map_or(&self.lineage, |(at, _)| &self.lineage[..at])
-    }
-
     /// Names the running server that the follower last read.
     pub fn incarnation(&self) -> &str {
         self.fingerprint.split('/').next().unwrap_or_default()
@@ -113,7 +112,7 @@ impl Catalog {
     pub(crate) fn disown_copies(&mut self) {
         self.drop_copies();
         if let Some(upstream) = self.upstream.as_mut().map(Arc::make_mut) {
-            (upstream.term, upstream.lineage) = (0, upstream.history().into());
+            (upstream.term, upstream.lineage) = (0, String::new());
         }
     }
 }

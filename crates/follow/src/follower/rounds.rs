@@ -154,6 +154,9 @@ impl Follower {
     }
 
     fn tell(&mut self) {
+        if let Some(end) = &mut self.node.desk.report.lock().log_end {
+            *end = self.backlog.applied().lsn.0.max(*end);
+        }
         self.barriers.answer(self.backlog.reached(), self.probed, self.epoch);
         let ((checked, catalog), through) = (self.checked.clone(), self.backlog.applied().needed());
         if self.reconciled == Some(catalog.version) {
@@ -225,6 +228,7 @@ impl Follower {
         // While transactions are coming, it would seldom still hold.
         self.last_probe = self.backlog.is_empty().then(|| probe.clone());
         let Probe { snapshot, inserted: end, flushed, .. } = probe;
+        self.node.desk.report.lock().log_end = Some(flushed.0);
         self.backlog.add_cut(Cut { snapshot, end, is_flushed: flushed >= end, asked });
         Ok(())
     }

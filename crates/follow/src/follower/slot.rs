@@ -117,6 +117,7 @@ pub async fn reopen(
     let (name, catalog) = (slot_name(node.cluster.id()), node.cluster.catalog());
     let replication = open_beside(connection, &upstream_of(&catalog)?.server).await?;
     stream.stop();
+    node.desk.report.lock().log_end = None;
     promptly(free_slot(connection, &name)).await?;
     if let Some(position) = advance {
         let sql = format!(

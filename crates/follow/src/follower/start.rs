@@ -58,12 +58,6 @@ pub struct Bookmark {
 }
 
 impl Bookmark {
-    fn blank(node: &Node, term: u64) -> SqlResult<Bookmark> {
-        let catalog = node.cluster.catalog();
-        let table = catalog.tables[&upstream_of(&catalog)?.position].clone();
-        Ok(Bookmark { table, term, mark: Mark::default() })
-    }
-
     fn rows(&self, Mark { lsn, last, held }: &Mark) -> Vec<Row> {
         let fixed = [[self.term, lsn.0], [last.time, last.end.0], [held.len() as u64, 0]];
         let pairs = fixed.into_iter().chain(held.iter().map(|it| [it.after.0, it.end.0]));
@@ -88,12 +82,17 @@ impl Bookmark {
 
     /// Puts our term in the row, after which no earlier follower can write.
     async fn take(node: &Node, term: u64) -> SqlResult<(Bookmark, Epoch)> {
-        let mut bookmark = Bookmark::blank(node, term)?;
+        let catalog = node.cluster.catalog();
+        let table = catalog.tables[&upstream_of(&catalog)?.position].clone();
+        let mut bookmark = Bookmark { table, term, mark: Mark::default() };
         let (mut pairs, epoch) = bookmark.read(node, bookmark.claim()).await?;
         let count = pairs[2][0] as i64;
         if count > 0 {
             // If another follower has changed them since, we shall never write.
-            pairs.extend(bookmark.read(node, (3..3 + count).map(reading).collect()).await?.0);
+            let keys = (3..3 + count).map(|at| vec![Value::Int(at)]);
+            let reads =
+                keys.map(|key| Verb::Update { key, filter: None, set: vec![(1, Expr::Column(1))] });
+            pairs.extend(bookmark.read(node, reads.collect()).await?.0);
         }
         let held = pairs[3..].iter().map(|&[after, end]| Held { after: Lsn(after), end: Lsn(end) });
         let last = Commit { time: pairs[1][0], end: Lsn(pairs[1][1]) };
@@ -125,17 +124,6 @@ impl Bookmark {
     }
 }
 
-/// Leaves that row of the bookmark as it is.
-fn reading(at: i64) -> Verb {
-    Verb::Update { key: vec![Value::Int(at)], filter: None, set: vec![(1, Expr::Column(1))] }
-}
-
-/// How far the stream has been followed, which any node may ask.
-pub async fn stored_place(node: &Node) -> SqlResult<Lsn> {
-    let (pairs, _) = Bookmark::blank(node, 0)?.read(node, vec![reading(0)]).await?;
-    Ok(Lsn(pairs[0][1]))
-}
-
 async fn write(node: &Node, ops: Vec<Op>) -> SqlResult<(Vec<Row>, Epoch)> {
     let deadline = Instant::now() + WRITE_PATIENCE;
     let written = node.shards.write(&node.cluster.catalog(), ops, deadline).await;
@@ -152,7 +140,12 @@ pub async fn promptly<T>(query: impl Future<Output = SqlResult<T>>) -> SqlResult
 pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
     let (name, upstream) =
         (slot_name(node.cluster.id()), upstream_of(&node.cluster.catalog())?.clone());
-    let mut connection = Connection::open(&upstream.server).await?;
+    let opened = Connection::open(&upstream.server).await;
+    let is_down = |it: &SqlError| {
+        matches!(it.state, SqlState::CONNECTION_FAILURE | SqlState::CANNOT_CONNECT_NOW)
+    };
+    node.desk.report.lock().log_end.take_if(|_| !opened.as_ref().is_err_and(is_down));
+    let mut connection = opened?;
     node.desk.report.lock().is_stranded = false;
     node.desk.report.lock().slot_bytes = promptly(slot_bytes(&mut connection, &name)).await?;
     let mut replication = open_beside(&mut connection, &upstream.server).await?;
@@ -163,6 +156,7 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
         let mut next = catalog.clone();
         let current = upstream_mut(&mut next)?;
         (current.follower, current.term) = (Some(node.cluster.node_id().0), term);
+        current.history = format!("{system}/{timeline}");
         let is_same = (current.position, &current.server) == (upstream.position, &upstream.server);
         if is_same { Ok(next) } else { Err(superseded()) }
     };
@@ -310,8 +304,7 @@ async fn verify_history(
     let has_held =
         pending.iter().filter(|it| it.end <= mark.lsn && !it.is_news()).count() == mark.held.len();
     if !has_held || last != Some(mark.last).filter(|last| last.end > from) {
-        let history = upstream_of(&node.cluster.catalog())?.history().to_owned();
-        begin_lineage(node, position.term, &history).await?;
+        begin_lineage(node, position.term, "").await?;
         return Err(SqlError::refused("PostgreSQL's history is not the one that was followed"));
     }
     Ok(pending)

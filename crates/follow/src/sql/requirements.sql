@@ -33,6 +33,11 @@ SELECT kind, text FROM (VALUES
         format(E'The role cannot see a preloaded library that has no settings, though that could change queries:\n    GRANT pg_read_all_settings TO %I;', current_user))
 ) checks (kind, applies, text) WHERE applies
 UNION ALL
+SELECT 'fault', format(E'The role may not make PostgreSQL flush its log:\n    GRANT EXECUTE ON FUNCTION %s TO %I;',
+    oid::regprocedure, current_user)
+FROM pg_proc WHERE proname = 'pg_logical_emit_message' AND pronamespace = 11 AND proargtypes[2] = 25
+    AND NOT has_function_privilege(oid, 'EXECUTE')
+UNION ALL
 SELECT DISTINCT 'advice', format(E'The tables of %s cannot be cached until the role may publish them:\n    GRANT %1$s TO %I;',
     relowner::regrole, current_user)
 FROM pg_class WHERE relkind = 'r' AND relnamespace = to_regnamespace('public') AND NOT pg_has_role(relowner, 'USAGE')

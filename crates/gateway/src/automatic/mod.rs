@@ -113,6 +113,8 @@ pub async fn tend(shared: Arc<Shared>) {
     _ = shared.cluster.watch_schema().wait_for(|it| it.catalog.upstream.is_some()).await;
     loop {
         sleep(TURN).await;
+        // The follower may have left because PostgreSQL waits for all our sessions to end.
+        steward.appraiser.take_if(|_| !follow.freshness().is_leased());
         let catalog = shared.cluster.catalog();
         match catalog.upstream.as_ref().filter(|it| it.automatic.is_on && follow.is_follower()) {
             None => steward = Steward::default(),

@@ -149,3 +149,21 @@ async fn the_follower_waits_in_no_query_for_a_standby_that_is_down() {
     run(&admin, "SELECT pg_reload_conf(), pg_sleep(13); SET lock_timeout = '20s'").await;
     run(&admin, "CREATE INDEX CONCURRENTLY ON t (n)").await;
 }
+
+#[tokio::test]
+async fn a_database_whose_queries_have_been_appraised_can_be_cloned() {
+    let pair = Pair::start_automatic(1).await;
+    let (client, admin) =
+        (pair.through(0, "app").await, connect(&pair.postgres.connection_string()).await.unwrap());
+    run(&admin, "ALTER ROLE follower SET log_statement = 'all'").await;
+    run(&client, TABLE).await;
+    let surveys = || pair.postgres.log().matches("translate(lower(relname)").count();
+    let before = surveys();
+    until("an appraisal", async || {
+        run(&client, "SELECT count(*) FROM t WHERE n = 0").await;
+        surveys() > before
+    })
+    .await;
+    drop(client);
+    run(&admin, "CREATE DATABASE saved TEMPLATE app").await;
+}

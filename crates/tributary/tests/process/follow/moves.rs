@@ -2,6 +2,7 @@
 
 use std::process::Command;
 
+use tokio_postgres::Client;
 use tributary_testkit::Postgres;
 
 use super::failover::{Failover, expect_followed, until_each_node_relays, with_both_hosts};
@@ -29,6 +30,12 @@ fn follow(pair: &Pair, url: &str) -> Command {
     tool(&pair.cluster, &format!("follow {url}"))
 }
 
+async fn shut_out_the_follower(admin: &Client) {
+    run(admin, "ALTER ROLE follower CONNECTION LIMIT 0").await;
+    let end = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'follower'";
+    run(admin, end).await;
+}
+
 /// The cluster must stay with the pair's server, and come to say that the other has been promoted.
 async fn expect_to_wait(pair: &Pair, other: &Postgres) {
     until("the operator to be told", async || {
@@ -46,12 +53,7 @@ async fn a_primary_that_has_no_room_for_the_follower_is_not_left() {
     let (pair, failover) = forked().await;
     let (admin, reader) = (pair.direct("postgres").await, pair.through(0, "app").await);
     pair.expect_cached(&reader, READ, "1").await;
-    run(&admin, "ALTER ROLE follower CONNECTION LIMIT 0").await;
-    run(
-        &admin,
-        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'follower'",
-    )
-    .await;
+    shut_out_the_follower(&admin).await;
     expect_to_wait(&pair, &failover.other).await;
     assert!(
         complaint(follow(&pair, &failover.url_of_both(&pair))).contains("too many connections")
@@ -136,4 +138,33 @@ async fn a_primary_that_has_become_a_standby_of_another_host_is_left_unasked() {
     failover.other.stop();
     until_each_node_relays(&pair).await;
     expect_followed(&pair, "0").await;
+}
+
+#[tokio::test]
+async fn a_timeline_that_was_never_streamed_is_not_left_for_an_earlier_one() {
+    let (pair, failover) = forked().await;
+    let admin = connect(&url_of(&failover.other, "postgres")).await.unwrap();
+    run(&admin, "ALTER SYSTEM SET max_slot_wal_keep_size = -1").await;
+    run(&admin, "SELECT pg_reload_conf()").await;
+    succeed(&mut follow(&pair, &url_of(&failover.other, "follower")));
+    let said = complaint(follow(&pair, &pair.upstream_url("follower")));
+    assert!(said.contains("earlier timeline"), "{said}");
+}
+
+#[tokio::test]
+async fn a_primary_that_ran_on_unwatched_is_not_left_by_the_same_url() {
+    let (pair, failover) = with_both_hosts().await;
+    let admin = pair.direct("postgres").await;
+    shut_out_the_follower(&admin).await;
+    run(&admin, "UPDATE t SET n = 1").await;
+    let copy = connect(&url_of(&failover.other, "postgres")).await.unwrap();
+    until("the standby to pass the follower", async || answer(&copy, READ).await == "1").await;
+    assert_eq!(answer(&copy, "SELECT pg_promote()").await, "t");
+    run(&pair.through(0, "app").await, "UPDATE t SET n = 2").await;
+    run(&copy, "ALTER ROLE follower CONNECTION LIMIT -1").await;
+    let status = || succeed(&mut tool(&pair.cluster, "status"));
+    until("a refusal", async || status().contains("too many connections")).await;
+    pair.postgres.stop();
+    let said = complaint(follow(&pair, &failover.url_of_both(&pair)));
+    assert!(said.contains("may lack acknowledged writes"), "{said}");
 }

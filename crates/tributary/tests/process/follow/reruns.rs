@@ -61,3 +61,17 @@ async fn unfollow_drops_or_names_the_slot_of_a_former_primary() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_role_that_cannot_flush_the_log_is_told_what_it_needs() {
+    let pair = Pair::start(1).await;
+    let admin = pair.direct("postgres").await;
+    let functions = "SELECT string_agg(oid::regprocedure::text, ',') FROM pg_proc
+        WHERE proname = 'pg_logical_emit_message'";
+    run(&admin, &format!("REVOKE ALL ON FUNCTION {} FROM PUBLIC", answer(&admin, functions).await))
+        .await;
+    let follow = format!("follow {}", pair.upstream_url("follower"));
+    let said = complaint(tool(&pair.cluster, &follow));
+    run(&admin, said.lines().find(|line| line.contains("GRANT EXECUTE")).expect(&said)).await;
+    succeed(&mut tool(&pair.cluster, &follow));
+}

@@ -63,3 +63,25 @@ async fn labels_that_are_renamed_beside_an_open_transaction_do_not_stay_in_the_s
     run(&client, "INSERT INTO t VALUES (2, 'top')").await;
     pair.expect_cached(&client, ROWS, "1|top;2|top").await;
 }
+
+#[tokio::test]
+async fn new_labels_that_trade_names_after_a_write_keep_their_rows() {
+    let pair = with_table().await;
+    let trade = |a: &str, b: &str| {
+        let steps = [(a, "spare"), (b, a), ("spare", b)];
+        let renames =
+            steps.map(|(from, to)| format!("ALTER TYPE plan RENAME VALUE '{from}' TO '{to}'"));
+        format!("UPDATE t SET plan = '{a}'; {}", renames.join(";"))
+    };
+    let client = pair.through(0, "app").await;
+    let add = "CREATE TYPE plan AS ENUM ('a', 'b'); ALTER TABLE t ADD plan plan";
+    run(&client, &format!("{add}; {}", trade("a", "b"))).await;
+    pair.expect_cached(&client, ROWS, "1|old|b").await;
+
+    pair.cluster.down();
+    let direct = pair.direct("app").await;
+    run(&direct, "ALTER TYPE plan ADD VALUE 'c'; ALTER TYPE plan ADD VALUE 'd'").await;
+    run(&direct, &trade("c", "d")).await;
+    pair.cluster.up();
+    pair.expect_cached(&pair.through(0, "app").await, ROWS, "1|old|d").await;
+}
