@@ -16,6 +16,6 @@ session has no process that PostgreSQL could end or tell.
 of the nodes. The catalog keeps an unread field, so that stored ones decode as they are. The last commit that has [pooling](../pooling.md) is `6b053e90`.
 Making it optional would have left 15 of these bugs, and moving only what is provably safe would have pinned nearly every app.
 
-**Test.** `crates/tributary/tests/process/follow/pooling.rs`. All three fail on `6b053e90`.
+**Test.** `crates/tributary/tests/process/follow/pooling.rs`. Each of its tests fails on `6b053e90`.
 
 **Cost.** Clients are limited to `max_connections`, where 5,000 had run on 50 backends. More need PgBouncer, which is one more process and one more hop.

@@ -19,7 +19,8 @@ open, or let a large write through (po1, po3, po4, po31, re7). An old `UPDATE` r
 
 **Test.** `crates/tributary/tests/process/follow/ownership.rs`, and `differential.rs` there, which compares random sessions with PostgreSQL's. That found two mistakes in
 this fix: a `DEALLOCATE` that failed lost a statement of Tributary's, and a query in a failed transaction closed the unnamed portal. It leaves out using a spent portal in a
-failed transaction, on which PostgreSQL 15.18 itself crashed. There a `Describe` can get `34000` from a node, after a statement of Tributary's has failed.
+failed transaction, on which PostgreSQL 15.18 itself crashed. There a `Describe` can get `34000` from a node, after a statement of Tributary's has failed. And a `Bind` there with the
+wrong number of values can get `25P02` for `08P01`, as it did in 3 sessions of 3,000.
 
 **What is left.** The lock is taken on the table as it is now, and the cache may be a second older. So a `TRUNCATE` that was committed straight in PostgreSQL just before the first read can
 still show only at the second.

@@ -106,6 +106,8 @@ impl<C: Client> RelayedSession<'_, C> {
                     self.seen = self.freshness().floor();
                     if message.tag == b'S' {
                         self.talk.note_setting(&message.body);
+                    } else {
+                        self.owe_what_is_shown();
                     }
                     aside.extend_from_slice(&whole);
                 }

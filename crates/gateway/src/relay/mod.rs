@@ -5,8 +5,9 @@
 //! Tributary (`own`). A cached read that fails for any reason is sent upstream after all.
 //!
 //! Invariants: replies reach the client in the order of its requests. A cached read shows everything
-//! that was committed before the session last heard from PostgreSQL, and the reply to a commit is
-//! held until every node's caches show it, or have stopped being read.
+//! that was committed before the session last heard from PostgreSQL, and whatever tells of a commit is
+//! held until every node's caches show it, or have stopped being read. A notification does, and so does the end of
+//! a transaction that has read.
 
 mod asking;
 mod buffers;
@@ -299,9 +300,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         loop {
             self.check_address()?;
             let taken = self.take_replies();
-            if let Some(need) = self.owed.take() {
-                Box::pin(self.freshness().await_everywhere(need)).await;
-            }
+            self.await_owed().await;
             taken?;
             if let Some(has_failed) = self.committing.take() {
                 Box::pin(self.make_put_off()).await?;
@@ -329,6 +328,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
 
     /// Sends what it can, until there is more to deal with. Returns false if PostgreSQL has gone.
     async fn exchange(&mut self) -> Result<bool, Ended> {
+        self.await_owed().await;
         let is_resting = self.talk.is_idle() && self.script.is_empty();
         let mut closing = pin!(self.shared().connections.closing());
         let backlogs = |relay: &Self| {
@@ -458,7 +458,10 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 continue;
             }
             match tag {
-                b'A' => self.seen = self.freshness().floor(),
+                b'A' => {
+                    self.seen = self.freshness().floor();
+                    self.owe_what_is_shown();
+                }
                 b'S' => self.reader.distrust(false),
                 b'C' if message[5..] == *b"DISCARD ALL\0" => self.watching = Default::default(),
                 b'T' => self.note_description(&message[5..]),
@@ -514,6 +517,18 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         }
     }
 
+    /// The same for a commit of anyone's that the output may show.
+    fn owe_what_is_shown(&mut self) {
+        self.owe(Effects { writes: true, ..Effects::default() });
+    }
+
+    async fn await_owed(&mut self) {
+        if let Some(need) = self.owed {
+            Box::pin(self.freshness().await_everywhere(need)).await;
+            self.owed = None;
+        }
+    }
+
     fn finish(&mut self, finished: Finished) {
         let is_monotonic = self.reader.is_monotonic();
         self.reader.note(&finished);
@@ -528,6 +543,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             self.seen = freshness.floor();
         }
         self.owe(committed);
+        if committed.reads && is_monotonic {
+            self.owe_what_is_shown();
+        }
         if has_said_commit && !self.put_off.is_empty() {
             self.committing = Some(has_failed);
             return;

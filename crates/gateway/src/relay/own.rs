@@ -3,8 +3,10 @@
 //! Invariant: none shows a row of a table.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::BytesMut;
+use tokio::time::Instant;
 use tributary_follow::{Candidate, Follow};
 use tributary_schema::{Catalog, Field, Upstream};
 use tributary_sql::{Statement, Watch};
@@ -21,6 +23,7 @@ use crate::ledger::AskUsage;
 use crate::prepared::Prepared;
 use crate::queries::{self, Viewer};
 use crate::session::{reads_tables, text_of, uncached_rows};
+use crate::staleness;
 
 /// Ends a token whose session had seen more upstream than its epoch is known to show.
 const BEYOND: char = '+';
@@ -80,7 +83,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
 
     /// `types` are those that its `Parse` has declared, as they were sent.
     pub(super) fn understand(&self, kind: Kind, text: &str, types: &[u8]) -> Attempt<Own> {
-        let (catalog, _) = self.catalog()?;
+        let (catalog, upstream) = self.catalog()?;
         let own = |command, description| Own {
             command,
             text: text.into(),
@@ -106,6 +109,12 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         }
         if let Some(name) = parsed.as_ref().and_then(|parsed| parsed.as_evict_cache()) {
             return Ok(own(Command::EvictCache { name: name.into() }, None));
+        }
+        if let Some(name) = parsed.as_ref().and_then(|parsed| parsed.as_watch())
+            && let Some(problem) = upstream.caches.get(name).and_then(|it| it.problem.as_ref())
+        {
+            let error = SqlError::unsupported("a watch of a cache whose queries are relayed");
+            return Err(error.with_detail(format!("It is out of use: {problem}.")).into());
         }
         let is_watch = parsed.as_ref().is_some_and(|parsed| parsed.is_watch());
         let zone = if is_watch { self.zone_for_watch()? } else { None };
@@ -177,7 +186,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             }
             Command::Select => {
                 let viewer = self.viewer_of(own, &upstream).await?;
-                let rows = self.run_here(own, params, viewer).await?;
+                let timeout = self.statement_timeout().await?;
+                let rows = self.run_within(timeout, own, params, viewer).await?;
                 let tag = format!("SELECT {}", rows.len());
                 return Ok((rows, tag));
             }
@@ -186,9 +196,43 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     }
 
     async fn run_here(&self, own: &Own, params: &[Value], viewer: Viewer) -> SqlResult<Vec<Row>> {
-        let mut session = self.gateway.session();
+        self.run_within(None, own, params, viewer).await
+    }
+
+    /// With no `timeout`, that of a session of Tributary's own applies.
+    async fn run_within(
+        &self,
+        timeout: Option<Duration>,
+        own: &Own,
+        params: &[Value],
+        viewer: Viewer,
+    ) -> SqlResult<Vec<Row>> {
+        let (mut session, began) = (self.gateway.session(), Instant::now());
         session.caller.viewer = viewer;
-        Ok(session.execute(&own.text, params).await?.rows)
+        session.caller.share_canceller(self.canceller.clone());
+        if let Some(timeout) = timeout {
+            session
+                .execute(&format!("SET statement_timeout = {}", timeout.as_millis()), &[])
+                .await?;
+        }
+        match session.execute(&own.text, params).await {
+            Err(_) if timeout.is_some_and(|it| !it.is_zero() && began.elapsed() >= it) => {
+                Err(SqlError::new(
+                    SqlState::QUERY_CANCELED,
+                    "canceling statement due to statement timeout",
+                ))
+            }
+            answer => Ok(answer?.rows),
+        }
+    }
+
+    /// `None` if PostgreSQL may not answer, which is when an operator most needs Tributary's tables.
+    async fn statement_timeout(&mut self) -> Attempt<Option<Duration>> {
+        if self.lost.is_some() || !self.freshness().is_leased() && self.has_caches() {
+            return Ok(None);
+        }
+        let mut rows = self.inquire_upstream("SHOW statement_timeout").await?;
+        Ok(rows.pop().and_then(|mut row| staleness::parse(&row.pop()??)))
     }
 
     /// A shape may hold literals, so it is shown only to a role that could have sent it.

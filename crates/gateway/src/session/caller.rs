@@ -4,6 +4,7 @@
 //! here ends at the statement's deadline.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -17,7 +18,7 @@ use tributary_value::{Expr, SqlError, SqlResult, SqlState, Value, planning};
 
 use super::clock::SessionClock;
 use super::doubt::{Doubt, Inquiry};
-use super::interrupts::{Interrupts, check_deadline};
+use super::interrupts::{Canceller, Interrupts, check_deadline};
 use super::progress::{Progress, explain_wait};
 use super::settings::{NO_TIMEOUT, Settings};
 use crate::staleness;
@@ -85,6 +86,12 @@ impl Caller {
             interrupts: Interrupts::new(deadline, settings.canceller.clone()),
             locals: Locals { settings, state: SessionState::default(), deadline },
         }
+    }
+
+    /// For a session that runs a statement on behalf of another's client.
+    pub fn share_canceller(&mut self, canceller: Arc<Canceller>) {
+        self.interrupts = Interrupts::new(self.locals.deadline, canceller.clone());
+        self.locals.settings.canceller = canceller;
     }
 
     pub fn settings(&self) -> &Settings {

@@ -150,6 +150,11 @@ impl Parsed {
         matches!(*self.syntax, Syntax::Watch { .. })
     }
 
+    /// For a `WATCH CACHE`: the name of the cache.
+    pub fn as_watch(&self) -> Option<&str> {
+        if let Syntax::Watch { is_on: true, name, .. } = &*self.syntax { Some(name) } else { None }
+    }
+
     /// For an `EVICT CACHE`: the name of the cache.
     pub fn as_evict_cache(&self) -> Option<&str> {
         if let Syntax::EvictCache { name, .. } = &*self.syntax { Some(name) } else { None }

@@ -92,7 +92,8 @@ impl Author<'_> {
             self.lines.push(format!("Describe P | {portal}"));
         }
         if self.rng.random_bool(0.95) {
-            let limit = self.pick(&[0, 0, 0, 0, 0, 0, 1, 2, 3]);
+            // The two databases may choose plans of any length between the last two.
+            let limit = self.pick(&[0, 0, 0, 0, 0, 0, 1, 2, 99]);
             self.lines.push(format!("Execute {portal} | {limit}"));
         }
     }
@@ -204,11 +205,15 @@ fn ask_postgres(raw: &mut Raw, lines: &[String], story: &str) -> Vec<String> {
     replies
 }
 
-/// Without the rows of plans, to which a node adds.
+/// Without the rows of plans, to which a node adds. And a `Bind` that is both malformed and in a failed
+/// transaction may be refused for either.
 fn comparable(replies: Vec<String>) -> Vec<String> {
     let mut kept: Vec<String> = Vec::new();
     for reply in replies {
         while reply == "C EXPLAIN." && kept.pop_if(|last| last.starts_with('D')).is_some() {}
+        if reply == "Z E" && kept.pop_if(|last| last == "E ERROR 08P01").is_some() {
+            kept.push("E ERROR 25P02".into());
+        }
         if !["cost=", "Key:", "Cond:", "Filter:"].iter().any(|word| reply.contains(word)) {
             kept.push(reply);
         }

@@ -15,6 +15,7 @@ mod extensions;
 mod failover;
 mod footprint;
 mod harmless;
+mod hearsay;
 mod history;
 mod kept;
 mod migrations;
@@ -30,6 +31,7 @@ mod releases;
 mod reruns;
 #[cfg(target_os = "linux")]
 mod silence;
+mod statements;
 mod stream;
 mod switches;
 mod tampered;

@@ -219,5 +219,4 @@ async fn a_transaction_begins_at_its_begin_and_locks_what_it_reads() {
         pair.cached_reads(0) > before
     })
     .await;
-    assert_eq!(answer(&client, "SELECT now() = statement_timestamp()").await, "t");
 }

@@ -5,6 +5,7 @@ use tokio_postgres::error::SqlState;
 use super::operations::{READ, TABLE};
 use super::{Pair, answer, run, until};
 use crate::cluster::connect;
+use crate::raw::Raw;
 
 #[tokio::test]
 async fn a_full_postgresql_refuses_a_login_and_harms_no_session() {
@@ -60,4 +61,15 @@ async fn asking_for_shared_backends_is_refused_with_what_to_do() {
     let refused = pair.cluster.up_command().args(flags).output().unwrap();
     assert!(!refused.status.success());
     assert!(String::from_utf8_lossy(&refused.stderr).contains("PgBouncer in front of the nodes"));
+}
+
+#[tokio::test]
+async fn a_login_waits_for_no_snapshot() {
+    let pair = Pair::start(1).await;
+    let writer = pair.direct("app").await;
+    run(&writer, "BEGIN ISOLATION LEVEL SERIALIZABLE; CREATE TABLE t AS SELECT 1").await;
+    let options = "-c default_transaction_isolation=serializable -c default_transaction_read_only=on \
+        -c default_transaction_deferrable=on";
+    let mut reporter = Raw::start(pair.cluster.port(0), &format!("app\0options\0{options}"));
+    assert!(reporter.query("SHOW transaction_isolation").concat().contains("serializable"));
 }

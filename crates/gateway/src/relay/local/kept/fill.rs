@@ -119,6 +119,9 @@ impl<C: Client> RelayedSession<'_, C> {
         };
         self.seen = kept.floor.clone();
         self.freshness().look_ahead(&self.seen);
+        if self.reader.is_monotonic() {
+            self.owe_what_is_shown();
+        }
         if query.question.binding.is_some() {
             self.shared().relaying.relayed_reads.increment();
             query.question.route.account(self.shared()).note_uncached(

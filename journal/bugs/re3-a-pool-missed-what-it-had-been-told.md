@@ -1,0 +1,19 @@
+# A pool missed what it had been told
+
+Covers re3, re4 and re5.
+
+**Who found it.** An outside review, which tried what users of other proxies have reported.
+
+**How it showed.** One connection learned of a commit by a notification (re4), by a procedure's notice or error (re5), or by a relayed read (re3). A cached read on another then lacked it.
+
+**Cause.** Only a commit's own reply waited for every node. Anything else raised the floor of one session.
+
+**Fix.** These now wait as that reply does: a notification, a notice or an error of a batch that may commit, a fill's result, and the end of a relayed transaction that has read.
+`tributary.monotonic_reads = off` skips the last two.
+
+**What is left.** Rows that reach the client while their transaction is open are not held, since that would prolong its locks at every statement. Until it ends, another connection can read an older value.
+
+**Test.** `crates/tributary/tests/process/follow/hearsay.rs`.
+
+**Cost.** While there is any cache, each relayed transaction that reads waits for one barrier. A cached read after it no longer has to. Beside a writer, the median of 300 such pairs
+went from 3.7 ms to 5.3. That is one run each on a busy machine, of a release build before and a test build after. A relayed read alone was not timed.
