@@ -303,6 +303,16 @@ impl Membership {
         self.node(id).is_some_and(|member| member.state != NodeState::Down)
     }
 
+    /// Whether the other nodes that stay, and that `count`, are enough to take every replica.
+    pub fn can_spare(&self, node: NodeId, count: impl Fn(&Member) -> bool) -> bool {
+        let others = || self.nodes().filter(|it| !it.draining && it.id != node && count(it));
+        self.groups().all(|(group, replication)| {
+            let size = replication.wanted.len();
+            let others = others().filter(|other| other.may_hold(group)).count();
+            others >= if group == Group::Sequencer { size.min(3) } else { size }
+        })
+    }
+
     /// Whether a node has lately been far slower than its peers. It does not relay or lead, and
     /// writes do not wait for it.
     pub fn is_slow(&self, id: NodeId) -> bool {

@@ -133,7 +133,7 @@ pub async fn resume(host: &Host, peer: &Address, shown: &Inquiry) -> Result<Inqu
         if inquiry.waiting != waiting {
             (waiting, changed) = (inquiry.waiting.clone(), Instant::now());
         }
-        if waiting.is_empty() || changed.elapsed() > RESUME_PATIENCE {
+        if waiting.is_empty() && inquiry.stopped.is_empty() || changed.elapsed() > RESUME_PATIENCE {
             return Ok(inquiry);
         }
         sleep(2 * HEARTBEAT).await;
@@ -265,7 +265,10 @@ async fn drain_step(host: &Host, cluster: &Cluster, node: NodeId) -> Verdict {
     if !member.has_disk() {
         return Ok(status);
     }
-    if !member.draining && !cluster.steering().drain(node).await {
+    // A drain cannot be taken back, so that of a running node does not count on one that is down.
+    let is_live = |it: &Member| status.membership.is_live(it.id);
+    let has_room = !is_live(member) || status.membership.can_spare(node, is_live);
+    if !(member.draining || has_room && cluster.steering().drain(node).await) {
         return Err(Unfinished::Refused(
             "too few nodes would be left to hold the replicas; add one first".into(),
         ));
@@ -329,6 +332,13 @@ async fn init_step(boot: &Boot, init: Init) -> Verdict {
         if members.len() == 1 && boot.started.elapsed() < SOLITUDE {
             return Err(Unfinished::Waiting(
                 "making sure that no cluster is missing this node".into(),
+            ));
+        }
+        if members.len() == 1 && boot.config.epochs.has_lost_disk {
+            return Err(Unfinished::Refused(
+                "this node has put a cluster's data in damaged-*, which may be the only copy. Move \
+                 that away if you want a new, empty cluster"
+                    .into(),
             ));
         }
         if members[0].address != *boot.host.address() {

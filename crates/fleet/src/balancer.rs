@@ -12,6 +12,7 @@ use tributary_epoch::steering::Placer;
 use tributary_epoch::{Amendment, Load, Membership, NodeId, ShardId};
 
 use crate::growth::Growth;
+use crate::moves::Moves;
 use crate::{Config, Splitting, placement};
 
 /// How often placement is reconsidered for what shards weigh, and a split may start.
@@ -24,6 +25,7 @@ pub(crate) struct Balancer {
     rebuild_after: Duration,
     splitting: Option<Splitting>,
     growth: Growth,
+    moves: Moves,
     /// The last input for which the placement found nothing to do.
     planned: Option<(Arc<Membership>, BTreeSet<NodeId>)>,
     next_weighing: Instant,
@@ -34,8 +36,16 @@ pub(crate) struct Balancer {
 impl Balancer {
     pub fn new(&Config { rebuild_after, splitting, .. }: &Config) -> Balancer {
         let (growth, next_weighing) = (Growth::default(), Instant::now());
-        let shown_down = BTreeMap::new();
-        Balancer { rebuild_after, splitting, growth, planned: None, next_weighing, shown_down }
+        let (shown_down, moves) = (BTreeMap::new(), Moves::new(rebuild_after));
+        Balancer {
+            rebuild_after,
+            splitting,
+            growth,
+            moves,
+            planned: None,
+            next_weighing,
+            shown_down,
+        }
     }
 }
 
@@ -56,6 +66,7 @@ impl Placer for Balancer {
         let lost: BTreeSet<_> = lost.map(|(node, _)| *node).collect();
         if now >= self.next_weighing {
             (self.next_weighing, self.planned) = (now + WEIGH_INTERVAL, None);
+            self.moves.watch(membership, now);
             if let Some(split) =
                 self.splitting.and_then(|it| self.growth.next_split(membership, it))
             {
@@ -66,7 +77,11 @@ impl Placer for Balancer {
         if self.planned.as_ref().is_some_and(|it| Arc::ptr_eq(&it.0, membership) && it.1 == lost) {
             return Vec::new();
         }
-        let mut amendments = placement::plan(membership, &lost, &self.growth.weights(membership));
+        let mut amendments = placement::plan(
+            membership,
+            [&lost, &self.moves.shunned()],
+            &self.growth.weights(membership),
+        );
         self.planned = amendments.is_empty().then(|| (membership.clone(), lost));
         let is_gone = |node| self.shown_down.get(&node).is_some_and(|it| now - *it >= RETIRE_AFTER);
         amendments.retain(|it| !matches!(*it, Amendment::Retire(node) if !is_gone(node)));

@@ -20,10 +20,11 @@ use tributary_host::{Address, Host, Lane, Message, Request};
 use tributary_replica::{GroupId, Replicas};
 use tributary_store::{Batch, Store};
 
+use crate::acceptance::Acceptance;
 use crate::solo::Solos;
 
 /// No group has this id, so its keys are free for the node's own use.
-const LOCAL: GroupId = GroupId(u32::MAX - 1);
+pub(crate) const LOCAL: GroupId = GroupId(u32::MAX - 1);
 /// Of the stored charter. A node refuses one of another format.
 const FORMAT: u32 = 1;
 /// A greeting is answered from memory, and `init` waits for the slowest of each round.
@@ -71,6 +72,8 @@ pub(crate) struct Hello {
     charter: Option<Charter>,
     /// Asks for [`Greeting::acquaintances`].
     canvass: bool,
+    /// See [`Acceptance`].
+    has_spent_flag: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,6 +84,7 @@ pub(crate) struct Greeting {
     pub role: NodeRole,
     pub charter: Option<Charter>,
     pub standing: Standing,
+    has_spent_flag: bool,
     /// Its `--join` list, and those that greeted it before it had a cluster.
     pub acquaintances: Vec<Address>,
 }
@@ -139,6 +143,7 @@ pub(crate) struct Registry {
     known: Mutex<Known>,
     saved: tokio::sync::Mutex<Option<Charter>>,
     pub changed: Notify,
+    pub acceptance: Acceptance,
 }
 
 impl Registry {
@@ -153,6 +158,8 @@ impl Registry {
         if let Some(rival) = rival.filter(|_| !replicas.accepts_loss()) {
             return Err(second_history(&String::from_utf8_lossy(&rival)));
         }
+        let acceptance =
+            Acceptance::load(store.clone(), replicas.clone()).map_err(|it| unreadable(&it))?;
         let charter = load(&*store, host.address())?;
         match &charter {
             Some(charter) => check_log(&replicas, charter.cluster)?,
@@ -186,6 +193,7 @@ impl Registry {
             saved: tokio::sync::Mutex::new(known.charter.clone()),
             known: Mutex::new(known),
             changed: Notify::new(),
+            acceptance,
         });
         let this = registry.clone();
         host.on_request(move |from, hello, responder| responder.reply(this.on_hello(from, hello)));
@@ -267,7 +275,15 @@ impl Registry {
         });
     }
 
+    /// A node that has been admitted may be part of the very incident that has spent the flag.
+    fn hear_of_flag(&self, is_spent: bool) {
+        if is_spent && self.known.lock().standing < Standing::Admitted {
+            self.acceptance.withdraw();
+        }
+    }
+
     fn on_hello(&self, from: &Address, hello: Hello) -> Greeting {
+        self.hear_of_flag(hello.has_spent_flag);
         hello.charter.into_iter().for_each(|charter| self.adopt(charter));
         let mut known = self.known.lock();
         if known.standing < Standing::Admitted && known.callers.len() < MAX_CALLERS {
@@ -280,6 +296,7 @@ impl Registry {
             role: self.role,
             charter: known.charter.clone(),
             standing: known.shown_standing(),
+            has_spent_flag: self.acceptance.is_spent(),
             acquaintances: acquaintances.cloned().collect(),
         }
     }
@@ -290,10 +307,12 @@ impl Registry {
         let charter =
             known.charter.clone().filter(|_| known.shown_standing() > Standing::Unchecked);
         drop(known);
-        let call = self.host.call(peer, Hello { charter, canvass }, GREETING_TIMEOUT);
+        let hello = Hello { charter, canvass, has_spent_flag: self.acceptance.is_spent() };
+        let call = self.host.call(peer, hello, GREETING_TIMEOUT);
         let seed = self.seeds.contains(peer).then(|| peer.clone());
         async move {
             let greeting = call.await.ok()?;
+            self.hear_of_flag(greeting.has_spent_flag);
             if let Some(seed) = seed {
                 self.known.lock().named.insert(seed, greeting.address.clone());
             }
@@ -467,7 +486,7 @@ fn unrecorded(error: tributary_store::Error) -> Refusal {
     Refusal(format!("cannot record the cluster: {error}"))
 }
 
-async fn record(
+pub(crate) async fn record(
     host: &Host,
     store: Arc<dyn Store>,
     name: &[u8],

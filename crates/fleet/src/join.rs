@@ -182,6 +182,11 @@ impl Boot {
             let zone = self.config.zone.clone();
             self.host.spawn(visit::stay(self.host.clone(), cluster.clone(), zone));
         }
+        if self.replicas.accepts_loss() {
+            let (host, registry, cluster) =
+                (self.host.clone(), self.registry.clone(), cluster.clone());
+            self.host.spawn(async move { registry.acceptance.spend(&host, &cluster).await });
+        }
         Fleet(Steward::start(self, cluster))
     }
 

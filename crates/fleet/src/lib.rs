@@ -26,6 +26,7 @@
 //! Invariant: the placement only says what is wanted. A group's own leader carries that out, and a
 //! replica is erased only once its group has released it.
 
+mod acceptance;
 mod admin;
 mod balancer;
 mod charter;
@@ -35,6 +36,7 @@ mod growth;
 mod hosting;
 mod join;
 mod lag;
+mod moves;
 mod notary;
 mod placement;
 mod resume;

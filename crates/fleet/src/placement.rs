@@ -99,13 +99,14 @@ pub(crate) fn found(
     amendments
 }
 
-/// The next steps towards a healthy, even placement. `lost` nodes have been down for too long.
+/// The next steps towards a healthy, even placement. `lost` nodes have been down for too long, and `shunned`
+/// ones have lately failed to take a replica.
 pub(crate) fn plan(
     membership: &Membership,
-    lost: &BTreeSet<NodeId>,
+    [lost, shunned]: [&BTreeSet<NodeId>; 2],
     weights: &Weights,
 ) -> Vec<Amendment> {
-    let mut planner = Planner::new(membership, lost, weights);
+    let mut planner = Planner::new(membership, [lost, shunned], weights);
     let mut groups: Vec<_> = membership.groups().map(|(group, it)| (group, it.clone())).collect();
     groups.sort_by_key(|(group, _)| (*group != Group::Sequencer, Reverse(weigh(weights, *group))));
     for step in [Planner::repair, Planner::balance, Planner::choose_leader] {
@@ -139,6 +140,7 @@ pub(crate) fn may_hide_seats(membership: &Membership) -> bool {
 struct Planner<'a> {
     membership: &'a Membership,
     lost: &'a BTreeSet<NodeId>,
+    shunned: &'a BTreeSet<NodeId>,
     weights: &'a Weights,
     /// The weight of the shard replicas, and of the leaders, that are wanted on each node.
     load: BTreeMap<NodeId, usize>,
@@ -155,7 +157,7 @@ struct Planner<'a> {
 impl<'a> Planner<'a> {
     fn new(
         membership: &'a Membership,
-        lost: &'a BTreeSet<NodeId>,
+        [lost, shunned]: [&'a BTreeSet<NodeId>; 2],
         weights: &'a Weights,
     ) -> Planner<'a> {
         let mut load: BTreeMap<_, _> =
@@ -175,8 +177,8 @@ impl<'a> Planner<'a> {
         }
         let mut free = BTreeMap::<_, Vec<_>>::new();
         for member in membership.nodes_with_disks() {
-            if member.state == NodeState::Up && !member.draining && !receiving.contains(&member.id)
-            {
+            let is_busy = receiving.contains(&member.id) || shunned.contains(&member.id);
+            if member.state == NodeState::Up && !member.draining && !is_busy {
                 free.entry(member.zone.as_str()).or_default().push(member.id);
             }
         }
@@ -185,7 +187,18 @@ impl<'a> Planner<'a> {
             membership.nodes_with_disks().filter(|m| !m.draining && !lost.contains(&m.id)).count();
         let moves_left = (holders / 4).max(2).saturating_sub(receiving.len());
         let unsettled = BTreeMap::new();
-        Planner { membership, lost, weights, load, leading, free, unsettled, moves_left, holders }
+        Planner {
+            membership,
+            lost,
+            shunned,
+            weights,
+            load,
+            leading,
+            free,
+            unsettled,
+            moves_left,
+            holders,
+        }
     }
 
     fn is_leaving(&self, node: NodeId) -> bool {
@@ -244,9 +257,21 @@ impl<'a> Planner<'a> {
         from.into_iter().for_each(|from| *self.load.entry(from).or_default() -= weight);
     }
 
+    /// Whether a move cannot end, would end sooner elsewhere, or keeps a dead replica from being replaced.
+    fn must_call_off(&self, group: Group, it: &Replication) -> bool {
+        let is_live = |node: &NodeId| self.membership.is_live(*node);
+        let is_unfit = |node: &NodeId| {
+            self.is_leaving(*node)
+                || self.shunned.contains(node) && self.target(group, &it.replicas, None).is_some()
+        };
+        it.wanted.iter().filter(|node| !it.replicas.contains(node)).any(is_unfit)
+            || it.wanted.iter().any(|node| self.is_leaving(*node) && !is_live(node))
+                && it.replicas.iter().filter(|node| !it.wanted.contains(node)).any(is_live)
+    }
+
     /// Replaces a replica that is lost or draining, or adds one that is missing.
     fn repair(&mut self, group: Group, it: &mut Replication) {
-        if it.wanted.iter().any(|node| self.lost.contains(node) && !it.replicas.contains(node)) {
+        if self.must_call_off(group, it) {
             let weight = weigh(self.weights, group);
             it.replicas.iter().for_each(|node| *self.load.entry(*node).or_default() += weight);
             it.wanted.iter().for_each(|node| *self.load.entry(*node).or_default() -= weight);

@@ -28,6 +28,8 @@ pub struct Inquiry {
     pub missing: Vec<Address>,
     /// Those that are not yet up, and what each of them waits for.
     pub waiting: BTreeMap<Address, Vec<String>>,
+    /// The groups that take no writes, as the node that was asked sees them.
+    pub stopped: Vec<String>,
     /// Of those that answered.
     pub boots: Boots,
 }
@@ -161,6 +163,8 @@ async fn canvass(boot: &Boot, trusted: &Boots) -> Inquiry {
             next.extend(callers.into_iter().filter(|it| asked.insert(it.clone())));
         }
     }
+    let stoppages = boot.entrance.cluster().into_iter().flat_map(|it| it.status().stoppages);
+    inquiry.stopped = stoppages.map(|it| it.to_string()).collect();
     let voters = boot.registry.charter().map(|charter| charter.voters).unwrap_or_default();
     let gone = voters.iter().filter(|it| inquiry.missing.contains(it)).map(Address::as_str);
     let gone: Vec<_> = gone.collect();

@@ -116,6 +116,7 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
         metrics: Metrics::new(&host),
         groups: Mutex::default(),
         leaving: false.into(),
+        refuses_loss: false.into(),
         stalling: false.into(),
         narrow: false.into(),
         throttled: false.into(),

@@ -98,7 +98,7 @@ pub struct Options {
     /// [`Evidence`] that it is not all there.
     pub accepts_loss: bool,
     /// An operator's override: these entries are applied as if they were empty.
-    /// Replicas diverge unless all are told the same, and none has applied the entry.
+    /// All voters must be told the same, and none may have applied the entry.
     pub skipped: Vec<EntryName>,
 }
 
@@ -131,6 +131,7 @@ impl Replicas {
         let node = driver::start(host, store, log, options);
         let appliers =
             (0..node.options.apply_threads.max(1)).map(|_| apply::start(&node)).collect();
+        apply::skips::serve(&node);
         let receiver = node.clone();
         node.host.on_request(move |from, chunk: Chunk, responder| {
             if let Some(group) = receiver.groups.lock().get(&chunk.group) {
@@ -318,7 +319,12 @@ impl Replicas {
 
     /// Whether an operator has accepted that acknowledged writes may be missing.
     pub fn accepts_loss(&self) -> bool {
-        self.node.options.accepts_loss
+        self.node.accepts_loss()
+    }
+
+    /// For the rest of this boot, whatever its options say.
+    pub fn accept_no_loss(&self) {
+        self.node.refuses_loss.store(true, std::sync::atomic::Ordering::Relaxed);
     }
 
     /// Why each replica that has neither a leader nor its vote is waiting.

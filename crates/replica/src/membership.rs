@@ -77,18 +77,19 @@ impl Seating {
         ))
     }
 
-    /// What `leader` should do next. A node is `fit` if it is in touch and has caught up.
+    /// What `leader` should do next. A node is `fit` if it is in touch and has caught up, and `dead` if it has long been silent.
     pub fn next_step(
         &self,
         goal: &Goal,
         leader: &Address,
         fit: impl Fn(&Address) -> bool,
+        dead: impl Fn(&Address) -> bool,
     ) -> Option<SeatChange> {
         if !self.is_logged() {
             // Put the founders in the log, for blank replicas that are not told who they were.
             return Some(SeatChange::Reseat(self.seats.clone()));
         }
-        if let Some((node, seat)) = self.next_change(goal, leader, &fit) {
+        if let Some((node, seat)) = self.next_change(goal, leader, &fit, dead) {
             let mut seats = self.seats.clone();
             match seat {
                 Some(seat) => seats.insert(node.clone(), seat),
@@ -108,10 +109,13 @@ impl Seating {
         goal: &'a Goal,
         leader: &Address,
         fit: &impl Fn(&Address) -> bool,
+        dead: impl Fn(&Address) -> bool,
     ) -> Option<(&'a Address, Option<Seat>)> {
         // Even without a goal. Left over from a move, a learner would hold up every survey.
         if let Some(node) = self.with(Seat::Learner).find(|node| !goal.voters.contains(node)) {
-            return Some((node, None));
+            // A voter counts as replaced once it has gone, so its successor must have its vote by then.
+            let heir = self.with(Seat::Learner).find(|it| goal.voters.contains(it) && fit(it));
+            return Some(heir.map_or((node, None), |heir| (heir, Some(Seat::Voter))));
         }
         if goal.voters.is_empty() {
             return None;
@@ -120,21 +124,43 @@ impl Seating {
             // A goal that takes it for a holder is from before it left, and it may be gone for good.
             return (!goal.holders.contains(node)).then_some((node, Some(Seat::Learner)));
         }
-        if self.with(Seat::Learner).next().is_some() {
-            return Some((self.with(Seat::Learner).find(|node| fit(node))?, Some(Seat::Voter)));
-        }
-        let spare =
+        let keeps_quorum = |spare: &&Address| {
+            let rest = self.with(Seat::Voter).filter(|node| node != spare);
+            2 * rest.clone().filter(|node| fit(node)).count() > rest.count()
+        };
+        let spares =
             self.with(Seat::Voter).filter(|node| !goal.voters.contains(node) && *node != leader);
-        let spare = spare.min_by_key(|node| fit(node))?;
-        let rest = self.with(Seat::Voter).filter(|node| *node != spare);
-        let keeps_quorum = 2 * rest.clone().filter(|node| fit(node)).count() > rest.count();
-        keeps_quorum.then_some((spare, Some(Seat::Learner)))
+        let spare = spares.min_by_key(|node| fit(node)).filter(keeps_quorum);
+        if self.with(Seat::Learner).next().is_some() {
+            let newcomer = self.with(Seat::Learner).find(|node| fit(node))?;
+            // Beside a dead voter, one more would make the group depend on the newcomer.
+            if !spare.is_some_and(dead) {
+                return Some((newcomer, Some(Seat::Voter)));
+            }
+        }
+        Some((spare?, Some(Seat::Learner)))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_dead_voter_loses_its_vote_before_its_successor_gets_one() {
+        let [a, b, dead, heir] = ["a:1", "b:1", "dead:1", "heir:1"].map(Address::new);
+        let holders = vec![a.clone(), b.clone(), dead.clone()];
+        let entry = EntryId { term: 2, index: 9 };
+        let mut seating = Seating { entry, ..Seating::founded_by(holders.clone()) };
+        let goal = Goal { voters: vec![a.clone(), b, heir], holders, ..Goal::default() };
+        while let Some(SeatChange::Reseat(seats)) =
+            seating.next_step(&goal, &a, |it| *it != dead, |it| *it == dead)
+        {
+            seating.seats = seats;
+            assert!(seating.with(Seat::Voter).count() <= 3, "the two that stay are no majority");
+        }
+        assert_eq!(seating.seats, Seating::founded_by(goal.voters).seats);
+    }
 
     #[test]
     fn a_goal_from_before_a_move_does_not_undo_it() {
@@ -144,7 +170,7 @@ mod tests {
         let seating = Seating { entry, ..Seating::founded_by(after.clone()) };
         let step = |holders| {
             let goal = Goal { voters: before.clone(), holders, ..Goal::default() };
-            seating.next_step(&goal, &a, |_| true)
+            seating.next_step(&goal, &a, |_| true, |_| false)
         };
         assert_eq!(step(before.clone()), None);
         assert!(matches!(step(after), Some(SeatChange::Reseat(_))), "a move back is still made");

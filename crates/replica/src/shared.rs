@@ -35,6 +35,8 @@ pub struct Node {
     pub snapshot_permits: Semaphore,
     pub metrics: Metrics,
     pub leaving: AtomicBool,
+    /// See [`Replicas::accept_no_loss`](crate::Replicas::accept_no_loss).
+    pub refuses_loss: AtomicBool,
     pub stalling: AtomicBool,
     /// Whether [soundings](crate::soundings) have found its link far narrower than others'.
     pub narrow: AtomicBool,
@@ -54,6 +56,10 @@ pub struct Node {
 }
 
 impl Node {
+    pub fn accepts_loss(&self) -> bool {
+        self.options.accepts_loss && !self.refuses_loss.load(Ordering::Relaxed)
+    }
+
     pub fn is_leaving(&self) -> bool {
         self.leaving.load(Ordering::Relaxed)
     }

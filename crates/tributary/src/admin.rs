@@ -159,7 +159,7 @@ Nothing is assumed of the missing nodes, and they may come back.";
 impl Resume {
     pub async fn run(self) -> Result<()> {
         let (host, peer) = (self.at.host().await?, &self.at.peer);
-        let inquiry = tributary_fleet::inquire(&host, peer).await?;
+        let mut inquiry = tributary_fleet::inquire(&host, peer).await?;
         print_inquiry(&inquiry);
         if !inquiry.waiting.is_empty() {
             println!("\n{ASSUMPTION}\n");
@@ -172,13 +172,16 @@ impl Resume {
                 );
             }
             ensure!(outcome.waiting.is_empty(), "some nodes are not up yet; see the runbook");
+            inquiry = outcome;
         }
+        ensure!(inquiry.stopped.is_empty(), "a shard is still stopped; see the runbook");
         println!("every running node is up");
         Ok(())
     }
 }
 
-fn print_inquiry(Inquiry { missing, waiting, .. }: &Inquiry) {
+fn print_inquiry(Inquiry { missing, waiting, stopped, .. }: &Inquiry) {
+    stopped.iter().for_each(|stoppage| println!("{stoppage}"));
     missing.iter().for_each(|node| println!("{node} does not answer"));
     for (node, complaints) in waiting {
         println!("{node} is not up");

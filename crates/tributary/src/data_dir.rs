@@ -3,6 +3,7 @@
 //! Invariant: one process at a time has it open, and only as the node that first did. Votes and
 //! acknowledgements on a disk were made under one address, and are false under any other.
 
+use std::cell::Cell;
 use std::fs::{self, File, TryLockError};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -84,16 +85,21 @@ impl DataDir {
         has_peers: bool,
         accepts_loss: bool,
     ) -> Result<(RocksStore, DiskLog)> {
+        let has_peers = Cell::new(has_peers);
         let open = || {
             if !accepts_loss && self.would_convert_a_log_alone() {
                 return Err(unpaired("the store is missing"));
             }
             let store = RocksStore::open(&self.path.join(STORE), storage_cache)?;
-            let log = self.open_log(&store, has_peers || accepts_loss)?;
+            let voters = earlier_voters(&store).or_else(|| voters_on_disk(&store, &self.peer));
+            // Its `--join` may have this very node under another name, or nodes that have yet to join.
+            let is_alone = voters.as_ref().is_some_and(|it| *it == [self.peer.clone()]);
+            has_peers.set(has_peers.get() && !is_alone);
+            let log = self.open_log(&store, voters, has_peers.get() || accepts_loss)?;
             Ok((store, log))
         };
         let disks = match open() {
-            Err(Error::Corrupt(reason)) if has_peers => {
+            Err(Error::Corrupt(reason)) if has_peers.get() => {
                 let kept = self.set_aside().context("cannot set damaged data aside")?;
                 tracing::error!(reason, kept = %kept.display(), "the data is damaged; starting empty");
                 open()
@@ -143,8 +149,12 @@ impl DataDir {
     }
 
     /// Unless it `may_fall_short`, a log of which there is no other copy has to continue the store.
-    fn open_log(&self, store: &RocksStore, may_fall_short: bool) -> Result<DiskLog, Error> {
-        let voters = earlier_voters(store).or_else(|| voters_on_disk(store, &self.peer));
+    fn open_log(
+        &self,
+        store: &RocksStore,
+        voters: Option<Vec<Address>>,
+        may_fall_short: bool,
+    ) -> Result<DiskLog, Error> {
         let dir = self.path.join(LOG);
         let is_missing = voters.is_some() && !DiskLog::exists(&dir)?;
         let must_be_whole = !may_fall_short && voters.is_some_and(|it| it == [self.peer.clone()]);

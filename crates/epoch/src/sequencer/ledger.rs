@@ -592,12 +592,7 @@ fn drain(node: NodeId, draft: &mut Draft) -> bool {
         draft.amend(Amendment::Retire(node));
         return true;
     }
-    let others = || membership.nodes().filter(|other| !other.draining && other.id != node);
-    let enough = membership.groups().all(|(group, replication)| {
-        let size = replication.wanted.len();
-        let others = others().filter(|other| other.may_hold(group)).count();
-        others >= if group == crate::Group::Sequencer { size.min(3) } else { size }
-    });
+    let enough = membership.can_spare(node, |_| true);
     if enough && !member.draining {
         draft.amend(Amendment::Member(Member { draining: true, ..member }));
     }

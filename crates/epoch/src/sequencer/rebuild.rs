@@ -15,7 +15,7 @@ use std::time::Duration;
 use tributary_replica::Postmark;
 use tributary_schema::{Catalog, Delta, LEASED, Sequence, SourceId};
 
-use super::command::{CLOCK_LEASE, Rebuilt};
+use super::command::{CLOCK_LEASE, Rebuilt, Request};
 use crate::history::Lineage;
 use crate::state::{ShardState, State};
 use crate::witness::Findings;
@@ -33,6 +33,9 @@ const SPARE_IDS: u32 = 256;
 const SPARE_NUMBERS: (u64, u64) = (1 << 10, 1 << 16);
 /// So it is not worth more than one in this many of the numbers that are left.
 const SPARE_SHARE: u64 = 64;
+/// After an accepted loss it skips this many, or one in so many of those that are left.
+const LOST_NUMBERS: u64 = 1 << 36;
+const LOST_SHARE: u64 = 8;
 /// More than a shard's clock can have been ahead of the votes that it still takes.
 const VOTE_MEMORY: Duration = Duration::from_secs(60);
 
@@ -118,6 +121,17 @@ fn lineage_of(basis: &State, evidence: &Evidence) -> Lineage {
         }
     }
     lineage
+}
+
+/// Moves each sequence past the numbers that only lost disks may have known of.
+pub(super) fn skips_after_loss(state: &State) -> Vec<Request> {
+    let catalog = &state.schema.catalog;
+    let skips = catalog.sequences.iter().map(|(id, sequence)| {
+        let drawn = state.drawn.get(id).copied().unwrap_or_default();
+        let left = catalog.usable_length(sequence).saturating_sub(drawn);
+        Request::Allocate { sequence: *id, count: LOST_NUMBERS.min(left / LOST_SHARE) }
+    });
+    skips.collect()
 }
 
 fn spare_numbers(catalog: &Catalog, sequence: &Sequence, drawn: u64) -> u64 {

@@ -25,7 +25,7 @@ use super::leader::Leader;
 use super::ledger::{Ledger, stored_frames};
 use super::local::Local;
 use super::policy::Policy;
-use super::rebuild::absorb;
+use super::rebuild::{absorb, skips_after_loss};
 use crate::lease::register::{Extend, Extension, Plea, Register, Roll};
 use crate::relay::HEARTBEAT;
 use crate::relay::messages::{Attendance, Parcel};
@@ -468,9 +468,17 @@ impl Sequencer {
 
     /// Makes epochs, except while the ledger is in doubt.
     async fn reign(&self, group: &Group<SequencerMachine>, term: u64) {
-        if !self.inquest(group).has_sound_majority().await && !self.make_whole(group, term).await {
-            let command = Command { requests: vec![Request::Doubt], ..Command::default() };
-            while group.propose_in_term(term, &command).await.is_err() {
+        if !self.inquest(group).has_sound_majority().await {
+            let is_certain = self.make_whole(group, term).await;
+            let mut requests = Vec::from_iter((!is_certain).then_some(Request::Doubt));
+            if self.replicas.accepts_loss() {
+                tracing::warn!("a loss is accepted, so every sequence skips far ahead");
+                requests.extend(skips_after_loss(self.ledger.lock().state()));
+            }
+            let command = Command { requests, ..Command::default() };
+            while !command.requests.is_empty()
+                && group.propose_in_term(term, &command).await.is_err()
+            {
                 sleep(HEARTBEAT).await;
             }
         }

@@ -239,3 +239,17 @@ async fn a_second_history_stops_for_good_at_its_first_contact_and_leaves_no_trac
         assert!(!was_sequenced(&harness, 666));
     }
 }
+
+/// An open bug, in docs/known-issues.md. Nothing on that machine tells this from a restart of a cluster of one.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it runs by itself")]
+async fn a_first_node_that_is_put_back_with_its_old_join_does_not_run_by_itself() {
+    let (mut harness, old) = grown_from_one().await;
+    harness.frames = Default::default();
+    harness.kill(1);
+    harness.network.isolate(&address(1));
+    harness.config.join = addresses([1]);
+    harness.start(1, old);
+    sleep(millis(30_000)).await;
+    assert!(harness.joined(1).is_none(), "it runs by itself");
+}

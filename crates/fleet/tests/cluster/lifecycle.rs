@@ -210,3 +210,12 @@ async fn a_directory_of_another_cluster_does_no_harm_when_all_start_together() {
     harness.all_up().await;
     assert!(within(5000, harness.write(1, 1, 2)).await > written);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_running_node_is_not_drained_onto_a_dead_one() {
+    let harness = Harness::up(1, 4, Config::default()).await;
+    harness.kill(4);
+    until(5000, "it is down", || harness.state(1, 4) == Some(NodeState::Down)).await;
+    within(5000, drain(&harness.operator, &address(1), NodeId(1))).await.unwrap_err();
+    within(60_000, drain(&harness.operator, &address(1), NodeId(4))).await.unwrap();
+}

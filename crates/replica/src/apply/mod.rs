@@ -10,6 +10,7 @@
 
 pub mod own_keys;
 pub mod replay;
+pub mod skips;
 mod slot;
 
 use std::collections::BTreeMap;
@@ -42,6 +43,8 @@ pub enum Job {
     },
     /// The store has the snapshot's keys. The jobs that came meanwhile wait for this one.
     Installed,
+    /// The other voters [skip](skips) this entry too. The jobs from that entry on wait for this one.
+    Skip(replay::EntryName),
     Remove,
 }
 

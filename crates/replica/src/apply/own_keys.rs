@@ -19,6 +19,7 @@ const MANIFEST: &[u8] = &[1, 0];
 const BIRTHS: &[u8] = &[2];
 const LEAPS: &[u8] = &[3];
 const PEDIGREE: &[u8] = &[4];
+const SKIPPED: &[u8] = &[5];
 
 /// What the machine's keys hold.
 #[derive(Serialize, Deserialize)]
@@ -116,14 +117,25 @@ impl OwnKeys {
         batch.put(self.key(PEDIGREE), format::encode(pedigree));
     }
 
-    pub fn delete_history(self, batch: &mut Batch) {
-        batch.delete(self.key(LEAPS));
-        batch.delete(self.key(PEDIGREE));
+    fn key_of_skip(self, index: u64) -> Vec<u8> {
+        self.key(&[SKIPPED, &index.to_be_bytes()].concat())
     }
 
-    /// The leaps and the pedigree. Unlike the other keys, these are part of a snapshot.
+    pub fn has_skipped(self, store: &dyn Store, index: u64) -> Result<bool> {
+        Ok(store.get(&self.key_of_skip(index))?.is_some())
+    }
+
+    pub fn put_skipped(self, index: u64, batch: &mut Batch) {
+        batch.put(self.key_of_skip(index), format::encode(&()));
+    }
+
+    pub fn delete_history(self, batch: &mut Batch) {
+        batch.delete_range(self.range_of_history());
+    }
+
+    /// The leaps, the pedigree and the entries that were skipped. Unlike the other keys, these are part of a snapshot.
     pub fn range_of_history(self) -> KeyRange {
-        KeyRange { start: self.key(LEAPS).into(), ..KeyRange::prefix(&self.key(PEDIGREE)) }
+        KeyRange { start: self.key(LEAPS).into(), ..KeyRange::prefix(&self.key(SKIPPED)) }
     }
 
     pub fn put_record(self, record: &Record, batch: &mut Batch) {

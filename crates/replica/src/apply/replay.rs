@@ -11,6 +11,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use tributary_store::Result;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -19,10 +20,10 @@ use crate::shared::Node;
 
 /// One entry of one cluster. Its place alone would not do: every cluster numbers its shards and
 /// entries from 1, and an operator's flag can outlive the cluster that it was meant for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EntryName {
-    group: GroupId,
-    index: u64,
+    pub(super) group: GroupId,
+    pub(super) index: u64,
     checksum: u64,
 }
 
@@ -70,7 +71,7 @@ impl Replay {
         Ok(Self { node, group, through, suspect, is_noted: suspect.is_some() })
     }
 
-    fn name(&self, index: u64, commands: &[u8]) -> EntryName {
+    pub fn name(&self, index: u64, commands: &[u8]) -> EntryName {
         EntryName::new(self.node.host.cluster_id(), self.group, index, commands)
     }
 

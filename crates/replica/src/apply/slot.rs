@@ -15,8 +15,8 @@ use tributary_store::{Batch, Error, Result};
 
 use self::incoming::Incoming;
 use super::own_keys::{OwnKeys, Record};
-use super::replay::Replay;
-use super::{AnyMachine, Job, Role};
+use super::replay::{EntryName, Replay};
+use super::{AnyMachine, Job, Role, skips};
 
 use crate::driver::Event;
 use crate::leaps::Leap;
@@ -43,6 +43,8 @@ pub struct Slot {
     jobs: VecDeque<Job>,
     incoming: Incoming,
     replay: Replay,
+    /// The last entry that the other voters were asked about skipping, and whether they have agreed.
+    skip: Option<(EntryName, bool)>,
 }
 
 impl Slot {
@@ -63,6 +65,7 @@ impl Slot {
             jobs: VecDeque::new(),
             incoming: Incoming::Nothing,
             replay: Replay::start(node.clone(), group.id)?,
+            skip: None,
             node,
             group,
             machine,
@@ -114,13 +117,38 @@ impl Slot {
 
     pub fn push(&mut self, job: Job) {
         match job {
-            Job::Installed => self.jobs.push_front(job),
+            Job::Installed | Job::Skip(_) => self.jobs.push_front(job),
             _ => self.jobs.push_back(job),
         }
     }
 
     pub fn has_work(&self) -> bool {
-        self.jobs.front().is_some_and(|job| !self.is_installing() || matches!(job, Job::Installed))
+        let is_held = self.is_installing() || matches!(self.skip, Some((_, false)));
+        self.jobs
+            .front()
+            .is_some_and(|job| !is_held || matches!(job, Job::Installed | Job::Skip(_)))
+    }
+
+    /// Whether the next entry is to be skipped, and the other voters have yet to agree. If so, they are asked.
+    fn lacks_consent(&mut self) -> bool {
+        let Some(Job::Apply(job)) = self.jobs.front() else { return false };
+        if !self.replay.skips(job.entry.index, &job.commands) {
+            return false;
+        }
+        let entry = self.replay.name(job.entry.index, &job.commands);
+        if self.skip == Some((entry, true)) {
+            return false;
+        }
+        tracing::warn!(%entry, "waiting for the shard's other nodes to be given --skip-entry too");
+        self.skip = Some((entry, false));
+        let voters = self.applied.membership.with(Seat::Voter).cloned().collect();
+        self.node.host.spawn(skips::seek_consent(
+            self.node.clone(),
+            self.group.clone(),
+            entry,
+            voters,
+        ));
+        true
     }
 
     /// For the entries of the next turn.
@@ -156,6 +184,7 @@ impl Slot {
             Some(Job::Installed) => self.finish_installing()?,
             Some(Job::Settle { install: true }) => self.start_installing()?,
             Some(Job::Settle { install: false }) => self.discard_staging()?,
+            Some(Job::Skip(entry)) => self.skip = Some((entry, true)),
             Some(Job::Remove) => return self.remove().map(ControlFlow::Break),
         }
         Ok(ControlFlow::Continue(()))
@@ -165,6 +194,7 @@ impl Slot {
         let (mut batch, mut answers, mut bytes) = (Batch::new(), Vec::new(), 0);
         let membership_before = self.applied.membership.entry;
         while bytes < TURN_BYTES
+            && !self.lacks_consent()
             && let Some(Job::Apply(job)) =
                 self.jobs.pop_front_if(|job| matches!(job, Job::Apply(_)))
         {
@@ -173,6 +203,9 @@ impl Slot {
                 self.applied.entry.index + 1,
                 "entries are applied in turn"
             );
+            if self.replay.skips(job.entry.index, &job.commands) {
+                self.own_keys.put_skipped(job.entry.index, &mut batch);
+            }
             let wanted = !job.waiters.is_empty();
             let commands = self.replay.begin(job.entry.index, &job.commands)?;
             let (count, replies) = self.machine.apply(job.entry, commands, &mut batch, wanted)?;

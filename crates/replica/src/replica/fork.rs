@@ -40,7 +40,7 @@ impl Replica {
 
     /// The term to adopt, in place of the highest that was reported.
     pub(super) fn leap(&self, reported: u64, may_be_losing: bool) -> u64 {
-        let is_loss = may_be_losing && self.node.options.accepts_loss;
+        let is_loss = may_be_losing && self.node.accepts_loss();
         let from = reported.max(self.raft.raft.term);
         let least = match self.group.goal.lock().as_ref().map(|it| it.evidence) {
             // What the sequencer loses is made up for.

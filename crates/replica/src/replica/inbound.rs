@@ -194,7 +194,7 @@ impl Replica {
                 true
             }
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
-                if self.node.options.accepts_loss && self.recovery.awaits(theirs) =>
+                if self.node.accepts_loss() && self.recovery.awaits(theirs) =>
             {
                 true
             }
@@ -271,7 +271,7 @@ impl Replica {
             return;
         }
         let Some(witnesses) = self.witnesses() else { return };
-        let overlooks = self.node.options.accepts_loss || self.group.overlooks_loss.load(Relaxed);
+        let overlooks = self.node.accepts_loss() || self.group.overlooks_loss.load(Relaxed);
         self.recovery.record(self.address().clone(), report);
         let disk = self.disk();
         let evidence = match &*self.group.goal.lock() {
@@ -305,7 +305,7 @@ impl Replica {
     /// Whether an accepted loss still keeps us from electing, since one without a vote has more left. It
     /// will be told to [bequeath](super::bequest) its log. If an operator will not wait, that must be soon.
     fn gives_way(&self, evidence: Evidence) -> bool {
-        self.node.options.accepts_loss
+        self.node.accepts_loss()
             && matches!(evidence, Evidence::Reached(_))
             && self.trusted_since.is_none_or(|since| self.now < since + GIVE_WAY_TICKS)
             && self.recovery.is_surveying()
@@ -317,7 +317,7 @@ impl Replica {
     fn disk(&self) -> Disk {
         if !self.group.is_trusted.load(Relaxed) || self.now < SILENCE_TICKS {
             Disk::Doubtful
-        } else if self.raft.store().was_lost() && !self.node.options.accepts_loss {
+        } else if self.raft.store().was_lost() && !self.node.accepts_loss() {
             Disk::Damaged
         } else {
             Disk::Current

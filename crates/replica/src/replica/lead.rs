@@ -106,7 +106,7 @@ impl Replica {
 
     /// How far the log falls short of where the group is known to have got, if that is accepted.
     fn lost_entries(&self) -> u64 {
-        if !self.node.options.accepts_loss || self.is_bequeathing() {
+        if !self.node.accepts_loss() || self.is_bequeathing() {
             return 0;
         }
         match self.group.goal.lock().as_ref().map(|goal| goal.evidence) {
@@ -251,9 +251,20 @@ impl Replica {
             self.next_hand_over = self.now + STALLED_RETRY_TICKS;
             return self.raft.transfer_leader(heir);
         }
+        // A new leader has yet to hear from those that are alive.
+        let is_dead = |node: &Address| {
+            let peer = self.peers.get(&raft_id(node));
+            self.now >= self.next_hand_over
+                && peer.is_some_and(|it| !it.in_touch(self.now, SILENCE_TICKS))
+        };
         let goal = self.group.goal.lock();
         let step = goal.as_ref().and_then(|goal| {
-            self.applied.membership.next_step(goal, self.address(), |node| self.is_fit(node))
+            self.applied.membership.next_step(
+                goal,
+                self.address(),
+                |node| self.is_fit(node),
+                is_dead,
+            )
         });
         drop(goal);
         match step {

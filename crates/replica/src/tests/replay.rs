@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tokio::time::sleep;
+use tributary_host::Address;
 use tributary_host::memory::Network;
 use tributary_store::{Batch, Error, KeyRange, Result};
 
@@ -68,6 +69,60 @@ fn an_entry_that_is_fatal_twice_is_named_and_can_be_skipped() {
         let (_network, group) = start(&disk, vec![name.parse().unwrap()]).await;
         assert!(group.propose(&false).await.is_ok());
         assert_eq!(disk.log.applying(GROUP), Ok(None));
+    });
+}
+
+/// Three replicas, of which the first so many are told to skip the entry.
+async fn start_three(
+    disks: &[Disk],
+    skip: Option<(EntryName, usize)>,
+) -> (Network, Vec<Group<Fragile>>) {
+    let (network, addresses) = (Network::new(1), ["a:1", "b:1", "c:1"].map(Address::new));
+    let start = |(at, disk): (usize, &Disk)| {
+        let (store, log) = (Arc::new(disk.store.clone()), Arc::new(disk.log.clone()));
+        let skipped = Vec::from_iter(skip.filter(|it| at < it.1).map(|it| it.0));
+        let options = Options { skipped, ..Options::default() };
+        let replicas = Replicas::start(network.start(&addresses[at]), store, log, options);
+        let group = replicas.open(GROUP, &addresses, Fragile);
+        group.steer(Goal::default());
+        group
+    };
+    let groups = disks.iter().enumerate().map(start).collect();
+    sleep(5 * SECOND).await;
+    (network, groups)
+}
+
+/// Commits one entry on three replicas, and cuts their power.
+async fn commit_on_three(is_fatal: bool) -> ([Disk; 3], EntryName) {
+    let disks = [(); 3].map(|()| Disk::empty());
+    let (network, groups) = start_three(&disks, None).await;
+    let leader = groups.iter().position(|it| it.status().leading).unwrap();
+    let index = groups[leader].propose(&false).await.unwrap() + 1;
+    drop(groups[leader].propose(&is_fatal));
+    sleep(SECOND).await;
+    network.shut_down();
+    let commands = &disks[leader].log.read(GROUP, index..index + 1, 0).unwrap()[0].data;
+    (disks.each_ref().map(Disk::image), EntryName::new(None, GROUP, index, commands))
+}
+
+#[test]
+fn an_entry_that_another_replica_has_applied_is_not_skipped() {
+    simulate(async {
+        let (disks, entry) = commit_on_three(false).await;
+        let (network, _groups) = start_three(&disks, Some((entry, 1))).await;
+        let [(node, why)] = &network.failures()[..] else { panic!("the replicas differ") };
+        assert!(node.as_str() == "a:1" && why.contains("Remove --skip-entry"), "{why}");
+    });
+}
+
+#[test]
+fn an_entry_is_skipped_once_every_voter_is_told_to() {
+    simulate(async {
+        let (disks, entry) = commit_on_three(true).await;
+        let (network, groups) = start_three(&disks, Some((entry, 3))).await;
+        assert_eq!(network.failures(), []);
+        let leader = groups.iter().find(|it| it.status().leading).unwrap();
+        assert!(leader.propose(&false).await.is_ok());
     });
 }
 

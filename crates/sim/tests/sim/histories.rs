@@ -735,3 +735,19 @@ async fn a_node_that_returns_with_writes_that_the_others_went_on_without_stops()
         stage.expect("SELECT count(*) FROM users", "100").await;
     }
 }
+
+/// An open bug, in docs/known-issues.md. The old disks wait for the voter that was drained.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "has not joined")]
+async fn a_sequencer_on_old_disks_does_not_wait_for_a_voter_that_was_drained_since() {
+    let stage = Stage::with(Layout { nodes: 12, shards: 1, ..Layout::default() }).await;
+    let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("drainer"));
+    let voters = || fleet.membership().unwrap().sequencer().replicas.clone();
+    let (old, leaver) = (Vec::from_iter((0..12).map(|it| fleet.copy_disk(it))), voters()[4]);
+    let machine = fleet.machine_of(leaver).unwrap();
+    tributary_fleet::drain(&operator, &fleet.address(11), leaver).await.unwrap();
+    fleet.discard(machine);
+    let losers = Vec::from_iter(voters().into_iter().map(|id| fleet.machine_of(id).unwrap()));
+    losers.into_iter().for_each(|node| fleet.swap_disk(node, old[node].image()));
+    boot_all(fleet).await;
+}

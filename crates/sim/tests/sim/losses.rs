@@ -294,8 +294,8 @@ async fn the_other_shards_can_be_copied_out_when_one_has_no_disk_left() {
 #[tokio::test(start_paused = true)]
 async fn a_shard_that_starts_again_empty_after_earlier_losses_has_all_its_nodes_come_up() {
     let mut stage = Stage::with(Layout { nodes: 7, shards: 3, ..Layout::default() }).await;
-    stage.fleet.layout.config.replicas.accepts_loss = true;
-    for _ in 0..4 {
+    for accepts_loss in [true, false].repeat(4) {
+        stage.fleet.layout.config.replicas.accepts_loss = accepts_loss;
         let fleet = &stage.fleet;
         fleet.members().into_iter().for_each(|node| fleet.kill(node));
         fleet.members().into_iter().for_each(|node| fleet.boot(node));

@@ -18,6 +18,7 @@ mod doubles;
 mod effects;
 mod excerpts;
 mod failovers;
+mod flags;
 mod foreign_keys;
 mod growth;
 mod guests;

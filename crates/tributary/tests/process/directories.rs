@@ -1,7 +1,7 @@
 //! Whose directory and whose name a node runs on, and who else on the machine can get at it.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -102,6 +102,24 @@ async fn a_node_alone_does_not_start_without_its_log_or_with_an_older_one() {
     fs::rename(&new, &log).unwrap();
     cluster.up();
     assert_eq!(cluster.connect(0).await.query("SELECT id FROM t", &[]).await.unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn a_node_alone_does_not_take_another_name_of_its_own_for_a_peer() {
+    let cluster = Cluster::start(1);
+    cluster.connect(0).await.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").await.unwrap();
+    cluster.kill(0);
+    fs::remove_dir_all(cluster.dir().join("node1/raft")).unwrap();
+    let [sql, peer, http] = ["sql", "peer", "http"].map(|it| cluster.describe(0, it));
+    let alias = peer.replace("127.0.0.1", "localhost");
+    let mut node =
+        tributary(&format!("node --sql {sql} --peer {peer} --http {http} --join {alias}"));
+    node.args(["--data-dir", &cluster.describe(0, "data_dir")]).stderr(Stdio::piped());
+    let mut node = Running(node.spawn().unwrap());
+    let mut lines = BufReader::new(node.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let verdict =
+        lines.find(|it| it.contains("the log is missing") || it.contains("waiting to join"));
+    assert!(verdict.unwrap().contains("the log is missing"), "it waits for a peer to refill it");
 }
 
 #[tokio::test]

@@ -1,0 +1,18 @@
+# di5, di6, di7, di8, di11: moves never ended, or stopped a shard
+
+**Who found it.** An outside review of disks and recovery.
+
+**How it showed.** A drain that counted on a dead node never ended, and blocked repair (di5, di6). Nor did a move whose target was drained (di7) or had no room (di8). A shard stopped for good when a dead
+replica's successor died just as it got its vote, and `resume` reported success (di11).
+
+**Cause.** A move was called off only if its newcomer had long been down. A replacement went through four voters.
+
+**Fix.** The drain of a running node counts only running ones. `Planner::must_call_off` gives up a move whose newcomer is leaving, or that replaces a live replica beside a dead one. A newcomer that takes too long is
+passed over if another can be had, and its group gets twice as long next time (`fleet/src/moves.rs`). A dead voter loses its vote before its successor, which has caught up by then, gets one.
+`resume` lists stopped shards, and fails.
+
+**Test.** The last three in `fleet/src/placement/tests.rs`, `a_running_node_is_not_drained_onto_a_dead_one` in `fleet`, and `a_dead_voter_loses_its_vote_before_its_successor_gets_one` in `replica`.
+
+**What is left.** A drain cannot be taken back. If a node dies after one was accepted, and too few are left, repair waits for a new node.
+
+**Cost.** A replica that takes over four times `--rebuild-after` to copy (20 s to 10 minutes) is begun again elsewhere. That is unmeasured, and at most triples its time.
