@@ -326,13 +326,13 @@ impl Inquest<'_> {
         let outcomes = self.audit(&basis, doubts.into_values().collect()).await?;
         let times = testimonies.values().flat_map(Testimony::postmarks).map(|it| it.time);
         // Shards that went on without a node, or on an operator's word, may lack what it knows of.
-        let are_shards_whole = !self.accepts_loss
-            && !testimonies.values().any(|it| it.is_trusted)
-            && !(self.has_gone_on && self.unheard.is_empty());
+        let may_shards_lack = self.accepts_loss
+            || testimonies.values().any(|it| it.is_trusted)
+            || self.has_gone_on && self.unheard.is_empty();
         let is_kin = |it: &&Testimony| it.remembers.is_none_or(|it| basis.continues(it));
         let heard = testimonies.values().filter(is_kin).flat_map(Testimony::postmarks);
         let evidence = Evidence {
-            made_up_for: are_shards_whole.then(|| heard.collect()),
+            made_up_for: (!may_shards_lack).then(|| heard.collect()),
             reached: times.fold(self.state.epoch.0, u64::max),
             logged_clock: self.decided_until,
             heard_clock: testimonies.values().map(|it| it.clock).fold(self.clock, Ord::max),
