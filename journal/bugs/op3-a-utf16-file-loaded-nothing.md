@@ -11,3 +11,5 @@
 **Test.** `bytes_that_reach_no_field_must_be_utf8_too`, in `query/src/copy/split.rs`.
 
 **Cost.** One more pass over each line. Not timed.
+
+68 ways to save one small CSV file were loaded into both Tributary and PostgreSQL 15. None gave other rows. Tributary refuses four that PostgreSQL takes, with `0A000`: `NaN`, `Infinity` and two forms of dates. It takes mixed line ends, which PostgreSQL refuses.
