@@ -8,6 +8,6 @@
 
 **Fix.** It is withdrawn before `57014` is reported. If that fails, the error is `40003`, as for a timeout. A unique index whose rows have been checked succeeds, with a warning.
 
-**Test.** `crates/node/tests/isolation/builds.rs`.
+**Test.** `crates/node/tests/isolation/builds.rs`, which fails without the withdrawal.
 
 **Cost.** A cancellation takes one more change of the catalog.

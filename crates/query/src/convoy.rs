@@ -157,7 +157,10 @@ impl Convoys {
             shares.push((member.ops.len(), Pledge(Some(member.reply))));
             ops.extend(member.ops);
         }
-        let sent = self.shards.locker().write(&catalog, ops, None, deadline).await;
+        // A client that has left may have written again elsewhere. The others then go alone.
+        let is_wanted =
+            || shares.iter().flat_map(|(_, pledge)| &pledge.0).all(|it| !it.is_closed());
+        let sent = self.shards.write_while(&catalog, ops, is_wanted, deadline).await;
         let Ok(Written { mut result, commit }) = sent else {
             return shares.into_iter().for_each(|(_, pledge)| pledge.keep(None));
         };

@@ -23,6 +23,7 @@ use tributary_value::{AmbientCall, Expr, Scope, SqlError, SqlResult, SqlState, V
 use super::block::Blocks;
 use super::caller::Caller;
 use super::interrupts::check_deadline;
+use super::migration::tables_newly_viewed;
 use super::migrator::Migrator;
 use super::set::apply_set_config;
 use super::settings::NO_TIMEOUT;
@@ -120,8 +121,10 @@ impl Definer<'_> {
                 changed => changed?,
             };
             let delta = Delta::between(&current, &next);
+            let viewed = tables_newly_viewed(&current, &next);
             let is_locked = |catalog: &Catalog| {
-                let changed = delta.definitions.tables.iter().map(|(table, _)| *table);
+                let changed =
+                    delta.definitions.tables.iter().map(|(table, _)| table).chain(&viewed).copied();
                 let checked =
                     next.unfinished.iter().filter(|it| !current.leases.contains_key(it.0));
                 let sequences = delta.definitions.sequences.iter().map(|(id, _)| id.lock());

@@ -40,6 +40,8 @@ pub struct Canceller {
     /// For an evaluation, which does not wait. Each message from the client clears it.
     is_cancelled: AtomicBool,
     pub hang_up: OnceLock<HangUp>,
+    /// Whether its client has finished sending, and has been found to be there all the same.
+    pub is_still_reading: AtomicBool,
     /// The locks of a session that has ever called for an advisory one.
     pub advisory: OnceLock<Locks>,
     /// Since when such work has known that its client has finished sending.

@@ -12,6 +12,7 @@ use tributary_sql::Statement;
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 /// A role of the catalog, as a session last saw it. Any other session is the built-in administrator's.
+#[derive(Clone)]
 pub struct Login {
     pub name: String,
     pub access: Access,
@@ -79,6 +80,19 @@ impl Login {
     /// Fails if the role has lost a right by now.
     pub fn check(&self) -> SqlResult<()> {
         if self.is_current() { Ok(()) } else { self.access_in(&self.cluster.catalog()).map(drop) }
+    }
+
+    /// Ends, with the error for it, once the role has lost a right.
+    pub fn revoked(&self) -> impl Future<Output = SqlError> + use<> {
+        let (login, mut schema) = (self.clone(), self.cluster.watch_schema());
+        async move {
+            loop {
+                if let Err(error) = login.access_in(&schema.borrow_and_update().catalog) {
+                    return error;
+                }
+                schema.changed().await.expect("the login keeps its node");
+            }
+        }
     }
 
     /// A later role of the same name is another.

@@ -135,6 +135,14 @@ fn subjects(old: &Catalog, new: &Catalog, tables: &BTreeSet<TableId>) -> BTreeSe
     subjects
 }
 
+/// The tables under the views that `new` adds or redefines. A migration that has locked one may be about to
+/// give its name to another table, so those views wait for it.
+pub fn tables_newly_viewed(old: &Catalog, new: &Catalog) -> Vec<TableId> {
+    let views = old.views.edits(&new.views).into_iter().filter_map(|(_, view)| view);
+    let is_new = |view: &Arc<View>| old.views.get(&view.name).is_none_or(|it| it.sql != view.sql);
+    views.filter(is_new).flat_map(|view| view.query.rel.tables()).collect()
+}
+
 fn overtaken() -> SqlError {
     SqlError::refused("could not serialize access due to a concurrent change of the catalog")
 }
@@ -336,9 +344,12 @@ impl Migration {
                 caller.allow(PATIENCE);
             }
             caller.assure(Duration::ZERO).await?;
-            let id = self.tenancy.id;
+            let (id, viewed) = (self.tenancy.id, tables_newly_viewed(&self.base, &self.private));
             let is_taken = |catalog: &Catalog| {
-                transaction.tables().any(|table| catalog.lessee(table).is_some_and(|it| it != id))
+                transaction
+                    .tables()
+                    .chain(viewed.iter().copied())
+                    .any(|table| catalog.lessee(table).is_some_and(|it| it != id))
             };
             caller.await_unlocked(caller.locals.deadline, is_taken).await?;
             self.rebase(caller.cluster.catalog())?;

@@ -257,6 +257,17 @@ impl Session {
         }
     }
 
+    /// Ends, with the reason, if it may hold locks and its role loses a right. Others must not go on waiting for it.
+    pub(crate) fn revoked(&self) -> impl Future<Output = SqlError> + use<> {
+        let may_hold = self.blocks.is_open() || self.canceller().advisory.get().is_some();
+        let login = self.caller.settings().login.as_ref().filter(|_| may_hold);
+        let revoked = login.map(|login| Box::pin(login.revoked()));
+        async move {
+            let Some(revoked) = revoked else { return std::future::pending().await };
+            revoked.await
+        }
+    }
+
     /// Whether nothing has to be waited for before a statement is bound or read.
     pub(crate) fn is_at_rest(&self) -> bool {
         let (cluster, login) = (&self.shared.cluster, &self.caller.settings().login);

@@ -11,6 +11,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::io::{AsyncWrite, AsyncWriteExt};
@@ -21,10 +22,28 @@ use crate::session::Canceller;
 
 /// A `ParameterStatus` that repeats one from the start of the session.
 const PROBE: &[u8] = b"S\0\0\0\x19integer_datetimes\0on\0";
-/// A client may send a short statement and leave at once, and it is carried out, as in PostgreSQL.
+/// How long a reset may take to come back, and how long a statement that has begun runs unasked.
 const GRACE: Duration = Duration::from_millis(250);
 /// How often a client that is still there is asked again.
 const PERIOD: Duration = Duration::from_secs(1);
+
+/// Before a message that may write: fails if the client has closed its socket, since it may have done the same by
+/// way of another node by now, and more. One that has only finished sending is held up, once.
+pub async fn check_is_there(
+    client: &mut (impl AsyncWrite + Unpin),
+    canceller: &Canceller,
+) -> io::Result<()> {
+    let Some(hang_up) = canceller.hang_up.get() else { return Ok(()) };
+    if hang_up.presence() < Presence::Finished || canceller.is_still_reading.swap(true, Relaxed) {
+        return Ok(());
+    }
+    client.write_all(PROBE).await?;
+    client.flush().await?;
+    match Box::pin(timeout(GRACE, hang_up.passes(Presence::Finished))).await {
+        Ok(()) => Err(io::ErrorKind::ConnectionReset.into()),
+        Err(_) => Ok(()),
+    }
+}
 
 /// Runs `work`, unless the client is found to have gone. What it has been sent must end with a whole
 /// message.

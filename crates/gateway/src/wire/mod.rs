@@ -180,12 +180,13 @@ async fn converse(
                     }
                     tokio::select! {
                         biased;
-                        () = shared.connections.closing() => return Ok(()),
+                        () = shared.connections.closing(), if !protocol.is_copying_in() => return Ok(()),
                         received = receive(stream, &mut input) => received?,
                         () = protocol.session.watching.due(), if protocol.is_listening() => {}
                         error = protocol.session.idled_out(), if protocol.is_idle() => {
                             return Err(error.into());
                         }
+                        error = protocol.session.revoked() => give_up_locks(protocol, error)?,
                     }
                     spare::take(Use::Output, &mut protocol.session.out.0);
                 }
@@ -211,6 +212,9 @@ async fn converse(
             if protocol.has_finished_reply() {
                 send(stream, protocol).await?;
             }
+            if protocol::may_write(tag) {
+                departure::check_is_there(stream, &canceller).await?;
+            }
             let handled = pin!(protocol.handle(tag, body, &input[size..]));
             attend(stream, &canceller, tag == protocol::COPY_DATA, handled).await??;
         }
@@ -220,6 +224,16 @@ async fn converse(
             tokio::task::yield_now().await;
         }
     }
+}
+
+/// For a session that has been [revoked](crate::Session::revoked). Its next message ends it, which lets a driver
+/// report why. But the holder of an advisory lock has to be told before another gets that.
+fn give_up_locks(protocol: &mut Protocol, why: SqlError) -> Result<(), Closed> {
+    if protocol.session.canceller().advisory.get().is_some() {
+        return Err(why.into());
+    }
+    protocol.session.blocks.open = None;
+    Ok(())
 }
 
 async fn receive(
@@ -267,11 +281,21 @@ async fn receive_large(
         }
         let piece = if is_large { LARGE_MESSAGE_BYTES } else { BUFFER_BYTES };
         let wanted = piece.min(size - message.len());
-        if (&mut *stream).take(wanted as u64).read_to_end(&mut message).await? < wanted {
+        let mut piece = (&mut *stream).take(wanted as u64);
+        let received = tokio::select! {
+            biased;
+            received = piece.read_to_end(&mut message) => received?,
+            error = protocol.session.idled_out(), if protocol.is_idle() => return Err(error.into()),
+            error = protocol.session.revoked() => return Err(error.into()),
+        };
+        if received < wanted {
             return Err(Closed::ByClient);
         }
     }
     let canceller = protocol.session.canceller().clone();
+    if protocol::may_write(message[0]) {
+        departure::check_is_there(stream, &canceller).await?;
+    }
     let mut handled = Box::pin(protocol.handle(message[0], &message[HEADER_BYTES..], &[]));
     attend(stream, &canceller, message[0] == protocol::COPY_DATA, handled.as_mut()).await?
 }

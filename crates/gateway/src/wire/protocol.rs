@@ -76,6 +76,11 @@ fn syncs_next(mut input: &[u8]) -> bool {
     false
 }
 
+/// Whether a message of this kind may begin a write, or commit one.
+pub(super) fn may_write(tag: u8) -> bool {
+    matches!(tag, QUERY | EXECUTE | SYNC | COPY_DONE)
+}
+
 fn cannot_run(portal: &[u8]) -> SqlError {
     let message = format!("portal \"{}\" cannot be run", portal.escape_ascii());
     SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
@@ -235,6 +240,10 @@ impl Protocol {
         }
         Box::pin(self.session.fail(error)).await;
         Ok(())
+    }
+
+    pub fn is_copying_in(&self) -> bool {
+        matches!(self.mode, Mode::CopyIn(_))
     }
 
     pub fn is_copying_out(&self) -> bool {

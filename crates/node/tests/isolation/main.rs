@@ -12,6 +12,7 @@ mod builds;
 #[path = "../common/mod.rs"]
 mod common;
 mod effects;
+mod endings;
 mod history;
 mod keys;
 mod locks;
@@ -23,6 +24,7 @@ mod stage;
 mod stories;
 mod tokens;
 mod told;
+mod unseen;
 mod waits;
 mod wire;
 mod workload;

@@ -16,10 +16,15 @@ pub struct Connection(Box<dyn Stream>, Vec<u8>);
 
 impl Connection {
     pub async fn to(node: &Node) -> Self {
+        Self::with_session(node).await.0
+    }
+
+    /// Also returns the task that serves it.
+    pub async fn with_session(node: &Node) -> (Self, tributary_host::AbortHandle) {
         let (client, server) = tokio::io::duplex(1 << 16);
         let gateway = node.gateway.clone();
-        node.host.spawn(async move { gateway.serve(server).await });
-        Self::log_in(Box::new(client), "tributary").await
+        let session = node.host.spawn(async move { gateway.serve(server).await });
+        (Self::log_in(Box::new(client), "tributary").await, session)
     }
 
     pub async fn to_postgres(port: u16) -> Self {
@@ -107,7 +112,11 @@ impl Connection {
 
     pub async fn send(&mut self, kind: u8, body: &str) {
         let length = (body.len() as u32 + 4).to_be_bytes();
-        self.0.write_all(&[&[kind][..], &length, body.as_bytes()].concat()).await.unwrap();
+        self.send_bytes(&[&[kind][..], &length, body.as_bytes()].concat()).await;
+    }
+
+    pub async fn send_bytes(&mut self, bytes: &[u8]) {
+        self.0.write_all(bytes).await.unwrap();
     }
 
     async fn receive(&mut self, until: &[u8]) -> Answer {

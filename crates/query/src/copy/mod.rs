@@ -245,7 +245,7 @@ impl CopyIn {
         let bound = if error.state == SqlState::OUTCOME_UNKNOWN { "at least " } else { "" };
         error.message = format!("{} ({place}; {bound}{loaded} rows were loaded)", error.message);
         if loaded > 0 {
-            if error.state == SqlState::REFUSED {
+            if matches!(error.state, SqlState::REFUSED | SqlState::DEADLOCK_DETECTED) {
                 error.state = SqlState::OUTCOME_UNKNOWN;
             }
             error.hint =

@@ -74,6 +74,13 @@ impl<'a> Witness<'a> {
         self.evidence.lock().record(rows.iter().map(|row| selection.pin(row)));
     }
 
+    /// A filter that fails tells the client something of a row that never came back. This is what to read in its place.
+    fn behind_failure<T>(&self, selection: &Selection, read: &SqlResult<T>) -> Option<Selection> {
+        let has_failed = read.as_ref().is_err_and(|error| error.state.0.starts_with(b"22"));
+        let filter = selection.filter.as_ref().filter(|_| has_failed && self.phantoms)?;
+        Some(Selection { filter: None, columns: filter.columns(), ..selection.clone() })
+    }
+
     /// Guards the number of selected rows in the stretch of `range` that `page` covers.
     fn count(
         &self,
@@ -135,7 +142,12 @@ impl Tables for Witness<'_> {
         // A scan that is abandoned needs only its pins: its rows could have come first anyway.
         let batches =
             stream::try_unfold(state, move |(mut scan, selection, mut seen)| async move {
-                let Some(rows) = scan.try_next().await? else {
+                let next = scan.try_next().await;
+                if let Some(unfiltered) = self.behind_failure(&selection, &next) {
+                    let mut all = self.scan(unfiltered);
+                    while all.try_next().await?.is_some() && !self.evidence.lock().overflowed {}
+                }
+                let Some(rows) = next? else {
                     if self.phantoms {
                         self.exclude_others(&selection, &seen);
                     }
@@ -158,7 +170,12 @@ impl Tables for Witness<'_> {
     ) -> Pages<'a> {
         async move {
             let selection = selection.with_key();
-            let pages = self.base.lookup(&selection, order, ranges).await?;
+            let pages = self.base.lookup(&selection, order, ranges).await;
+            if let Some(unfiltered) = self.behind_failure(&selection, &pages) {
+                let whole = |range: &KeyRange| KeyRange { limit: MAX_GUARDS + 1, ..range.clone() };
+                self.lookup(&unfiltered, order, &Vec::from_iter(ranges.iter().map(whole))).await?;
+            }
+            let pages = pages?;
             for (range, page) in ranges.iter().zip(&pages) {
                 self.pin(&selection, &page.rows);
                 if self.phantoms {

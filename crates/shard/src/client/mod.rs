@@ -268,6 +268,19 @@ impl Shards {
         self.write_in_turn(catalog, ops, None, Claims::Trusted, deadline)
     }
 
+    /// Like [`Shards::write`], on behalf of others who may leave. It waits for no row lock, and across shards it is
+    /// refused, rather than tried again, unless it `is_wanted`.
+    pub async fn write_while(
+        &self,
+        catalog: &Catalog,
+        ops: Vec<Op>,
+        is_wanted: impl Fn() -> bool + Sync,
+        deadline: Instant,
+    ) -> Result<Written, Held> {
+        let passes = || is_wanted().then(Vec::new).ok_or(LockError::Lost);
+        self.0.writer.write(catalog, ops, None, (Claims::Trusted, &passes), deadline).await
+    }
+
     /// Like [`Shards::write`], for ops that make claims agree with their rows.
     pub fn mend(
         &self,

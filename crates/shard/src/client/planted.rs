@@ -34,9 +34,18 @@ pub(super) async fn miswrite(
         }
         Destination::Several(parts) => {
             let (leaders, retries) = (&*writer.leaders, &writer.retried_transactions);
-            Spanning { leaders, retries, catalog, replacement: None, parts, ops, deadline }
-                .run()
-                .await
+            Spanning {
+                passes: &|| Ok(Vec::new()),
+                leaders,
+                retries,
+                catalog,
+                replacement: None,
+                parts,
+                ops,
+                deadline,
+            }
+            .run()
+            .await
         }
     }
 }

@@ -18,7 +18,7 @@ use tributary_epoch::{ClusterTime, Epoch, Gone, Outcome, Pending, ShardId, Trans
 use tributary_host::Counter;
 
 use super::route::{Leaders, Miss, Route, time_for};
-use super::write::{LOST, REVOKED, Replacement, Returned, Routed};
+use super::write::{LOST, Passes, REVOKED, Replacement, Returned, Routed};
 use super::{Commit, WriteError, Written};
 use crate::locks::wire::Pass;
 use crate::messages::{Age, Ballot, Canvass};
@@ -61,6 +61,8 @@ pub(super) struct Spanning<'a> {
     pub retries: &'a Counter,
     pub catalog: u64,
     pub replacement: Option<Replacement<'a>>,
+    /// No further attempt is begun once this fails.
+    pub passes: Passes<'a>,
     /// In order of shard.
     pub parts: Vec<Part>,
     pub ops: usize,
@@ -127,6 +129,9 @@ impl Spanning<'_> {
                 let why = if has_met(Failure::Moved) { Returned::Moved } else { Returned::Held };
                 let ops = self.parts.into_iter().flat_map(|it| it.indexes.into_iter().zip(it.ops));
                 return Err(why(ops.collect::<BTreeMap<_, _>>().into_values().collect()));
+            }
+            if (self.passes)().is_err() {
+                return Ok(LOST.into());
             }
             contested = poll.lost_at();
             self.retries.increment();

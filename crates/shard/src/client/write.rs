@@ -178,9 +178,9 @@ impl Writer {
         if claims == Claims::Trusted && self.needs_doubtful_claims(&ops) {
             return Ok(WriteError::Refused(BEING_MENDED).into());
         }
-        let Ok(passes) = passes() else { return Ok(LOST.into()) };
+        let Ok(shown) = passes() else { return Ok(LOST.into()) };
         let count = ops.len();
-        match self.place(catalog, ops, &passes, replacement.is_some()) {
+        match self.place(catalog, ops, &shown, replacement.is_some()) {
             Ok(destination)
                 if replacement.is_none() && planted::is_to_miswrite(&self.leaders.host) =>
             {
@@ -197,6 +197,7 @@ impl Writer {
                     retries: &self.retried_transactions,
                     catalog: version,
                     replacement,
+                    passes,
                     parts,
                     ops: count,
                     deadline,

@@ -150,6 +150,20 @@ async fn a_change_of_role_reaches_open_sessions_on_other_nodes() {
     log_in(url(&cluster, 2, "app", "other")).await.unwrap();
 }
 
+#[tokio::test]
+async fn a_dropped_roles_silent_sessions_keep_no_locks() {
+    let cluster = Cluster::start_secure(1);
+    let admin = log_in(admin_url(&cluster, 0)).await.unwrap();
+    admin.batch_execute(TABLE).await.unwrap();
+    for lock in ["BEGIN; UPDATE t SET n = 1", "BEGIN; LOCK t", "SELECT pg_advisory_lock(1)"] {
+        admin.batch_execute("CREATE ROLE app PASSWORD 'pw' IN ROLE read_write").await.unwrap();
+        let holder = log_in(url(&cluster, 0, "app", "pw")).await.unwrap();
+        holder.batch_execute(lock).await.unwrap();
+        admin.batch_execute("SET lock_timeout = '20s'; DROP ROLE app").await.unwrap();
+        assert_eq!(outcome(&admin, &format!("{lock}; COMMIT")).await, "ok", "{lock}");
+    }
+}
+
 #[test]
 fn a_peer_needs_a_certificate_of_the_cluster() {
     let (cluster, scratch) = (Cluster::start_secure(1), TempDir::new().unwrap());

@@ -35,3 +35,18 @@ fn a_node_that_wakes_writes_only_for_the_clients_that_still_wait() {
     await_connections(&cluster, 1);
     run(&mut stayer, "INSERT INTO t SELECT generate_series(1, 4); COMMIT");
 }
+
+#[test]
+fn no_write_begins_for_a_client_that_is_known_to_have_left() {
+    let cluster = Cluster::start(1);
+    let mut stayer = start(&cluster);
+    run(&mut stayer, "CREATE TABLE t (id int PRIMARY KEY)");
+    let mut leaver = start(&cluster);
+    cluster.signal(0, Signal::STOP);
+    std::thread::sleep(Duration::from_millis(100));
+    leaver.send(&encode("Query INSERT INTO t VALUES (1)"));
+    drop(leaver);
+    cluster.signal(0, Signal::CONT);
+    await_connections(&cluster, 1);
+    run(&mut stayer, "INSERT INTO t VALUES (1)");
+}

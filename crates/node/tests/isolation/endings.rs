@@ -1,0 +1,52 @@
+//! What becomes of a session that is waiting for its client when it has to end.
+
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+
+use crate::wire::{self, Connection};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_falls_silent_in_a_large_message_is_idle() {
+    let (_network, nodes) = wire::start(0).await;
+    let mut client = Connection::to(&nodes[0]).await;
+    client.ok("SET idle_in_transaction_session_timeout = '1s'; BEGIN").await;
+    client.send_bytes(&[&b"Q\0\x10\0\0"[..], &[b' '; 100_000]].concat()).await;
+    assert!(timeout(2 * SECOND, client.farewell()).await.unwrap().starts_with("25P03"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_stops_lets_a_copy_finish() {
+    let (_network, nodes) = wire::start(0).await;
+    let mut client = Connection::to(&nodes[0]).await;
+    client.ok("CREATE TABLE t (id int)").await;
+    client.send(b'Q', "COPY t FROM STDIN; SELECT count(*) FROM t\0").await;
+    sleep(SECOND).await;
+    let finish = async {
+        sleep(SECOND).await;
+        client.send(b'd', "1\n").await;
+        client.send(b'c', "").await;
+        client.sync().await
+    };
+    assert_eq!(tokio::join!(nodes[0].gateway.shut_down(), finish).1, Ok(vec!["1".into()]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_across_shards_is_not_tried_again_once_its_session_has_gone() {
+    let (network, nodes) = wire::start(0).await;
+    let away = nodes.iter().position(|node| node.cluster.relay_parent().is_some()).unwrap();
+    let mut other = Connection::to(&nodes[(away + 1) % 3]).await;
+    other.ok("CREATE TABLE t (id int PRIMARY KEY)").await;
+    let (mut leaver, session) = Connection::with_session(&nodes[away]).await;
+    network.isolate(nodes[away].host.address());
+    let batch = String::from_iter((1..9).map(|id| format!("INSERT INTO t VALUES ({id});")));
+    leaver.send(b'Q', &format!("{batch}\0")).await;
+    sleep(SECOND / 10).await;
+    session.abort();
+    sleep(SECOND).await;
+    network.heal();
+    sleep(10 * SECOND).await;
+    assert_eq!(other.ok("SELECT count(*) FROM t").await, ["0"]);
+}
