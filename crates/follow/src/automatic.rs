@@ -6,9 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tributary_schema::{Catalog, Wanted};
-use tributary_upstream::literal;
+use tributary_upstream::{identifier, literal};
 use tributary_value::{SqlError, SqlResult};
 
+use crate::senders::any_may;
 use crate::survey::Surveyor;
 use crate::{Follow, catalog, follower_of, upstream_mut};
 
@@ -44,6 +45,22 @@ impl Appraiser {
     pub async fn scratch(&mut self, text: &str) -> SqlResult<Catalog> {
         let survey = self.1.survey_for(text).await?;
         catalog::scratch(&self.0.0.cluster.catalog(), &survey)
+    }
+
+    /// Whether one of the `senders` may read all of these tables of the schema `public`.
+    pub async fn may_read(
+        &mut self,
+        senders: impl Iterator<Item = &String>,
+        tables: &BTreeSet<String>,
+    ) -> SqlResult<bool> {
+        let right = |name: &String| {
+            let name = literal(&format!("public.{}", identifier(name)));
+            format!(" AND has_table_privilege(r.oid, to_regclass({name}), 'SELECT')")
+        };
+        let rights = String::from_iter(tables.iter().map(right));
+        let test = format!("has_schema_privilege(r.oid, 'public', 'USAGE'){rights}");
+        let question = format!("SELECT WHERE {}", any_may(senders.map(String::as_str), &test));
+        Ok(!self.1.connection.query(&question).await?.is_empty())
     }
 
     /// With those of `tables` that exist.

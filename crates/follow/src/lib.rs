@@ -28,6 +28,7 @@ mod guard;
 mod holding;
 mod messages;
 mod reasons;
+mod senders;
 mod signs;
 mod sparing;
 mod survey;
@@ -52,6 +53,7 @@ pub use extensions::{LIBRARIES, objection as objection_to_extensions};
 pub use freshness::{Floor, Freshness, LocalTime, Reading};
 pub use glimpses::{Contents, MAX_GLIMPSED_BYTES, digest, glimpse};
 pub use messages::{Bulletin, Choices, Need, Progress, Status, TableStatus};
+pub use senders::sender_of;
 pub use signs::{Imprint, Sign, is_signed_type};
 pub use sparing::Obstruction;
 

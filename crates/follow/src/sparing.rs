@@ -2,9 +2,9 @@
 //!
 //! PostgreSQL refuses to make a published table unlogged, and to update one that has lost its key. So before a
 //! statement is relayed that may do the first or take the key, the table is *spared*: unpublished until the
-//! transactions then running have ended. Statements are judged by their words, those inside strings too.
+//! transactions then running have ended. Statements are judged by their words.
 //!
-//! Invariant: a table that a cache made by hand needs is left alone.
+//! Invariant: a table that a cache made by hand needs is left alone, and so is one that the sender may not alter.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use tributary_upstream::Connection;
 use tributary_value::{SqlResult, SqlState};
 
 use crate::follower::outlast_transactions;
-use crate::{Follow, catalog, slot_name, upstream_mut, upstream_of};
+use crate::{Follow, catalog, senders, slot_name, upstream_mut, upstream_of};
 
 /// For each step. A migration had better take its chance than wait for a cluster that is in trouble.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -23,6 +23,7 @@ const GRACE: Duration = Duration::from_secs(3);
 /// Each published table: its name bare and in SQL, the index of its key, and that one's columns.
 const PUBLISHED: &str = "SELECT c.relname, c.oid::regclass, i.relname, attname
     FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid
+    JOIN pg_namespace n ON n.oid = c.relnamespace
     LEFT JOIN pg_index ON indrelid = c.oid AND (indisprimary OR indisreplident)
     LEFT JOIN pg_class i ON i.oid = indexrelid
     LEFT JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (indkey) WHERE pubname = ";
@@ -69,12 +70,13 @@ impl Obstruction {
 }
 
 impl Follow {
-    /// For a statement that is about to be relayed.
-    pub async fn give_way(&self, text: &str, obstruction: &mut Obstruction) {
+    /// For a statement that is about to be relayed, whose values have been left out of `text`.
+    pub async fn give_way(&self, text: &str, sender: &str, obstruction: &mut Obstruction) {
         let words = Words::of(text);
         if words.has_any(&["alter table", "alter index", "drop index"])
             && words.has_any(&["drop", "rename", "set unlogged", "replica identity"])
-            && let Ok(Err(error)) = timeout(4 * PATIENCE, self.spare(&words, obstruction)).await
+            && let Ok(Err(error)) =
+                timeout(4 * PATIENCE, self.spare(&words, sender, obstruction)).await
         {
             tracing::warn!(%error, "a table could not be unpublished for a migration");
         }
@@ -87,13 +89,19 @@ impl Follow {
         }
     }
 
-    async fn spare(&self, words: &Words, obstruction: &mut Obstruction) -> SqlResult<()> {
+    async fn spare(
+        &self,
+        words: &Words,
+        sender: &str,
+        obstruction: &mut Obstruction,
+    ) -> SqlResult<()> {
         let (catalog, slot) = (self.0.cluster.catalog(), slot_name(self.0.cluster.id()));
         let Some(upstream) = catalog.upstream.as_ref().filter(|it| it.automatic.is_on) else {
             return Ok(());
         };
         let mut connection = Connection::open(&upstream.server).await?;
-        let published = connection.query(&format!("{PUBLISHED}'{slot}'")).await?;
+        let is_owner = senders::any_may([sender], "r.oid IN (c.relowner, nspowner)");
+        let published = connection.query(&format!("{PUBLISHED}'{slot}' AND {is_owner}")).await?;
         let threatened = published.into_iter().filter_map(|row| {
             let [name, in_sql, index, column] =
                 <[_; 4]>::try_from(row).ok()?.map(Option::unwrap_or_default);
@@ -101,6 +109,9 @@ impl Follow {
             (is_ours && words.threaten(&name, &index, &column)).then_some((in_sql, name))
         });
         let threatened = std::collections::BTreeMap::from_iter(threatened);
+        if threatened.is_empty() {
+            return Ok(());
+        }
         let spare = |catalog: &Catalog| {
             let mut next = catalog.clone();
             upstream_mut(&mut next)?.automatic.spared.extend(threatened.values().cloned());

@@ -53,7 +53,10 @@ fn table_of(rows: &str) -> String {
 /// changes only together with the [`tripwire`].
 pub fn stamps(oids: &str) -> [String; 2] {
     let sum = |rows| {
-        format!("(SELECT concat(count(*), '.', sum(writer::text::int8)) FROM {})", table_of(rows))
+        format!(
+            "(SELECT concat(count(*), '.', sum(hashtextextended(writer::text, 0))) FROM {})",
+            table_of(rows)
+        )
     };
     [sum(DEFINING), format!("concat_ws('|', {}, {MORE_MEANINGS})", sum(KIN))]
         .map(|it| format!("CASE WHEN WATCHED <> '{{}}' THEN {it} END").replace("WATCHED", oids))

@@ -24,6 +24,8 @@ const NOW: [u32; 2] = [1299, 2647];
 pub struct Census {
     /// Views too.
     pub relations: BTreeSet<u32>,
+    /// Each role by whose rights one is read, and that relation. The session's own role is zero.
+    pub readers: BTreeSet<(u32, u32)>,
     pub has_views: bool,
     pub functions: BTreeSet<u32>,
     pub operators: BTreeSet<u32>,
@@ -100,6 +102,7 @@ impl Census {
                 let name = name.ok_or("it reads a setting that may be one of PostgreSQL's own")?;
                 self.settings.insert(name.to_ascii_lowercase());
             }
+            "ROWCOMPARE" | "ROWCOMPAREEXPR" => self.operators.extend(node.numbers("opnos")),
             "COERCEVIAIO" => self.parsed_types.extend(node.number("resulttype")),
             "CONST" => self.given_types.extend(node.number("consttype")),
             "PARAM" if node.is("paramkind", "0") => {
@@ -107,6 +110,11 @@ impl Census {
             }
             kind if KINDS.split_ascii_whitespace().any(|it| it == kind) => {}
             kind => return Err(format!("it has a construct that is not known here ({kind})")),
+        }
+        if node.number("requiredPerms").is_some_and(|it| it != 0) {
+            self.readers.extend(
+                node.number("checkAsUser").zip(node.number("relid")).filter(|it| it.1 != 0),
+            );
         }
         self.has_views |= node.is("relkind", "v");
         Ok(())
@@ -119,7 +127,9 @@ impl Census {
             "funcid" if CURRENT_SETTING.contains(&oid) => return,
             "funcid" | "aggfnoid" | "winfnoid" => &mut self.functions,
             "opno" | "eqop" | "sortop" => &mut self.operators,
-            "vartype" | "funcresulttype" | "resulttype" | "row_typeid" => &mut self.types,
+            "vartype" | "funcresulttype" | "opresulttype" | "resulttype" | "row_typeid" => {
+                &mut self.types
+            }
             _ => return,
         };
         named.insert(oid);

@@ -1,7 +1,7 @@
 //! What PostgreSQL's catalogs say of the things in a [`Census`].
 //!
-//! Invariant: a function is admitted only if it is compiled or built in. The word `IMMUTABLE` on
-//! any other is its author's claim, which PostgreSQL does not check.
+//! Invariant: a function is admitted only if it is built in, or is on a list of those known to read nothing but
+//! their arguments. The word `IMMUTABLE` on any other is its author's claim, which PostgreSQL does not check.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,6 +17,8 @@ pub const FACTS: &str = include_str!("facts.sql");
 pub struct Facts {
     /// Why the query's results cannot be kept.
     pub doubt: Option<String>,
+    /// Whether each of the census's readers may read its relation.
+    pub is_permitted: bool,
     /// Whether a constant or a parameter could be `'now'`.
     pub is_given_dates: bool,
     /// With their partitions, and the tables that inherit from them.
@@ -32,6 +34,9 @@ pub struct Relation {
     /// By the session's role, all of its columns.
     pub may_read: bool,
     pub has_policies: bool,
+    /// Whether an old row in the stream may have a null for a column that was added with a default, as it
+    /// does in releases from before February 2024.
+    pub has_false_nulls: bool,
     pub bytes: u64,
     /// Itself and all beneath it, if the query names it.
     pub family: Vec<u32>,
@@ -71,7 +76,10 @@ impl Facts {
         let Census { relations, functions, operators, types, given_types, parsed_types, .. } =
             census;
         let lists = [relations, functions, operators, types, given_types, parsed_types, columns];
-        lists.map(|list| format!("{list:?}")).into()
+        let readers =
+            Vec::from_iter(census.readers.iter().map(|(role, it)| format!("{role} {it}")));
+        let readers = format!("{{{}}}", readers.join(","));
+        lists.iter().map(|list| format!("{list:?}")).chain([readers]).collect()
     }
 
     /// The tables that hold the rows of one that the query names.

@@ -41,6 +41,7 @@ pub use self::landmark::{HIDDEN, LANDMARK, Landmark};
 pub use self::recipe::{Findings, Recipe, Study};
 pub use self::shapes::{Shape, Shapes, Verdict};
 use self::sightings::Sightings;
+pub use self::steps::MAX_ROWS;
 use self::store::Store;
 pub use self::store::{Grounds, Kept, Key, Ticket, hash_of_question};
 
@@ -166,10 +167,14 @@ impl Keeper {
         self.sighting(asked).is_some() || self.store.read().0.has(asked)
     }
 
-    /// Records what came of a study that began under `list`, and asks for its relations to be watched.
+    /// Records what came of a study that began under `list`, and asks for its relations to be watched
+    /// if its role may read them.
     pub fn conclude(&self, name: &[u8], verdict: Verdict, list: &Watchlist) -> Arc<Shape> {
+        let is_forbidden = matches!(&verdict, Verdict::Keep(recipe, _) if !recipe.is_permitted);
         let shape = self.shapes.insert(name, verdict, list);
-        if let Verdict::Await(oids) = &shape.verdict {
+        if let Verdict::Await(oids) = &shape.verdict
+            && !is_forbidden
+        {
             oids.iter().for_each(|oid| _ = self.wanted.try_send(*oid));
         }
         shape

@@ -39,6 +39,8 @@ pub struct Recipe {
     pub glimpsed: BTreeMap<u32, String>,
     /// The application's own that the query reads, whose values are part of a result's key.
     pub settings: Vec<String>,
+    /// Whether the role that it was studied for may run it. Parsing asks for no right.
+    pub is_permitted: bool,
     pub is_given_dates: bool,
     pub reads_clock: bool,
     /// How many calls of `set_config` the query consists of.
@@ -139,6 +141,7 @@ impl<'t> Study<'t> {
             relations: facts.relations.keys().copied().collect(),
             glimpsed: keyless.map(|(oid, it)| (*oid, it.name.clone())).collect(),
             settings: census.settings.iter().cloned().collect(),
+            is_permitted: facts.is_permitted,
             is_given_dates: facts.is_given_dates,
             reads_clock,
             assignments: calls.len(),

@@ -30,7 +30,7 @@ pub enum Verdict {
     /// Until these relations are all watched.
     Await(Vec<u32>),
     Refuse(String),
-    /// PostgreSQL cannot read it with parameters in place of its literals.
+    /// PostgreSQL cannot read it with stand-ins for its literals.
     NeedsLiterals,
     /// It is being studied, or that has failed.
     Unknown,

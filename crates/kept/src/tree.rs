@@ -72,6 +72,14 @@ impl<'t> Node<'t> {
         self.word(name)?.parse().ok()
     }
 
+    /// Those in a list.
+    pub fn numbers(&self, name: &str) -> Vec<u32> {
+        let Some(Item::List(items)) = self.field(name) else { return Vec::new() };
+        let number =
+            |item: &Item| if let Item::Word(word) = item { word.parse().ok() } else { None };
+        items.iter().filter_map(number).collect()
+    }
+
     pub fn child(&self, name: &str) -> Option<&Node<'t>> {
         if let Item::Node(node) = self.field(name)? { Some(node) } else { None }
     }

@@ -1,7 +1,7 @@
 -- The small catalogs that can change what any query means, or who may run it.
-(SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_auth_members),
-(SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_extension),
-(SELECT concat(count(*), '.', sum(xmin::text::int8)) FROM pg_cast WHERE xmin <> 1),
-(SELECT sum(xmin::text::int8) FROM pg_aggregate WHERE xmin <> 1),
-(SELECT sum(xmin::text::int8) FROM pg_type WHERE oid < 10000 AND xmin <> 1),
+(SELECT concat(count(*), '.', sum(hashtextextended(xmin::text, 0))) FROM pg_auth_members),
+(SELECT concat(count(*), '.', sum(hashtextextended(xmin::text, 0))) FROM pg_extension),
+(SELECT concat(count(*), '.', sum(hashtextextended(xmin::text, 0))) FROM pg_cast WHERE xmin <> 1),
+(SELECT sum(hashtextextended(xmin::text, 0)) FROM pg_aggregate WHERE xmin <> 1),
+(SELECT sum(hashtextextended(xmin::text, 0)) FROM pg_type WHERE oid < 10000 AND xmin <> 1),
 (SELECT xmin FROM pg_database WHERE datname = current_database())

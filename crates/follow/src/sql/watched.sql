@@ -17,7 +17,7 @@ SELECT json_build_object('meanings', INCARNATION || md5(concat_ws('|', SHARED)),
             WHEN member.oid IS NULL AND NOT pg_has_role(relowner, 'USAGE') THEN
                 format('Tributary may not publish it; run GRANT %s TO %I', relowner::regrole, current_user)
         END)), '{}'))
-FROM (SELECT relation, concat(count(*), '.', sum(writer::text::int8)) AS stamp FROM DEFINING GROUP BY 1) stamps
+FROM (SELECT relation, concat(count(*), '.', sum(hashtextextended(writer::text, 0))) AS stamp FROM DEFINING GROUP BY 1) stamps
 JOIN pg_class c ON c.oid = relation JOIN pg_namespace n ON n.oid = relnamespace
 CROSS JOIN LATERAL (SELECT KEYED) keys (is_keyed)
 LEFT JOIN pg_publication_rel member

@@ -217,7 +217,15 @@ impl Steward {
         let scratch = appraiser.scratch(&text).await?;
         let mut adviser = Adviser::new(&scratch);
         for (shape, prospect) in due {
-            let verdict = adviser.judge(shape, &prospect.usage);
+            let mut verdict = adviser.judge(shape, &prospect.usage);
+            // Where it was sent, its names may have meant other tables.
+            if let Verdict::For(Proposal { tables, .. }) = &verdict
+                && !appraiser.may_read(prospect.usage.senders.keys(), tables).await?
+            {
+                verdict = Verdict::Against(
+                    "no login that sent it may read the whole of its tables".into(),
+                );
+            }
             if let Verdict::Against(why) = &verdict {
                 shared.ledger.account(shape).note_delay(Some(why.clone()));
             }

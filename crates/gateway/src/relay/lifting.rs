@@ -1,4 +1,5 @@
-//! Lifting the literals out of a query, so that all its values share one study by PostgreSQL.
+//! Lifting the literals out of a query, so that all its values share one study by PostgreSQL, and none
+//! is in the text, which PostgreSQL logs.
 //!
 //! Unlike a [`tributary_sql::Template`], the result is never run. So it may be of any query that
 //! PostgreSQL reads, with comments and parameters, and has only to read the same rows.
@@ -7,24 +8,19 @@
 
 use bytes::BufMut;
 
+use super::literals::{self, Literal};
 use super::scan::{Token, Tokens};
 
 /// PostgreSQL reads the clock for each of these, when it is given as a date or a time.
 const MOMENTS: [&[u8]; 4] = [b"now", b"today", b"tomorrow", b"yesterday"];
-const COMPARISONS: [&[u8]; 7] = [b"=", b"<", b">", b"<=", b">=", b"<>", b"!="];
-/// Each stands for a literal in a shape, after a zero byte, and is the oid of its type.
-const STRING: u8 = 0;
-const INT8: u8 = 20;
-const INT4: u8 = 23;
-/// The same for the end of the text.
+/// In a shape, a zero byte begins each literal, and with this after it ends the text.
 const END: u8 = 255;
 
 pub struct Lifted<'d> {
     text: &'d [u8],
     /// The types that the client declared, four bytes for each.
     declared: &'d [u8],
-    /// Each with where it starts, and its type.
-    literals: Vec<(usize, &'d [u8], u8)>,
+    literals: Vec<Literal<'d>>,
     /// How many parameters the client gives.
     pub parameters: usize,
 }
@@ -35,92 +31,72 @@ pub fn names_a_moment(value: &[u8]) -> bool {
 }
 
 impl<'d> Lifted<'d> {
-    /// With every literal left where it is. `definition` is the body of a `Parse`, from after the name.
-    pub fn as_it_is(definition: &'d [u8]) -> Option<Lifted<'d>> {
+    /// `definition` is the body of a `Parse`, from after the name. See [`literals::find`].
+    pub fn of(definition: &'d [u8], may_pin: bool) -> Option<Lifted<'d>> {
         let (text, rest) = definition.split_at(definition.iter().position(|byte| *byte == 0)?);
         let (count, declared) = rest[1..].split_first_chunk()?;
-        let parameters = usize::from(u16::from_be_bytes(*count));
-        (declared.len() == 4 * parameters).then(|| Lifted {
-            text,
-            declared,
-            literals: Vec::new(),
-            parameters,
-        })
+        let (count, (literals, used)) =
+            (usize::from(u16::from_be_bytes(*count)), literals::find(text, may_pin)?);
+        let parameters = count.max(used);
+        (declared.len() == 4 * count && u16::try_from(parameters + literals.len()).is_ok())
+            .then_some(Lifted { text, declared, literals, parameters })
     }
 
-    /// Lifts those that are compared, listed after `IN`, or limit the rows.
-    pub fn of(definition: &'d [u8]) -> Option<Lifted<'d>> {
-        let mut lifted = Lifted::as_it_is(definition)?;
-        let (text, mut tokens) = (lifted.text, Tokens::new(lifted.text, false));
-        let (mut before, mut is_in_list, mut start) = (Token::Value, false, 0);
-        while let Some(token) = tokens.next() {
-            let (spelled, rest) = (text[start..tokens.at].trim_ascii_start(), &text[tokens.at..]);
-            let expects_value = || match before {
-                Token::Mark(b'(' | b',') => is_in_list,
-                Token::Mark(_) => COMPARISONS.contains(&last_operator(&text[..start])),
-                word => {
-                    ["limit", "offset", "like", "ilike", "between"].iter().any(|it| word.is(it))
-                }
-            };
-            if token == Token::Param {
-                let digits = text[tokens.at - 1..].split(|byte| !byte.is_ascii_digit()).next()?;
-                let number: u16 = str::from_utf8(digits).ok()?.parse().ok()?;
-                lifted.parameters = lifted.parameters.max(number.into());
-            } else if let Some(ty) = type_of(token, spelled, rest).filter(|_| expects_value()) {
-                lifted.literals.push((tokens.at - spelled.len(), spelled, ty));
-            }
-            is_in_list = match token {
-                Token::Mark(b'(') => before.is("in"),
-                Token::Word(_) => is_in_list && before == Token::Mark(b':'),
-                Token::Mark(b',' | b':') | Token::Value | Token::Number | Token::Param => {
-                    is_in_list
-                }
-                _ => false,
-            };
-            (before, start) = (token, tokens.at);
-        }
-        u16::try_from(lifted.parameters + lifted.literals.len()).is_ok().then_some(lifted)
-    }
-
-    fn put_text(&self, out: &mut Vec<u8>, put_literal: impl Fn(&mut Vec<u8>, usize, u8)) {
+    fn put_text(&self, out: &mut Vec<u8>, mut put_literal: impl FnMut(&mut Vec<u8>, &Literal)) {
         let mut from = 0;
-        for (at, (start, literal, ty)) in self.literals.iter().enumerate() {
-            out.put_slice(&self.text[from..*start]);
-            put_literal(out, at, *ty);
-            from = start + literal.len();
+        for literal in &self.literals {
+            out.put_slice(&self.text[from..literal.place.start]);
+            put_literal(out, literal);
+            from = literal.place.end;
         }
         out.put_slice(&self.text[from..]);
     }
 
     /// The same for all queries that differ only in these literals.
     pub fn put_shape(&self, out: &mut Vec<u8>) {
-        out.reserve(self.text.len() + self.literals.len() + 2 + self.declared.len());
-        self.put_text(out, |out, _, ty| out.put_slice(&[0, ty]));
+        out.reserve(self.text.len() + 6 * self.literals.len() + 2 + self.declared.len());
+        self.put_text(out, |out, it| {
+            out.put_slice(&[0, it.is_parameter.into(), it.goes_on.into()]);
+            out.put_u16(it.ty);
+            out.extend(it.type_name.iter().chain(b" "));
+        });
         out.put_slice(&[0, END]);
         out.put_slice(self.declared);
     }
 
     pub fn put_literals(&self, out: &mut Vec<u8>) {
-        self.literals.iter().for_each(|it| out.extend(it.1.iter().chain(&[0])));
+        self.literals
+            .iter()
+            .for_each(|it| out.extend(self.text[it.place.clone()].iter().chain(&[0])));
     }
 
-    /// For a `Parse`, with parameters in place of the literals.
+    /// For a `Parse`, with stand-ins for the literals, and no comments.
     pub fn definition(&self) -> Vec<u8> {
-        let mut out = Vec::new();
-        self.put_text(&mut out, |out, at, _| {
-            out.extend(format!(" ${} ", self.parameters + at + 1).bytes())
+        let (mut text, mut count) = (Vec::new(), self.parameters);
+        self.put_text(&mut text, |out, it| {
+            count += usize::from(it.is_parameter);
+            out.extend(it.stand_in(count));
         });
+        let mut out = without_comments(&text);
         out.put_u8(0);
-        out.put_u16((self.parameters + self.literals.len()) as u16);
+        out.put_u16(count as u16);
         out.put_slice(self.declared);
         out.put_bytes(0, 4 * self.parameters - self.declared.len());
-        self.literals.iter().for_each(|it| out.put_u32(it.2.into()));
+        self.added_parameters().for_each(|it| out.put_u32(it.ty.into()));
         out
     }
 
-    /// Those of the parameters that stand for them, as text.
-    pub fn values(&self) -> impl ExactSizeIterator<Item = Vec<u8>> {
-        self.literals.iter().map(|(_, literal, _)| match literal {
+    pub fn has_literals(&self) -> bool {
+        !self.literals.is_empty()
+    }
+
+    fn added_parameters(&self) -> impl Iterator<Item = &Literal<'d>> {
+        self.literals.iter().filter(|it| it.is_parameter)
+    }
+
+    /// Those of the parameters that stand for literals, as text.
+    pub fn values(&self) -> impl Iterator<Item = Vec<u8>> {
+        self.added_parameters().map(|it| match it.spelled {
             [b'\'', quoted @ .., b'\''] => {
                 String::from_utf8_lossy(quoted).replace("''", "'").into()
             }
@@ -145,21 +121,24 @@ impl<'d> Lifted<'d> {
     }
 }
 
-fn last_operator(text: &[u8]) -> &[u8] {
-    text.rsplit(|byte| !b"+-*/<>=~!@#%^&|`?".contains(byte)).next().unwrap_or_default()
-}
-
-/// Of a token that is all of a plain literal, and that `rest` follows.
-fn type_of(token: Token, spelled: &[u8], rest: &[u8]) -> Option<u8> {
-    let goes_on = |byte: &u8| byte.is_ascii_alphanumeric() || matches!(byte, b'.' | b'_');
-    match (token, spelled) {
-        (Token::Value, [b'\'', .., b'\'']) => Some(STRING),
-        (Token::Number, _) if !rest.first().is_some_and(goes_on) => {
-            let number: i64 = str::from_utf8(spelled).ok()?.parse().ok()?;
-            Some(if i32::try_from(number).is_ok() { INT4 } else { INT8 })
-        }
-        _ => None,
+/// No string may follow one.
+fn without_comments(text: &[u8]) -> Vec<u8> {
+    let (mut tokens, mut out, mut start) = (Tokens::new(text, false), Vec::new(), 0);
+    while let Some(token) = tokens.next() {
+        let piece = &text[start..tokens.at];
+        let length = match token {
+            Token::Word(word) => word.len(),
+            Token::Quoted(name) => (name.len() + 2).min(piece.len()),
+            Token::Mark(_) => 1,
+            Token::Param => 2,
+            Token::Number => piece.iter().rev().take_while(|it| it.is_ascii_digit()).count(),
+            Token::Value => piece.len(),
+        };
+        out.extend((length < piece.len()).then_some(b' '));
+        out.put_slice(&piece[piece.len() - length..]);
+        start = tokens.at;
     }
+    out
 }
 
 #[cfg(test)]
@@ -171,21 +150,41 @@ mod tests {
     }
 
     #[test]
-    fn only_literals_that_are_values_are_lifted() {
-        let query = definition(
-            "select j->>'k', f('s') from t where a=$12 and b in (1,'it''s'::text, 5000000000) \
-             and c >= 1.5 and d <> '' /* = 3 */ order by 1 limit 20",
-        );
-        let lifted = Lifted::of(&query).unwrap();
-        let text = "select j->>'k', f('s') from t where a=$12 and b in ( $13 , $14 ::text,  $15 ) \
-             and c >= 1.5 and d <>  $16  /* = 3 */ order by 1 limit  $17 \0";
-        assert!(lifted.definition().starts_with(text.as_bytes()));
-        assert_eq!(Vec::from_iter(lifted.values()).join(&b'|'), b"1|it's|5000000000||20");
+    fn only_names_and_syntax_are_left_in_the_text() {
+        for (query, text, values) in [
+            ("f('s', $$t$$) /* 3 */ = $12 -- x", "f( NULL , NULL ) = $12", ""),
+            (
+                "a in (1,2, 3) or 'it''s' = b",
+                "a in ( $1 , $2 , $3 , $4 ) or $5 = b",
+                "1|2|3|3|it's",
+            ),
+            ("a = date '1-1-1' and b > date '2'", "a = $1::date and b > NULL::date", "1-1-1"),
+            ("a > now() - '1 h'::interval", "a > now() - $1 ::interval", "1 h"),
+            ("a is distinct from 'b'", "a is distinct from $1", "b"),
+            ("f(.5e-3)::numeric(9,2)", "f( (NULL::pg_catalog.numeric) )::numeric(9,2)", ""),
+            ("order by 1, f(2), 3 desc", "order by 1, f( (NULL::pg_catalog.int4) ), 3 desc", ""),
+            ("current_setting('a.b')", "current_setting('a.b')", ""),
+        ] {
+            let query = definition(query);
+            let lifted = Lifted::of(&query, true).unwrap();
+            assert_eq!(
+                String::from_utf8_lossy(&lifted.definition()).split('\0').next(),
+                Some(text)
+            );
+            assert_eq!(Vec::from_iter(lifted.values()).join(&b'|'), values.as_bytes());
+        }
+        for odd in
+            ["x'ff'", "U&'a'", "'a'\n'b'", "f(/**/'a')", "char(1) 'a'", "0xff", "1_0", "1.5.2"]
+        {
+            assert!(Lifted::of(&definition(odd), true).is_none(), "{odd}");
+        }
     }
 
     #[test]
     fn no_spelling_of_the_present_passes_for_a_constant() {
-        let names = |value: &str| Lifted::of(&definition(value)).unwrap().may_name_a_moment();
+        let names = |value: &str| {
+            Lifted::of(&definition(value), true).is_none_or(|it| it.may_name_a_moment())
+        };
         let spellings =
             ["'Now'", "'no'\n'w'", "'no' -- x\n'w'", "E'n\\157w'", "U&'n!006fw'", "$$today$$"];
         assert!(spellings.into_iter().all(names));

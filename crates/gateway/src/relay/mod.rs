@@ -12,11 +12,13 @@
 mod asking;
 mod buffers;
 mod caches;
+mod commands;
 mod completion;
 mod conversation;
 mod encoding;
 mod explain;
 mod lifting;
+mod literals;
 mod local;
 mod login;
 mod own;
@@ -237,6 +239,7 @@ struct RelayedSession<'a, C> {
     /// Which `follow` it logged in under, unless it is in another database or is for replication.
     following: Option<TableId>,
     is_in_database: bool,
+    /// Once it has been [identified](Self::identify), as [`tributary_follow::sender_of`] gives it.
     user: String,
     /// Where it logged in, and the last version of the catalog that was seen to name the same place.
     server: &'a Server,
@@ -297,6 +300,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     }
 
     async fn run(&mut self) -> Result<std::convert::Infallible, Ended> {
+        Box::pin(self.identify()).await?;
         loop {
             self.check_address()?;
             let taken = self.take_replies();
@@ -311,8 +315,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             self.take_requests().await?;
             if !self.migration.is_empty() {
                 let text = std::mem::take(&mut self.migration);
-                let text = String::from_utf8_lossy(&text);
-                Box::pin(self.follow().give_way(&text, &mut self.obstruction)).await;
+                let text = commands::commands(&text);
+                Box::pin(self.follow().give_way(&text, &self.user, &mut self.obstruction)).await;
             }
             let has_input = match self.lost {
                 _ if self.is_listening() => Box::pin(self.exchange_news()).await?,

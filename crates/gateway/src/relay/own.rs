@@ -237,9 +237,11 @@ impl<'a, C: Client> RelayedSession<'a, C> {
 
     /// A shape may hold literals, so it is shown only to a role that could have sent it.
     async fn viewer(&mut self) -> Attempt<Viewer> {
-        let question =
-            "SELECT rolname FROM pg_catalog.pg_roles WHERE pg_catalog.pg_has_role(oid, 'MEMBER')";
-        let roles = self.inquire_texts(question).await?.into_iter().flatten();
+        let question = format!(
+            "SELECT {} FROM pg_catalog.pg_roles WHERE pg_catalog.pg_has_role(oid, 'MEMBER')",
+            tributary_follow::sender_of("oid")
+        );
+        let roles = self.inquire_texts(&question).await?.into_iter().flatten();
         Ok(Some(roles.chain([self.user.clone()]).collect()))
     }
 

@@ -6,7 +6,7 @@
 //! In between, whatever is relayed can change the session itself. A far shorter [question](RECHECK) shows
 //! that it has not.
 //!
-//! Invariant: a question names no operator, and nothing outside `pg_catalog`, so that a user cannot
+//! Invariant: a question names nothing outside `pg_catalog`, so that a user cannot
 //! forge its answer.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use tributary_follow::{LocalTime, objection_to_extensions};
 use tributary_kept::LANDMARK;
-use tributary_schema::{Catalog, Upstream};
+use tributary_schema::{CacheId, Catalog, Upstream};
 use tributary_upstream::{INCARNATION, Rows, Snapshot, identifier, literal};
 use tributary_value::Zone;
 
@@ -59,6 +59,15 @@ const SESSION: &str = "session";
 const TIME: &str = "time";
 const SNAPSHOT: &str = "snapshot";
 const ENUM: &str = "enum ";
+const DOUBTED: &str = "doubted ";
+const HIDING: &str = "hiding";
+/// Whether the name of a built-in type or collation means another. It cannot while `pg_catalog` comes first.
+const HIDES_BUILT_IN: &str = "CASE
+    WHEN pg_catalog.nameeq((pg_catalog.current_schemas(true))[1], 'pg_catalog') THEN false
+    ELSE EXISTS (SELECT FROM pg_catalog.pg_type
+            WHERE oid OPERATOR(pg_catalog.<) '10000' AND NOT pg_catalog.pg_type_is_visible(oid))
+        OR NOT (pg_catalog.pg_collation_is_visible('100') AND pg_catalog.pg_collation_is_visible('950')
+            AND pg_catalog.pg_collation_is_visible('951')) END";
 /// Inside a transaction, PostgreSQL takes in other sessions' changes of rights and names only when it
 /// gets a lock that it did not have. This takes and frees one, on a table that does not exist.
 const REFRESH: &str =
@@ -106,6 +115,8 @@ pub struct Vetted {
     /// Whether PostgreSQL has our rules, for each zone that the session has needed.
     pub zones: Vec<(Zone, bool)>,
     pub session: SessionState,
+    /// The caches whose rows PostgreSQL has given it too.
+    pub confirmed: BTreeSet<CacheId>,
     /// Why no cache can answer.
     unfit: Option<String>,
     has_plain_intervals: bool,
@@ -115,6 +126,9 @@ pub struct Vetted {
     readable: BTreeSet<u32>,
     /// The enums whose bare names stand for other types, or for none.
     hidden_enums: BTreeSet<u32>,
+    hides_built_in: bool,
+    /// The tables that it does not own, if Tributary's role cannot see which libraries are preloaded.
+    doubted: BTreeSet<u32>,
 }
 
 fn settings() -> impl Iterator<Item = (&'static str, String)> {
@@ -173,6 +187,16 @@ pub fn question(catalog: &Catalog, upstream: &Upstream) -> String {
             THEN pg_catalog.to_regclass(n)::pg_catalog.oid::pg_catalog.text END
          FROM ROWS FROM (pg_catalog.unnest(ARRAY{oids:?}::pg_catalog.oid[]),
             pg_catalog.unnest(ARRAY[{names}]::pg_catalog.text[])) AS t (o, n)"
+    );
+    let doubted = format!(
+        "SELECT pg_catalog.concat('{DOUBTED}', oid), '' FROM pg_catalog.pg_class
+         WHERE pg_catalog.pg_has_role(pg_catalog.to_regrole({})::pg_catalog.oid, 'pg_read_all_settings', 'USAGE') IS NOT TRUE
+            AND oid OPERATOR(pg_catalog.=) ANY (ARRAY{oids:?}::pg_catalog.oid[])
+            AND NOT pg_catalog.pg_has_role(relowner, 'USAGE')",
+        literal(&identifier(&upstream.server.user))
+    );
+    let tables = format!(
+        "{tables} UNION ALL {doubted} UNION ALL SELECT '{HIDING}', '' WHERE {HIDES_BUILT_IN}"
     );
     let enums = catalog.enums.values().map(|it| {
         let name = literal(&identifier(&it.name));
@@ -247,6 +271,9 @@ impl Vetted {
                 .filter(|(a, b)| a == b)
                 .filter_map(|(oid, _)| oid.parse().ok())
                 .collect(),
+            confirmed: BTreeSet::new(),
+            doubted: pairs.keys().filter_map(|it| it.strip_prefix(DOUBTED)?.parse().ok()).collect(),
+            hides_built_in: pairs.contains_key(HIDING),
             hidden_enums: pairs
                 .iter()
                 .filter_map(|(a, b)| a.strip_prefix(ENUM).filter(|oid| oid != b)?.parse().ok())
@@ -290,6 +317,8 @@ impl Vetted {
             Some("this role may not read the whole of a table, or its name means another here")
         } else if cached.named_enums.iter().any(|oid| self.hidden_enums.contains(oid)) {
             Some("it has the name of an enum, which means another type here")
+        } else if self.hides_built_in {
+            Some("the name of a built-in type or collation means another here")
         } else if cached.prints_intervals && !self.has_plain_intervals {
             Some("it has intervals, and the session's IntervalStyle is not 'postgres'")
         } else if cached.reads_dates && !self.has_plain_dates {
@@ -301,6 +330,15 @@ impl Vetted {
         } else {
             self.unfitness()
         }
+    }
+
+    /// Why PostgreSQL has to confirm the answer of this `cache`.
+    pub fn doubts(&self, cached: &Cached, cache: CacheId) -> Option<&'static str> {
+        let is_doubted = cached.tables.iter().any(|table| self.doubted.contains(table));
+        (is_doubted && !self.confirmed.contains(&cache)).then_some(
+            "PostgreSQL had yet to give its session the cache's rows, which it must \
+             until Tributary's role is granted pg_read_all_settings",
+        )
     }
 
     /// Whether it says all that there is to say of `zones`.

@@ -254,6 +254,7 @@ pub struct Timed {
     pub arguments: u64,
     /// As in its [key](tributary_kept::Key), if its result might be kept.
     pub asked: Option<u64>,
+    pub trial: Option<super::local::Trial>,
     pub bytes: usize,
 }
 

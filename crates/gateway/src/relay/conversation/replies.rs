@@ -71,7 +71,10 @@ impl Conversation {
                     self.extend_first();
                 }
             }
-            b'D' => batch.timed.iter_mut().for_each(|timed| timed.bytes += message.len()),
+            b'D' => batch.timed.iter_mut().for_each(|timed| {
+                timed.bytes += message.len();
+                timed.trial.iter_mut().for_each(|trial| trial.hear(message));
+            }),
             _ if is_answer => batch.unanswered = batch.unanswered.saturating_sub(1),
             _ => {}
         }

@@ -6,13 +6,15 @@
 use std::hash::{DefaultHasher, Hasher};
 use std::sync::Arc;
 
+use bytes::BytesMut;
 use tokio::time::Instant;
+use tributary_follow::sender_of;
 
 use crate::codec::{Body, messages};
 use crate::relay::conversation::{Finished, Timed};
 use crate::relay::routes::Route;
 use crate::relay::scan::{Effects, Kind, Traits};
-use crate::relay::{Client, RelayedSession};
+use crate::relay::{Client, Ended, RelayedSession};
 
 /// Of all that tells a call from others of its shape. Names differ from one connection to the next.
 fn hash_of_arguments(batch: &[u8]) -> u64 {
@@ -27,6 +29,21 @@ fn hash_of_arguments(batch: &[u8]) -> u64 {
 }
 
 impl<C: Client> RelayedSession<'_, C> {
+    /// Asks which role has logged in, before the client can run anything.
+    pub(in crate::relay) async fn identify(&mut self) -> Result<(), Ended> {
+        self.user = format!("unknown {}", self.shared().host.random());
+        if self.following.is_some() {
+            let oid = "pg_catalog.to_regrole(pg_catalog.quote_ident(SESSION_USER))::pg_catalog.oid";
+            let mut aside = BytesMut::new();
+            let rows = self.ask(&format!("SELECT {}", sender_of(oid)), &mut aside).await?;
+            self.out.0.extend_from_slice(&aside);
+            if let Some(sender) = rows.ok().and_then(|mut rows| rows.pop()?.pop()?) {
+                self.user = sender;
+            }
+        }
+        Ok(())
+    }
+
     /// For a batch that is about to be relayed. `None` if it runs no query.
     pub(in crate::relay) fn begin_timing(&mut self, batch: &[u8]) -> Option<Timed> {
         let route = self.reader.missed.take().or_else(|| self.first_query(batch))?;
@@ -35,11 +52,15 @@ impl<C: Client> RelayedSession<'_, C> {
             self.reader.undescribed = Some(route.clone());
         }
         let (arguments, asked) = (hash_of_arguments(batch), self.reader.sighted.take());
+        // No other statement may add to its rows.
+        let is_alone = || count(b"BQ") == 1 && count(b"EQ") == 1 && count(b"SQ") == 1;
+        let trial = self.reader.trial.take().filter(|_| is_alone());
         (count(b"EQ") > 0).then(|| Timed {
             route,
             sent: Instant::now(),
             arguments,
             asked,
+            trial,
             bytes: 0,
         })
     }
@@ -81,7 +102,7 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         let timed =
             finished.timed.as_ref().filter(|_| finished.effects.reads && !finished.has_failed);
-        let Some(Timed { route, sent, arguments, bytes, .. }) = timed else { return };
+        let Some(Timed { route, sent, arguments, bytes, trial, .. }) = timed else { return };
         let account = route.account(self.shared());
         match self.hindrance(route, finished) {
             Some(reason) => account.note_hindered(&self.user, reason, sent.elapsed()),
@@ -89,6 +110,9 @@ impl<C: Client> RelayedSession<'_, C> {
                 account.note_sender(&self.user);
                 account.note_uncached(*arguments, sent.elapsed(), *bytes);
             }
+        }
+        if let Some((vetted, trial)) = self.reader.vetted.as_mut().zip(trial.as_ref()) {
+            vetted.confirmed.extend(trial.confirmed());
         }
     }
 
@@ -104,15 +128,18 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         let Some(cached) = &route.cached else { return route.objection.as_deref() };
         let objection = self.reader.vetted.as_ref().filter(|it| it.version == route.version);
-        Some(match objection.and_then(|vetted| vetted.objection(cached)) {
-            Some(objection) => objection,
-            None if cached.prepared.cache(&self.shared().views).is_none() => {
-                "its cache was being built"
-            }
-            None if self.spill.is_some() || !self.is_fresh_enough() => "its cache was behind",
-            None => {
-                "it was sent with something that is not cached, or in a form that no cache answers"
-            }
-        })
+        let cache = cached.prepared.cache(&self.shared().views).map(|it| it.0.cache.id);
+        Some(
+            match objection
+                .and_then(|it| it.objection(cached).or_else(|| it.doubts(cached, cache?)))
+            {
+                Some(objection) => objection,
+                None if cache.is_none() => "its cache was being built",
+                None if self.spill.is_some() || !self.is_fresh_enough() => "its cache was behind",
+                None => {
+                    "it was sent with something that is not cached, or in a form that no cache answers"
+                }
+            },
+        )
     }
 }

@@ -17,6 +17,7 @@ mod read;
 mod readiness;
 mod recheck;
 mod routing;
+mod trial;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +31,7 @@ use tributary_value::{SqlError, Value, Zone};
 use self::block::Begin;
 use self::messages::Portal;
 use self::readiness::Efforts;
+pub use self::trial::Trial;
 use super::conversation::{Finished, SpentPortal, Statement};
 use super::explain::Explained;
 use super::routes::Route;
@@ -66,6 +68,8 @@ pub struct Reader {
     missed: Option<Arc<Route>>,
     /// A hash of that with its values, if its result might be kept.
     sighted: Option<u64>,
+    /// If it has a cache after all, whose answer is to be confirmed.
+    trial: Option<Trial>,
     /// Those of the application's own that have been asked for since PostgreSQL last ran anything.
     settings: BTreeMap<String, Option<String>>,
     /// Those that have had a value, and so always will.
@@ -227,7 +231,7 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// PostgreSQL must be idle, and is sent none of the batch.
     pub(super) async fn answer(&mut self, batch: &[u8]) -> Result<Outcome, Ended> {
-        (self.reader.missed, self.reader.sighted) = (None, None);
+        (self.reader.missed, self.reader.sighted, self.reader.trial) = (None, None, None);
         self.reader.decoded.clear();
         self.canceller.clear();
         if self.following.is_none() {

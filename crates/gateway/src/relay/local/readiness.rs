@@ -203,6 +203,9 @@ impl<C: Client> RelayedSession<'_, C> {
             Vetted::new(catalog.version, upstream, [asked, self.freshness().now()], &answer),
         );
         vetted.hook = hook.unwrap_or(vetted.hook);
+        if let Some(same) = before.as_ref().filter(|it| it.session == vetted.session) {
+            vetted.confirmed = same.confirmed.clone();
+        }
         if before.is_none_or(|before| {
             before.version != vetted.version || (vetted.is_monotonic && !before.is_monotonic)
         }) {

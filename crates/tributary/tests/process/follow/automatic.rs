@@ -21,7 +21,7 @@ async fn report(client: &Client, columns: &str, pattern: &str) -> String {
 }
 
 /// Repeats `sql` until a cache of the dataflow serves it.
-async fn earn_cache(client: &Client, sql: &str, expected: &str) {
+pub async fn earn_cache(client: &Client, sql: &str, expected: &str) {
     until(&format!("a cache for {sql}"), async || {
         for _ in 0..20 {
             assert_eq!(answer(client, sql).await, expected);

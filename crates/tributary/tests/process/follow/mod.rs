@@ -18,6 +18,7 @@ mod harmless;
 mod hearsay;
 mod history;
 mod kept;
+mod leaks;
 mod migrations;
 mod moves;
 mod operations;
@@ -86,6 +87,7 @@ impl Pair {
         let admin = connect(&postgres.connection_string()).await.unwrap();
         run(&admin, "CREATE ROLE app LOGIN CREATEROLE PASSWORD 'app secret'").await;
         run(&admin, "CREATE ROLE follower LOGIN REPLICATION IN ROLE app PASSWORD 'secret'").await;
+        run(&admin, "GRANT pg_read_all_settings TO follower").await;
         run(&admin, &format!("CREATE DATABASE app OWNER app TEMPLATE template0 {options}")).await;
         Pair { cluster: Cluster::stopped(nodes), postgres }
     }

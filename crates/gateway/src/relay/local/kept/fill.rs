@@ -43,7 +43,7 @@ impl Keepable<'_> {
         self.types.iter().for_each(|ty| definition.put_u32(*ty));
 
         let (mut body, mut binding) = (Body(self.question.binding?), Vec::new());
-        let given = self.types.len().checked_sub(self.lifted.values().len())?;
+        let given = self.types.len().checked_sub(self.lifted.values().count())?;
         let formats = body.formats(given, "parameters").ok()?;
         binding.put_u16(total);
         (0..total.into()).for_each(|at| {

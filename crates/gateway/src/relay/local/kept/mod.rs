@@ -103,8 +103,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     ) -> Attempt<(Lifted<'q>, Arc<Shape>)> {
         let catalog = self.shared().cluster.catalog();
         let list = &catalog.upstream.as_ref().or_relay()?.watched;
-        for lift in [Lifted::of, Lifted::as_it_is] {
-            let lifted = lift(&question.definition).or_relay()?;
+        for may_pin in [true, false] {
+            let Some(lifted) = Lifted::of(&question.definition, may_pin) else { break };
             let vetted =
                 self.reader.vetted.as_ref().filter(|_| catalog.version == question.route.version);
             let mut name = vetted.ok_or(Stop::Unvetted)?.session.name();
@@ -123,7 +123,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 return Ok((lifted, shape));
             }
         }
-        Err(Stop::RelayedSession)
+        Err(self.decline(&question.route, "PostgreSQL cannot be shown it without its values"))
     }
 
     async fn hit_or_fill(

@@ -69,7 +69,7 @@ impl<C: Client> RelayedSession<'_, C> {
         self.keeper().allowance.spend(definition.len());
         let mut replies = match self.close_aside(opening, Ending::Commit).await? {
             Ok(replies) => replies,
-            Err(error) if error.state.as_str().starts_with("42") && lifted.values().len() > 0 => {
+            Err(error) if error.state.as_str().starts_with("42") && lifted.has_literals() => {
                 return Ok(Verdict::NeedsLiterals);
             }
             Err(_) => return Ok(Verdict::Unknown),
@@ -87,7 +87,8 @@ impl<C: Client> RelayedSession<'_, C> {
         };
         Ok(match recipe {
             Ok(recipe) if is_steady => Verdict::Keep(Box::new(recipe), types),
-            Ok(recipe) => Verdict::Await(recipe.relations),
+            Ok(recipe) if recipe.is_permitted => Verdict::Await(recipe.relations),
+            Ok(_) => Verdict::Unknown,
             Err(why) => Verdict::Refuse(why),
         })
     }

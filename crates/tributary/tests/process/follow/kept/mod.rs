@@ -1,6 +1,7 @@
 //! PostgreSQL's own replies are kept until a change touches what they read, and no longer.
 
 mod random;
+mod unseen;
 
 use tokio_postgres::Client;
 use tributary_testkit::Postgres;
@@ -16,7 +17,7 @@ const BLOG: &str = "CREATE TABLE users (id int PRIMARY KEY, name text);
     INSERT INTO users VALUES (1, 'a'), (2, 'b'); INSERT INTO posts VALUES (1, 1), (2, 2)";
 
 /// The rows of a query, in order, and in a form that no native cache takes over.
-fn unnative(sql: &str) -> String {
+pub fn unnative(sql: &str) -> String {
     format!("SELECT q::text FROM ({sql}) q WHERE 'a'::tsvector @@ 'a'::tsquery ORDER BY 1")
 }
 
@@ -25,7 +26,7 @@ fn hits(pair: &Pair, node: usize) -> u64 {
 }
 
 /// Reads through node 0 until a kept result answers. Every answer must be `expected`.
-async fn expect_kept(pair: &Pair, client: &Client, sql: &str, expected: &str) {
+pub async fn expect_kept(pair: &Pair, client: &Client, sql: &str, expected: &str) {
     let before = hits(pair, 0);
     until(&format!("a kept result to answer {sql:.300}"), async || {
         assert_eq!(answer(client, sql).await, expected, "{sql:.300}");
@@ -34,7 +35,7 @@ async fn expect_kept(pair: &Pair, client: &Client, sql: &str, expected: &str) {
     .await;
 }
 
-async fn with_blog() -> (Pair, Client) {
+pub async fn with_blog() -> (Pair, Client) {
     let pair = Pair::start_automatic(1).await;
     let client = pair.through(0, "app").await;
     run(&client, BLOG).await;

@@ -1,0 +1,105 @@
+//! No value reaches PostgreSQL's log or another role, and nothing is done for a login that lacks the right.
+
+use tokio_postgres::Client;
+
+use super::automatic::earn_cache;
+use super::kept::{expect_kept, unnative, with_blog};
+use super::{Pair, answer, run};
+
+const MEMBERS: &str = "SELECT oid, prrelid::regclass FROM pg_publication_rel ORDER BY 1";
+
+async fn guest(pair: &Pair) -> Client {
+    run(&pair.direct("postgres").await, "CREATE ROLE guest LOGIN").await;
+    pair.through(0, "guest").await
+}
+
+#[tokio::test]
+async fn a_query_is_kept_without_its_values_being_logged() {
+    let (pair, client) = with_blog().await;
+    for sql in [
+        "SELECT md5(name || 'hush'), concat(E'hush', $$hush$$) FROM users WHERE id = 1 /* hush */",
+        "SELECT json_build_object('hush', id + 7654321, text 'hush', 7654321.5) FROM users",
+        "SELECT name = 'hush', id / 7654321 FROM users GROUP BY name = 'hush', 2",
+        "SELECT 'hush'::varchar(9) FROM users WHERE name IS DISTINCT FROM 'hush' AND id > -7654321",
+    ] {
+        let sql = unnative(sql);
+        expect_kept(&pair, &client, &sql, &answer(&pair.direct("app").await, &sql).await).await;
+    }
+    let log = pair.postgres.log();
+    assert_eq!(log.lines().find(|it| it.contains("hush") || it.contains("7654321")), None);
+}
+
+#[tokio::test]
+async fn lists_of_many_lengths_share_a_few_studies() {
+    let (pair, client) = with_blog().await;
+    let studies = || pair.postgres.log().matches("WHERE id IN").count();
+    for length in 1..=64 {
+        let sql = format!("SELECT name FROM users WHERE id IN ({}1)", "7, ".repeat(length));
+        expect_kept(&pair, &client, &unnative(&sql), "(a)").await;
+    }
+    assert!(studies() < 32, "{}", studies());
+    let sql = unnative("SELECT name FROM users WHERE id IN (7, 7, 1)");
+    run(&client, "UPDATE users SET name = 'c' WHERE id = 1").await;
+    expect_kept(&pair, &client, &sql, "(c)").await;
+}
+
+#[tokio::test]
+async fn no_table_is_published_for_a_login_that_may_not_read_it() {
+    let (pair, client) = with_blog().await;
+    let (describer, shadower) = (guest(&pair).await, pair.through(0, "guest").await);
+    run(&client, "GRANT SELECT ON users TO guest").await;
+    run(&shadower, "CREATE TEMPORARY TABLE posts (id int PRIMARY KEY, author int)").await;
+    // What is allowed is granted meanwhile, so the rest has had the time to be.
+    for columns in ["name", "name AS a", "name AS b"] {
+        for _ in 0..100 {
+            describer.prepare("SELECT id FROM posts").await.unwrap();
+            run(&describer, &unnative("WITH unused AS (TABLE posts) TABLE users")).await;
+            run(&shadower, "SELECT author FROM posts WHERE id = 1").await;
+        }
+        earn_cache(&describer, &format!("SELECT {columns} FROM users WHERE id = 1"), "a").await;
+    }
+    let members = answer(&client, MEMBERS).await;
+    assert!(members.contains("users") && !members.contains("posts"), "{members}");
+}
+
+#[tokio::test]
+async fn only_its_owners_migration_unpublishes_a_table() {
+    let (pair, client) = with_blog().await;
+    let guest = guest(&pair).await;
+    expect_kept(&pair, &client, &unnative("SELECT name FROM users WHERE id = 1"), "(a)").await;
+    let before = answer(&client, MEMBERS).await;
+    assert_eq!(answer(&guest, "ALTER TABLE users SET UNLOGGED").await, "42501");
+    assert_eq!(answer(&client, MEMBERS).await, before);
+    run(&client, "INSERT INTO users VALUES (3, 'alter table users rename to us')").await;
+    assert_eq!(answer(&client, MEMBERS).await, before);
+    run(&client, "DO $$ BEGIN EXECUTE 'ALTER TABLE users SET UNLOGGED'; END $$").await;
+}
+
+#[tokio::test]
+async fn a_new_role_is_not_shown_the_queries_of_an_old_one_of_its_name() {
+    let (pair, client) = with_blog().await;
+    let first = guest(&pair).await;
+    run(&client, "GRANT SELECT ON users TO guest").await;
+    earn_cache(&first, "SELECT name || 'hush' FROM users WHERE id = 1", "ahush").await;
+    run(&pair.direct("postgres").await, "ALTER ROLE guest RENAME TO former").await;
+    let second = guest(&pair).await;
+    for report in ["SELECT query FROM tributary.queries", "SHOW CACHES"] {
+        assert!(answer(&first, report).await.contains("hush"), "{report}");
+        assert!(!answer(&second, report).await.contains("hush"), "{report}");
+    }
+}
+
+#[tokio::test]
+async fn while_libraries_cannot_be_seen_postgresql_confirms_a_cache_for_each_other_role() {
+    let (pair, client) = with_blog().await;
+    let sql = "SELECT name FROM users WHERE id = ";
+    run(&client, &format!("GRANT SELECT ON users TO PUBLIC; CREATE CACHE c AS {sql}$1")).await;
+    run(&pair.direct("postgres").await, "REVOKE pg_read_all_settings FROM follower").await;
+    pair.expect_cached(&client, &format!("{sql}1"), "a").await;
+    let (guest, before) = (guest(&pair).await, pair.cached_reads(0));
+    for (id, name) in [(7, ""), (7, ""), (7, ""), (1, "a")] {
+        assert_eq!(answer(&guest, &format!("{sql}{id}")).await, name);
+    }
+    assert_eq!(pair.cached_reads(0), before);
+    pair.expect_cached(&guest, &format!("{sql}2"), "b").await;
+}
