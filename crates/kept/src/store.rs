@@ -96,7 +96,6 @@ struct Entry {
     exact: Box<[u8]>,
     kept: Arc<Kept>,
     signs: Box<[Sign]>,
-    snapshot: Snapshot,
     /// Since eviction last passed it.
     is_read: AtomicBool,
 }
@@ -190,12 +189,12 @@ impl Store {
     }
 
     /// For a fill that is untouched.
-    pub fn insert(&mut self, key: Key, kept: Arc<Kept>, Grounds { snapshot, signs, .. }: Grounds) {
+    pub fn insert(&mut self, key: Key, kept: Arc<Kept>, Grounds { signs, .. }: Grounds) {
         let slot = key.slot();
         self.remove(slot);
         self.by_sign.extend(signs.iter().map(|sign| (*sign, slot)));
         let (exact, signs) = (key.exact.into(), signs.into());
-        let entry = Entry { shape: key.shape, exact, kept, signs, snapshot, is_read: false.into() };
+        let entry = Entry { shape: key.shape, exact, kept, signs, is_read: false.into() };
         self.entry_bytes += entry.bytes();
         self.entries.insert(slot, entry);
         self.shapes.insert(key.shape);
@@ -215,8 +214,8 @@ impl Store {
         for imprint in imprints {
             for sign in &imprint.signs {
                 let signed = self.by_sign.range((*sign, (0, 0))..=(*sign, (u64::MAX, u64::MAX)));
-                let lacks_it = |slot: &Slot| lacks(&self.entries[slot].snapshot, &imprint);
-                let ended = Vec::from_iter(signed.map(|it| it.1).filter(lacks_it));
+                // Its snapshot is not asked, since ids may have wrapped around since then.
+                let ended = Vec::from_iter(signed.map(|it| it.1));
                 ended.into_iter().for_each(|slot| self.remove(slot));
             }
             self.recent.bytes += imprint.bytes();
@@ -298,9 +297,17 @@ mod tests {
         let untouched = [1, 2, 3].map(|table| store.is_untouched(ticket, &grounds(table)));
         assert_eq!(untouched, [false, true, false]);
         store.insert(key(0), Arc::default(), grounds(2));
-        assert_eq!(store.hear(bulletin(3, 7, 2)), 0);
+        assert_eq!(store.hear(bulletin(3, 11, 1)), 0);
         assert_eq!(store.hear(bulletin(4, 10, 2)), 1);
         assert!(store.by_sign.is_empty() && store.entry_bytes == 0);
+    }
+
+    #[test]
+    fn a_commit_ends_a_result_however_many_transactions_later_it_comes() {
+        let mut store = Store::new(ROOM);
+        store.hear(bulletin(0, 5, 1));
+        store.insert(key(0), Arc::default(), grounds(2));
+        assert_eq!(store.hear(bulletin(1, 3 << 30, 2)), 1);
     }
 
     #[test]
