@@ -91,7 +91,7 @@ pub async fn import(
         spare.batch_execute(source::SETTINGS).await?;
     }
 
-    let mistakable = source::mistakable(source, schema).await?;
+    let mistakable = source::mistakable(&lanes[0], schema).await?;
     let mut definer = Definer { target, mistakable, report: Report::default() };
     for (name, create) in source::enums(source, schema).await? {
         definer.offer(format!("type {name}"), &create).await?;

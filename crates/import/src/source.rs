@@ -416,16 +416,38 @@ pub async fn definitions(client: &Client, schema: &str) -> Result<Vec<Definition
 /// The definitions in which the cluster could take a name for something else, each as the report
 /// calls it, with what it uses. To the cluster, `public.t` is the imported schema's `t`, and every
 /// function or operator is the built-in one of its name. An extension's are taken to be those.
-pub async fn mistakable(client: &Client, schema: &str) -> Result<BTreeMap<String, String>> {
-    let select = "
+/// And a name that the cluster had before may be of another schema's object, from an earlier import.
+pub async fn mistakable(
+    Lane { source: client, target }: &Lane,
+    schema: &str,
+) -> Result<BTreeMap<String, String>> {
+    let list = async |select: &str| {
+        let rows = target.query(select, &[]).await.context("cannot read the cluster's catalog")?;
+        let literal = |row: &Row| format!("'{}'", row.get::<_, &str>(0).replace('\'', "''"));
+        anyhow::Ok(format!("ARRAY[{}]::text[]", Vec::from_iter(rows.iter().map(literal)).join(",")))
+    };
+    let relations = "SELECT relname::text FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE nspname = 'public'";
+    let spelled =
+        "concat(typname, (SELECT string_agg(' ' || enumlabel::text, ',' ORDER BY enumsortorder)
+        FROM pg_enum WHERE enumtypid = y.oid))";
+    let relations = list(relations).await?;
+    let types = list("SELECT typname::text FROM pg_type WHERE typtype = 'e'").await?;
+    let enums = list(&format!("SELECT {spelled} FROM pg_type y WHERE typtype = 'e'")).await?;
+    let select = &format!("
         , shadowed AS (
             SELECT oid FROM pg_namespace WHERE nspname = 'public' AND oid <> (TABLE space)),
+        rivals AS (SELECT oid FROM pg_namespace WHERE nspname !~ '^(pg_|public$|information_schema$)'),
         mistaken (refclassid, refobjid) AS (
             SELECT tableoid, oid FROM pg_class
             WHERE relnamespace = (TABLE shadowed) AND relkind NOT IN ('i', 'I')
-                AND relname IN (SELECT relname FROM pg_class WHERE relnamespace = (TABLE space))
+                AND relname IN (SELECT relname FROM pg_class WHERE relnamespace IN (TABLE rivals))
+            UNION ALL SELECT tableoid, oid FROM pg_class
+            WHERE relnamespace = (TABLE space) AND relkind IN ('v', 'm', 'f') AND relname = ANY ({relations})
+            UNION ALL SELECT tableoid, unnest(ARRAY[oid, typarray]) FROM pg_type y
+            WHERE typnamespace = (TABLE space) AND typname = ANY ({types}) AND {spelled} <> ALL ({enums})
             UNION ALL SELECT tableoid, oid FROM pg_type WHERE typnamespace = (TABLE shadowed)
-                AND typname IN (SELECT typname FROM pg_type WHERE typnamespace = (TABLE space))
+                AND typname IN (SELECT typname FROM pg_type WHERE typnamespace IN (TABLE rivals))
             UNION ALL (
                 SELECT tableoid, oid FROM pg_proc WHERE oid >= 16384
                 UNION ALL SELECT tableoid, oid FROM pg_operator WHERE oid >= 16384
@@ -447,7 +469,7 @@ pub async fn mistakable(client: &Client, schema: &str) -> Result<BTreeMap<String
                 CASE typtype WHEN 'd' THEN typbasetype ELSE y.oid END
             FROM tables t JOIN pg_attribute ON attrelid = t.oid JOIN pg_type y ON y.oid = atttypid)
         SELECT what, min(pg_describe_object(refclassid, refobjid, 0))
-        FROM uses JOIN mistaken USING (refclassid, refobjid) GROUP BY what";
+        FROM uses JOIN mistaken USING (refclassid, refobjid) GROUP BY what");
     Ok(print(client, schema, select).await?.iter().map(|row| (row.get(0), row.get(1))).collect())
 }
 

@@ -23,6 +23,7 @@ mod protocol;
 mod quillhouse;
 mod raw;
 mod restart;
+mod schemas;
 mod security;
 mod stalls;
 mod strangers;
