@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use tributary_follow::sender_of;
 
 use crate::codec::{Body, messages};
-use crate::relay::conversation::{Finished, Timed};
+use crate::relay::conversation::{Finished, Timed, put_own_statement};
 use crate::relay::routes::Route;
 use crate::relay::scan::{Effects, Kind, Traits};
 use crate::relay::{Client, Ended, RelayedSession};
@@ -34,6 +34,11 @@ impl<C: Client> RelayedSession<'_, C> {
         self.user = format!("unknown {}", self.shared().host.random());
         if self.following.is_some() {
             let oid = "pg_catalog.to_regrole(pg_catalog.quote_ident(SESSION_USER))::pg_catalog.oid";
+            // At the role's own level it could wait for a safe snapshot.
+            put_own_statement(
+                &mut self.talk.to_send,
+                b"SET transaction_isolation = 'read committed'",
+            );
             let mut aside = BytesMut::new();
             let rows = self.ask(&format!("SELECT {}", sender_of(oid)), &mut aside).await?;
             self.out.0.extend_from_slice(&aside);

@@ -47,14 +47,6 @@ async fn a_full_postgresql_refuses_a_login_and_harms_no_session() {
 }
 
 #[tokio::test]
-async fn a_login_runs_nothing_in_its_session() {
-    let pair = Pair::start(1).await;
-    let (admin, _client) = (pair.direct("postgres").await, pair.through(0, "app").await);
-    let last = "SELECT state, query FROM pg_stat_activity WHERE usename = 'app'";
-    assert_eq!(answer(&admin, last).await, "idle|");
-}
-
-#[tokio::test]
 async fn asking_for_shared_backends_is_refused_with_what_to_do() {
     let pair = Pair::prepare(1, "").await;
     let flags = ["--follow", &pair.upstream_url("follower"), "--pool", "8"];
