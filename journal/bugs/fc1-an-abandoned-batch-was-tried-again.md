@@ -8,6 +8,6 @@
 
 **Fix.** It makes no new attempt once any has gone. The others go alone.
 
-**Test.** The last of `crates/node/tests/isolation/endings.rs`. Only the script that found it was seen to fail before.
+**Test.** `a_batch_across_shards_is_not_tried_again…` in `crates/node/tests/isolation/endings.rs`. Only the script that found it was seen to fail before.
 
 **Cost.** None known.

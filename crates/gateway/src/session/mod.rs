@@ -473,10 +473,17 @@ impl Session {
 
     /// DDL that is a transaction of its own has committed before its tag is sent, and within its timeout.
     async fn define(&mut self, ddl: &Ddl) -> SqlResult<Tag> {
-        let is_alone = !self.blocks.is_open();
+        let (is_alone, start) = (!self.blocks.is_open(), self.out.0.len());
         let tag = self.definer().run_ddl(ddl).await?;
-        if is_alone {
-            self.controller().commit_open().await?;
+        if let Some(base) = self.blocks.migration().filter(|_| is_alone).map(|it| it.base_version())
+            && let Err(error) = self.controller().commit_open().await
+        {
+            // Its client has been told nothing, so it starts over if other DDL got there first.
+            let is_overtaken = error.state == SqlState::REFUSED
+                && base != self.shared.cluster.catalog_version()
+                && !self.caller.is_overdue();
+            self.out.take_back(start);
+            return Err(if is_overtaken { catalog::outdated() } else { error });
         }
         self.caller.start_clock();
         Ok(tag)

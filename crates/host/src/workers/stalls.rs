@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 const BEAT: Duration = Duration::from_millis(50);
-/// As long as a node's lease. No write is acknowledged without a node that stands still for less.
+/// As long as a node's lease. A busy machine has shorter ones, after which a client that has closed is only probed.
 const STALL: Duration = Duration::from_millis(250);
 /// What was sent to a machine while it was paused may reach it in several pieces.
 const AFTERMATH: Duration = Duration::from_millis(250);

@@ -50,3 +50,21 @@ async fn a_batch_across_shards_is_not_tried_again_once_its_session_has_gone() {
     sleep(10 * SECOND).await;
     assert_eq!(other.ok("SELECT count(*) FROM t").await, ["0"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn nor_is_a_batch_of_a_copy() {
+    let (network, nodes) = wire::start(0).await;
+    let (mut leaver, session) = Connection::with_session(&nodes[0]).await;
+    leaver.ok("CREATE TABLE t (id int)").await;
+    leaver.send(b'Q', "SET tributary.copy_in_batches = on; COPY t FROM STDIN\0").await;
+    sleep(SECOND).await;
+    network.isolate(nodes[0].host.address());
+    leaver.send(b'd', &"1\n".repeat(20)).await;
+    leaver.send(b'c', "").await;
+    sleep(SECOND / 10).await;
+    session.abort();
+    sleep(6 * SECOND).await;
+    network.heal();
+    sleep(10 * SECOND).await;
+    assert_eq!(Connection::to(&nodes[1]).await.ok("SELECT count(*) FROM t").await, ["0"]);
+}

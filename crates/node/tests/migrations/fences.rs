@@ -186,3 +186,15 @@ async fn a_change_whose_answer_is_lost_and_then_forgotten_is_not_made_again() {
         assert_eq!(told, Err(SqlState::OUTCOME_UNKNOWN), "{change}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_drop_that_loses_a_race_starts_over() {
+    let (_network, nodes) = start(106).await;
+    let races = sessions::<4>(&nodes).map(async |mut session| {
+        for _ in 0..30 {
+            run(&mut session, "CREATE TABLE IF NOT EXISTS t (id int); DROP TABLE IF EXISTS t")
+                .await;
+        }
+    });
+    join_all(races).await;
+}

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 use tributary_epoch::{Epoch, ShardId};
 use tributary_schema::Catalog;
@@ -164,8 +165,16 @@ impl Loader {
         let (engine, catalog) = (self.engine.clone(), self.catalog.clone());
         let mut ops = std::mem::take(&mut batch.ops);
         ops.iter_mut().for_each(|op| op.loading = self.sharded);
-        let write = async move { insist(&engine, &catalog, ops).await };
-        self.in_flight.push_back((batch, self.engine.host().run(write).boxed()));
+        // It ends with the load, whose client may leave and start again by way of another node.
+        let (mut reply, written) = oneshot::channel();
+        self.engine.host().spawn(async move {
+            tokio::select! {
+                biased;
+                () = reply.closed() => {}
+                written = insist(&engine, &catalog, ops) => drop(reply.send(written)),
+            }
+        });
+        self.in_flight.push_back((batch, written.map(Result::ok).boxed()));
         Ok(())
     }
 
