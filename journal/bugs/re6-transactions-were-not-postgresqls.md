@@ -22,7 +22,6 @@ this fix: a `DEALLOCATE` that failed lost a statement of Tributary's, and a quer
 failed transaction, on which PostgreSQL 15.18 itself crashed. There a `Describe` can get `34000` from a node, after a statement of Tributary's has failed. And a `Bind` there with the
 wrong number of values can get `25P02` for `08P01`, as it did in 3 sessions of 3,000.
 
-**What is left.** The lock is taken on the table as it is now, and the cache may be a second older. So a `TRUNCATE` that was committed straight in PostgreSQL just before the first read can
-still show only at the second.
+A test of this fix found [more](fb1-what-relaying-begin-broke.md).
 
 **Cost.** A transaction of cached reads took no round trip to PostgreSQL. It now takes one for `BEGIN`, one for `COMMIT`, and one for each read that needs a new lock.

@@ -70,13 +70,20 @@ impl Obstruction {
 }
 
 impl Follow {
-    /// For a statement that is about to be relayed, whose values have been left out of `text`.
-    pub async fn give_way(&self, text: &str, sender: &str, obstruction: &mut Obstruction) {
+    /// For a statement that is about to be relayed, whose values have been left out of `text`. Its
+    /// transaction has `dropped` these caches.
+    pub async fn give_way(
+        &self,
+        text: &str,
+        sender: &str,
+        dropped: &[&str],
+        obstruction: &mut Obstruction,
+    ) {
         let words = Words::of(text);
         if words.has_any(&["alter table", "alter index", "drop index"])
             && words.has_any(&["drop", "rename", "set unlogged", "replica identity"])
             && let Ok(Err(error)) =
-                timeout(4 * PATIENCE, self.spare(&words, sender, obstruction)).await
+                timeout(4 * PATIENCE, self.spare(&words, sender, dropped, obstruction)).await
         {
             tracing::warn!(%error, "a table could not be unpublished for a migration");
         }
@@ -93,10 +100,13 @@ impl Follow {
         &self,
         words: &Words,
         sender: &str,
+        dropped: &[&str],
         obstruction: &mut Obstruction,
     ) -> SqlResult<()> {
         let (catalog, slot) = (self.0.cluster.catalog(), slot_name(self.0.cluster.id()));
-        let Some(upstream) = catalog.upstream.as_ref().filter(|it| it.automatic.is_on) else {
+        let Some(upstream) =
+            catalog.upstream.as_ref().filter(|it| it.automatic.is_on || !dropped.is_empty())
+        else {
             return Ok(());
         };
         let mut connection = Connection::open(&upstream.server).await?;
@@ -105,7 +115,12 @@ impl Follow {
         let threatened = published.into_iter().filter_map(|row| {
             let [name, in_sql, index, column] =
                 <[_; 4]>::try_from(row).ok()?.map(Option::unwrap_or_default);
-            let is_ours = !catalog::is_asked_for(&name, upstream);
+            let mut asked = upstream
+                .caches
+                .iter()
+                .filter(|(_, it)| it.motive.is_none() && it.tables.contains(&name));
+            let is_ours = (upstream.automatic.is_on || catalog::is_asked_for(&name, upstream))
+                && asked.all(|(cache, _)| dropped.contains(&cache.as_str()));
             (is_ours && words.threaten(&name, &index, &column)).then_some((in_sql, name))
         });
         let threatened = std::collections::BTreeMap::from_iter(threatened);

@@ -126,6 +126,15 @@ impl<C: Client> RelayedSession<'_, C> {
             (Some(sql), _) if !self.talk.has_defined() => {
                 ownership.check(&self.examine(sql, edit.tick).await?.tables)?;
             }
+            // In a simple query, what a cache reads has been made before it.
+            (Some(sql), _) if self.script.is_implicit() => {
+                if let Err(error) = self.describe_upstream(sql).await?
+                    && [SqlState::UNDEFINED_COLUMN, SqlState::UNDEFINED_TABLE]
+                        .contains(&error.state)
+                {
+                    return Err(error.into());
+                }
+            }
             (None, Some(wanted)) if self.talk.is_plain() => ownership.check(&wanted.tables)?,
             _ => {}
         }

@@ -316,7 +316,15 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             if !self.migration.is_empty() {
                 let text = std::mem::take(&mut self.migration);
                 let text = commands::commands(&text);
-                Box::pin(self.follow().give_way(&text, &self.user, &mut self.obstruction)).await;
+                let drops = self.put_off.iter().filter(|(edit, ..)| edit.sql.is_none());
+                let dropped = Vec::from_iter(drops.map(|(edit, ..)| edit.name.as_str()));
+                Box::pin(self.follow().give_way(
+                    &text,
+                    &self.user,
+                    &dropped,
+                    &mut self.obstruction,
+                ))
+                .await;
             }
             let has_input = match self.lost {
                 _ if self.is_listening() => Box::pin(self.exchange_news()).await?,
@@ -339,6 +347,11 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             [relay.out.0.len(), relay.talk.to_send.len()].map(|it| it >= BACKLOG_BYTES)
         };
         let before = backlogs(self);
+        // What a client has sent before it left still gets its turn.
+        let will_move =
+            before.contains(&true) || !(self.talk.is_settled() || self.talk.is_copying());
+        let is_all_sent = self.requests.buffer.is_empty() && self.script.is_empty();
+        let has_waiting = will_move && (!is_all_sent || self.talk.has_terminated);
         poll_fn(|context| {
             let [to_client, to_upstream] = &mut self.is_unflushed;
             let sent = poll_drain(&mut self.client, (&mut self.out.0, to_client), context)
@@ -369,7 +382,10 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 return Poll::Ready(Err(Ended));
             }
             if self.requests.buffer.len() < HELD_BYTES {
-                has_news |= self.requests.poll_fill(&mut self.client, context)?.is_ready();
+                match self.requests.poll_fill(&mut self.client, context) {
+                    Poll::Ready(Err(Ended)) if has_waiting => {}
+                    read => has_news |= read?.is_ready(),
+                }
             }
             has_news |= self.is_listening()
                 && self.has_room_for_news()
@@ -417,7 +433,11 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     async fn lose_upstream(&mut self) -> Result<(), Ended> {
         self.backend = None;
         self.lost = Some(self.freshness().now());
-        if !self.talk.is_idle() || !self.talk.is_block_blank() || self.staleness().is_zero() {
+        if !self.talk.is_idle()
+            || !self.talk.is_block_blank()
+            || !self.put_off.is_empty()
+            || self.staleness().is_zero()
+        {
             return Err(Ended);
         }
         sleep(STOPPING).await;

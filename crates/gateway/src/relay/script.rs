@@ -17,6 +17,8 @@ use super::scan::{Kind, Tokens, statements};
 enum Piece {
     /// A run of PostgreSQL's statements.
     Work,
+    /// One query alone, which a cache might serve.
+    Query,
     /// `CREATE CACHE` or `DROP CACHE`.
     Edit,
     /// Any other of Tributary's, which no rollback would undo.
@@ -69,6 +71,7 @@ fn cut(text: &[u8]) -> Vec<(Piece, Range<usize>)> {
             _ if is_in_body => Piece::Work,
             Kind::Own if starts(&["create", "drop"]) => Piece::Edit,
             Kind::Own => Piece::Aside,
+            Kind::Select => Piece::Query,
             _ if starts(&["begin", "start"]) => Piece::Begin,
             Kind::End(verb) => Piece::Control(verb),
             _ if starts(&["commit", "end"]) && has("no", "chain") => Piece::Control("COMMIT"),
@@ -84,7 +87,9 @@ fn cut(text: &[u8]) -> Vec<(Piece, Range<usize>)> {
             false => starts(&["create"]) && has("begin", "atomic") && !has("atomic", "end"),
         };
         match (pieces.last_mut(), piece) {
-            (Some((Piece::Work, run)), Piece::Work) => run.end = range.end,
+            (Some((last @ (Piece::Work | Piece::Query), run)), Piece::Work | Piece::Query) => {
+                (*last, run.end) = (Piece::Work, range.end)
+            }
             _ => pieces.push((piece, range)),
         }
     }
@@ -106,12 +111,16 @@ impl Script {
         self.pieces.is_empty() && self.running.is_none()
     }
 
+    pub fn is_implicit(&self) -> bool {
+        self.is_implicit
+    }
+
     /// The next piece, for a session with this `status`.
     pub fn next(&mut self, status: u8) -> Option<BytesMut> {
         match self.pieces.front()?.0 {
-            Piece::Work | Piece::Edit if status == b'I' && self.pieces.len() > 1 => {
-                self.bracket("BEGIN")
-            }
+            // As the last piece, these mean the same in a transaction of their own.
+            Piece::Query | Piece::Edit if self.pieces.len() == 1 => {}
+            Piece::Work | Piece::Query | Piece::Edit if status == b'I' => self.bracket("BEGIN"),
             Piece::Control(verb) if self.is_implicit => self.bracket(verb),
             _ => {}
         }

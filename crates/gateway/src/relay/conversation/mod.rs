@@ -28,7 +28,8 @@ use tributary_upstream::{Message, Rows, put_message};
 use tributary_value::SqlError;
 
 pub use self::ours::{
-    STAND_IN, Seal, close_own_portal, put_own_definition, put_own_statement, put_settings,
+    STAND_IN, Seal, close_own_portal, put_own_definition, put_own_plan, put_own_statement,
+    put_settings,
 };
 use self::turns::Copying;
 pub use self::turns::Turn;
@@ -306,6 +307,7 @@ pub struct Conversation {
     batches: VecDeque<Batch>,
     /// Whether a `Flush` of ours follows the client's last message.
     has_flushed: bool,
+    pub has_terminated: bool,
     copying: Copying,
     /// Whether any portal may be of a `COPY`.
     has_copy_portal: bool,
@@ -320,6 +322,7 @@ pub struct Conversation {
     /// Whether PostgreSQL has a transaction open, and whether that has failed.
     in_block: bool,
     block_has_failed: bool,
+    block_has_run: bool,
     /// What that transaction has done.
     block: Effects,
     /// As PostgreSQL last reported. Each changes where a string may end.
@@ -402,9 +405,9 @@ impl Conversation {
         self.block.writes
     }
 
-    /// Whether PostgreSQL has run nothing of any effect in it.
+    /// Whether PostgreSQL has run nothing in it but a plain `BEGIN`.
     pub fn is_block_blank(&self) -> bool {
-        !self.block_has_failed && self.block == Effects::default()
+        !self.block_has_failed && !self.block_has_run && self.block == Effects::default()
     }
 
     /// Which kind of simple query PostgreSQL is answering, if any.
@@ -557,7 +560,7 @@ impl Conversation {
                 let statement = is_whole.then(|| Statement { agreed, ..Statement::new(body.0) });
                 if name.is_empty() {
                     self.forget(name);
-                    self.has_parsed_unnamed = true;
+                    (self.has_parsed_unnamed, self.withheld.has_leftover) = (true, false);
                 }
                 let batch = self.open_batch();
                 batch.note_parsing(
@@ -624,6 +627,7 @@ impl Conversation {
                     return traits.kind;
                 }
             }
+            b'X' => self.has_terminated = true,
             b'F' => traits.effects = Effects { defines: false, ..Effects::ANY },
             _ => {}
         }
@@ -665,6 +669,7 @@ impl Conversation {
         for (tag, parts) in messages {
             put_message(&mut self.to_send, tag, parts);
         }
+        self.withheld.has_leftover = true;
         self.call_witness();
         self.count(b'S', effects);
         put_message(&mut self.to_send, b'S', &[]);
@@ -686,15 +691,14 @@ impl Conversation {
     /// Makes sure that PostgreSQL has a statement, and says what it does.
     fn uses(&mut self, name: &[u8]) -> Traits {
         let name = as_name(name);
+        if name.is_empty() {
+            self.send_withheld_statement();
+        }
         let Some(statement) = self.statements.get(name).filter(|it| !it.may_be_freed) else {
             let parse = self.pending_parses().rfind(|parse| *parse.name == *name);
             let statement = parse.and_then(|parse| parse.statement.as_ref());
             return statement.map_or(Traits::UNKNOWN, |statement| statement.traits.clone());
         };
-        let traits = statement.traits.clone();
-        if name.is_empty() {
-            self.send_withheld_statement();
-        }
-        traits
+        statement.traits.clone()
     }
 }

@@ -65,6 +65,16 @@ pub fn put_own_definition(out: &mut BytesMut, definition: &[u8], binding: Option
     put_message(out, b'C', &[b"S", OURS]);
 }
 
+/// The same, but it is only parsed, and with a `binding` planned.
+pub fn put_own_plan(out: &mut BytesMut, definition: &[u8], binding: Option<&[u8]>) {
+    put_message(out, b'P', &[OURS, definition]);
+    if let Some(binding) = binding {
+        put_message(out, b'B', &[OURS, OURS, binding]);
+        close_own_portal(out);
+    }
+    put_message(out, b'C', &[b"S", OURS]);
+}
+
 /// One statement for each, which lasts until the transaction ends.
 pub fn put_settings(out: &mut BytesMut, settings: &[(String, String)]) {
     for (name, value) in settings {

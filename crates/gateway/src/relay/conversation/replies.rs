@@ -56,6 +56,8 @@ impl Conversation {
         if batch.hides(message, is_answer) {
             return Reply::Hide;
         }
+        self.block_has_run |=
+            tag == b'C' && !matches!(&message[5..], b"BEGIN\0" | b"START TRANSACTION\0");
         let is_preparable = || PREPARABLE.iter().any(|it| message[5..].starts_with(it));
         batch.may_have_run_replacement |=
             batch.has_bound_name && (tag == b's' || (tag == b'C' && is_preparable()));
@@ -112,6 +114,10 @@ impl Conversation {
         }
         let may_have_written = batch.may_have_written_unseen(status != b'I');
         let is_witness_refused = batch.witness == Witness::Refused;
+        self.withheld.has_leftover &= !(batch.is_translated
+            && !batch.has_failed
+            && self.batches.iter().all(|it| !it.is_translated));
+        self.block_has_run &= status != b'I';
         let runs_code = batch.runs_code() || batch.effects.writes;
         let Batch { effects, has_failed, has_said_commit, agreements, timed, .. } = batch;
         for (name, route) in agreements.into_iter().filter(|_| !has_failed) {

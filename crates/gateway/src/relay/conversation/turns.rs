@@ -81,7 +81,7 @@ impl Conversation {
     }
 
     /// Whether PostgreSQL has no more to say until it is sent more.
-    fn is_settled(&self) -> bool {
+    pub fn is_settled(&self) -> bool {
         let waits = |it: &Batch| it.end == End::Open && (it.unanswered == 0 || it.is_skipping);
         self.batches.front().is_none_or(waits)
     }
@@ -97,6 +97,7 @@ impl Conversation {
     fn rests_on_replies(&self, message: &[u8]) -> bool {
         let name_in = |body| as_name(Body(body).name().unwrap_or_default());
         match (message[0], &message[5..]) {
+            (b'P', [0, ..]) if self.withheld.has_leftover => true,
             (b'Q', _) | (b'P', [0, ..]) | (b'C', b"S\0") => self.withheld.has_statement,
             (b'C', [b'S', name @ ..]) => {
                 self.statements.get(name_in(name)).is_some_and(Statement::is_own)
@@ -113,6 +114,9 @@ impl Conversation {
 
     /// Whether a statement was last parsed by an earlier batch, which may yet fail.
     fn may_lack(&self, name: &[u8]) -> bool {
+        if name.is_empty() && self.withheld.has_leftover {
+            return true;
+        }
         let parses = |batch: &&Batch| batch.parses.iter().rev().any(|it| *it.name == *name);
         self.statements.get(name).is_none_or(|it| it.may_be_freed)
             && self.batches.iter().rfind(parses).is_some_and(|it| it.end != End::Open)

@@ -22,6 +22,8 @@ pub struct Withheld {
     /// Whether PostgreSQL may have earlier ones.
     has_stale_statement: bool,
     has_stale_portal: bool,
+    /// Whether a simple query that was translated may have failed, and so stayed as the unnamed statement.
+    pub(super) has_leftover: bool,
     /// What the client has set until its transaction ends.
     pub settings: Vec<(String, String)>,
 }
@@ -56,7 +58,7 @@ impl Conversation {
         self.is_portal_unfinished = false;
     }
 
-    /// At the start of a batch. Only an idle session has any of this to send, so none of it is skipped.
+    /// There is any of this to send only when PostgreSQL has answered all else, so none of it is skipped.
     pub(super) fn send_withheld(&mut self) {
         let Withheld { has_stale_statement, has_stale_portal, settings, .. } = &mut self.withheld;
         for (is_stale, what) in [(has_stale_statement, b"S\0"), (has_stale_portal, b"P\0")] {
@@ -71,6 +73,10 @@ impl Conversation {
 
     /// Ahead of each use of the unnamed statement, until one is known not to have been skipped.
     pub(super) fn send_withheld_statement(&mut self) {
+        if std::mem::take(&mut self.withheld.has_leftover) {
+            self.withheld.has_stale_statement = true;
+            self.send_withheld();
+        }
         let Some(statement) = self.statements.get(&b""[..]).filter(|_| self.withheld.has_statement)
         else {
             return;

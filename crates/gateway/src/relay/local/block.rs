@@ -5,18 +5,24 @@
 //! Invariant: any other is open in PostgreSQL before anything in it is answered here. It holds the locks that
 //! its reads would have taken there, and fails there when the client is told of an error.
 
+use std::time::Duration;
+
 use bytes::{Bytes, BytesMut};
+use tokio::time::Instant;
+use tributary_follow::Floor;
 use tributary_upstream::identifier;
 
 use super::{Attempt, Draft, OrRelay, Stop, require};
 use crate::codec::{Body, messages};
-use crate::relay::conversation::{put_own_definition, put_own_statement};
+use crate::relay::conversation::{put_own_plan, put_own_statement};
 use crate::relay::routes::Cached;
 use crate::relay::scan::{Kind, Traits};
 use crate::relay::{Client, Ended, RelayedSession};
 
 /// A syntax error, which says in PostgreSQL's log why it was sent.
 const FAIL: &str = "failed while Tributary held the statement";
+/// PostgreSQL counts a transaction as idle while it is answered here, but for no more than this.
+const UNHEARD: Duration = Duration::from_millis(10);
 
 /// A `BEGIN` that PostgreSQL has not been sent.
 #[derive(Default)]
@@ -64,17 +70,57 @@ impl<C: Client> RelayedSession<'_, C> {
         if draft.begin.as_ref().is_some_and(|begin| !begin.may_end) {
             self.begin_upstream(draft)?;
         }
-        let is_open = self.talk.in_upstream_block() && self.lost.is_none();
-        Ok(is_open && !relations.iter().all(|oid| self.talk.locked.contains(oid)))
+        if !self.talk.in_upstream_block() || self.lost.is_some() {
+            return Ok(false);
+        } else if !relations.iter().all(|oid| self.talk.locked.contains(oid)) {
+            return self.look_for_loss().map(|()| true);
+        }
+        let is_heard = self.reader.heard.is_some_and(|it| it.elapsed() < UNHEARD);
+        if is_heard || self.reader.has_knocked { Ok(false) } else { Err(Stop::Unheard) }
     }
 
-    /// Has PostgreSQL parse the `definition` of a query, which locks its `relations` as running it would.
-    pub(super) async fn lock(&mut self, definition: &[u8], relations: &[u32]) -> Attempt<()> {
-        put_own_definition(&mut self.talk.to_send, definition, None);
+    /// A session that allows old answers outlives PostgreSQL only if it finds the loss before it relays anything.
+    pub(super) fn look_for_loss(&self) -> Attempt<()> {
+        let is_known = self.lost.is_some() || self.reader.has_knocked;
+        if is_known || self.staleness().is_zero() { Ok(()) } else { Err(Stop::Unheard) }
+    }
+
+    /// Sends an empty batch, which shows each side that the other is there.
+    pub(super) async fn knock(&mut self) -> Attempt<()> {
+        let (freshness, mut aside) = (self.freshness(), BytesMut::new());
+        let may_outlive = !self.staleness().is_zero() && self.talk.is_block_blank();
+        let is_there = tokio::select! {
+            biased;
+            answer = self.collect(b"", &mut aside) => match answer {
+                Ok(Err(error)) => return Err(Stop::Cancelled(error)),
+                answer => answer.is_ok(),
+            },
+            () = freshness.until_late(), if may_outlive => false,
+        };
+        self.out.0.extend_from_slice(&aside);
+        (self.reader.heard, self.reader.has_knocked) = (Some(Instant::now()), true);
+        if is_there { Ok(()) } else { Ok(self.lose_upstream().await?) }
+    }
+
+    /// Has PostgreSQL plan a query, which locks its `relations` as running it would. The read must then show
+    /// what those who held the locks have committed.
+    pub(super) async fn lock(
+        &mut self,
+        definition: &[u8],
+        binding: Option<&[u8]>,
+        relations: &[u32],
+    ) -> Attempt<()> {
+        put_own_plan(&mut self.talk.to_send, definition, binding);
         let mut aside = BytesMut::new();
-        let parsed = self.collect(b"", &mut aside).await?;
+        let answer = self.ask("SELECT pg_catalog.pg_current_snapshot()", &mut aside).await?;
         self.reader.unshown.extend_from_slice(&aside);
-        parsed.map_err(Stop::Cancelled)?;
+        let snapshot =
+            answer.map_err(Stop::Cancelled)?.pop().and_then(|mut row| row.pop()??.parse().ok());
+        if self.reader.is_monotonic() && self.staleness().is_zero() {
+            self.seen = Floor { moment: self.freshness().now(), snapshot };
+            self.freshness().look_ahead(&self.seen);
+        }
+        self.reader.heard = Some(Instant::now());
         self.talk.locked.extend(relations);
         Ok(())
     }
@@ -87,7 +133,8 @@ impl<C: Client> RelayedSession<'_, C> {
         let followed = &cached.prepared.catalog.upstream.as_ref().or_relay()?.tables;
         let read = followed.iter().filter(|(_, it)| cached.tables.contains(&it.relation.oid));
         let names = Vec::from_iter(read.map(|(name, _)| identifier(name))).join(", ");
-        Box::pin(self.lock(format!("SELECT FROM {names}\0\0\0").as_bytes(), &cached.tables)).await
+        Box::pin(self.lock(format!("SELECT FROM {names}\0\0\0").as_bytes(), None, &cached.tables))
+            .await
     }
 
     /// Leaves the client's transaction, if it has one, as an error of PostgreSQL's own would.

@@ -142,13 +142,13 @@ impl<C: Client> RelayedSession<'_, C> {
     ) -> Attempt<Action> {
         match kind {
             Kind::Begin(tag) if !self.talk.in_upstream_block() => {
-                // Such a session outlives PostgreSQL only if it finds the loss before anything is relayed.
-                if self.must_renew_vetting() && !self.staleness().is_zero() {
-                    return Err(Stop::Unvetted);
-                }
+                self.look_for_loss()?;
                 Ok(Action::Begin(tag, Bytes::copy_from_slice(text)))
             }
             Kind::End(tag) if draft.begin.is_some() => Ok(Action::End(tag)),
+            Kind::End(_) if self.talk.in_upstream_block() => {
+                self.look_for_loss().and(Err(Stop::RelayedSession))
+            }
             Kind::Own | Kind::Explain { .. } => {
                 require(self.talk.reads_alike(text) && !draft.is_unproven)?;
                 self.begin_upstream(draft)?;

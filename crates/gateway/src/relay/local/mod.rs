@@ -26,6 +26,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use smallvec::SmallVec;
+use tokio::time::Instant;
 use tributary_value::{SqlError, Value, Zone};
 
 use self::block::Begin;
@@ -64,6 +65,9 @@ pub struct Reader {
     /// Whether this batch runs nothing but the read at hand.
     is_lone_read: bool,
     portal: Option<Portal>,
+    /// When PostgreSQL last answered the session, and whether that was for the sake of this batch.
+    heard: Option<Instant>,
+    has_knocked: bool,
     /// The last query that was found to have no cache.
     missed: Option<Arc<Route>>,
     /// A hash of that with its values, if its result might be kept.
@@ -99,7 +103,7 @@ impl Reader {
     /// For a batch that PostgreSQL has answered.
     pub fn note(&mut self, finished: &Finished) {
         self.settings.clear();
-        self.block_time = None;
+        (self.block_time, self.heard) = (None, Some(Instant::now()));
         if finished.is_inert {
             return;
         }
@@ -142,6 +146,8 @@ pub enum Stop {
     Unexplained(Box<Explained>),
     /// PostgreSQL has yet to be sent so much of it, which ends with a `BEGIN`.
     Unbegun(usize),
+    /// PostgreSQL has to hear from the session first.
+    Unheard,
     /// The caches are late, or have refused a fill.
     Unready,
     /// While it waited for them, or for PostgreSQL.
@@ -233,6 +239,7 @@ impl<C: Client> RelayedSession<'_, C> {
     pub(super) async fn answer(&mut self, batch: &[u8]) -> Result<Outcome, Ended> {
         (self.reader.missed, self.reader.sighted, self.reader.trial) = (None, None, None);
         self.reader.decoded.clear();
+        self.reader.has_knocked = false;
         self.canceller.clear();
         if self.following.is_none() {
             return Ok(Outcome::Unanswered);

@@ -124,6 +124,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 require(if is_renewal { self.renew_vetting().await? } else { self.vet().await? })
             }
             Stop::Zones(zones) => Ok(self.vet_zones(zones).await?),
+            Stop::Unheard => self.knock().await,
             Stop::Undecoded(text) => self.decode(text).await,
             Stop::Unexplained(explained) => match self.add_footnote(&explained).await {
                 Ok(()) => Err(Stop::RelayedSession),

@@ -32,6 +32,7 @@ const STATEMENTS: &[(u32, &str)] = &[
     (3, "INSERT INTO log VALUES ($1, 1)"),
     (2, "INSERT INTO log VALUES ($1, 9)"),
     (1, "SELECT FROM missing"),
+    (2, "SELECT 1 / (n - n) FROM items WHERE id = $1 AND random() < 2"),
     (1, ""),
     (10, "BEGIN"),
     (1, "START TRANSACTION READ ONLY"),

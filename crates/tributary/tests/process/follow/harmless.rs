@@ -77,8 +77,7 @@ async fn a_table_is_unpublished_when_its_last_cache_has_been_dropped() {
     run(&client, &format!("{TABLE}; {CACHE}; CREATE CACHE d AS SELECT id FROM t; DROP CACHE d"))
         .await;
     assert_eq!(answer(&admin, published).await, "1");
-    run(&client, "DROP CACHE c").await;
-    run(&client, "ALTER TABLE t SET UNLOGGED; ALTER TABLE t SET LOGGED").await;
+    run(&client, "DROP CACHE c; ALTER TABLE t SET UNLOGGED; ALTER TABLE t SET LOGGED").await;
     run(&client, CACHE).await;
     run(&admin, "ALTER TABLE t OWNER TO postgres; DROP CACHE c").await;
     assert_eq!(answer(&admin, published).await, "0");

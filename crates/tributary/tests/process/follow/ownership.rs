@@ -1,7 +1,12 @@
 //! PostgreSQL owns a relayed session's transaction, its errors and its names, and only it answers our questions.
 
+use std::net::Shutdown;
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+
 use super::operations::{READ, TABLE};
-use super::{Pair, answer, run, until};
+use super::{Pair, TOLERATE, answer, run, until};
 use crate::raw::{Raw, encode};
 
 const WRITE: &str = "UPDATE t SET n = n + 1";
@@ -161,6 +166,7 @@ async fn the_unnamed_statement_and_portal_are_what_the_client_made_them() {
     for lines in [
         &[read, "Sync", "Execute missing", "Run SELECT 2", "Sync", "Bind p", "Execute p", "Sync"][..],
         &[simple, "Bind", "Execute", "Sync"],
+        &[simple, "Query SELECT 1 / n FROM t", "Bind", "Execute", "Sync"],
         &[read, "Flush", "Describe P", "Execute", "Sync"],
         &["Run BEGIN", "Sync", simple, "Execute", "Sync"],
         &[
@@ -198,6 +204,13 @@ async fn a_simple_query_with_statements_of_ours_is_one_transaction() {
     run(&client, &format!("{WRITE}; SHOW CACHES; BEGIN; {WRITE}")).await;
     run(&client, "ROLLBACK").await;
     pair.expect_cached(&client, READ, "1").await;
+    assert_eq!(
+        answer(&client, "CREATE TABLE u (); CREATE CACHE d AS SELECT missing FROM u").await,
+        "42703"
+    );
+    run(&client, "CREATE TABLE u (); CREATE PROCEDURE p() LANGUAGE plpgsql AS 'BEGIN COMMIT; END'")
+        .await;
+    assert_eq!(answer(&client, "SHOW CACHES; CALL p()").await, "2D000");
     let body =
         "CREATE FUNCTION one() RETURNS int BEGIN ATOMIC SELECT 1; END; DROP CACHE c; SELECT one()";
     assert_eq!(answer(&client, body).await, "1");
@@ -219,4 +232,97 @@ async fn a_transaction_begins_at_its_begin_and_locks_what_it_reads() {
         pair.cached_reads(0) > before
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_read_that_waited_for_a_lock_shows_its_holders_commit() {
+    let (pair, mut reader) = cached().await;
+    let (holder, admin) = (pair.direct("app").await, pair.direct("postgres").await);
+    let before = pair.cached_reads(0);
+    until("a cache to answer", async || {
+        reader.query(READ);
+        pair.cached_reads(0) > before
+    })
+    .await;
+    reader.query("BEGIN");
+    run(&holder, "BEGIN; LOCK t; UPDATE t SET n = 777").await;
+    reader.send(&encode(&format!("Query {READ}")));
+    let waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+    until("the read to wait", async || answer(&admin, waiting).await != "0").await;
+    run(&holder, "COMMIT").await;
+    assert!(reader.read_through("Z").concat().contains("777"));
+}
+
+#[tokio::test]
+async fn a_kept_read_locks_its_partition() {
+    const KEPT: &str = "SELECT id FROM parted";
+    let pair = Pair::start_automatic(1).await;
+    let (client, other) = (pair.through(0, "app").await, pair.direct("app").await);
+    run(&client, "CREATE TABLE parted (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF parted DEFAULT").await;
+    until("a kept result to answer", async || {
+        for sql in ["BEGIN", KEPT] {
+            run(&client, sql).await;
+        }
+        assert_eq!(answer(&other, "SELECT 1; LOCK part NOWAIT").await, "55P03");
+        run(&client, "COMMIT").await;
+        pair.cached_reads(0) > 0
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_transaction_that_reads_caches_is_not_idle() {
+    let (pair, mut raw) = cached().await;
+    let admin = pair.direct("postgres").await;
+    let since = "SELECT state_change FROM pg_stat_activity WHERE usename = 'app' AND xact_start IS NOT NULL";
+    raw.query("BEGIN");
+    for _ in 0..10 {
+        let before = answer(&admin, since).await;
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        raw.query(READ);
+        assert_ne!(answer(&admin, since).await, before);
+    }
+}
+
+#[tokio::test]
+async fn what_a_client_sends_as_it_leaves_is_run() {
+    let (pair, mut raw) = cached().await;
+    talk(
+        &mut raw,
+        &["Query COPY t FROM STDIN", "CopyData 2\\t0\\n", "CopyDone", &format!("Query {WRITE}")],
+        0,
+    );
+    raw.stream.shutdown(Shutdown::Write).unwrap();
+    let direct = pair.direct("app").await;
+    until("both writes", async || answer(&direct, "SELECT sum(n) FROM t").await == "2").await;
+}
+
+#[tokio::test]
+async fn only_a_transaction_of_cached_reads_outlives_postgresql() {
+    let pair = Pair::start_tolerant(1).await;
+    let (reader, notifier) = (pair.through(0, "app").await, pair.through(0, "app").await);
+    run(&reader, TABLE).await;
+    for (client, sql) in [(&reader, ""), (&notifier, "BEGIN; NOTIFY news")] {
+        run(client, TOLERATE).await;
+        run(client, sql).await;
+        pair.expect_cached(client, READ, "0").await;
+    }
+    let pids = answer(&pair.direct("postgres").await, "SELECT pid FROM pg_stat_activity").await;
+    let signal = |signal| {
+        pids.split(';')
+            .filter_map(|pid| Pid::from_raw(pid.parse().ok()?))
+            .for_each(|pid| _ = kill_process(pid, signal))
+    };
+    signal(Signal::STOP);
+    let transaction = async {
+        [
+            answer(&reader, "BEGIN").await,
+            answer(&reader, READ).await,
+            answer(&reader, "COMMIT").await,
+        ]
+    };
+    let answers = tokio::time::timeout(Duration::from_secs(30), transaction).await;
+    signal(Signal::KILL);
+    assert_eq!(answers.unwrap(), ["", "0", ""]);
+    assert_ne!(answer(&notifier, "COMMIT").await, "");
 }

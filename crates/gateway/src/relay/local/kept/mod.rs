@@ -135,7 +135,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         let Keepable { question, shape, recipe, .. } = query;
         require(recipe.assignments == 0 || draft.begin.is_some() || self.talk.in_upstream_block())?;
         if self.must_lock(&recipe.relations, draft)? {
-            Box::pin(self.lock(&question.definition, &recipe.relations)).await?;
+            Box::pin(self.lock(&question.definition, question.binding, &recipe.relations)).await?;
         }
         if let Some(name) = question.prepared_as {
             self.agree_on(name, query, draft).await?;
