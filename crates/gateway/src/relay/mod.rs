@@ -44,7 +44,7 @@ use tokio::time::{sleep, timeout};
 use tributary_epoch::{Cluster, Epoch};
 use tributary_follow::{Floor, Follow, Freshness, LocalTime, Need, Obstruction};
 use tributary_host::workers::HangUp;
-use tributary_host::{Counter, Host, MetricName};
+use tributary_host::{Bug, Counter, Host, MetricName};
 use tributary_kept::Keeper;
 use tributary_schema::{Server, TableId, Upstream};
 use tributary_upstream::{Wire, is_listening};
@@ -543,7 +543,10 @@ impl<'a, C: Client> RelayedSession<'a, C> {
 
     /// The same for a commit of anyone's that the output may show.
     fn owe_what_is_shown(&mut self) {
-        self.owe(Effects { writes: true, ..Effects::default() });
+        // The wait would hide these bugs of a session's own floor, which is all that is left in mid-transaction.
+        let host = &self.shared().host;
+        let writes = !host.has_bug(Bug::PendingTablesUntold) && !host.has_bug(Bug::SnapshotIgnored);
+        self.owe(Effects { writes, ..Effects::default() });
     }
 
     async fn await_owed(&mut self) {
