@@ -21,4 +21,4 @@ A rebuild keeps the marks that it was built from. It used to forget them, so a h
 message carried its last reign. A leader and followers that share its reign now leave it out, so the cost in steady state is one byte. Speed was not measured.
 A node that joined in lost epochs, and comes after the cluster has gone on, no longer brings its DDL back.
 
-**What is left.** Histories that parted before the upgrade, or over 1,024 elections ago, are told apart only by their terms, as before.
+**What is left.** Histories that had both run before the upgrade, or that parted over 1,024 elections ago, are told apart only by their terms, as before.

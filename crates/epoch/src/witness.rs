@@ -38,6 +38,8 @@ pub(crate) struct Testimony {
     pub clock: ClusterTime,
     /// Its replica of the sequencer has been whole ever since a leader last made sure of the log.
     pub is_sound: bool,
+    /// It has joined during this boot, so what it remembers does not rest on its disk.
+    pub has_joined: bool,
     /// An operator has said that the disk of that replica is current.
     pub is_trusted: bool,
     /// Its log is known to lack its last writes, so all that it says may be of an earlier time.
@@ -175,6 +177,7 @@ impl Witness {
             remembers: self.with_latest(node, State::postmark),
             clock: node.map(Local::clock).unwrap_or_default(),
             is_sound: self.is_sound.load(Relaxed),
+            has_joined: node.is_some(),
             is_trusted: self.replicas.is_trusted(crate::ids::SEQUENCER),
             is_short: self.replicas.is_short(),
             opened_at,

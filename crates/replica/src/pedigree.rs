@@ -17,11 +17,18 @@ use crate::{EntryId, format};
 const REMEMBERED: usize = 1024;
 
 /// The entries of one leader.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Reign {
+    /// If it has no mark, this may be only the first that is known.
     first: EntryId,
     /// Zero if a release made it that drew none.
     mark: u32,
+}
+
+impl PartialEq for Reign {
+    fn eq(&self, other: &Reign) -> bool {
+        (self.first.term, self.mark) == (other.first.term, other.mark)
+    }
 }
 
 /// A log's latest reigns, oldest first.
@@ -76,6 +83,11 @@ pub fn first_entry(mark: u32) -> Bytes {
 }
 
 impl Pedigree {
+    /// Of a state that a release without marks has brought to this entry.
+    pub fn unmarked(applied: EntryId) -> Pedigree {
+        Pedigree(vec![Reign { first: applied, mark: 0 }])
+    }
+
     /// Notes the first entry of a term, which has this data.
     pub fn begin(&mut self, first: EntryId, data: &[u8]) {
         let mark = match format::decode_under::<(usize, u32)>(data) {
@@ -179,6 +191,22 @@ mod tests {
         assert_eq!(kinship, Kinship::Unknown);
         let (_, overlap) = theirs.compare(9, &ours.descent(overlap, 4));
         assert_eq!(ours.compare(4, &theirs.descent(overlap, 9)).0, Kinship::Kin);
+    }
+
+    #[test]
+    fn a_state_from_before_marks_is_held_against_later_reigns() {
+        let unmarked = |term, index| Pedigree::unmarked(EntryId { term, index });
+        let mut ours = unmarked(1, 8);
+        ours.begin(EntryId { term: 2, index: 11 }, &first_entry(7));
+        for (term, index, expected) in [
+            (1, 5, Kinship::Kin),
+            (1, 10, Kinship::Kin),
+            (1, 11, Kinship::Stranger),
+            (2, 15, Kinship::Stranger),
+        ] {
+            let theirs = unmarked(term, index).descent(Overlap::Nothing, index);
+            assert_eq!(ours.compare(20, &theirs).0, expected, "at {term}:{index}");
+        }
     }
 
     #[test]

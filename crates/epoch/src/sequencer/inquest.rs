@@ -155,7 +155,7 @@ impl Inquest<'_> {
     /// That was given to a majority of [some shard](crate::keepers), and to any other node that was running. So a
     /// majority of each must answer. If most voters have restarted, a blank disk is no part of that majority. If
     /// they can go back within what is promised, some shard must also be complete, since one of a majority may be
-    /// old, and the other have been down.
+    /// old, and the other have been down. A majority that has been running is as good, since none of it is old.
     fn awaited(&self, membership: &Membership, testimonies: &Testimonies) -> BTreeSet<Address> {
         let have_restarted = self.are_most_voters(testimonies, |it| !it.is_sound);
         let silent = |shard: &ShardInfo| {
@@ -168,9 +168,10 @@ impl Inquest<'_> {
             let is_witness = |it: &Testimony| it.remembers.is_some() || may_be_blank;
             has_majority(membership, shard, |node| testimonies.get(node).is_some_and(is_witness))
         };
-        let needs_one_complete = have_restarted
-            && membership.shards().all(|it| !silent(it).is_empty())
-            && is_exposed(membership);
+        let has_joined = |node: &Address| testimonies.get(node).is_some_and(|it| it.has_joined);
+        let is_complete = |it| silent(it).is_empty() || has_majority(membership, it, has_joined);
+        let needs_one_complete =
+            have_restarted && !membership.shards().any(is_complete) && is_exposed(membership);
         let unwitnessed = membership.shards().filter(|it| needs_one_complete || !is_witnessed(it));
         unwitnessed.flat_map(silent).collect()
     }

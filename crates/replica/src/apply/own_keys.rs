@@ -107,10 +107,14 @@ impl OwnKeys {
         batch.put(self.key(LEAPS), format::encode(&leaps));
     }
 
-    /// Of a state that has applied this entry. One that a release without pedigrees has left behind is of no use.
-    pub fn pedigree(self, store: &dyn Store, applied: EntryId) -> Result<Pedigree> {
-        let stored = self.read::<Pedigree>(store, PEDIGREE)?;
-        Ok(stored.filter(|it| it.last_term() == Some(applied.term)).unwrap_or_default())
+    /// Of this state. A group that is blank or has just been born has none yet. Any other state that lacks its
+    /// last reign was left by a release that kept none.
+    pub fn pedigree(self, store: &dyn Store, applied: &Applied) -> Result<Pedigree> {
+        Ok(match self.read::<Pedigree>(store, PEDIGREE)? {
+            Some(stored) if stored.last_term() == Some(applied.entry.term) => stored,
+            _ if applied.entry == applied.membership.entry => Pedigree::default(),
+            _ => Pedigree::unmarked(applied.entry),
+        })
     }
 
     pub fn put_pedigree(self, pedigree: &Pedigree, batch: &mut Batch) {

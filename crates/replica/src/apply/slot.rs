@@ -98,7 +98,7 @@ impl Slot {
             return self.install_at_once(staged.ok_or_else(lost)?);
         };
         self.machine.load(applied.entry)?;
-        self.pedigree = self.own_keys.pedigree(&*store, applied.entry)?;
+        self.pedigree = self.own_keys.pedigree(&*store, &applied)?;
         self.applied = applied;
         self.incoming = staged.clone().map_or(Incoming::Nothing, Incoming::Staged);
         if self.applied.entry.index >= log.base.index {

@@ -247,3 +247,23 @@ async fn the_operators_word_is_not_taken_for_a_disk_that_is_half_refilled() {
     fleet.until_healthy().await;
     stage.expect(COUNT, "20").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn most_voters_restart_beside_a_dead_store_while_the_other_stores_run() {
+    let stage = Stage::with(Layout { nodes: 8, voters: 5, shards: 2, ..Layout::default() }).await;
+    let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("drainer"));
+    // The first stores are voters too, so one is replaced by a store that is none.
+    let dead = fleet.add();
+    fleet.until_healthy().await;
+    tributary_fleet::drain(&operator, &fleet.address(0), NodeId(3)).await.unwrap();
+    fleet.until_healthy().await;
+    assert!(!by_rank(&stage).contains(&dead));
+    fleet.kill(dead);
+    sleep(Duration::from_secs(3)).await;
+    let restarted = Vec::from_iter(by_rank(&stage).into_iter().filter(|it| *it > 2));
+    assert_eq!(restarted.len(), 3);
+    restarted.iter().for_each(|node| fleet.kill(*node));
+    restarted.iter().for_each(|node| fleet.boot(*node));
+    sleep(LONG).await;
+    insert(&stage, 0, 0).await;
+}

@@ -166,7 +166,7 @@ impl Slot {
         self.write_without_staging(batch)?;
         self.group.written.store(self.applied.entry.index, Release);
         *self.group.leaps.lock() = self.own_keys.leaps(&*self.node.store)?;
-        self.pedigree = self.own_keys.pedigree(&*self.node.store, self.applied.entry)?;
+        self.pedigree = self.own_keys.pedigree(&*self.node.store, &self.applied)?;
         self.machine.load(self.applied.entry)?;
         self.seat();
         self.node.metrics.snapshots.increment();
