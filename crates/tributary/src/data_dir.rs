@@ -88,6 +88,8 @@ impl DataDir {
         let has_peers = Cell::new(has_peers);
         let open = || {
             if !accepts_loss && self.would_convert_a_log_alone() {
+                // Its volume may only be unmounted, and so may those of the peers.
+                has_peers.set(false);
                 return Err(unpaired("the store is missing"));
             }
             let store = RocksStore::open(&self.path.join(STORE), storage_cache)?;

@@ -185,6 +185,17 @@ fn a_log_is_not_converted_without_its_store() {
     fixture.replay(0, "answers.txt");
 }
 
+#[test]
+fn a_node_with_peers_does_not_put_its_log_aside_for_want_of_its_store() {
+    let fixture = Fixture::unpack("bbb366f-killed");
+    let dir = data_dir(&fixture.cluster);
+    let log = listing(&dir.join("raft"));
+    fs::remove_dir_all(dir.join("store")).unwrap();
+    let said = fixture.cluster.up_command().output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&said).contains("the store is missing"));
+    assert_eq!(listing(&dir.join("raft")), log);
+}
+
 /// `pg_dump` reads this, so a copy would otherwise give out the same ids again.
 #[tokio::test]
 async fn a_sequence_that_cad0be8_drew_from_shows_where_it_stands() {
