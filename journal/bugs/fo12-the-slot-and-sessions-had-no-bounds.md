@@ -11,5 +11,6 @@
 | re13 | The database could not be cloned or renamed. | Our sessions never left. | The follower looks each second for the lock that such a statement holds, and leaves. | the same |
 | re14 | A smart shutdown never ended. | No session is told of one. | The follower logs in every ten seconds, and leaves on `57P03`. | `a_smart_shutdown_ends` |
 | fa4 | A test of those two fixes: both failed again once a query had been repeated. | The appraiser of automatic caches kept a session too. | It is closed when the node's lease lapses. | `a_database_whose_queries_have_been_appraised_can_be_cloned` |
+| fa6 | The same test: the database still could not be dropped. | PostgreSQL refuses at once while a slot is in use. | A node frees the slot before it relays the owner's `DROP DATABASE`. The follower is back after 250 ms, so a statement that is slower than that is still refused, as is one sent straight to PostgreSQL. | `a_followed_database_can_be_dropped_through_a_node_by_its_owner_alone` |
 
 **Cost.** One read of `pg_locks` a second, and one login in ten seconds. With `*`, a busy server's stream stops every ten seconds. All are unmeasured.

@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use tributary_schema::Catalog;
-use tributary_upstream::Connection;
+use tributary_upstream::{Connection, literal};
 use tributary_value::{SqlResult, SqlState};
 
-use crate::follower::outlast_transactions;
+use crate::follower::{free_slot, outlast_transactions};
 use crate::{Follow, catalog, senders, slot_name, upstream_mut, upstream_of};
 
 /// For each step. A migration had better take its chance than wait for a cluster that is in trouble.
@@ -62,9 +62,12 @@ impl Words {
 pub struct Obstruction(Vec<String>);
 
 impl Obstruction {
-    /// Whether [`Follow::give_way`] has to see a statement. It is asked of every write, so it is cheap.
-    pub fn concerns(&self, text: &[u8]) -> bool {
+    /// Whether [`Follow::give_way`] or [`Follow::vacate`] has to see a statement. It is asked of every write, so it is cheap.
+    pub fn concerns(&self, text: &[u8], is_in_database: bool) -> bool {
         let has = |word: &[u8]| text.windows(word.len()).any(|it| it.eq_ignore_ascii_case(word));
+        if !is_in_database {
+            return has(b"drop") && has(b"database");
+        }
         !self.0.is_empty() || (has(b"alter") || has(b"drop")) && (has(b"table") || has(b"index"))
     }
 }
@@ -94,6 +97,27 @@ impl Follow {
             obstruction.0.clear();
             _ = timeout(PATIENCE, self.drop_publication()).await;
         }
+    }
+
+    /// The same for a session of another database. PostgreSQL refuses at once to drop one whose slot is in use, so
+    /// that is freed. Should the follower be back before the statement arrives, the client gets that refusal.
+    pub async fn vacate(&self, text: &str, login: &str) {
+        let Some(upstream) = self.0.cluster.catalog().upstream.clone() else { return };
+        if !Words::of(text).has(&format!("drop database {}", upstream.server.database)) {
+            return;
+        }
+        let free = async {
+            let mut connection = Connection::open(&upstream.server).await?;
+            let is_owner = format!("pg_has_role({}::name, datdba, 'MEMBER')", literal(login));
+            let owned = format!(
+                "SELECT FROM pg_database WHERE datname = current_database() AND {is_owner}"
+            );
+            if !connection.query(&owned).await?.is_empty() {
+                free_slot(&mut connection, &slot_name(self.0.cluster.id())).await?;
+            }
+            SqlResult::Ok(())
+        };
+        _ = timeout(PATIENCE, free).await;
     }
 
     async fn spare(

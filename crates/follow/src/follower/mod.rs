@@ -42,7 +42,7 @@ use tributary_upstream::Connection;
 use tributary_value::{SqlError, SqlState};
 
 pub(crate) use self::publishing::outlast_transactions;
-pub(crate) use self::start::drop_slot;
+pub(crate) use self::start::{drop_slot, free_slot};
 use crate::messages::{AskReport, Barrier, Glance, Listen, Report, Savings};
 use crate::{Follow, Node, catalog, failover, follower_of, until_following, upstream_mut};
 

@@ -179,6 +179,7 @@ async fn admit(
         gateway,
         following: login.is_followed.then_some(upstream.position),
         is_in_database: login.is_in_database,
+        login_name: login.user.clone(),
         user: login.user,
         server,
         address_checked: 0,
@@ -239,6 +240,7 @@ struct RelayedSession<'a, C> {
     /// Which `follow` it logged in under, unless it is in another database or is for replication.
     following: Option<TableId>,
     is_in_database: bool,
+    login_name: String,
     /// Once it has been [identified](Self::identify), as [`tributary_follow::sender_of`] gives it.
     user: String,
     /// Where it logged in, and the last version of the catalog that was seen to name the same place.
@@ -318,13 +320,13 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 let text = commands::commands(&text);
                 let drops = self.put_off.iter().filter(|(edit, ..)| edit.sql.is_none());
                 let dropped = Vec::from_iter(drops.map(|(edit, ..)| edit.name.as_str()));
-                Box::pin(self.follow().give_way(
-                    &text,
-                    &self.user,
-                    &dropped,
-                    &mut self.obstruction,
-                ))
-                .await;
+                let follow = self.follow();
+                if self.is_in_database {
+                    Box::pin(follow.give_way(&text, &self.user, &dropped, &mut self.obstruction))
+                        .await;
+                } else {
+                    Box::pin(follow.vacate(&text, &self.login_name)).await;
+                }
             }
             let has_input = match self.lost {
                 _ if self.is_listening() => Box::pin(self.exchange_news()).await?,

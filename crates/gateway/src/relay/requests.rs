@@ -214,8 +214,7 @@ impl<C: Client> RelayedSession<'_, C> {
         if kind == Kind::Select {
             self.shared().relaying.relayed_reads.increment();
         } else if matches!(tag, b'P' | b'Q')
-            && self.is_in_database
-            && self.obstruction.concerns(message)
+            && self.obstruction.concerns(message, self.is_in_database)
         {
             self.migration.extend_from_slice(&message[5..]);
         }

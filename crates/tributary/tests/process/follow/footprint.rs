@@ -167,3 +167,23 @@ async fn a_database_whose_queries_have_been_appraised_can_be_cloned() {
     drop(client);
     run(&admin, "CREATE DATABASE saved TEMPLATE app").await;
 }
+
+#[tokio::test]
+async fn a_followed_database_can_be_dropped_through_a_node_by_its_owner_alone() {
+    let pair = Pair::start(1).await;
+    let port = pair.cluster.port(0);
+    let outside = async |user: &str| {
+        connect(&format!("postgres://{user}@127.0.0.1:{port}/postgres")).await.unwrap()
+    };
+    let owner = outside("app").await;
+    run(&owner, "CREATE ROLE guest LOGIN").await;
+    let senders = "SELECT active_pid FROM pg_replication_slots";
+    let sender = answer(&owner, senders).await;
+    assert_eq!(answer(&outside("guest").await, "DROP DATABASE app").await, "42501");
+    assert_eq!(answer(&owner, senders).await, sender);
+    answer(&owner, "DROP DATABASE app").await;
+    assert_ne!(answer(&owner, senders).await, sender, "the slot was not freed");
+    until("the drop", async || answer(&owner, "DROP DATABASE IF EXISTS app").await.is_empty())
+        .await;
+    assert_eq!(answer(&owner, senders).await, "");
+}
