@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
+use tributary_schema::Server;
 use tributary_upstream::Connection;
 use tributary_value::{SqlError, SqlResult, SqlState};
 
@@ -14,6 +15,8 @@ use crate::Node;
 
 /// Between logins, which alone show a smart shutdown.
 const KNOCK: Duration = Duration::from_secs(10);
+/// Between looks at what a login may be waiting for.
+const LOOK: Duration = Duration::from_secs(1);
 
 /// Returns PostgreSQL's error once it is shutting down.
 pub async fn until_shutdown(node: &Node) -> SqlError {
@@ -36,4 +39,15 @@ pub async fn check_database(connection: &mut Connection) -> SqlResult<()> {
         return Ok(());
     }
     Err(SqlError::refused("another session needs the database to itself"))
+}
+
+/// Opens a connection for replication. Its login waits behind such a statement, which waits for the `first`.
+pub async fn open_second(first: &mut Connection, server: &Server) -> SqlResult<Connection> {
+    let mut login = std::pin::pin!(Connection::open_for_replication(server));
+    loop {
+        match timeout(LOOK, &mut login).await {
+            Ok(opened) => return opened,
+            Err(_) => super::start::promptly(check_database(first)).await?,
+        }
+    }
 }

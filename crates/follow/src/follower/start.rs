@@ -31,7 +31,7 @@ use super::publishing::outlast_transactions;
 use super::rounds::Follower;
 use super::slot::reopen;
 use super::stream::{Stream, Transaction};
-use super::{labels, superseded};
+use super::{labels, leaving, superseded};
 use crate::failover::History;
 use crate::survey::Surveyor;
 use crate::{Node, catalog, slot_name, upstream_mut, upstream_of};
@@ -249,7 +249,7 @@ async fn check_limit(connection: &mut Connection, name: &str) -> SqlResult<()> {
 
 /// A connection for replication, to the very server that `connection` is to.
 pub async fn open_beside(connection: &mut Connection, server: &Server) -> SqlResult<Connection> {
-    let mut replication = Connection::open_for_replication(server).await?;
+    let mut replication = leaving::open_second(connection, server).await?;
     if promptly(replication.incarnation()).await? != promptly(connection.incarnation()).await? {
         return Err(SqlError::refused("PostgreSQL's address leads to more than one server"));
     }
