@@ -15,5 +15,8 @@ Covers re3, re4 and re5.
 
 **Test.** `crates/tributary/tests/process/follow/hearsay.rs`.
 
+The wait hides the planted bugs `pending-tables-untold` and `snapshot-ignored`, so they now leave it out. Even so, the history check caught the second in only 1 run of 7 on four busy cores. How often it did
+there before is not known. That bug now also lets an older announcement stand for a new one, which is easier to catch.
+
 **Cost.** While there is any cache, each relayed transaction that reads waits for one barrier. A cached read after it no longer has to. Beside a writer, the median of 300 such pairs
 went from 3.7 ms to 5.3. That is one run each on a busy machine, of a release build before and a test build after. A relayed read alone was not timed.

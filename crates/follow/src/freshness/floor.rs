@@ -134,7 +134,14 @@ impl Freshness {
         let (mut wanted, mut asked) = (wanted.subscribe(), self.now());
         while wanted.wait_for(|after| *after >= asked).await.is_ok() {
             asked = self.now();
-            last.send_replace((asked, self.ask_follower(Glance, SHORT_WAIT).await));
+            let mut announcement = self.ask_follower(Glance, SHORT_WAIT).await;
+            if self.0.host.has_bug(Bug::SnapshotIgnored)
+                && let Some((old, new)) = last.borrow().1.as_ref().zip(announcement.as_mut())
+                && old.pending.len() < new.pending.len()
+            {
+                (new.epoch, new.pending) = (old.epoch, old.pending.clone());
+            }
+            last.send_replace((asked, announcement));
         }
     }
 }
