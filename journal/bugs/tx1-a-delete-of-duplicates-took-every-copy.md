@@ -10,6 +10,8 @@ Only the `LIMIT`s of a probed side were shared. The same went wrong for a `LIMIT
 **Fix.** `query/src/plan/ties.rs` replaces that list. Every choice in a side that may run again is evaluated once. The exception is one that a probe narrows to the block's keys: to share that would read a
 whole table where today a few keys are read. It sorts its input by every column that is read instead, so rows that still tie cannot be told apart.
 
+A test of this fix found that `array_agg(id ORDER BY made)` was taken to have no ties (fc6). Now only an order that includes the argument proves that.
+
 **Test.** `a_choice_among_ties_is_the_same_for_the_whole_statement`, in `query/src/exec/tests.rs`, whose table gives each scan another order.
 
 **Cost.** Such a side's rows are kept, and count towards the statement's 256 MiB. A probed aggregate whose result depends on order, such as `array_agg` or a sum of floats, sorts its input. Not timed.

@@ -16,4 +16,8 @@ To start the statement again would also have been consistent, but it would act o
 
 **Test.** `node/tests/isolation/rechecks.rs`. PostgreSQL plays the stories too, but for the one with 40,000 rows.
 
-**Cost.** `FOR UPDATE OF` one table reads all columns of the others. Not timed.
+**Cost.** `FOR UPDATE OF` one table of a join is planned twice. Not timed.
+
+**A test of this fix found two bugs in it.** PostgreSQL 15 makes no join of a correlated `IN`, so a row that still matched was skipped (fc3). The binder now marks the subqueries that are joins.
+Rows also carried columns that nothing reads, and ran out of memory (fc4). Their tests are `a_correlated_in_is_evaluated_again_but_an_exists_is_not` and `a_row_carries_only_what_is_read_of_its_partners`.
+Of 700 random rechecks, 21 more differed from PostgreSQL, with `LATERAL … LIMIT`, `NOT EXISTS`, `UNION ALL` or a constant subquery. Those have not been traced.

@@ -62,6 +62,27 @@ async fn a_locking_read_keeps_the_partners_of_a_changed_row() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_correlated_in_is_evaluated_again_but_an_exists_is_not() {
+    let folders = "FROM folders d WHERE d.id >= f.id";
+    after_the_move(&[
+        (&format!("DELETE FROM files f WHERE folder IN (SELECT d.id {folders}) RETURNING id"), "1"),
+        (&format!("SELECT id FROM files f WHERE folder IN (SELECT d.id {folders}) FOR UPDATE"), "1"),
+        (&format!("DELETE FROM files f WHERE EXISTS (SELECT 1 {folders} AND d.id = folder) RETURNING id"), ""),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_carries_only_what_is_read_of_its_partners() {
+    tell_both(
+        "a CREATE TABLE docs (id int PRIMARY KEY, body text); CREATE TABLE items (id int PRIMARY KEY, doc int)
+         a INSERT INTO docs VALUES (1, repeat('x', 1000000)); INSERT INTO items SELECT generate_series(1, 500), 1
+         a SELECT count(*) FROM (SELECT i.id FROM items i JOIN docs d ON d.id = doc ORDER BY i.id FOR UPDATE OF i) l => 500",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_sample_is_not_drawn_again_after_a_wait() {
     let sample = "SELECT id FROM t ORDER BY random() LIMIT";
     for (waiter, seen) in [

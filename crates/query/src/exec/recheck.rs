@@ -38,7 +38,7 @@ impl<'a> Operator<'a, '_> {
     /// Whether `plan` is being run for a recheck.
     pub(super) fn rechecks(self, plan: &Plan) -> bool {
         let given = self.run.given();
-        !given.is_empty() && plan.sources().any(|slot| given.contains_key(&slot))
+        !given.is_empty() && plan.sources().any(|source| given.contains_key(&source.slot))
     }
 
     /// What has become of each of the `stale` rows. They have the first locked table's key in `key`.

@@ -100,6 +100,9 @@ async fn a_choice_among_ties_is_the_same_for_the_whole_statement() {
             format!(
                 "SELECT (array_agg(id))[1] AS id, email FROM (SELECT id, email FROM {from} ORDER BY email) s GROUP BY email"
             ),
+            format!(
+                "SELECT (array_agg(id ORDER BY email))[1] id, email FROM {from} GROUP BY email"
+            ),
             format!("SELECT id, email FROM t LIMIT {EMAILS}"),
         ] {
             for spare in [

@@ -126,7 +126,8 @@ pub(super) fn chooses_values(rel: &Rel, catalog: &Catalog) -> bool {
                 }
                 F::Sum | F::Avg | F::Spread { .. } => ty.is_float() || *distinct && is_spelled(),
                 _ if *distinct => is_spelled(),
-                _ => order.is_empty(),
+                // Rows that tie in its order must have the same argument.
+                _ => is_spelled() || order.iter().all(|key| key.expr != *argument),
             }
         };
     keys.iter().any(|key| !has_one_spelling(key, input, catalog)) || aggregates.iter().any(depends)

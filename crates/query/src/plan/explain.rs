@@ -3,7 +3,7 @@
 use tributary_schema::{Catalog, Rel, SourceId, SubqueryKind, TableId};
 use tributary_value::{Expr, Meter, SqlResult, meter};
 
-use super::{Access, Bounds, Combine, Part, Path, Plan, PlanNode, Planned};
+use super::{Access, Bounds, Combine, Part, Path, Plan, PlanNode, Planned, Source};
 
 pub(crate) fn explain(
     rel: &Rel,
@@ -65,10 +65,9 @@ impl Plan {
             .collect()
     }
 
-    /// The slots of its [`Source`](super::Source)s.
-    pub fn sources(&self) -> impl Iterator<Item = usize> {
+    pub fn sources(&self) -> impl Iterator<Item = &Source> {
         let nodes = self.nodes().into_iter();
-        nodes.filter_map(|node| if let PlanNode::Source(it) = node { Some(it.slot) } else { None })
+        nodes.filter_map(|node| if let PlanNode::Source(it) = node { Some(&**it) } else { None })
     }
 
     pub fn tables(&self) -> Vec<TableId> {
@@ -81,13 +80,13 @@ impl Plan {
 
     /// Whether another plan of the same `FROM` might have other rows.
     pub(super) fn chooses_in_a_source(&self) -> bool {
-        use PlanNode::{DistinctOn, Limit, Source, Window};
+        use PlanNode::{DistinctOn, Limit, Window};
         let chooses = |plan: &Plan| {
             let mut nodes = plan.nodes().into_iter();
             plan.chooses_values()
                 || nodes.any(|it| matches!(it, DistinctOn { .. } | Limit { .. } | Window { .. }))
         };
-        self.nodes().iter().any(|node| matches!(node, Source(source) if chooses(&source.input)))
+        self.sources().any(|source| chooses(&source.input))
     }
 
     pub(super) fn scans(&self) -> bool {

@@ -62,7 +62,7 @@ impl Planner<'_> {
         Demand { columns, probe, rows, .. }: Demand,
     ) -> SqlResult<Plan> {
         locks.iter_mut().flat_map(|lock| &mut lock.key).for_each(|at| *at = recheck.places[*at]);
-        let columns = columns.into_iter().map(|at| recheck.places[at]).chain(recheck.columns());
+        let columns = columns.into_iter().map(|at| recheck.places[at]);
         let columns = columns.chain(locks.iter().flat_map(|lock| lock.key.clone())).collect();
         let mut below = Demand { columns, probe, ..Demand::default() };
         below.rename(|at| Some(recheck.places[at]));
@@ -71,6 +71,11 @@ impl Planner<'_> {
             self.copies.add_of_subqueries_in(source, &mut self.slots);
         }
         let (mut input, mut head) = (self.plan(source, below.clone())?, None);
+        let carried = recheck.columns(&input);
+        if !carried.is_subset(&below.columns) {
+            below.columns.extend(carried);
+            input = self.plan(source, below.clone())?;
+        }
         if let Some(rows) = first_rows.filter(|_| !input.is_probed()) {
             let rows = rows.saturating_add(SPARE_ROWS);
             match self.plan(source, Demand { rows: Some(rows), ..below })? {

@@ -5,6 +5,8 @@
 //!
 //! Invariant: a recheck reads no item of the `FROM` again, and so joins a changed row to no new partner.
 
+use std::collections::BTreeSet;
+
 use tributary_schema::{Rel, SubqueryKind, Widened, widen};
 use tributary_value::{Expr, Row, SqlResult, Value};
 
@@ -35,15 +37,21 @@ pub(crate) struct Source {
     pub slot: usize,
     pub input: Plan,
     pub width: usize,
+    /// Those that the query reads.
+    pub columns: BTreeSet<usize>,
     /// What `input` was to filter by.
     pub condition: Expr,
 }
 
 impl Recheck {
-    /// The columns that it reads.
-    pub fn columns(&self) -> impl Iterator<Item = usize> {
-        let partners = self.partners.iter().flat_map(|partner| partner.columns.clone());
-        partners.chain(self.links.iter().flat_map(Expr::columns))
+    /// The columns that rows must carry, given a `plan` that carries none.
+    pub(super) fn columns(&self, plan: &Plan) -> BTreeSet<usize> {
+        let mut carried = BTreeSet::from_iter(self.links.iter().flat_map(Expr::columns));
+        for Partner { slot, columns } in &self.partners {
+            let read = plan.sources().filter(|it| it.slot == *slot).flat_map(|it| &it.columns);
+            carried.extend(read.map(|at| &columns[*at]).chain(columns.last()));
+        }
+        carried
     }
 
     /// `row` without what it carried.
@@ -124,10 +132,11 @@ impl Planner<'_> {
             return self.operator(rel, demand);
         };
         let condition = Expr::all(demand.filters.clone());
+        let columns = demand.columns.union(&condition.columns()).copied().collect();
         let input = self.operator(rel, demand)?;
         let (traits, width) = (input.traits, rel.width());
         Ok(Plan {
-            node: PlanNode::Source(Box::new(Source { slot, input, width, condition })),
+            node: PlanNode::Source(Box::new(Source { slot, input, width, columns, condition })),
             traits,
         })
     }
@@ -168,17 +177,19 @@ fn links_of(rel: &Rel) -> Vec<Expr> {
     links
 }
 
-/// The expressions over its outer row that `query` wants a match for.
+/// The expressions over its outer row that `query` wants a match for, if the binder has marked it as a join.
 fn compared_by(query: &Rel) -> Vec<Expr> {
     let terms = match query {
-        Rel::Project { input, .. }
-        | Rel::Limit { input, limit: Some(Expr::Const(Value::Int(1..))), offset: None } => {
+        Rel::Limit { input, limit: Some(Expr::Const(Value::Int(1..))), offset: None } => {
             return compared_by(input);
         }
-        Rel::Filter { input, condition } if outer_references(input).is_empty() => {
-            conjuncts(condition)
-        }
-        _ => return Vec::new(),
+        Rel::Project { input, columns } if columns.is_empty() => match &**input {
+            Rel::Filter { input, condition } if outer_references(input).is_empty() => {
+                conjuncts(condition)
+            }
+            _ => Vec::new(),
+        },
+        _ => Vec::new(),
     };
     let is_other = |it: &Expr| matches!(it, Expr::Column(_) | Expr::Outer { depth: 1.., .. });
     let is_outer =

@@ -131,6 +131,8 @@ pub(crate) struct Binder<'a> {
     locked_tables: LockedTables,
     /// How many queries with a `FOR UPDATE` have been bound.
     locking: usize,
+    /// Whether it has come to a query whose rows are rechecked after a wait for their locks.
+    rechecks: bool,
     copied: usize,
     /// The session's time zone, unless it is UTC, and whether anything so far depends on it.
     zone: Option<Zone>,
@@ -165,6 +167,7 @@ impl<'a> Binder<'a> {
             locks: false,
             locked_tables: LockedTables::default(),
             locking: 0,
+            rechecks: false,
             copied: 0,
             zone: None,
             zone_use: ZoneUse::default(),

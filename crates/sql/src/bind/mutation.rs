@@ -351,6 +351,7 @@ impl<'a> Binder<'a> {
         condition: Option<&Node>,
         bind: impl FnOnce(&mut Self, Stage) -> SqlResult<T>,
     ) -> SqlResult<T> {
+        self.rechecks = true;
         let Named { rel, scope } = self.relations(Some(target.named()), others)?;
         let bind = |binder: &mut Self| {
             let mut stage = Stage::new(rel);

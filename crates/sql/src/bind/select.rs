@@ -128,6 +128,7 @@ impl Binder<'_> {
                 let rows = binder.values(&select.values_lists)?;
                 binder.ordered(rows, select)
             } else {
+                binder.rechecks |= !clauses.is_empty();
                 let outer = std::mem::replace(&mut binder.lock_clauses, clauses);
                 let from = binder.relations(None, &select.from_clause);
                 binder.lock_clauses = outer;

@@ -291,7 +291,9 @@ impl Binder<'_> {
         let (query, value) = match (link.sub_link_type(), &selection.outputs[..]) {
             (SubLinkType::ExistsSublink, _) => {
                 refuse_unread_effects(&selection.input)?;
-                return self.exists(tested_once(selection.input)).map(Typed::boolean);
+                return self
+                    .exists(self.as_joined(tested_once(selection.input)))
+                    .map(Typed::boolean);
             }
             (kind @ (SubLinkType::AnySublink | SubLinkType::AllSublink), _) => {
                 let (name, subject) = self.tested(link)?;
@@ -387,7 +389,23 @@ impl Binder<'_> {
         let (name, subject) = self.tested(link)?;
         let test = self.row_test(name, subject, &selection)?;
         let test = if negated { Expr::Coalesce(vec![test, Expr::TRUE]) } else { test };
-        Ok(not_if(negated, self.exists(build::filter(selection.input, test))?))
+        let is_outer = |it: &Expr| matches!(it, Expr::Outer { .. });
+        let is_correlated = reads_outer_rows(&selection.input)
+            || selection.outputs.iter().any(|output| output.value.expr.contains(&is_outer));
+        let query = build::filter(selection.input, test);
+        let query = if negated || is_correlated { query } else { self.as_joined(query) };
+        Ok(not_if(negated, self.exists(query)?))
+    }
+
+    /// Tells a recheck that PostgreSQL makes a join of this `EXISTS`, by projecting its filter to no columns.
+    fn as_joined(&self, query: Rel) -> Rel {
+        match query {
+            Rel::Filter { .. } if self.rechecks => build::project(query, Vec::new()),
+            Rel::Limit { input, limit: limit @ Some(Expr::Const(_)), offset: None } => {
+                Rel::Limit { input: Box::new(self.as_joined(*input)), limit, offset: None }
+            }
+            other => other,
+        }
     }
 }
 
