@@ -107,10 +107,6 @@ impl<'a> Writer<'a> {
                 Expr::all(pins(table, &row, pinned).chain([short.clone()]))
             });
             self.change(RowChange { old: row, filter, set, optional }, &mut arrivals)?;
-            if self.draft.needs_locks && self.statement.locking().is_none() {
-                // It will be drafted again.
-                return Ok(());
-            }
             Size::check(arrivals.len())?;
             self.pace().await?;
         }
