@@ -1,4 +1,4 @@
-# ad6, ad27: an accepted loss went further than was agreed
+# ad6, ad27, fd4: an accepted loss went further than was agreed
 
 **Who found it.** An outside review of the limits that the manual admitted.
 
@@ -7,7 +7,8 @@
 **Cause.** The flag was a plain switch. Sequences went on from the best log that was left.
 
 **Fix.** The flag is spent once every node is up (`fleet/src/acceptance.rs`). Each node notes that on its disk, tells those that start, and forgets it at a start without the flag.
-A sequencer that restarts under the flag moves each sequence on by an eighth of what it has left, up to 2³⁶.
+A sequencer that restarts under the flag moves each sequence on by an eighth of what it has left of an `integer`, or of what it has given out if that is more.
+At first a `bigint` sequence skipped 2³⁶. A test of that fix (fd4) found that inserts of its numbers into an `integer` column then failed, so our test now casts to one.
 
 We considered a name for the loss, which the flag would have to repeat. That would have broken the runbook's command, and blank nodes have nothing to derive a name from.
 

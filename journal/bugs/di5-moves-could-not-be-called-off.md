@@ -1,4 +1,4 @@
-# di5, di6, di7, di8, di11: moves never ended, or stopped a shard
+# di5, di6, di7, di8, di11, fd5: moves never ended, or stopped a shard
 
 **Who found it.** An outside review of disks and recovery.
 
@@ -11,7 +11,9 @@ replica's successor died just as it got its vote, and `resume` reported success 
 passed over if another can be had, and its group gets twice as long next time (`fleet/src/moves.rs`). A dead voter loses its vote before its successor, which has caught up by then, gets one.
 `resume` lists stopped shards, and fails.
 
-**Test.** The last three in `fleet/src/placement/tests.rs`, `a_running_node_is_not_drained_onto_a_dead_one` in `fleet`, and `a_dead_voter_loses_its_vote_before_its_successor_gets_one` in `replica`.
+At first such a node got no replica at all for a while. A test of that fix (fd5) found shards left on two replicas for minutes, so it is now the last resort of a repair.
+
+**Test.** The last four in `fleet/src/placement/tests.rs`, `a_running_node_is_not_drained_onto_a_dead_one` in `fleet`, and `a_dead_voter_loses_its_vote_before_its_successor_gets_one` in `replica`.
 
 **What is left.** A drain cannot be taken back. If a node dies after one was accepted, and too few are left, repair waits for a new node.
 

@@ -177,8 +177,8 @@ impl<'a> Planner<'a> {
         }
         let mut free = BTreeMap::<_, Vec<_>>::new();
         for member in membership.nodes_with_disks() {
-            let is_busy = receiving.contains(&member.id) || shunned.contains(&member.id);
-            if member.state == NodeState::Up && !member.draining && !is_busy {
+            if member.state == NodeState::Up && !member.draining && !receiving.contains(&member.id)
+            {
                 free.entry(member.zone.as_str()).or_default().push(member.id);
             }
         }
@@ -238,9 +238,18 @@ impl<'a> Planner<'a> {
         replicas: &[NodeId],
         without: Option<NodeId>,
     ) -> Option<(usize, usize, NodeId)> {
+        let suits = |node| self.may_hold(node, group) && !self.shunned.contains(&node);
+        self.best_of(suits, replicas, without)
+    }
+
+    fn best_of(
+        &self,
+        suits: impl Fn(NodeId) -> bool,
+        replicas: &[NodeId],
+        without: Option<NodeId>,
+    ) -> Option<(usize, usize, NodeId)> {
         let best_in_zone = |(zone, nodes): (&&str, &Vec<NodeId>)| {
-            let node =
-                *nodes.iter().find(|it| !replicas.contains(it) && self.may_hold(**it, group))?;
+            let node = *nodes.iter().find(|it| !replicas.contains(it) && suits(**it))?;
             Some((self.crowding(replicas, without, zone), self.load[&node], node))
         };
         self.free.iter().filter_map(best_in_zone).min()
@@ -298,9 +307,12 @@ impl<'a> Planner<'a> {
         if from.is_none() && it.replicas.len() >= size {
             return;
         }
+        // A node that has failed once is better than none.
+        let last_resort = || self.best_of(|node| self.may_hold(node, group), &it.replicas, from);
+        let target = self.target(group, &it.replicas, from).or_else(last_resort);
         if it.replicas.len() > usual_size {
             it.wanted.retain(|node| Some(*node) != from);
-        } else if let Some((_, _, to)) = self.target(group, &it.replicas, from) {
+        } else if let Some((_, _, to)) = target {
             self.start_move(group, it, from, to);
         }
     }

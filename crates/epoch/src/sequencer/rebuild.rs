@@ -33,8 +33,7 @@ const SPARE_IDS: u32 = 256;
 const SPARE_NUMBERS: (u64, u64) = (1 << 10, 1 << 16);
 /// So it is not worth more than one in this many of the numbers that are left.
 const SPARE_SHARE: u64 = 64;
-/// After an accepted loss it skips this many, or one in so many of those that are left.
-const LOST_NUMBERS: u64 = 1 << 36;
+/// After an accepted loss it skips one in so many of the numbers that it has room for.
 const LOST_SHARE: u64 = 8;
 /// More than a shard's clock can have been ahead of the votes that it still takes.
 const VOTE_MEMORY: Duration = Duration::from_secs(60);
@@ -129,7 +128,9 @@ pub(super) fn skips_after_loss(state: &State) -> Vec<Request> {
     let skips = catalog.sequences.iter().map(|(id, sequence)| {
         let drawn = state.drawn.get(id).copied().unwrap_or_default();
         let left = catalog.usable_length(sequence).saturating_sub(drawn);
-        Request::Allocate { sequence: *id, count: LOST_NUMBERS.min(left / LOST_SHARE) }
+        // Whatever its own type, its numbers may go into an `integer`.
+        let room = (i32::MAX as u64).saturating_sub(drawn).max(drawn).min(left);
+        Request::Allocate { sequence: *id, count: room / LOST_SHARE }
     });
     skips.collect()
 }

@@ -351,3 +351,14 @@ fn a_dead_replica_is_replaced_before_a_live_one() {
     let dead = Amendment::Member(Member { state: NodeState::Down, ..member(2, 1) });
     assert_eq!(replan(|it| it.amend(&dead), &[2], &[])[..2], [1, 3]);
 }
+
+#[test]
+fn a_shunned_node_takes_a_repair_that_no_other_can() {
+    let mut membership = founded(3, 1, 1);
+    membership.amend(&Amendment::Member(member(4, 1)));
+    membership.amend(&Amendment::Member(Member { state: NodeState::Down, ..member(3, 1) }));
+    let sets = [3, 4].map(|id| BTreeSet::from([NodeId(id)]));
+    let amendments = plan(&membership, sets.each_ref(), &Weights::new());
+    amendments.iter().for_each(|amendment| membership.amend(amendment));
+    assert!(membership.sequencer().involves(NodeId(4)));
+}

@@ -49,5 +49,5 @@ async fn no_number_is_given_again_after_an_accepted_loss() {
     let given: u64 = run_past_the_first(&stage, draw).await.parse().unwrap();
     (1..3).for_each(|node| stage.fleet.empty_disk(node));
     restart_all(&mut stage, true).await;
-    assert!(stage.run("SELECT nextval('s')").await.parse::<u64>().unwrap() > given);
+    assert!(stage.run("SELECT nextval('s')::int").await.parse::<u64>().unwrap() > given);
 }
