@@ -17,4 +17,4 @@ We considered a name for the loss, which the flag would have to repeat. That wou
 **What is left.** A flag that is never spent, since some node stays down, still holds. So does one on a cluster of one with a damaged log. A sequence repeats if the lost disks had given out more than it skips.
 The flag still does not say which rows are missing (K8): only the lost disks knew.
 
-**Cost.** A second loss takes one more restart, if the flag was left on. Sequences get a gap.
+**Cost.** A second loss takes one more restart, if the flag was left on, or if a disk is put back that was copied while it was on. `a_shard_that_has_lost_writes_is_copied_again` met the latter, and now removes the flag before its next copy. Sequences get a gap.

@@ -111,6 +111,9 @@ async fn a_shard_that_has_lost_writes_is_copied_again() {
         fs::remove_dir_all(&disk).and_then(|()| fs::rename(format!("{disk}.old"), &disk)).unwrap();
         succeed(cluster.up_command().env("TRIBUTARY_ACCEPT_DATA_LOSS", "true"));
         pair.agree(&pair.through(0, "app").await, SUM).await;
+        // Removes the flag, or the next copy would be of a disk on which that is spent.
+        cluster.down();
+        cluster.up();
     }
 }
 
