@@ -4,6 +4,9 @@
 //! its sessions is acted on, and nothing that they had begun is sent to be committed. A statement
 //! can be made to wait for any time, so the login is checked again after each wait and while it runs.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use tributary_epoch::Cluster;
 use tributary_schema::{Access, BUILT_IN_ROLE, Catalog};
 use tributary_security::NodeSecrets;
@@ -19,6 +22,8 @@ pub struct Login {
     id: u32,
     catalog_version: u64,
     cluster: Cluster,
+    /// Whether it or a clone has seen a right missing. Its transaction may be gone, so no grant brings it back.
+    is_revoked: Arc<AtomicBool>,
 }
 
 /// What `user` has to prove. For one who may not log in, nothing can.
@@ -61,6 +66,7 @@ impl Login {
             id: role.id,
             catalog_version: catalog.version,
             cluster: cluster.clone(),
+            is_revoked: Arc::default(),
         })
     }
 
@@ -98,7 +104,9 @@ impl Login {
     /// A later role of the same name is another.
     fn access_in(&self, catalog: &Catalog) -> SqlResult<Access> {
         let role = catalog.roles.get(&self.name).filter(|role| role.id == self.id);
+        let role = role.filter(|_| !self.is_revoked.load(Ordering::Relaxed));
         role.map(|role| role.access).filter(|access| *access >= self.access).ok_or_else(|| {
+            self.is_revoked.store(true, Ordering::Relaxed);
             let message = format!("role \"{}\" has been dropped, or has lost rights", self.name);
             SqlError::new(SqlState::INVALID_AUTHORIZATION, message)
         })

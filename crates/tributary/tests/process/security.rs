@@ -164,6 +164,20 @@ async fn a_dropped_roles_silent_sessions_keep_no_locks() {
     }
 }
 
+#[tokio::test]
+async fn a_right_that_is_given_back_does_not_hide_a_rollback() {
+    let cluster = Cluster::start_secure(1);
+    let admin = log_in(admin_url(&cluster, 0)).await.unwrap();
+    admin.batch_execute(TABLE).await.unwrap();
+    admin.batch_execute("CREATE ROLE app PASSWORD 'pw' IN ROLE read_write").await.unwrap();
+    let app = log_in(url(&cluster, 0, "app", "pw")).await.unwrap();
+    app.batch_execute("BEGIN; UPDATE t SET n = 1").await.unwrap();
+    for sql in ["REVOKE read_write FROM app", "UPDATE t SET n = 2", "GRANT read_write TO app"] {
+        admin.batch_execute(sql).await.unwrap();
+    }
+    assert_eq!(outcome(&app, "INSERT INTO t (n) VALUES (1); COMMIT").await, "28000");
+}
+
 #[test]
 fn a_peer_needs_a_certificate_of_the_cluster() {
     let (cluster, scratch) = (Cluster::start_secure(1), TempDir::new().unwrap());
