@@ -443,7 +443,7 @@ pub async fn mistakable(
             WHERE relnamespace = (TABLE shadowed) AND relkind NOT IN ('i', 'I')
                 AND relname IN (SELECT relname FROM pg_class WHERE relnamespace IN (TABLE rivals))
             UNION ALL SELECT tableoid, oid FROM pg_class
-            WHERE relnamespace = (TABLE space) AND relkind IN ('v', 'm', 'f') AND relname = ANY ({relations})
+            WHERE relnamespace = (TABLE space) AND relkind IN ('v', 'm', 'f', 'r', 'p') AND relname = ANY ({relations})
             UNION ALL SELECT tableoid, unnest(ARRAY[oid, typarray]) FROM pg_type y
             WHERE typnamespace = (TABLE space) AND typname = ANY ({types}) AND {spelled} <> ALL ({enums})
             UNION ALL SELECT tableoid, oid FROM pg_type WHERE typnamespace = (TABLE shadowed)

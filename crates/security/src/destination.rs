@@ -19,6 +19,7 @@ pub struct Destination {
     /// It has a host, and one port or one for each host.
     pub config: Config,
     identity: Identity,
+    names_host: bool,
 }
 
 /// Who must vouch for the server. Authorities are in PEM.
@@ -43,6 +44,9 @@ impl Destination {
     fn read_with(text: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Destination> {
         let mut options = conninfo::options(text, &variable).context(MALFORMED)?;
         let (mode, authority) = (options.remove("sslmode"), options.remove("sslrootcert"));
+        let names_host = ["host", "hostaddr"]
+            .iter()
+            .any(|key| options.get(*key).is_some_and(|it| !it.is_empty()));
         let mut config = configure(options)?;
         let is_bound = config.get_channel_binding() == ChannelBinding::Require;
         let is_system = authority.as_deref() == Some("system");
@@ -59,7 +63,13 @@ impl Destination {
             ("allow" | "prefer", Identity::Unchecked) => SslMode::Prefer,
             _ => SslMode::Require,
         });
-        Ok(Destination { config, identity })
+        let revoked = variable("HOME").map(|home| format!("{home}/.postgresql/root.crl"));
+        ensure!(
+            matches!(identity, Identity::Unchecked)
+                || !revoked.is_some_and(|it| Path::new(&it).exists()),
+            "~/.postgresql/root.crl lists revoked certificates, and checking those is not supported"
+        );
+        Ok(Destination { config, identity, names_host })
     }
 
     pub fn is_bound(&self) -> bool {
@@ -88,6 +98,8 @@ impl Destination {
     }
 
     pub async fn connect(&self) -> Result<Client> {
+        // To libpq that means a socket, whose server need not be the one on localhost.
+        ensure!(self.names_host, "the URL names no host");
         let mut config = self.config.clone();
         // Such a socket has no TLS, and does not leave the machine.
         if self.addresses().iter().all(|it| it.0.starts_with('/')) {

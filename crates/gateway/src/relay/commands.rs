@@ -14,6 +14,8 @@ pub fn commands(text: &[u8]) -> String {
 /// At a `depth` of one it is the body of a routine, and at two what that executes.
 fn put_words(text: &[u8], depth: usize, out: &mut Vec<u8>) {
     let (mut tokens, mut start) = (Tokens::new(text, false), 0);
+    // Any string of such a body may end up in what it executes.
+    let executes = depth == 1 && Tokens::new(text, false).any(|it| it.is("execute"));
     let (mut verb, mut has_code) = (None, false);
     while let Some(token) = tokens.next() {
         let first = *verb.get_or_insert(token);
@@ -22,7 +24,7 @@ fn put_words(text: &[u8], depth: usize, out: &mut Vec<u8>) {
                 first.is("do")
                     || first.is("create") && (token.is("function") || token.is("procedure"))
             }
-            1 => token.is("execute"),
+            1 => executes,
             _ => false,
         };
         match token {
@@ -55,7 +57,7 @@ mod tests {
         let alters = |text: &str| commands(text.as_bytes()).contains("alter table t");
         let code = [
             "do $a$ begin alter table t; end $a$",
-            "do 'begin execute ''alter table t''; end'",
+            "do 'begin s := ''alter table t''; execute s; end'",
             "create or replace procedure p() as 'alter table t'; call p()",
         ];
         let values = [

@@ -53,6 +53,15 @@ async fn an_import_uses_tls_if_it_can_and_fails_without_it_if_it_must() {
         let said = complaint(import(&from, &cluster).env(name, value).env_remove("HOME"));
         assert!(said.contains(why), "{name}={value}: {said}");
     }
+    assert!(complaint(&mut import("user=follower", &cluster)).contains("names no host"));
+    let home = tempfile::tempdir().unwrap();
+    let usual = home.path().join(".postgresql");
+    std::fs::create_dir(&usual).unwrap();
+    for file in ["root.crt", "root.crl"] {
+        std::fs::write(usual.join(file), "").unwrap();
+    }
+    let mut verifying = import(&format!("{from}?sslmode=verify-full"), &cluster);
+    assert!(complaint(verifying.env("HOME", home.path())).contains("root.crl"));
     restart_with_tls(&postgres, "password");
     postgres.stop();
     postgres.write("pg_hba.conf", "host all postgres all trust\nhostssl all all all password");

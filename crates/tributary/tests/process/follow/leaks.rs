@@ -72,7 +72,12 @@ async fn only_its_owners_migration_unpublishes_a_table() {
     assert_eq!(answer(&client, MEMBERS).await, before);
     run(&client, "INSERT INTO users VALUES (3, 'alter table users rename to us')").await;
     assert_eq!(answer(&client, MEMBERS).await, before);
-    run(&client, "DO $$ BEGIN EXECUTE 'ALTER TABLE users SET UNLOGGED'; END $$").await;
+    run(&pair.direct("postgres").await, "ALTER ROLE app RENAME TO shop").await;
+    run(
+        &client,
+        "DO $$ DECLARE s text := 'ALTER TABLE users SET UNLOGGED'; BEGIN EXECUTE s; END $$",
+    )
+    .await;
 }
 
 #[tokio::test]
