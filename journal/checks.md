@@ -1122,3 +1122,14 @@ On `8d9f532`, 137 exit with 0: o5 and w13 pass, and the other six break as befor
 One new test was loosened before it was merged: `a_busy_node_asks_the_owner_of_a_key_whose_shard_is_gone` first allowed no refusal, and now allows under half as many as for unread keys, since the node owns some keys itself.
 
 **Not checked:** a watcher's rights, pooling under passwords and TLS, leases on a really slow network, compression between machines, and builds with a profile. No run confirmed that helpings or excerpts were in use, and every run was short.
+
+## The first fixes after `6b053e90`
+
+An outside history check of `8a9a5fff` made about 225,000 reads and 19,500 writes under 225 faults, and found no acknowledged write lost. It saw reads go back through a pool 106 times (de1, hi10),
+and 22 abandoned writes appear after they were found missing (what is left of hi3). Four statements ended 4 to 5 s late during packet resets, which was not traced. It was not repeated after the mends that followed.
+
+The project's own history checks ran on that commit at a load of over 100 on 32 cores, and some 25 failed. Their histories break only Enough, Heals, Deadline, Resumes and Resident. All passed on `c8e286de`, on a quiet machine.
+Two failures under that load are unexplained:
+
+- In three runs with `--follow`, one cache was still being copied or built after two minutes. PostgreSQL's log shows sessions ended in pairs, as when a copy gives way.
+- `pgbench --initialize` got `40003` for its commit of 100,000 rows. The fix for hi3 can add a resend under overload, so it is not ruled out.
