@@ -280,7 +280,7 @@ fn carry_on(
         // A finished copy notices two rows with one key. One that is under way does not.
         && (before.is_copied || before.relation.key_index == relation.key_index)
         && i32::from(relation.last_number - before.relation.last_number) == added.len() as i32
-        && relation.attributes.iter().all(|it| keeps_its_meaning(it, before, table));
+        && relation.attributes.iter().all(|it| keeps_its_meaning(it, &before.relation));
     if !is_traceable {
         return None;
     }
@@ -299,12 +299,9 @@ fn carry_on(
     Some((followed, Table { columns, revision, ..table.clone() }))
 }
 
-fn keeps_its_meaning(attribute: &Attribute, before: &Followed, table: &Table) -> bool {
-    let old = numbered(&before.relation, attribute.number);
-    let is_name_clear = old.is_some_and(|old| old.name == attribute.name)
-        || table.columns.iter().all(|column| column.name != attribute.name);
-    is_name_clear
-        && are_labels_clear(old, attribute)
+fn keeps_its_meaning(attribute: &Attribute, before: &Relation) -> bool {
+    let old = numbered(before, attribute.number);
+    are_labels_clear(old, attribute)
         && old.is_none_or(|old| {
             // Plans rely on a modifier to give each value one spelling, and totals one scale. The
             // length of a `varchar` says nothing of how its values are held.

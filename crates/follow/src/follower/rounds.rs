@@ -142,9 +142,7 @@ impl Follower {
             }
             self.is_busy = self.reconciled.is_some() && self.apply().await?;
             self.tell();
-            if self.tables.settle(upstream_of(&self.checked.1)?, self.backlog.reached()) {
-                self.reconciled = None;
-            }
+            self.tables.settle(upstream_of(&self.checked.1)?, self.backlog.reached());
             self.nudge().await?;
             self.renew_sender().await?;
             if Instant::now() >= self.next_chores {
@@ -276,7 +274,8 @@ impl Follower {
         let slot = slot_name(self.node.cluster.id());
         let bytes = promptly(slot_bytes(&mut self.surveyor.connection, &slot)).await?;
         self.node.desk.report.lock().slot_bytes = bytes;
-        self.reconciled.take_if(|_| self.tables.end_setbacks() || self.must_unpublish);
+        let is_due = self.must_unpublish || !self.tables.findings.settled.is_empty();
+        self.reconciled.take_if(|_| self.tables.end_setbacks() || is_due);
         Ok(())
     }
 

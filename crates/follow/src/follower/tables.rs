@@ -67,11 +67,10 @@ impl Tables {
             && !std::mem::take(&mut self.findings.setbacks).is_empty()
     }
 
-    /// Returns whether the catalog has to be told that some copy is no longer in transition.
-    pub fn settle(&mut self, upstream: &Upstream, reached: Instant) -> bool {
+    /// Notes which copies are no longer in transition. Until the catalog hears, a new follower copies them again.
+    pub fn settle(&mut self, upstream: &Upstream, reached: Instant) {
         self.transitions.pass(reached);
         self.findings.settled = self.transitions.settled(&upstream.in_transition);
-        !self.findings.settled.is_empty()
     }
 
     /// Whether a copy needs a later cut than one that was asked for at `moment`.

@@ -28,6 +28,33 @@ async fn a_column_that_is_filled_under_a_dropped_ones_name_has_its_values() {
 }
 
 #[tokio::test]
+async fn a_name_that_is_used_again_costs_no_copy() {
+    let pair = with_table().await;
+    run(&pair.direct("postgres").await, "ALTER ROLE follower SET log_statement = 'all'").await;
+    let client = pair.through(0, "app").await;
+    let states = "SELECT id, state FROM t ORDER BY id";
+    run(&client, &format!("CREATE CACHE states AS {states} DESC")).await;
+    let changes = [
+        "ALTER TABLE t ADD note text DEFAULT 'first'",
+        "ALTER TABLE t DROP note",
+        "ALTER TABLE t ADD note int DEFAULT 2",
+        "ALTER TABLE t DROP note",
+        "ALTER TABLE t ADD note text DEFAULT 'third'",
+        "ALTER TABLE t RENAME note TO x; ALTER TABLE t RENAME state TO note; ALTER TABLE t RENAME x TO state",
+        "ALTER TABLE t RENAME state TO former; ALTER TABLE t ADD state text DEFAULT 'new'",
+        "ALTER TABLE t DROP state; ALTER TABLE t RENAME note TO state",
+    ];
+    for (turn, change) in changes.into_iter().enumerate() {
+        let insert = |id| format!("INSERT INTO t (id, state) VALUES ({id}{turn}, '{id}{turn}')");
+        let update = "UPDATE t SET state = state || '+' WHERE id = 1";
+        run(&client, &format!("{}; {change}; {}; {update}", insert(1), insert(2))).await;
+        pair.agree(&client, ROWS).await;
+        pair.agree(&client, &format!("{states} DESC")).await;
+    }
+    assert_eq!(pair.copies(), 0);
+}
+
+#[tokio::test]
 async fn a_new_follower_gives_no_old_value_to_a_column_that_took_its_name() {
     let pair = with_table().await;
     let (admin, client) = (pair.direct("postgres").await, pair.through(0, "app").await);
