@@ -70,7 +70,7 @@ class Drivers(unittest.TestCase):
         place = ["--dir", self.scratch / "cluster"]
         self.addCleanup(subprocess.run, [*CLUSTER, "down", *place], capture_output=True)
         follow = f"--follow=postgres://app@127.0.0.1:{POSTGRES}/app"
-        subprocess.run([*CLUSTER, "up", *place, "--nodes=1", f"--base-port={NODE}", follow], check=True)
+        subprocess.run([*CLUSTER, "up", *place, "--nodes=1", f"--base-port={NODE}", follow, "--include=notes"], check=True)
         environment = os.environ | {"PGHOST": "127.0.0.1", "PGPORT": str(NODE), "PGUSER": "app", "PGDATABASE": "app"}
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "env": environment}
         readers = {name: self.enterContext(subprocess.Popen(command, **pipes)) for name, command in READERS.items()}

@@ -8,12 +8,14 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use tributary_host::{Address, CallError, Host, Request};
-use tributary_schema::{Automatic, Catalog, Server};
+use tributary_schema::{Catalog, Server};
 use tributary_upstream::{Connection, literal};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use crate::messages::{AskStatus, Choices, Start, Status, Stop};
-use crate::{Follow, Node, catalog, failover, follower, slot_name, upstream_mut, upstream_of};
+use crate::{
+    Follow, Node, catalog, failover, follower, inclusion, slot_name, upstream_mut, upstream_of,
+};
 
 /// Making a slot waits for the transactions that are running.
 const START_PATIENCE: Duration = Duration::from_secs(30);
@@ -149,41 +151,25 @@ async fn start(node: Arc<Node>, Start { server, choices }: Start) -> SqlResult<V
         }
         choose(next, &choices)
     };
-    advice.extend(unknown_tables(&server, &choices.exclude).await?);
     node.alter(begin).await?;
     if !node.freshness.is_flowing(START_PATIENCE).await {
-        let trouble = Follow(node).status().await.and_then(|status| status.trouble);
+        let trouble = Follow(node.clone()).status().await.and_then(|status| status.trouble);
         advice.push(format!("Nothing is being streamed yet: {}.", trouble.unwrap_or_default()));
     }
+    // The choices are made by now, so a PostgreSQL that has just gone is no reason to fail.
+    let catalog = node.cluster.catalog();
+    advice.extend(inclusion::notes(upstream_of(&catalog)?, &choices).await.unwrap_or_default());
     Ok(advice)
 }
 
 fn choose(mut catalog: Catalog, choices: &Choices) -> SqlResult<Catalog> {
     let upstream = upstream_mut(&mut catalog)?;
     upstream.may_be_unlimited |= choices.may_be_unlimited;
-    let Automatic { is_on, excluded, .. } = &mut upstream.automatic;
-    choices.include.iter().for_each(|name| _ = excluded.remove(&Automatic::spelling(name)));
-    excluded.extend(choices.exclude.iter().map(|name| Automatic::spelling(name)));
+    inclusion::choose(&mut upstream.automatic, choices);
+    let is_on = &mut upstream.automatic.is_on;
     *is_on = choices.is_automatic.unwrap_or(*is_on);
     let is_off = !*is_on;
     catalog::without_caches(&catalog, |_, wanted| is_off && wanted.motive.is_some())
-}
-
-/// A slip in a name would otherwise leave the table open to being copied, with no word of that.
-async fn unknown_tables(server: &Server, names: &[String]) -> SqlResult<Vec<String>> {
-    let (mut connection, mut notes) = (Connection::open(server).await?, Vec::new());
-    for name in names {
-        let question = format!(
-            "SELECT FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace,
-                unnest(ARRAY[relname::text, nspname || '.' || relname]) AS name
-             WHERE lower(replace(name, '\"', '')) = {}",
-            literal(&Automatic::spelling(name))
-        );
-        if connection.query(&question).await?.is_empty() {
-            notes.push(format!("There is no table {name}. It is excluded in case one is made."));
-        }
-    }
-    Ok(notes)
 }
 
 fn is_empty(catalog: &Catalog) -> bool {

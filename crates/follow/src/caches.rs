@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::timeout;
-use tributary_schema::{Catalog, Query, Rel, Wanted};
+use tributary_schema::{Catalog, Query, Rel, Upstream, Wanted};
 use tributary_upstream::{Connection, identifier, literal};
 use tributary_value::planning;
 use tributary_value::{SqlError, SqlResult, SqlState};
@@ -15,7 +15,7 @@ use crate::guard::{self, Guard};
 use crate::messages::{Progress, Report, Status, TableStatus};
 use crate::reasons::reword;
 use crate::survey::Surveyor;
-use crate::{Follow, catalog, exact, follower_of, slot_name, upstream_mut, upstream_of};
+use crate::{Follow, catalog, exact, follower_of, inclusion, slot_name, upstream_mut, upstream_of};
 
 /// For the follower to let go of a table.
 const UNPUBLISH_PATIENCE: Duration = Duration::from_secs(3);
@@ -25,6 +25,8 @@ pub struct Candidate {
     pub tables: BTreeSet<String>,
     /// Why it would be sent upstream all the same.
     pub problem: Option<String>,
+    /// Why it gets no cache unasked.
+    pub omission: Option<String>,
     /// Their names and types.
     pub columns: Vec<(String, u32)>,
     query: Query,
@@ -47,6 +49,7 @@ impl Candidate {
         let mut query = planning::within(exact::BINDING, bind)?;
         tributary_sql::set_clock_tick(&mut query, tick);
         let tables = tables_of(&query.rel, scratch);
+        let omission = inclusion::omission(upstream_of(scratch)?, &tables);
         let admitted = exact::check_names(sql, &tables, upstream_of(scratch)?)
             .and_then(|()| exact::admit(sql, &[], None, scratch));
         let admitted = match admitted {
@@ -55,6 +58,7 @@ impl Candidate {
                 return Ok(Candidate {
                     tables,
                     problem: Some(why),
+                    omission,
                     columns: Vec::new(),
                     query,
                     tick,
@@ -66,7 +70,7 @@ impl Candidate {
         });
         let columns = columns.collect();
         tributary_plan::create_cache(scratch, "", sql, query.clone())?;
-        Ok(Candidate { tables, problem: None, columns, query, tick })
+        Ok(Candidate { tables, problem: None, omission, columns, query, tick })
     }
 
     /// The cache that has been asked for with this shape, be it in use or not.
@@ -90,6 +94,13 @@ pub fn tables_of(rel: &Rel, catalog: &Catalog) -> BTreeSet<String> {
     let reads = |id| rel.any(&|rel| matches!(rel, Rel::Table { table, .. } if *table == id));
     let tables = catalog.tables.values().filter(|table| reads(table.id));
     tables.map(|table| table.name.clone()).collect()
+}
+
+/// An automatic cache cannot keep a table that only a cache made by hand had let in.
+fn needed_tables(upstream: &Upstream) -> BTreeSet<String> {
+    let mut tables = catalog::wanted_tables(upstream);
+    tables.retain(|name| inclusion::bar(upstream, "public", name, &[]).is_none());
+    tables
 }
 
 async fn unpublish(connection: &mut Connection, slot: &str, table: &str) -> SqlResult<()> {
@@ -187,7 +198,7 @@ impl Follow {
     /// the app's next statement finds them gone. The follower would see to its own in time.
     pub async fn unpublish(&self, tables: &BTreeSet<String>) -> SqlResult<()> {
         let cluster = &self.0.cluster;
-        let unwanted = tables - &catalog::wanted_tables(upstream_of(&cluster.catalog())?);
+        let unwanted = tables - &needed_tables(upstream_of(&cluster.catalog())?);
         if unwanted.is_empty() {
             return Ok(());
         }
@@ -202,7 +213,7 @@ impl Follow {
         let group = format!("tributary {:x}", self.0.host.random());
         let mut connection = guard::join(&upstream.server, &group).await?;
         let remove_all = async move {
-            for table in &unwanted - &catalog::wanted_tables(upstream) {
+            for table in &unwanted - &needed_tables(upstream) {
                 unpublish(&mut connection, &slot, &table).await?;
             }
             Ok(())
@@ -242,6 +253,7 @@ impl Follow {
             follower: follower.map(|id| id.0),
             lag_seconds: self.0.freshness.lag().as_secs_f64(),
             tables: tables.collect(),
+            included: upstream.automatic.included.iter().cloned().collect(),
             trouble,
             slot_bytes,
         })

@@ -16,6 +16,7 @@ use tributary_sql::Statement;
 use tributary_value::{Enum, SqlError, SqlResult, Type, Value};
 
 use crate::holding::{Decoder, Holding, enum_of, limitation, stored_type};
+use crate::inclusion::{self, Bar};
 use crate::survey::Survey;
 use crate::{exact, upstream_mut, upstream_of, watchlist};
 
@@ -61,7 +62,7 @@ pub fn begin(catalog: &Catalog, server: Server) -> Catalog {
         in_transition: BTreeSet::new(),
         may_be_unlimited: false,
         pool: None,
-        automatic: Automatic { is_on: true, ..Automatic::default() },
+        automatic: Automatic { is_on: true, has_inherited: true, ..Automatic::default() },
     }));
     catalog
 }
@@ -109,8 +110,11 @@ pub fn state_of(table: &str, upstream: &Upstream) -> &'static str {
 }
 
 pub fn reconcile(catalog: &Catalog, survey: &Survey, findings: &Findings) -> SqlResult<Catalog> {
-    let old = upstream_of(catalog)?;
     let mut next = catalog.clone();
+    if !upstream_of(catalog)?.automatic.has_inherited {
+        inclusion::inherit(upstream_mut(&mut next)?, survey);
+    }
+    let old = &upstream_of(&next)?.clone();
     next.tables.retain(|_, table| table.hidden);
     let (mut tables, mut obstacles) = (BTreeMap::new(), BTreeMap::new());
     let mut in_transition = BTreeSet::new();
@@ -121,7 +125,8 @@ pub fn reconcile(catalog: &Catalog, survey: &Survey, findings: &Findings) -> Sql
             continue;
         };
         let relation = with_irregulars(relation, before, findings);
-        if let Some(why) = obstacle(&relation, old).or(findings.setbacks.get(&name).cloned()) {
+        let bar = survey.bar(old, relation.oid, "public", &name);
+        if let Some(why) = obstacle(&relation, bar).or(findings.setbacks.get(&name).cloned()) {
             obstacles.insert(name, why);
             continue;
         }
@@ -143,7 +148,7 @@ pub fn reconcile(catalog: &Catalog, survey: &Survey, findings: &Findings) -> Sql
     }
     next.enums = enums_of(&tables);
     record(upstream_mut(&mut next)?, survey, tables, obstacles);
-    upstream_mut(&mut next)?.watched = watchlist::reconcile(old, &survey.watched);
+    upstream_mut(&mut next)?.watched = watchlist::reconcile(old, survey);
     upstream_mut(&mut next)?.in_transition = in_transition;
     let unchanged = if findings.has_judged_caches {
         unchanged_tables(&next, catalog)?
@@ -159,7 +164,14 @@ pub fn scratch(catalog: &Catalog, survey: &Survey) -> SqlResult<Catalog> {
     let (mut tables, mut obstacles) = (BTreeMap::new(), BTreeMap::new());
     for (name, relation) in survey.relations.iter().filter(|(_, it)| !it.attributes.is_empty()) {
         let relation = with_irregulars(relation, old.tables.get(name), &Findings::default());
-        obstacles.extend(obstacle(&relation, old).map(|why| (name.clone(), why)));
+        let bar = survey.bar(old, relation.oid, "public", name);
+        if bar.is_none() {
+            // Whoever asks later does not know of its ancestors.
+            upstream_mut(&mut next)?.automatic.included.insert(inclusion::qualified(name));
+        }
+        // Its owner may yet make a cache on it.
+        let bar = bar.filter(|bar| !matches!(bar, Bar::Unnamed(_)));
+        obstacles.extend(obstacle(&relation, bar).map(|why| (name.clone(), why)));
         let (followed, table) = fresh(TableId(next.next_id()), relation);
         next.tables.insert(table.id, Arc::new(table));
         tables.insert(name.clone(), followed);
@@ -214,12 +226,11 @@ fn missing(attribute: &Attribute) -> Option<Value> {
     text.map_or(Some(Value::Null), |text| Decoder::new(attribute).read(text.as_bytes()))
 }
 
-fn obstacle(relation: &Relation, upstream: &Upstream) -> Option<String> {
+fn obstacle(relation: &Relation, bar: Option<Bar>) -> Option<String> {
     let mut key = relation.key.iter().filter_map(|number| numbered(relation, *number));
     let unfit = key.find(|it| Holding::of(it) == Holding::Nothing || !stored_type(it).is_ordered());
     let unfit = unfit.map(|it| format!("its key column {} {}", it.name, limitation(it)));
-    let barred = upstream.automatic.bars("public", &relation.name);
-    barred.map(String::from).or(relation.obstacle.clone()).or(unfit)
+    bar.map(|bar| bar.to_string()).or(relation.obstacle.clone()).or(unfit)
 }
 
 fn table(id: TableId, name: &str, columns: Vec<Column>, key: Vec<usize>) -> Table {

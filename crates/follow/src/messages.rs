@@ -11,7 +11,6 @@ use tributary_schema::Server;
 use tributary_upstream::Snapshot;
 use tributary_value::SqlResult;
 
-use crate::glimpses::Contents;
 use crate::signs::Imprint;
 
 /// For how long after asking a node may use its kept results, if it is answered. One that stalls holds up
@@ -84,8 +83,6 @@ pub struct Bulletin {
     /// How many came before these.
     pub first: u64,
     pub imprints: Vec<Arc<Imprint>>,
-    /// Of the tables that have no key, after them.
-    pub contents: Contents,
 }
 
 /// What a node's kept results of each relation have lately saved PostgreSQL.
@@ -145,6 +142,8 @@ pub struct Status {
     pub lag_seconds: f64,
     pub slot_bytes: Option<u64>,
     pub tables: Vec<TableStatus>,
+    /// What may be cached unasked.
+    pub included: Vec<String>,
 }
 
 /// One of PostgreSQL's tables that a cache needs, as an operator is shown it.
@@ -169,7 +168,7 @@ pub struct Choices {
     /// Whether it may begin although PostgreSQL keeps any amount of log for a slot.
     pub may_be_unlimited: bool,
     pub is_automatic: Option<bool>,
-    /// Tables to keep out, and to let in again.
+    /// Tables to keep out, and to let in.
     pub exclude: Vec<String>,
     pub include: Vec<String>,
 }

@@ -53,15 +53,14 @@ impl Sum for Sign {
 
 #[derive(Serialize, Deserialize)]
 pub struct Imprint {
-    /// `None` for a change that a cut has found, and that no fill is taken to show.
-    pub xid: Option<u32>,
+    pub xid: u32,
     pub signs: Vec<Sign>,
 }
 
 impl Imprint {
     /// `untold` are the tables whose changes are not among `changes`.
     pub(crate) fn new(
-        xid: Option<u32>,
+        xid: u32,
         changes: &[Change],
         untold: impl Iterator<Item = u32>,
         is_watched: impl Fn(u32) -> bool,

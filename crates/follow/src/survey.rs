@@ -6,14 +6,13 @@
 //! Invariant: each is one statement, and so of one snapshot.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use serde::Deserialize;
-use tributary_schema::{Collation, Relation};
-use tributary_upstream::{Connection, INCARNATION, Lsn, Snapshot, literal};
+use tributary_schema::{Collation, Relation, Upstream};
+use tributary_upstream::{Connection, INCARNATION, Lsn, Message, Snapshot, literal};
 use tributary_value::{SqlError, SqlResult};
 
-use crate::glimpses::Glimpses;
+use crate::inclusion::{self, Bar, Name};
 use crate::{extensions, watchlist};
 
 /// `$1` holds the names of the tables, and `$2` is the publication's.
@@ -49,10 +48,30 @@ pub struct Survey {
     /// The tables in the publication that we could put back, or whose updates PostgreSQL refuses for
     /// their being there. They go by oid, with their quoted names.
     pub published: BTreeMap<u32, String>,
+    /// Of the relations, and of the watched ones, that are partitions or children: what is above each, the nearest first.
+    ancestors: BTreeMap<u32, Vec<Name>>,
     #[serde(skip)]
     pub watched: watchlist::Sightings,
     /// As [`extensions::objection`] takes them.
     extensions: Vec<(String, String)>,
+}
+
+impl Survey {
+    /// Why the table of this `oid` may not be published.
+    pub fn bar(&self, upstream: &Upstream, oid: u32, schema: &str, name: &str) -> Option<Bar> {
+        inclusion::bar(upstream, schema, name, self.ancestors.get(&oid).map_or(&[], Vec::as_slice))
+    }
+}
+
+/// The fields of all the rows of these statements, with nulls as empty strings.
+pub async fn fields<const N: usize>(
+    connection: &mut Connection,
+    sql: &str,
+) -> SqlResult<[String; N]> {
+    let rows = connection.replies(sql, b"D").await?;
+    let rows = rows.iter().map(Message::row).collect::<SqlResult<Vec<_>>>()?;
+    let fields = Vec::from_iter(rows.into_iter().flatten().map(Option::unwrap_or_default));
+    fields.try_into().map_err(|_| SqlError::internal("a cut has other columns than were asked for"))
 }
 
 /// A connection on which both are prepared.
@@ -61,7 +80,6 @@ pub struct Surveyor {
     publication: String,
     /// The watched relations that both cover, as an array in SQL.
     pub watched: String,
-    pub glimpses: Arc<Glimpses>,
 }
 
 impl Surveyor {
@@ -82,7 +100,6 @@ impl Surveyor {
             connection,
             publication: literal(publication),
             watched: watchlist::oids(&Default::default()),
-            glimpses: Arc::default(),
         })
     }
 
@@ -93,7 +110,7 @@ impl Surveyor {
     /// Whether there has been no commit and no reload since `probe`, which is far cheaper to ask than a new one.
     pub async fn is_quiet_since(&mut self, probe: &Probe) -> SqlResult<bool> {
         let sql = "SELECT pg_current_snapshot(), pg_conf_load_time()";
-        let [snapshot, configured] = self.glimpses.cut(&mut self.connection, sql).await?;
+        let [snapshot, configured] = fields(&mut self.connection, sql).await?;
         Ok(snapshot.parse::<Snapshot>()? == probe.snapshot && configured == probe.configured)
     }
 
@@ -135,7 +152,7 @@ impl Surveyor {
             self.watched
         );
         let [snapshot, configured, inserted, flushed, publication, fingerprint, rest @ ..] =
-            self.glimpses.cut::<8>(&mut self.connection, &sql).await?;
+            fields::<8>(&mut self.connection, &sql).await?;
         let (snapshot, inserted, flushed) =
             (snapshot.parse()?, inserted.parse()?, flushed.parse()?);
         Ok((Probe { snapshot, configured, inserted, flushed, publication, fingerprint }, rest))

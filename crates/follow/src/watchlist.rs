@@ -11,8 +11,9 @@ use tributary_schema::{Catalog, Upstream, Watched, Watching, Watchlist};
 use tributary_upstream::{INCARNATION, identifier};
 use tributary_value::SqlResult;
 
+use crate::inclusion::Bar;
 use crate::messages::Savings;
-use crate::survey::{CODE, MEANINGS};
+use crate::survey::{CODE, MEANINGS, Survey};
 use crate::{Follow, REPORT_PATIENCE, upstream_mut};
 
 const KIN: &str = include_str!("sql/watched_kin.sql");
@@ -36,7 +37,6 @@ pub struct Sighting {
     stamp: String,
     membership: Option<u32>,
     has_rows: bool,
-    is_keyed: bool,
     pub obstacle: Option<String>,
 }
 
@@ -80,20 +80,23 @@ pub fn survey(oids: &str) -> String {
 }
 
 /// Relations that no longer exist leave the list.
-pub fn reconcile(upstream: &Upstream, seen: &Sightings) -> Watchlist {
+pub fn reconcile(upstream: &Upstream, survey: &Survey) -> Watchlist {
+    let seen = &survey.watched;
     if seen.relations.is_empty() || !upstream.automatic.is_on {
         return Watchlist::default();
     }
-    let state = |oid, it: &Sighting| {
+    let state = |oid: &u32, it: &Sighting| {
         let before = upstream.watched.relations.get(oid).map(|it| it.state.clone());
         let streamed =
             it.membership.map(Watching::Streamed).filter(|it| Some(it) == before.as_ref());
         let name = || [&it.schema, &it.name].map(|it| identifier(it)).join(".");
-        match (upstream.automatic.bars(&it.schema, &it.name).or(it.obstacle.as_deref()), streamed) {
+        // What has no rows is never published, and so need not be included.
+        let bar = survey.bar(upstream, *oid, &it.schema, &it.name);
+        let bar = bar.filter(|bar| it.has_rows || !matches!(bar, Bar::Unnamed(_)));
+        match (bar.map(|bar| bar.to_string()).or(it.obstacle.clone()), streamed) {
             (Some(why), _) => Watching::Refused(format!("{}.{}: {why}", it.schema, it.name)),
             _ if before == Some(Watching::Resting) => Watching::Resting,
             _ if !it.has_rows => Watching::Rowless,
-            _ if !it.is_keyed => Watching::Glimpsed(name()),
             (_, Some(streamed)) => streamed,
             _ => Watching::Admitted(name()),
         }

@@ -49,6 +49,8 @@ pub struct Proposal {
     /// The share of its calls that would have hit, or would have been spared a scan.
     pub gaining: f64,
     pub warning: Option<String>,
+    /// Why it gets no cache unasked.
+    pub omission: Option<String>,
 }
 
 impl Proposal {
@@ -102,7 +104,7 @@ impl<'a> Adviser<'a> {
         if let Some(matched) = prepared::matches(&query, 0, self.catalog).first() {
             return Verdict::Has(matched.cache.name.clone());
         } else if !is_following {
-            return self.weigh(shape, &query, &usage.demand(), BTreeSet::new());
+            return self.weigh(shape, &query, &usage.demand(), BTreeSet::new(), None);
         } else if tables(&query.rel).is_empty() {
             return Verdict::Moot("it reads no table");
         }
@@ -117,7 +119,7 @@ impl<'a> Adviser<'a> {
             _ if !usage.description.is_empty() && described.ok() != Some(candidate.columns) => {
                 Verdict::Against("PostgreSQL gives it other columns than Tributary would".into())
             }
-            _ => self.weigh(shape, &query, &usage.demand(), candidate.tables),
+            _ => self.weigh(shape, &query, &usage.demand(), candidate.tables, candidate.omission),
         }
     }
 
@@ -127,6 +129,7 @@ impl<'a> Adviser<'a> {
         query: &Query,
         cost: &Cost,
         tables: BTreeSet<String>,
+        omission: Option<String>,
     ) -> Verdict {
         let decline = |reason: &str| Verdict::Against(reason.into());
         let (catalog, cache) = match self.plan(shape) {
@@ -157,7 +160,7 @@ impl<'a> Adviser<'a> {
         };
         let name = self.fresh_name(&tributary_plan::describe(&catalog, &cache));
         let warning = warning.map(|it| format!("{it}, and may hold them beside its answer"));
-        Verdict::For(Proposal { name, tables, gaining, warning })
+        Verdict::For(Proposal { name, tables, gaining, warning, omission })
     }
 
     fn plan(&self, shape: &str) -> SqlResult<(Catalog, Arc<Cache>)> {

@@ -105,8 +105,10 @@ fn describe(
     // A few calls are hindered in any case, such as the first of each prepared statement.
     let is_hindered = usage.hindered.calls * 10 > usage.calls();
     let hindrance = usage.senders.values().flatten().next().filter(|_| is_hindered).cloned();
-    let delay = proposal.as_ref().map(|_| match upstream {
-        Some(upstream) if upstream.automatic.is_on => usage.delay.as_deref().unwrap_or(TOO_RARE),
+    let delay = proposal.as_ref().map(|proposal| match upstream {
+        Some(upstream) if upstream.automatic.is_on => {
+            proposal.omission.as_deref().or(usage.delay.as_deref()).unwrap_or(TOO_RARE)
+        }
         _ => "no cache has its shape",
     });
     let mut reasons = Vec::from_iter(obstacle.or(hindrance).or(delay.map(String::from)));

@@ -24,8 +24,9 @@ const NOW: [u32; 2] = [1299, 2647];
 pub struct Census {
     /// Views too.
     pub relations: BTreeSet<u32>,
-    /// Each role by whose rights one is read, and that relation. The session's own role is zero.
-    pub readers: BTreeSet<(u32, u32)>,
+    /// Each role by whose rights one is read, that relation, and a column of it. The session's own role is zero.
+    /// Columns are numbered as in the tree, from 8, with 7 for the whole row. Zero stands for any.
+    pub readers: BTreeSet<(u32, u32, u32)>,
     pub has_views: bool,
     pub functions: BTreeSet<u32>,
     pub operators: BTreeSet<u32>,
@@ -111,10 +112,12 @@ impl Census {
             kind if KINDS.split_ascii_whitespace().any(|it| it == kind) => {}
             kind => return Err(format!("it has a construct that is not known here ({kind})")),
         }
-        if node.number("requiredPerms").is_some_and(|it| it != 0) {
-            self.readers.extend(
-                node.number("checkAsUser").zip(node.number("relid")).filter(|it| it.1 != 0),
-            );
+        if node.number("requiredPerms").is_some_and(|it| it != 0)
+            && let (Some(role), Some(table @ 1..)) =
+                (node.number("checkAsUser"), node.number("relid"))
+        {
+            let columns = node.numbers("selectedCols").into_iter().chain([0]);
+            self.readers.extend(columns.map(|column| (role, table, column)));
         }
         self.has_views |= node.is("relkind", "v");
         Ok(())

@@ -17,7 +17,7 @@ pub const FACTS: &str = include_str!("facts.sql");
 pub struct Facts {
     /// Why the query's results cannot be kept.
     pub doubt: Option<String>,
-    /// Whether each of the census's readers may read its relation.
+    /// Whether each of the census's readers may read its column, and the session may call the functions.
     pub is_permitted: bool,
     /// Whether a constant or a parameter could be `'now'`.
     pub is_given_dates: bool,
@@ -76,8 +76,9 @@ impl Facts {
         let Census { relations, functions, operators, types, given_types, parsed_types, .. } =
             census;
         let lists = [relations, functions, operators, types, given_types, parsed_types, columns];
-        let readers =
-            Vec::from_iter(census.readers.iter().map(|(role, it)| format!("{role} {it}")));
+        let readers = Vec::from_iter(
+            census.readers.iter().map(|(role, it, column)| format!("{role} {it} {column}")),
+        );
         let readers = format!("{{{}}}", readers.join(","));
         lists.iter().map(|list| format!("{list:?}")).chain([readers]).collect()
     }

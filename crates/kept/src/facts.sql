@@ -1,6 +1,6 @@
 -- What the catalogs say of the things that a query names, as JSON. It runs in the client's session.
 -- It takes the relations, functions, operators, types, types of given values, types that are cast to by way of
--- text, the numbers of the columns that matter apart from keys, and each reader with its relation.
+-- text, the numbers of the columns that matter apart from keys, and each reader with its relation and column.
 WITH RECURSIVE
 family (root, member) AS (
     SELECT r, r FROM unnest($1::oid[]) r
@@ -62,8 +62,14 @@ doubts (why) AS (
     SELECT 'the database is not in UTF-8' WHERE getdatabaseencoding() <> 'UTF8')
 SELECT json_build_object(
     'doubt', (SELECT min(why) FROM doubts),
-    'is_permitted', NOT EXISTS (SELECT FROM unnest($8::oidvector[]) pair WHERE has_any_column_privilege(
-        CASE pair[0] WHEN 0 THEN current_user ELSE pg_get_userbyid(pair[0]) END, pair[1], 'SELECT') IS NOT TRUE),
+    'is_permitted', NOT EXISTS (SELECT FROM called WHERE NOT has_function_privilege(oid, 'EXECUTE')) AND NOT EXISTS (
+        SELECT FROM unnest($8::oidvector[]) it,
+            LATERAL (SELECT CASE it[0] WHEN 0 THEN current_user ELSE pg_get_userbyid(it[0]) END) its (reader)
+        WHERE CASE it[2]
+            WHEN 0 THEN has_any_column_privilege(reader, it[1], 'SELECT')
+            WHEN 7 THEN (SELECT bool_and(has_column_privilege(reader, attrelid, attnum, 'SELECT')) FROM pg_attribute
+                WHERE attrelid = it[1] AND attnum > 0 AND NOT attisdropped)
+            ELSE has_column_privilege(reader, it[1], (it[2]::int - 7)::int2, 'SELECT') END IS NOT TRUE),
     'is_given_dates', EXISTS (SELECT FROM types WHERE is_given AND oid IN (1082, 1083, 1114, 1184)),
     'relations', (SELECT coalesce(json_object_agg(c.oid, json_build_object(
         'name', format('%s.%I', relnamespace::regnamespace, relname),

@@ -192,11 +192,6 @@ impl Keeper {
         self.metrics.hits.increment();
     }
 
-    /// Whether the follower is reading those of its tables that have no key.
-    pub fn has_glimpsed(&self, recipe: &Recipe) -> bool {
-        recipe.glimpsed.keys().all(|table| self.store.read().0.has_glimpsed(*table))
-    }
-
     /// For a fill that replaces a result.
     pub fn ticket(&self) -> Ticket {
         self.store.read().0.ticket()

@@ -6,10 +6,10 @@
 //!
 //! Invariant: a scout names nothing outside `pg_catalog` but tables, which it names with their schemas.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tributary_follow::{MAX_GLIMPSED_BYTES, Sign};
+use tributary_follow::Sign;
 use tributary_upstream::{Rows, identifier, literal};
 
 use crate::census::{Census, assignments};
@@ -35,8 +35,6 @@ pub struct Recipe {
     pub scout: String,
     /// All whose definitions matter.
     pub relations: Vec<u32>,
-    /// Those that have no key, with their names in SQL. A fill reads all their rows, in the query's snapshot.
-    pub glimpsed: BTreeMap<u32, String>,
     /// The application's own that the query reads, whose values are part of a result's key.
     pub settings: Vec<String>,
     /// Whether the role that it was studied for may run it. Parsing asks for no right.
@@ -135,11 +133,9 @@ impl<'t> Study<'t> {
         assigned.ok_or("it computes a setting")?;
         let unpinned =
             (0..ground.tables.len()).filter(|it| steps.iter().all(|step| step.scan != *it));
-        let keyless = facts.relations.iter().filter(|it| it.1.is_keyless());
         Ok(Recipe {
             scout: draft.sql(),
             relations: facts.relations.keys().copied().collect(),
-            glimpsed: keyless.map(|(oid, it)| (*oid, it.name.clone())).collect(),
             settings: census.settings.iter().cloned().collect(),
             is_permitted: facts.is_permitted,
             is_given_dates: facts.is_given_dates,
@@ -159,9 +155,7 @@ impl<'t> Study<'t> {
         for it in facts.relations.values() {
             if !it.is_ordinary {
                 return Err(format!("{} is not an ordinary, logged table or a view", it.name));
-            } else if it.is_keyless()
-                && (it.bytes > MAX_GLIMPSED_BYTES || !it.may_read || it.has_policies)
-            {
+            } else if it.is_keyless() {
                 return Err(format!(
                     "{} has no key; give it one, or REPLICA IDENTITY FULL",
                     it.name

@@ -93,19 +93,10 @@ impl Shape {
                 }
                 _ => None,
             };
-            let is_glimpsed = |it: &(_, &Watched)| matches!(it.1.state, Watching::Glimpsed(_));
             if let Some(why) = basis.relations.values().find_map(refusal) {
                 verdict = Verdict::Refuse(why);
             } else if basis.relations.len() < recipe.relations.len() || list.meanings.is_empty() {
                 verdict = Verdict::Await(recipe.relations.clone());
-            } else if !basis
-                .relations
-                .iter()
-                .filter(is_glimpsed)
-                .map(|it| it.0)
-                .eq(recipe.glimpsed.keys())
-            {
-                verdict = Verdict::Refuse("the key of one of its tables is being changed".into());
             }
         }
         let (checked, saved, unreported, trial) = Default::default();

@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tributary_follow::{Bulletin, Contents, Floor, Imprint, Sign};
+use tributary_follow::{Bulletin, Floor, Imprint, Sign};
 use tributary_upstream::Snapshot;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -83,12 +83,10 @@ pub struct Grounds {
     pub snapshot: Snapshot,
     /// Sorted.
     pub signs: Vec<Sign>,
-    /// The tables with no key that it read, each with a digest of its rows.
-    pub glimpsed: Vec<(u32, u64)>,
 }
 
 fn lacks(snapshot: &Snapshot, commit: &Imprint) -> bool {
-    commit.xid.is_none_or(|xid| !snapshot.shows(xid))
+    !snapshot.shows(commit.xid)
 }
 
 struct Entry {
@@ -128,7 +126,6 @@ struct Recent {
     /// How many came before them.
     first: u64,
     imprints: VecDeque<Arc<Imprint>>,
-    contents: Contents,
     bytes: usize,
 }
 
@@ -150,11 +147,6 @@ impl Store {
         self.recent.term
     }
 
-    /// Whether the last cut could read a table that has no key.
-    pub fn has_glimpsed(&self, table: u32) -> bool {
-        self.recent.contents.contains_key(&table)
-    }
-
     pub fn ticket(&self) -> Ticket {
         Ticket { term: self.recent.term, shown: self.recent.shown }
     }
@@ -174,18 +166,13 @@ impl Store {
     }
 
     /// Whether a fill has missed no commit that has been heard of.
-    pub fn is_untouched(
-        &self,
-        ticket: Ticket,
-        Grounds { snapshot, signs, glimpsed }: &Grounds,
-    ) -> bool {
-        let Recent { term, first, imprints, contents, .. } = &self.recent;
+    pub fn is_untouched(&self, ticket: Ticket, Grounds { snapshot, signs }: &Grounds) -> bool {
+        let Recent { term, first, imprints, .. } = &self.recent;
         let touches = |it: &Arc<Imprint>| {
             lacks(snapshot, it) && it.signs.iter().any(|it| signs.binary_search(it).is_ok())
         };
         let older = ticket.shown.checked_sub(*first).filter(|_| ticket.term == *term);
         older.is_some_and(|older| !imprints.iter().skip(older as usize).any(touches))
-            && glimpsed.iter().all(|(table, digest)| contents.get(table) == Some(digest))
     }
 
     /// For a fill that is untouched.
@@ -202,7 +189,7 @@ impl Store {
     }
 
     /// Returns how many results it ends.
-    pub fn hear(&mut self, Bulletin { term, shown, first, imprints, contents }: Bulletin) -> usize {
+    pub fn hear(&mut self, Bulletin { term, shown, first, imprints }: Bulletin) -> usize {
         let (before, recent) = (self.len(), &self.recent);
         if (term, first) != (recent.term, recent.first + recent.imprints.len() as u64) {
             *self = Store {
@@ -210,7 +197,7 @@ impl Store {
                 ..Store::new(self.room)
             };
         }
-        (self.recent.shown, self.recent.contents) = (shown, contents);
+        self.recent.shown = shown;
         for imprint in imprints {
             for sign in &imprint.signs {
                 let signed = self.by_sign.range((*sign, (0, 0))..=(*sign, (u64::MAX, u64::MAX)));
@@ -279,12 +266,12 @@ mod tests {
 
     /// Of the commit that has `first` before it.
     fn bulletin(first: u64, xid: u32, table: u32) -> Bulletin {
-        let imprints = vec![Arc::new(Imprint { xid: Some(xid), signs: sign(table) })];
-        Bulletin { term: 1, shown: first, first, imprints, contents: Contents::default() }
+        let imprints = vec![Arc::new(Imprint { xid, signs: sign(table) })];
+        Bulletin { term: 1, shown: first, first, imprints }
     }
 
     fn grounds(table: u32) -> Grounds {
-        Grounds { snapshot: "5:9:5".parse().unwrap(), signs: sign(table), glimpsed: Vec::new() }
+        Grounds { snapshot: "5:9:5".parse().unwrap(), signs: sign(table) }
     }
 
     #[test]

@@ -68,26 +68,16 @@ impl Upstream {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Automatic {
     pub is_on: bool,
-    /// Tables that nothing may hold, each as `name` or `schema.name`, in lower case and without quotes.
+    /// Tables that may be published, each as `schema.name` or `schema.*`, in lower case and without quotes.
+    #[serde(default)]
+    pub included: BTreeSet<String>,
+    /// Whether what an earlier release published has been added to those.
+    #[serde(default)]
+    pub has_inherited: bool,
+    /// Tables that nothing may hold, in the same way or by their bare names.
     pub excluded: BTreeSet<String>,
     /// Tables that are kept out of the publication while a migration runs, by their bare names.
     pub spared: BTreeSet<String>,
-}
-
-impl Automatic {
-    /// How `excluded` has a name. Where spellings could differ, more is excluded rather than less.
-    pub fn spelling(name: &str) -> String {
-        name.replace('"', "").to_lowercase()
-    }
-
-    /// Why a table must be neither published nor held.
-    pub fn bars(&self, schema: &str, name: &str) -> Option<&'static str> {
-        let is_excluded = |name: &str| self.excluded.contains(&Automatic::spelling(name));
-        if is_excluded(name) || is_excluded(&format!("{schema}.{name}")) {
-            return Some("it is excluded");
-        }
-        self.spared.contains(name).then_some("a migration is changing it")
-    }
 }
 
 impl Catalog {

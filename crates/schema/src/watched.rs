@@ -34,12 +34,12 @@ pub enum Watching {
     /// The stream has each commit to it that PostgreSQL did not show when it became so. This is its
     /// membership of the publication.
     Streamed(u32),
-    /// It has no key, so each cut reads its rows instead, under this name in SQL.
-    Glimpsed(String),
     /// It has no rows of its own, as with a view or a partitioned table.
     Rowless,
     /// Its changes have cost PostgreSQL more than its results saved, so for a while it is not published.
     Resting,
+    /// An earlier release had a state of its own for a table with no key.
+    #[serde(alias = "Glimpsed")]
     Refused(String),
 }
 
@@ -48,5 +48,20 @@ impl Watchlist {
     pub fn needs(&self, table: u32) -> bool {
         let state = self.relations.get(&table).map(|it| &it.state);
         matches!(state, Some(Watching::Admitted(_) | Watching::Streamed(_)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_table_that_an_earlier_release_polled_is_refused() {
+        #[derive(Serialize)]
+        enum Earlier {
+            Glimpsed(&'static str),
+        }
+        let stored = rmp_serde::to_vec_named(&Earlier::Glimpsed("t")).unwrap();
+        assert_eq!(rmp_serde::from_slice(&stored).ok(), Some(Watching::Refused("t".into())));
     }
 }

@@ -31,11 +31,11 @@ pub struct Options {
     /// Make and drop caches by what they save PostgreSQL [default: on, when following begins]
     #[arg(long, value_parser = ["on", "off"], env = "TRIBUTARY_AUTO_CACHE")]
     auto_cache: Option<String>,
-    /// Hold nothing of this table of PostgreSQL's
+    /// Hold nothing of this table of PostgreSQL's, or of its partitions
     #[arg(long, value_name = "TABLE", value_delimiter = ',')]
     exclude: Vec<String>,
-    /// Undo an earlier --exclude
-    #[arg(long, value_name = "TABLE", value_delimiter = ',')]
+    /// Let this table be published and cached unasked, or with SCHEMA.* all of a schema's. It undoes an --exclude
+    #[arg(long, value_name = "TABLE", value_delimiter = ',', env = "TRIBUTARY_INCLUDE")]
     include: Vec<String>,
     #[arg(long, hide = true, value_parser = refuse_pool)]
     pool: Option<Infallible>,
@@ -77,11 +77,13 @@ fn advise(advice: SqlResult<Vec<String>>) -> Result<()> {
 }
 
 pub async fn start(at: &Peer, server: Server, options: &Options) -> Result<()> {
+    let named =
+        |names: &[String]| names.iter().filter(|it| !it.trim().is_empty()).cloned().collect();
     let choices = tributary_follow::Choices {
         may_be_unlimited: options.unlimited_slot,
         is_automatic: options.auto_cache.as_ref().map(|it| it == "on"),
-        exclude: options.exclude.clone(),
-        include: options.include.clone(),
+        exclude: named(&options.exclude),
+        include: named(&options.include),
     };
     let name = format!("database {} at {}:{}", server.database, server.host, server.port);
     let advice = tributary_follow::follow(&at.host().await?, &at.peer, server, choices).await;
@@ -107,12 +109,15 @@ impl Unfollow {
 
 /// For `tributary status`.
 pub fn describe(status: &Status) -> String {
-    let Status { server, slot, follower, trouble, lag_seconds, slot_bytes, tables } = status;
+    let Status { server, slot, follower, trouble, lag_seconds, slot_bytes, tables, included } =
+        status;
     let (node, held) = (follower.unwrap_or(0), slot_bytes.unwrap_or(0) as f64 / f64::from(1 << 20));
     let mut lines = vec![format!(
         "\nnode {node} follows {server}: lag {lag_seconds:.1} s; slot {slot} holds {held:.1} MiB"
     )];
     lines.extend(trouble.iter().map(|trouble| format!("not streaming: {trouble}")));
+    let included = if included.is_empty() { "no table".into() } else { included.join(", ") };
+    lines.push(format!("included: {included}"));
     lines.push(format!("\n{:<30}state", "table"));
     lines.extend(tables.iter().map(|it| format!("{:<29} {:<10}{}", it.name, it.state, it.detail)));
     lines.join("\n") + "\n"

@@ -78,7 +78,7 @@ class WithAutomaticCaches(unittest.TestCase):
 
     def check(self, name):
         follow = ["follow", f"postgres://board@127.0.0.1:{POSTGRES}/board", f"--peer=127.0.0.1:{NODE + 1}"]
-        subprocess.run([os.environ["TRIBUTARY"], *follow, "--auto-cache=on"], check=True)
+        subprocess.run([os.environ["TRIBUTARY"], *follow, "--auto-cache=on", "--include=public.*"], check=True)
         for cache in [row[0] for row in query("SHOW CACHES") if row[0].startswith(name)]:
             query(f"DROP CACHE {cache}")
         self.app(name, NODE, "migrate2", "post")

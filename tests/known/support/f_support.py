@@ -79,6 +79,8 @@ class Postgres:
         s.stop(signal.SIGQUIT)
         if not os.environ.get("KEEP"): shutil.rmtree(s.dir, ignore_errors=True)
 
+os.environ.setdefault("TRIBUTARY_INCLUDE", "public.*,app.*,s.*")
+
 class Front(Cluster):
     "A cluster in front of `pg`."
     def __init__(s, pg, nodes=1, url=None, shards=1, **k):

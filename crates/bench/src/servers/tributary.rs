@@ -69,6 +69,7 @@ pub async fn start(servers: &mut Servers, resources: &Resources, dir: &Path) -> 
         ("--storage-cache", Some(resources.storage_cache.to_string())),
         ("--cpus", resources.cpus.as_ref().map(ToString::to_string)),
         ("--follow", servers.upstream.clone()),
+        ("--include", servers.upstream.as_ref().map(|_| "public.*".into())),
         ("--shards", resources.shards.map(|shards| shards.to_string())),
     ];
     let mut up = cluster.command("up");

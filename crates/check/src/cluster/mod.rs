@@ -212,7 +212,15 @@ impl Cluster {
             cluster.postgres = Some(Postgres::start(&cluster.config.dir).await?);
             let auto_cache =
                 ["--auto-cache", if cluster.config.keeps_results { "on" } else { "off" }];
-            output(cluster.config.tool("follow", 1).arg(Postgres::url()).args(auto_cache)).await?;
+            output(
+                cluster
+                    .config
+                    .tool("follow", 1)
+                    .arg(Postgres::url())
+                    .args(auto_cache)
+                    .arg("--include=public.*"),
+            )
+            .await?;
         }
         Ok(cluster)
     }

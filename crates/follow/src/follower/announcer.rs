@@ -67,8 +67,7 @@ impl Ledger {
                 .note_rows(rows.chain(spoils.iter().map(|it| (*it, MAX_CHANGES / 10))));
             let catalog = node.cluster.catalog();
             let is_watched = |table| catalog.upstream.iter().any(|it| it.watched.needs(table));
-            self.herald
-                .tell(*end, Imprint::new(Some(xid), changes, spoils.iter().copied(), is_watched));
+            self.herald.tell(*end, Imprint::new(xid, changes, spoils.iter().copied(), is_watched));
         }
         let mut changed = self.changed.lock();
         for table in changes.iter().map(|it| it.layout.table).chain(spoils.iter().copied()) {
@@ -141,8 +140,7 @@ async fn answer(
         }
         // Its catalog has to settle first, since commits are held only from then.
         let Some(before) = ledger.settled(node) else { continue };
-        let (cut, stamp) =
-            watch.check(&mut connection, &before.catalog, &ledger.herald.glimpses).await?;
+        let (cut, stamp) = watch.check(&mut connection, &before.catalog).await?;
         if stamp != stamped.0 {
             stamped = (stamp, Instant::now());
         }

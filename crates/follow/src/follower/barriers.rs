@@ -86,7 +86,7 @@ impl Barriers {
                 () = self.arrival() => self.admit_all(),
                 () = sleep(CUT_PERIOD) => {}
             }
-            let mut cut = pin!(bare_cut(&mut surveyor.connection, &surveyor.glimpses));
+            let mut cut = pin!(bare_cut(&mut surveyor.connection));
             cuts.push(tokio::select! {
                 biased;
                 () = &mut work => cut.await?,

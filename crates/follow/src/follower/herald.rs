@@ -15,7 +15,6 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 use tributary_upstream::Lsn;
 
-use crate::glimpses::{Contents, Glimpses};
 use crate::messages::{Bulletin, HEARING, Listen};
 use crate::signs::Imprint;
 
@@ -28,7 +27,6 @@ const MAX_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub struct Herald {
-    pub glimpses: Arc<Glimpses>,
     log: watch::Sender<Log>,
     listeners: watch::Sender<BTreeMap<u64, Listener>>,
 }
@@ -43,7 +41,6 @@ struct Log {
     forgotten: Lsn,
     /// How many are known to be applied.
     shown: u64,
-    contents: Contents,
 }
 
 struct Listener {
@@ -92,15 +89,6 @@ impl Herald {
 
     /// Returns once each node has heard all that has been told, or can use no result until it has.
     pub async fn until_heard(&self) {
-        self.log.send_if_modified(|log| {
-            let (contents, changed) = self.glimpses.take_news();
-            let has_news = !changed.is_empty();
-            if has_news {
-                log.push(Lsn(0), Imprint::new(None, &[], changed.into_iter(), |_| true));
-                log.contents = contents;
-            }
-            has_news
-        });
         let (count, mut listeners) = (self.log.borrow().count(), self.listeners.subscribe());
         let behind = |(id, it): (&u64, &Listener)| (it.heard < count).then_some((*id, it.until));
         // Any later answer has all of it, so only the leave that each has now is waited for.
@@ -128,7 +116,6 @@ impl Herald {
             shown: log.shown,
             first,
             imprints: imprints.map(|it| it.1.clone()).collect(),
-            contents: log.contents.clone(),
         }
     }
 }
@@ -141,7 +128,7 @@ mod tests {
     async fn a_commit_waits_for_each_listener_but_no_longer_than_its_leave() {
         let (herald, began) = (Herald::default(), Instant::now());
         let listen = |heard| herald.answer(Listen { id: 1, term: 1, heard });
-        let tell = |end| herald.tell(Lsn(end), Imprint { xid: Some(1), signs: Vec::new() });
+        let tell = |end| herald.tell(Lsn(end), Imprint { xid: 1, signs: Vec::new() });
         let waited = async || {
             herald.until_heard().await;
             began.elapsed()

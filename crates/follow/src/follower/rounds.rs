@@ -131,7 +131,6 @@ impl Follower {
         let _announcer =
             Task(self.node.host.spawn(announce(self.node.clone(), self.stream.ledger.clone())));
         let term = self.position.term;
-        self.surveyor.glimpses = self.stream.ledger.herald.glimpses.clone();
         let _publisher = Task(self.node.host.spawn(publish_watched(self.node.clone(), term)));
         let _thrift = Task(self.node.host.spawn(economise(self.node.clone())));
         *self.node.desk.ledger.lock() = Some((term, self.stream.ledger.clone()));
@@ -209,10 +208,7 @@ impl Follower {
         let must_probe = self.barriers.need() == Need::Everything || asked >= self.probed + TICK;
         self.barriers.note_round();
         if !must_probe && self.reconciled == Some(catalog.version) {
-            let (cut, stamp) = self
-                .watch
-                .check(&mut self.surveyor.connection, &catalog, &self.surveyor.glimpses)
-                .await?;
+            let (cut, stamp) = self.watch.check(&mut self.surveyor.connection, &catalog).await?;
             if self.stamp.as_ref() == Some(&stamp) {
                 self.checked = (cut.asked, catalog);
                 self.backlog.add_cut(cut);
@@ -348,7 +344,6 @@ impl Follower {
         self.reconciled = Some(next.version);
         let next = Arc::new(next);
         self.tables.adopt(&self.node, upstream_of(old)?, &next, probe)?;
-        self.surveyor.glimpses.watch(&upstream_of(&next)?.watched);
         self.unpublish(survey, upstream_of(&next)?).await;
         Ok(Some(next))
     }

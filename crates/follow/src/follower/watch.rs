@@ -16,8 +16,7 @@ use tributary_value::SqlResult;
 
 use super::backlog::Cut;
 use super::start::promptly;
-use crate::glimpses::Glimpses;
-use crate::survey::{CODE, MEANINGS};
+use crate::survey::{CODE, MEANINGS, fields};
 use crate::{upstream_of, watchlist};
 
 const CUT: &str =
@@ -51,24 +50,19 @@ impl Watch {
         &mut self,
         connection: &mut Connection,
         catalog: &Catalog,
-        glimpses: &Glimpses,
     ) -> SqlResult<(Cut, String)> {
         if self.version.replace(catalog.version) != Some(catalog.version) {
             self.prepare(connection, catalog).await?;
         }
         loop {
-            if let Some(checked) = self.attempt(connection, glimpses).await? {
+            if let Some(checked) = self.attempt(connection).await? {
                 return Ok(checked);
             }
         }
     }
 
     /// `None` if it should have read all definitions, as the next then does.
-    async fn attempt(
-        &mut self,
-        connection: &mut Connection,
-        glimpses: &Glimpses,
-    ) -> SqlResult<Option<(Cut, String)>> {
+    async fn attempt(&mut self, connection: &mut Connection) -> SqlResult<Option<(Cut, String)>> {
         let asked = Instant::now();
         let is_crowded = self.crowded_until.is_some_and(|until| asked < until);
         let must_read = !std::mem::take(&mut self.is_armed) || is_crowded;
@@ -78,7 +72,7 @@ impl Watch {
             "SET LOCAL enable_seqscan = off; EXECUTE {statement}({is_crowded}); EXECUTE wire"
         );
         let [cut @ .., rows, code, is_tripped, locks, parsed] =
-            promptly(glimpses.cut::<8>(connection, &sql)).await?;
+            promptly(fields::<8>(connection, &sql)).await?;
         if must_read {
             self.code = code;
         }
@@ -130,9 +124,9 @@ impl Watch {
 }
 
 /// One that says nothing of definitions.
-pub async fn bare_cut(connection: &mut Connection, glimpses: &Glimpses) -> SqlResult<Cut> {
+pub async fn bare_cut(connection: &mut Connection) -> SqlResult<Cut> {
     let asked = Instant::now();
-    read_cut(promptly(glimpses.cut(connection, CUT)).await?, asked)
+    read_cut(promptly(fields(connection, CUT)).await?, asked)
 }
 
 fn read_cut([snapshot, end, flushed]: [String; 3], asked: Instant) -> SqlResult<Cut> {

@@ -14,6 +14,9 @@ tables AS (
     LEFT JOIN pg_index ON indrelid = c.oid AND indisvalid AND indimmediate
         AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END
     WHERE nspname = 'public' AND relname = ANY($1) AND relkind IN ('r', 'p', 'v', 'm', 'f')),
+ancestors (heir, ancestor, distance) AS (
+    SELECT inhrelid, inhparent, 1 FROM pg_inherits WHERE inhrelid = ANY ($3 || ARRAY(SELECT oid FROM tables))
+    UNION SELECT heir, inhparent, distance + 1 FROM ancestors JOIN pg_inherits ON inhrelid = ancestor),
 -- Each column with its type, and then with the type beneath each domain.
 layers AS (
     SELECT attrelid AS rel, attnum AS number, atttypid AS base, atttypmod AS modifier
@@ -103,6 +106,11 @@ SELECT json_build_object(
                         AND t.oid >= 16384 AND typtype = 'b' AND typcategory <> 'A')
                 AND EXISTS (SELECT FROM pg_proc WHERE proname = p.proname AND pronamespace = 11)
         ) AS own (name)),
+    'ancestors', (
+        SELECT coalesce(json_object_agg(heir, names), '{}') FROM (
+            SELECT heir, json_agg((SELECT json_build_array(nspname, relname) FROM pg_class c
+                JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = ancestor) ORDER BY distance) AS names
+            FROM ancestors GROUP BY heir) families),
     'published', (
         SELECT coalesce(json_object_agg(c.oid, c.oid::regclass::text), '{}')
         FROM members JOIN pg_class c ON c.oid = prrelid

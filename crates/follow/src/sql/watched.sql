@@ -2,16 +2,14 @@
 SELECT json_build_object('meanings', INCARNATION || md5(concat_ws('|', SHARED)), 'relations',
     coalesce(json_object_agg(c.oid, json_build_object(
         'schema', nspname, 'name', relname, 'stamp', stamp, 'membership', member.oid::int8,
-        'has_rows', relkind = 'r', 'is_keyed', is_keyed,
+        'has_rows', relkind = 'r',
         'obstacle', CASE
             WHEN c.oid < 16384 OR relkind NOT IN ('r', 'p', 'v') OR relpersistence <> 'p' OR relam NOT IN (0, 2) THEN
                 'it is not an ordinary, logged table or a view'
             WHEN EXISTS (SELECT FROM pg_seclabel WHERE (classoid, objoid) = ('pg_class'::regclass, c.oid)) THEN
                 'it or one of its columns has a security label'
             WHEN relkind <> 'r' THEN NULL
-            WHEN NOT is_keyed THEN CASE
-                WHEN relrowsecurity OR NOT (has_table_privilege(c.oid, 'SELECT') AND has_schema_privilege(n.oid, 'USAGE'))
-                THEN 'it has no key, and Tributary may not read all its rows' END
+            WHEN NOT is_keyed THEN 'it has no key; give it one, or REPLICA IDENTITY FULL'
             WHEN to_jsonb(member) ->> 'prqual' IS NOT NULL OR to_jsonb(member) ->> 'prattrs' IS NOT NULL THEN
                 'only part of it is published'
             WHEN member.oid IS NULL AND NOT pg_has_role(relowner, 'USAGE') THEN

@@ -218,6 +218,9 @@ impl Steward {
         let mut adviser = Adviser::new(&scratch);
         for (shape, prospect) in due {
             let mut verdict = adviser.judge(shape, &prospect.usage);
+            if let Verdict::For(Proposal { omission: Some(why), .. }) = verdict {
+                verdict = Verdict::Against(why);
+            }
             // Where it was sent, its names may have meant other tables.
             if let Verdict::For(Proposal { tables, .. }) = &verdict
                 && !appraiser.may_read(prospect.usage.senders.keys(), tables).await?

@@ -73,6 +73,11 @@ impl Fixture {
     pub fn check(mut self) {
         self.cluster.up();
         (0..self.cluster.nodes()).for_each(|node| self.replay(node, "answers.txt"));
+        if self.postgres.is_some() {
+            let peer = self.cluster.describe(0, "peer");
+            let status = succeed(&mut crate::cluster::tributary(&format!("status --peer {peer}")));
+            assert!(status.contains("included: public."), "{status}");
+        }
         self.cluster.down();
         // Passwords are asked for only with certificates.
         self.is_secure = self.postgres.is_none();

@@ -5,17 +5,17 @@ use tokio_postgres::Client;
 use super::{Pair, answer, run, until};
 use crate::cluster::{succeed, tributary};
 
-const PUBLISHED: &str = "SELECT tablename FROM pg_publication_tables ORDER BY 1";
+pub const PUBLISHED: &str = "SELECT tablename FROM pg_publication_tables ORDER BY 1";
 
-fn table(name: &str) -> String {
+pub fn table(name: &str) -> String {
     format!("CREATE TABLE {name} (id int PRIMARY KEY, n int); INSERT INTO {name} VALUES (1, 0);")
 }
 
-fn read(table: &str) -> String {
+pub fn read(table: &str) -> String {
     format!("SELECT n FROM {table} WHERE id = 1")
 }
 
-async fn report(client: &Client, columns: &str, pattern: &str) -> String {
+pub async fn report(client: &Client, columns: &str, pattern: &str) -> String {
     let sql = format!("SELECT {columns} FROM tributary.queries WHERE query LIKE '%{pattern}%'");
     answer(client, &sql).await
 }
@@ -44,7 +44,8 @@ async fn a_cache_appears_by_default_and_outlives_a_restart_and_a_migration() {
     let pair = Pair::prepare(3, "").await;
     let mut up = pair.cluster.up_command();
     succeed(
-        up.args(["--follow", &pair.upstream_url("follower")]).env_remove("TRIBUTARY_AUTO_CACHE"),
+        up.args(["--follow", &pair.upstream_url("follower"), "--include=t,rare"])
+            .env_remove("TRIBUTARY_AUTO_CACHE"),
     );
     let client = pair.through(0, "app").await;
     run(&client, &[table("t"), table("rare"), read("rare")].concat()).await;
@@ -96,7 +97,9 @@ async fn a_slow_query_gets_a_cache_although_its_arguments_never_repeat() {
 
 #[tokio::test]
 async fn an_excluded_table_is_neither_published_nor_held() {
-    let pair = Pair::start_with(1, &["--auto-cache", "on", "--exclude", "Public.secret"]).await;
+    let pair =
+        Pair::start_with(1, &["--auto-cache=on", "--include=public.*", "--exclude=Public.secret"])
+            .await;
     let client = pair.through(0, "app").await;
     run(&client, &[table("t"), table("secret")].concat()).await;
     for _ in 0..50 {

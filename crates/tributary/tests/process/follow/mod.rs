@@ -17,6 +17,7 @@ mod footprint;
 mod harmless;
 mod hearsay;
 mod history;
+mod inclusion;
 mod kept;
 mod leaks;
 mod migrations;
@@ -47,6 +48,7 @@ use crate::cluster::{Cluster, connect, succeed};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const TOLERANT: [&str; 2] = ["--max-staleness", "1h"];
+const AUTOMATIC: [&str; 2] = ["--auto-cache=on", "--include=public.*,other.*,mine.*,s.*"];
 const TOLERATE: &str = "SET tributary.max_staleness = '1h'";
 
 /// The database `app` belongs to the role `app`, and the cluster follows it as no superuser.
@@ -68,7 +70,7 @@ impl Pair {
 
     /// With automatic caches, which other tests have off.
     pub async fn start_automatic(nodes: usize) -> Pair {
-        Pair::start_with(nodes, &["--auto-cache", "on"]).await
+        Pair::start_with(nodes, &AUTOMATIC).await
     }
 
     pub async fn start_with(nodes: usize, flags: &[&str]) -> Pair {

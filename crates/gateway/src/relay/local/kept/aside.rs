@@ -86,7 +86,7 @@ impl<C: Client> RelayedSession<'_, C> {
     async fn end_with(&mut self, statements: &[&str]) -> Attempt<SqlResult<Vec<Message>>> {
         statements.iter().for_each(|it| put_own_statement(&mut self.talk.to_send, it.as_bytes()));
         let mut unshown = std::mem::replace(&mut self.reader.unshown, BytesMut::new());
-        let replies = self.collect(b"CDNTdt", &mut unshown).await?;
+        let replies = self.collect(b"CDNTt", &mut unshown).await?;
         self.reader.unshown = unshown;
         Ok(replies)
     }

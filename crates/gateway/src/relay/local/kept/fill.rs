@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use tokio::time::Instant;
-use tributary_follow::{Floor, digest, glimpse};
+use tributary_follow::Floor;
 use tributary_kept::{Findings, Grounds, Kept, Key, Ticket};
 use tributary_upstream::{Message, put_message};
 use tributary_value::wire::Format;
@@ -15,7 +15,7 @@ use tributary_value::wire::Format;
 use super::Keepable;
 use super::aside::{Ending, Replies};
 use crate::codec::Body;
-use crate::relay::conversation::{put_own_definition, put_own_statement};
+use crate::relay::conversation::put_own_definition;
 use crate::relay::lifting::names_a_moment;
 use crate::relay::local::{Attempt, Draft, OrRelay, require};
 use crate::relay::{Client, RelayedSession};
@@ -103,11 +103,6 @@ impl<C: Client> RelayedSession<'_, C> {
             // The fill then has the time of the client's own transaction.
             self.transaction_time(draft).await?;
         }
-        let shares_snapshot = !query.recipe.glimpsed.is_empty();
-        require(
-            keeper.has_glimpsed(query.recipe)
-                && !(shares_snapshot && self.talk.in_upstream_block()),
-        )?;
         let landmark = keeper.landmark.expected(self.freshness()).or_relay()?;
         let replies = self.send_fill(query, draft).await?;
         let filled = replies.and_then(|replies| self.read_fill(query, replies, &landmark));
@@ -139,32 +134,13 @@ impl<C: Client> RelayedSession<'_, C> {
             Some((grounds, _)) => keeper.keep(key.clone(), kept.clone(), ticket, grounds),
             None => keeper.forget_sighting(key.asked),
         }
-        if shares_snapshot {
-            // That is older than its locks, and a table that was rewritten in between would have looked empty.
-            return self
-                .look_up(&key, &query.question.route)
-                .await?
-                .ok()
-                .filter(|it| Arc::ptr_eq(it, &kept))
-                .or_relay();
-        }
         Ok(kept)
     }
 
     async fn send_fill(&mut self, query: &Keepable<'_>, draft: &Draft) -> Attempt<Option<Replies>> {
         let scout = query.needs_scout().then(|| query.scout().or_relay()).transpose()?;
-        let mut opening = self.open_aside(draft);
-        if !query.recipe.glimpsed.is_empty() {
-            put_own_statement(
-                &mut self.talk.to_send,
-                b"SET TRANSACTION ISOLATION LEVEL REPEATABLE READ",
-            );
-            opening += 1;
-        }
+        let opening = self.open_aside(draft);
         self.talk.take_bearings();
-        for table in query.recipe.glimpsed.values() {
-            put_own_statement(&mut self.talk.to_send, glimpse(table).as_bytes());
-        }
         if let Some([definition, binding]) = scout {
             put_own_definition(&mut self.talk.to_send, &definition, Some(&binding));
         }
@@ -188,8 +164,6 @@ impl<C: Client> RelayedSession<'_, C> {
         landmark: &str,
     ) -> Option<Filled> {
         let before = self.check_bearings(&replies.next(), landmark);
-        let glimpsed =
-            query.recipe.glimpsed.keys().map(|oid| (*oid, digest(&replies.next()))).collect();
         let scouted = if query.needs_scout() { replies.next_rows()? } else { Vec::new() };
         let reply = replies.next();
         let mut kept = Kept { description: joined(&reply, b"tT"), ..Kept::default() };
@@ -213,9 +187,10 @@ impl<C: Client> RelayedSession<'_, C> {
             None => {}
         }
         let is_as_studied = after.is_some() && replies.next().is_empty();
-        let grounds = before.filter(|_| is_as_studied).zip(found).map(|(snapshot, found)| {
-            (Grounds { snapshot, signs: found.signs, glimpsed }, found.settings)
-        });
+        let grounds = before
+            .filter(|_| is_as_studied)
+            .zip(found)
+            .map(|(snapshot, found)| (Grounds { snapshot, signs: found.signs }, found.settings));
         kept.floor = Floor { moment: self.freshness().now(), snapshot: after };
         Some(Filled { kept, grounds })
     }

@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
-use tributary_follow::Reading;
+use tributary_follow::{NOTHING_INCLUDED, Reading, admits_any};
 use tributary_host::Bug;
 use tributary_kept::{Keeper, Kept, Key, Recipe, Shape, Ticket, Verdict};
 use tributary_upstream::literal;
@@ -102,7 +102,11 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         draft: &Draft,
     ) -> Attempt<(Lifted<'q>, Arc<Shape>)> {
         let catalog = self.shared().cluster.catalog();
-        let list = &catalog.upstream.as_ref().or_relay()?.watched;
+        let upstream = catalog.upstream.as_ref().or_relay()?;
+        if !admits_any(upstream) {
+            return Err(self.decline(&question.route, NOTHING_INCLUDED));
+        }
+        let list = &upstream.watched;
         for may_pin in [true, false] {
             let Some(lifted) = Lifted::of(&question.definition, may_pin) else { break };
             let vetted =

@@ -192,7 +192,9 @@ async fn a_fill_that_times_out_fails_as_the_query_would() {
 
 #[tokio::test]
 async fn kept_results_stay_within_the_memory_for_caches() {
-    let pair = Pair::start_with(1, &["--auto-cache", "on", "--cache-memory", "16MiB"]).await;
+    let pair =
+        Pair::start_with(1, &["--auto-cache=on", "--include=public.*", "--cache-memory", "16MiB"])
+            .await;
     let client = pair.through(0, "app").await;
     run(&client, BLOG).await;
     let wide = format!("({})", "a".repeat(200_000));
@@ -228,7 +230,12 @@ async fn a_conversation_is_the_same_whether_relayed_filled_or_kept() {
     let (postgres, twin) = (Postgres::start_with("wal_level = logical"), Postgres::start());
     let pair = Pair { cluster: Cluster::stopped(1), postgres };
     let url = pair.postgres.connection_string();
-    succeed(pair.cluster.up_command().args(["--follow", &url, "--auto-cache", "on"]));
+    succeed(pair.cluster.up_command().args([
+        "--follow",
+        &url,
+        "--auto-cache=on",
+        "--include=public.*",
+    ]));
     let converse = |conversation: &str| {
         let [ours, theirs] =
             [pair.cluster.port(0), twin.port()].map(|it| Raw::start(it, "postgres"));

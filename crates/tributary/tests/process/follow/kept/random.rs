@@ -152,7 +152,8 @@ impl Trial {
 async fn kept_results_agree_with_postgresql() {
     let seed = std::env::var("SEED").map_or_else(|_| rand::random(), |it| it.parse().unwrap());
     let mut trial = Trial::start(seed).await;
-    for sql in reads() {
+    // A table with no key is only compared.
+    for sql in reads().filter(|sql| !sql.contains("pairs")) {
         let (reader, pair) = (&trial.readers[0], &trial.pair);
         super::expect_kept(pair, &reader.through, &sql, &answer(&reader.direct, &sql).await).await;
     }
