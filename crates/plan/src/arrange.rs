@@ -4,12 +4,12 @@
 //! the conditions that it can use as a key or filter move inside it. With arguments on both sides
 //! of a join, one side is thus probed from the other.
 
-use tributary_schema::{Matching, SortKey};
+use tributary_schema::{Matching, SortKey, tells_equals_apart};
 use tributary_value::{Comparison, Expr};
 
 use crate::equalities::deciding_keys;
 use crate::logic::*;
-use crate::spelling::{has_spellings, may_see_spelling};
+use crate::spelling::has_spellings;
 use crate::spread::Spread;
 use crate::tally::table_of;
 
@@ -234,9 +234,10 @@ fn push(relation: &mut Relation, condition: &Expr) -> bool {
     };
     // `price::text = '5'` holds for only some of the rows of a group.
     let keeps_groups_whole = |input: &Select| {
-        let mut columns = vars.iter().zip(&input.columns);
-        columns
-            .all(|(var, it)| !may_see_spelling(condition, *var) || !has_spellings(it, &input.block))
+        !tells_equals_apart(condition, &|read| {
+            let mut columns = vars.iter().zip(&input.columns);
+            columns.any(|(var, it)| *var == read && has_spellings(it, &input.block))
+        })
     };
     match form {
         Form::Union(branches) => branches.iter_mut().all(|branch| push_into(branch, vars.len())),

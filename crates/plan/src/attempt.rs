@@ -27,7 +27,23 @@ pub fn attempt(expr: &Expr) -> Option<Attempt> {
     // Each step gives null exactly if it fails or is given one.
     let present = operands.into_iter().filter(|it| it.as_const().is_none_or(Value::is_null));
     let fails = Expr::all([is_null(value.clone())].into_iter().chain(present.map(is_not_null)));
+    // So a null beside a step hides that the step has failed.
+    let mut failures = vec![fails];
+    for step in steps_beside_nulls(expr) {
+        failures.push(attempt(step)?.fails);
+    }
+    let fails = if failures.len() == 1 { failures.remove(0) } else { Expr::Or(failures) };
     fails.is_total().then_some(Attempt { value, fails, only_overflows })
+}
+
+/// The largest parts of `expr` that can fail, and whose result is combined with a value that may be null.
+fn steps_beside_nulls(expr: &Expr) -> Vec<&Expr> {
+    let mut operands = expr.children();
+    operands.retain(|it| it.as_const().is_none_or(Value::is_null));
+    match operands[..] {
+        [only] => steps_beside_nulls(only),
+        _ => operands.into_iter().filter(|it| !it.is_total()).collect(),
+    }
 }
 
 fn rewrite(expr: &Expr, operands: &mut Vec<Expr>, only_overflows: &mut bool) -> Option<Expr> {

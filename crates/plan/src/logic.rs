@@ -209,6 +209,14 @@ impl Item {
             Relation::Derived { form: Form::Values(rows), .. } if self.is_inner() => {
                 rows.len() == 1 && rows[0].iter().all(|it| it.as_const().is_some())
             }
+            // It would take its error with it.
+            Relation::Derived { form: Form::Top(top), .. }
+                if !sorted_by(&top.ranking.order)
+                    .chain(&top.select.block.conditions)
+                    .all(Expr::is_total) =>
+            {
+                false
+            }
             _ => self.matching == Matching::Left && self.is_at_most_one_row(),
         }
     }
@@ -369,7 +377,7 @@ pub fn sorted_by(order: &[SortKey]) -> impl Iterator<Item = &Expr> {
 }
 
 pub fn inputs_of(aggregate: &Aggregate) -> impl Iterator<Item = &Expr> {
-    [&aggregate.argument].into_iter().chain(&aggregate.filter).chain(sorted_by(&aggregate.order))
+    aggregate.inputs()
 }
 
 pub fn ascending(var: Var) -> SortKey {

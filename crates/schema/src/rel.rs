@@ -179,6 +179,14 @@ pub enum AggregateFunction {
     Mode,
 }
 
+impl Aggregate {
+    /// All that it evaluates for a row.
+    pub fn inputs(&self) -> impl Iterator<Item = &Expr> {
+        let keys = self.order.iter().map(|key| &key.expr);
+        [&self.argument].into_iter().chain(&self.filter).chain(keys)
+    }
+}
+
 impl AggregateFunction {
     /// Whether it is written with `WITHIN GROUP`. Its values are then those of its one sort key, and its
     /// argument is the fraction, which is the same for every row.

@@ -101,6 +101,12 @@ impl Matcher {
     }
 
     fn rel(&mut self, cached: &Rel, rel: &Rel) -> Option<Columns> {
+        // A fence changes no row, though it may be the limit that a cache takes as a parameter.
+        match (cached.fenced(), rel.fenced()) {
+            (Some(cached), inner) => return self.rel(cached, inner.unwrap_or(rel)),
+            (_, Some(rel)) if !matches!(cached, Rel::Limit { .. }) => return self.rel(cached, rel),
+            _ => {}
+        }
         self.clause = clause_of(cached);
         if !is_same_operator(cached, rel) {
             return self.depart(cached, rel);

@@ -292,13 +292,18 @@ impl<'a> Field<'a> {
             UUID => Value::Uuid(*body.first_chunk()?),
             PADDED => Value::Padded(text()?.into()),
             BYTES => Value::Bytes(body.into()),
-            ARRAY => Value::Array(decode_elements(body)?.into()),
+            ARRAY => decode_array(body, true)?,
             _ => Value::Int(self.as_int()?),
         })
     }
 }
 
-/// Arrays do not nest, which also bounds the recursion on malformed input.
-fn decode_elements(body: &[u8]) -> Option<Vec<Value>> {
-    fields(body).map(|field| field.ok().filter(|field| field.0[0] != ARRAY)?.try_value()).collect()
+/// No type's arrays nest, but a cache may gather them in one of its own. That bounds the recursion on malformed input.
+fn decode_array(body: &[u8], may_nest: bool) -> Option<Value> {
+    let element = |field: Field| match field.0[0] {
+        ARRAY => may_nest.then(|| decode_array(field.body(), false))?,
+        _ => field.try_value(),
+    };
+    let elements: Option<Vec<_>> = fields(body).map(|field| element(field.ok()?)).collect();
+    Some(Value::Array(elements?.into()))
 }

@@ -9,7 +9,7 @@ pub fn step(role: Role, sql: &str, is_binary: bool) -> Step {
     Step { role, sql: sql.into(), args: Vec::new(), is_binary, node: 0, query: None, now: None }
 }
 
-fn script(steps: Vec<Step>) -> Script {
+pub fn script(steps: Vec<Step>) -> Script {
     Script { seed: 0, nodes: 1, cache_memory: 64 << 20, steps }
 }
 

@@ -7,6 +7,7 @@
 //! Each seed is one script of 40 queries. A script that fails is cut down to the statements that
 //! matter and printed. journal/query-tester.md says what is not generated, and why.
 
+mod alike;
 mod apps;
 mod client;
 mod clocks;
@@ -15,6 +16,8 @@ mod cost;
 mod dice;
 mod expressions;
 mod extremes;
+mod growth;
+mod nested;
 mod orms;
 mod pages;
 mod queries;

@@ -60,13 +60,39 @@ pub fn check_with(
     postgres: u16,
     schema: &str,
 ) -> Result<Passed, Box<Difference>> {
+    on_both(script, setup, (postgres, schema), async |cluster, expected| {
+        cluster.compare(script, expected).await
+    })
+}
+
+/// Every step that differs, and not just the first.
+pub fn differences(script: &Script, postgres: u16) -> Vec<String> {
+    on_both(script, Default::default(), (postgres, "alike"), async |cluster, expected| {
+        let mut found = Vec::new();
+        for (step, mut expected) in script.steps.iter().zip(expected) {
+            let mut got = cluster.run(step).await;
+            if !agrees(step, &mut expected, &mut got) {
+                found.push(format!("{}\n  PostgreSQL: {expected}\n  Tributary: {got}", step.sql));
+            }
+        }
+        found
+    })
+}
+
+/// Has `judge` run a cluster beside PostgreSQL's replies.
+fn on_both<T>(
+    script: &Script,
+    setup: (Option<Bug>, Thresholds),
+    (postgres, schema): (u16, &str),
+    judge: impl AsyncFnOnce(&mut Cluster, Vec<Reply>) -> T,
+) -> T {
     let real_time = Builder::new_current_thread().enable_io().build().unwrap();
     let expected = real_time.block_on(ask_postgres(script, postgres, schema)).unwrap();
     let simulated = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
     simulated.block_on(async {
         let mut cluster = Cluster::start_with(script, setup).await;
-        let outcome = cluster.compare(script, expected).await;
-        cluster.network.shut_down();
+        let outcome = judge(&mut cluster, expected).await;
+        cluster.shut_down();
         outcome
     })
 }
@@ -78,7 +104,7 @@ async fn ask_postgres(script: &Script, port: u16, schema: &str) -> io::Result<Ve
     let mut replies = Vec::new();
     for step in &script.steps {
         replies.push(match (step.role, step.now) {
-            (Role::Manage | Role::Explain, _) => Reply::default(),
+            (Role::Manage | Role::Explain | Role::Refused, _) => Reply::default(),
             (_, Some([_, now])) => {
                 client
                     .run(&Step { sql: crate::clocks::as_of(&step.sql, now), ..step.clone() })
@@ -129,6 +155,10 @@ impl Cluster {
             clients.push(Client::start(near, "tributary").await.unwrap());
         }
         Cluster { network, hosts, clients, writer: 0, informed: BTreeSet::new() }
+    }
+
+    pub fn shut_down(self) {
+        self.network.shut_down();
     }
 
     async fn compare(
@@ -257,6 +287,8 @@ impl Cluster {
 fn agrees(step: &Step, expected: &mut Reply, got: &mut Reply) -> bool {
     match step.role {
         Role::Manage => got.error.is_none(),
+        Role::Fail => got.error.is_some() && got.state() == expected.state(),
+        Role::Refused => got.state() == Some("0A000"),
         Role::Explain => got.text(0, 0).starts_with("Served by cache"),
         Role::Change => {
             got.state() == expected.state() && (got.error.is_some() || got.tags == expected.tags)

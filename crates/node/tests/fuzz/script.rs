@@ -21,6 +21,10 @@ pub enum Role {
     Change,
     /// Only Tributary runs it, and it must succeed.
     Manage,
+    /// Both run it, and it must fail with one code.
+    Fail,
+    /// Only Tributary runs it, and it must get `0A000`.
+    Refused,
     /// An `EXPLAIN`, which must say that a cache serves the query.
     Explain,
     Read {

@@ -11,6 +11,7 @@ use tributary_value::{Comparison, Expr, SqlResult};
 
 use super::keys::decides;
 use super::lift::{Lifted, Lifter, require};
+use super::padding::ignores_padding;
 use crate::logic::{inputs_of, map_aggregate, map_order, position_in, when};
 use crate::stages::{count_all, int, merged, partials};
 
@@ -30,11 +31,6 @@ fn counts_distinct(aggregate: &Aggregate) -> bool {
     aggregate.distinct && aggregate.function == AggregateFunction::Count
 }
 
-fn ignores_repeats(aggregate: &Aggregate) -> bool {
-    use AggregateFunction::{BoolAnd, BoolOr, Max, Min};
-    aggregate.distinct || matches!(aggregate.function, Min | Max | BoolAnd | BoolOr)
-}
-
 fn conditions_of(aggregate: &Aggregate) -> Vec<Expr> {
     aggregate.filter.clone().map_or(Vec::new(), Expr::into_conjuncts)
 }
@@ -47,8 +43,13 @@ impl Lifter<'_> {
         aggregates: &[Aggregate],
     ) -> SqlResult<Lifted> {
         let mut keys: Vec<_> = groups.iter().map(|group| input.place(group)).collect();
-        let place = |it| self.with_case_as_filter(map_aggregate(it, |expr| input.place(expr)));
-        let aggregates: Vec<_> = aggregates.iter().map(place).collect();
+        let placed = aggregates.iter().map(|it| map_aggregate(it, |expr| input.place(expr)));
+        let ignores_all = |it| input.spare_padding.iter().all(|on| ignores_padding(&it, on));
+        require(
+            placed.clone().all(ignores_all),
+            "an aggregate takes in the rows that a LEFT JOIN pads on its account",
+        )?;
+        let aggregates: Vec<_> = placed.map(|it| self.with_case_as_filter(it)).collect();
         self.check_aggregate(&input, &keys, &aggregates)?;
 
         let mut of_rows = std::mem::take(&mut input.finish.filter);
@@ -92,12 +93,6 @@ impl Lifter<'_> {
         require(
             !tests.any(|it| it.contains(&is_nested)),
             "an aggregate compares it with something other than a row's time",
-        )?;
-        let matches = Expr::all(input.spare_padding.iter().cloned()).into_conjuncts();
-        let skips_padding = |it| matches.iter().all(|term| conditions_of(it).contains(term));
-        require(
-            all.iter().all(|it| ignores_repeats(it) || skips_padding(it)),
-            "an aggregate counts the rows that a LEFT JOIN pads on its account",
         )
     }
 

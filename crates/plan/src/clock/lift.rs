@@ -14,6 +14,7 @@ use tributary_value::{Comparison, Expr, SqlResult, Type};
 
 use super::inexact;
 use super::keys::identifies;
+use super::padding::{keeps_true_rows, rejects_padding};
 use crate::logic::{Vars, binding, map_order, position_in, when};
 use crate::stages::{count_all, int};
 
@@ -166,6 +167,8 @@ impl<'a> Lifter<'a> {
             shown = std::mem::take(&mut lifted.finish.outputs);
         }
         lifted.expressions().for_each(|expr| self.carry(expr, &mut hidden));
+        // A held row gets the tail that its reader expects only if there is a column to put in it.
+        hidden.extend(hidden.is_empty().then_some(Expr::NULL));
         lifted.finish.edges = self.edges(&mut lifted);
         let columns = [shown, hidden].concat();
         Ok((Rel::Project { input: Box::new(lifted.held), columns }, lifted.finish))
@@ -197,6 +200,12 @@ impl<'a> Lifter<'a> {
             Rel::Filter { input, condition } => {
                 let mut input = self.lift(input)?.unlimited()?;
                 let (condition, moving) = self.conditions(input.place(condition));
+                let padding = &mut input.spare_padding;
+                padding.retain(|matches| !moving.iter().any(|it| rejects_padding(it, matches)));
+                require(
+                    padding.iter().all(|on| moving.iter().all(|it| keeps_true_rows(it, on))),
+                    "a condition tests the rows that a LEFT JOIN pads on its account",
+                )?;
                 input.finish.filter.extend(moving);
                 Ok(input.with_held(|input| Rel::Filter { input, condition }))
             }

@@ -6,6 +6,7 @@
 mod groups;
 mod keys;
 mod lift;
+mod padding;
 
 use tributary_schema::{
     Bound, BoundOrigin, Catalog, Clock, Finish, Plan, Query, Rel, Sliding, as_now,
@@ -43,6 +44,7 @@ struct Spanned {
 impl Translated {
     pub fn of(catalog: &Catalog, query: &Query) -> SqlResult<Self> {
         let (mut rel, mut readings, params) = (query.rel.clone(), Vec::new(), query.params.len());
+        rel.drop_fences();
         rel.each_expression_mut(0, &mut |expr, _| take_readings(expr, params, &mut readings));
         let arguments = params + readings.len();
         let exact = translate(catalog, &rel, arguments)?;

@@ -38,6 +38,8 @@ pub(super) enum State {
     Count(i64),
     Sum(Box<Sum>),
     Extreme(Value),
+    /// How many values are false, and how many true.
+    Truths([usize; 2]),
     Spread(Box<Moments>),
     /// Of an ordered set: its fraction, and its values in any order.
     Set(Value, Vec<Value>),
@@ -102,6 +104,9 @@ impl State {
             (State::Sum(sum), AggregateFunction::Avg) => sum.avg(),
             (State::Sum(sum), _) => sum.sum(aggregate.argument_type),
             (State::Extreme(value), _) => Ok(value),
+            (State::Truths([0, 0]), _) => Ok(Value::Null),
+            (State::Truths([falses, _]), AggregateFunction::BoolAnd) => Ok((falses == 0).into()),
+            (State::Truths([_, trues]), _) => Ok((trues > 0).into()),
             (State::Spread(moments), &AggregateFunction::Spread { of_sample, is_root }) => {
                 moments.spread(of_sample, is_root)
             }
@@ -135,6 +140,7 @@ impl State {
         match self {
             _ if value.is_null() => return aggregate.function != AggregateFunction::Array,
             State::Count(count) => *count -= 1,
+            State::Truths(counts) => counts[usize::from(*value == Value::Bool(true))] -= 1,
             // The extreme is then another row's.
             State::Extreme(best) => return value.sql_cmp(best).is_ne(),
             _ if aggregate.argument_type.is_float() => return false,
@@ -156,8 +162,8 @@ impl State {
         match (&mut *self, function) {
             (State::Count(count), _) => *count += 1,
             (State::Sum(sum), _) => sum.add(&value, 1),
-            (State::Extreme(best), F::Min | F::BoolAnd) if value.sql_cmp(best).is_gt() => {}
-            (State::Extreme(best), F::Max | F::BoolOr) if value.sql_cmp(best).is_lt() => {}
+            (State::Extreme(best), F::Min) if value.sql_cmp(best).is_gt() => {}
+            (State::Extreme(best), F::Max) if value.sql_cmp(best).is_lt() => {}
             (State::Array(values), _) => values.push(value),
             (State::Text(text), F::String { separator }) => {
                 text.extend([separator, value.as_str().unwrap_or_default()]);
@@ -174,7 +180,12 @@ impl State {
                 return Ok(size_of::<Moments>() + self.add(function, value)?);
             }
             (_, F::PercentileCont | F::PercentileDisc | F::Mode) => unreachable!("it has a set"),
-            (_, F::Min | F::Max | F::BoolAnd | F::BoolOr) => *self = State::Extreme(value),
+            (State::Truths(counts), _) => counts[usize::from(value == Value::Bool(true))] += 1,
+            (_, F::BoolAnd | F::BoolOr) => {
+                *self = State::Truths([0, 0]);
+                return self.add(function, value);
+            }
+            (_, F::Min | F::Max) => *self = State::Extreme(value),
             (_, F::Array) => *self = State::Array(vec![value]),
             (_, F::String { .. }) => *self = State::Text(value.as_str().unwrap_or_default().into()),
         }

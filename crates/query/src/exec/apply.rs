@@ -8,19 +8,16 @@
 //! column is [`Value::Failed`], and the error is raised by whichever expression reads that.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::{BoxFuture, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::OnceCell;
 use tributary_schema::SubqueryKind;
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Value, meter};
 
-use super::{BATCH_ROWS, Cursor, Operator, batches};
+use super::{Cursor, Operator, batches};
 use crate::budget::{Charge, STATEMENT_BYTES};
-use crate::plan::{Apply, Combine, Plan, Shared};
+use crate::plan::{Apply, Combine, Plan};
 use crate::scalar::{pick, row_size};
 use crate::tables::Batches;
 
@@ -28,19 +25,6 @@ use crate::tables::Batches;
 const CONCURRENT_RUNS: [usize; 2] = [16, 4];
 /// Past this, remembered answers are forgotten.
 const ANSWER_BYTES: usize = STATEMENT_BYTES / 16;
-/// Past this, a shared input is computed again each time instead.
-const KEPT_BYTES: usize = STATEMENT_BYTES / 2;
-
-pub(super) type KeptBytes<'a> = Mutex<Charge<'a>>;
-type Hashed = FxHashMap<Vec<u8>, Vec<Row>>;
-
-/// The state of one [`Shared`] node.
-#[derive(Default)]
-pub(super) struct Slot {
-    asked: AtomicBool,
-    /// `None` if the rows were too many to keep.
-    rows: OnceCell<Option<Hashed>>,
-}
 
 struct Applying<'a, 'e> {
     operator: Operator<'a, 'e>,
@@ -157,48 +141,6 @@ impl<'a> Operator<'a, '_> {
             SqlResult::Ok(self.run(input, &probe))
         };
         stream::once(rows).try_flatten().boxed()
-    }
-
-    pub(super) fn shared(self, shared: &'a Shared) -> Batches<'a> {
-        let slot = &self.execution.slots[shared.slot];
-        if !shared.is_steady && !slot.asked.swap(true, Ordering::Relaxed) {
-            return self.run(&shared.input, &[]);
-        }
-        let rows = async move {
-            let Some(hashed) = slot.rows.get_or_try_init(|| self.keep(shared)).await? else {
-                return Ok(self.run(&shared.input, &[]));
-            };
-            let mut key = Vec::new();
-            self.encode(&shared.values, &[], &mut key)?;
-            let chunks = hashed.get(&key).map_or(&[][..], Vec::as_slice).chunks(BATCH_ROWS);
-            let paced = move |rows: &'a [Row]| async move {
-                self.statement().pace(rows.len()).await.map(|()| rows.to_vec())
-            };
-            SqlResult::Ok(stream::iter(chunks).then(paced).boxed())
-        };
-        stream::once(rows).try_flatten().boxed()
-    }
-
-    async fn keep(self, shared: &'a Shared) -> SqlResult<Option<Hashed>> {
-        let (mut input, mut charge) =
-            (self.run(&shared.input, &[]), self.statement().budget.charge());
-        let (mut hashed, mut key) = (Hashed::default(), Vec::new());
-        while let Some(rows) = input.try_next().await? {
-            let fits = charge.add_rows(&rows).is_ok();
-            if !fits || charge.bytes() + self.execution.kept.lock().bytes() > KEPT_BYTES {
-                return Ok(None);
-            }
-            for row in rows {
-                if self.encode(&shared.keys, &row, &mut key)? {
-                    charge.add(key.len())?;
-                    hashed.entry(key.clone()).or_default().push(row);
-                }
-            }
-        }
-        let bytes = charge.bytes();
-        charge.clear();
-        self.execution.kept.lock().add(bytes)?;
-        Ok(Some(hashed))
     }
 }
 

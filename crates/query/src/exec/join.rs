@@ -102,7 +102,7 @@ impl<'a> Joining<'a, '_> {
             if !values.iter().any(Value::is_null) {
                 charge.add(2 * row_size(&values))?;
                 by_key.entry(key::encode(&values)).or_default().push(at);
-                probe.extend(join.other.is_probed().then_some(values));
+                probe.extend(join.other.wants_keys().then_some(values));
             }
             operator.statement().pace(0).await?;
         }

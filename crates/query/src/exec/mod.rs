@@ -16,6 +16,7 @@ mod percentile;
 mod read;
 mod recheck;
 mod recursion;
+mod shared;
 mod shortlist;
 mod sort;
 mod target;
@@ -137,7 +138,7 @@ impl<'a> Statement<'a> {
         resolved?;
         let Planned { plan, recheck, slots, lacking } =
             Planned::new(&rel, is_target, self.catalog, &|id| tables.has_index(id))?;
-        let slots = (0..slots).map(|_| apply::Slot::default()).collect();
+        let slots = (0..slots).map(|_| shared::Slot::default()).collect();
         let (kept, drawn) = (self.budget.charge().into(), once::Drawn::default());
         Ok(Execution {
             statement: self,
@@ -254,9 +255,9 @@ struct Execution<'a> {
     plan: Plan,
     recheck: Recheck,
     tables: &'a dyn Tables,
-    slots: Vec<apply::Slot>,
+    slots: Vec<shared::Slot>,
     /// For what the slots hold.
-    kept: apply::KeptBytes<'a>,
+    kept: shared::KeptBytes<'a>,
     drawn: once::Drawn<'a>,
     effects: Effects,
     /// See [`Planned::lacking`].
@@ -331,6 +332,11 @@ impl<'a, 'e> Operator<'a, 'e> {
                 let passing = move |row: Row| Ok(self.holds(condition, &row)?.then_some(row));
                 self.each(self.run(input, probe), passing)
             }
+            PlanNode::Guard { input, condition } => match self.holds(condition, &[]) {
+                Ok(true) => self.run(input, probe),
+                Ok(false) => stream::empty().boxed(),
+                Err(error) => failure(error),
+            },
             PlanNode::Project { input, columns } => {
                 let input = self.drawing_ahead(self.run(input, probe), columns);
                 self.each(input, move |row| self.eval_all(columns, &row).map(Some))
@@ -356,13 +362,15 @@ impl<'a, 'e> Operator<'a, 'e> {
             PlanNode::Limit { input, limit, offset } => {
                 self.limit(self.run(input, probe), limit, offset).unwrap_or_else(failure)
             }
-            PlanNode::Window { input, over } => self.window(self.run(input, probe), over),
+            PlanNode::Window { input, over, is_eager } => {
+                self.window(self.run(input, probe), over, *is_eager)
+            }
             PlanNode::Recursion(recursion) => self.recursion(recursion),
             PlanNode::Working { levels_out } => self.working(*levels_out),
             PlanNode::Shared(shared) if self.rechecks(&shared.input) => {
                 self.run(&shared.input, &[])
             }
-            PlanNode::Shared(shared) => self.shared(shared),
+            PlanNode::Shared(shared) => self.shared(shared, probe),
             PlanNode::Once(once) => self.once(once),
             PlanNode::Lock(lock) => self.lock(lock, probe),
             PlanNode::Source(source) => self.source(source, probe),

@@ -5,6 +5,7 @@
 //!
 //! Invariant: all work is counted on the [`meter`], since such a frame can take quadratic time.
 
+use std::cell::Cell;
 use std::cmp::Ordering;
 use std::ops::Range;
 
@@ -41,6 +42,8 @@ struct Partition<'a> {
     groups: Vec<usize>,
     /// Where each group starts, and then where the last one ends.
     starts: Vec<usize>,
+    /// How far the start and the end of a range have come, for the call that is being computed.
+    reached: [Cell<usize>; 2],
 }
 
 /// The rows of a frame before those that are excluded, among them, and after them.
@@ -61,7 +64,7 @@ impl<'a> Partition<'a> {
             groups.push(starts.len() - 1);
         }
         starts.push(rows.len());
-        Ok(Self { over, rows, eval, keys, groups, starts })
+        Ok(Self { over, rows, eval, keys, groups, starts, reached: Default::default() })
     }
 
     fn peers(&self, at: usize) -> Range<usize> {
@@ -69,8 +72,10 @@ impl<'a> Partition<'a> {
     }
 
     fn column(&self, call: &WindowCall) -> SqlResult<Vec<Value>> {
+        self.reached.iter().for_each(|edge| edge.set(0));
         let mut running = match &call.function {
-            WindowFunction::Aggregate(aggregate) => Some(Running::new(aggregate, self)?),
+            WindowFunction::Aggregate(aggregate) => Some(Running::new(aggregate, self)),
+            WindowFunction::Ntile => return self.tiles(&call.arguments[0]),
             _ => None,
         };
         let value = |at| {
@@ -81,6 +86,22 @@ impl<'a> Partition<'a> {
             meter::make(size_of::<Value>() + value.weight()).map(|()| value)
         };
         (0..self.rows.len()).map(value).collect()
+    }
+
+    /// As in PostgreSQL, they start at the first row for which their `count` is not null.
+    fn tiles(&self, count: &Expr) -> SqlResult<Vec<Value>> {
+        let (mut column, state) = (Vec::new(), SqlState::INVALID_ARGUMENT_FOR_NTILE);
+        let length = self.rows.len();
+        meter::make(length * size_of::<Value>())?;
+        for row in self.rows {
+            if let Some(tiles) = positive((self.eval)(count, row)?, "ntile", state)? {
+                let number = |at| Value::Int(tile(at, length, tiles) as i64 + 1);
+                column.extend((0..length - column.len()).map(number));
+                break;
+            }
+            column.push(Value::Null);
+        }
+        Ok(column)
     }
 
     fn value(&self, call: &WindowCall, at: usize) -> SqlResult<Value> {
@@ -97,11 +118,6 @@ impl<'a> Partition<'a> {
             F::DenseRank => return ordinal(self.groups[at]),
             F::PercentRank => return share(self.peers(at).start, length - 1),
             F::CumeDist => return share(self.peers(at).end, length),
-            F::Ntile => {
-                let tiles =
-                    positive(argument(0, 0)?, "ntile", SqlState::INVALID_ARGUMENT_FOR_NTILE)?;
-                return tiles.map_or(Ok(Value::Null), |tiles| ordinal(tile(at, length, tiles)));
-            }
             F::Lag | F::Lead => {
                 let Some(offset) = argument(1, at)?.as_int() else { return Ok(Value::Null) };
                 let offset = if call.function == F::Lag { -offset } else { offset };
@@ -115,7 +131,7 @@ impl<'a> Partition<'a> {
                 let (nth, mut rows) = (positive(argument(1, at)?, "nth_value", state)?, framed()?);
                 nth.and_then(|nth| rows.nth(nth - 1))
             }
-            F::Aggregate(_) => unreachable!("an aggregate runs along its column"),
+            F::Aggregate(_) | F::Ntile => unreachable!("it runs along its column"),
         };
         row.map_or(Ok(Value::Null), |row| argument(0, row))
     }
@@ -139,10 +155,20 @@ impl<'a> Partition<'a> {
             FrameEdge::Unbounded => return Ok(if is_end { self.rows.len() } else { 0 }),
             FrameEdge::Current => 0,
             FrameEdge::Offset { amount, is_preceding, moved_key } => {
-                let amount = checked_offset((self.eval)(amount, &self.rows[at])?, unit, is_end)?;
-                let distance = if *is_preceding { -amount } else { amount };
+                let amount = (self.eval)(amount, &self.rows[at])?;
+                let distance = checked_offset(&amount, unit, is_end)?;
+                let distance = if *is_preceding { -distance } else { distance };
                 if unit == FrameUnit::Range && !self.keys[at].is_null() {
-                    return self.edge_of_range(at, distance, moved_key.as_ref(), is_end);
+                    let descends = self.over.order[0].direction.descending;
+                    let moved = match (&self.keys[at], amount, moved_key) {
+                        (Value::Float(key), Value::Float(by), _) => {
+                            let by = if *is_preceding == descends { by.0 } else { -by.0 };
+                            Value::float(moved_float(key.0, by, is_end != descends))
+                        }
+                        (_, _, Some(moved)) => (self.eval)(moved, &self.rows[at])?,
+                        (integer, _, None) => integer.clone(),
+                    };
+                    return Ok(self.edge_of_range(at, distance, &moved, is_end));
                 }
                 // Only nulls are within any distance of a null.
                 if unit == FrameUnit::Range { 0 } else { distance }
@@ -158,37 +184,38 @@ impl<'a> Partition<'a> {
     }
 
     /// Such a window has exactly one sort key.
-    fn edge_of_range(
-        &self,
-        at: usize,
-        distance: i128,
-        moved_key: Option<&Expr>,
-        is_end: bool,
-    ) -> SqlResult<usize> {
+    fn edge_of_range(&self, at: usize, distance: i128, moved: &Value, is_end: bool) -> usize {
         let (own, direction) = (&self.keys[at], self.over.order[0].direction);
-        let moved = moved_key.map(|key| (self.eval)(key, &self.rows[at])).transpose()?;
-        // Every number is within an infinite distance of infinity.
-        let moved = match (moved, own) {
-            (Some(Value::Float(it)), Value::Float(own)) if it.0.is_nan() => Value::float(-own.0),
-            (moved, _) => moved.unwrap_or_else(|| own.clone()),
-        };
         let compare = |key: &Value| match (key, own) {
             (Value::Int(key), Value::Int(own)) => {
                 let ahead = i128::from(*key) - i128::from(*own);
                 (if direction.descending { -ahead } else { ahead }).cmp(&distance)
             }
-            _ => direction.compare(key, &moved),
+            _ => direction.compare(key, moved),
         };
         let is_before = if is_end { Ordering::is_le } else { Ordering::is_lt };
-        Ok(self.keys.partition_point(|key| is_before(compare(key))))
+        // A month before a later time can be an earlier one. PostgreSQL's edges do not move back for that.
+        let reached = &self.reached[usize::from(is_end)];
+        reached.set(reached.get().max(self.keys.partition_point(|key| is_before(compare(key)))));
+        reached.get()
+    }
+}
+
+/// It may overflow. An infinite distance back from infinity takes in every number, as the greatest or the least.
+fn moved_float(key: f64, by: f64, is_greatest: bool) -> f64 {
+    match key + by {
+        moved if !moved.is_nan() || key.is_nan() => moved,
+        _ if is_greatest => f64::INFINITY,
+        _ => f64::NEG_INFINITY,
     }
 }
 
 /// An aggregate of the rows that it holds, which follow the frame.
 struct Running<'a> {
     aggregate: &'a Aggregate,
-    /// Each row's argument, unless the filter rejects it.
-    inputs: Vec<Option<Value>>,
+    partition: &'a Partition<'a>,
+    /// For each row that has been in a frame: its argument, unless the filter rejects it.
+    inputs: Vec<Option<Option<Value>>>,
     held: Range<usize>,
     state: State,
     /// Peers often have one frame.
@@ -196,13 +223,9 @@ struct Running<'a> {
 }
 
 impl<'a> Running<'a> {
-    fn new(aggregate: &'a Aggregate, Partition { rows, eval, .. }: &Partition) -> SqlResult<Self> {
-        let input = |row: &Row| match &aggregate.filter {
-            Some(filter) if eval(filter, row)? != Value::Bool(true) => Ok(None),
-            _ => eval(&aggregate.argument, row).map(Some),
-        };
-        let inputs = rows.iter().map(input).collect::<SqlResult<_>>()?;
-        Ok(Self { aggregate, inputs, held: 0..0, state: State::Empty, last: None })
+    fn new(aggregate: &'a Aggregate, partition: &'a Partition) -> Self {
+        let inputs = vec![None; partition.rows.len()];
+        Self { aggregate, partition, inputs, held: 0..0, state: State::Empty, last: None }
     }
 
     fn over(&mut self, frame: Framed) -> SqlResult<Value> {
@@ -213,7 +236,9 @@ impl<'a> Running<'a> {
         let mut state = std::mem::take(&mut self.state);
         let moves_on = self.held.contains(&first.start) && self.held.end <= first.end;
         let leaving = self.inputs.get(self.held.start..first.start).unwrap_or_default();
-        if !(moves_on && leaving.iter().flatten().all(|it| state.remove(self.aggregate, it))) {
+        if !(moves_on
+            && leaving.iter().flatten().flatten().all(|it| state.remove(self.aggregate, it)))
+        {
             (state, self.held.end) = (State::Empty, first.start);
         }
         self.add(&mut state, self.held.end..first.end)?;
@@ -225,11 +250,19 @@ impl<'a> Running<'a> {
         Ok(value)
     }
 
-    fn add(&self, state: &mut State, rows: Range<usize>) -> SqlResult<()> {
-        self.inputs[rows].iter().try_for_each(|input| {
-            let add = |value: &Value| state.add(&self.aggregate.function, value.clone());
-            meter::make(5 + input.as_ref().map_or(Ok(0), add)?)
-        })
+    fn add(&mut self, state: &mut State, places: Range<usize>) -> SqlResult<()> {
+        let Self { aggregate, partition: Partition { rows, eval, .. }, .. } = *self;
+        for (input, row) in self.inputs[places.clone()].iter_mut().zip(&rows[places]) {
+            if input.is_none() {
+                *input = Some(match &aggregate.filter {
+                    Some(filter) if eval(filter, row)? != Value::Bool(true) => None,
+                    _ => Some(eval(&aggregate.argument, row)?),
+                });
+            }
+            let add = |value: Value| state.add(&aggregate.function, value);
+            meter::make(5 + input.clone().flatten().map_or(Ok(0), add)?)?;
+        }
+        Ok(())
     }
 }
 
@@ -249,9 +282,9 @@ fn positive(value: Value, function: &str, state: SqlState) -> SqlResult<Option<u
 }
 
 /// The offset if it is an integer, and otherwise zero.
-fn checked_offset(amount: Value, unit: FrameUnit, is_end: bool) -> SqlResult<i128> {
+fn checked_offset(amount: &Value, unit: FrameUnit, is_end: bool) -> SqlResult<i128> {
     let which = if is_end { "ending" } else { "starting" };
-    let is_negative = match &amount {
+    let is_negative = match amount {
         Value::Int(it) => *it < 0,
         Value::Float(it) => it.0 < 0.0 || it.0.is_nan(),
         Value::Numeric(it) => it.is_negative(),

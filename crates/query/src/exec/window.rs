@@ -5,8 +5,9 @@
 use futures::stream::Fuse;
 use futures::{StreamExt, TryStreamExt};
 use tributary_schema::Over;
-use tributary_value::{Row, SqlResult};
+use tributary_value::{Row, SqlError, SqlResult};
 
+use super::apply::is_about_values;
 use super::partition::extend_partition;
 use super::{Cursor, Operator, batches};
 use crate::budget::Charge;
@@ -24,9 +25,10 @@ struct Partitioning<'a, 'e> {
 }
 
 impl<'a> Operator<'a, '_> {
-    pub(super) fn window(self, input: Batches<'a>, over: &'a Over) -> Batches<'a> {
+    pub(super) fn window(self, input: Batches<'a>, over: &'a Over, is_eager: bool) -> Batches<'a> {
         let ((key, rows), charge) = (Default::default(), self.statement().budget.charge());
-        batches(Partitioning { operator: self, over, input: input.fuse(), key, rows, charge })
+        let all = Partitioning { operator: self, over, input: input.fuse(), key, rows, charge };
+        if is_eager { batches(Eager { all, given: 0, failure: None }) } else { batches(all) }
     }
 }
 
@@ -57,5 +59,35 @@ impl Cursor for Partitioning<'_, '_> {
         }
         self.operator.statement().pace(out.len()).await?;
         Ok(Some(out))
+    }
+}
+
+/// Works out its one partition again whenever that has doubled, and gives the rows that are new.
+struct Eager<'a, 'e> {
+    all: Partitioning<'a, 'e>,
+    given: usize,
+    /// Of a row that was read ahead. A `LIMIT` may never ask for that.
+    failure: Option<SqlError>,
+}
+
+impl Cursor for Eager<'_, '_> {
+    async fn next(&mut self) -> SqlResult<Option<Vec<Row>>> {
+        self.failure.take().map_or(Ok(()), Err)?;
+        let Partitioning { operator, over, input, rows, charge, .. } = &mut self.all;
+        if input.is_done() {
+            return Ok(None);
+        }
+        while rows.len() <= 2 * self.given && self.failure.is_none() {
+            match input.try_next().await {
+                Ok(Some(batch)) => charge.add_rows(&batch).map(|()| rows.extend(batch))?,
+                Ok(None) => break,
+                Err(error) if is_about_values(error.state) => self.failure = Some(error),
+                Err(error) => return Err(error),
+            }
+        }
+        let mut extended = rows.clone();
+        extend_partition(over, &mut extended, &|expr, row| operator.eval(expr, row))?;
+        operator.statement().pace(rows.len()).await?;
+        Ok(Some(extended.split_off(std::mem::replace(&mut self.given, rows.len()))))
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! Invariant: bounds take in every row that passes. They may take in others, since the filter is still applied.
 
+use std::cell::Cell;
+
 use tributary_schema::{Blob, Table};
 use tributary_value::{Comparison, Direction, Expr, Function, PatternOp, Type, Value, key};
 
@@ -12,6 +14,8 @@ use crate::scalar::{conjuncts, is_correlated};
 const BOUND_BYTES: usize = 1 << 10;
 /// No value's encoding starts with it, so it sorts after every place that has the bytes before it.
 const PAST: u8 = 0xff;
+/// Each inclusive bound of a column is narrowed by all those of the next. Only so many are, since they multiply.
+const MOST_NARROWED: usize = 128;
 
 /// The stretch of an order that a filter leaves.
 pub(crate) struct Bounds {
@@ -30,7 +34,8 @@ enum Edge {
 
 impl Bounds {
     pub fn new(table: &Table, order: &[(usize, Direction)], filters: &[Expr]) -> Self {
-        let edge = |is_start| Side { table, order, is_start }.edge(filters, &[]);
+        let edge =
+            |is_start| Side { table, order, is_start, narrowed: Cell::new(0) }.edge(filters, &[]);
         Self { start: edge(true), end: edge(false) }
     }
 
@@ -122,6 +127,7 @@ struct Side<'a> {
     table: &'a Table,
     order: &'a [(usize, Direction)],
     is_start: bool,
+    narrowed: Cell<usize>,
 }
 
 impl Side<'_> {
@@ -145,7 +151,11 @@ impl Side<'_> {
                         edges.push(Edge::At(with(value), false))
                     }
                     (Comparison::Ge, true) | (Comparison::Le, false) | (Comparison::Eq, _) => {
-                        edges.push(self.edge(terms, &with(value)))
+                        self.narrowed.update(|count| count + 1);
+                        edges.push(match self.narrowed.get() <= MOST_NARROWED {
+                            true => self.edge(terms, &with(value)),
+                            false => Edge::At(with(value), true),
+                        })
                     }
                     _ => {}
                 }

@@ -10,8 +10,8 @@
 use std::collections::BTreeSet;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tributary_schema::{Aggregate, AggregateFunction, Catalog, Rel};
-use tributary_value::{Expr, Function, TimeOp, Value};
+use tributary_schema::{Aggregate, AggregateFunction, Catalog, Rel, Spellings};
+use tributary_value::{Expr, Value};
 
 use super::Demand;
 use crate::scalar::outer_references;
@@ -102,6 +102,7 @@ fn find_choices<'a>(
 
 fn chooses_rows(rel: &Rel) -> bool {
     match rel {
+        _ if rel.fenced().is_some() => false,
         Rel::Limit { limit: None, offset: None | Some(Expr::Const(Value::Int(0))), .. } => false,
         _ => matches!(rel, Rel::Limit { .. } | Rel::DistinctOn { .. } | Rel::Window { .. }),
     }
@@ -115,58 +116,25 @@ pub(super) fn chooses_values(rel: &Rel, catalog: &Catalog) -> bool {
         Rel::DistinctOn { input, on } => (input, on, &[][..]),
         _ => return false,
     };
+    let columns = std::cell::LazyCell::new(|| input.spellings(catalog));
+    let has_spellings = |expr: &Expr| {
+        !matches!(expr, Expr::Const(_) | Expr::Param(_))
+            && Spellings::of(expr, &|at| columns[at]) == Spellings::Many
+    };
     let depends =
         |Aggregate { function, argument, argument_type: ty, distinct, order, .. }: &Aggregate| {
-            let is_spelled = || ty.has_spellings(-1) && !has_one_spelling(argument, input, catalog);
+            let is_spelled = || ty.has_spellings(-1) && has_spellings(argument);
             match function {
                 F::Count | F::BoolAnd | F::BoolOr => false,
                 F::Min | F::Max => is_spelled(),
-                F::PercentileCont | F::PercentileDisc | F::Mode => {
-                    !has_one_spelling(&order[0].expr, input, catalog)
-                }
+                F::PercentileCont | F::PercentileDisc | F::Mode => has_spellings(&order[0].expr),
                 F::Sum | F::Avg | F::Spread { .. } => ty.is_float() || *distinct && is_spelled(),
                 _ if *distinct => is_spelled(),
                 // Rows that tie in its order must have the same argument.
                 _ => is_spelled() || order.iter().all(|key| key.expr != *argument),
             }
         };
-    keys.iter().any(|key| !has_one_spelling(key, input, catalog)) || aggregates.iter().any(depends)
-}
-
-/// `true` promises that if `expr` is equal for two of `input`'s rows, it is the same.
-fn has_one_spelling(expr: &Expr, input: &Rel, catalog: &Catalog) -> bool {
-    match expr {
-        Expr::Column(at) => is_plain(input, *at, catalog),
-        Expr::Cast { to, modifier, .. } => !to.has_spellings(*modifier),
-        Expr::Call(Function::Text(_) | Function::Time(TimeOp::Truncate), _) => true,
-        Expr::Call(Function::Math(_, ty), _) => !ty.has_spellings(-1),
-        _ => matches!(expr, Expr::Const(_) | Expr::Param(_) | Expr::Compare(..) | Expr::IsNull(_)),
-    }
-}
-
-pub(super) fn is_plain(rel: &Rel, at: usize, catalog: &Catalog) -> bool {
-    match rel {
-        Rel::Table { table, .. } => {
-            let column = catalog.tables.get(table).and_then(|table| table.columns.get(at));
-            column.is_some_and(|it| !it.ty.has_spellings(it.modifier))
-        }
-        Rel::System { .. } => true,
-        Rel::Project { input, columns } | Rel::Aggregate { input, groups: columns, .. } => {
-            columns.get(at).is_some_and(|it| has_one_spelling(it, input, catalog))
-        }
-        Rel::Join { left, right, .. } => match at.checked_sub(left.width()) {
-            Some(at) => is_plain(right, at, catalog),
-            None => is_plain(left, at, catalog),
-        },
-        Rel::Filter { input, .. }
-        | Rel::Sort { input, .. }
-        | Rel::Limit { input, .. }
-        | Rel::Lock { input, .. }
-        | Rel::Window { input, .. }
-        | Rel::DistinctOn { input, .. }
-        | Rel::Subquery { input, .. } => at < input.width() && is_plain(input, at, catalog),
-        _ => false,
-    }
+    keys.iter().any(has_spellings) || aggregates.iter().any(depends)
 }
 
 /// `rel` as if it stood directly in the innermost subquery whose outer row it reads.

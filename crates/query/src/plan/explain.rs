@@ -34,8 +34,12 @@ pub(crate) fn may_stop_among_ties(rel: &Rel, catalog: &Catalog) -> bool {
             other => matches!(other, Rel::Sort { .. }),
         }
     }
-    rel.any(&|rel| matches!(rel, Rel::Limit { input, .. } if !is_sorted(input)))
-        || rel.any(&|rel| matches!(rel, Rel::Limit { .. }))
+    fn limited(rel: &Rel) -> Option<&Rel> {
+        let Rel::Limit { input, .. } = rel else { return None };
+        rel.fenced().is_none().then_some(input)
+    }
+    rel.any(&|rel| limited(rel).is_some_and(|input| !is_sorted(input)))
+        || rel.any(&|rel| limited(rel).is_some())
             && [false, true].into_iter().any(|has_indexes| {
                 Planned::new(rel, false, catalog, &|_| has_indexes)
                     .ok()
@@ -127,6 +131,7 @@ fn describe(node: &PlanNode) -> (Option<String>, Vec<&Plan>) {
         PlanNode::Values { .. } => ("Values", Vec::new()),
         PlanNode::Unnest { .. } => ("Unnest", Vec::new()),
         PlanNode::Filter { input, .. } => ("Filter", vec![input]),
+        PlanNode::Guard { input, .. } => ("Filter, once", vec![input]),
         PlanNode::Join(join) => {
             let label = match (join.other.is_probed(), join.padding.is_some()) {
                 (true, false) => "Lookup join",

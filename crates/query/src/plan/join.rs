@@ -5,7 +5,7 @@ use tributary_value::{Expr, SqlResult};
 
 use super::ties::Rerun;
 use super::{Demand, Join, Plan, PlanNode, Planner, Traits, bare_column, equality, sorts, varies};
-use crate::scalar::{conjoin, conjuncts};
+use crate::scalar::conjoin;
 
 /// One input of a join, with the part of the join's demand that it can meet alone.
 struct Side<'a> {
@@ -46,13 +46,13 @@ impl Planner<'_> {
         &mut self,
         kind: JoinKind,
         [left, right]: [&Rel; 2],
-        on: &Expr,
+        mut on: Vec<Expr>,
         mut demand: Demand,
     ) -> SqlResult<Plan> {
         let width = left.width();
         let on_left = |e: &Expr| e.is_deterministic() && e.columns().iter().all(|c| *c < width);
         let on_right = |e: &Expr| e.is_deterministic() && e.columns().iter().all(|c| *c >= width);
-        let mut on = conjuncts(on);
+        let waiting = demand.hold_back_from_join();
         let mut above = std::mem::take(&mut demand.filters);
         let left_filters: Vec<Expr> = match kind {
             JoinKind::Inner => {
@@ -61,6 +61,7 @@ impl Planner<'_> {
             }
             JoinKind::Left => above.extract_if(.., |filter| on_left(filter)).collect(),
         };
+        above.extend(waiting);
         let right_filters: Vec<Expr> = on.extract_if(.., |filter| on_right(filter)).collect();
         let correlated = on.iter().any(varies);
         let mut keys = (Vec::new(), Vec::new());
@@ -98,7 +99,8 @@ impl Planner<'_> {
         Ok(self.filtered(Plan { node: PlanNode::Join(Box::new(join)), traits }, above))
     }
 
-    /// The left side drives, unless that takes a scan and the right side does not.
+    /// The left side drives, unless that takes a scan and the right side does not. In a join that is run again and
+    /// again, a side that stays the same is better kept and looked up in.
     fn choose_driver(
         &mut self,
         kind: JoinKind,
@@ -106,10 +108,14 @@ impl Planner<'_> {
         right: &Side,
     ) -> SqlResult<(Plan, Plan, bool)> {
         let driver = self.plan(left.rel, left.demand.clone())?;
-        if kind == JoinKind::Inner && !driver.traits.narrow && self.alternatives > 0 {
+        let Traits { narrow, correlated, ordered, probed } = driver.traits;
+        let is_same = self.depth > 0 && !(correlated || ordered || probed || left.keys.is_empty());
+        let is_few = narrow && !(is_same && driver.reads().is_empty());
+        if kind == JoinKind::Inner && !is_few && self.alternatives > 0 {
             self.alternatives -= 1;
             let rival = self.plan(right.rel, right.demand.clone())?;
-            if rival.traits.narrow || driver.scans() && !rival.scans() {
+            let reads_less = !narrow && (rival.traits.narrow || driver.scans() && !rival.scans());
+            if reads_less || is_same && rival.traits.correlated && rival.traits.narrow >= narrow {
                 return self
                     .pair((right, rival), left)
                     .map(|(driver, other)| (driver, other, true));
@@ -134,6 +140,6 @@ impl Planner<'_> {
         if !side.rel.is_volatile() {
             self.keep_choices(&mut plan, Rerun::Whole);
         }
-        Ok(plan)
+        Ok(self.shared_side(plan, &side.keys))
     }
 }

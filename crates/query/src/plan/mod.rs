@@ -11,12 +11,14 @@ mod access;
 mod bounds;
 mod copies;
 mod explain;
+mod filter;
 mod join;
 mod lock;
 mod orderings;
 mod recheck;
 mod recursion;
 mod seed;
+mod shared;
 mod ties;
 mod window;
 
@@ -29,11 +31,14 @@ pub(crate) use explain::{explain, may_stop_among_ties};
 pub(crate) use lock::Lock;
 pub(crate) use recheck::{Recheck, Source};
 pub(crate) use recursion::Recursion;
-use tributary_schema::{Aggregate, Catalog, JoinKind, Over, Rel, SortKey, SourceId, SubqueryKind};
+pub(crate) use shared::{Shared, Sought};
+use tributary_schema::{
+    Aggregate, AggregateFunction, Catalog, JoinKind, Over, Rel, SortKey, SourceId, SubqueryKind,
+};
 use tributary_value::{AmbientCall, Comparison, Direction, Expr, SqlResult, Value, planning};
 
 use self::copies::Copies;
-use crate::scalar::{conjoin, conjuncts, is_correlated, outer_references};
+use crate::scalar::{conjuncts, is_correlated, outer_references};
 
 pub(crate) struct Plan {
     pub node: PlanNode,
@@ -66,6 +71,11 @@ pub(crate) enum PlanNode {
         array: Expr,
     },
     Filter {
+        input: Box<Plan>,
+        condition: Expr,
+    },
+    /// A filter that reads no column. Unless it holds, `input` is not run.
+    Guard {
         input: Box<Plan>,
         condition: Expr,
     },
@@ -116,6 +126,8 @@ pub(crate) enum PlanNode {
     Window {
         input: Box<Plan>,
         over: Over,
+        /// Whether it gives rows before their partition has ended, which that of a recursion may never do.
+        is_eager: bool,
     },
     Recursion(Box<Recursion>),
     /// The rows that a round starts from. 0 stands for the step that it is directly in.
@@ -166,17 +178,6 @@ pub(crate) enum Combine {
     Lateral { on: Expr, padding: Option<usize> },
 }
 
-/// The part of a subquery that is the same for every outer row, kept once it is asked for twice.
-/// It may leave out the rows whose `keys` differ from `values`.
-pub(crate) struct Shared {
-    pub slot: usize,
-    pub input: Plan,
-    pub keys: Vec<Expr>,
-    pub values: Vec<Expr>,
-    /// Whether the first who asks must get the kept rows too, since another scan may order them otherwise.
-    pub is_steady: bool,
-}
-
 /// A volatile or [copied](copies) `input` that is run once, and gives the same rows to all who ask. Unlike [`Shared`],
 /// this is what the query means, so rows that are too many to keep are an error.
 pub(crate) struct Once {
@@ -212,16 +213,6 @@ impl Demand {
     fn reading<'a>(mut self, exprs: impl IntoIterator<Item = &'a Expr>) -> Self {
         self.columns.extend(exprs.into_iter().flat_map(Expr::columns));
         self
-    }
-
-    /// Removes and returns the filters that cannot move below an operator.
-    fn hold_back(&mut self, moves: impl Fn(usize) -> bool) -> Vec<Expr> {
-        let (moving, held): (Vec<_>, Vec<_>) = std::mem::take(&mut self.filters)
-            .into_iter()
-            .partition(|f| f.is_deterministic() && f.columns().into_iter().all(&moves));
-        self.filters = moving;
-        self.columns.extend(held.iter().flat_map(Expr::columns));
-        held
     }
 
     /// Restates the order and the probe in an input's columns, dropping what it lacks.
@@ -374,12 +365,17 @@ impl Planner<'_> {
             }
             Rel::Table { table, width } => return self.table(*table, *width, demand),
             Rel::Filter { input, condition } => {
-                demand.filters.splice(..0, conjuncts(condition));
-                return self.plan(input, demand);
+                return self.guarded(condition, |planner, rest| {
+                    demand.filters.splice(..0, rest);
+                    planner.plan(input, demand)
+                });
             }
             Rel::Project { input, columns } => return self.project(rel, input, columns, demand),
+            Rel::Join { kind: kind @ JoinKind::Inner, left, right, on, lateral: false } => {
+                return self.guarded(on, |it, on| it.join(*kind, [left, right], on, demand));
+            }
             Rel::Join { kind, left, right, on, lateral: false } => {
-                return self.join(*kind, [left, right], on, demand);
+                return self.join(*kind, [left, right], conjuncts(on), demand);
             }
             Rel::Join { kind, left, right, on, lateral: true } => {
                 let padding = (*kind == JoinKind::Left).then(|| right.width());
@@ -395,7 +391,7 @@ impl Planner<'_> {
                 let Some(slot) = self.copies.slot_of(rel) else {
                     return self.aggregate(rel, input, groups, aggregates, demand);
                 };
-                let whole = self.aggregate(rel, input, groups, aggregates, Demand::default())?;
+                let whole = self.aggregate(rel, input, groups, aggregates, Demand::all(rel))?;
                 return Ok(self.copy(rel, slot, whole, demand));
             }
             Rel::DistinctOn { input, on } => {
@@ -419,6 +415,7 @@ impl Planner<'_> {
             Rel::Sort { input, by } => return self.sort(rel, input, by, demand),
             Rel::Lock { input, locks } => return self.lock(input, locks, demand),
             Rel::Limit { input, .. } if rel.is_once() => return self.once(rel, input, demand),
+            _ if let Some(input) = rel.fenced() => return self.fence(input, demand),
             Rel::Limit { input, limit, offset } => {
                 // Where the rows are only counted, any of them will do.
                 if demand.columns.is_empty() && demand.filters.is_empty() {
@@ -431,28 +428,6 @@ impl Planner<'_> {
         Ok(self.filtered(Plan::leaf(leaf, rel), demand.filters))
     }
 
-    fn filtered(&mut self, mut plan: Plan, filters: Vec<Expr>) -> Plan {
-        let correlated = filters.iter().any(is_correlated);
-        if correlated && !plan.traits.correlated && !plan.traits.probed {
-            plan = self.shared(plan, &filters);
-        }
-        let Some(condition) = conjoin(filters) else { return plan };
-        let traits =
-            Traits { correlated: plan.traits.correlated || varies(&condition), ..plan.traits };
-        Plan { node: PlanNode::Filter { input: Box::new(plan), condition }, traits }
-    }
-
-    /// Keeps an uncorrelated `input`, hashed by what `filters` compare with the outer row.
-    fn shared(&mut self, input: Plan, filters: &[Expr]) -> Plan {
-        let inner = |expr: &Expr| !is_correlated(expr) && expr.is_deterministic();
-        let outer = |expr: &Expr| is_correlated(expr) && is_fixed(expr);
-        let (keys, values) = filters.iter().filter_map(|f| equality(f, inner, outer)).unzip();
-        let traits = Traits { correlated: true, ..input.traits };
-        let is_steady = self.is_steady || input.chooses_values();
-        let shared = Shared { slot: self.new_slot(), input, keys, values, is_steady };
-        Plan { node: PlanNode::Shared(Box::new(shared)), traits }
-    }
-
     fn once(&mut self, rel: &Rel, input: &Rel, mut demand: Demand) -> SqlResult<Plan> {
         let nearest = outer_references(input).first().map(|(depth, _)| *depth);
         let levels_out = nearest.unwrap_or(self.depth);
@@ -461,7 +436,7 @@ impl Planner<'_> {
         if levels_out == 0 {
             return match input.calls(AmbientCall::has_effect) {
                 true => self.limit(rel, input, &None, &None, demand),
-                false => self.plan(input, demand),
+                false => self.fence(input, demand),
             };
         }
         let held = std::mem::take(&mut demand.filters);
@@ -568,7 +543,7 @@ impl Planner<'_> {
         let arguments: Vec<usize> = arguments.collect();
         let held = demand.hold_back(|column| column < width);
         demand.rename(|column| (column < width).then_some(column));
-        demand.columns.retain(|column| *column < width);
+        let appended = demand.columns.split_off(&width).into_iter().map(|column| column - width);
         demand.columns.extend(&arguments);
         demand.rows =
             demand.rows.filter(|_| held.is_empty() && matches!(combine, Combine::Column(_)));
@@ -586,7 +561,9 @@ impl Planner<'_> {
                 (Demand { rows: Some(1), ..Demand::default() }, None)
             }
             Combine::Column(SubqueryKind::Scalar) => (Demand::all(query), None),
-            Combine::Lateral { on, .. } => (Demand::all(query), Some(on)),
+            Combine::Lateral { on, .. } => {
+                (Demand { columns: appended.collect(), ..Demand::default() }, Some(on))
+            }
         };
         let mut stable = true;
         query.each_expression(0, &mut |expr, _| stable &= expr.is_deterministic());
@@ -624,15 +601,19 @@ impl Planner<'_> {
         // Without groups there is a row even if there is no input, so not even `false` may move.
         let held = match groups {
             [] => std::mem::take(&mut demand.filters),
-            _ => demand.hold_back(|column| source(column).is_some()),
+            _ => demand.hold_back_from_groups(rel, self.catalog, |at| source(at).is_some()),
         };
         demand.rename(source);
-        let filters =
-            demand.filters.iter().map(|f| f.clone().replace_columns(|c| groups[c].clone()));
-        let below = Demand { filters: filters.collect(), probe: demand.probe, ..Demand::default() };
-        let below = below.reading(rel.expressions());
-        let extremes =
-            if groups.is_empty() { self.extremes(input, aggregates, &below)? } else { None };
+        let Demand { filters, columns: read, probe, .. } = demand.reading(&held);
+        let filters = filters.into_iter().map(|f| f.replace_columns(|c| groups[c].clone()));
+        let below = Demand { filters: filters.collect(), probe, ..Demand::default() };
+        let extremes = match groups {
+            [] => self.extremes(input, aggregates, &below.clone().reading(rel.expressions()))?,
+            _ => None,
+        };
+        let aggregates = aggregates.iter().zip(groups.len()..);
+        let aggregates = Vec::from_iter(aggregates.map(|(it, at)| if_read(it, read.contains(&at))));
+        let below = below.reading(groups).reading(aggregates.iter().flat_map(Aggregate::inputs));
         let (chooses, columns) = (copies::chooses_values(rel, self.catalog), below.columns.clone());
         let input = match extremes {
             Some(extremes) => extremes,
@@ -643,8 +624,7 @@ impl Planner<'_> {
             }
             None => self.plan(input, below)?,
         };
-        let (single, groups, aggregates) =
-            (groups.is_empty(), groups.to_vec(), aggregates.to_vec());
+        let (single, groups) = (groups.is_empty(), groups.to_vec());
         let mut plan =
             input.under(rel, |input| PlanNode::Aggregate { input, groups, aggregates, chooses });
         plan.traits.narrow |= single;
@@ -726,6 +706,15 @@ impl Planner<'_> {
         plan.traits.narrow |= rows.is_some();
         Ok(self.filtered(plan.unordered(), held))
     }
+}
+
+/// An aggregate that nothing reads must not fail, so it gives way to one that counts nothing.
+fn if_read(aggregate: &Aggregate, is_read: bool) -> Aggregate {
+    if is_read || aggregate.inputs().any(Expr::has_effect) {
+        return aggregate.clone();
+    }
+    let (function, argument, order) = (AggregateFunction::Count, Expr::NULL, Vec::new());
+    Aggregate { function, argument, distinct: false, filter: None, order, ..*aggregate }
 }
 
 /// The columns of the subqueries at the top of `rel` that have an effect, or read one that has.

@@ -46,6 +46,7 @@ fn is_sorted(rel: &Rel) -> bool {
         | Rel::Subquery { input, .. }
         | Rel::Lock { input, .. }
         | Rel::DistinctOn { input, .. } => is_sorted(input),
+        _ if let Some(input) = rel.fenced() => is_sorted(input),
         _ => matches!(rel, Rel::Sort { .. } | Rel::Window { .. }),
     }
 }
@@ -80,6 +81,7 @@ impl Planner<'_> {
                 vec![&mut apply.input]
             }
             PlanNode::Filter { input, .. }
+            | PlanNode::Guard { input, .. }
             | PlanNode::Project { input, .. }
             | PlanNode::InOrder { input, .. }
             | PlanNode::Seeded { input, .. }

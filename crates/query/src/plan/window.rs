@@ -2,10 +2,10 @@
 //!
 //! Invariant: only what keeps or drops whole partitions is passed below a window.
 
-use tributary_schema::{Over, Rel};
+use tributary_schema::{FrameEdge, FrameUnit, Over, Rel, WindowCall, WindowFunction};
 use tributary_value::{Expr, SqlResult};
 
-use super::{Demand, Plan, PlanNode, Planner, copies};
+use super::{Demand, Plan, PlanNode, Planner};
 
 impl Planner<'_> {
     pub(super) fn window(
@@ -16,8 +16,16 @@ impl Planner<'_> {
         mut demand: Demand,
     ) -> SqlResult<Plan> {
         let is_key = |column| over.partition.contains(&Expr::Column(column));
-        // A condition could tell apart the spellings within one partition.
-        let held = demand.hold_back(|at| is_key(at) && copies::is_plain(input, at, self.catalog));
+        let held = demand.hold_back_from_groups(rel, self.catalog, is_key);
+        let mut over = over.clone();
+        for (call, column) in over.calls.iter_mut().zip(input.width()..) {
+            if !demand.columns.contains(&column)
+                && !rel.expressions().into_iter().any(Expr::has_effect)
+            {
+                let (arguments, frame) = Default::default();
+                *call = WindowCall { function: WindowFunction::RowNumber, arguments, frame };
+            }
+        }
         demand.rename(|column| is_key(column).then_some(column));
         demand.columns.retain(|column| *column < input.width());
         let Demand { filters, columns, probe, .. } = demand;
@@ -27,7 +35,28 @@ impl Planner<'_> {
             true => self.plan(input, below)?,
             false => self.sort(rel, input, &order, below)?,
         };
-        let plan = sorted.under(rel, |input| PlanNode::Window { input, over: over.clone() });
+        let is_eager = order.is_empty()
+            && over.calls.iter().all(only_looks_back)
+            && !rel.is_volatile()
+            && input.any(&|it| matches!(it, Rel::Recursive { .. }));
+        let plan = sorted.under(rel, |input| PlanNode::Window { input, over, is_eager });
         Ok(self.filtered(plan.unordered(), held))
+    }
+}
+
+/// Whether no later row of the partition can change its value.
+fn only_looks_back(WindowCall { function, arguments, frame }: &WindowCall) -> bool {
+    use WindowFunction as F;
+    match function {
+        F::RowNumber | F::Rank | F::DenseRank => true,
+        F::PercentRank | F::CumeDist | F::Ntile | F::Lead => false,
+        F::Lag => arguments[1].as_const().and_then(|it| it.as_int()) >= Some(0),
+        F::FirstValue | F::LastValue | F::NthValue | F::Aggregate(_) => {
+            frame.unit == FrameUnit::Rows
+                && matches!(
+                    frame.end,
+                    FrameEdge::Current | FrameEdge::Offset { is_preceding: true, .. }
+                )
+        }
     }
 }

@@ -64,7 +64,10 @@ impl Binder<'_> {
         check_list(written.order_clause.len() + written.partition_clause.len())?;
         for by in each!(SortBy, written.order_clause) {
             let Typed { expr, ty, .. } = self.window_key(required(&by.node)?)?;
-            window.order.push((SortKey { expr, direction: direction(by)? }, ty));
+            let direction = direction(by)?;
+            if window.order.iter().all(|(earlier, _)| earlier.expr != expr) {
+                window.order.push((SortKey { expr, direction }, ty));
+            }
         }
         for node in &written.partition_clause {
             window.partition.push(self.window_key(node)?.expr);

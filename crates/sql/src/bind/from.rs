@@ -10,7 +10,6 @@ use super::types::Typed;
 use super::{Binder, Found, check_depth, rel_size};
 use crate::ast::{self, N, Node, pg, required};
 use crate::error::{At, bail, refuse, unsupported};
-use crate::reference::shift;
 use crate::{Feature, build};
 
 /// A relation, and the names of its columns.
@@ -82,8 +81,7 @@ impl Binder<'_> {
         if !relation.catalogname.is_empty() && relation.catalogname != database {
             return unsupported("a table of another database");
         }
-        let cte = self.ctes.iter().rposition(|cte| cte.name == name);
-        if let Some(index) = cte.filter(|_| schema.is_empty()) {
+        if let Some(index) = self.cte_named(relation) {
             return self.inline_cte(index);
         }
         let system =
@@ -138,25 +136,6 @@ impl Binder<'_> {
         self.charge(rel_size(&view.query.rel))?;
         let scope = Scope::of_fields(name, view.query.columns.iter().cloned());
         Ok(Named { rel: view.query.rel.clone(), scope })
-    }
-
-    fn inline_cte(&mut self, index: usize) -> SqlResult<Named> {
-        let cte = &mut self.ctes[index];
-        if cte.is_volatile && cte.uses > 0 {
-            return unsupported("a volatile function in a WITH query that is read more than once");
-        }
-        cte.uses += 1;
-        let Some(named) = &cte.named else {
-            let name = &cte.name;
-            bail!(
-                INVALID_RECURSION,
-                "recursive query \"{name}\" does not have the form non-recursive-term UNION [ALL] recursive-term"
-            );
-        };
-        let (mut rel, scope) = (named.rel.clone(), named.scope.clone());
-        shift(&mut rel, (self.levels.len() - cte.levels) as isize);
-        self.charge(rel_size(&rel))?;
-        Ok(Named { rel, scope })
     }
 
     fn derived(&mut self, derived: &pg::RangeSubselect) -> SqlResult<Named> {

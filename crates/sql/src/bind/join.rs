@@ -80,8 +80,13 @@ impl Binder<'_> {
     pub(super) fn join(&mut self, join: &pg::JoinExpr, siblings: usize) -> SqlResult<Named> {
         refuse(&[(join.join_using_alias.is_some(), "an alias for USING")])?;
         let kind = join.jointype();
-        let mut left = self.relation(required(&join.larg)?, siblings)?;
-        let (mut right, lateral) = self.right_side(&left.scope, required(&join.rarg)?, siblings)?;
+        let padded_by = |own| [own, JoinType::JoinFull].contains(&kind).then_some("an outer join");
+        let mut left = self.barring_steps(padded_by(JoinType::JoinRight), |binder| {
+            binder.relation(required(&join.larg)?, siblings)
+        })?;
+        let (mut right, lateral) = self.barring_steps(padded_by(JoinType::JoinLeft), |binder| {
+            binder.right_side(&left.scope, required(&join.rarg)?, siblings)
+        })?;
         if lateral && matches!(kind, JoinType::JoinRight | JoinType::JoinFull) {
             bail!(
                 INVALID_COLUMN_REFERENCE,

@@ -9,6 +9,7 @@ mod constants;
 mod copy;
 mod effects;
 mod expr;
+mod fences;
 mod frame;
 mod from;
 mod function;
@@ -31,6 +32,7 @@ mod total;
 mod types;
 mod utility;
 mod window;
+mod with;
 mod wording;
 mod zone;
 
@@ -47,11 +49,11 @@ pub(crate) use self::function::assume_default_path;
 pub(crate) use self::mutation::column_of;
 pub use self::noting::needs_of_query;
 use self::scope::{Clause, Level, Output, Scope};
-use self::select::Cte;
 pub(crate) use self::select::direction;
 use self::types::Typed;
 pub(crate) use self::types::{check_equality, type_named};
 pub use self::utility::Arguments;
+use self::with::Cte;
 pub(crate) use self::wording::{Found, Literal, Wording};
 use self::zone::ZoneUse;
 pub(crate) use self::zone::outside_utc;
@@ -123,6 +125,8 @@ pub(crate) struct Binder<'a> {
     /// The rows that an expression can see. The last is its own.
     levels: Vec<Level>,
     ctes: Vec<Cte>,
+    /// Which of them binding has failed for, because it is not bound yet.
+    awaited: Option<usize>,
     views: BTreeSet<String>,
     lock_clauses: Vec<lock::LockClause>,
     /// Only for a definition.
@@ -161,6 +165,7 @@ impl<'a> Binder<'a> {
             params: None,
             levels,
             ctes,
+            awaited: None,
             views,
             lock_clauses: Vec::new(),
             wording: None,
@@ -255,8 +260,9 @@ impl<'a> Binder<'a> {
             }
         }
         let columns = selection.outputs.iter().map(|output| output.field()).collect();
-        let rel = selection.into_rel();
+        let mut rel = selection.into_rel();
         check_depth(&rel)?;
+        fences::settle(&mut rel, self.catalog);
         Ok(Query { rel, params: self.param_types()?, columns })
     }
 

@@ -108,13 +108,14 @@ impl<'a> Binder<'a> {
     fn mutation(
         &mut self,
         target: Target,
-        action: Action,
+        mut action: Action,
         returning: &Option<pg::ReturningClause>,
     ) -> SqlResult<Mutation> {
         let (Action::Insert { rows: rel, .. }
         | Action::Update { target: rel, .. }
-        | Action::Delete { target: rel }) = &action;
+        | Action::Delete { target: rel }) = &mut action;
         check_depth(rel)?;
+        super::fences::settle(rel, self.catalog);
         let returning = match returning {
             Some(returning) => self.returning(target, returning)?,
             None => Vec::new(),

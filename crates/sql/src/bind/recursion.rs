@@ -2,35 +2,67 @@
 //!
 //! Invariant: as in PostgreSQL, a step names its query once, and not where rows could be lost by it.
 
-use tributary_schema::{JoinKind, Rel};
+use tributary_schema::Rel;
 use tributary_value::{Expr, SqlResult};
 
 use super::from::Named;
 use super::scope::{Clause, Scope};
-use super::select::{Cte, Selection};
+use super::select::Selection;
 use super::types::{check_equality, check_not_jsonb, common};
+use super::with::State;
 use super::{Binder, check_depth};
-use crate::ast::{pg, required};
+use crate::ast::{N, Node, pg, required};
 use crate::error::{bail, refuse};
 use crate::reference::reference;
 
 impl Binder<'_> {
+    /// The query's entry is `at`.
     pub(super) fn recursion(
         &mut self,
+        at: usize,
         alias: &pg::Alias,
         query: &pg::SelectStmt,
     ) -> SqlResult<Named> {
-        let (name, levels, at) = (alias.aliasname.clone(), self.levels.len() + 1, self.ctes.len());
-        self.ctes.push(Cte { name, named: None, levels, is_volatile: false, uses: 0 });
-        let bound = match query.op() {
-            pg::SetOperation::SetopUnion => {
-                self.with(query.with_clause.as_ref(), |it| it.terms(at, alias, query))
+        if query.op() == pg::SetOperation::SetopUnion {
+            let counts = self.counts();
+            match self.with(query.with_clause.as_ref(), |it| it.terms(at, alias, query))? {
+                Some(recursion) => return Ok(recursion),
+                None => self.restore(counts),
             }
-            _ => Ok(None),
-        };
-        let bound = bound.and_then(|it| it.map_or_else(|| self.subquery_rows(query), Ok));
-        self.ctes.truncate(at);
-        bound
+            self.ctes[at].state = State::Started;
+        }
+        self.subquery_rows(query)
+    }
+
+    /// Binds a part of a query. If it is such a `place`, no step that it is in may name its query there.
+    pub(super) fn barring_steps<T>(
+        &mut self,
+        place: Option<&str>,
+        bind: impl FnOnce(&mut Self) -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        let Some(place) = place else { return bind(self) };
+        let steps = self.ctes.iter().enumerate();
+        let steps = steps.filter(|(_, cte)| matches!(cte.state, State::Recursing(_)));
+        let before = Vec::from_iter(steps.map(|(at, cte)| (at, cte.uses)));
+        let bound = bind(self)?;
+        match before.into_iter().find(|(at, uses)| self.ctes[*at].uses > *uses) {
+            Some((at, _)) => misplaced(&self.ctes[at].name, place),
+            None => Ok(bound),
+        }
+    }
+
+    /// For an `item` in the `FROM` of a query that has aggregates.
+    pub(super) fn check_aggregated(&self, item: &Node) -> SqlResult<()> {
+        match &item.node {
+            Some(N::JoinExpr(join)) => {
+                join.larg.iter().chain(&join.rarg).try_for_each(|side| self.check_aggregated(side))
+            }
+            Some(N::RangeVar(name)) => match self.cte_named(name).map(|at| &self.ctes[at].state) {
+                Some(State::Recursing(_)) => misplaced(&name.relname, "an aggregate"),
+                _ => Ok(()),
+            },
+            _ => Ok(()),
+        }
     }
 
     /// `None` if the second term does not name the query, whose entry is `at`.
@@ -43,13 +75,15 @@ impl Binder<'_> {
         let name = &alias.aliasname;
         let Named { rel: first, scope } = self.subquery_rows(required(&query.larg)?)?;
         let row: Vec<Expr> = (0..first.width()).map(|column| reference(1, column)).collect();
-        self.ctes[at].named =
-            Some(Named { rel: Rel::Working { row }, scope: scope.clone().aliased(Some(alias))? });
+        let working =
+            Named { rel: Rel::Working { row }, scope: scope.clone().aliased(Some(alias))? };
+        self.ctes[at].state = State::Recursing(working);
+        self.ctes[at].levels = self.levels.len() + 1;
         let bind = |binder: &mut Self| binder.select(required(&query.rarg)?);
         let (mut step, _) = self.within(Scope::default(), Clause::scalar("FROM"), bind)?;
         match self.ctes[at].uses {
             0 => return Ok(None),
-            1 => check_place(&step.input, 1, name)?,
+            1 => {}
             _ => bail!(
                 INVALID_RECURSION,
                 "recursive reference to query \"{name}\" must not appear more than once"
@@ -108,32 +142,7 @@ impl Binder<'_> {
     }
 }
 
-/// `rel` is so many levels inside the recursion.
-fn check_place(rel: &Rel, level: usize, name: &str) -> SqlResult<()> {
-    let names_it = |rel: &Rel, level: usize| {
-        let mut is_named = false;
-        rel.each_expression(level, &mut |expr, level| is_named |= *expr == reference(level, 0));
-        is_named
-    };
-    let place = match rel {
-        Rel::Subquery { query, .. } if names_it(query, level + 1) => "a subquery",
-        Rel::Join { kind: JoinKind::Left, right, lateral, .. }
-            if names_it(right, level + usize::from(*lateral)) =>
-        {
-            "an outer join"
-        }
-        Rel::Aggregate { input, aggregates, .. }
-            if !aggregates.is_empty() && names_it(input, level) =>
-        {
-            "an aggregate"
-        }
-        _ => {
-            return rel
-                .inputs()
-                .into_iter()
-                .try_for_each(|(it, deeper)| check_place(it, level + deeper, name));
-        }
-    };
+fn misplaced<T>(name: &str, place: &str) -> SqlResult<T> {
     bail!(
         INVALID_RECURSION,
         "recursive reference to query \"{name}\" must not appear within {place}"

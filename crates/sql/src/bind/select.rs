@@ -36,17 +36,6 @@ impl Selection {
     }
 }
 
-/// A query of `WITH`, which is inlined wherever it is named.
-pub(super) struct Cte {
-    pub name: String,
-    /// `None` while the first term of a recursive one is bound.
-    pub named: Option<Named>,
-    /// How many levels there were where it was bound.
-    pub levels: usize,
-    pub is_volatile: bool,
-    pub uses: usize,
-}
-
 /// The clauses that are evaluated after grouping.
 #[derive(Default)]
 struct Tail {
@@ -139,40 +128,6 @@ impl Binder<'_> {
         })
     }
 
-    pub(super) fn with<T>(
-        &mut self,
-        with: Option<&pg::WithClause>,
-        bind: impl FnOnce(&mut Self) -> SqlResult<T>,
-    ) -> SqlResult<T> {
-        let Some(with) = with else { return bind(self) };
-        check_list(with.ctes.len())?;
-        let outer = self.ctes.len();
-        for cte in each!(CommonTableExpr, with.ctes) {
-            let name = cte.ctename.clone();
-            if self.ctes[outer..].iter().any(|known| known.name == name) {
-                bail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
-            }
-            let query = ast::select(required(&cte.ctequery)?)?;
-            let alias = pg::Alias { aliasname: name.clone(), colnames: cte.aliascolnames.clone() };
-            let Named { rel, scope } = if with.recursive {
-                refuse(&[
-                    (cte.search_clause.is_some(), "SEARCH"),
-                    (cte.cycle_clause.is_some(), "CYCLE"),
-                ])?;
-                self.recursion(&alias, query)?
-            } else {
-                self.subquery_rows(query)?
-            };
-            let (levels, is_volatile) = (self.levels.len(), rel.is_volatile());
-            let rel = if is_volatile { Rel::once(rel) } else { rel };
-            let named = Named { rel, scope: scope.aliased(Some(&alias)).at(cte.location)? };
-            self.ctes.push(Cte { name, named: Some(named), levels, is_volatile, uses: 0 });
-        }
-        let bound = bind(self);
-        self.ctes.truncate(outer);
-        bound
-    }
-
     /// The `ORDER BY` and `LIMIT` of a `VALUES` or a set operation.
     fn ordered(&mut self, rows: Named, select: &pg::SelectStmt) -> SqlResult<Selection> {
         let mut tail = Tail { outputs: rows.scope.columns.clone(), ..Tail::default() };
@@ -197,6 +152,9 @@ impl Binder<'_> {
         let groups = self.group_by(&select.group_clause, &mut tail.outputs)?;
         self.distinct(&select.distinct_clause, &mut tail)?;
 
+        if !self.level().aggregates.is_empty() {
+            select.from_clause.iter().try_for_each(|item| self.check_aggregated(item))?;
+        }
         let is_grouped =
             !groups.is_empty() || tail.having.is_some() || !self.level().aggregates.is_empty();
         if !select.locking_clause.is_empty() && (is_grouped || !select.distinct_clause.is_empty()) {

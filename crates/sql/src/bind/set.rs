@@ -76,7 +76,8 @@ impl Binder<'_> {
             (!select.locking_clause.is_empty(), &format!("FOR UPDATE with {name}")),
         ])?;
         let mut left = self.select(required(&select.larg)?)?;
-        let mut right = self.select(required(&select.rarg)?)?;
+        let subtracted = (name == "EXCEPT").then_some(name);
+        let mut right = self.barring_steps(subtracted, |it| it.select(required(&select.rarg)?))?;
         if left.outputs.len() != right.outputs.len() {
             bail!(SYNTAX_ERROR, "each {name} query must have the same number of columns");
         }
@@ -153,10 +154,21 @@ fn by_membership(left: Rel, right: Rel, in_right: bool) -> Rel {
         groups: build::columns(0..width),
         aggregates: vec![count(width), count(width + 1)],
     };
+    build::project(build::filter(counted, is_member(width, in_right)), build::columns(0..width))
+}
+
+/// Over a group of so many columns, and its two counts.
+fn is_member(width: usize, in_right: bool) -> Expr {
     let has = |column, wanted| {
         let comparison = if wanted { Comparison::Gt } else { Comparison::Eq };
         Expr::compare(comparison, Expr::Column(column), Expr::Const(Value::Int(0)))
     };
-    let kept = build::filter(counted, Expr::all([has(width, true), has(width + 1, in_right)]));
-    build::project(kept, build::columns(0..width))
+    Expr::all([has(width, true), has(width + 1, in_right)])
+}
+
+/// Whether it has the rows of an `EXCEPT`. Only its form tells that, since a stored view keeps nothing else.
+pub(super) fn is_difference(rel: &Rel) -> bool {
+    let Rel::Filter { input, condition } = rel else { return false };
+    matches!(&**input, Rel::Aggregate { input, groups, .. }
+        if matches!(**input, Rel::Union { .. }) && *condition == is_member(groups.len(), false))
 }

@@ -68,11 +68,12 @@ impl Binder<'_> {
         if is_set {
             result.ty = keys[0];
             if aggregate.function == Agg::PercentileCont && keys[0] != Type::Interval {
-                if !is_number(keys[0]) {
-                    return no_overload(name, &[given, keys].concat());
-                }
+                result.ty = match keys[0] {
+                    Type::Time => Type::Interval,
+                    ty if is_number(ty) => Type::Float8,
+                    _ => return no_overload(name, &[given, keys].concat()),
+                };
                 let key = &mut aggregate.order[0].expr;
-                result.ty = Type::Float8;
                 *key = self.coerce(Typed::new(key.clone(), keys[0]), result.ty)?;
             }
             if taken.element().is_some() {

@@ -281,7 +281,8 @@ impl Binder<'_> {
     fn subselect(&mut self, link: &pg::SubLink) -> SqlResult<Selection> {
         // Where none is taken, its names may not even be in scope.
         self.check_takes_subqueries()?;
-        let mut selection = self.select(ast::select(required(&link.subselect)?)?)?;
+        let select = ast::select(required(&link.subselect)?)?;
+        let mut selection = self.barring_steps(Some("a subquery"), |it| it.select(select))?;
         self.resolve_unknowns(&mut selection.outputs)?;
         Ok(selection)
     }

@@ -1,0 +1,88 @@
+//! Ordinary statements cost in proportion to their tables. Cost is counted in steps of the meter, and not timed.
+
+use tributary_value::meter;
+
+use crate::corners::{change, script};
+use crate::run::Cluster;
+
+const SIZES: [usize; 2] = [200, 2000];
+
+/// The steps of each statement, with so many `rows` for each `#`.
+async fn costs(rows: usize, statements: &[String]) -> Vec<u64> {
+    let mut cluster = Cluster::start(&script(Vec::new())).await;
+    let setup = "CREATE TABLE a (id int PRIMARY KEY, k int, v int); CREATE TABLE b (k int, v int);
+        INSERT INTO a SELECT i, i / 3, i FROM generate_series(1, #) i;
+        INSERT INTO b SELECT i, nullif(i % 2, 0) * i FROM generate_series(1, # / 2) i";
+    let mut costs = Vec::new();
+    for sql in [setup].into_iter().chain(statements.iter().map(String::as_str)) {
+        let before = meter::taken();
+        let reply = cluster.run(&change(&sql.replace('#', &rows.to_string()))).await;
+        assert_eq!(reply.error, None, "{sql:.200}");
+        costs.push(meter::taken() - before);
+    }
+    cluster.shut_down();
+    costs.split_off(1)
+}
+
+/// Ten times the rows may cost up to twice that much more. They must cost more, or else nothing was counted.
+async fn check_linear(statements: impl Fn(usize) -> Vec<String>) {
+    let [few, many] = SIZES;
+    let (small, large) = (costs(few, &statements(few)).await, costs(many, &statements(many)).await);
+    let all = statements(few).into_iter().zip(small.into_iter().zip(large));
+    let wrong =
+        Vec::from_iter(all.filter(|(_, (small, large))| !(3 * small..20 * small).contains(large)));
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_stays_the_same_in_a_subquery_or_a_step_is_not_gone_through_for_each_run() {
+    let walk = |edges: &str, join: &str| {
+        format!(
+            "WITH RECURSIVE e AS ({edges}), w (id) AS (SELECT 1 UNION ALL
+            SELECT next FROM {join} USING (id) WHERE id < # / 10) SELECT count(*) FROM w"
+        )
+    };
+    let walks = [
+        walk("SELECT id, lead(id) OVER (ORDER BY id) AS next FROM a", "w JOIN e"),
+        walk("SELECT v AS id, max(id) + 1 AS next FROM a GROUP BY v", "e JOIN w"),
+        walk("SELECT v AS id, v + 1 AS next FROM a", "w JOIN e"),
+        walk("SELECT id, id + 1 AS next FROM generate_series(1, #) id", "e JOIN w"),
+    ];
+    let tests = [
+        "id IN (SELECT max(id) FROM a GROUP BY k)",
+        "id IN (SELECT DISTINCT ON (k) id FROM a ORDER BY k, id DESC)",
+        "id IN (SELECT x.v FROM b JOIN a x ON x.k = b.k)",
+        "id IN (SELECT b.v FROM b JOIN a x ON x.k = b.k)",
+        "id NOT IN (SELECT k FROM b)",
+        "id NOT IN (SELECT v FROM b)",
+        "id NOT IN (SELECT min(id) FROM a GROUP BY k)",
+        "id NOT IN (SELECT x.id FROM b JOIN a x ON x.id = b.k)",
+        "id NOT IN (SELECT k FROM b UNION SELECT k FROM a)",
+        "(id, v) NOT IN (SELECT k, k FROM b)",
+        "id <> ALL (SELECT k FROM b)",
+        "k = 1 OR id IN (SELECT k FROM b)",
+    ];
+    let tests = tests.map(|test| format!("SELECT count(*) FROM a WHERE {test}"));
+    check_linear(|_| [&walks[..], &tests].concat()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_moving_frame_gives_its_booleans_back() {
+    let frame = "OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)";
+    let query = |call| format!("SELECT {call}(id % 7 = 0) {frame} FROM a");
+    check_linear(|_| ["bool_or", "bool_and"].map(query).into()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn bounds_on_every_column_of_a_long_key_do_not_multiply() {
+    let each = |of: fn(usize) -> String, count, by| Vec::from_iter((0..count).map(of)).join(by);
+    let columns = each(|at| format!("c{at} int DEFAULT 9"), 12, ", ");
+    let key = each(|at| format!("c{at}"), 12, ", ");
+    let bounds = each(|at| format!("c{} >= {}", at / 5, at % 5), 60, " AND ");
+    let sql = format!(
+        "CREATE TABLE t ({columns}, PRIMARY KEY ({key})); INSERT INTO t DEFAULT VALUES;
+        SELECT c11 FROM t WHERE c0 = 9 AND {bounds}"
+    );
+    let reply = Cluster::start(&script(Vec::new())).await.run(&change(&sql)).await;
+    assert_eq!(reply.text(0, 0), "9", "{reply}");
+}
