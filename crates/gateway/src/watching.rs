@@ -1,22 +1,44 @@
 //! `WATCH CACHE` and `UNWATCH CACHE`, and the notifications that come of them, for sessions of both kinds.
 //!
-//! Invariant: a connection without a watch holds nothing for them.
+//! Invariant: a connection without a watch holds nothing for them. One with a watch would be served by that cache, if it
+//! sent the cache's own text.
 
 use std::future::poll_fn;
 use std::task::{Context, Poll};
 
 use bytes::BufMut;
 use tributary_epoch::Cluster;
-use tributary_schema::Catalog;
+use tributary_schema::{Cache, Catalog};
 use tributary_sql::Watch;
-use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, Value};
+use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value, Zone};
 use tributary_view::{News, Watches};
 
 use crate::Shared;
+use crate::advice::is_outdated;
 use crate::codec::{Output, put_string};
 
 #[derive(Default)]
-pub struct Watching(Option<Box<Watches>>);
+pub struct Watching(Option<Box<Held>>);
+
+struct Held {
+    watches: Watches,
+    /// The version of the catalog and the session's zone under which all were last [checked](check).
+    checked: (u64, Option<Zone>),
+}
+
+/// Fails if the session's reads would have another answer than the one that is watched.
+fn check(cache: &Cache, catalog: &Catalog, zone: Option<&Zone>) -> SqlResult<()> {
+    if !is_outdated(cache, catalog, zone) {
+        Ok(())
+    } else if is_outdated(cache, catalog, None) {
+        let message = format!("a migration has changed the meaning of cache \"{}\"", cache.name);
+        Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message)
+            .with_detail("It cannot be watched until it is dropped and made again."))
+    } else {
+        Err(SqlError::unsupported(format!("a watch of cache \"{}\" outside UTC", cache.name))
+            .with_detail("Its query has another answer in this session's time zone."))
+    }
+}
 
 impl Watching {
     /// Runs the statement, and returns its tag. It takes effect at once, whatever becomes of its transaction.
@@ -25,26 +47,51 @@ impl Watching {
         shared: &Shared,
         (watch, catalog): (&Watch, &Catalog),
         params: &[Value],
+        (zone, now): (Option<&Zone>, Option<Value>),
     ) -> SqlResult<&'static str> {
         let (cache, scope) = (&catalog.caches[&watch.cache], Scope::new(params));
         let evaluate = |all: &[Expr]| all.iter().map(|it| it.eval(&[], &scope)).collect();
         let key: Option<SqlResult<Row>> = watch.arguments.as_deref().map(evaluate);
         let (key, watches) = (key.transpose()?, &mut self.0);
-        let held = watches.get_or_insert_with(|| Box::new(shared.views.watches()));
+        if watch.is_on {
+            check(cache, catalog, zone)?;
+        }
+        let checked = (catalog.version, zone.cloned());
+        let new = || Box::new(Held { watches: shared.views.watches(), checked: checked.clone() });
+        let held = watches.get_or_insert_with(new);
         let outcome = if watch.is_on {
             // No read that begins after this is answered at an earlier epoch.
-            held.add(cache, key.unwrap_or_default(), shared.cluster.settled())
-                .map(|()| "WATCH CACHE")
+            let since = (shared.cluster.settled(), now);
+            held.watches.add(cache, key.unwrap_or_default(), since).map(|()| "WATCH CACHE")
         } else {
-            held.remove(cache, key.as_deref());
+            held.watches.remove(cache, key.as_deref());
             Ok("UNWATCH CACHE")
         };
-        watches.take_if(|held| held.is_empty());
+        if held.checked != checked || catalog.version != shared.cluster.catalog_version() {
+            held.checked = Default::default();
+            held.watches.review();
+        }
+        watches.take_if(|held| held.watches.is_empty());
         outcome
     }
 
     pub fn watches(&self) -> Option<&Watches> {
-        self.0.as_deref()
+        self.0.as_ref().map(|held| &held.watches)
+    }
+
+    /// Whether they were checked in another zone than this.
+    #[inline]
+    pub fn has_left(&self, zone: Option<&Zone>) -> bool {
+        self.0.as_ref().is_some_and(|held| held.checked.1.as_ref() != zone)
+    }
+
+    /// Checks each watched cache again, if the catalog or the zone has changed.
+    pub fn check(&mut self, catalog: &Catalog, zone: Option<&Zone>) -> SqlResult<()> {
+        let now = (catalog.version, zone.cloned());
+        let Some(held) = self.0.as_mut().filter(|held| held.checked != now) else { return Ok(()) };
+        held.checked = now;
+        let mut caches = held.watches.caches().filter_map(|name| catalog.cache_named(name));
+        caches.try_for_each(|cache| check(cache, catalog, zone))
     }
 
     #[inline]

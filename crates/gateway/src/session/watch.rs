@@ -22,7 +22,12 @@ impl Session {
             }
             self.caller.catch_up().await?;
         }
-        self.watching.run(&self.shared, (watch, catalog), call.params).map(Tag::plain)
+        let reader = (self.caller.locals.settings.zone(), Some(self.blocks.started()));
+        self.watching.run(&self.shared, (watch, catalog), call.params, reader).map(Tag::plain)
+    }
+
+    pub(crate) fn has_news(&self) -> bool {
+        self.watching.is_due() || self.watching.has_left(self.caller.locals.settings.zone())
     }
 
     /// Appends the notifications that are due. An error is to end the connection.
@@ -30,6 +35,8 @@ impl Session {
         let news = self.watching.take().map_err(ended)?;
         // After the news is taken, so that the catalog is at least as new as that.
         self.renew_login().map_err(ended)?;
+        let (catalog, zone) = (self.shared.cluster.catalog(), self.caller.locals.settings.zone());
+        self.watching.check(&catalog, zone).map_err(ended)?;
         for news in news {
             self.caller.progress.raise(news.epoch);
             news.time.inspect(|time| self.caller.raise_clock(*time));

@@ -7,7 +7,7 @@
 
 mod ahead;
 mod connections;
-mod departure;
+pub(crate) mod departure;
 mod hit;
 mod login;
 mod portal;
@@ -163,7 +163,7 @@ async fn converse(
         }
         let size = message_size(&input)?;
         let Some(size) = size.filter(|size| *size <= input.len()) else {
-            if protocol.is_listening() && protocol.session.watching.is_due() {
+            if protocol.is_listening() && protocol.session.has_news() {
                 protocol.session.tell_news()?;
             }
             send(stream, protocol).await?;

@@ -12,6 +12,7 @@ use tributary_host::memory::Conditions;
 use tributary_sim::Layout;
 
 use crate::listener::{Listener, Outcome};
+use crate::pools::root;
 use crate::stage::Stage;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -94,6 +95,26 @@ async fn a_watch_on_any_node_outlasts_evictions_migrations_and_large_writes() {
     }
     sleep(SECOND).await;
     assert_eq!(stage.total("tributary_watches"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_beside_a_lost_shard_is_told() {
+    let stage = furnish(Stage::spread_out().await).await;
+    stage.run("INSERT INTO follows SELECT 1, generate_series(0, 9)").await;
+    let here = root(&stage.fleet);
+    let mut page = Page::open(&stage, here, CACHES[1], 1).await.unwrap();
+    assert_eq!(page.refresh().await, Ok(0));
+    stage.fleet.kill((here + 1) % 3);
+    sleep(5 * SECOND).await;
+    let mut written = 0;
+    for user in 7..10 {
+        let write = format!("UPDATE users SET name = 'new' WHERE id = {user}");
+        if stage.try_on(here, &write).await.is_ok() {
+            assert!(page.listener.next(10 * SECOND).await.unwrap().is_some());
+            written += 1;
+        }
+    }
+    assert!(written > 0);
 }
 
 #[tokio::test(start_paused = true)]

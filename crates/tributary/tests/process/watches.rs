@@ -195,3 +195,110 @@ async fn changes_to_a_postgresql_are_told_but_only_to_those_who_may_read_them() 
 
 const CUT_OFF_FOLLOWER: &str = "BEGIN; ALTER ROLE follower NOLOGIN; COMMIT;
     SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'follower'";
+
+async fn with_offers() -> (Cluster, String, Client) {
+    let cluster = Cluster::start(1);
+    let url = format!("postgres://tributary@127.0.0.1:{}/tributary", cluster.port(0));
+    let client = connect(&url).await.unwrap();
+    run(&client, OFFERS).await;
+    (cluster, url, client)
+}
+
+const OFFERS: &str = "CREATE TABLE offers (id int PRIMARY KEY, day date, ends timestamptz);
+    INSERT INTO offers VALUES (1)";
+
+/// As an outcome of a story: one that a lost lease has ended is tried again.
+fn expect(state: String, expected: &str) -> Result<(), String> {
+    if state == expected { Ok(()) } else { Err(state) }
+}
+
+#[tokio::test]
+async fn a_watch_ends_when_its_caches_text_means_something_else() {
+    let (_cluster, url, client) = with_offers().await;
+    for (query, migration) in [
+        ("n FROM t", "ALTER TABLE t RENAME TO retired; ALTER TABLE fresh RENAME TO t"),
+        ("n FROM t", "ALTER TABLE t RENAME n TO was; ALTER TABLE t RENAME m TO n"),
+        ("n FROM v", "CREATE OR REPLACE VIEW v AS SELECT id, n FROM fresh"),
+        ("* FROM t", "ALTER TABLE t ADD more int"),
+    ] {
+        listening(&url, async |listener| {
+            let tables = "DROP TABLE IF EXISTS t, fresh, retired CASCADE; CREATE TABLE t (id int PRIMARY KEY, n int, m int);
+                CREATE TABLE fresh (id int PRIMARY KEY, n int)";
+            run(&client, tables).await;
+            if query.ends_with('v') {
+                run(&client, "CREATE VIEW v AS SELECT id, n FROM t").await;
+            }
+            run(&client, &format!("CREATE CACHE c AS SELECT {query} WHERE id = $1")).await;
+            listener.run("WATCH CACHE c (1)").await?;
+            run(&client, migration).await;
+            assert_eq!(answer(&client, "WATCH CACHE c (1)").await, "42704", "{migration}");
+            expect(listener.end().await, "42704")
+        })
+        .await;
+    }
+}
+
+async fn keep_to_the_sessions_clock(url: &str, client: &Client) {
+    run(client, "CREATE CACHE today AS SELECT id FROM offers WHERE day = CURRENT_DATE").await;
+    run(client, "CREATE CACHE live AS SELECT id FROM offers WHERE id = $1 AND ends > now()").await;
+    listening(url, async |listener| {
+        listener.run("SET TimeZone = 'Asia/Tokyo'").await?;
+        expect(listener.run("WATCH CACHE today").await.unwrap_err(), "0A000")?;
+        listener.run("SET TimeZone = 'UTC'").await?;
+        listener.run("WATCH CACHE today").await?;
+        match listener.run("SET TimeZone = 'Asia/Tokyo'").await {
+            Ok(()) => expect(listener.end().await, "0A000"),
+            Err(state) => expect(state, "0A000"),
+        }
+    })
+    .await;
+    listening(url, async |first| {
+        let mut second = Listener::open(url).await;
+        for listener in [&mut *first, &mut second] {
+            listener.run("BEGIN; SELECT now()").await?;
+        }
+        run(client, "UPDATE offers SET ends = now()").await;
+        // The second joins a key that has been looked at since the offer ended.
+        for listener in [first, &mut second] {
+            listener.run("WATCH CACHE live (1)").await?;
+            listener.run("COMMIT").await?;
+            assert_eq!(listener.next().await?.0, "live");
+        }
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_watch_of_own_tables_keeps_to_its_sessions_zone_and_time() {
+    let (_cluster, url, client) = with_offers().await;
+    keep_to_the_sessions_clock(&url, &client).await;
+}
+
+#[tokio::test]
+async fn a_relayed_watch_keeps_to_its_sessions_zone_and_time() {
+    let pair = Pair::start(1).await;
+    let url = format!("postgres://app@127.0.0.1:{}/app", pair.cluster.port(0));
+    let client = pair.through(0, "app").await;
+    run(&client, OFFERS).await;
+    keep_to_the_sessions_clock(&url, &client).await;
+}
+
+#[tokio::test]
+async fn a_short_period_is_told() {
+    let (_cluster, url, client) = with_offers().await;
+    let query = "SELECT CASE WHEN now() BETWEEN $1 AND $2 THEN id END FROM offers WHERE id = 1";
+    run(&client, &format!("CREATE CACHE open AS {query}")).await;
+    listening(&url, async |listener| {
+        let period = answer(&client, "SELECT now() + '2 s', now() + '2.01 s'").await;
+        listener.run(&format!("WATCH CACHE open ('{}')", period.replace('|', "', '"))).await?;
+        let has_ended = format!("SELECT now() > '{}'", period.split_once('|').unwrap().1);
+        loop {
+            listener.next().await?;
+            if answer(&client, &has_ended).await == "t" {
+                return Ok(());
+            }
+        }
+    })
+    .await;
+}

@@ -14,6 +14,7 @@ use tributary_shard::Worth;
 use tributary_value::{Row, SqlResult, SqlState, Value};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use super::course::is_straight;
 use crate::keeping::Keeping;
 use crate::key::Key;
 use crate::published::CacheHandle;
@@ -22,8 +23,8 @@ use crate::request::{At, Formats, Request, Served};
 use crate::serve::{Evaluator, Order, Piece};
 use crate::sliding::Descent;
 
-/// How far ahead an answer is shown not to change with the clock, in microseconds. The first is under a minute, within
-/// which no field of a time comes round again. The last is how late a change may be noticed.
+/// How far ahead an answer is shown not to change with the clock, in microseconds.
+/// The last is how late a change may be noticed.
 const HORIZONS: [i64; 5] = [32_000_000, 8_000_000, 2_000_000, 500_000, 125_000];
 
 /// What is to be looked at.
@@ -88,22 +89,20 @@ impl Looker {
         Self { seed: host.random(), host, evaluator: Evaluator::new(keeping) }
     }
 
-    /// None if a fill was refused, so that it is worth trying again.
-    pub async fn look(&self, look: &Look) -> Option<Sight> {
+    pub async fn look(&self, look: &Look) -> Sight {
         let (mut fills, mut answer) = (Fills::default(), BytesMut::new());
         match self.answer_steadily(look, &mut fills, &mut answer).await {
             Ok(steadiness) => {
                 fills.keys.sort_unstable();
                 fills.keys.dedup();
                 let hash = Some(xxh3_128_with_seed(&answer, self.seed));
-                Some(Sight { hash, keys: Some(fills.keys), steadiness })
+                Sight { hash, keys: Some(fills.keys), steadiness }
             }
-            Err(error) if error.state == SqlState::REFUSED => None,
-            // Its readers do without the cache, and may well get an answer.
+            // Its readers may well get an answer, from a resident result or without the cache.
             Err(_) => {
                 let reads_clock = !look.cache.definition.clock.readings.is_empty();
                 let steadiness = reads_clock.then(|| Steadiness::none(look.time));
-                Some(Sight { hash: None, keys: None, steadiness })
+                Sight { hash: None, keys: None, steadiness }
             }
         }
     }
@@ -122,7 +121,8 @@ impl Looker {
         }
         let args_at = |time| clock.arguments(params, &Value::Timestamp(time));
         let request = Request { args: &args_at(time)?, ..request };
-        for horizon in HORIZONS {
+        let is_straight = |horizon: &i64| is_straight(clock, params, [time, time + horizon]);
+        for horizon in HORIZONS.into_iter().filter(is_straight) {
             if self.answer_through(&request, &args_at(time + horizon)?, epoch, fills, out).await? {
                 return Ok(Some(Steadiness::through(time, horizon)));
             }

@@ -8,6 +8,7 @@
 //! Invariant: whatever answer a client reads after it has begun to watch, if a later one differs then it is told
 //! of a moment that shows that one or a still later one, or else that its watches have ended.
 
+mod course;
 mod look;
 mod mailbox;
 mod table;
@@ -67,8 +68,14 @@ fn topic_of(cache: &Cache, params: &[Value]) -> Topic {
 }
 
 impl Watches {
-    /// Watches for changes after `since`, which this node must have. A key that is watched already stays as it is.
-    pub fn add(&mut self, cache: &Arc<Cache>, params: Row, since: Epoch) -> SqlResult<()> {
+    /// Watches for changes after an epoch that this node has, and after the `now()` of the client's transaction, if any.
+    /// A key that is watched already stays as it is.
+    pub fn add(
+        &mut self,
+        cache: &Arc<Cache>,
+        params: Row,
+        since: (Epoch, Option<Value>),
+    ) -> SqlResult<()> {
         let topic = topic_of(cache, &params);
         if self.held.get(&cache.name).is_some_and(|keys| keys.contains_key(&topic)) {
             return Ok(());
@@ -118,6 +125,11 @@ impl Watches {
     /// Whether there is news, the watches have ended, or the catalog has changed and with it perhaps the client's rights.
     pub fn is_due(&self) -> bool {
         self.mailbox.is_due()
+    }
+
+    /// Makes them due, since something about the client has changed.
+    pub fn review(&self) {
+        self.mailbox.ring();
     }
 
     pub fn poll_due(&self, context: &Context) -> Poll<()> {

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 use tributary_epoch::{Epoch, Frame};
 use tributary_schema::{Cache, KeyHash, SourceId};
-use tributary_value::{Row, SqlError, SqlResult, SqlState, wire};
+use tributary_value::{Row, SqlError, SqlResult, SqlState, Value, wire};
 
 use super::look::{Look, Sight, Steadiness};
 use super::mailbox::{Mailbox, News, Topic, WatchId};
@@ -27,7 +27,7 @@ const MOST_READ: usize = 1 << 16;
 const MOST_READ_IN_ALL: usize = 1 << 22;
 /// No look goes further back, since that takes undoing.
 const MOST_EPOCHS_BACK: u64 = 256;
-/// After a look that was refused, or for which the cache was not ready.
+/// After a look that failed, or for which the cache was not ready.
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 /// The present, by the timers' clock and as `now()` has it.
@@ -55,6 +55,8 @@ struct Watched {
     params: Row,
     clients: FxHashMap<u64, Arc<Mailbox>>,
     need: Need,
+    /// The time of its last news, or of its first look.
+    steady_since: i64,
     /// Whether it is in the queue, or being looked at.
     is_busy: bool,
     rests_until: Instant,
@@ -108,17 +110,22 @@ impl Table {
     }
 
     /// A client that joins others misses nothing: any change that has not been posted yet is posted to it too.
+    /// It is told at once if it may read an answer from before one that has.
     pub fn add(
         &mut self,
         topic: Topic,
         (cache, params): (&Arc<Cache>, Row),
-        (since, now): (Epoch, Now),
+        ((since, begun), now): ((Epoch, Option<Value>), Now),
         client: &Arc<Mailbox>,
     ) -> SqlResult<(WatchId, Arc<Topic>)> {
         if self.watches >= MOST_WATCHES {
             let message = format!("a node may have at most {MOST_WATCHES} watches");
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
+        let time = match begun {
+            Some(Value::Timestamp(begun)) => begun.min(now.time),
+            _ => now.time,
+        };
         let (topic, unused) = (Arc::new(topic), self.next_id());
         let id = *self.ids.entry(topic.clone()).or_insert(unused);
         let watched = self.watched.entry(id).or_insert_with(|| {
@@ -127,7 +134,8 @@ impl Table {
                 cache: cache.clone(),
                 params,
                 clients: FxHashMap::default(),
-                need: Need::First(since, now.time),
+                need: Need::First(since, time),
+                steady_since: time,
                 is_busy: false,
                 rests_until: now.instant,
                 alarm: None,
@@ -139,6 +147,9 @@ impl Table {
         });
         watched.clients.insert(client.id, client.clone());
         let topic = watched.topic.clone();
+        if !cache.clock.readings.is_empty() && time < watched.steady_since {
+            client.post(id, News { topic: topic.clone(), epoch: since, time: Some(now.time) });
+        }
         self.watches += 1;
         self.schedule(id, now);
         Ok((id, topic))
@@ -316,9 +327,11 @@ impl Table {
             Need::None | Need::Latest => true,
         };
         if is_news {
+            watched.steady_since = look.time;
             self.unsettled.insert((look.epoch, id), sight.steadiness.map(|_| look.time));
         }
         (watched.hash, watched.steadiness) = (sight.hash, sight.steadiness);
+        let rest = if sight.hash.is_some() { rest } else { rest.max(RETRY_AFTER) };
         (watched.is_busy, watched.rests_until) = (false, now.instant + rest);
         let room = (MOST_READ_IN_ALL + watched.read.len()).saturating_sub(self.readers.len());
         let read = sight.keys.filter(|keys| keys.len() <= room.min(MOST_READ));

@@ -104,7 +104,7 @@ impl Watcher {
         self: &Arc<Self>,
         topic: Topic,
         (cache, params): (&Arc<Cache>, Row),
-        since: Epoch,
+        since: (Epoch, Option<Value>),
         client: &Arc<Mailbox>,
     ) -> SqlResult<(WatchId, Arc<Topic>)> {
         let (Keeping { host, cluster, .. }, now) = (&*self.keeping, self.now());
@@ -209,7 +209,7 @@ impl Watcher {
         }
     }
 
-    async fn run_errand(&self, looker: &Arc<Looker>, errand: Errand) -> (Errand, Option<Sight>) {
+    async fn run_errand(&self, looker: &Arc<Looker>, errand: Errand) -> (Errand, Sight) {
         let (looker, is_costly) = (looker.clone(), cost_of(&errand).is_some());
         let looking = async move {
             let sight = looker.look(&errand.look).await;
@@ -224,14 +224,14 @@ impl Watcher {
         outcome.await
     }
 
-    fn conclude(&self, table: &mut Table, (errand, sight): (Errand, Option<Sight>), now: Now) {
+    fn conclude(&self, table: &mut Table, (errand, sight): (Errand, Sight), now: Now) {
         let (Keeping { host, cluster, .. }, epoch) = (&*self.keeping, errand.look.epoch);
         let since = match epoch >= table.heard || host.has_bug(Bug::WatchDeafWhileLooking) {
             true => Some(Vec::new()),
             false => cluster.frames_for_views(epoch, table.heard).ok(),
         };
         let rest = cost_of(&errand).unwrap_or_default() * REST;
-        table.conclude(errand, sight.zip(since), rest, now);
+        table.conclude(errand, since.map(|since| (sight, since)), rest, now);
     }
 }
 

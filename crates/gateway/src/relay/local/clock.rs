@@ -41,7 +41,7 @@ impl<C: Client> RelayedSession<'_, C> {
         self.reader.block_time.map(|time| time..=time).or_relay()
     }
 
-    async fn ask_block_time(&mut self) -> Attempt<Option<i64>> {
+    pub(super) async fn ask_block_time(&mut self) -> Attempt<Option<i64>> {
         let (question, mut aside) = (format!("SELECT {}", vet::time("now")), BytesMut::new());
         let answer = self.inquire(&question, &mut aside).await?;
         self.reader.unshown.extend_from_slice(&aside);

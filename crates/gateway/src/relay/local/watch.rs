@@ -31,10 +31,17 @@ impl<C: Client> RelayedSession<'_, C> {
         (watch, catalog): (&Watch, &Catalog),
         params: &[Value],
     ) -> Attempt<&'static str> {
+        let (cache, mut now) = (&catalog.caches[&watch.cache], None);
         if watch.is_on {
-            self.permit_watches(&[catalog.caches[&watch.cache].name.clone()]).await?;
+            self.permit_watches(std::slice::from_ref(&cache.name)).await?;
+            if self.talk.in_upstream_block() && !cache.clock.readings.is_empty() {
+                let untold =
+                    || SqlError::refused("PostgreSQL has not told this transaction's time");
+                now =
+                    Some(Value::from_unix_micros(self.ask_block_time().await?.ok_or_else(untold)?));
+            }
         }
-        Ok(self.watching.run(self.shared(), (watch, catalog), params)?)
+        Ok(self.watching.run(self.shared(), (watch, catalog), params, (self.reader.zone(), now))?)
     }
 
     /// Whether it has watches, and may be told of them now.
@@ -79,6 +86,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let watched = self.watching.watches().into_iter().flat_map(|it| it.caches());
         let watched = Vec::from_iter(watched.map(String::from));
         let catalog = self.permit_watches(&watched).await?;
+        self.watching.check(&catalog, self.reader.zone())?;
         // The rights to a cache that is being made again are unknown. All its keys are told of once it is back.
         for news in all.iter().filter(|it| catalog.cache_named(&it.topic.cache).is_some()) {
             self.epoch = self.epoch.max(news.epoch);
