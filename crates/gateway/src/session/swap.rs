@@ -1,11 +1,10 @@
 //! Replacing the cluster's catalog, and waiting for that to take effect. Both lone DDL and
 //! migrations are made of these steps.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use tributary_epoch::{CatalogError, Epoch, Membership};
+use tributary_epoch::{CatalogError, Epoch};
 use tributary_schema::{Catalog, SourceId};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
@@ -19,6 +18,8 @@ use crate::codec::Output;
 pub const MAX_ATTEMPTS: usize = 100;
 /// How long DDL waits for a shard or an epoch that is out of reach. Several elections fit in it.
 pub const PATIENCE: Duration = Duration::from_secs(15);
+/// How often it looks whether a shard is still stopped, which reads only memory.
+const STOPPAGE_CHECK: Duration = Duration::from_millis(50);
 
 pub fn contended() -> SqlError {
     SqlError::refused("the catalog keeps being changed by others")
@@ -88,12 +89,14 @@ pub async fn fence(caller: &mut Caller, catalog: &Catalog) -> SqlResult<()> {
     Ok(())
 }
 
-/// Waits until every shard has a majority. A table's writers must not wait behind a [`fence`] that cannot end.
+/// Waits until no shard is stopped. A table's writers must not wait behind a [`fence`] that cannot end.
 pub async fn await_shards(caller: &mut Caller) -> SqlResult<()> {
-    let mut membership = caller.cluster.watch_membership();
-    let are_all_there = |now: &Arc<Membership>| now.shards().all(|it| now.is_available(it.id));
-    let there =
-        tokio::time::timeout(PATIENCE, async { drop(membership.wait_for(are_all_there).await) });
+    let cluster = &caller.cluster;
+    let there = tokio::time::timeout(PATIENCE, async {
+        while !cluster.stoppages().is_empty() {
+            tokio::time::sleep(STOPPAGE_CHECK).await;
+        }
+    });
     caller.interrupts.cancellable(there).await?.map_err(|_| out_of_reach())
 }
 
@@ -113,7 +116,7 @@ pub async fn enforce_revocations(caller: &mut Caller, old: &Catalog, out: &mut O
         cluster.wait_settled(progress.epoch()).await;
     };
     // It is too late to fail.
-    if interrupts.guard(Instant::now() + PATIENCE, fenced).await.is_err() {
+    if interrupts.guard(interrupts.within_limit(Instant::now() + PATIENCE), fenced).await.is_err() {
         let message = "writes from before the change may still be on their way to a shard";
         out.warning(SqlState::WARNING, message);
     }

@@ -12,7 +12,7 @@ use crate::messages::{Answer, Question};
 /// A shard that does not answer is usually electing a leader, which takes several of these.
 pub(super) const RETRY: Duration = Duration::from_millis(100);
 
-/// See [`Shards::fence`](super::Shards::fence). If it `spares_lost` shards, it leaves out those without a majority.
+/// See [`Shards::fence`](super::Shards::fence). If it `spares_lost` shards, it leaves out those that are stopped.
 pub(super) async fn fence(fetcher: &Fetcher, catalog: &Catalog, spares_lost: bool) -> Epoch {
     let (cluster, mut passed) = (&fetcher.cluster, BTreeSet::new());
     let clear = |shard| async move {
@@ -20,11 +20,14 @@ pub(super) async fn fence(fetcher: &Fetcher, catalog: &Catalog, spares_lost: boo
         resolved(fetcher, shard, installed).await;
     };
     let clear_or_skip = |shard| async move {
-        let mut membership = cluster.watch_membership();
-        let lost = async { membership.wait_for(|it| !it.is_available(shard)).await.is_ok() };
+        let lost = async {
+            while !cluster.is_stopped(shard) {
+                tokio::time::sleep(RETRY).await;
+            }
+        };
         tokio::select! {
             biased;
-            true = lost, if spares_lost => {}
+            () = lost, if spares_lost => {}
             () = clear(shard) => {}
         }
     };

@@ -1,6 +1,6 @@
 //! A shard that cannot take writes refuses them at once, and every node says why.
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::{Group, Hindrance};
 use tributary_sim::Layout;
 use tributary_value::SqlState;
@@ -83,4 +83,31 @@ async fn a_sequencer_without_its_majority_is_named() {
             (Group::Sequencer, Hindrance::Unreachable)
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ddl_beside_a_shard_that_waits_for_a_node_holds_up_no_other() {
+    let stage = stage_with(Layout { nodes: 5, shards: 5, ..Layout::default() }).await;
+    stage.run("CREATE ROLE app; INSERT INTO users SELECT generate_series(1, 20), ''").await;
+    let (fleet, dead, emptied) = (&stage.fleet, 3, 4);
+    [dead, emptied].into_iter().for_each(|node| fleet.kill(node));
+    fleet.empty_disk(emptied);
+    fleet.boot(emptied);
+    sleep(5000 * MS).await;
+    let stoppages = fleet.node(0).unwrap().cluster.stoppages();
+    assert_eq!(stoppages[0].hindrance, Hindrance::Restarted);
+
+    let run = async |sql: &str| fleet.connect(0).unwrap().execute(sql, &[]).await.map(drop);
+    let writes = async {
+        let mut written = 0;
+        for id in 1..=20 {
+            sleep(100 * MS).await;
+            let write = format!("UPDATE users SET name = 'new' WHERE id = {id}");
+            written += usize::from(timeout(500 * MS, run(&write)).await.unwrap().is_ok());
+        }
+        written
+    };
+    let (altered, written) = tokio::join!(run("ALTER TABLE users DROP name"), writes);
+    assert!(altered.is_err() && written > 0);
+    timeout(3000 * MS, run("DROP ROLE app")).await.unwrap().unwrap();
 }
