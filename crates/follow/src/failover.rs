@@ -101,7 +101,7 @@ async fn in_time<T>(question: impl Future<Output = SqlResult<T>>) -> SqlResult<T
     timeout(PATIENCE, question).await.map_err(silent)?
 }
 
-async fn says_it_is_primary(connection: &mut Connection) -> SqlResult<bool> {
+pub async fn says_it_is_primary(connection: &mut Connection) -> SqlResult<bool> {
     Ok(connection.query_one("SELECT pg_is_in_recovery()").await? == ["f"])
 }
 

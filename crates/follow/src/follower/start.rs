@@ -32,7 +32,7 @@ use super::rounds::Follower;
 use super::slot::reopen;
 use super::stream::{Stream, Transaction};
 use super::{labels, leaving, superseded};
-use crate::failover::History;
+use crate::failover::{History, says_it_is_primary};
 use crate::survey::Surveyor;
 use crate::{Node, catalog, slot_name, upstream_mut, upstream_of};
 
@@ -147,6 +147,10 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
     node.desk.report.lock().log_end.take_if(|_| !opened.as_ref().is_err_and(is_down));
     let mut connection = opened?;
     node.desk.report.lock().is_stranded = false;
+    // A standby's timeline is that of a primary which has not been followed, and must not be taken for ours.
+    if !promptly(says_it_is_primary(&mut connection)).await? {
+        return Err(SqlError::refused("this server is a standby"));
+    }
     node.desk.report.lock().slot_bytes = promptly(slot_bytes(&mut connection, &name)).await?;
     let mut replication = open_beside(&mut connection, &upstream.server).await?;
     let [system, timeline, end, _] = promptly(replication.query_one("IDENTIFY_SYSTEM")).await?;

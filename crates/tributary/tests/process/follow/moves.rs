@@ -121,6 +121,15 @@ async fn a_write_that_the_old_primary_finishes_after_a_move_is_not_acknowledged(
 
 #[tokio::test]
 async fn a_primary_that_has_become_a_standby_of_another_host_is_left_unasked() {
+    rejoin_as_a_standby("").await;
+}
+
+#[tokio::test]
+async fn a_primary_that_rejoins_without_its_slots_is_left_unasked() {
+    rejoin_as_a_standby("rm -r data/pg_replslot/*;").await;
+}
+
+async fn rejoin_as_a_standby(preparation: &str) {
     let (mut pair, mut failover) = with_both_hosts().await;
     let standby = connect(&url_of(&failover.other, "postgres")).await.unwrap();
     until("the standby to have the table", async || answer(&standby, READ).await == "0").await;
@@ -128,10 +137,19 @@ async fn a_primary_that_has_become_a_standby_of_another_host_is_left_unasked() {
     pair.postgres.stop();
     failover.promote(&mut pair).await;
     let primary = format!("primary_conninfo = '{}'", pair.postgres.connection_string());
+    // The follower first sees it when it is on the new timeline.
+    let is_hidden = !preparation.is_empty();
+    is_hidden.then(|| pair.cluster.down());
     failover.other.shell(&format!(
-        "touch data/standby.signal; echo \"{primary}\" >> data/postgresql.auto.conf"
+        "{preparation} touch data/standby.signal; echo \"{primary}\" >> data/postgresql.auto.conf"
     ));
     failover.other.resume();
+    if is_hidden {
+        let rejoined = connect(&url_of(&failover.other, "postgres")).await.unwrap();
+        run(&standby, "CREATE TABLE later ()").await;
+        until("it to catch up", async || answer(&rejoined, "TABLE later").await.is_empty()).await;
+        pair.cluster.up();
+    }
     let address = format!(":{}/app", pair.postgres.port());
     until("the move", async || succeed(&mut tool(&pair.cluster, "status")).contains(&address))
         .await;
