@@ -16,7 +16,6 @@ const KINDS: &str = "AGGREF ALIAS ARRAY ARRAYCOERCEEXPR ARRAYEXPR BOOLEANTEST BO
     SETOPERATIONSTMT SORTGROUPCLAUSE SQLVALUEFUNCTION SUBLINK SUBSCRIPTINGREF TARGETENTRY VAR WHEN
     WINDOWCLAUSE WINDOWFUNC";
 const CURRENT_SETTING: [u32; 2] = [2077, 3294];
-const SET_CONFIG: u32 = 2078;
 /// `now` and `transaction_timestamp`.
 const NOW: [u32; 2] = [1299, 2647];
 
@@ -47,26 +46,12 @@ pub fn is_now(node: &Node) -> bool {
         || (node.kind == "SQLVALUEFUNCTION" && node.is("op", "3"))
 }
 
-/// The calls of a query that does nothing but call `set_config`, once for each column.
-pub fn assignments<'n, 't>(query: &'n Node<'t>) -> Vec<&'n Node<'t>> {
-    let clauses = ["rtable", "havingQual", "groupingSets", "limitCount", "limitOffset"];
-    let is_bare = clauses.iter().all(|it| query.lacks(it))
-        && query.child("jointree").is_some_and(|it| it.lacks("quals"));
-    let call = |column: &'n Node<'t>| {
-        column.child("expr").filter(|it| is_bare && it.number("funcid") == Some(SET_CONFIG))
-    };
-    query.children("targetList").into_iter().map(call).collect::<Option<_>>().unwrap_or_default()
-}
-
 impl Census {
     /// Fails with the reason why the query's results cannot be kept.
     pub fn of(query: &Node) -> Result<Census, String> {
-        let (mut census, calls) = (Census::default(), assignments(query));
-        if calls.is_empty() {
-            census.visit(query)?;
-        }
-        calls.iter().flat_map(|it| it.children("args")).try_for_each(|it| census.visit(it))?;
-        if calls.is_empty() && census.relations.is_empty() {
+        let mut census = Census::default();
+        census.visit(query)?;
+        if census.relations.is_empty() {
             return Err("it reads no table".into());
         }
         Ok(census)

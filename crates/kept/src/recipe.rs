@@ -12,9 +12,9 @@ use std::ops::Range;
 use tributary_follow::Sign;
 use tributary_upstream::{Rows, identifier, literal};
 
-use crate::census::{Census, assignments};
+use crate::census::Census;
 use crate::facts::Facts;
-use crate::pins::{Boundary, Pin, Place, Scans, Values, value};
+use crate::pins::{Boundary, Pin, Place, Scans, Values};
 use crate::steps::{Ground, MAX_ROWS, Step, sources};
 use crate::tree::Node;
 
@@ -41,8 +41,6 @@ pub struct Recipe {
     pub is_permitted: bool,
     pub is_given_dates: bool,
     pub reads_clock: bool,
-    /// How many calls of `set_config` the query consists of.
-    pub assignments: usize,
     /// The tables of which it may read any row.
     whole: BTreeSet<u32>,
     /// What the scout's rows mean, by the number in their first column.
@@ -57,8 +55,6 @@ enum Part {
     Row(usize),
     /// The value of one of the recipe's settings.
     Setting(usize),
-    /// A name and its new value.
-    Assignment,
     /// The time, and the offset of the session's zone.
     Now,
     /// Where a boundary is, and the next value that it will reach.
@@ -79,8 +75,6 @@ struct Trail {
 pub struct Findings {
     pub signs: Vec<Sign>,
     pub settings: Vec<Option<String>>,
-    /// What the query sets until its transaction ends.
-    pub assigned: Vec<(String, String)>,
     /// The values of `now()` for which the answer is the same, in microseconds since 1970.
     pub lasts: Option<Range<i64>>,
 }
@@ -128,9 +122,6 @@ impl<'t> Study<'t> {
             let value = format!("pg_catalog.current_setting({}, true)", literal(name));
             draft.parts.push((Part::Setting(at), vec![value], String::new()));
         }
-        let calls = assignments(&self.query);
-        let assigned = calls.iter().try_for_each(|call| draft.assign(call));
-        assigned.ok_or("it computes a setting")?;
         let unpinned =
             (0..ground.tables.len()).filter(|it| steps.iter().all(|step| step.scan != *it));
         Ok(Recipe {
@@ -140,7 +131,6 @@ impl<'t> Study<'t> {
             is_permitted: facts.is_permitted,
             is_given_dates: facts.is_given_dates,
             reads_clock,
-            assignments: calls.len(),
             whole: unpinned.flat_map(|scan| ground.leaves(scan)).map(|it| it.0).collect(),
             parts: draft.parts.into_iter().map(|it| it.0).collect(),
             trails,
@@ -274,18 +264,6 @@ impl Draft {
         Some(())
     }
 
-    /// It gives a row only for a local setting that means nothing to PostgreSQL or its extensions.
-    fn assign(&mut self, call: &Node) -> Option<()> {
-        let [name, value, is_local] = [1, 2, 3].map(|at| call.nth("args", at).and_then(value));
-        let (name, is_local) = (name?, is_local?);
-        let rest = format!(
-            "WHERE {is_local} AND NOT EXISTS (SELECT FROM pg_catalog.pg_settings
-             WHERE pg_catalog.lower(name) OPERATOR(pg_catalog.=) pg_catalog.lower({name}))"
-        );
-        self.parts.push((Part::Assignment, vec![name, value?], rest));
-        Some(())
-    }
-
     fn sql(&self) -> String {
         let width = self.parts.iter().map(|it| it.1.len()).max().unwrap_or(0);
         let select = |(at, (_, columns, rest)): (usize, &(Part, Vec<String>, String))| {
@@ -327,13 +305,6 @@ impl Recipe {
                     trodden[at].1.push(key.sum::<Option<Sign>>()?);
                 }
                 Part::Setting(at) => found.settings[at] = text(1).map(Into::into),
-                Part::Assignment => {
-                    let name = text(1)?.to_ascii_lowercase();
-                    // `SET` would cut a longer name.
-                    let is_the_apps =
-                        name.len() < 64 && name.contains('.') && !name.starts_with("tributary.");
-                    found.assigned.push((name, text(2).filter(|_| is_the_apps)?.into()));
-                }
                 Part::Now => {
                     now = number(1).filter(|_| number(2).is_some_and(|it| it % QUARTER_HOUR == 0.0))
                 }
@@ -348,7 +319,7 @@ impl Recipe {
             found.lasts = Some(micros(now)..end);
         }
         found.signs = self.signs(trodden);
-        (found.assigned.len() == self.assignments).then_some(found)
+        Some(found)
     }
 
     /// Given for each trail how many rows it found, and its signs apart from their tables.

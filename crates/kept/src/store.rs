@@ -39,7 +39,6 @@ pub struct Kept {
     /// the answer in its earlier snapshot too.
     pub floor: Floor,
     /// As in its [findings](crate::Findings).
-    pub assigned: Vec<(String, String)>,
     pub lasts: Option<Range<i64>>,
     /// How long PostgreSQL takes to give it.
     pub saves: Duration,

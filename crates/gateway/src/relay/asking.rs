@@ -21,6 +21,11 @@ pub const SAVE: &str = "SAVEPOINT \"tributary\x01relay\"";
 pub const UNDO: &str = "ROLLBACK TO \"tributary\x01relay\"";
 pub const RELEASE: &str = "RELEASE \"tributary\x01relay\"";
 
+/// A cancellation or a timeout, which the client would have had too, and must not wait for twice.
+pub fn is_interruption(error: &SqlError) -> bool {
+    matches!(error.state.as_str(), "57014" | "55P03" | "40P01")
+}
+
 impl<C: Client> RelayedSession<'_, C> {
     /// Runs a query of ours in the client's session, which must be idle. The client's output may
     /// gain notifications meanwhile, but is not sent.
@@ -44,7 +49,18 @@ impl<C: Client> RelayedSession<'_, C> {
         if !self.talk.in_upstream_block() || self.talk.status() == b'E' {
             return self.ask(sql, aside).await;
         }
+        self.inquire_after(&[], sql, aside).await
+    }
+
+    /// The same in a transaction that has not failed, after these `messages` of ours. The locks that they take stay.
+    pub(super) async fn inquire_after(
+        &mut self,
+        messages: &[u8],
+        sql: &str,
+        aside: &mut BytesMut,
+    ) -> Result<SqlResult<Rows>, Ended> {
         conversation::put_own_statement(&mut self.talk.to_send, SAVE.as_bytes());
+        self.talk.to_send.extend_from_slice(messages);
         conversation::put_own_statement(&mut self.talk.to_send, sql.as_bytes());
         let answer = self.ask(RELEASE, aside).await?;
         if self.talk.status() == b'E' {

@@ -31,7 +31,7 @@ mod vet;
 mod zones;
 
 use std::future::poll_fn;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -43,7 +43,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 use tributary_epoch::{Cluster, Epoch};
 use tributary_follow::{Floor, Follow, Freshness, LocalTime, Need, Obstruction};
-use tributary_host::workers::HangUp;
+use tributary_host::workers::{HangUp, Presence};
 use tributary_host::{Bug, Counter, Host, MetricName};
 use tributary_kept::Keeper;
 use tributary_schema::{Server, TableId, Upstream};
@@ -62,6 +62,7 @@ use crate::codec::{Output, Unsent};
 use crate::sampler::Countdown;
 use crate::session::Canceller;
 use crate::watching::Watching;
+use crate::wire::departure::{GRACE, PROBE};
 use crate::wire::{self, CANCEL_REQUEST};
 use crate::{Gateway, Shared};
 
@@ -185,6 +186,7 @@ async fn admit(
         address_checked: 0,
         last_sent_under: 0,
         requests: Inbound::default(),
+        has_finished: false,
         talk: Conversation::new(&login.greeting),
         out: Output(login.greeting),
         completion: Completion::default(),
@@ -250,6 +252,8 @@ struct RelayedSession<'a, C> {
     last_sent_under: u64,
     client: C,
     requests: Inbound,
+    /// Whether the client's input has ended before PostgreSQL had answered it.
+    has_finished: bool,
     out: Output,
     completion: Completion,
     unsent: Unsent,
@@ -329,6 +333,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 }
             }
             let has_input = match self.lost {
+                _ if self.has_finished => Box::pin(self.exchange_last()).await?,
                 _ if self.is_listening() => Box::pin(self.exchange_news()).await?,
                 None if self.unread > SURELY_RECEIVED => Box::pin(self.exchange_much()).await?,
                 None => self.exchange().await?,
@@ -353,7 +358,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         let will_move =
             before.contains(&true) || !(self.talk.is_settled() || self.talk.is_copying());
         let is_all_sent = self.requests.buffer.is_empty() && self.script.is_empty();
-        let has_waiting = will_move && (!is_all_sent || self.talk.has_terminated);
+        let has_waiting = will_move && (!is_all_sent || !self.put_off.is_empty());
+        let is_owed_replies = !self.talk.is_idle();
         poll_fn(|context| {
             let [to_client, to_upstream] = &mut self.is_unflushed;
             let sent = poll_drain(&mut self.client, (&mut self.out.0, to_client), context)
@@ -386,6 +392,14 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             if self.requests.buffer.len() < HELD_BYTES {
                 match self.requests.poll_fill(&mut self.client, context) {
                     Poll::Ready(Err(Ended)) if has_waiting => {}
+                    // It may only have finished sending. PostgreSQL is shown the same, and judges for itself.
+                    Poll::Ready(Err(Ended)) if is_owed_replies => {
+                        has_news |= !std::mem::replace(&mut self.has_finished, true);
+                        let backend = self.backend.as_mut().ok_or(Ended)?;
+                        if self.talk.to_send.is_empty() {
+                            _ = Pin::new(&mut backend.stream).poll_shutdown(context);
+                        }
+                    }
                     read => has_news |= read?.is_ready(),
                 }
             }
@@ -426,6 +440,22 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         exchanged
     }
 
+    /// For a client whose input has ended. Only one that has closed its socket answers a probe with a reset.
+    async fn exchange_last(&mut self) -> Result<bool, Ended> {
+        let canceller = self.canceller.clone();
+        let Some(hang_up) = canceller.hang_up.get() else { return self.exchange().await };
+        tokio::select! {
+            biased;
+            exchanged = self.exchange() => return exchanged,
+            () = hang_up.passes(Presence::Finished) => return Err(Ended),
+            () = sleep(GRACE) => {}
+        }
+        if self.replies.passing == 0 {
+            self.out.0.extend_from_slice(PROBE);
+        }
+        Ok(true)
+    }
+
     async fn exchange_alone(&mut self, lost: LocalTime) -> Result<bool, Ended> {
         let exchanged = timeout(LOSS_CHECK, self.exchange()).await.unwrap_or(Ok(true));
         if self.freshness().epoch_after(lost).is_some() { Err(Ended) } else { exchanged }
@@ -434,6 +464,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     /// Ends the session as PostgreSQL did, unless that is out of reach and the session allows old answers.
     async fn lose_upstream(&mut self) -> Result<(), Ended> {
         self.backend = None;
+        if self.has_finished {
+            return Err(Ended);
+        }
         self.lost = Some(self.freshness().now());
         if !self.talk.is_idle()
             || !self.talk.is_block_blank()
@@ -488,7 +521,10 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                     self.seen = self.freshness().floor();
                     self.owe_what_is_shown();
                 }
-                b'S' => self.reader.distrust(false),
+                b'S' => {
+                    self.reader.distrust(false);
+                    self.watching.watches().inspect(|watches| watches.review());
+                }
                 b'C' if message[5..] == *b"DISCARD ALL\0" => self.watching = Default::default(),
                 b'T' => self.note_description(&message[5..]),
                 _ => {}

@@ -2,11 +2,13 @@
 //!
 //! Invariant: a batch is answered here only once PostgreSQL has answered all before it.
 
+use std::future::poll_fn;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 
 use tributary_value::{SqlError, SqlState};
 
-use super::buffers::size_of_message;
+use super::buffers::{poll_drain, size_of_message};
 use super::conversation::Turn;
 use super::local::Outcome;
 use super::scan::{Kind, Traits};
@@ -25,6 +27,13 @@ enum Next {
 
 impl<C: Client> RelayedSession<'_, C> {
     pub(super) async fn take_requests(&mut self) -> Result<(), Ended> {
+        if !self.requests.buffer.is_empty() {
+            // The next batch may wait for a lock, whose holder waits for these replies.
+            let (client, out) = (&mut self.client, &mut self.out.0);
+            let [is_unflushed, _] = &mut self.is_unflushed;
+            _ = poll_fn(|context| Poll::Ready(poll_drain(client, (out, is_unflushed), context)))
+                .await;
+        }
         while self.out.0.len() < BACKLOG_BYTES && self.talk.to_send.len() < BACKLOG_BYTES {
             if !self.requests.pass_on(&mut self.talk.to_send) {
                 break;

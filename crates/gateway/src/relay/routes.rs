@@ -36,7 +36,7 @@ const GENERATION_BYTES: usize = 2 << 20;
 
 pub struct Route {
     /// As in a `Parse`: the text, and the declared types.
-    definition: Box<[u8]>,
+    pub definition: Box<[u8]>,
     zone: Option<Zone>,
     pub version: u64,
     /// The same for all queries that one cache would serve.

@@ -14,7 +14,8 @@ use std::ops::BitOrAssign;
 
 use tributary_schema::SystemRelation;
 
-/// Functions that neither write nor change the session, and words that a parenthesis may follow.
+/// Functions that neither write nor change the session, and words that a parenthesis may follow. `set_config` is
+/// among them, since a session's settings are asked for again after any query: a view can call it unseen.
 const HARMLESS: &str = include_str!("harmless.txt");
 /// No word that is looked for is longer, so one can be put in lower case on the stack.
 const LONGEST_WORD: usize = 32;

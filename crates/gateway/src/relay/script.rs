@@ -107,6 +107,12 @@ impl Script {
         Script { running: Some(Piece::Opening), ..Script::default() }
     }
 
+    /// Whether a piece may be committed before the last has been parsed.
+    pub fn commits_early(&self) -> bool {
+        let mut earlier = self.pieces.iter().rev().skip(1);
+        earlier.any(|(piece, _)| matches!(piece, Piece::Control(_) | Piece::Handover))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.pieces.is_empty() && self.running.is_none()
     }

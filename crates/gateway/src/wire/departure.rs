@@ -21,9 +21,9 @@ use tributary_host::workers::{HangUp, Presence};
 use crate::session::Canceller;
 
 /// A `ParameterStatus` that repeats one from the start of the session.
-const PROBE: &[u8] = b"S\0\0\0\x19integer_datetimes\0on\0";
+pub const PROBE: &[u8] = b"S\0\0\0\x19integer_datetimes\0on\0";
 /// How long a reset may take to come back, and how long a statement that has begun runs unasked.
-const GRACE: Duration = Duration::from_millis(250);
+pub const GRACE: Duration = Duration::from_millis(250);
 /// How often a client that is still there is asked again.
 const PERIOD: Duration = Duration::from_secs(1);
 

@@ -29,7 +29,6 @@ use tributary_value::SqlError;
 
 pub use self::ours::{
     STAND_IN, Seal, close_own_portal, put_own_definition, put_own_plan, put_own_statement,
-    put_settings,
 };
 use self::turns::Copying;
 pub use self::turns::Turn;
@@ -61,7 +60,7 @@ pub struct Statement {
     pub keeping: Keeping,
     /// For one of Tributary's: whether a `DEALLOCATE` was sent, which may have failed.
     pub may_be_freed: bool,
-    /// The body of the `RowDescription` that a kept result has shown the client, if it is withheld.
+    /// The description that a kept result has shown the client, if it is withheld.
     pub told: Option<Bytes>,
 }
 
@@ -286,7 +285,7 @@ pub enum Reply {
     Ready(Finished),
     /// A recheck has ended, with an answer unless it failed or a notification came meanwhile.
     Rechecked(Option<Rows>),
-    /// PostgreSQL refused a setting that the client was told had been made.
+    /// PostgreSQL refused what had been withheld from it.
     Broken,
     /// The session cannot go on.
     Fatal(SqlError),
@@ -301,13 +300,12 @@ pub struct Conversation {
     pub may_have_freed: bool,
     statements: FxHashMap<Name, Statement>,
     statement_bytes: usize,
-    pub withheld: Withheld,
+    withheld: Withheld,
     /// How many of the next replies are to what had been withheld.
     hidden_replies: usize,
     batches: VecDeque<Batch>,
     /// Whether a `Flush` of ours follows the client's last message.
     has_flushed: bool,
-    pub has_terminated: bool,
     copying: Copying,
     /// Whether any portal may be of a `COPY`.
     has_copy_portal: bool,
@@ -429,7 +427,6 @@ impl Conversation {
     pub fn set_status(&mut self, status: u8) {
         (self.in_block, self.block_has_failed) = (status != b'I', status == b'E');
         if status != b'T' {
-            self.withheld.settings.clear();
             self.locked.clear();
         }
         self.withheld.portal.take_if(|_| status == b'I');
@@ -627,7 +624,6 @@ impl Conversation {
                     return traits.kind;
                 }
             }
-            b'X' => self.has_terminated = true,
             b'F' => traits.effects = Effects { defines: false, ..Effects::ANY },
             _ => {}
         }

@@ -5,15 +5,13 @@
 
 use bytes::BytesMut;
 use tributary_kept::{FACTS, HIDDEN};
-use tributary_upstream::{identifier, literal, put_message};
+use tributary_upstream::put_message;
 
 use super::Conversation;
 use crate::relay::vet::BEARINGS;
 
 /// The name of our own statement and portal upstream, which no client would choose for one of its own.
 pub const OURS: &[u8] = b"tributary\x01relay\0";
-/// How many messages PostgreSQL sends in reply to [`put_own_statement`].
-pub const OWN_STATEMENT_REPLIES: usize = 6;
 
 /// What PostgreSQL holds under the name of a statement of Tributary's, as the body of a `Parse`.
 pub const STAND_IN: &[u8] = b"DO $$BEGIN RAISE feature_not_supported USING MESSAGE = \
@@ -73,14 +71,6 @@ pub fn put_own_plan(out: &mut BytesMut, definition: &[u8], binding: Option<&[u8]
         close_own_portal(out);
     }
     put_message(out, b'C', &[b"S", OURS]);
-}
-
-/// One statement for each, which lasts until the transaction ends.
-pub fn put_settings(out: &mut BytesMut, settings: &[(String, String)]) {
-    for (name, value) in settings {
-        let set = format!("SET LOCAL {} = {}", identifier(name), literal(value));
-        put_own_statement(out, set.as_bytes());
-    }
 }
 
 fn put_execution(out: &mut BytesMut) {

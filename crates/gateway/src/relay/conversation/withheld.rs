@@ -1,13 +1,14 @@
 //! What answers that were given here have made of the session, and PostgreSQL has yet to be told.
 //!
-//! Invariant: no message of the client's meets an unnamed statement, an unnamed portal or a setting that an
-//! answer has replaced.
+//! Invariant: no message of the client's meets an unnamed statement or portal that an answer has replaced.
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
+use tributary_follow::is_array_of_enum;
 use tributary_upstream::put_message;
 
-use super::ours::{OURS, OWN_STATEMENT_REPLIES};
-use super::{Conversation, Describer, Parse, Statement, put_settings};
+use super::ours::OURS;
+use super::{Conversation, Describer, Parse, Statement};
+use crate::codec::{Output, messages};
 use crate::session::Name;
 
 /// A definition and a binding whose portal, when it is run, answers as one that has given all its rows.
@@ -24,14 +25,27 @@ pub struct Withheld {
     has_stale_portal: bool,
     /// Whether a simple query that was translated may have failed, and so stayed as the unnamed statement.
     pub(super) has_leftover: bool,
-    /// What the client has set until its transaction ends.
-    pub settings: Vec<(String, String)>,
 }
 
 /// One that has given all its rows. These are the bodies of its `Parse` and its `Bind`, from after their names.
 pub struct SpentPortal {
     pub definition: Bytes,
     pub binding: Vec<u8>,
+}
+
+impl Statement {
+    /// Its definition, with the types that its parameters had when it was answered. The client's values are of those.
+    fn as_told(&self) -> Bytes {
+        let mut ours = Output(BytesMut::new());
+        let signature = self.agreed.as_ref().and_then(|route| route.signature());
+        let signature = signature.filter(|it| !it.0.iter().copied().any(is_array_of_enum));
+        signature.inspect(|(params, _)| ours.describe_params(params));
+        let types = messages(self.told.as_deref().unwrap_or(&ours.0)).find(|it| it[0] == b't');
+        match self.text().zip(types) {
+            Some((text, types)) => [text, b"\0", &types[5..]].concat().into(),
+            None => self.definition.clone(),
+        }
+    }
 }
 
 impl Conversation {
@@ -60,15 +74,13 @@ impl Conversation {
 
     /// There is any of this to send only when PostgreSQL has answered all else, so none of it is skipped.
     pub(super) fn send_withheld(&mut self) {
-        let Withheld { has_stale_statement, has_stale_portal, settings, .. } = &mut self.withheld;
+        let Withheld { has_stale_statement, has_stale_portal, .. } = &mut self.withheld;
         for (is_stale, what) in [(has_stale_statement, b"S\0"), (has_stale_portal, b"P\0")] {
             if std::mem::take(is_stale) {
                 put_message(&mut self.to_send, b'C', &[what]);
                 self.hidden_replies += 1;
             }
         }
-        put_settings(&mut self.to_send, settings);
-        self.hidden_replies += std::mem::take(settings).len() * OWN_STATEMENT_REPLIES;
     }
 
     /// Ahead of each use of the unnamed statement, until one is known not to have been skipped.
@@ -81,8 +93,9 @@ impl Conversation {
         else {
             return;
         };
-        let definition = statement.definition.clone();
-        let told = statement.told.clone().map(Describer::KeptDoubt);
+        let definition = statement.as_told();
+        let columns = |told: &Bytes| messages(told).last().map(|it| told.slice_ref(&it[5..]));
+        let told = statement.told.as_ref().and_then(columns).map(Describer::KeptDoubt);
         let told = statement.agreed.clone().map(Describer::Doubt).or(told);
         let batch = self.open_batch();
         batch.parses.push_back(Parse { name: Name::new(), statement: None, is_hidden: true });

@@ -5,17 +5,18 @@
 //! Invariant: any other is open in PostgreSQL before anything in it is answered here. It holds the locks that
 //! its reads would have taken there, and fails there when the client is told of an error.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use tokio::time::Instant;
 use tributary_follow::Floor;
-use tributary_upstream::identifier;
 
 use super::{Attempt, Draft, OrRelay, Stop, require};
 use crate::codec::{Body, messages};
+use crate::relay::asking::is_interruption;
 use crate::relay::conversation::{put_own_plan, put_own_statement};
-use crate::relay::routes::Cached;
+use crate::relay::routes::Route;
 use crate::relay::scan::{Kind, Traits};
 use crate::relay::{Client, Ended, RelayedSession};
 
@@ -110,12 +111,18 @@ impl<C: Client> RelayedSession<'_, C> {
         binding: Option<&[u8]>,
         relations: &[u32],
     ) -> Attempt<()> {
-        put_own_plan(&mut self.talk.to_send, definition, binding);
-        let mut aside = BytesMut::new();
-        let answer = self.ask("SELECT pg_catalog.pg_current_snapshot()", &mut aside).await?;
+        let (mut plan, mut aside) = (BytesMut::new(), BytesMut::new());
+        put_own_plan(&mut plan, definition, binding);
+        let question = "SELECT pg_catalog.pg_current_snapshot()";
+        let answer = self.inquire_after(&plan, question, &mut aside).await?;
         self.reader.unshown.extend_from_slice(&aside);
-        let snapshot =
-            answer.map_err(Stop::Cancelled)?.pop().and_then(|mut row| row.pop()??.parse().ok());
+        let snapshot = match answer {
+            Err(error) if is_interruption(&error) || self.talk.status() == b'E' => {
+                return Err(Stop::Cancelled(error));
+            }
+            // The client's own statement may not fail, as when it was prepared with other types.
+            answer => answer.or_relay()?.pop().and_then(|mut row| row.pop()??.parse().ok()),
+        };
         if self.reader.is_monotonic() && self.staleness().is_zero() {
             self.seen = Floor { moment: self.freshness().now(), snapshot };
             self.freshness().look_ahead(&self.seen);
@@ -126,15 +133,15 @@ impl<C: Client> RelayedSession<'_, C> {
     }
 
     /// Both of those, for the tables of a cache.
-    pub(super) async fn lock_tables(&mut self, cached: &Cached, draft: &Draft) -> Attempt<()> {
-        if !self.must_lock(&cached.tables, draft)? {
+    pub(super) async fn lock_tables(&mut self, route: &Arc<Route>, draft: &Draft) -> Attempt<()> {
+        let tables = &route.cached.as_ref().or_relay()?.tables;
+        if !self.must_lock(tables, draft)? {
             return Ok(());
         }
-        let followed = &cached.prepared.catalog.upstream.as_ref().or_relay()?.tables;
-        let read = followed.iter().filter(|(_, it)| cached.tables.contains(&it.relation.oid));
-        let names = Vec::from_iter(read.map(|(name, _)| identifier(name))).join(", ");
-        Box::pin(self.lock(format!("SELECT FROM {names}\0\0\0").as_bytes(), None, &cached.tables))
-            .await
+        Box::pin(self.lock(&route.definition, None, tables)).await?;
+        // The wait may have outlasted the node's lease, or the session's vetting.
+        self.note_lapse();
+        self.permit(route).map(drop)
     }
 
     /// Leaves the client's transaction, if it has one, as an error of PostgreSQL's own would.

@@ -117,7 +117,15 @@ impl<C: Client> RelayedSession<'_, C> {
             }
             Kind::Script => {
                 require(self.talk.reads_alike(text))?;
-                self.script = Script::of(text);
+                let script = Script::of(text);
+                // PostgreSQL runs none of a text that has a syntax error.
+                if script.commits_early()
+                    && let Err(error) = tributary_sql::parse(&String::from_utf8_lossy(text))
+                    && error.state == SqlState::SYNTAX_ERROR
+                {
+                    return Err(error.into());
+                }
+                self.script = script;
                 return Ok(());
             }
             Kind::Explain { has_params: false } => {
@@ -193,8 +201,11 @@ impl<C: Client> RelayedSession<'_, C> {
                 let route = self.route(body.0).or_relay()?;
                 draft.is_unproven = route.may_be_kept;
                 if !route.may_be_kept {
-                    let cached = self.permit(&route)?;
-                    self.lock_tables(cached, draft).await?;
+                    self.permit(&route)?;
+                    self.lock_tables(&route, draft).await?;
+                    if self.talk.in_upstream_block() {
+                        self.reach_floor(&route).await?;
+                    }
                     statement.agreed = Some(route.clone());
                 }
                 statement.route = Some(route);
@@ -320,6 +331,9 @@ impl<C: Client> RelayedSession<'_, C> {
                     return Ok(());
                 }
                 let action = self.action_of(name, draft)?;
+                if let Action::Read(route) = &action {
+                    self.reach_floor(route).await?;
+                }
                 require(!action.signature().0.iter().copied().any(is_array_of_enum))?;
                 self.out.describe_params(action.signature().0);
                 if !self.describe_rows(&action, &[]) {
@@ -359,7 +373,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let Portal { action, params, formats } = portal;
         let tag = match action {
             Action::Read(route) => {
-                self.lock_tables(route.cached.as_ref().or_relay()?, draft).await?;
+                self.lock_tables(&route, draft).await?;
                 let start = self.out.0.len();
                 let rows = self.read(&route, &params, &formats, draft).await?;
                 draft.reads += 1;
@@ -378,10 +392,7 @@ impl<C: Client> RelayedSession<'_, C> {
                     Some(Begin { text, until: draft.used, may_end: self.may_end_block(rest) });
                 Tag::plain(tag)
             }
-            Action::End(tag) => {
-                draft.settings.clear();
-                draft.begin.take().map(|_| Tag::plain(tag)).or_relay()?
-            }
+            Action::End(tag) => draft.begin.take().map(|_| Tag::plain(tag)).or_relay()?,
             Action::Own(own) => {
                 require(!draft.is_unproven)?;
                 let (rows, tag) = Box::pin(self.run_own(&own, &params)).await?;

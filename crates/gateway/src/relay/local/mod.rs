@@ -20,7 +20,7 @@ mod routing;
 mod trial;
 mod watch;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -76,8 +76,6 @@ pub struct Reader {
     trial: Option<Trial>,
     /// Those of the application's own that have been asked for since PostgreSQL last ran anything.
     settings: BTreeMap<String, Option<String>>,
-    /// Those that have had a value, and so always will.
-    defined_settings: BTreeSet<String>,
     /// When the transaction that PostgreSQL has open began, if it has said so.
     block_time: Option<i64>,
     /// Notifications and changes of settings that came in mid-batch, when the output may yet be taken back.
@@ -211,8 +209,6 @@ struct Draft {
     /// What it has left in the place of the unnamed portal, if that could be used again.
     portal: Option<Option<SpentPortal>>,
     begin: Option<Begin>,
-    /// All that the transaction has set, and PostgreSQL has not been told of.
-    settings: Vec<(String, String)>,
     /// Whether it has parsed a query that PostgreSQL is not known to accept.
     is_unproven: bool,
     reads: u64,
@@ -232,7 +228,7 @@ struct Draft {
 impl<C: Client> RelayedSession<'_, C> {
     fn draft(&self) -> Draft {
         let begin = (self.lost.is_some() && self.talk.in_upstream_block()).then(Begin::default);
-        Draft { begin, settings: self.talk.withheld.settings.clone(), ..Draft::default() }
+        Draft { begin, ..Draft::default() }
     }
 
     /// PostgreSQL must be idle, and is sent none of the batch.
@@ -321,9 +317,6 @@ impl<C: Client> RelayedSession<'_, C> {
             self.talk.withhold(&name, statement);
         }
         draft.portal.into_iter().for_each(|portal| self.talk.replace_portal(portal));
-        if self.talk.status() == b'T' {
-            self.talk.withheld.settings = draft.settings;
-        }
         self.out.0.extend_from_slice(&std::mem::take(&mut self.reader.unshown));
         if draft.reads > 0 {
             (self.reader.foresight, self.reader.detour) = (recheck::FORESIGHT, Duration::ZERO);

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
+use tributary_epoch::Epoch;
 use tributary_follow::Reading;
 use tributary_value::wire::{Format, write_data_row};
 use tributary_value::{Scope, SqlResult, SqlState, Type, Value};
@@ -27,6 +28,20 @@ pub(super) const BARRIER_PATIENCE: Duration = Duration::from_millis(100);
 const OWN_FORMATS: usize = 63;
 
 impl<C: Client> RelayedSession<'_, C> {
+    /// An epoch that has all that the session may have seen of a route's tables, their definitions included.
+    pub(super) async fn reach_floor(&mut self, route: &Arc<Route>) -> Attempt<Epoch> {
+        let (freshness, tables) = (self.freshness(), &route.cached.as_ref().or_relay()?.tables);
+        let reading = Reading { version: route.version, tables };
+        let announced =
+            || freshness.epoch_above(&self.seen, reading).filter(|_| self.staleness().is_zero());
+        let floor = match freshness.epoch_after(self.seen.moment).or_else(announced) {
+            Some(epoch) => epoch,
+            None => Box::pin(self.catch_up(route, reading)).await?,
+        };
+        let is_current = self.shared().cluster.catalog_version() == route.version;
+        if is_current { Ok(floor) } else { Err(Stop::Unvetted) }
+    }
+
     /// Appends the rows of a route that was permitted, and returns how many there are.
     pub(super) async fn read(
         &mut self,
@@ -35,8 +50,8 @@ impl<C: Client> RelayedSession<'_, C> {
         formats: &[Format],
         draft: &mut Draft,
     ) -> Attempt<u64> {
-        let (shared, freshness) = (self.shared(), self.freshness());
-        let Cached { prepared, admitted, tables, .. } = route.cached.as_deref().or_relay()?;
+        let shared = self.shared();
+        let Cached { prepared, admitted, .. } = route.cached.as_deref().or_relay()?;
         let is_binary = formats.iter().map(|format| *format == Format::Binary);
         let is_text_only = admitted.origins.iter().map(|it| it.is_some_and(|it| it.is_text_only));
         require(!is_binary.clone().zip(is_text_only).any(|(a, b)| a && b))?;
@@ -58,13 +73,7 @@ impl<C: Client> RelayedSession<'_, C> {
             }
         };
         let latest = latest.as_deref();
-        let reading = Reading { version: route.version, tables };
-        let announced =
-            || freshness.epoch_above(&self.seen, reading).filter(|_| self.staleness().is_zero());
-        let floor = match freshness.epoch_after(self.seen.moment).or_else(announced) {
-            Some(epoch) => epoch,
-            None => Box::pin(self.catch_up(route, reading)).await?,
-        };
+        let floor = self.reach_floor(route).await?;
         // Commits have not been waiting for a node without the sequencer's lease, whatever is left of this one.
         if !shared.cluster.holds_lease() && !self.allows_lag() {
             let assured = Box::pin(timeout(BARRIER_PATIENCE, shared.cluster.assure())).await;

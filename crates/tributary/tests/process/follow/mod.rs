@@ -38,6 +38,7 @@ mod stream;
 mod switches;
 mod tampered;
 mod transitions;
+mod waits;
 
 use std::time::{Duration, Instant};
 

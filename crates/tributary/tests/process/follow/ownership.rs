@@ -11,7 +11,7 @@ use crate::raw::{Raw, encode};
 
 const WRITE: &str = "UPDATE t SET n = n + 1";
 
-async fn cached() -> (Pair, Raw) {
+pub async fn cached() -> (Pair, Raw) {
     let pair = Pair::start(1).await;
     let client = pair.through(0, "app").await;
     run(&client, TABLE).await;
@@ -21,7 +21,7 @@ async fn cached() -> (Pair, Raw) {
 }
 
 /// Sends the lines at once, and returns the replies up to so many `ReadyForQuery`s.
-fn talk(raw: &mut Raw, lines: &[&str], readies: usize) -> String {
+pub fn talk(raw: &mut Raw, lines: &[&str], readies: usize) -> String {
     raw.send(&Vec::from_iter(lines.iter().flat_map(|line| encode(line))));
     Vec::from_iter((0..readies).flat_map(|_| raw.read_through("Z"))).join(", ")
 }
@@ -198,6 +198,9 @@ async fn a_simple_query_with_statements_of_ours_is_one_transaction() {
         assert_eq!(answer(&client, &format!("{WRITE}; {middle}; SELECT 1 / 0")).await, "22012");
     }
     assert_eq!(answer(&client, &format!("{WRITE}; DROP CACHE undone")).await, "42704");
+    for tail in ["SHOW CACHES; SELEC 1", "CREATE CACHE AS"] {
+        assert_eq!(answer(&client, &format!("BEGIN; {WRITE}; COMMIT; {tail}")).await, "42601");
+    }
     pair.expect_cached(&client, READ, "0").await;
     let committed = format!("{WRITE}; COMMIT; {WRITE}; SHOW CACHES; SELECT 1 / 0");
     assert_eq!(answer(&client, &committed).await, "22012");
@@ -325,4 +328,16 @@ async fn only_a_transaction_of_cached_reads_outlives_postgresql() {
     signal(Signal::KILL);
     assert_eq!(answers.unwrap(), ["", "0", ""]);
     assert_ne!(answer(&notifier, "COMMIT").await, "");
+}
+
+#[tokio::test]
+async fn a_client_that_has_finished_sending_gets_all_its_replies() {
+    let (pair, _) = cached().await;
+    assert_as_in_postgresql(&pair, |raw| {
+        let slowly = |n| format!("Query UPDATE t SET n = {n} FROM pg_sleep(0.05)");
+        raw.send(&[slowly(1), format!("Query {READ}"), slowly(2)].map(|it| encode(&it)).concat());
+        raw.stream.shutdown(Shutdown::Write).unwrap();
+        raw.read_through("the end").join(", ")
+    })
+    .await;
 }

@@ -5,19 +5,12 @@
 
 use bytes::BytesMut;
 use tributary_upstream::{Message, Rows, Snapshot};
-use tributary_value::{SqlError, SqlResult};
+use tributary_value::SqlResult;
 
-use crate::relay::asking::{RELEASE, SAVE, UNDO};
-use crate::relay::conversation::{close_own_portal, put_own_statement, put_settings};
-use crate::relay::local::{Attempt, Draft, Stop};
+use crate::relay::asking::{RELEASE, SAVE, UNDO, is_interruption};
+use crate::relay::conversation::{close_own_portal, put_own_statement};
+use crate::relay::local::{Attempt, Stop};
 use crate::relay::{Client, RelayedSession};
-
-/// How a transaction of ours ends, if nothing fails. Operators watch the count of rollbacks.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Ending {
-    Commit,
-    Rollback,
-}
 
 /// What PostgreSQL said, from the first statement after the opening.
 pub struct Replies(std::vec::IntoIter<Message>);
@@ -37,34 +30,23 @@ pub fn rows_of(replies: &[Message]) -> Option<Rows> {
     replies.iter().filter(|it| it.tag == b'D').map(|it| it.row().ok()).collect()
 }
 
-/// A cancellation or a timeout, which the client would have had too, and must not wait for twice.
-fn is_interruption(error: &SqlError) -> bool {
-    matches!(error.state.as_str(), "57014" | "55P03" | "40P01")
-}
-
 impl<C: Client> RelayedSession<'_, C> {
-    /// Begins one, with the settings that are withheld. Returns how many statements that took.
-    pub(super) fn open_aside(&mut self, draft: &Draft) -> usize {
+    /// Begins one. Returns how many statements that took.
+    pub(super) fn open_aside(&mut self) -> usize {
         let opening: &[_] = match self.talk.in_upstream_block() {
             true => &[SAVE, "SET LOCAL transaction_read_only = on"],
             false => &["BEGIN READ ONLY"],
         };
         opening.iter().for_each(|it| put_own_statement(&mut self.talk.to_send, it.as_bytes()));
-        put_settings(&mut self.talk.to_send, &draft.settings);
-        opening.len() + draft.settings.len()
+        opening.len()
     }
 
     /// Sends it. `opening` is what [`Self::open_aside`] returned.
-    pub(super) async fn close_aside(
-        &mut self,
-        opening: usize,
-        ending: Ending,
-    ) -> Attempt<SqlResult<Replies>> {
+    pub(super) async fn close_aside(&mut self, opening: usize) -> Attempt<SqlResult<Replies>> {
         let in_block = self.talk.in_upstream_block();
         let undo: &[_] = if in_block { &[UNDO, RELEASE] } else { &["ROLLBACK"] };
-        let replies = self
-            .end_with(if in_block || ending == Ending::Rollback { undo } else { &["COMMIT"] })
-            .await?;
+        // Operators watch the count of rollbacks.
+        let replies = self.end_with(if in_block { undo } else { &["COMMIT"] }).await?;
         if self.talk.status() == b'E' {
             close_own_portal(&mut self.talk.to_send);
             _ = self.end_with(undo).await?;

@@ -13,7 +13,7 @@ use tributary_upstream::{Message, put_message};
 use tributary_value::wire::Format;
 
 use super::Keepable;
-use super::aside::{Ending, Replies};
+use super::aside::Replies;
 use crate::codec::Body;
 use crate::relay::conversation::put_own_definition;
 use crate::relay::lifting::names_a_moment;
@@ -104,7 +104,7 @@ impl<C: Client> RelayedSession<'_, C> {
             self.transaction_time(draft).await?;
         }
         let landmark = keeper.landmark.expected(self.freshness()).or_relay()?;
-        let replies = self.send_fill(query, draft).await?;
+        let replies = self.send_fill(query).await?;
         let filled = replies.and_then(|replies| self.read_fill(query, replies, &landmark));
         query.shape.note_fill(began.elapsed().saturating_sub(usual * u32::from(filled.is_some())));
         let Some(Filled { kept, grounds }) = filled else {
@@ -128,7 +128,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let kept = Arc::new(Kept { saves: usual, ..kept });
         let is_as_keyed = |values: &[Option<String>]| {
             let mut values = query.recipe.settings.iter().zip(values);
-            values.all(|(name, value)| self.setting(name, draft) == Some(value.as_deref()))
+            values.all(|(name, value)| self.setting(name) == Some(value.as_deref()))
         };
         match grounds.filter(|it| is_as_keyed(&it.1) && kept.rows.len() <= keeper.largest_reply) {
             Some((grounds, _)) => keeper.keep(key.clone(), kept.clone(), ticket, grounds),
@@ -137,9 +137,9 @@ impl<C: Client> RelayedSession<'_, C> {
         Ok(kept)
     }
 
-    async fn send_fill(&mut self, query: &Keepable<'_>, draft: &Draft) -> Attempt<Option<Replies>> {
+    async fn send_fill(&mut self, query: &Keepable<'_>) -> Attempt<Option<Replies>> {
         let scout = query.needs_scout().then(|| query.scout().or_relay()).transpose()?;
-        let opening = self.open_aside(draft);
+        let opening = self.open_aside();
         self.talk.take_bearings();
         if let Some([definition, binding]) = scout {
             put_own_definition(&mut self.talk.to_send, &definition, Some(&binding));
@@ -151,8 +151,7 @@ impl<C: Client> RelayedSession<'_, C> {
         );
         self.talk.take_bearings();
         self.talk.ask_hidden(&query.recipe.relations);
-        let ending = if query.recipe.assignments == 0 { Ending::Commit } else { Ending::Rollback };
-        let replies = self.close_aside(opening, ending).await?;
+        let replies = self.close_aside(opening).await?;
         Ok(replies.inspect_err(|error| tracing::debug!(%error, "a fill failed")).ok())
     }
 
@@ -176,16 +175,10 @@ impl<C: Client> RelayedSession<'_, C> {
                 (self.check_bearings(&replies.next(), landmark), query.recipe.findings(&scouted))
             }
         };
-        match &mut found {
-            _ if reply.iter().any(|it| it.tag == b'N') => return None,
-            Some(found) => {
-                (kept.assigned, kept.lasts) =
-                    (std::mem::take(&mut found.assigned), found.lasts.take())
-            }
-            // What it set has been rolled back.
-            None if query.recipe.assignments > 0 => return None,
-            None => {}
+        if reply.iter().any(|it| it.tag == b'N') {
+            return None;
         }
+        kept.lasts = found.as_mut().and_then(|found| found.lasts.take());
         let is_as_studied = after.is_some() && replies.next().is_empty();
         let grounds = before
             .filter(|_| is_as_studied)

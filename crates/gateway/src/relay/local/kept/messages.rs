@@ -9,7 +9,6 @@ use bytes::Bytes;
 use tributary_kept::Kept;
 
 use super::Question;
-use crate::codec::messages;
 use crate::relay::conversation::{Keeping, Statement};
 use crate::relay::local::{Attempt, Draft, require};
 use crate::relay::routes::Route;
@@ -23,9 +22,8 @@ impl Draft {
     pub(super) fn prove(&mut self, shape: u64, kept: &Kept) {
         self.is_unproven = false;
         if let Some((_, statement)) = self.parsed.iter_mut().find(|it| it.0.is_empty()) {
-            let columns =
-                messages(&kept.description).last().map(|it| kept.description.slice_ref(&it[5..]));
-            (statement.keeping, statement.told) = (Keeping::Agreed(shape), columns);
+            statement.keeping = Keeping::Agreed(shape);
+            statement.told.get_or_insert_with(|| kept.description.clone());
         }
     }
 }

@@ -72,7 +72,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         }
         require(is_known && self.lost.is_none() && self.freshness().is_leased())?;
         require(self.talk.is_plain() && !self.talk.has_live_portal())?;
-        let (lifted, shape) = self.shape_of(question, draft).await?;
+        let (lifted, shape) = self.shape_of(question).await?;
         let Verdict::Keep(recipe, types) = &shape.verdict else {
             return Err(self.decline(&question.route, shape.verdict.objection()));
         };
@@ -99,7 +99,6 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     async fn shape_of<'q>(
         &mut self,
         question: &'q Question<'_>,
-        draft: &Draft,
     ) -> Attempt<(Lifted<'q>, Arc<Shape>)> {
         let catalog = self.shared().cluster.catalog();
         let upstream = catalog.upstream.as_ref().or_relay()?;
@@ -121,7 +120,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             }
             let shape = match known {
                 Some(shape) => shape,
-                None => Box::pin(self.study(&name, &lifted, list, draft)).await?,
+                None => Box::pin(self.study(&name, &lifted, list)).await?,
             };
             if !matches!(shape.verdict, Verdict::NeedsLiterals) {
                 return Ok((lifted, shape));
@@ -137,38 +136,36 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         draft: &mut Draft,
     ) -> Attempt<Arc<Kept>> {
         let Keepable { question, shape, recipe, .. } = query;
-        require(recipe.assignments == 0 || draft.begin.is_some() || self.talk.in_upstream_block())?;
-        if self.must_lock(&recipe.relations, draft)? {
+        let must_lock = self.must_lock(&recipe.relations, draft)?;
+        if let Some(name) = question.prepared_as {
+            self.agree_on(name, query).await?;
+        }
+        if must_lock {
             Box::pin(self.lock(&question.definition, question.binding, &recipe.relations)).await?;
         }
-        if let Some(name) = question.prepared_as {
-            self.agree_on(name, query, draft).await?;
-        }
-        if recipe.settings.iter().any(|name| self.setting(name, draft).is_none()) {
+        if recipe.settings.iter().any(|name| self.setting(name).is_none()) {
             Box::pin(self.ask_settings(&recipe.settings)).await?;
         }
-        let key = self.key(query, asked, draft).or_relay()?;
+        let key = self.key(query, asked).or_relay()?;
         let ticket = match self.look_up(&key, &question.route).await? {
             Ok(kept) if self.is_timely(&kept, draft).await? => {
-                self.assign(&kept, draft).await?;
                 self.keeper().note_hit(shape, &kept);
                 if question.binding.is_some() {
                     question.route.account(self.shared()).note_kept_hit(&self.user);
-                    draft.reads += u64::from(kept.assigned.is_empty());
+                    draft.reads += 1;
                 }
                 return Ok(kept);
             }
             Ok(_) => self.keeper().ticket(),
             Err(ticket) => ticket,
         };
-        let kept = Box::pin(self.fill(query, key, ticket, draft)).await?;
-        self.assign(&kept, draft).await.map(|()| kept)
+        Box::pin(self.fill(query, key, ticket, draft)).await
     }
 
-    fn key(&self, query: &Keepable, asked: u64, draft: &Draft) -> Option<Key> {
+    fn key(&self, query: &Keepable, asked: u64) -> Option<Key> {
         let mut exact = Vec::with_capacity(64);
         for name in &query.recipe.settings {
-            match self.setting(name, draft)? {
+            match self.setting(name)? {
                 Some(value) => exact.extend([b"=", value.as_bytes(), b"\0"].concat()),
                 None => exact.put_u8(0),
             }
@@ -216,9 +213,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     }
 
     /// One of the application's own, which may be undefined. `None` if PostgreSQL has to be asked.
-    fn setting<'s>(&'s self, name: &str, draft: &'s Draft) -> Option<Option<&'s str>> {
-        let withheld = draft.settings.iter().rfind(|it| it.0 == name).map(|it| Some(&*it.1));
-        withheld.or_else(|| self.reader.settings.get(name).map(Option::as_deref))
+    fn setting(&self, name: &str) -> Option<Option<&str>> {
+        self.reader.settings.get(name).map(Option::as_deref)
     }
 
     async fn ask_settings(&mut self, names: &[String]) -> Attempt<()> {
@@ -229,22 +225,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         let answer = self.inquire(&question, &mut unshown).await?;
         self.reader.unshown = unshown;
         for (name, value) in names.iter().zip(answer.or_relay()?.into_iter().flatten()) {
-            self.reader.defined_settings.extend(value.is_some().then(|| name.clone()));
             self.reader.settings.insert(name.clone(), value);
-        }
-        Ok(())
-    }
-
-    /// Withholds what a call of `set_config` has set. The first for each name is relayed, since that leaves the
-    /// name defined for as long as the session lasts.
-    async fn assign(&mut self, kept: &Kept, draft: &mut Draft) -> Attempt<()> {
-        for (name, value) in &kept.assigned {
-            if !self.reader.defined_settings.contains(name) {
-                Box::pin(self.ask_settings(std::slice::from_ref(name))).await?;
-                require(self.reader.defined_settings.contains(name))?;
-            }
-            draft.settings.retain(|it| it.0 != *name);
-            draft.settings.push((name.clone(), value.clone()));
         }
         Ok(())
     }

@@ -10,10 +10,9 @@ use tributary_schema::Watchlist;
 use tributary_upstream::{Message, put_message};
 
 use super::Keepable;
-use super::aside::Ending;
 use crate::relay::conversation::{Keeping, put_own_definition, put_own_statement};
 use crate::relay::lifting::Lifted;
-use crate::relay::local::{Attempt, Draft, OrRelay, require};
+use crate::relay::local::{Attempt, OrRelay, require};
 use crate::relay::{Client, RelayedSession};
 
 /// Any role may set these. PostgreSQL then sends each statement's tree as a notice, and logs it too.
@@ -44,30 +43,24 @@ impl<C: Client> RelayedSession<'_, C> {
         name: &[u8],
         lifted: &Lifted<'_>,
         list: &Watchlist,
-        draft: &Draft,
     ) -> Attempt<Arc<Shape>> {
         let keeper = self.keeper();
         let landmark = keeper.landmark.expected(self.freshness());
         let landmark = landmark.filter(|_| keeper.allowance.is_left()).or_relay()?;
         // Other sessions relay it meanwhile.
         keeper.conclude(name, Verdict::Unknown, list);
-        let verdict = self.judge(lifted, &landmark, draft).await?;
+        let verdict = self.judge(lifted, &landmark).await?;
         Ok(keeper.conclude(name, verdict, list))
     }
 
-    async fn judge(
-        &mut self,
-        lifted: &Lifted<'_>,
-        landmark: &str,
-        draft: &Draft,
-    ) -> Attempt<Verdict> {
-        let (opening, definition) = (self.open_aside(draft), lifted.definition());
+    async fn judge(&mut self, lifted: &Lifted<'_>, landmark: &str) -> Attempt<Verdict> {
+        let (opening, definition) = (self.open_aside(), lifted.definition());
         self.talk.take_bearings();
         SHOW_TREES.iter().for_each(|it| put_own_statement(&mut self.talk.to_send, it.as_bytes()));
         put_own_definition(&mut self.talk.to_send, &definition, None);
         put_own_statement(&mut self.talk.to_send, HIDE_TREES.as_bytes());
         self.keeper().allowance.spend(definition.len());
-        let mut replies = match self.close_aside(opening, Ending::Commit).await? {
+        let mut replies = match self.close_aside(opening).await? {
             Ok(replies) => replies,
             Err(error) if error.state.as_str().starts_with("42") && lifted.has_literals() => {
                 return Ok(Verdict::NeedsLiterals);
@@ -82,7 +75,7 @@ impl<C: Client> RelayedSession<'_, C> {
             return Ok(Verdict::Refuse("PostgreSQL did not show one tree for it".into()));
         };
         let recipe = match Study::of(&tree, &types) {
-            Ok(study) => study.recipe(&self.ask_facts(&study.arguments(), draft).await?),
+            Ok(study) => study.recipe(&self.ask_facts(&study.arguments()).await?),
             Err(why) => Err(why),
         };
         Ok(match recipe {
@@ -93,8 +86,8 @@ impl<C: Client> RelayedSession<'_, C> {
         })
     }
 
-    async fn ask_facts(&mut self, arguments: &[String], draft: &Draft) -> Attempt<String> {
-        let opening = self.open_aside(draft);
+    async fn ask_facts(&mut self, arguments: &[String]) -> Attempt<String> {
+        let opening = self.open_aside();
         let settings = [
             "SET LOCAL search_path = pg_catalog, pg_temp",
             "SET LOCAL jit = off",
@@ -104,7 +97,7 @@ impl<C: Client> RelayedSession<'_, C> {
             put_own_statement(&mut self.talk.to_send, statement.as_bytes());
         }
         self.talk.ask_facts(arguments);
-        let replies = self.close_aside(opening + settings.len(), Ending::Commit).await?;
+        let replies = self.close_aside(opening + settings.len()).await?;
         let replies =
             replies.inspect_err(|error| tracing::debug!(%error, "a query could not be studied"));
         replies.or_relay()?.next_rows().and_then(|mut rows| rows.pop()?.pop()?).or_relay()
@@ -112,12 +105,7 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// Fails unless a statement that was prepared earlier means what its text would now. PostgreSQL keeps the
     /// types that its parameters first had, and refuses to describe it if its columns have changed.
-    pub(super) async fn agree_on(
-        &mut self,
-        name: &[u8],
-        query: &Keepable<'_>,
-        draft: &Draft,
-    ) -> Attempt<()> {
+    pub(super) async fn agree_on(&mut self, name: &[u8], query: &Keepable<'_>) -> Attempt<()> {
         let (is_withheld, number) = (self.talk.is_withheld(name), query.shape.number);
         let statement = self.talk.statement(name).or_relay()?;
         require(!statement.predates_settings)?;
@@ -125,9 +113,9 @@ impl<C: Client> RelayedSession<'_, C> {
             Keeping::Agreed(known) if known == number => return Ok(()),
             known => require(!is_withheld && known != Keeping::Disagreed(number))?,
         }
-        let opening = self.open_aside(draft);
+        let opening = self.open_aside();
         put_message(&mut self.talk.to_send, b'D', &[b"S", name, b"\0"]);
-        let replies = Box::pin(self.close_aside(opening, Ending::Commit)).await?;
+        let replies = Box::pin(self.close_aside(opening)).await?;
         let types = replies.ok().and_then(|mut replies| parameter_types(&replies.next()));
         let agrees = types.is_some_and(|types| query.types.starts_with(&types));
         self.talk.statement(name).or_relay()?.keeping =

@@ -7,6 +7,7 @@ use tokio_postgres::Client;
 use tributary_testkit::Postgres;
 
 use super::automatic::follow_again;
+use super::ownership::talk;
 use super::{Pair, answer, run, until};
 use crate::cluster::{Cluster, succeed};
 use crate::protocol::compare;
@@ -252,4 +253,35 @@ async fn a_conversation_is_the_same_whether_relayed_filled_or_kept() {
         rounds_of_hits == 3
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_tenant_is_set_just_when_postgresql_would_set_it() {
+    const OWN: &str = "SELECT tenant FROM notes";
+    const CHOOSE: &str = "Parse | SELECT set_config('app.tenant', $1, true)";
+    let (pair, client) = with_blog().await;
+    let notes =
+        "CREATE TABLE notes (tenant int PRIMARY KEY); INSERT INTO notes VALUES (111), (222), (333);
+        ALTER TABLE notes ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE POLICY own ON notes USING (tenant = current_setting('app.tenant')::int)";
+    run(&client, notes).await;
+    expect_kept(&pair, &client, &unnative("SELECT id FROM users WHERE id = 1"), "(1)").await;
+    // Its study fails, since the literals become different parameters.
+    let report = "SELECT min(tenant), tenant + 1, now() FROM notes GROUP BY tenant + 1";
+    for default in ["SELECT", "SET app.tenant = 111"] {
+        let (mut raw, before) = (Raw::start(pair.cluster.port(0), "app"), hits(&pair, 0));
+        raw.query(default);
+        until("kept results to answer", async || {
+            raw.query("BEGIN");
+            talk(&mut raw, &[CHOOSE, "Bind | | 222", "Execute", "Sync"], 1);
+            talk(&mut raw, &[CHOOSE, "Bind | | 333", "Close P", "Sync"], 1);
+            for sql in [OWN, report, OWN] {
+                let replies = raw.query(sql).concat();
+                assert!(replies.contains(r"\x03222"), "{sql}: {replies}");
+            }
+            raw.query("COMMIT");
+            hits(&pair, 0) > before + 20
+        })
+        .await;
+    }
 }
