@@ -1,35 +1,73 @@
 //! Offering definitions to the cluster.
 //!
 //! Invariant: a definition is reported as left out only if the cluster refused it for what it is,
-//! or could mistake a name in it. A cluster in trouble ends the import instead.
+//! or could take it for something else. A cluster in trouble ends the import instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
 use crate::source::{Column, Definition, Sequence, Table};
+use crate::stage::{self, Stage};
 use crate::{Report, reason};
 
-/// How many times a statement is sent while the cluster says to try again.
+/// How many times a transaction is sent while the cluster says to try again.
 const ATTEMPTS: usize = 30;
 const RETRY: Duration = Duration::from_secs(1);
 
 pub struct Definer<'a> {
     pub target: &'a Client,
-    /// From [`crate::source::mistakable`].
+    pub stage: &'a Stage,
+    /// What is not to be offered, as the report calls it, with why.
     pub mistakable: BTreeMap<String, String>,
+    /// The types, by oid, of the columns that are stored as text.
+    pub retyped: BTreeSet<u32>,
     pub report: Report,
 }
 
 /// Connections, rolled back transactions, resources, operators, and the system's own faults.
-fn is_trouble(error: &tokio_postgres::Error) -> bool {
-    let classes = ["08", "40", "53", "57", "58"];
-    error.code().is_none_or(|state| {
-        *state == SqlState::INSUFFICIENT_PRIVILEGE || classes.contains(&&state.code()[..2])
-    })
+pub fn is_trouble(error: &tokio_postgres::Error) -> bool {
+    error.code().is_none_or(|state| ["08", "40", "53", "57", "58"].contains(&&state.code()[..2]))
+}
+
+/// Does `work` again while the cluster says to.
+async fn insist<T>(work: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let is_passing = |error: &anyhow::Error| {
+        let state = error.downcast_ref().and_then(tokio_postgres::Error::code);
+        matches!(
+            state,
+            Some(&SqlState::T_R_SERIALIZATION_FAILURE | &SqlState::T_R_DEADLOCK_DETECTED)
+        )
+    };
+    for _ in 1..ATTEMPTS {
+        match work().await {
+            Err(error) if is_passing(&error) => tokio::time::sleep(RETRY).await,
+            outcome => return outcome,
+        }
+    }
+    work().await
+}
+
+/// Why the cluster refuses `sql`, if it does.
+async fn send(target: &Client, sql: &str) -> Result<Option<String>> {
+    let Err(error) = target.batch_execute(sql).await else { return Ok(None) };
+    if is_trouble(&error) || error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) {
+        return Err(error).with_context(|| format!("the cluster failed at: {sql}"));
+    }
+    Ok(Some(reason(&error)))
+}
+
+/// As [`send`], outside a transaction.
+pub async fn refusal(target: &Client, sql: &str) -> Result<Option<String>> {
+    insist(async || send(target, sql).await).await
+}
+
+pub async fn demand(target: &Client, sql: &str) -> Result<()> {
+    let Some(why) = refusal(target, sql).await? else { return Ok(()) };
+    bail!("the cluster refused {sql}: {why}")
 }
 
 fn unquote(name: &str) -> String {
@@ -38,27 +76,11 @@ fn unquote(name: &str) -> String {
 }
 
 impl Definer<'_> {
-    /// Why the cluster refuses a statement, if it does.
-    async fn refusal(&self, sql: &str) -> Result<Option<String>> {
-        let mut attempts = 1;
-        loop {
-            let Err(error) = self.target.batch_execute(sql).await else { return Ok(None) };
-            if !is_trouble(&error) {
-                return Ok(Some(reason(&error)));
-            }
-            if error.code() != Some(&SqlState::T_R_SERIALIZATION_FAILURE) || attempts == ATTEMPTS {
-                return Err(error).with_context(|| format!("the cluster failed at: {sql}"));
-            }
-            attempts += 1;
-            tokio::time::sleep(RETRY).await;
-        }
-    }
-
     /// Why `what` cannot be taken, if it cannot. It is not sent if it could be misread.
     async fn objection(&self, what: &str, sql: &str) -> Result<Option<String>> {
         match self.mistakable.get(what) {
-            Some(used) => Ok(Some(format!("it uses the source's {used}"))),
-            None => self.refusal(sql).await,
+            Some(why) => Ok(Some(why.clone())),
+            None => refusal(self.target, sql).await,
         }
     }
 
@@ -72,13 +94,15 @@ impl Definer<'_> {
     /// sequence takes one of those names.
     pub async fn create_sequences(&mut self, sequences: &[Sequence]) -> Result<BTreeSet<String>> {
         let mut made = BTreeSet::new();
-        for Sequence { name, options, cycles, is_identity, .. } in sequences {
+        for (at, Sequence { name, options, cycles, is_identity, .. }) in
+            sequences.iter().enumerate()
+        {
             let what = format!("sequence {name}");
             if *cycles {
                 self.report.omit(&what, "its CYCLE is left out");
             }
             if !is_identity
-                && self.offer(what, &format!("CREATE SEQUENCE {name} {options}")).await?
+                && self.offer(what, &self.stage.create_sequence(at, name, options)).await?
             {
                 made.insert(name.clone());
             }
@@ -99,7 +123,7 @@ impl Definer<'_> {
                 clauses.push(self.column(&table, column, sequences).await?);
             }
             clauses.extend(table.primary_key.clone());
-            let create = format!("CREATE TABLE {} ({})", table.name, clauses.join(", "));
+            let create = self.stage.create_table(&table, &clauses.join(", "));
             match self.offer(format!("table {}", table.name), &create).await? {
                 true => created.push(table),
                 false => self.report.lost_tables += 1,
@@ -118,6 +142,7 @@ impl Definer<'_> {
         let mut ty = column.ty.as_str();
         if self.objection(&what, &format!("SELECT NULL::{ty}")).await?.is_some() {
             self.report.omit(&what, format!("{ty} is stored as text"));
+            self.retyped.insert(column.type_oid);
             ty = "text";
         }
         if let Some(domain) = &column.domain {
@@ -153,8 +178,9 @@ impl Definer<'_> {
                 }
                 Err(why) => {
                     let what = format!("table {}", table.name);
-                    let dropped =
-                        self.target.batch_execute(&format!("DROP TABLE {}", table.name)).await;
+                    let staged = self.stage.name_of(&table);
+                    let why = why.replace(&staged, &table.name);
+                    let dropped = demand(self.target, &format!("DROP TABLE {staged}")).await;
                     dropped.with_context(|| format!("{what} is incomplete: {why}"))?;
                     self.report.omit(what, format!("left out; {why}"));
                     self.report.lost_tables += 1;
@@ -164,58 +190,47 @@ impl Definer<'_> {
         Ok(kept)
     }
 
-    /// Whether the cluster, which names an identity's sequence itself, chose the source's name.
-    async fn has_its_name(&self, Sequence { name, owner, .. }: &Sequence) -> bool {
-        let Some((table, column)) = owner else { return false };
-        let (sql, column) = ("SELECT pg_get_serial_sequence($1, $2)", unquote(column));
-        let chosen = self.target.query_one(sql, &[table, &column]).await.ok();
-        let chosen = chosen.and_then(|row| row.try_get::<_, String>(0).ok());
-        chosen.is_some_and(|chosen| chosen.strip_prefix("public.") == Some(name))
-    }
-
-    /// Takes the last value of each that has given it already in the source.
-    async fn use_up(
+    /// What the cluster calls a sequence, if it has it. It names an identity's itself.
+    async fn name_here(
         &self,
-        sequences: &[Sequence],
+        Sequence { name, owner, is_identity, .. }: &Sequence,
         tables: &[Table],
         made: &BTreeSet<String>,
+    ) -> Result<Option<String>> {
+        let Some((table, column)) = owner.as_ref().filter(|_| *is_identity) else {
+            return Ok(made.get(name).cloned());
+        };
+        let Some(table) = tables.iter().find(|it| it.name == *table) else { return Ok(None) };
+        let (table, column) = (self.stage.name_of(table), unquote(column));
+        let sql = "SELECT pg_get_serial_sequence($1, $2)";
+        let chosen: String = self.target.query_one(sql, &[&table, &column]).await?.try_get(0)?;
+        Ok(Some(chosen.strip_prefix("public.").unwrap_or(&chosen).into()))
+    }
+
+    /// Takes the last value of each sequence that has given it already in the source. `made` is from
+    /// [`Definer::create_sequences`], and gets the identities' that have the source's names.
+    pub async fn complete_sequences(
+        &mut self,
+        tables: &[Table],
+        sequences: &[Sequence],
+        made: &mut BTreeSet<String>,
     ) -> Result<()> {
-        for Sequence { name, owner, is_identity, .. } in sequences.iter().filter(|it| it.is_used_up)
-        {
-            match owner.as_ref().filter(|_| *is_identity) {
-                Some((table, column)) if tables.iter().any(|it| it.name == *table) => {
-                    let sql = "SELECT nextval(pg_get_serial_sequence($1, $2))";
-                    self.target.execute(sql, &[table, &unquote(column)]).await?;
-                }
-                None if made.contains(name) => {
-                    _ = self.target.execute("SELECT nextval($1::text)", &[name]).await?
-                }
-                _ => {}
+        for sequence in sequences {
+            let Some(here) = self.name_here(sequence, tables, made).await? else { continue };
+            if sequence.is_used_up {
+                self.target.execute("SELECT nextval($1::text)", &[&here]).await?;
+            }
+            if here == sequence.name {
+                made.insert(here);
+            } else {
+                self.report.omit(format!("sequence {}", sequence.name), "it has another name here");
             }
         }
         Ok(())
     }
 
-    /// Adds the owners of sequences, and returns the defaults, which may name what is still to be made.
-    /// `made` is from [`Definer::create_sequences`].
-    pub async fn complete_columns(
-        &mut self,
-        tables: &[Table],
-        sequences: &[Sequence],
-        mut made: BTreeSet<String>,
-    ) -> Result<Vec<Definition>> {
-        for sequence @ Sequence { name, owner, is_identity, .. } in sequences {
-            let is_owner = |it: &Table| owner.as_ref().is_some_and(|(table, _)| *table == it.name);
-            if *is_identity && self.has_its_name(sequence).await {
-                made.insert(name.clone());
-            } else if *is_identity && tables.iter().any(is_owner) {
-                self.report.omit(format!("sequence {name}"), "it has another name here");
-            } else if let Some((table, column)) = owner.as_ref().filter(|_| made.contains(name)) {
-                let own = format!("ALTER SEQUENCE {name} OWNED BY {table}.{column}");
-                self.offer(format!("owner of sequence {name}"), &own).await?;
-            }
-        }
-        self.use_up(sequences, tables, &made).await?;
+    /// They may name what is still to be made. `made` has the sequences.
+    pub fn defaults(&mut self, tables: &[Table], made: &BTreeSet<String>) -> Vec<Definition> {
         let mut defaults = Vec::new();
         for Table { name: table, columns, .. } in tables {
             for column @ Column { name, ty, default, .. } in columns {
@@ -238,25 +253,69 @@ impl Definer<'_> {
                     .push(Definition { what: format!("default of {table}.{name}"), sql: alter });
             }
         }
-        Ok(defaults)
+        defaults
     }
 
-    /// What was refused is offered again while others are taken, since a view may need a later one.
-    pub async fn add(&mut self, mut definitions: Vec<Definition>) -> Result<()> {
-        loop {
-            let (offered, mut refused) = (definitions.len(), Vec::new());
-            for definition in definitions {
-                if let Some(why) = self.objection(&definition.what, &definition.sql).await? {
-                    refused.push((definition, why));
-                }
-            }
-            if refused.len() == offered {
-                for (definition, why) in refused {
-                    self.report.omit(definition.what, format!("left out; {why}"));
-                }
-                return Ok(());
-            }
-            definitions = refused.into_iter().map(|(definition, _)| definition).collect();
+    /// Gives the tables their names and adds the `definitions`, all in one transaction. The `sequences`
+    /// are those that the stage holds.
+    pub async fn show(
+        &mut self,
+        tables: &[Table],
+        sequences: &[&Sequence],
+        definitions: &[Definition],
+    ) -> Result<()> {
+        let transaction = async || {
+            self.target.batch_execute("BEGIN ISOLATION LEVEL READ COMMITTED").await?;
+            let refused = async {
+                self.unstage(tables, sequences).await?;
+                self.add(definitions).await
+            };
+            let refused = refused.await;
+            let end = if refused.is_ok() { "COMMIT" } else { "ROLLBACK" };
+            let ended = self.target.batch_execute(end).await;
+            refused.and_then(|refused| Ok(ended.map(|()| refused)?))
+        };
+        for (what, why) in insist(transaction).await? {
+            self.report.omit(what, format!("left out; {why}"));
         }
+        Ok(())
+    }
+
+    async fn unstage(&self, tables: &[Table], sequences: &[&Sequence]) -> Result<()> {
+        for table in tables {
+            let (staged, name) = (self.stage.name_of(table), &table.name);
+            self.target.batch_execute(&format!("ALTER TABLE {staged} RENAME TO {name}")).await?;
+        }
+        for Sequence { name, .. } in sequences {
+            self.target.batch_execute(&format!("ALTER SEQUENCE {name} OWNED BY NONE")).await?;
+        }
+        stage::leave(self.target).await
+    }
+
+    /// Returns what was refused, and why. That is offered again while others are taken, since a view
+    /// may need a later one.
+    async fn add(&self, definitions: &[Definition]) -> Result<Vec<(String, String)>> {
+        let mut offered = Vec::from_iter(definitions);
+        loop {
+            let mut refused = Vec::new();
+            for &definition in &offered {
+                refused.extend(self.try_adding(definition).await?.map(|why| (definition, why)));
+            }
+            if refused.len() == offered.len() {
+                return Ok(refused.into_iter().map(|(it, why)| (it.what.clone(), why)).collect());
+            }
+            offered = refused.into_iter().map(|(definition, _)| definition).collect();
+        }
+    }
+
+    async fn try_adding(&self, Definition { what, sql }: &Definition) -> Result<Option<String>> {
+        if let Some(why) = self.mistakable.get(what) {
+            return Ok(Some(why.clone()));
+        }
+        self.target.batch_execute("SAVEPOINT offer").await?;
+        let why = send(self.target, sql).await?;
+        let end = if why.is_some() { "ROLLBACK TO offer; RELEASE offer" } else { "RELEASE offer" };
+        self.target.batch_execute(end).await?;
+        Ok(why)
     }
 }

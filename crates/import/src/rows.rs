@@ -5,25 +5,21 @@
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
 
+use anyhow::Context;
 use bytes::{Bytes, BytesMut};
-use futures::future::join_all;
+use futures::future::try_join_all;
 use futures::stream::LocalBoxStream;
 use futures::{SinkExt, StreamExt, TryStreamExt};
 use tokio_postgres::{Client, Row};
 
+use crate::define::is_trouble;
 use crate::source::{Part, Table, is_still_at, select_from};
-use crate::{Lane, reason};
+use crate::stage::Stage;
+use crate::{Lane, Progress, reason};
 
 /// 8 MiB, at PostgreSQL's usual size of a block.
 const PIECE_BLOCKS: i64 = 1024;
 const MESSAGE_BYTES: usize = 64 << 10;
-
-#[derive(Clone, Copy, Debug)]
-pub struct Progress {
-    pub rows: u64,
-    /// By the source's statistics, which may be old or missing.
-    pub estimated_rows: u64,
-}
 
 enum Piece {
     /// What to `COPY`. No stranger can change what it names, or it is not planned.
@@ -80,43 +76,50 @@ fn check_readable(table: &Table) -> Result<u64, String> {
 }
 
 /// For each table, how many rows it has, or why they could not all be copied. The `spare`
-/// connection to the source is needed if any part has a recipe.
+/// connection to the source is needed if any part has a recipe. Trouble on either side is no fault
+/// of a table's, and ends it all.
 pub async fn copy(
     lanes: &[Lane],
     spare: Option<&Client>,
+    stage: &Stage,
     tables: &[Table],
     progress: impl Fn(Progress),
-) -> Vec<Result<u64, String>> {
+) -> anyhow::Result<Vec<Result<u64, String>>> {
     let estimated_rows = tables.iter().map(|table| table.estimated_rows as u64).sum();
     let (rows, counts) =
         (Cell::new(0), RefCell::new(Vec::from_iter(tables.iter().map(check_readable))));
     let sent = |more: u64| {
         rows.set(rows.get() + more);
-        progress(Progress { rows: rows.get(), estimated_rows });
+        progress(Progress::Copying { rows: rows.get(), estimated_rows });
     };
     let numbered = tables.iter().enumerate();
     let work = RefCell::new(numbered.flat_map(|(at, it)| pieces(it).map(move |piece| (at, piece))));
     let next = || work.borrow_mut().find(|(at, _)| counts.borrow()[*at].is_ok());
     let run = async |lane: &Lane| {
         while let Some((at, (part, piece))) = next() {
-            let copied = match pipe(lane, spare, part, &piece, &tables[at].name, &sent).await {
+            let table = &tables[at];
+            let copied = match pipe(lane, spare, part, &piece, &stage.name_of(table), &sent).await {
                 Ok(None) => Err("another table has taken its name".into()),
                 Ok(Some((sent, taken))) if sent == taken => Ok(taken),
                 Ok(Some((sent, taken))) => {
                     Err(format!("{sent} rows were sent, but {taken} were taken"))
                 }
+                Err(error) if is_trouble(&error) => {
+                    return Err(error).with_context(|| format!("cannot copy {}", table.name));
+                }
                 Err(error) => {
                     // An error in the source would otherwise spoil the snapshot for other tables.
-                    _ = lane.source.batch_execute("ROLLBACK TO piece").await;
+                    lane.source.batch_execute("ROLLBACK TO piece").await?;
                     Err(reason(&error))
                 }
             };
             let count = &mut counts.borrow_mut()[at];
             *count = count.clone().and_then(|so_far| Ok(so_far + copied?));
         }
+        Ok(())
     };
-    join_all(lanes.iter().map(run)).await;
-    counts.into_inner()
+    try_join_all(lanes.iter().map(run)).await?;
+    Ok(counts.into_inner())
 }
 
 /// Returns how many rows were sent, and how many were taken, unless the part has lost its name.

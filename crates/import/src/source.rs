@@ -10,29 +10,37 @@ use futures::TryStreamExt;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Row, RowStream};
 
+use crate::Lane;
 use crate::generated::Recipe;
-use crate::{Lane, Omission};
 
 /// Values are printed as Tributary reads them. A policy that would hide rows is an error instead.
 /// So is a view that has taken the place of a table or a sequence, on servers that can refuse one.
+/// Where the session's time zone came from is noted for the report.
 pub const SETTINGS: &str = "
-    SET search_path = pg_catalog; SET constraint_exclusion = off;
+    SET statement_timeout = 0; SET search_path = pg_catalog; SET constraint_exclusion = off;
+    SELECT set_config('tributary.zone_source', source, false) FROM pg_settings WHERE name = 'TimeZone';
     SET TimeZone = 'UTC'; SET DateStyle = 'ISO'; SET IntervalStyle = 'postgres';
     SET extra_float_digits = 3; SET bytea_output = 'hex'; SET standard_conforming_strings = on;
     SET array_nulls = on; SET xmloption = content; SET quote_all_identifiers = off;
-    SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET row_security = off;
+    SET row_security = off;
+    SELECT set_config(name, '0', false) FROM pg_settings
+    WHERE name IN ('lock_timeout', 'transaction_timeout', 'idle_session_timeout', 'idle_in_transaction_session_timeout');
     SELECT set_config(name, 'view', false) FROM pg_settings
     WHERE name = 'restrict_nonsystem_relation_kind'";
 const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
 /// The schema `$1`, and its tables. Partitions are merged into an ancestor, if that is in the schema.
+/// And their indexes. A unique one refuses duplicates even if its building was interrupted.
 const WITH_TABLES: &str = "
     WITH space AS (SELECT oid FROM pg_namespace WHERE nspname = $1),
     tables AS (
         SELECT c.*, quote_ident(relname) AS name, format('%I.%I', $1, relname) AS path FROM pg_class c
         WHERE relnamespace = (TABLE space) AND relkind IN ('r', 'p') AND NOT EXISTS (
             SELECT FROM pg_partition_ancestors(c.oid) JOIN pg_class a ON a.oid = relid
-            WHERE a.oid <> c.oid AND a.relnamespace = c.relnamespace))";
+            WHERE a.oid <> c.oid AND a.relnamespace = c.relnamespace)),
+    in_force AS (
+        SELECT indexrelid FROM pg_index JOIN tables t ON t.oid = indrelid
+        WHERE indisvalid OR indisunique AND indisready AND relkind = 'r')";
 
 /// The strangers' tables that only a query may be able to read, if we can keep their indexes as they are.
 const QUERIED: &str = "
@@ -46,6 +54,7 @@ const QUERIED: &str = "
 const ATTEMPTS: usize = 10;
 
 pub struct Table {
+    pub oid: u32,
     pub name: String,
     /// The table itself, or its partitions.
     pub parts: Vec<Part>,
@@ -85,6 +94,7 @@ pub struct Column {
     pub name: String,
     /// For a domain, the type beneath it.
     pub ty: String,
+    pub type_oid: u32,
     pub domain: Option<String>,
     pub not_null: bool,
     pub default: Option<String>,
@@ -108,21 +118,31 @@ pub struct Sequence {
     pub is_identity: bool,
 }
 
-/// A constraint, an index or a view.
+impl Sequence {
+    pub fn ownership(&self) -> Option<Definition> {
+        let (name, (table, column)) = (&self.name, self.owner.as_ref()?);
+        let sql = format!("ALTER SEQUENCE {name} OWNED BY {table}.{column}");
+        Some(Definition { what: format!("owner of sequence {name}"), sql })
+    }
+}
+
+/// A constraint, an index, a view, a default, or a sequence's owner.
 pub struct Definition {
     pub what: String,
     pub sql: String,
 }
 
-async fn query(client: &Client, schema: &str, select: &str) -> Result<Vec<Row>> {
+pub async fn query(client: &Client, schema: &str, select: &str) -> Result<Vec<Row>> {
     let rows = client.query(&format!("{WITH_TABLES} {select}"), &[&schema]).await;
     rows.context("cannot read the source's catalog")
 }
 
 /// As [`query`], for one that prints definitions. They must name the schema's objects without the
 /// schema, so that has to be on the search path, but only once the query is parsed and planned.
-async fn print(client: &Client, schema: &str, select: &str) -> Result<Vec<Row>> {
+/// It keeps none of the locks that printing takes, for which a migration might deadlock with us.
+pub async fn print(client: &Client, schema: &str, select: &str) -> Result<Vec<Row>> {
     let rows = async {
+        client.batch_execute("SAVEPOINT printing").await?;
         client
             .execute(&format!("DECLARE printed CURSOR FOR {WITH_TABLES} {select}"), &[&schema])
             .await?;
@@ -130,19 +150,13 @@ async fn print(client: &Client, schema: &str, select: &str) -> Result<Vec<Row>> 
             .execute("SELECT set_config('search_path', quote_ident($1), true)", &[&schema])
             .await?;
         let rows = client.query("FETCH ALL printed", &[]).await?;
-        client
-            .batch_execute("SET LOCAL search_path = pg_catalog; CLOSE printed")
-            .await
-            .map(|()| rows)
+        client.batch_execute("ROLLBACK TO printing; RELEASE printing").await.map(|()| rows)
     };
     rows.await.context("cannot read the source's catalog")
 }
 
-/// Puts every lane in one snapshot.
+/// Puts every lane, which has the [`SETTINGS`], in one snapshot.
 pub async fn share_snapshot(lanes: &[Lane], schema: &str) -> Result<()> {
-    for lane in lanes {
-        lane.source.batch_execute(SETTINGS).await?;
-    }
     let first = &lanes[0].source;
     ensure!(
         !query(first, schema, "TABLE space").await?.is_empty(),
@@ -175,10 +189,10 @@ pub async fn share_snapshot(lanes: &[Lane], schema: &str) -> Result<()> {
     Ok(())
 }
 
-/// The name of each enum, and the statement that makes it.
+/// The name of each enum, and its labels as a list of literals.
 pub async fn enums(client: &Client, schema: &str) -> Result<Vec<(String, String)>> {
     let select = "
-        SELECT quote_ident(typname), format('CREATE TYPE %I AS ENUM (%s)', typname,
+        SELECT quote_ident(typname), concat(
             (SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder)
              FROM pg_enum WHERE enumtypid = t.oid))
         FROM pg_type t WHERE typtype = 'e' AND typnamespace = (TABLE space) ORDER BY 1";
@@ -196,6 +210,7 @@ pub async fn tables(client: &Client, schema: &str) -> Result<Vec<Table>> {
     for row in print(client, schema, select).await? {
         let columns = columns(client, schema, row.get(3)).await?;
         tables.push(Table {
+            oid: row.get(3),
             name: row.get(0),
             primary_key: row.get(1),
             estimated_rows: row.get(2),
@@ -283,7 +298,8 @@ async fn columns(client: &Client, schema: &str, table: u32) -> Result<Vec<Column
             attnotnull, pg_get_expr(adbin, adrelid), attgenerated <> '',
             CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END,
             ARRAY(SELECT seqrelid::regclass::text FROM pg_depend JOIN pg_sequence ON seqrelid = refobjid
-                  WHERE (classid, objid, refclassid) = (d.tableoid, d.oid, 'pg_class'::regclass))
+                  WHERE (classid, objid, refclassid) = (d.tableoid, d.oid, 'pg_class'::regclass)),
+            atttypid
         FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
         LEFT JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum)
         WHERE attrelid = {table} AND attnum > 0 AND NOT attisdropped ORDER BY attnum"
@@ -297,6 +313,7 @@ async fn columns(client: &Client, schema: &str, table: u32) -> Result<Vec<Column
         is_generated: row.get(5),
         identity: row.get(6),
         sequences: row.get(7),
+        type_oid: row.get(8),
     };
     Ok(print(client, schema, &select).await?.iter().map(column).collect())
 }
@@ -402,7 +419,7 @@ pub async fn definitions(client: &Client, schema: &str) -> Result<Vec<Definition
         SELECT format('index %s', indexrelid::regclass),
             replace(pg_get_indexdef(indexrelid, 0, true), ' ON ONLY ', ' ON '), 1, indexrelid
         FROM pg_index JOIN tables t ON t.oid = indrelid
-        WHERE indisvalid AND NOT EXISTS (
+        WHERE indexrelid IN (TABLE in_force) AND NOT EXISTS (
             SELECT FROM pg_constraint WHERE conindid = indexrelid AND contype IN ('p', 'u', 'x'))
         UNION ALL
         SELECT format('view %I', relname),
@@ -414,7 +431,7 @@ pub async fn definitions(client: &Client, schema: &str) -> Result<Vec<Definition
 }
 
 /// The definitions in which the cluster could take a name for something else, each as the report
-/// calls it, with what it uses. To the cluster, `public.t` is the imported schema's `t`, and every
+/// calls it, with why. To the cluster, `public.t` is the imported schema's `t`, and every
 /// function or operator is the built-in one of its name. An extension's are taken to be those.
 /// And a name that the cluster had before may be of another schema's object, from an earlier import.
 pub async fn mistakable(
@@ -468,97 +485,7 @@ pub async fn mistakable(
             UNION ALL SELECT format('column %s.%I', name, attname), y.tableoid,
                 CASE typtype WHEN 'd' THEN typbasetype ELSE y.oid END
             FROM tables t JOIN pg_attribute ON attrelid = t.oid JOIN pg_type y ON y.oid = atttypid)
-        SELECT what, min(pg_describe_object(refclassid, refobjid, 0))
+        SELECT what, 'it uses the source''s ' || min(pg_describe_object(refclassid, refobjid, 0))
         FROM uses JOIN mistaken USING (refclassid, refobjid) GROUP BY what");
     Ok(print(client, schema, select).await?.iter().map(|row| (row.get(0), row.get(1))).collect())
-}
-
-/// What there is no use in offering.
-pub async fn unportable(client: &Client, schema: &str) -> Result<Vec<Omission>> {
-    let select = "
-        SELECT format('materialized view %I', relname), 'left out; CREATE CACHE does its job'
-        FROM pg_class WHERE relnamespace = (TABLE space) AND relkind = 'm'
-        UNION ALL
-        SELECT format('foreign table %I', relname), 'left out'
-        FROM pg_class WHERE relnamespace = (TABLE space) AND relkind = 'f'
-        UNION ALL
-        SELECT format('partitions of %s', name), 'merged into one table' FROM tables WHERE relkind = 'p'
-        UNION ALL
-        SELECT format('constraint %I of %s', conname, conrelid::regclass), 'left out; only a partition has it'
-        FROM tables t, pg_partition_tree(t.oid) JOIN pg_constraint ON conrelid = relid
-        WHERE level > 0 AND coninhcount = 0 AND conparentid = 0
-        UNION ALL
-        SELECT format('index %s', indexrelid::regclass), 'left out; only a partition has it'
-        FROM tables t, pg_partition_tree(t.oid) JOIN pg_index ON indrelid = relid
-        WHERE level > 0 AND indisunique AND indexrelid NOT IN (SELECT inhrelid FROM pg_inherits)
-            AND indexrelid NOT IN (SELECT conindid FROM pg_constraint WHERE conrelid = indrelid)
-        UNION ALL
-        SELECT format('NOT NULL of %s.%I', own.attrelid::regclass, attname), 'left out; only a partition has it'
-        FROM tables t, pg_partition_tree(t.oid) JOIN pg_attribute own ON own.attrelid = relid
-        JOIN pg_attribute whole USING (attname)
-        WHERE whole.attrelid = t.oid AND own.attnotnull AND NOT whole.attnotnull
-        UNION ALL
-        SELECT format('inheritance of %s', name), 'its parent no longer shows its rows'
-        FROM tables t WHERE t.oid IN (SELECT inhrelid FROM pg_inherits)
-        UNION ALL
-        SELECT format('rows of %s', name), format('those in %s are left out', CASE count(*)
-            WHEN 1 THEN 'its child ' || min(c.oid::regclass::text)
-            ELSE format('%s children in other schemas', count(*)) END)
-        FROM tables t JOIN pg_inherits ON inhparent = t.oid JOIN pg_class c ON c.oid = inhrelid
-        WHERE t.relkind = 'r' AND c.relnamespace <> t.relnamespace GROUP BY name
-        UNION ALL
-        SELECT format('%s large object(s)', count(*)), 'left out; a column holds only their oids'
-        FROM pg_largeobject_metadata HAVING count(*) > 0
-        UNION ALL
-        SELECT format('trigger %I of %s', tgname, name), 'left out'
-        FROM pg_trigger JOIN tables t ON t.oid = tgrelid WHERE NOT tgisinternal
-        UNION ALL
-        SELECT format('trigger %I of %s', tgname, tgrelid::regclass), 'left out'
-        FROM tables t, pg_partition_tree(t.oid) JOIN pg_trigger ON tgrelid = relid
-        WHERE level > 0 AND NOT tgisinternal
-            AND tgname NOT IN (SELECT tgname FROM pg_trigger WHERE tgrelid = parentrelid)
-        UNION ALL
-        SELECT DISTINCT format('constraint %I of %s', conname, name), 'its triggers were disabled, and are not here'
-        FROM pg_constraint k JOIN tables t ON t.oid = conrelid JOIN pg_trigger ON tgconstraint = k.oid
-        WHERE contype = 'f' AND tgenabled IN ('D', 'R')
-        UNION ALL
-        SELECT format('rule %I of %s', rulename, name), 'left out'
-        FROM pg_rewrite JOIN tables t ON t.oid = ev_class
-        UNION ALL
-        SELECT format('row security of %s', name), 'left out; every role sees every row'
-        FROM tables WHERE relrowsecurity
-        UNION ALL
-        SELECT format('privileges on %s', name), 'left out' FROM tables WHERE relacl IS NOT NULL
-        UNION ALL
-        SELECT format('function %s', p.oid::regprocedure), 'left out' FROM pg_proc p
-        WHERE pronamespace = (TABLE space)
-            AND p.oid NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'e')
-        UNION ALL
-        SELECT format('extension %I', extname), 'left out' FROM pg_extension WHERE extname <> 'plpgsql'
-        UNION ALL
-        SELECT format('schema %I', nspname), 'left out; --schema imports it' FROM pg_namespace n
-        WHERE nspname !~ '^pg_' AND nspname NOT IN ($1, 'information_schema')
-            AND n.oid IN (SELECT relnamespace FROM pg_class)
-        UNION ALL
-        SELECT format('column %s.%I', name, attname), 'citext is equal only if its case is too, also in keys'
-        FROM tables t JOIN pg_attribute ON attrelid = t.oid JOIN pg_type y ON y.oid = atttypid
-        JOIN pg_type base ON base.oid IN (y.oid, y.typbasetype, y.typelem) WHERE base.typname = 'citext'
-        UNION ALL
-        SELECT format('collation %s', name), change FROM (
-            SELECT coalesce(d ->> 'datlocale', d ->> 'daticulocale', nullif(d ->> 'datcollate', 'C'), d ->> 'datctype'),
-                coalesce(d ->> 'datlocprovider', 'c'), coalesce(d ->> 'datlocale', d ->> 'datcollate'),
-                coalesce(d ->> 'datlocale', d ->> 'datctype'), true
-            FROM pg_database, to_jsonb(pg_database) d WHERE datname = current_database()
-            UNION SELECT collname::text, collprovider::text, coalesce(k ->> 'colllocale', collcollate::text),
-                coalesce(k ->> 'colllocale', collctype::text), collisdeterministic
-            FROM pg_collation c JOIN pg_attribute ON attcollation = c.oid, to_jsonb(c) k
-            WHERE attrelid IN (SELECT oid FROM tables) AND collprovider <> 'd'
-        ) collations (name, provider, sort, ctype, is_exact), LATERAL (VALUES
-            (provider = 'i' OR sort !~ '^(C|POSIX)($|[.])', 'text sorts by its bytes here'),
-            (provider = 'i' OR ctype NOT IN ('C', 'POSIX'),
-             'only ASCII letters have a case here, for lower, upper, ILIKE, regular expressions and the indexes that use them'),
-            (NOT is_exact, 'text is equal only if its bytes are, also in keys')
-        ) changes (applies, change) WHERE applies";
-    let omission = |row: &Row| Omission { what: row.get(0), why: row.get(1) };
-    Ok(print(client, schema, select).await?.iter().map(omission).collect())
 }

@@ -157,8 +157,12 @@ impl Site {
 
     fn initialize(&self) {
         let mut initdb = self.command(Postgres::binary("initdb"));
-        let output =
-            initdb.args(INITDB.split(' ')).arg("data").output().expect("initdb should run");
+        let output = initdb
+            .env("TZ", "UTC")
+            .args(INITDB.split(' '))
+            .arg("data")
+            .output()
+            .expect("initdb should run");
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     }
 

@@ -42,11 +42,10 @@ impl Backup {
         let (ticker, mut file) = (Ticker::new(), partial.as_file());
         let out = move || file.set_len(0).and(file.rewind()).map(|()| BufWriter::new(file));
         let progress = |done: Totals| ticker.show(|| format!("{} rows", done.rows));
-        let mut terminate = signal(SignalKind::terminate())?;
+        let interrupted = interruptions(1)?;
         let (manifest, totals) = tokio::select! {
             taken = tributary_backup::take(&host, &self.at.peer, out, rate, progress) => taken?,
-            _ = tokio::signal::ctrl_c() => bail!("interrupted"),
-            _ = terminate.recv() => bail!("interrupted"),
+            () = interrupted => bail!("interrupted"),
         };
         partial.as_file().sync_all()?;
         partial.persist_noclobber(&self.file)?;
@@ -64,7 +63,7 @@ pub struct Check {
 
 impl Check {
     pub fn run(self) -> Result<()> {
-        let (manifest, totals) = tributary_backup::check(open(&self.file)?)?;
+        let (manifest, totals) = tributary_backup::check(BufReader::new(open(&self.file)?))?;
         println!("{} is whole: {}", self.file.display(), describe(&manifest, totals));
         Ok(())
     }
@@ -74,7 +73,7 @@ impl Check {
 pub struct Restore {
     #[command(flatten)]
     at: Peer,
-    /// What `tributary backup` wrote
+    /// What `tributary backup` wrote. A pipe is first copied to a file in TMPDIR
     file: PathBuf,
 }
 
@@ -89,8 +88,9 @@ impl Restore {
                 false => ticker.show(|| format!("{} of {} rows", done.rows, all.rows)),
             }
         };
-        let restored =
-            tributary_backup::restore(&host, &self.at.peer, || open(&self.file), progress);
+        let file = open_for_rereading(&self.file)?;
+        let from_start = || (&file).rewind().map(|()| BufReader::new(&file));
+        let restored = tributary_backup::restore(&host, &self.at.peer, from_start, progress);
         let (manifest, totals) = restored.await?;
         drop(ticker);
         if !has_loaded && totals.rows > 0 {
@@ -101,9 +101,19 @@ impl Restore {
     }
 }
 
-fn open(path: &Path) -> std::io::Result<BufReader<File>> {
-    File::open(path).map(BufReader::new).map_err(|error| {
-        std::io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display()))
+fn open(path: &Path) -> Result<File> {
+    File::open(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// A pipe can be read only once, so it is copied to a file that has no name.
+fn open_for_rereading(path: &Path) -> Result<File> {
+    let mut file = open(path)?;
+    if file.rewind().is_ok() {
+        return Ok(file);
+    }
+    let copy = |mut copy| std::io::copy(&mut file, &mut copy).map(|_| copy);
+    tempfile::tempfile().and_then(copy).with_context(|| {
+        format!("cannot copy {} to TMPDIR, {}", path.display(), std::env::temp_dir().display())
     })
 }
 
@@ -149,11 +159,22 @@ impl Import {
             });
         }
         let ticker = Ticker::new();
-        let progress = |Progress { rows, estimated_rows }| match estimated_rows >= rows {
-            true => ticker.show(|| format!("{rows} of about {estimated_rows} rows")),
-            false => ticker.show(|| format!("{rows} rows")),
+        let progress = |progress| match progress {
+            Progress::Waiting => ticker.say("waiting for another import to end"),
+            Progress::Copying { rows, estimated_rows } if estimated_rows >= rows => {
+                ticker.show(|| format!("{rows} of about {estimated_rows} rows"))
+            }
+            Progress::Copying { rows, .. } => ticker.show(|| format!("{rows} rows")),
         };
-        let report = tributary_import::import(&lanes, source, &self.schema, progress).await?;
+        let (once, twice) = (interruptions(1)?, interruptions(2)?);
+        let once = async {
+            once.await;
+            ticker.say("dropping what was made; interrupt again to leave that to the next import");
+        };
+        let report = tokio::select! {
+            report = tributary_import::import(&lanes, source, &self.schema, progress, once) => report?,
+            () = twice => bail!("interrupted"),
+        };
         drop(ticker);
         for (table, rows) in &report.copied {
             println!("{rows:>12} row(s) in {table}");
@@ -165,6 +186,20 @@ impl Import {
         ensure!(report.lost_tables == 0, "{} table(s) could not be imported", report.lost_tables);
         Ok(())
     }
+}
+
+/// Ends once the process has been told to stop so many times.
+fn interruptions(count: usize) -> Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        for _ in 0..count {
+            tokio::select! {
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+            }
+        }
+    })
 }
 
 fn target(url: &str) -> Result<Destination> {
