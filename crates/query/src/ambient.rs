@@ -132,6 +132,8 @@ pub(crate) struct Ambience<'a> {
     /// See [`Ambience::deadline`].
     first_deadline: Instant,
     locking: Option<&'a Locking<'a>>,
+    /// Whether its transaction only reads, and holds the tables as they were whatever DDL has run since.
+    is_dump: bool,
     now: Value,
     state: Mutex<State<'a>>,
 }
@@ -187,6 +189,7 @@ impl<'a> Ambience<'a> {
             environment,
             first_deadline: deadline,
             locking: None,
+            is_dump: false,
             now,
             state,
         }
@@ -194,6 +197,10 @@ impl<'a> Ambience<'a> {
 
     pub fn with_locking(self, locking: Option<&'a Locking<'a>>) -> Self {
         Self { locking, ..self }
+    }
+
+    pub fn for_dump(self, is_dump: bool) -> Self {
+        Self { is_dump, ..self }
     }
 
     /// Waits for locks put it off.

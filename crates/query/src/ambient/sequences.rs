@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout_at};
-use tributary_epoch::Numbers;
+use tributary_epoch::{Numbers, Unreachable};
 use tributary_schema::{Catalog, LeaseId, Restart, Resumption, Sequence, SequenceId};
 use tributary_value::{AmbientCall, Row, SqlError, SqlResult, SqlState, Value, panics};
 
@@ -277,8 +277,12 @@ impl Ambience<'_> {
 
     async fn ask_holder(&self, sequence: SequenceId, count: u64) -> SqlResult<Numbers> {
         let numbers = panics::expose(|| self.engine.cluster().take_numbers(sequence, count));
-        let numbers = timeout_at(self.deadline(), numbers).await.map_err(|_| timed_out())?;
-        numbers.map_err(|_| SqlError::refused("the sequencer cannot be reached"))
+        self.in_time(numbers).await
+    }
+
+    async fn in_time<T>(&self, call: impl Future<Output = Result<T, Unreachable>>) -> SqlResult<T> {
+        let answer = timeout_at(self.deadline(), call).await.map_err(|_| timed_out())?;
+        answer.map_err(|_| SqlError::refused("the sequencer cannot be reached"))
     }
 
     /// Waits for the migration that has locked the sequence of this name.
@@ -315,16 +319,26 @@ impl Ambience<'_> {
     }
 
     pub(super) async fn find_standing(&self, sequence: SequenceId) -> SqlResult<()> {
-        let drawn = self.ask_holder(sequence, 0).await?.left().start;
+        let (mut drawn, cluster) =
+            (self.ask_holder(sequence, 0).await?.left().start, self.engine.cluster());
+        // Only the sequencer remembers how far one had got that has been restarted or dropped.
+        if self.is_dump && !cluster.catalog().sequences.contains_key(&sequence) {
+            let census = self.in_time(cluster.census()).await?;
+            drawn = census.drawn.get(&sequence).copied().unwrap_or(drawn);
+        }
         self.state.lock().standings.insert(sequence, drawn);
         Ok(())
     }
 
-    /// `SELECT * FROM` a sequence.
+    /// `SELECT * FROM` a sequence. A dump gets the one that its rows drew from, since one that has been
+    /// restarted or made again may be behind them.
     pub(super) fn sequence_row(&self, name: &str) -> SqlResult<Row> {
         let newest = &*self.engine.cluster().schema().catalog;
         let sequence = self.catalog.sequence_named(name).ok_or_else(dropped)?;
-        let Current { catalog, sequence } = self.current(sequence, newest)?;
+        let Current { catalog, sequence } = match self.is_dump {
+            true => Current { catalog: self.catalog, sequence },
+            false => self.current(sequence, newest)?,
+        };
         let mut state = self.state.lock();
         let Some(&drawn) = state.standings.get(&sequence.id) else {
             state.wanted = Some(Want::Standing(sequence.id));

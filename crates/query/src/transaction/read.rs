@@ -160,7 +160,8 @@ impl Transaction {
             locks.map(|it| Box::new(Locking::new((&self.engine, it), own, epoch, context)));
         let ambience =
             Ambience::new(&self.engine, context, self.started.clone(), std::mem::take(tape))
-                .with_locking(locking.as_deref());
+                .with_locking(locking.as_deref())
+                .for_dump(self.read_only && self.frozen.is_some());
         let mut rows = ambience.query_into(rel, params, &tables, outlet).await;
         *tape = ambience.into_tape();
         let Some(locking) = locking else { return (rows, None) };

@@ -16,6 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::{self, BoxStream, FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use tributary_epoch::{Epoch, Membership, NodeId, NodeState, ShardId};
@@ -118,6 +119,8 @@ pub struct Snapshot {
     asked: BTreeSet<Address>,
     /// For every shard, the nodes that did.
     holders: BTreeMap<ShardId, Vec<Address>>,
+    /// Those whose last read failed. They are asked last, so that a silent one is waited for only once.
+    failing: Mutex<BTreeSet<Address>>,
 }
 
 impl Snapshot {
@@ -149,7 +152,8 @@ impl Snapshot {
                 }
             }
         }
-        let snapshot = Self { host: host.clone(), id: request.id, purpose, asked, holders };
+        let (id, failing) = (request.id, Mutex::default());
+        let snapshot = Self { host: host.clone(), id, purpose, asked, holders, failing };
         let Some((shard, _)) = snapshot.holders.iter().find(|(_, nodes)| nodes.is_empty()) else {
             return Ok(snapshot);
         };
@@ -214,12 +218,19 @@ impl Snapshot {
     /// Starts with one of the shard's replicas, and says which one answered. A backup may have taken
     /// hours, so it goes on asking for as long as a replica can still hold its snapshot.
     async fn read(&self, read: Read, first: usize) -> Result<(Read, usize, Page), String> {
-        let (holders, mut replica) = (&self.holders[&read.shard], first);
+        let (holders, mut failures) = (&self.holders[&read.shard], 0);
+        let mut order = Vec::from_iter((0..holders.len()).map(|at| (first + at) % holders.len()));
+        order.sort_by_cached_key(|replica| self.failing.lock().contains(&holders[*replica]));
         let (began, mut lost) = (Instant::now(), BTreeSet::new());
         loop {
-            let holder = &holders[replica % holders.len()];
+            let replica = order[failures % order.len()];
+            let holder = &holders[replica];
             let page = ask(&self.host, holder, read.clone(), CALL_TIMEOUT).await;
-            let failures = replica - first + 1;
+            match page {
+                Ok(_) => self.failing.lock().remove(holder),
+                Err(_) => self.failing.lock().insert(holder.clone()),
+            };
+            failures += 1;
             lost.extend(matches!(page, Err(Failure::NotHeld)).then_some(holder));
             let is_patient = !self.purpose.is_export() && began.elapsed() < LEASE;
             let has_hope = is_patient || failures < READ_ROUNDS * holders.len();
@@ -234,7 +245,6 @@ impl Snapshot {
                 Err(_) if failures.is_multiple_of(holders.len()) => sleep(RETRY).await,
                 Err(_) => {}
             }
-            replica += 1;
         }
     }
 }
@@ -245,14 +255,35 @@ mod tests {
 
     use super::*;
 
+    /// Of one shard.
+    fn backup(host: Host, holders: &[&Host]) -> Snapshot {
+        let holders =
+            [(ShardId(0), holders.iter().map(|it| it.address().clone()).collect())].into();
+        let (asked, failing) = Default::default();
+        Snapshot { host, id: 1, purpose: Purpose::Backup, asked, holders, failing }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_holder_is_waited_for_once_and_not_for_every_table() {
+        let network = Network::new(1);
+        let [silent, sound, host] = ["a:1", "b:1", "c:1"].map(|name| network.start(name));
+        sound.on_request(|_, _: Read, responder| {
+            responder.reply(Ok(Page { rows: Vec::new(), next: None }))
+        });
+        network.pause(silent.address());
+        let (snapshot, began) = (backup(host, &[&silent, &sound]), Instant::now());
+        for table in 0..100 {
+            assert!(snapshot.rows(vec![TableId(table)]).next().await.unwrap().is_ok());
+        }
+        assert!(began.elapsed() < 2 * CALL_TIMEOUT, "{:?}", began.elapsed());
+    }
+
     /// A call fails at once, and not by its timeout, where the network says that there is no route.
     #[tokio::test(start_paused = true)]
     async fn a_backup_asks_for_a_page_for_as_long_as_it_may_be_held() {
         let network = Network::new(1);
         let (node, host) = (network.start("a:1"), network.start("b:1"));
-        let holders = BTreeMap::from([(ShardId(0), vec![node.address().clone()])]);
-        let snapshot =
-            Snapshot { host, id: 1, purpose: Purpose::Backup, asked: BTreeSet::new(), holders };
+        let snapshot = backup(host, &[&node]);
         let mended = Instant::now() + LEASE / 2;
         node.on_request(move |_, _: Read, responder| {
             let page = (Instant::now() >= mended).then(|| Page { rows: Vec::new(), next: None });
