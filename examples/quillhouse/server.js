@@ -11,6 +11,7 @@ import * as pages from "./pages.js";
 const { PORT = 3000, DATA_LAYER = "tributary", DATABASE_URL = "postgres://tributary@127.0.0.1:7400/tributary" } = process.env;
 const MAX_FORM_BYTES = 10_000;
 const ATTEMPTS = 3;
+const SETUP_LOCK = 1;
 
 // Each route gives a page, or a place to go next.
 const routes = {
@@ -104,8 +105,12 @@ async function serve(request, response) {
 }
 
 const pool = new pg.Pool({ connectionString: DATABASE_URL }).on("error", console.error);
-await pool.query(await readFile(new URL("schema.sql", import.meta.url), "utf8"));
+// Servers that start together take turns to make the tables and caches. The lock ends with its connection.
+const turn = await pool.connect();
+await turn.query("SELECT pg_advisory_lock($1)", [SETUP_LOCK]);
+await turn.query(await readFile(new URL("schema.sql", import.meta.url), "utf8"));
 const visit = await (await import(`./data/${DATA_LAYER}.js`)).open(pool);
+turn.release(true);
 const watch = DATA_LAYER === "tributary" && openWatches(DATABASE_URL);
 const server = createServer(serve).listen(PORT, "127.0.0.1", () => {
   console.log(`Quillhouse is at http://127.0.0.1:${server.address().port}/`);

@@ -57,8 +57,9 @@ async function tour(one, other) {
 
 test("on Tributary, a vote through one node is seen through another", async () => {
   const nodes = startCluster(0);
-  const one = await startApp({ DATABASE_URL: nodes[0].url });
-  const page = await tour(one, await startApp({ DATABASE_URL: nodes[1].url }));
+  // They start together, so each may find another making the tables.
+  const [one, other] = await Promise.all([...nodes, ...nodes].map((node) => startApp({ DATABASE_URL: node.url })));
+  const page = await tour(one, other);
 
   const db = new pg.Client(nodes[2].url);
   await db.connect();
