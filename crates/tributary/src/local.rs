@@ -4,7 +4,8 @@
 //! directory, never by a recorded process id alone, which may since have been given to another.
 //!
 //! Invariant: every path follows from `--dir`. Those on record may be of the directory that this one
-//! was copied or moved from.
+//! was copied or moved from. No node is stopped before all has been checked that can be, and a
+//! node's flags go on record only once the cluster has served with them.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -42,7 +43,7 @@ struct Manifest {
     nodes: Vec<LocalNode>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct LocalNode {
     id: u32,
     pid: u32,
@@ -68,6 +69,14 @@ impl Manifest {
             node.data_dir = LocalNode::data_dir(dir, index);
         }
         Ok(Some(manifest))
+    }
+
+    fn with_commands_of(&self, old: &[LocalNode]) -> Manifest {
+        let mut nodes = self.nodes.clone();
+        for (at, node) in nodes.iter_mut().enumerate() {
+            node.command = old.get(at).map_or(Vec::new(), |old| old.command.clone());
+        }
+        Manifest { nodes }
     }
 
     fn write(&self, dir: &Path) -> Result<()> {
@@ -149,34 +158,37 @@ impl Up {
         durable::dir(&self.dir).with_context(|| format!("cannot make {}", self.dir.display()))?;
         let dir = &self.dir.canonicalize()?;
         let mut manifest = self.plan(dir)?;
-        // A cluster of one admits only nodes that its --join names, so it needs the new list.
-        let lone =
-            Manifest::read(dir)?.filter(|old| old.nodes.len() == 1 && manifest.nodes.len() > 1);
-        if let Some(old) = &lone {
-            stop(&old.nodes).await?;
-        }
+        let old = Manifest::read(dir)?.map_or(Vec::new(), |old| old.nodes);
+        // A cluster of one admits only nodes that its --join names, so it is restarted with the new list.
+        let was_alone = old.len() == 1 && manifest.nodes.len() > 1;
         let certs_dir = self.certs_dir(dir);
-        if let Some(certs_dir) = certs_dir.as_ref().filter(|certs_dir| !certs_dir.exists()) {
-            let is_running = manifest.nodes.iter().any(|node| data_dir::is_in_use(&node.data_dir));
-            ensure!(!is_running, "stop the cluster before making it secure");
+        let missing_certs = certs_dir.as_ref().filter(|certs_dir| !certs_dir.exists());
+        for (at, node) in manifest.nodes.iter().enumerate() {
+            let is_running = data_dir::is_in_use(&node.data_dir);
+            node.check(is_running)?;
+            if is_running && !was_alone {
+                ensure!(missing_certs.is_none(), "stop the cluster before making it secure");
+                old.get(at).map_or(Ok(()), |old| old.check_runs_as(node))?;
+            }
+        }
+        if was_alone {
+            stop(&old).await?;
+        }
+        if let Some(certs_dir) = missing_certs {
             let ips: BTreeSet<_> = manifest.nodes.iter().map(|node| node.sql.ip()).collect();
             certs::make(certs_dir, &Vec::from_iter(ips.iter().map(ToString::to_string)))?;
         }
         let stopped = |node: &&mut LocalNode| !data_dir::is_in_use(&node.data_dir);
-        let stopped: Vec<_> = manifest.nodes.iter_mut().filter(stopped).collect();
-        for address in stopped.iter().flat_map(|node| [node.sql, node.peer, node.http]) {
-            crate::node::listen("--base-port", address)?;
-        }
         let mut started = Started(Vec::new());
-        for node in stopped {
+        for node in manifest.nodes.iter_mut().filter(stopped) {
             started.0.push((node.spawn()?, node.log()));
         }
-        manifest.write(dir)?;
+        manifest.with_commands_of(&old).write(dir)?;
         tokio::select! {
             biased;
             failure = started.first_exit() => return failure,
             _ = tokio::signal::ctrl_c() => bail!("interrupted"),
-            served = timeout(START_PATIENCE, self.await_service(&mut manifest, certs_dir.clone(), lone.is_some())) => {
+            served = timeout(START_PATIENCE, self.await_service(&mut manifest, certs_dir.clone(), was_alone)) => {
                 served.with_context(|| format!("the nodes did not come up; their logs are in {}", dir.display()))??;
             }
         }
@@ -271,8 +283,7 @@ impl Up {
         cpus: Option<&[u16]>,
         nodes: usize,
     ) -> Result<Vec<String>> {
-        let as_before =
-            |flag: &str| node.command.iter().skip_while(|word| *word != flag).nth(1).cloned();
+        let as_before = |flag: &str| node.flag(flag).cloned();
         let pinned = cpus.map(|cpus| cpus.iter().map(u16::to_string).collect::<Vec<_>>().join(","));
         let mut command = match pinned.or(as_before("--cpu-list")) {
             Some(list) => vec!["taskset".into(), "--cpu-list".into(), list],
@@ -401,6 +412,38 @@ impl LocalNode {
 
     fn log(&self) -> PathBuf {
         self.data_dir.with_extension("log")
+    }
+
+    fn flag(&self, flag: &str) -> Option<&String> {
+        self.command.iter().skip_while(|word| *word != flag).nth(1)
+    }
+
+    /// Fails if it cannot have its ports or its cores.
+    fn check(&self, is_running: bool) -> Result<()> {
+        for address in [self.sql, self.peer, self.http].into_iter().filter(|_| !is_running) {
+            crate::node::listen("--base-port", address)?;
+        }
+        if let Some(list) = self.flag("--cpu-list") {
+            let tried = Command::new("taskset").args(["--cpu-list", list, "true"]).output();
+            let fits = tried.context("cannot run taskset")?.status.success();
+            ensure!(fits, "--cpus names cores that cannot be used here: {list}");
+        }
+        Ok(())
+    }
+
+    /// For a node that is running, and so cannot take other flags.
+    fn check_runs_as(&self, planned: &LocalNode) -> Result<()> {
+        for flag in
+            ["--cpu-list", "--threads", "--cache-memory", "--storage-cache", "--max-staleness"]
+        {
+            ensure!(
+                self.command.is_empty() || self.flag(flag) == planned.flag(flag),
+                "node {} is running with another {}; to change that, run `tributary cluster down` first",
+                self.id,
+                flag.replace("--cpu-list", "--cpus")
+            );
+        }
+        Ok(())
     }
 
     fn spawn(&mut self) -> Result<Child> {
