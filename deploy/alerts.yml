@@ -9,6 +9,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. Restart no other node until it is back or replaced."
 
+      # The other critical alerts need a node that can report on the cluster.
+      - alert: TributaryClusterDown
+        expr: count by (job) (up{job="tributary"}) unless count by (job) (tributary_cut_off)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node reports on the cluster. Each is down, is waiting to join the others, or refuses Prometheus."
+
       - alert: TributaryShardWithoutMajority
         expr: max by (job) (tributary_shards_without_majority) > 0
         for: 30s

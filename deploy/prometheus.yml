@@ -6,9 +6,9 @@ scrape_configs:
     scheme: https
     tls_config:
       ca_file: /etc/prometheus/tributary-ca.crt
-    # Any role will do: CREATE ROLE prometheus PASSWORD '...'
+    # The file is metrics.password, which `tributary certs` makes. Each node needs metrics.verifier.
     basic_auth:
-      username: prometheus
+      username: metrics
       password_file: /etc/prometheus/tributary.password
     static_configs:
       - targets: [db1.example.com:7402, db2.example.com:7402, db3.example.com:7402]

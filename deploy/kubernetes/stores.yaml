@@ -41,7 +41,7 @@ spec:
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
-          whenUnsatisfiable: ScheduleAnyway
+          whenUnsatisfiable: DoNotSchedule
           labelSelector:
             matchLabels: {app: tributary, role: store}
       containers:
@@ -50,6 +50,7 @@ spec:
           args:
             - node
             - --advertise=$(POD).tributary-store:7401
+            - --zone=$(ZONE)
             - --data-dir=/var/lib/tributary/node
             - --threads=4
             - --cache-memory=1GiB
@@ -60,6 +61,10 @@ spec:
             - name: POD
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
+            # From 1.35, Kubernetes copies this label from the pod's machine. A store that gets none does not start.
+            - name: ZONE
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
           ports:
             - {name: sql, containerPort: 7400}
             - {name: peer, containerPort: 7401}

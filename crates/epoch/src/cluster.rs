@@ -193,6 +193,7 @@ impl Cluster {
             stoppages: self.stoppages(),
             checking: Default::default(),
             unheard: Default::default(),
+            broken_links: Default::default(),
         }
     }
 

@@ -24,6 +24,9 @@ pub struct Status {
     pub checking: BTreeSet<NodeId>,
     /// Those that were asked, and did not answer.
     pub unheard: BTreeSet<NodeId>,
+    /// Pairs of nodes of which the first got no answer from the second. An operator asks for those apart.
+    #[serde(skip)]
+    pub broken_links: BTreeSet<(NodeId, NodeId)>,
 }
 
 impl Status {
@@ -33,13 +36,17 @@ impl Status {
     }
 
     /// The nodes of which any one may be stopped now, leaving each of its groups a majority that has
-    /// caught up on sound disks, before and after any move. None, if this node's knowledge is old.
+    /// caught up on sound disks, and that one of them can lead, before and after any move. None, if this
+    /// node's knowledge is old.
     pub fn safe_to_stop(&self) -> BTreeSet<NodeId> {
         let membership = &self.membership;
         let is_up = |id: &NodeId| {
             membership.node(*id).is_some_and(|it| it.state == NodeState::Up)
                 && !self.checking.contains(id)
                 && !self.unheard.contains(id)
+        };
+        let are_linked = |one: NodeId, other: NodeId| {
+            !self.broken_links.contains(&(one, other)) && !self.broken_links.contains(&(other, one))
         };
         let mut safe = BTreeSet::from_iter(membership.live_nodes().iter().copied());
         for (_, group) in membership.groups() {
@@ -49,7 +56,8 @@ impl Status {
                 Vec::from_iter(able.iter().copied().filter(|it| group.wanted.contains(it)));
             let seats = BTreeSet::from_iter(group.replicas.iter().chain(&group.wanted)).len();
             let outlives = |able: &[&NodeId], node: &NodeId, seats: usize| {
-                2 * able.iter().filter(|it| **it != node).count() > seats
+                let rest = || able.iter().filter(|it| **it != node).map(|it| **it);
+                rest().any(|leader| 2 * rest().filter(|it| are_linked(leader, *it)).count() > seats)
             };
             for node in group.replicas.iter().chain(&group.wanted) {
                 if !outlives(&able, node, seats) || !outlives(&staying, node, group.wanted.len()) {

@@ -16,10 +16,10 @@ use tributary_host::Host;
 use crate::join::Boot;
 
 /// A running node answers from memory.
-const TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
-struct IsVerified;
+pub(crate) struct IsVerified;
 
 tributary_host::requests! {
     IsVerified("epoch.verified", Control) -> bool;

@@ -22,7 +22,7 @@ use crate::balancer::Balancer;
 use crate::charter::Registry;
 use crate::hosting::{self, ShardHost};
 use crate::steward::Steward;
-use crate::{Config, admin, checking, resume, seats, visit};
+use crate::{Config, admin, checking, links, resume, seats, visit};
 
 /// A node's part in managing the cluster that it has joined.
 pub struct Fleet(Arc<Steward>);
@@ -105,6 +105,7 @@ impl Fleet {
         });
         admin::serve(&boot);
         checking::serve(&boot);
+        links::serve(&boot);
         resume::serve(&boot);
         seats::serve(&boot);
         let (sender, receiver) = oneshot::channel();

@@ -21,7 +21,7 @@
 //! | `lag` | whether those keep up with their groups; no I/O |
 //! | `notary` | asking the sequencer about the pledges by which a shard outlasts a crash beside a dead node |
 //! | `salvage` | restarting the shards that an accepted loss has left without a leader |
-//! | `admin`, `resume`, `seats` | an operator's commands |
+//! | `admin`, `links`, `resume`, `seats` | an operator's commands |
 //!
 //! Invariant: the placement only says what is wanted. A group's own leader carries that out, and a
 //! replica is erased only once its group has released it.
@@ -36,6 +36,7 @@ mod growth;
 mod hosting;
 mod join;
 mod lag;
+mod links;
 mod moves;
 mod notary;
 mod placement;
@@ -51,5 +52,6 @@ pub use charter::{Charter, voters_on_disk};
 pub use config::{Config, Splitting};
 pub use hosting::{Opening, ShardHost};
 pub use join::{Fleet, Joining};
+pub use links::status_with_links;
 pub use resume::Inquiry;
 pub use salvage::has_survived;

@@ -1,10 +1,13 @@
 //! The directory that `tributary certs` makes.
 //!
 //! Invariant: a secret is never readable by others, even for a moment, and a complete pair of files
-//! is never replaced. So running it again only makes what has been removed.
+//! is never replaced. So running it again only makes what has been removed, and for the same hosts.
+//! No certificate is written that the authority beside it would not vouch for.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
 use std::io::Write;
+use std::net::IpAddr;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
@@ -14,13 +17,24 @@ use base64::prelude::*;
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 use ring::rand::SystemRandom;
+use rustls::pki_types::ServerName;
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+use x509_cert::ext::pkix::SubjectAltName;
+use x509_cert::ext::pkix::name::GeneralName;
 
 use crate::scram::Verifier;
+use crate::tls;
 
 pub const CA_CERTIFICATE: &str = "ca.crt";
 const CA_KEY: &str = "ca.key";
 pub const ADMIN_PASSWORD: &str = "admin.password";
 pub(crate) const ADMIN_VERIFIER: &str = "admin.verifier";
+/// It opens only `/metrics`.
+pub const METRICS_PASSWORD: &str = "metrics.password";
+pub(crate) const METRICS_VERIFIER: &str = "metrics.verifier";
+/// Those of the last `node.crt`, one to a line.
+const HOSTS: &str = "hosts";
 /// Peers check a certificate for this name, not for an address, so that adding a node needs none.
 pub(crate) const NODE_NAME: &str = "node.tributary.internal";
 /// The common name of an operator's certificate, which has no other.
@@ -32,30 +46,63 @@ const CA_DAYS: u32 = 3650;
 const LEAF_DAYS: u32 = 824;
 
 /// Makes whatever `dir` lacks, and returns the names of the new files. `hosts` are the names and
-/// addresses, besides loopback, by which clients will know the nodes.
+/// addresses, besides loopback, by which clients will know the nodes. If there are none, they are as before.
 pub fn make(dir: &Path, hosts: &[String]) -> Result<Vec<String>> {
+    let mut maker = Maker { dir, made: Vec::new() };
+    let hosts = maker.hosts(hosts)?;
     let made = DirBuilder::new().recursive(true).mode(0o700).create(dir);
     made.with_context(|| format!("cannot make {}", dir.display()))?;
     // Its own name is in a directory that we may not be allowed to read, and then did not make it in.
     if let Ok(parent) = File::open(dir.join("..")) {
         _ = parent.sync_all();
     }
-    let mut maker = Maker { dir, made: Vec::new() };
-    ensure!(
-        hosts.is_empty() || !maker.has_pair("node"),
-        "{} already has a node certificate; remove node.crt to make one for other hosts",
-        dir.display()
-    );
     maker.authority()?;
-    let names = [NODE_NAME, "localhost", "127.0.0.1", "::1"].map(String::from);
-    let mut node = params("Tributary node", [&names, hosts].concat(), LEAF_DAYS)?;
+    if read(dir, HOSTS).ok() != Some(hosts.join("\n")) {
+        maker.write(HOSTS, &hosts.join("\n"))?;
+    }
+    let mut node = params("Tributary node", hosts, LEAF_DAYS)?;
     node.extended_key_usages = vec![ServerAuth, ClientAuth];
     maker.leaf("node", node)?;
     let mut admin = params(ADMIN_NAME, Vec::new(), LEAF_DAYS)?;
     admin.extended_key_usages = vec![ClientAuth];
     maker.leaf("admin", admin)?;
-    maker.password()?;
+    maker.password(ADMIN_PASSWORD, ADMIN_VERIFIER)?;
+    maker.password(METRICS_PASSWORD, METRICS_VERIFIER)?;
     Ok(maker.made)
+}
+
+/// Whether `text` is a host's name or an IP address, and nothing more.
+pub fn is_host(text: &str) -> bool {
+    ServerName::try_from(text).is_ok()
+}
+
+/// The `hosts`, and those that every node's certificate has, each in one spelling.
+fn with_own_names(hosts: impl IntoIterator<Item: AsRef<str>>) -> Result<Vec<String>> {
+    let mut names = BTreeSet::from([NODE_NAME, "localhost", "127.0.0.1", "::1"].map(String::from));
+    for host in hosts {
+        let host = host.as_ref().trim();
+        ensure!(
+            is_host(host.strip_prefix("*.").unwrap_or(host)),
+            "{host:?} is not a host's name or an IP address"
+        );
+        names.insert(host.parse().map_or(host.to_ascii_lowercase(), |ip: IpAddr| ip.to_string()));
+    }
+    Ok(names.into_iter().collect())
+}
+
+fn hosts_of(certificate: &Path) -> Result<Vec<String>> {
+    let parsed = Certificate::from_der(&tls::certificates(certificate)?[0]);
+    let names = parsed.and_then(|it| it.tbs_certificate.get::<SubjectAltName>()).ok().flatten();
+    let (_, names) = names.with_context(|| format!("{} names no host", certificate.display()))?;
+    let text = |name: &GeneralName| match name {
+        GeneralName::DnsName(name) => Some(name.to_string()),
+        GeneralName::IpAddress(ip) => {
+            let v4 = <[u8; 4]>::try_from(ip.as_bytes()).map(IpAddr::from);
+            Some(v4.or(<[u8; 16]>::try_from(ip.as_bytes()).map(IpAddr::from)).ok()?.to_string())
+        }
+        _ => None,
+    };
+    Ok(names.0.iter().filter_map(text).collect())
 }
 
 /// A text file of the directory, without its final line break.
@@ -109,6 +156,24 @@ impl Maker<'_> {
         self.has(&format!("{who}.crt")) && self.has(&format!("{who}.key"))
     }
 
+    /// All that `node.crt` is to name.
+    fn hosts(&self, asked: &[String]) -> Result<Vec<String>> {
+        let (dir, wanted) = (self.dir.display(), with_own_names(asked)?);
+        if self.has("node.crt") && (asked.is_empty() || self.has("node.key")) {
+            let advice = format!("{dir} has a node certificate for other hosts; remove node.crt");
+            let named = with_own_names(hosts_of(&self.dir.join("node.crt"))?);
+            named.ok().filter(|named| asked.is_empty() || *named == wanted).context(advice)
+        } else if asked.is_empty() && self.has(HOSTS) {
+            with_own_names(read(self.dir, HOSTS)?.lines())
+        } else {
+            ensure!(
+                !asked.is_empty() || !self.has(ADMIN_VERIFIER),
+                "{dir} does not say which hosts node.crt was for; pass --hosts, if only localhost"
+            );
+            Ok(wanted)
+        }
+    }
+
     fn write(&mut self, name: &str, text: &str) -> Result<()> {
         let (path, draft) = (self.dir.join(name), self.dir.join("draft"));
         let mode = if name.ends_with(".crt") { 0o644 } else { 0o600 };
@@ -151,18 +216,24 @@ impl Maker<'_> {
         }
         let issuer = Issuer::new(authority_params()?, KeyPair::from_pem(&read(self.dir, CA_KEY)?)?);
         let key = new_key()?;
+        let certificate = params.signed_by(&key, &issuer)?;
+        tls::check_issuer(&self.dir.join(CA_CERTIFICATE), certificate.der()).with_context(|| {
+            format!(
+                "cannot make a {who}.crt that fits {CA_CERTIFICATE}; if that authority is your own, \
+                 have it issue one"
+            )
+        })?;
         self.write(&format!("{who}.key"), &key.serialize_pem())?;
-        self.write(&format!("{who}.crt"), &params.signed_by(&key, &issuer)?.pem())
+        self.write(&format!("{who}.crt"), &certificate.pem())
     }
 
-    fn password(&mut self) -> Result<()> {
-        if self.has(ADMIN_VERIFIER) && self.has(ADMIN_PASSWORD) {
+    fn password(&mut self, password: &str, verifier: &str) -> Result<()> {
+        if self.has(verifier) && self.has(password) {
             return Ok(());
         }
-        if !self.has(ADMIN_PASSWORD) {
-            self.write(ADMIN_PASSWORD, &BASE64_URL_SAFE_NO_PAD.encode(random::<24>()?))?;
+        if !self.has(password) {
+            self.write(password, &BASE64_URL_SAFE_NO_PAD.encode(random::<24>()?))?;
         }
-        let verifier = Verifier::new(&read(self.dir, ADMIN_PASSWORD)?, random()?);
-        self.write(ADMIN_VERIFIER, &verifier.encode())
+        self.write(verifier, &Verifier::new(&read(self.dir, password)?, random()?).encode())
     }
 }

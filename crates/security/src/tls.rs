@@ -24,7 +24,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
 
-use crate::certs::{self, ADMIN_VERIFIER, CA_CERTIFICATE, NODE_NAME};
+use crate::certs::{self, ADMIN_VERIFIER, CA_CERTIFICATE, METRICS_VERIFIER, NODE_NAME};
 use crate::members::Members;
 use crate::scram::Verifier;
 
@@ -38,6 +38,8 @@ pub struct NodeSecrets {
     pub to_peers: PeerClient,
     /// Of the built-in administrator's password.
     pub admin: Verifier,
+    /// Of the password for `/metrics`, if the node has been given one.
+    pub metrics: Option<Verifier>,
     /// RFC 5929's `tls-server-end-point`, for certificates whose hash we know.
     pub channel_binding: Option<Vec<u8>>,
     /// When the node's certificate ends, from 1970.
@@ -65,13 +67,18 @@ impl NodeSecrets {
             .with_single_cert(chain.clone(), key)?;
         let mut for_sql = for_clients.clone();
         for_sql.alpn_protocols = vec![b"postgresql".to_vec()];
+        let verifier = |name| {
+            Verifier::decode(&certs::read(dir, name)?)
+                .with_context(|| format!("{name} is not a SCRAM-SHA-256 verifier"))
+        };
+        let metrics = dir.join(METRICS_VERIFIER).exists().then(|| verifier(METRICS_VERIFIER));
         Ok(NodeSecrets {
             for_sql: TlsServer(Arc::new(for_sql).into()),
             for_clients: TlsServer(Arc::new(for_clients).into()),
             for_peers: TlsServer(Arc::new(for_peers).into()),
             to_peers: PeerClient::load(dir, "node")?,
-            admin: Verifier::decode(&certs::read(dir, ADMIN_VERIFIER)?)
-                .with_context(|| format!("{ADMIN_VERIFIER} is not a SCRAM-SHA-256 verifier"))?,
+            admin: verifier(ADMIN_VERIFIER)?,
+            metrics: metrics.transpose()?,
             channel_binding: hash_of(&signature)
                 .map(|hash| digest(hash, &chain[0]).as_ref().into()),
             expiry: certificate.tbs_certificate.validity.not_after.to_unix_duration(),
@@ -174,8 +181,15 @@ fn roots(path: &Path) -> Result<Arc<RootCertStore>> {
     Ok(Arc::new(roots))
 }
 
+/// Fails unless one of the `authorities` vouches for a certificate that has the client purpose.
+pub(crate) fn check_issuer(authorities: &Path, certificate: &CertificateDer) -> Result<()> {
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots(authorities)?, provider());
+    verifier.build()?.verify_client_cert(certificate, &[], UnixTime::now())?;
+    Ok(())
+}
+
 /// At least one.
-fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+pub(crate) fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
     let chain =
         CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
     let chain = chain.with_context(|| format!("cannot read {}", path.display()))?;

@@ -45,7 +45,7 @@ pub struct Certs {
     /// Where to put them
     #[arg(long, value_name = "DIR")]
     dir: PathBuf,
-    /// The names and IP addresses by which clients will know the nodes, besides loopback
+    /// The names and IP addresses by which clients will know the nodes, besides loopback [default: as before]
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     hosts: Vec<String>,
 }
@@ -56,9 +56,10 @@ impl Certs {
         let made = if made.is_empty() { "nothing new".into() } else { made.join(", ") };
         println!(
             "made {made} in {}
-  each node needs:        ca.crt node.crt node.key admin.verifier
+  each node needs:        ca.crt node.crt node.key admin.verifier metrics.verifier
   admin commands need:    ca.crt admin.crt admin.key
   user tributary needs:   ca.crt admin.password
+  monitoring needs:       ca.crt metrics.password
   keep off the nodes:     ca.key",
             self.dir.display()
         );
@@ -220,7 +221,7 @@ pub struct Status {
 impl Status {
     pub async fn run(self) -> Result<()> {
         let host = self.at.host().await?;
-        let status = tributary_fleet::status(&host, &self.at.peer).await?;
+        let status = tributary_fleet::status_with_links(&host, &self.at.peer).await?;
         let following = tributary_follow::status(&host, &self.at.peer).await;
         let text = if self.json {
             let mut json = as_json(&status);

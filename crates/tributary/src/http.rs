@@ -39,6 +39,7 @@ pub const PATIENCE: Duration = Duration::from_secs(10);
 
 /// They tell nothing, and anyone may ask.
 pub const PROBES: [&str; 3] = ["/healthz", "/readyz", "/upz"];
+pub const METRICS: &str = "/metrics";
 
 /// A running process, which becomes a node once it has joined its cluster.
 pub struct Process {
@@ -65,7 +66,7 @@ pub async fn serve(listener: TcpListener, process: Arc<Process>, is_insecure: bo
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(ready))
         .route("/upz", get(up))
-        .route("/metrics", get(metrics));
+        .route(METRICS, get(metrics));
     let routes = routes.with_state(process.clone());
     if let Some(secrets) = process.secrets.clone() {
         return crate::https::serve(listener, routes, process, secrets).await;

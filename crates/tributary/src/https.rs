@@ -2,6 +2,9 @@
 //!
 //! Invariant: only the two probes answer without a password, or without TLS. The check wraps the
 //! whole router, so a route cannot be added outside it.
+//!
+//! Monitoring matters most when a node cannot tell which roles there are, and in front of a PostgreSQL it
+//! has none. So `/metrics` also has a password of its own, which is a file beside the certificates.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -18,10 +21,11 @@ use tokio::time::timeout;
 use tributary_host::Counter;
 use tributary_security::NodeSecrets;
 
-use crate::http::{PATIENCE, PROBES, Process, accept, converse};
+use crate::http::{METRICS, PATIENCE, PROBES, Process, accept, converse};
 
 /// The first byte of TLS, which starts no HTTP request.
 const TLS_HANDSHAKE: u8 = 0x16;
+const METRICS_USER: &str = "metrics";
 
 struct Guard {
     process: Arc<Process>,
@@ -100,15 +104,17 @@ async fn demand_password(
     request: Request,
     next: Next,
 ) -> Response {
-    if PROBES.contains(&request.uri().path()) || guard.admits(request.headers()).await {
+    let path = request.uri().path();
+    if PROBES.contains(&path) || guard.admits(path, request.headers()).await {
         return next.run(request).await;
     }
     let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"Tributary\", charset=\"UTF-8\"")];
-    (StatusCode::UNAUTHORIZED, challenge, "log in as any role\n").into_response()
+    (StatusCode::UNAUTHORIZED, challenge, "log in as one of Tributary's own roles\n")
+        .into_response()
 }
 
 impl Guard {
-    async fn admits(&self, headers: &HeaderMap) -> bool {
+    async fn admits(&self, path: &str, headers: &HeaderMap) -> bool {
         let Some((user, password)) = credentials(headers) else { return false };
         let turn = self.turns.take(&user).await;
         // A node that has not joined, or is cut off, knows only the built-in role.
@@ -117,7 +123,9 @@ impl Guard {
             None => Default::default(),
         };
         let verifier = tributary_gateway::verifier_of(&user, &self.secrets, &catalog);
-        let check = move || turn.is_some_and(|_turn| verifier.accepts(&password));
+        let own = self.secrets.metrics.clone().filter(|_| user == METRICS_USER && path == METRICS);
+        let mut verifiers = own.into_iter().chain([verifier]);
+        let check = move || turn.is_some_and(|_turn| verifiers.any(|it| it.accepts(&password)));
         let admitted = self.process.host.blocking(check).await;
         self.failed_logins.add((!admitted).into());
         admitted

@@ -29,6 +29,7 @@ mod latecomers;
 mod leaders;
 mod leases;
 mod leftovers;
+mod links;
 mod listener;
 mod lists;
 mod loads;

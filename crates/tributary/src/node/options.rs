@@ -9,12 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use clap::builder::NonEmptyStringValueParser;
 use tributary_epoch::NodeRole;
 use tributary_fleet::Splitting;
 use tributary_host::{Address, Bug};
 use tributary_node::Config;
 use tributary_replica::EntryName;
-use tributary_security::NodeSecrets;
+use tributary_security::{NodeSecrets, certs};
 
 use crate::size::Size;
 
@@ -66,7 +67,7 @@ pub struct Options {
     #[arg(long, value_name = "N", env = "TRIBUTARY_THREADS")]
     threads: Option<NonZeroUsize>,
     /// Replicas are placed in different zones where possible
-    #[arg(long, value_name = "NAME", env = "TRIBUTARY_ZONE")]
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new(), env = "TRIBUTARY_ZONE")]
     zone: Option<String>,
     /// A store holds shards. A cache node has no disk, and may come and go. A voter only helps the sequencer keep its majority
     #[arg(long, value_name = "store|cache|voter", default_value_t, env = "TRIBUTARY_ROLE")]
@@ -133,9 +134,11 @@ pub struct Options {
 }
 
 pub fn host_and_port(text: &str) -> Result<Address, &'static str> {
-    match text.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
-        _ => Err("expected a host and a port, such as 127.0.0.1:7401"),
+    let text = text.trim();
+    let is_named = |(host, port): (&str, &str)| certs::is_host(host) && port.parse::<u16>().is_ok();
+    match text.parse::<SocketAddr>().is_ok() || text.rsplit_once(':').is_some_and(is_named) {
+        true => Ok(text.into()),
+        false => Err("expected a host and a port, such as 127.0.0.1:7401"),
     }
 }
 
