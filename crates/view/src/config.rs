@@ -42,6 +42,8 @@ pub struct Thresholds {
     pub least_shared: usize,
     /// How long each thread may spend at once on keeping results, before the node is thrifty.
     pub keeping_burst: Duration,
+    /// The same for catching up parked results that nobody reads. With none, they wait for a reader.
+    pub spare_burst: Duration,
     /// A test holds the maintainer still for so long before each step.
     pub before_steps: Duration,
 }
@@ -61,6 +63,7 @@ impl Default for Thresholds {
             sieve_bytes: 128 << 10,
             least_shared: 4 << 10,
             keeping_burst: Duration::from_secs(1),
+            spare_burst: Duration::from_millis(250),
             before_steps: Duration::ZERO,
         }
     }

@@ -113,7 +113,11 @@ impl Views {
                 config.thresholds.least_shared,
             )),
             policy,
-            thrift: Thrift::new(config.thresholds.keeping_burst, host.threads() as u32),
+            thrift: Thrift::new(
+                config.thresholds.keeping_burst,
+                config.thresholds.spare_burst,
+                host.threads() as u32,
+            ),
             absences: Arc::default(),
             inbox: inbox.clone(),
         });

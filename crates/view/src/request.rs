@@ -58,7 +58,7 @@ pub struct Served {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Formats {
     pub(crate) binary: u64,
-    /// Whether each row has its [rank](crate::render::merge) before it. No other node is asked for that.
+    /// Whether each row has its [rank](crate::render::merge) before it. No owner is asked for that.
     #[serde(skip)]
     pub(crate) has_ranks: bool,
 }

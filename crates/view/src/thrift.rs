@@ -21,6 +21,8 @@ const NODES_SHARE: u32 = 10;
 const CACHES_SHARE: u32 = 200;
 /// At once, a cache may spend this fraction of what a thread may.
 const CACHES_BURST: u32 = 10;
+/// Work that nobody has asked for may take this fraction of the threads' time.
+const SPARE_SHARE: u32 = 50;
 
 /// How many microseconds will have been forgiven by the time that nothing is owed. Racing charges may be lost.
 #[derive(Default)]
@@ -57,11 +59,12 @@ pub struct Thrift {
     debt: Debt,
     of_node: Terms,
     of_cache: Terms,
+    spare: (Debt, Terms),
 }
 
 impl Thrift {
-    /// Each thread may spend a `burst` at once.
-    pub fn new(burst: Duration, threads: u32) -> Self {
+    /// Each thread may spend a `burst` at once, and a `spare_burst` on work that nobody has asked for.
+    pub fn new(burst: Duration, spare_burst: Duration, threads: u32) -> Self {
         Self {
             debt: Debt::default(),
             of_node: Terms::new(
@@ -69,6 +72,10 @@ impl Thrift {
                 Quarter::LENGTH * threads / NODES_SHARE,
             ),
             of_cache: Terms::new(burst / CACHES_BURST, Quarter::LENGTH / CACHES_SHARE),
+            spare: (
+                Debt::default(),
+                Terms::new(spare_burst * threads, Quarter::LENGTH * threads / SPARE_SHARE),
+            ),
         }
     }
 
@@ -84,6 +91,14 @@ impl Thrift {
         self.charge(cache, Duration::ZERO, now)
     }
 
+    pub fn has_spare_time(&self, now: Quarter) -> bool {
+        !self.spare.1.charge(&self.spare.0, 0, now)
+    }
+
+    pub fn spend_spare_time(&self, time: Duration, now: Quarter) {
+        self.spare.1.charge(&self.spare.0, time.as_micros() as u64, now);
+    }
+
     pub fn applies_to_any(&self, now: Quarter) -> bool {
         self.of_node.charge(&self.debt, 0, now)
     }
@@ -96,7 +111,7 @@ mod tests {
     #[test]
     fn only_a_lasting_load_makes_a_node_thrifty_and_only_with_its_busy_caches() {
         let (thrift, [busy, quiet]) =
-            (Thrift::new(Duration::from_secs(1), 2), <[Debt; 2]>::default());
+            (Thrift::new(Duration::from_secs(1), Duration::ZERO, 2), <[Debt; 2]>::default());
         let mut quarters = (0..).map(Quarter);
         let mut after = |seconds: usize, percent: u32| {
             let charge = |now| {

@@ -134,8 +134,6 @@ async fn a_busy_node_asks_the_owner_of_a_key_whose_shard_is_gone() {
     assert_eq!(refusals(0, 100..200).await, 0);
     stage.fleet.kill(5);
     sleep(5000 * MS).await;
-    // It has nobody to ask for the fifth that are its own.
-    let own = refusals(0, 0..90).await;
-    let unread = refusals(0, 200..290).await;
-    assert!(2 * own < unread, "{own} against {unread}");
+    assert_eq!(refusals(0, 0..90).await, 0);
+    assert!(refusals(0, 200..290).await > 0);
 }

@@ -25,6 +25,7 @@ mod guests;
 mod hazards;
 mod herds;
 mod histories;
+mod holders;
 mod latecomers;
 mod leaders;
 mod leases;

@@ -19,6 +19,7 @@ mod late_cells;
 mod pulls;
 #[cfg(test)]
 pub mod races;
+mod rounds;
 mod routes;
 mod salvage;
 mod schedule;
@@ -43,6 +44,7 @@ use self::feed::Feed;
 use self::inventory::Inventory;
 use self::late_cells::LateCells;
 use self::pulls::Pulls;
+use self::rounds::Rounds;
 use self::routes::Routes;
 use self::schedule::Elsewhere;
 use self::step::{Arrival, Arrivals};
@@ -101,6 +103,7 @@ pub struct Maintainer {
     leftovers: BTreeSet<(u8, u64)>,
     refiller: Arc<Refiller>,
     chores: Chores,
+    rounds: Rounds,
     pulls: Pulls,
     late_cells: LateCells,
     /// Drives the sampling of victims.
@@ -136,6 +139,7 @@ impl Maintainer {
             leftovers: BTreeSet::new(),
             refiller: Arc::new(refiller),
             chores: Chores::default(),
+            rounds: Rounds::default(),
             pulls: Pulls::new(keeping.inbox.is_wanted.clone()),
             late_cells: LateCells::default(),
             random: host.random(),
@@ -174,7 +178,7 @@ impl Maintainer {
                 }
                 () = tokio::time::sleep(TIDY_AFTER), if !is_tidy => {
                     self.tidy();
-                    is_tidy = true;
+                    is_tidy = self.rounds.are_over();
                     continue;
                 }
             };

@@ -3,7 +3,7 @@
 //! Every write's acknowledgement waits for a step, and readers get the old versions meanwhile. A step always
 //! waits for a few cheap results that are much read. It waits for all others that were read in the last second
 //! too, as far as its [credit](super::credit) goes. The rest are *parked*. A costly one of those that a reader
-//! wants is caught up in the background, where it delays only that reader.
+//! wants is caught up in the background, where it delays only that reader. So are all, when there is [time to spare](super::rounds).
 //!
 //! No step has to wait for a result that its readers can [reassemble](Keeping::reassembles). So when one write
 //! changes hundreds of those, each step takes only a *helping* of them, and neither writes nor hits queue behind the rest.
@@ -73,6 +73,10 @@ impl Elsewhere {
         let (sender, outcomes) = mpsc::unbounded_channel();
         let lanes = || Arc::new(Semaphore::new(LANES * host.threads()));
         Self { lanes: lanes(), wanted_lanes: lanes(), sender, outcomes, late: Vec::new() }
+    }
+
+    pub fn free_lanes(&self) -> usize {
+        self.lanes.available_permits()
     }
 
     fn run(&self, host: &Host, mut outcomes: BoxStream<'static, JobResult>) {
@@ -367,6 +371,7 @@ impl Maintainer {
             _ if work.is_wanted => When::Now,
             _ if reassembles() && is_cheap() && is_in_demand() => When::Soon,
             _ if !reassembles() && is_cheap() && held.is_in_use() => When::Perhaps,
+            _ if work.has_turn => When::InBackground,
             _ if put_off <= few_put_off => When::OnceWanted,
             _ if is_in_demand() => When::InBackground,
             _ if !held.is_worth(price) => When::Outrun,

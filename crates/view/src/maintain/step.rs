@@ -79,13 +79,20 @@ pub struct Work {
     pub is_wanted: bool,
     /// Whether this step is known to have changes for it as the member of a crowd.
     pub has_crowd_news: bool,
+    /// Whether a [round](super::rounds) has come to it.
+    pub has_turn: bool,
 }
 
 /// By result.
 pub type Works = BTreeMap<Slot, Work>;
 
 fn work_of(works: &mut Works, slot: Slot, start: Epoch) -> &mut Work {
-    works.entry(slot).or_insert(Work { start, is_wanted: false, has_crowd_news: false })
+    works.entry(slot).or_insert(Work {
+        start,
+        is_wanted: false,
+        has_crowd_news: false,
+        has_turn: false,
+    })
 }
 
 impl Interest for Inventory {
@@ -140,6 +147,11 @@ impl Maintainer {
             self.make_stale(&mut changes, step);
         }
         self.take_deliveries(step, &mut work);
+        let is_behind = |slot: &Slot| self.inventory.results()[*slot].put_off().changes > 0;
+        self.rounds.is_due |= !signals.is_empty() || work.keys().any(is_behind);
+        for slot in self.rounds.found.drain(..).filter_map(|hash| self.inventory.slot_of(hash)) {
+            work_of(&mut work, slot, step.start).has_turn = true;
+        }
         work.retain(|slot, work| self.may_go_on(*slot, work, self.inventory.standing(*slot)));
 
         let (mut lost, upqueries) =

@@ -79,7 +79,11 @@ impl Pass {
         self.next.get_or_insert(0);
     }
 
-    fn advance(&mut self, inventory: &Inventory) -> Option<Slot> {
+    pub fn is_under_way(&self) -> bool {
+        self.next.is_some()
+    }
+
+    pub fn advance(&mut self, inventory: &Inventory) -> Option<Slot> {
         let slot = inventory.results().first_from(self.next?);
         self.next = match slot {
             Some(slot) => Some(slot + 1),
@@ -103,6 +107,7 @@ impl Maintainer {
             || over_budget.is_some()
             || self.keeping.memos.is_overfull()
             || self.inventory.has_leftovers()
+            || self.may_go_round()
     }
 
     /// Drops a slice of what is no longer needed, and then of what no longer fits.
@@ -114,10 +119,12 @@ impl Maintainer {
         let Quarter(now) = self.keeping.residents.quarter();
         if std::mem::replace(&mut self.chores.quarter, now) != now {
             self.cede_room();
+            self.begin_round_if_due();
             let is_read = |hash| self.inventory.routes.is_read(hash);
             self.drop_aside(self.keeping.subplans.remove_unused(is_read));
         }
         self.make_room();
+        self.go_round(slice * VISITS_TO_A_FREEING);
     }
 
     /// Memos have all the room that is free. They get more while the worst of them is worth more than the

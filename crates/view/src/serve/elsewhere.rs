@@ -1,4 +1,4 @@
-//! Finding out whether any other node has a key, before its reader is refused for overload.
+//! Finding out which other nodes have a key, before its reader is refused.
 //!
 //! Each node keeps what it finds worth its own memory, so a copy can outlast its owner's result, and no
 //! node knows of it. All are asked, about many keys at once.
@@ -8,12 +8,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use tokio::time::sleep;
-use tributary_host::{Lane, Message, Request, Responder};
+use tributary_host::{Address, Lane, Message, Request, Responder};
 
 use crate::keeping::Keeping;
 use crate::key::Key;
@@ -36,8 +36,8 @@ impl Request for WhichAreResident {
     type Response = Vec<usize>;
 }
 
-/// A key's hash, and whom to tell if it is found.
-type Wanted = (u64, oneshot::Sender<()>);
+/// A key's hash, and whom to tell of each node that has it.
+type Wanted = (u64, mpsc::UnboundedSender<Address>);
 
 /// A client's read waits for each that is queued.
 pub(super) struct Elsewhere(mpsc::UnboundedSender<Wanted>);
@@ -63,23 +63,30 @@ impl Elsewhere {
     }
 
     pub async fn has(&self, key: &Key) -> bool {
-        let (sender, found) = oneshot::channel();
-        self.0.send((key.hash, sender)).is_ok() && found.await.is_ok()
+        self.holders(key).recv().await.is_some()
+    }
+
+    /// In the order in which they answer.
+    pub fn holders(&self, key: &Key) -> mpsc::UnboundedReceiver<Address> {
+        let (sender, found) = mpsc::unbounded_channel();
+        _ = self.0.send((key.hash, sender));
+        found
     }
 }
 
 async fn ask_all(keeping: Arc<Keeping>, batch: Vec<Wanted>) {
     let Keeping { host, cluster, .. } = &*keeping;
-    let (hashes, mut readers): (Vec<_>, Vec<_>) =
-        batch.into_iter().map(|(hash, reader)| (hash, Some(reader))).unzip();
+    let (hashes, readers): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
     let (membership, patience) = (cluster.membership().clone(), PATIENCE + cluster.leeway());
     let others = membership.live_nodes().iter().filter(|node| **node != cluster.node_id());
     let mut calls: FuturesUnordered<_> = others
         .filter_map(|node| membership.address(*node))
-        .map(|node| host.call(node, WhichAreResident(hashes.clone()), patience))
+        .map(|node| {
+            host.call(node, WhichAreResident(hashes.clone()), patience).map(move |it| (node, it))
+        })
         .collect();
-    while let Some(places) = calls.next().await {
-        let found = places.into_iter().flatten().filter_map(|at| readers.get_mut(at)?.take());
-        found.for_each(|reader| _ = reader.send(()));
+    while let Some((node, places)) = calls.next().await {
+        let found = places.into_iter().flatten().filter_map(|at| readers.get(at));
+        found.for_each(|reader| _ = reader.send(node.clone()));
     }
 }

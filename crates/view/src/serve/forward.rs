@@ -41,6 +41,8 @@ const LONGEST_FILL: Duration = Duration::from_secs(2);
 const LIGHT_FILL: Duration = Duration::from_micros(200);
 /// A larger result is not sent to another node, which fills the key itself.
 const MOST_BYTES: usize = 4 << 20;
+/// Unless it cannot. No fill makes more than this.
+const MOST_HELD_BYTES: usize = 256 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Ask {
@@ -69,6 +71,22 @@ impl Message for Ask {
 }
 
 impl tributary_host::Request for Ask {
+    type Response = Response;
+}
+
+/// An [`Ask`] of any node that has the key, by one that cannot fill it.
+#[derive(Serialize, Deserialize)]
+struct AskHolder {
+    ask: Ask,
+    has_ranks: bool,
+}
+
+impl Message for AskHolder {
+    const NAME: &'static str = "view.read_held";
+    const LANE: Lane = Lane::Reads;
+}
+
+impl tributary_host::Request for AskHolder {
     type Response = Response;
 }
 
@@ -163,6 +181,21 @@ impl Forwarder {
         let reply = self.keeping.host.call(&owner, ask, LAST_PATIENCE).await.ok()??;
         let reads = self.keeping.policy.estimate(key.hash);
         Some(reply.map(|reply| self.accept(request, key, reply, reads, out)))
+    }
+
+    /// For a key that cannot be filled here, so no copy is made of it. `None` if that node cannot answer either.
+    pub(super) async fn ask_holder(
+        &self,
+        holder: &Address,
+        (request, key): (&Request<'_>, &Key),
+        epoch: Epoch,
+        out: &mut BytesMut,
+    ) -> Option<Answer> {
+        let (ask, has_ranks) = (self.question(request, key, epoch), request.formats.has_ranks);
+        let call = self.keeping.host.call(holder, AskHolder { ask, has_ranks }, LONGEST_FILL);
+        let Reply { served, was_resident, rows, .. } = call.await.ok()??.ok()?;
+        out.extend_from_slice(&rows);
+        Some(Answer { served, was_resident })
     }
 
     /// Appends the rows, and starts to keep the key here too if that is worth it.
@@ -276,11 +309,24 @@ pub(super) struct Owner {
 
 impl Owner {
     pub fn start(self) {
-        let host = self.keeping.host.clone();
-        host.on_request(move |_, ask: Ask, responder| self.answer(ask, responder));
+        let (host, owner) = (self.keeping.host.clone(), Arc::new(self));
+        let holder = owner.clone();
+        host.on_request(move |_, ask: Ask, responder| {
+            owner.answer(ask, (PATIENCE, MOST_BYTES), responder)
+        });
+        host.on_request(move |_, AskHolder { mut ask, has_ranks }, responder| {
+            ask.formats.has_ranks = has_ranks;
+            holder.answer(ask, (LONGEST_FILL, MOST_HELD_BYTES), responder)
+        });
     }
 
-    fn answer(&self, ask: Ask, responder: Responder<Ask>) {
+    fn answer(
+        &self,
+        ask: Ask,
+        (patience, most_bytes): (Duration, usize),
+        responder: Responder<impl tributary_host::Request<Response = Response>>,
+    ) {
+        let reply = move |answer, as_of, rows| reply(answer, as_of, rows, most_bytes);
         let cache = self.caches.handle_of(ask.cache).zip(row::decode(&ask.args).ok());
         let Some((cache, args)) = cache.and_then(|(cache, args)| {
             Some((cache.plans().find(|it| it.arguments() == args.len())?.clone(), args))
@@ -310,7 +356,7 @@ impl Owner {
                 reply(answer, as_of, out)
             });
             // Declining in time tells the caller that only this key is slow, and not this node.
-            let in_time = timeout(PATIENCE * 3 / 4, &mut reading).await;
+            let in_time = timeout(patience * 3 / 4, &mut reading).await;
             let is_over = in_time.is_ok();
             responder
                 .reply(in_time.ok().flatten().or_else(|| decline(standing.is_owed.load(Relaxed))));
@@ -329,10 +375,10 @@ fn decline(is_resident: bool) -> Response {
 }
 
 /// A refusal may be this node's alone, if it is cut off or overloaded, so the caller tries too.
-fn reply(answer: SqlResult<Answer>, as_of: Epoch, rows: BytesMut) -> Option<SqlResult<Reply>> {
+fn reply(answer: SqlResult<Answer>, as_of: Epoch, rows: BytesMut, most_bytes: usize) -> Response {
     match answer {
         Err(error) => (error.state != SqlState::REFUSED).then_some(Err(error)),
-        Ok(Answer { served, was_resident }) => (rows.len() <= MOST_BYTES)
+        Ok(Answer { served, was_resident }) => (rows.len() <= most_bytes)
             .then(|| Ok(Reply { served, as_of, was_resident, rows: rows.freeze() })),
     }
 }

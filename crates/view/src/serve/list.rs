@@ -33,14 +33,24 @@ use crate::resident::Residents;
 const MOST_PARTS: usize = 100;
 
 /// Arguments that stand for several keys.
+#[derive(Clone)]
 pub struct List<'a> {
     args: &'a [Value],
     /// Which of them is the list.
     position: usize,
     /// Without repeats.
     elements: Vec<&'a Value>,
-    /// Whether each part has been found on some node, so that none may be refused for overload.
-    is_owed: bool,
+    way: Way,
+}
+
+/// How the parts that are not resident here are had.
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    Cheapest,
+    /// Each has been found on some node, so none may be refused for overload.
+    Owed,
+    /// Some cannot be filled, so each is read like any other key, from whichever node has it.
+    Anywhere,
 }
 
 impl<'a> List<'a> {
@@ -51,7 +61,7 @@ impl<'a> List<'a> {
         if shown_range(&plan.ranking, args).ok()?.start > 0 {
             return None;
         }
-        Some(Self { args, position, elements: sorted_distinct(all), is_owed: false })
+        Some(Self { args, position, elements: sorted_distinct(all), way: Way::Cheapest })
     }
 
     /// The arguments of each part.
@@ -97,7 +107,7 @@ impl List<'_> {
                 cache.fill_cost.of_keeping(),
                 keeping.residents.quarter(),
             );
-        } else if !self.is_owed
+        } else if self.way == Way::Cheapest
             && misses.direct.wants_turn(request.cache, &whole)
             && !self.parts().all(is_here)
             && let Some(answer) = misses.direct.read_in_turn(request, &whole, floor, out).await?
@@ -145,10 +155,23 @@ impl List<'_> {
                 misses.filler.read_here(request, &whole, epoch, &Standing::new(true), out).await
             }
             true = self.are_parts_resident(misses, request.cache) => {
-                Self { is_owed: true, ..self }.answer(misses, request, out).await
+                Self { way: Way::Owed, ..self }.answer(misses, request, out).await
             }
             else => return None,
         })
+    }
+
+    /// For a list that could not be filled for want of a shard.
+    pub(super) async fn answer_from_holders(
+        self,
+        misses: &Misses,
+        request: &Request<'_>,
+        out: &mut BytesMut,
+    ) -> SqlResult<Answer> {
+        match misses.ask_holders(request, request.earliest(&misses.keeping.cluster), out).await {
+            Some(whole) => Ok(whole),
+            None => Self { way: Way::Anywhere, ..self }.answer(misses, request, out).await,
+        }
     }
 
     /// One part is asked about first, so that a flood of long, cold lists makes short questions.
@@ -189,11 +212,13 @@ impl List<'_> {
         let mut missing =
             self.read_parts_here(&misses.keeping.residents, request, epoch, &mut union, out);
         let is_alone = |(_, key): &mut (Row, Key)| {
-            self.is_owed || request.cache.fill_cost.has_costly_parts() || filler.has(key)
+            self.way != Way::Cheapest
+                || request.cache.fill_cost.has_costly_parts()
+                || filler.has(key)
         };
         let alone: Vec<_> = missing.extract_if(.., is_alone).map(|(args, _)| args).collect();
         let latest =
-            ask_for_parts(misses, request, (&alone, self.is_owed), epoch, &mut union, out).await?;
+            ask_for_parts(misses, request, (&alone, self.way), epoch, &mut union, out).await?;
         if latest > epoch {
             return Ok(Err(latest));
         }
@@ -217,7 +242,7 @@ impl List<'_> {
                 (true, union.has_costly_part || cost.is_costly());
         }
         let exactly = Request { at: At::Exactly(epoch), ..*request };
-        ask_for_parts(misses, &exactly, (&left, self.is_owed), epoch, &mut union, out).await?;
+        ask_for_parts(misses, &exactly, (&left, self.way), epoch, &mut union, out).await?;
         Ok(Ok(union))
     }
 
@@ -252,17 +277,17 @@ fn is_sorted(cache: &CacheHandle) -> bool {
 async fn ask_for_parts(
     misses: &Misses,
     request: &Request<'_>,
-    (parts, is_owed): (&[Row], bool),
+    (parts, way): (&[Row], Way),
     epoch: Epoch,
     union: &mut Union,
     out: &mut BytesMut,
 ) -> SqlResult<Epoch> {
     let read = async |args: &Row| -> SqlResult<_> {
         let (part, mut rows) = (Request { args, ..*request }, BytesMut::new());
-        let answer = if request.cache.fill_cost.has_costly_parts() {
+        let answer = if way == Way::Anywhere || request.cache.fill_cost.has_costly_parts() {
             misses.answer_key(&part, epoch, &mut rows).await
         } else {
-            let (key, standing) = (Key::new(request.cache, args), Standing::new(is_owed));
+            let (key, standing) = (Key::new(request.cache, args), Standing::new(way == Way::Owed));
             misses.filler.read_here(&part, &key, epoch, &standing, &mut rows).await
         };
         Ok((answer?, rows))

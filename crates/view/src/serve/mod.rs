@@ -2,6 +2,8 @@
 //!
 //! Ownership only saves memory. Any node can compute any key at any retained epoch, so two nodes
 //! that disagree about who owns one, or an owner that does not answer, cost time and nothing else.
+//!
+//! Invariant: no read is refused before every live node has been asked whether it has the key, unless this one is cut off.
 
 mod budget;
 mod commons;
@@ -96,10 +98,17 @@ impl Misses {
         let Some(list) = List::of(request.cache, request.args) else {
             return self.answer_key(request, request.earliest(&self.keeping.cluster), out).await;
         };
-        match Box::pin(list.answer(self, request, out)).await {
+        let answer = match Box::pin(list.answer(self, request, out)).await {
             Err(error) if is_overload(&error) => {
                 out.truncate(start);
-                Box::pin(list.answer_if_resident(self, request, out)).await.ok_or(error)?
+                Box::pin(list.clone().answer_if_resident(self, request, out)).await.ok_or(error)?
+            }
+            answer => answer,
+        };
+        match answer {
+            Err(error) if self.lacks_shard(&error) => {
+                out.truncate(start);
+                Box::pin(list.answer_from_holders(self, request, out)).await
             }
             answer => answer,
         }
@@ -111,11 +120,40 @@ impl Misses {
         epoch: Epoch,
         out: &mut BytesMut,
     ) -> SqlResult<Answer> {
-        match self.ask_owner_or_fill(request, epoch, out).await {
+        let answer = match self.ask_owner_or_fill(request, epoch, out).await {
             Err(error) if is_overload(&error) => {
                 Box::pin(self.answer_if_resident(request, epoch, out)).await.ok_or(error)?
             }
             answer => answer,
+        };
+        match answer {
+            Err(error) if self.lacks_shard(&error) => {
+                Box::pin(self.ask_holders(request, epoch, out)).await.ok_or(error)
+            }
+            answer => answer,
+        }
+    }
+
+    /// Whether a fill could not read its sources, though other nodes may be within reach.
+    fn lacks_shard(&self, error: &SqlError) -> bool {
+        error.state == SqlState::REFUSED && !is_overload(error) && !self.keeping.cluster.is_adrift()
+    }
+
+    /// A key's owner is usually lost with its shard, and a copy may be on any node.
+    async fn ask_holders(
+        &self,
+        request: &Request<'_>,
+        epoch: Epoch,
+        out: &mut BytesMut,
+    ) -> Option<Answer> {
+        let key = Key::new(request.cache, request.args);
+        let mut holders = self.elsewhere.holders(&key);
+        loop {
+            let holder = holders.recv().await?;
+            let answer = self.forwarder.ask_holder(&holder, (request, &key), epoch, out).await;
+            if answer.is_some() {
+                return answer;
+            }
         }
     }
 
@@ -176,12 +214,8 @@ impl Misses {
             None => {}
         }
         match self.filler.read_here(request, &key, epoch, &standing, out).await {
-            // A shard is out of reach, but the key may be resident at its owner.
-            Err(error)
-                if error.state == SqlState::REFUSED
-                    && !is_overload(&error)
-                    && self.forwarder.has_spared_owner(request) =>
-            {
+            // A shard is out of reach, but the key's owner may have a memo or an excerpt of it.
+            Err(error) if self.lacks_shard(&error) && self.forwarder.has_spared_owner(request) => {
                 let insisting = Box::pin(self.forwarder.insist(request, &key, epoch, out));
                 insisting.await.and_then(Result::ok).ok_or(error)
             }

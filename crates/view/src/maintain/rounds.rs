@@ -1,0 +1,73 @@
+//! Catching up parked results that no reader has asked for, in time that is spare.
+//!
+//! Changes that were put off may need lookups, and by the next read their shard may be lost. So after any change
+//! the maintainer makes a *round* of its results, and has those that are parked take their changes in the background.
+//! It passes over the caches that it is [thrifty](crate::thrift) with, whose results would be parked again at once.
+//!
+//! Invariant: rounds take a bounded share of the node's time, and leave half of the background's lanes free.
+
+use super::Maintainer;
+use super::job::AROUND_A_JOB;
+use super::tidy::Pass;
+use crate::costs::Price;
+use crate::keeping::Keeping;
+
+/// About what it takes to see that a result is not parked.
+const VISIT: Price = Price(0.25);
+
+#[derive(Default)]
+pub struct Rounds {
+    /// Whether a result may have been parked since the last round began.
+    pub is_due: bool,
+    pass: Pass,
+    /// The hashes of the parked results that the next step is to start on.
+    pub found: Vec<u64>,
+}
+
+impl Rounds {
+    pub fn are_over(&self) -> bool {
+        !self.is_due && !self.pass.is_under_way()
+    }
+}
+
+impl Maintainer {
+    /// A lone node outlasts none of its shards.
+    pub(super) fn begin_round_if_due(&mut self) {
+        if std::mem::take(&mut self.rounds.is_due)
+            && self.keeping.cluster.membership().nodes().len() > 1
+        {
+            self.rounds.pass.start();
+        }
+    }
+
+    pub(super) fn may_go_round(&self) -> bool {
+        let Keeping { thrift, residents, host, .. } = &*self.keeping;
+        self.rounds.pass.is_under_way()
+            && self.rounds.found.len() + host.threads() < self.elsewhere.free_lanes()
+            && thrift.has_spare_time(residents.quarter())
+    }
+
+    /// Makes up to so many `visits`.
+    pub(super) fn go_round(&mut self, visits: usize) {
+        let (keeping, mut price) = (self.keeping.clone(), Price(0.0));
+        for _ in 0..visits {
+            let next = self.may_go_round().then(|| self.rounds.pass.advance(&self.inventory));
+            let Some(slot) = next.flatten() else { break };
+            let held = &self.inventory.results()[slot];
+            let (resident, is_stale) = (&held.resident, held.stale_since.is_some());
+            price.0 += VISIT.0;
+            if !resident.parking.is_parked() || is_stale {
+                continue;
+            }
+            match held.state.as_ref().filter(|_| !keeping.is_thrifty_with(&resident.cache)) {
+                Some(state) => {
+                    price.0 += held.price_of(state, held.put_off().rows).0 + AROUND_A_JOB.0;
+                    self.rounds.found.push(resident.key.hash);
+                    keeping.inbox.nudge();
+                }
+                None => self.rounds.is_due = true,
+            }
+        }
+        keeping.thrift.spend_spare_time(price.time(), keeping.residents.quarter());
+    }
+}
