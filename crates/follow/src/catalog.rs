@@ -55,6 +55,7 @@ pub fn begin(catalog: &Catalog, server: Server) -> Catalog {
         release: None,
         collation: Default::default(),
         overloaded: BTreeSet::new(),
+        routines: BTreeSet::new(),
         tables: BTreeMap::new(),
         obstacles: BTreeMap::new(),
         caches: BTreeMap::new(),
@@ -188,7 +189,7 @@ fn record(
     obstacles: BTreeMap<String, String>,
 ) {
     (upstream.tables, upstream.obstacles) = (tables, obstacles);
-    upstream.release = Some(survey.release);
+    (upstream.release, upstream.routines) = (Some(survey.release), survey.routines.clone());
     (upstream.collation, upstream.overloaded) = (survey.collation, survey.overloaded.clone());
 }
 

@@ -56,7 +56,7 @@ pub fn qualified(name: &str) -> String {
 
 /// `ancestors` are the tables of which it is a partition or a child, the nearest first.
 pub fn bar(upstream: &Upstream, schema: &str, name: &str, ancestors: &[Name]) -> Option<Bar> {
-    let Automatic { included, excluded, spared, .. } = &upstream.automatic;
+    let Automatic { included, excluded, .. } = &upstream.automatic;
     let family = || [(schema, name)].into_iter().chain(ancestors.iter().map(|it| (&*it.0, &*it.1)));
     let has = |list: &BTreeSet<String>, form: fn(&str, &str) -> String| {
         family().any(|(schema, name)| list.contains(&spelling(&form(schema, name))))
@@ -70,7 +70,7 @@ pub fn bar(upstream: &Upstream, schema: &str, name: &str, ancestors: &[Name]) ->
     if has(excluded, bare) || has(excluded, full) || has(excluded, all) && !is_named {
         Some(Bar::Excluded)
     } else if is_named || has(included, all) || schema == "public" && is_asked_for(name, upstream) {
-        spared.contains(name).then_some(Bar::Spared)
+        None
     } else {
         family().last().map(|(schema, name)| Bar::Unnamed(full(schema, name)))
     }

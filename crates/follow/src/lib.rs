@@ -27,6 +27,7 @@ mod guard;
 mod holding;
 mod inclusion;
 mod messages;
+mod publication;
 mod reasons;
 mod senders;
 mod signs;
@@ -55,7 +56,7 @@ pub use inclusion::{NOTHING_INCLUDED, admits_any};
 pub use messages::{Bulletin, Choices, Need, Progress, Status, TableStatus};
 pub use senders::sender_of;
 pub use signs::{Imprint, Sign, is_signed_type};
-pub use sparing::Obstruction;
+pub use sparing::{Migration, Obstacle};
 
 /// When there is no follower, it falls to the node that owns this key.
 const FOLLOWER_KEY: u64 = 0x666f_6c6c_6f77_6572;
@@ -73,6 +74,8 @@ struct Node {
     freshness: Freshness,
     desk: follower::Desk,
     spools: PathBuf,
+    /// With the fingerprint under which they were read.
+    routines: tokio::sync::Mutex<(String, sparing::Routines)>,
 }
 
 impl Follow {
@@ -80,8 +83,8 @@ impl Follow {
     /// wait for a copy go to files in the directory `spools`.
     pub fn start(host: Host, cluster: Cluster, shards: Shards, spools: PathBuf) -> Follow {
         let freshness = Freshness::new(host.clone(), cluster.clone());
-        let node =
-            Arc::new(Node { host, cluster, shards, freshness, desk: Default::default(), spools });
+        let (desk, routines) = Default::default();
+        let node = Arc::new(Node { host, cluster, shards, freshness, desk, spools, routines });
         follower::answer_peers(&node);
         node.freshness.answer_peers();
         admin::answer_operators(&node);

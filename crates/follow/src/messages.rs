@@ -116,6 +116,8 @@ pub struct Report {
     pub log_end: Option<u64>,
     pub slot_bytes: Option<u64>,
     pub copies: BTreeMap<String, Progress>,
+    /// How many tables cannot be updated, and could not be unpublished.
+    pub unwritable: usize,
 }
 
 /// How far the copying of a table has got.

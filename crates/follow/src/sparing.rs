@@ -2,110 +2,168 @@
 //!
 //! PostgreSQL refuses to make a published table unlogged, and to update one that has lost its key. So before a
 //! statement is relayed that may do the first or take the key, the table is *spared*: unpublished until the
-//! transactions then running have ended. Statements are judged by their words.
+//! transactions then running have ended. The client's own session does that if it may, since only it can
+//! get past its own locks.
 //!
-//! Invariant: a table that a cache made by hand needs is left alone, and so is one that the sender may not alter.
+//! Invariant: a table that a cache made by hand needs is not spared, and no table is unpublished for a sender
+//! who may not drop it.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use tributary_schema::Catalog;
-use tributary_upstream::{Connection, literal};
-use tributary_value::{SqlResult, SqlState};
+use tributary_sql::Threat;
+use tributary_upstream::{Connection, Rows, literal};
+use tributary_value::SqlResult;
 
 use crate::follower::{free_slot, outlast_transactions};
-use crate::{Follow, catalog, senders, slot_name, upstream_mut, upstream_of};
+use crate::publication::{self, LOCKED};
+use crate::{Follow, slot_name, upstream_mut, upstream_of};
 
 /// For each step. A migration had better take its chance than wait for a cluster that is in trouble.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// For the statement to reach PostgreSQL once its table has been spared.
 const GRACE: Duration = Duration::from_secs(3);
-/// Each published table: its name bare and in SQL, the index of its key, and that one's columns.
-const PUBLISHED: &str = "SELECT c.relname, c.oid::regclass, i.relname, attname
-    FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid
-    JOIN pg_namespace n ON n.oid = c.relnamespace
-    LEFT JOIN pg_index ON indrelid = c.oid AND (indisprimary OR indisreplident)
-    LEFT JOIN pg_class i ON i.oid = indexrelid
-    LEFT JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (indkey) WHERE pubname = ";
 
-/// In lower case, each between spaces, and without those that may stand before a name.
-struct Words(String);
+/// The bodies of the routines that may alter a table, by name.
+pub type Routines = Arc<BTreeMap<String, String>>;
 
-impl Words {
-    fn of(text: &str) -> Words {
-        let text = text.to_lowercase();
-        let words = text.split(|it: char| !it.is_alphanumeric() && it != '_');
-        let is_filler = |it: &&str| matches!(*it, "" | "column" | "if" | "exists" | "only");
-        Words(format!(" {} ", Vec::from_iter(words.filter(|it| !is_filler(it))).join(" ")))
-    }
-
-    fn has(&self, phrase: &str) -> bool {
-        self.0.contains(&Words::of(phrase).0)
-    }
-
-    fn has_any(&self, phrases: &[&str]) -> bool {
-        phrases.iter().any(|phrase| self.has(phrase))
-    }
-
-    /// For a row of [`PUBLISHED`]. Renaming counts, since only its own transaction would know the new name.
-    fn threaten(&self, table: &str, index: &str, column: &str) -> bool {
-        let takes =
-            |column| self.has_any(&[&format!("drop {column}"), &format!("rename {column}")]);
-        let changes_table = self.has_any(&["set unlogged", "replica identity", "rename to"])
-            || !column.is_empty() && takes(column);
-        self.has_any(&["drop", "rename"]) && self.has(index) || self.has(table) && changes_table
-    }
+/// Statements that are about to be relayed.
+pub struct Migration {
+    pub threats: Vec<Threat>,
+    pub sender: String,
+    /// The process id of its session in PostgreSQL.
+    pub backend: u32,
+    /// The caches that its transaction has dropped.
+    pub dropped: Vec<String>,
 }
 
-/// The tables that could not be spared for a session, whose own transaction had probably locked them.
-#[derive(Default)]
-pub struct Obstruction(Vec<String>);
-
-impl Obstruction {
-    /// Whether [`Follow::give_way`] or [`Follow::vacate`] has to see a statement. It is asked of every write, so it is cheap.
-    pub fn concerns(&self, text: &[u8], is_in_database: bool) -> bool {
-        let has = |word: &[u8]| text.windows(word.len()).any(|it| it.eq_ignore_ascii_case(word));
-        if !is_in_database {
-            return has(b"drop") && has(b"database");
-        }
-        !self.0.is_empty() || (has(b"alter") || has(b"drop")) && (has(b"table") || has(b"index"))
-    }
+/// A published table that is in a migration's way.
+pub struct Obstacle {
+    oid: u32,
+    /// In SQL.
+    name: String,
+    /// Whether the session that found it may unpublish it.
+    pub is_removable: bool,
+    /// Whether the migration's session holds a lock that keeps any other from that.
+    is_locked: bool,
 }
 
 impl Follow {
-    /// For a statement that is about to be relayed, whose values have been left out of `text`. Its
-    /// transaction has `dropped` these caches.
+    /// Asks for a migration's [obstacles](Self::obstacles), in any session that has only `pg_catalog` on its path.
+    pub fn question_for(&self, Migration { threats, sender, backend, .. }: &Migration) -> String {
+        let row = |Threat { peril, schema, name, part }: &Threat| {
+            format!("('{peril:?}', {})", [schema, name, part].map(|it| literal(it)).join(", "))
+        };
+        // The names go in last, so that nothing is put into them.
+        include_str!("sql/threatened.sql")
+            .replace("LOCKED", LOCKED)
+            .replace("BACKEND", &backend.to_string())
+            .replace("SLOT", &slot_name(self.0.cluster.id()))
+            .replace("OWNS_ALL", &publication::owns_all(sender))
+            .replace("OWNS_IT", &publication::owns_table(sender))
+            .replace("THREATS", &Vec::from_iter(threats.iter().map(row)).join(", "))
+    }
+
+    /// From the `answer` to that. The follower is told not to publish them again for now.
+    pub async fn obstacles(&self, migration: &Migration, answer: Rows) -> Vec<Obstacle> {
+        let Some(upstream) = self.0.cluster.catalog().upstream.clone() else { return Vec::new() };
+        let asked = upstream.caches.iter();
+        let asked =
+            asked.filter(|(name, it)| it.motive.is_none() && !migration.dropped.contains(name));
+        let tables = asked.flat_map(|(_, it)| &it.tables).filter_map(|it| upstream.tables.get(it));
+        let needed = Vec::from_iter(tables.map(|it| it.relation.oid));
+        let obstacle = |row: Vec<Option<String>>| {
+            let [oid, name, is_removable, is_locked] = <[_; 4]>::try_from(row).ok()?;
+            let oid = oid?.parse().ok().filter(|oid| !needed.contains(oid))?;
+            Some(Obstacle {
+                oid,
+                name: name?,
+                is_removable: is_removable? == "t",
+                is_locked: is_locked? == "t",
+            })
+        };
+        let obstacles = Vec::from_iter(answer.into_iter().filter_map(obstacle));
+        let spare = |catalog: &Catalog| {
+            let mut next = catalog.clone();
+            upstream_mut(&mut next)?.automatic.withdrawn.extend(obstacles.iter().map(|it| it.oid));
+            Ok(next)
+        };
+        // Without this they are only published again sooner. A check notices that they have left in any case.
+        _ = timeout(PATIENCE, self.0.alter(spare)).await;
+        obstacles
+    }
+
+    /// The statement that unpublishes it.
+    pub fn removal(&self, obstacle: &Obstacle) -> String {
+        publication::removal(&slot_name(self.0.cluster.id()), &obstacle.name)
+    }
+
+    /// Spares tables over a connection of our own: those that the migration's session has `found`, or else all.
+    /// It waits for each one's lock for so much `patience`.
     pub async fn give_way(
         &self,
-        text: &str,
-        sender: &str,
-        dropped: &[&str],
-        obstruction: &mut Obstruction,
+        migration: &Migration,
+        found: Option<Vec<Obstacle>>,
+        patience: Duration,
     ) {
-        let words = Words::of(text);
-        if words.has_any(&["alter table", "alter index", "drop index"])
-            && words.has_any(&["drop", "rename", "set unlogged", "replica identity"])
-            && let Ok(Err(error)) =
-                timeout(4 * PATIENCE, self.spare(&words, sender, dropped, obstruction)).await
-        {
+        let (catalog, slot) = (self.0.cluster.catalog(), slot_name(self.0.cluster.id()));
+        let spare = async {
+            let mut connection = Connection::open(&upstream_of(&catalog)?.server).await?;
+            let obstacles = match found {
+                Some(found) => found,
+                None => {
+                    self.obstacles(
+                        migration,
+                        connection.query(&self.question_for(migration)).await?,
+                    )
+                    .await
+                }
+            };
+            for Obstacle { oid, name, is_locked, .. } in obstacles {
+                if is_locked
+                    || publication::remove(&mut connection, &slot, &name, patience).await.is_err()
+                {
+                    publication::drop_for(&mut connection, &slot, oid, &migration.sender).await?;
+                }
+            }
+            SqlResult::Ok(())
+        };
+        if let Ok(Err(error)) = timeout(4 * PATIENCE, spare).await {
             tracing::warn!(%error, "a table could not be unpublished for a migration");
-        }
-        let is_named = obstruction.0.iter().any(|table| words.has(table));
-        let renamings = words.0.split(" rename to ").skip(1).filter(|_| is_named);
-        obstruction.0.extend(renamings.filter_map(|rest| rest.split(' ').next().map(String::from)));
-        if is_named && words.has_any(&["set unlogged", "update", "delete from", "merge into"]) {
-            obstruction.0.clear();
-            _ = timeout(PATIENCE, self.drop_publication()).await;
         }
     }
 
-    /// The same for a session of another database. PostgreSQL refuses at once to drop one whose slot is in use, so
+    /// They are read once for each state of PostgreSQL's definitions, and only by a node that meets a call of one.
+    pub async fn routines(&self) -> Option<Routines> {
+        let upstream = self.0.cluster.catalog().upstream.clone()?;
+        let read = async {
+            let mut known = self.0.routines.lock().await;
+            if known.0 != upstream.fingerprint {
+                let question = format!(
+                    "SELECT lower(proname), string_agg(prosrc, E'\\n;') FROM pg_proc
+                     WHERE oid >= 16384 AND lower(proname) = ANY (ARRAY[{}]::text[]) GROUP BY 1",
+                    Vec::from_iter(upstream.routines.iter().map(|it| literal(it))).join(",")
+                );
+                let rows =
+                    Connection::open(&upstream.server).await.ok()?.query(&question).await.ok()?;
+                let pair = |mut row: Vec<Option<String>>| row.swap_remove(0).zip(row.pop()?);
+                *known = (
+                    upstream.fingerprint.clone(),
+                    Arc::new(rows.into_iter().filter_map(pair).collect()),
+                );
+            }
+            Some(known.1.clone())
+        };
+        timeout(PATIENCE, read).await.ok()?
+    }
+
+    /// For a `login` that is about to drop the followed database. PostgreSQL refuses at once if its slot is in use, so
     /// that is freed. Should the follower be back before the statement arrives, the client gets that refusal.
-    pub async fn vacate(&self, text: &str, login: &str) {
+    pub async fn vacate(&self, login: &str) {
         let Some(upstream) = self.0.cluster.catalog().upstream.clone() else { return };
-        if !Words::of(text).has(&format!("drop database {}", upstream.server.database)) {
-            return;
-        }
         let free = async {
             let mut connection = Connection::open(&upstream.server).await?;
             let is_owner = format!("pg_has_role({}::name, datdba, 'MEMBER')", literal(login));
@@ -120,78 +178,19 @@ impl Follow {
         _ = timeout(PATIENCE, free).await;
     }
 
-    async fn spare(
-        &self,
-        words: &Words,
-        sender: &str,
-        dropped: &[&str],
-        obstruction: &mut Obstruction,
-    ) -> SqlResult<()> {
-        let (catalog, slot) = (self.0.cluster.catalog(), slot_name(self.0.cluster.id()));
-        let Some(upstream) =
-            catalog.upstream.as_ref().filter(|it| it.automatic.is_on || !dropped.is_empty())
-        else {
-            return Ok(());
-        };
-        let mut connection = Connection::open(&upstream.server).await?;
-        let is_owner = senders::any_may([sender], "r.oid IN (c.relowner, nspowner)");
-        let published = connection.query(&format!("{PUBLISHED}'{slot}' AND {is_owner}")).await?;
-        let threatened = published.into_iter().filter_map(|row| {
-            let [name, in_sql, index, column] =
-                <[_; 4]>::try_from(row).ok()?.map(Option::unwrap_or_default);
-            let mut asked = upstream
-                .caches
-                .iter()
-                .filter(|(_, it)| it.motive.is_none() && it.tables.contains(&name));
-            let is_ours = (upstream.automatic.is_on || catalog::is_asked_for(&name, upstream))
-                && asked.all(|(cache, _)| dropped.contains(&cache.as_str()));
-            (is_ours && words.threaten(&name, &index, &column)).then_some((in_sql, name))
-        });
-        let threatened = std::collections::BTreeMap::from_iter(threatened);
-        if threatened.is_empty() {
-            return Ok(());
-        }
-        let spare = |catalog: &Catalog| {
-            let mut next = catalog.clone();
-            upstream_mut(&mut next)?.automatic.spared.extend(threatened.values().cloned());
-            Ok(next)
-        };
-        // Without this it is only published again sooner. A check notices that it has left in any case.
-        _ = timeout(PATIENCE, self.0.alter(spare)).await;
-        for (in_sql, name) in threatened {
-            // Longer than the second after which PostgreSQL stops an autovacuum that is in the way.
-            let remove = format!(
-                "SET LOCAL lock_timeout = '1200ms'; ALTER PUBLICATION {slot} DROP TABLE ONLY {in_sql}"
-            );
-            let removed = connection.query(&remove).await;
-            if removed.is_err_and(|error| error.state == SqlState::LOCK_NOT_AVAILABLE) {
-                obstruction.0.push(name);
-            }
-        }
-        Ok(())
-    }
-
-    /// That needs no lock on any table. The follower makes another, and copies everything again.
-    async fn drop_publication(&self) -> SqlResult<()> {
-        tracing::warn!("dropping the publication, which is in a migration's way");
-        let (catalog, slot) = (self.0.cluster.catalog(), slot_name(self.0.cluster.id()));
-        let mut connection = Connection::open(&upstream_of(&catalog)?.server).await?;
-        connection.query(&format!("DROP PUBLICATION IF EXISTS {slot}")).await.map(drop)
-    }
-
     /// Lets spared tables be published again, while this node is the follower. It never ends.
     pub(crate) async fn end_sparing(&self) {
         loop {
             let catalog = self.0.cluster.catalog();
             sleep(GRACE).await;
             let upstream = catalog.upstream.as_ref().filter(|_| self.is_follower());
-            let Some(upstream) = upstream.filter(|it| !it.automatic.spared.is_empty()) else {
+            let Some(upstream) = upstream.filter(|it| !it.automatic.withdrawn.is_empty()) else {
                 continue;
             };
             let release = |catalog: &Catalog| {
                 let mut next = catalog.clone();
-                let spared = &mut upstream_mut(&mut next)?.automatic.spared;
-                spared.retain(|name| !upstream.automatic.spared.contains(name));
+                let spared = &mut upstream_mut(&mut next)?.automatic.withdrawn;
+                spared.retain(|oid| !upstream.automatic.withdrawn.contains(oid));
                 Ok(next)
             };
             if let Ok(mut connection) = Connection::open(&upstream.server).await
@@ -199,34 +198,6 @@ impl Follow {
             {
                 _ = self.0.alter(release).await;
             }
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_what_may_unlog_a_table_or_take_its_key_threatens_it() {
-        let threatens = |sql| Words::of(sql).threaten("Posts", "posts_pkey", "id");
-        for sql in [
-            r#"ALTER TABLE ONLY public."Posts" SET UNLOGGED"#,
-            r#"alter table "Posts" drop constraint if exists posts_pkey"#,
-            r#"DO $$ BEGIN ALTER TABLE "Posts" DROP COLUMN IF EXISTS "id"; END $$"#,
-            r#"ALTER TABLE "Posts" REPLICA IDENTITY NOTHING"#,
-            "DROP INDEX posts_pkey",
-            "ALTER INDEX posts_pkey RENAME TO old",
-            r#"ALTER TABLE "Posts" RENAME COLUMN id TO old"#,
-        ] {
-            assert!(threatens(sql), "{sql}");
-        }
-        for sql in [
-            r#"ALTER TABLE "Posts" DROP title, ADD parent int REFERENCES "Posts" (id)"#,
-            r#"ALTER TABLE "Posts" ALTER id DROP DEFAULT, DROP CONSTRAINT posts_author_fkey"#,
-            "ALTER TABLE other SET UNLOGGED, DROP id",
-        ] {
-            assert!(!threatens(sql), "{sql}");
         }
     }
 }

@@ -48,6 +48,10 @@ pub struct Survey {
     /// The tables in the publication that we could put back, or whose updates PostgreSQL refuses for
     /// their being there. They go by oid, with their quoted names.
     pub published: BTreeMap<u32, String>,
+    /// The latter, with the oids of their owners.
+    pub unwritable: BTreeMap<u32, String>,
+    /// As in [`Upstream`].
+    pub routines: BTreeSet<String>,
     /// Of the relations, and of the watched ones, that are partitions or children: what is above each, the nearest first.
     ancestors: BTreeMap<u32, Vec<Name>>,
     #[serde(skip)]
@@ -59,7 +63,9 @@ pub struct Survey {
 impl Survey {
     /// Why the table of this `oid` may not be published.
     pub fn bar(&self, upstream: &Upstream, oid: u32, schema: &str, name: &str) -> Option<Bar> {
-        inclusion::bar(upstream, schema, name, self.ancestors.get(&oid).map_or(&[], Vec::as_slice))
+        let ancestors = self.ancestors.get(&oid).map_or(&[][..], Vec::as_slice);
+        let spared = upstream.automatic.withdrawn.contains(&oid).then_some(Bar::Spared);
+        inclusion::bar(upstream, schema, name, ancestors).or(spared)
     }
 }
 

@@ -37,6 +37,9 @@ pub struct Upstream {
     pub collation: Collation,
     /// Built-in functions of which the database has versions of its own, for types that we hold.
     pub overloaded: BTreeSet<String>,
+    /// The database's own that may unlog a table or take its key, in lower case.
+    #[serde(default)]
+    pub routines: BTreeSet<String>,
     pub tables: BTreeMap<String, Followed>,
     /// Why each other table that a cache needs is not followed.
     pub obstacles: BTreeMap<String, String>,
@@ -76,8 +79,9 @@ pub struct Automatic {
     pub has_inherited: bool,
     /// Tables that nothing may hold, in the same way or by their bare names.
     pub excluded: BTreeSet<String>,
-    /// Tables that are kept out of the publication while a migration runs, by their bare names.
-    pub spared: BTreeSet<String>,
+    /// Tables that are kept out of the publication while a migration runs, by oid.
+    #[serde(default)]
+    pub withdrawn: BTreeSet<u32>,
 }
 
 impl Catalog {

@@ -25,6 +25,7 @@ mod shape;
 mod spelling;
 mod statement;
 mod template;
+mod threat;
 mod tick;
 mod trace;
 
@@ -44,5 +45,6 @@ pub use shape::{Mismatch, match_query, match_shape, mismatch};
 pub use spelling::quoted;
 pub use statement::{Control, Modes, Statement, Watch};
 pub use template::Template;
+pub use threat::{Peril, Threat, Threats};
 pub use tick::set_clock_tick;
 pub use trace::{LockedTables, Traced};

@@ -26,6 +26,7 @@ mod stream;
 mod tables;
 mod thrift;
 mod transitions;
+mod unpublishing;
 mod watch;
 
 use std::sync::Arc;
@@ -148,6 +149,12 @@ pub async fn take_turns(node: &Arc<Node>) {
         "tributary_follow_awaits_operator",
         "1 while PostgreSQL cannot be followed and another host has been promoted. Only the follower reports it.",
         move || reporter.desk.undecided().is_some().into(),
+    );
+    let reporter = node.clone();
+    node.host.metrics().gauge_fn(
+        "tributary_follow_unwritable_tables",
+        "Tables that cannot be updated until they are unpublished, which has failed. Only the follower reports it.",
+        move || reporter.desk.report.lock().unwritable as f64,
     );
     let until_turn_is = async |wanted: bool| {
         while Follow(node.clone()).is_follower() != wanted {

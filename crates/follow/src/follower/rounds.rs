@@ -5,7 +5,7 @@
 //!
 //! Invariant: the catalog has every change of definition that the cut of an applied transaction shows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,7 +14,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 use tributary_epoch::{CatalogError, Epoch};
 use tributary_host::Counter;
-use tributary_schema::{Catalog, Followed, TableId, Upstream};
+use tributary_schema::{Catalog, Followed, TableId};
 use tributary_shard::{Op, WriteError};
 use tributary_value::{SqlError, SqlResult};
 
@@ -31,6 +31,7 @@ use super::start::{Bookmark, WRITE_PATIENCE, mark_lineage, promptly, slot_bytes}
 use super::stream::{Stream, Transaction};
 use super::tables::Tables;
 use super::thrift::economise;
+use super::unpublishing::unpublish;
 use super::watch::Watch;
 use super::{Task, superseded};
 use crate::catalog;
@@ -344,23 +345,15 @@ impl Follower {
         self.reconciled = Some(next.version);
         let next = Arc::new(next);
         self.tables.adopt(&self.node, upstream_of(old)?, &next, probe)?;
-        self.unpublish(survey, upstream_of(&next)?).await;
-        Ok(Some(next))
-    }
-
-    /// PostgreSQL refuses the app's updates to a published table that has lost its key.
-    async fn unpublish(&mut self, survey: &Survey, upstream: &Upstream) {
-        let followed: BTreeSet<_> = upstream.tables.values().map(|it| it.relation.oid).collect();
         let slot = slot_name(self.node.cluster.id());
-        self.must_unpublish = false;
-        let is_needed = |oid: &u32| followed.contains(oid) || upstream.watched.needs(*oid);
-        for (_, name) in survey.published.iter().filter(|(oid, _)| !is_needed(oid)) {
-            let sql = format!(
-                "SET LOCAL lock_timeout = '100ms'; ALTER PUBLICATION {slot} DROP TABLE ONLY {name}"
-            );
-            // If the connection is at fault, the next probe will say so.
-            self.must_unpublish |= promptly(self.surveyor.connection.query(&sql)).await.is_err();
+        let left =
+            unpublish(&mut self.surveyor.connection, &slot, survey, upstream_of(&next)?).await;
+        (self.must_unpublish, self.node.desk.report.lock().unwritable) =
+            (left.has_any, left.unwritable);
+        if left.unwritable > 0 {
+            self.next_chores = self.next_chores.min(Instant::now() + CHORES / 2);
         }
+        Ok(Some(next))
     }
 
     /// Takes a table out of use at the next round, before anything more is applied.

@@ -331,8 +331,25 @@ async fn publish(surveyor: &mut Surveyor, name: &str) -> SqlResult<String> {
          WHERE pubname = '{name}'"
     );
     if surveyor.connection.query_row(&is_whole).await? != Some(["t".into()]) {
+        // It has dropped the publication, and would fail to make it again.
+        let restoring = "SELECT FROM pg_stat_activity
+            WHERE application_name = 'pg_restore' AND datname = current_database()";
+        if !surveyor.connection.query(restoring).await?.is_empty() {
+            return Err(SqlError::refused("pg_restore is running"));
+        }
         let create = format!("DROP PUBLICATION IF EXISTS {name}; CREATE PUBLICATION {name}");
         surveyor.connection.query(&create).await?;
+    }
+    // A dump has the publication and its owner, and the database's owner must be able to restore that.
+    let heir = format!(
+        "SELECT datdba::regrole FROM pg_database, pg_publication WHERE datname = current_database() AND pubname = '{name}'
+            AND pg_get_userbyid(pubowner) = current_user AND pubowner <> datdba AND pg_has_role(datdba, 'USAGE')"
+    );
+    if let Some([heir]) = surveyor.connection.query_row(&heir).await?
+        && let Err(error) =
+            surveyor.connection.query(&format!("ALTER PUBLICATION {name} OWNER TO {heir}")).await
+    {
+        tracing::warn!(%error, "the publication could not be given to the database's owner");
     }
     Ok(surveyor.probe(&Default::default()).await?.publication)
 }

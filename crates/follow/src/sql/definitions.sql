@@ -8,6 +8,19 @@ identified_by_generated (oid) AS NOT MATERIALIZED (
     SELECT c.oid FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
     WHERE attgenerated <> '' AND NOT attisdropped AND relreplident = 'f'
         AND current_setting('server_version_num')::int >= 180000),
+unwritable AS (
+    SELECT c.oid, relowner FROM members JOIN pg_class c ON c.oid = prrelid
+    WHERE EXISTS (SELECT FROM identified_by_generated g WHERE g.oid = c.oid) OR relreplident <> 'f' AND NOT EXISTS (
+        SELECT FROM pg_index WHERE indrelid = c.oid AND indisvalid AND indimmediate
+            AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END)),
+-- The routines whose bodies are worth reading when they are called, with those that may call them.
+bodies (name, body) AS MATERIALIZED (
+    SELECT lower(proname), lower(prosrc) FROM pg_proc WHERE oid >= 16384 AND prolang NOT IN (12, 13)),
+routines (name) AS (
+    SELECT name FROM bodies WHERE (strpos(body, 'alter') > 0 OR strpos(body, 'drop') > 0)
+        AND (body ~ 'drop\s+index' OR body ~ 'alter\s+table' AND body ~ 'drop|unlogged|replica|generated')
+    UNION SELECT bodies.name FROM routines JOIN bodies ON CASE WHEN strpos(body, routines.name) > 0
+        THEN routines.name IN (SELECT (regexp_matches(body, '(\w+)"?\s*[(]', 'g'))[1]) END),
 tables AS (
     SELECT c.*, m.oid AS membership, is_partial, (indkey::int2[])[0:indnkeyatts - 1] AS key, indexrelid AS key_index
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace LEFT JOIN members m ON prrelid = c.oid
@@ -114,10 +127,9 @@ SELECT json_build_object(
     'published', (
         SELECT coalesce(json_object_agg(c.oid, c.oid::regclass::text), '{}')
         FROM members JOIN pg_class c ON c.oid = prrelid
-        WHERE pg_has_role(relowner, 'USAGE') OR EXISTS (SELECT FROM identified_by_generated g WHERE g.oid = c.oid)
-            OR relreplident <> 'f' AND NOT EXISTS (
-                SELECT FROM pg_index WHERE indrelid = c.oid AND indisvalid AND indimmediate
-                    AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END)),
+        WHERE pg_has_role(relowner, 'USAGE') OR c.oid IN (SELECT oid FROM unwritable)),
+    'unwritable', (SELECT coalesce(json_object_agg(oid, relowner::text), '{}') FROM unwritable),
+    'routines', ARRAY(TABLE routines),
     'relations', coalesce(json_object_agg(relname, json_build_object(
         'oid', oid::int8, 'name', relname, 'storage', relfilenode::int8, 'membership', membership::int8,
         'key', coalesce(key, '{}'), 'key_index', key_index::int8, 'last_number', relnatts,

@@ -1,50 +1,108 @@
-//! The words of a request that PostgreSQL may act on, for sparing the tables of a migration.
+//! Finding the statements of a request that may alter a table, in the code that it runs too.
 //!
-//! Invariant: nothing in a comment or a value is among them, so no visitor's text is taken for a migration.
+//! Invariant: nothing in a comment or a value is among them, so no visitor's text is taken for a migration. One
+//! that is put together as it runs may do anything.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tributary_sql::Threats;
+use tributary_value::SqlState;
 
 use super::scan::{Token, Tokens};
 
-/// `text` may be several, with a zero byte after each.
-pub fn commands(text: &[u8]) -> String {
-    let mut words = Vec::new();
-    text.split(|byte| *byte == 0).for_each(|text| put_words(text, 0, &mut words));
-    String::from_utf8_lossy(&words).into()
+/// A statement that has none of these is harmless, however its pieces are put together.
+const PERILOUS: [&str; 4] = ["drop", "unlogged", "replica", "generated"];
+
+/// The names, in lower case, that `text` has before a bracket.
+fn calls(text: &[u8]) -> impl Iterator<Item = String> {
+    let mut last = Token::Param;
+    Tokens::new(text, false).filter_map(move |token| {
+        match (std::mem::replace(&mut last, token), token) {
+            (Token::Word(name) | Token::Quoted(name), Token::Mark(b'(')) => {
+                Some(String::from_utf8_lossy(name).to_ascii_lowercase())
+            }
+            _ => None,
+        }
+    })
 }
 
-/// At a `depth` of one it is the body of a routine, and at two what that executes.
-fn put_words(text: &[u8], depth: usize, out: &mut Vec<u8>) {
-    let (mut tokens, mut start) = (Tokens::new(text, false), 0);
-    // Any string of such a body may end up in what it executes.
+pub fn has_word(text: &[u8], word: &str) -> bool {
+    text.windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
+}
+
+/// `text` may be several, with a zero byte after each. `routines` are the bodies of those that may alter a table.
+pub fn threats(text: &[u8], routines: &BTreeMap<String, String>) -> Threats {
+    let (mut found, mut called) = (Threats::default(), BTreeSet::new());
+    let mut left = Vec::from_iter(text.rsplit(|byte| *byte == 0).map(|text| (text, 0)));
+    while let Some((text, depth)) = left.pop() {
+        for name in search(text, depth, false, &mut found) {
+            let body = routines.get(&name).filter(|_| called.insert(name));
+            left.extend(body.map(|it| (it.as_bytes(), 1)));
+        }
+    }
+    found
+}
+
+/// At a `depth` of one it is the body of a routine, and at two a string that such a body may execute, of which
+/// it is then known whether `is_perilous`. Returns what it calls.
+fn search(text: &[u8], depth: usize, is_perilous: bool, found: &mut Threats) -> Vec<String> {
+    let is_perilous = is_perilous || PERILOUS.iter().any(|word| has_word(text, word));
     let executes = depth == 1 && Tokens::new(text, false).any(|it| it.is("execute"));
-    let (mut verb, mut has_code) = (None, false);
+    let (mut tokens, mut start, mut called) =
+        (Tokens::new(text, false), 0, Vec::from_iter(calls(text)));
+    let (mut verb, mut has_code, mut command) = (None, false, None);
     while let Some(token) = tokens.next() {
         let first = *verb.get_or_insert(token);
-        has_code |= match depth {
-            0 => {
-                first.is("do")
-                    || first.is("create") && (token.is("function") || token.is("procedure"))
-            }
-            1 => executes,
-            _ => false,
-        };
+        has_code |= executes
+            || depth != 1 && first.is("do")
+            || depth == 0 && first.is("create") && (token.is("function") || token.is("procedure"));
         match token {
-            Token::Word(word) | Token::Quoted(word) => out.extend(word.iter().chain(b" ")),
-            Token::Value if has_code => {
-                put_words(&contents(&text[start..tokens.at]), depth + 1, out)
+            _ if (token.is("alter") || token.is("drop")) && (depth > 0 || token == first) => {
+                command.get_or_insert(start);
             }
-            Token::Mark(b';') => (verb, has_code) = (None, false),
+            Token::Value if has_code && depth < 3 => {
+                let mut code = contents(&text[start..tokens.at]);
+                // What is joined to it could be the rest of a name, so it must not parse.
+                code.extend(
+                    (Tokens::clone(&tokens).next() == Some(Token::Mark(b'|'))).then_some(b'%'),
+                );
+                called.extend(search(&code, depth + 1, is_perilous, found));
+            }
+            Token::Mark(b';') => {
+                command
+                    .take()
+                    .into_iter()
+                    .for_each(|from| judge(&text[from..start], depth > 0, is_perilous, found));
+                (verb, has_code) = (None, false);
+            }
             _ => {}
         }
         start = tokens.at;
     }
+    command.into_iter().for_each(|from| judge(&text[from..], depth > 0, is_perilous, found));
+    called
 }
 
-/// Of a string, and then its closing quote.
+fn judge(command: &[u8], is_in_code: bool, is_perilous: bool, found: &mut Threats) {
+    let mut words = Tokens::new(command, false);
+    let [verb, noun] = [(); 2].map(|()| words.next().unwrap_or_default());
+    let is_about_a_key = if verb.is("alter") { noun.is("table") } else { noun.is("index") };
+    match tributary_sql::parse(&String::from_utf8_lossy(command)) {
+        Ok(statements) => statements.iter().for_each(|it| found.add(it)),
+        // PostgreSQL will not run it either.
+        Err(error) if error.state == SqlState::SYNTAX_ERROR && !is_in_code => {}
+        Err(_) if is_about_a_key && is_perilous => found.add_unknown(),
+        Err(_) => {}
+    }
+}
+
+/// Of a string, which may follow white space and comments.
 fn contents(string: &[u8]) -> Vec<u8> {
     let string = String::from_utf8_lossy(string);
-    match string.ends_with('$') {
-        true => string.splitn(3, '$').nth(2).unwrap_or_default().into(),
-        false => string.split_once('\'').unwrap_or_default().1.replace("''", "'").into(),
+    let between = |quote| string.strip_suffix(quote)?.split_once(quote).map(|it| it.1);
+    match string.strip_suffix('$').and_then(|it| it.rfind('$')) {
+        Some(tag) => between(&string[tag..]).unwrap_or_default().into(),
+        None => between("'").unwrap_or_default().replace("''", "'").into(),
     }
 }
 
@@ -52,19 +110,55 @@ fn contents(string: &[u8]) -> Vec<u8> {
 mod tests {
     use super::*;
 
+    fn found(text: &str) -> String {
+        let routines =
+            [("outer", "begin perform inner(); end"), ("inner", "drop index i; select outer()")];
+        let routines = routines.map(|(name, body)| (name.into(), body.into())).into();
+        let all = threats(text.as_bytes(), &routines).all.into_iter();
+        Vec::from_iter(
+            all.map(|it| format!("{:?} {}.{}.{}", it.peril, it.schema, it.name, it.part)),
+        )
+        .join(", ")
+    }
+
     #[test]
     fn a_string_counts_only_where_it_is_code() {
-        let alters = |text: &str| commands(text.as_bytes()).contains("alter table t");
-        let code = [
-            "do $a$ begin alter table t; end $a$",
-            "do 'begin s := ''alter table t''; execute s; end'",
-            "create or replace procedure p() as 'alter table t'; call p()",
-        ];
-        let values = [
-            "call p('alter table t') -- alter table t",
-            "do ''; insert into c values ('alter table t')",
-            "do $$ begin insert into c values ('execute ''alter table t'''); end $$",
-        ];
-        assert_eq!((code.map(alters), values.map(alters)), ([true; 3], [false; 3]));
+        for code in [
+            "do $a$ begin drop index i; end $a$",
+            "do 'begin s := ''drop index i''; execute s; end'",
+            "create or replace procedure p() as 'drop index i'; call p()",
+            "select s.\"outer\" ()",
+        ] {
+            assert_eq!(found(code), "IndexDropped .i.", "{code}");
+        }
+        for value in [
+            "call p('drop index i', 'outer()') -- drop index i",
+            "do ''; insert into c values ('drop index i')",
+            "do $$ begin insert into c values ('execute ''drop index i'''); end $$",
+            "do $$ begin execute format('alter table %I add n int', t); end $$",
+        ] {
+            assert_eq!(found(value), "", "{value}");
+        }
+    }
+
+    #[test]
+    fn a_statement_is_judged_by_its_tree_or_else_may_do_anything() {
+        for (text, expected) in [
+            (
+                r#"ALTER TABLE ONLY s."T" SET UNLOGGED, DROP IF EXISTS a"#,
+                "Unfitted s.T., LosesColumn s.T.a",
+            ),
+            ("alter table t alter id drop default", "Locked .t.id"),
+            ("alter table t add g int generated always as (1) stored", "GainsGenerated .t."),
+            ("drop domain d; drop extension e cascade", "Cascade .e."),
+            (
+                "alter index i rename to j; drop index j",
+                "Locked .i., IndexDropped .j., IndexDropped .i.",
+            ),
+            ("do $$ begin execute 'drop index i' || n; end $$", "Unknown .."),
+            ("do $$ begin execute format('alter table %I set unlogged', t); end $$", "Unknown .."),
+        ] {
+            assert_eq!(found(text), expected, "{text}");
+        }
     }
 }

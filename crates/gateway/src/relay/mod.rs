@@ -42,7 +42,7 @@ use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 use tributary_epoch::{Cluster, Epoch};
-use tributary_follow::{Floor, Follow, Freshness, LocalTime, Need, Obstruction};
+use tributary_follow::{Floor, Follow, Freshness, LocalTime, Need};
 use tributary_host::workers::{HangUp, Presence};
 use tributary_host::{Bug, Counter, Host, MetricName};
 use tributary_kept::Keeper;
@@ -202,8 +202,7 @@ async fn admit(
         spill: None,
         put_off: Vec::new(),
         last_put_off: 0,
-        migration: Vec::new(),
-        obstruction: Obstruction::default(),
+        sparing: local::Sparing::new(login.key),
         committing: None,
         footnote: None,
         watching: Watching::default(),
@@ -276,9 +275,7 @@ struct RelayedSession<'a, C> {
     spill: Option<Spill<'a>>,
     put_off: caches::PutOff,
     last_put_off: u64,
-    /// Unsent statements that a published table could be in the way of.
-    migration: Vec<u8>,
-    obstruction: Obstruction,
+    sparing: local::Sparing,
     /// The end of a reply waits for that to be done. This says whether its batch failed.
     committing: Option<bool>,
     /// For the plan that PostgreSQL is about to send.
@@ -319,18 +316,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             }
             self.check_address()?;
             self.take_requests().await?;
-            if !self.migration.is_empty() {
-                let text = std::mem::take(&mut self.migration);
-                let text = commands::commands(&text);
-                let drops = self.put_off.iter().filter(|(edit, ..)| edit.sql.is_none());
-                let dropped = Vec::from_iter(drops.map(|(edit, ..)| edit.name.as_str()));
-                let follow = self.follow();
-                if self.is_in_database {
-                    Box::pin(follow.give_way(&text, &self.user, &dropped, &mut self.obstruction))
-                        .await;
-                } else {
-                    Box::pin(follow.vacate(&text, &self.login_name)).await;
-                }
+            if self.sparing.is_due() {
+                Box::pin(self.give_way()).await;
             }
             let has_input = match self.lost {
                 _ if self.has_finished => Box::pin(self.exchange_last()).await?,
@@ -617,7 +604,6 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         }
         if !self.talk.in_upstream_block() {
             self.put_off.clear();
-            self.obstruction = Obstruction::default();
         }
         self.ready(has_failed);
     }

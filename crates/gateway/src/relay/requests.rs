@@ -65,7 +65,8 @@ impl<C: Client> RelayedSession<'_, C> {
                 }
                 Next::Whole(size) => {
                     let buffer = std::mem::take(&mut self.requests.buffer);
-                    let is_worth_waiting = self.may_be_answered(&buffer[..size]);
+                    let is_worth_waiting =
+                        self.may_be_answered(&buffer[..size]) || self.may_migrate(&buffer[..size]);
                     self.requests.buffer = buffer;
                     if is_worth_waiting {
                         break;
@@ -167,6 +168,7 @@ impl<C: Client> RelayedSession<'_, C> {
     fn forward_batch(&mut self, batch: &[u8]) -> Result<usize, Ended> {
         let timed = self.begin_timing(batch);
         let used = self.forward_messages(batch)?;
+        self.sparing.is_cleared = false;
         timed.into_iter().for_each(|timed| self.talk.time_last_batch(timed));
         self.recheck_ahead();
         Ok(used)
@@ -214,6 +216,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 && self.freshness().may_hide_commits();
         }
         self.reader.close_portal();
+        self.note_suspect(message);
         self.note_sent(message.len());
         let kind = self.talk.send(message, is_whole, agreed);
         if matches!(kind, Kind::Own | Kind::Script) {
@@ -222,10 +225,6 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         if kind == Kind::Select {
             self.shared().relaying.relayed_reads.increment();
-        } else if matches!(tag, b'P' | b'Q')
-            && self.obstruction.concerns(message, self.is_in_database)
-        {
-            self.migration.extend_from_slice(&message[5..]);
         }
         if tag == b'X' && (self.talk.is_idle() || self.talk.is_rechecking()) {
             Err(Ended)

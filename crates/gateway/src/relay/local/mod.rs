@@ -17,6 +17,7 @@ mod read;
 mod readiness;
 mod recheck;
 mod routing;
+mod sparing;
 mod trial;
 mod watch;
 
@@ -32,6 +33,7 @@ use tributary_value::{SqlError, Value, Zone};
 use self::block::Begin;
 use self::messages::Portal;
 use self::readiness::Efforts;
+pub use self::sparing::Sparing;
 pub use self::trial::Trial;
 use super::conversation::{Finished, SpentPortal, Statement};
 use super::explain::Explained;
@@ -256,6 +258,10 @@ impl<C: Client> RelayedSession<'_, C> {
                 Stop::RelayedSession | Stop::Ended => Err(stop),
                 stop => Box::pin(self.remedy(stop, &mut efforts)).await,
             };
+            let remedied = match remedied {
+                Ok(()) | Err(Stop::Ended | Stop::Cancelled(_) | Stop::Unbegun(_)) => remedied,
+                Err(_) => self.clear_way(batch).await.and(remedied),
+            };
             // PostgreSQL has ignored a cancellation that came while the batch was held here.
             match (remedied, self.canceller.check_is_not_cancelled()) {
                 (Err(Stop::Ended), _) => return Err(Ended),
@@ -268,6 +274,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 (Err(_), _) => return Ok(Outcome::Unanswered),
             }
         };
+        self.sparing.is_cleared = false;
         Box::pin(self.fail(batch, draft, &error)).await?;
         Ok(Outcome::Answered(batch.len()))
     }

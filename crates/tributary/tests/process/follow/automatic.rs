@@ -129,31 +129,27 @@ async fn no_migration_fails_for_a_table_that_was_published_unasked() {
     run(&client, &table("t")).await;
     let (script, publication) =
         (format!("{DROP}; UPDATE t SET n = 1; {ADD}"), "SELECT oid FROM pg_publication");
-    let migrations: [(&[&str], _); 5] = [
-        (&[&script], true),
-        (&["ALTER TABLE t SET UNLOGGED", "UPDATE t SET n = 2", "ALTER TABLE t SET LOGGED"], true),
-        // Once the migration has locked the table, only dropping the publication can free it.
-        (&["BEGIN", "LOCK t", "UPDATE t SET n = 3", DROP, ADD, "COMMIT"], true),
-        (&["BEGIN", "LOCK t", DROP, "UPDATE t SET n = 4", ADD, "COMMIT"], false),
-        (
-            &[
-                "BEGIN",
-                "ALTER TABLE t RENAME TO u",
-                "ALTER TABLE u SET UNLOGGED",
-                "UPDATE u SET n = 5",
-                BACK,
-            ],
-            true,
-        ),
+    let migrations: [&[&str]; 5] = [
+        &[&script],
+        &["ALTER TABLE t SET UNLOGGED", "UPDATE t SET n = 2", "ALTER TABLE t SET LOGGED"],
+        &["BEGIN", "LOCK t", "UPDATE t SET n = 3", DROP, ADD, "COMMIT"],
+        &["BEGIN", "LOCK t", DROP, "UPDATE t SET n = 4", ADD, "COMMIT"],
+        &[
+            "BEGIN",
+            "ALTER TABLE t RENAME TO u",
+            "ALTER TABLE u SET UNLOGGED",
+            "UPDATE u SET n = 5",
+            BACK,
+        ],
     ];
     earn_cache(&client, &read("t"), "0").await;
-    for (n, (statements, keeps_publication)) in (1..).zip(migrations) {
+    for (n, statements) in (1..).zip(migrations) {
         let before = answer(&client, publication).await;
         for statement in statements {
             run(&migrator, statement).await;
         }
         earn_cache(&client, &read("t"), &n.to_string()).await;
-        assert_eq!(answer(&client, publication).await == before, keeps_publication, "{n}");
+        assert_eq!(answer(&client, publication).await, before, "{n}");
     }
 }
 

@@ -6,6 +6,7 @@ use super::automatic::{PUBLISHED, earn_cache, follow_again, read, report, table}
 use super::kept::{expect_kept, unnative};
 use super::{Pair, answer, run, until};
 use crate::cluster::{succeed, tributary};
+use crate::raw::{Raw, encode};
 
 const PARTITIONED: &str = "CREATE TABLE whole (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
     CREATE TABLE half PARTITION OF whole DEFAULT PARTITION BY RANGE (id);
@@ -75,11 +76,14 @@ async fn a_query_that_its_sender_may_not_run_publishes_nothing() {
     let rights = "CREATE ROLE guest LOGIN; GRANT SELECT (id) ON vault, t0, t1, t2 TO guest";
     run(&owner, &(["vault", "t0", "t1", "t2"].map(table).concat() + rights)).await;
     let guest = pair.through(0, "guest").await;
+    let mut describer = Raw::start(pair.cluster.port(0), "guest\0database\0app");
     // Each of these takes a study and a publication, so the refused ones have had the time for both.
     for allowed in ["t0", "t1", "t2"] {
         for columns in ["n", "vault", "id"].repeat(3) {
             let filter = if columns == "id" { "WHERE n = 0" } else { "" };
-            guest.prepare(&format!("SELECT {columns} FROM vault {filter}")).await.unwrap();
+            let parse = format!("Parse | SELECT {columns} FROM vault {filter}");
+            describer.send(&[&parse, "Describe S", "Sync"].map(encode).concat());
+            describer.read_through("Z");
         }
         expect_kept(&pair, &guest, &unnative(&format!("SELECT id FROM {allowed}")), "(1)").await;
     }

@@ -33,6 +33,7 @@ mod releases;
 mod reruns;
 #[cfg(target_os = "linux")]
 mod silence;
+mod sparing;
 mod statements;
 mod stream;
 mod switches;

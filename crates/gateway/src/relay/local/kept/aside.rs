@@ -32,7 +32,7 @@ pub fn rows_of(replies: &[Message]) -> Option<Rows> {
 
 impl<C: Client> RelayedSession<'_, C> {
     /// Begins one. Returns how many statements that took.
-    pub(super) fn open_aside(&mut self) -> usize {
+    pub(in crate::relay::local) fn open_aside(&mut self) -> usize {
         let opening: &[_] = match self.talk.in_upstream_block() {
             true => &[SAVE, "SET LOCAL transaction_read_only = on"],
             false => &["BEGIN READ ONLY"],
@@ -42,7 +42,10 @@ impl<C: Client> RelayedSession<'_, C> {
     }
 
     /// Sends it. `opening` is what [`Self::open_aside`] returned.
-    pub(super) async fn close_aside(&mut self, opening: usize) -> Attempt<SqlResult<Replies>> {
+    pub(in crate::relay::local) async fn close_aside(
+        &mut self,
+        opening: usize,
+    ) -> Attempt<SqlResult<Replies>> {
         let in_block = self.talk.in_upstream_block();
         let undo: &[_] = if in_block { &[UNDO, RELEASE] } else { &["ROLLBACK"] };
         // Operators watch the count of rollbacks.

@@ -1,0 +1,156 @@
+//! That a table is published unasked fails no migration through a node, no restore, and no update for long.
+
+use std::process::Command;
+
+use tokio_postgres::{Client, NoTls};
+use tributary_testkit::Postgres;
+
+use super::automatic::{PUBLISHED, read, table};
+use super::kept::{expect_kept, unnative};
+use super::{Pair, answer, run, until};
+use crate::cluster::succeed;
+use crate::raw::{Raw, encode};
+
+/// It changes if the table `bystander` is ever unpublished.
+const PLACE: &str = "SELECT oid FROM pg_publication_rel WHERE prrelid = 'bystander'::regclass";
+const WAITING: &str = "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted";
+
+async fn publish(pair: &Pair, client: &Client, table: &str) {
+    let sql = unnative(&read(table));
+    expect_kept(pair, client, &sql, &answer(client, &sql).await).await;
+}
+
+/// With `t` and `bystander` published.
+async fn start() -> (Pair, Client) {
+    let pair = Pair::start_automatic(1).await;
+    let client = pair.through(0, "app").await;
+    run(&client, &["t", "bystander"].map(table).concat()).await;
+    publish(&pair, &client, "t NATURAL JOIN bystander").await;
+    (pair, client)
+}
+
+#[tokio::test]
+async fn the_catalog_says_which_tables_a_migration_needs_unpublished() {
+    let (pair, client) = start().await;
+    let setup = "CREATE TABLE whole (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
+        CREATE TABLE part PARTITION OF whole DEFAULT; INSERT INTO whole VALUES (1, 0);
+        CREATE DOMAIN code AS int; CREATE TABLE coded (k code PRIMARY KEY, id int, n int);
+        CREATE PROCEDURE unlog() LANGUAGE plpgsql AS 'BEGIN ALTER TABLE called SET UNLOGGED; END';
+        CREATE FUNCTION reload() RETURNS void LANGUAGE plpgsql AS 'BEGIN CALL unlog(); END'";
+    run(&client, &(["called", "renamed"].map(table).concat() + setup)).await;
+    let all = ["whole", "coded", "called", "renamed"].join(" NATURAL JOIN ");
+    publish(&pair, &client, &all).await;
+    let place = answer(&client, PLACE).await;
+    for statement in [
+        "SELECT reload()",
+        "ALTER TABLE renamed RENAME id TO old; ALTER TABLE renamed DROP old; DELETE FROM renamed",
+        "BEGIN",
+        "ALTER TABLE bystander ADD extra int CONSTRAINT c CHECK (extra > 0)",
+        "ALTER TABLE bystander DROP CONSTRAINT c; ALTER INDEX bystander_pkey RENAME TO key",
+        "ALTER TABLE whole DROP CONSTRAINT whole_pkey",
+        "UPDATE whole SET n = 1",
+        "DROP DOMAIN code CASCADE; UPDATE coded SET n = 1",
+        "ALTER TABLE t ADD extra int",
+        "ALTER TABLE t DROP CONSTRAINT t_pkey",
+        "WITH done AS (UPDATE t SET n = 1 RETURNING 1) TABLE done",
+    ] {
+        run(&client, statement).await;
+    }
+    // So the app's updates that wait for its locks will not fail either.
+    assert_eq!(answer(&client, PUBLISHED).await, "bystander");
+    run(&client, "COMMIT").await;
+    assert_eq!(answer(&client, PLACE).await, place);
+}
+
+#[tokio::test]
+async fn a_migration_is_seen_however_it_is_sent() {
+    let pair = Pair::start_automatic(1).await;
+    let client = pair.through(0, "app").await;
+    run(&client, &["t1", "t2", "t3"].map(table).concat()).await;
+    let prepared = client.prepare("ALTER TABLE t1 SET UNLOGGED").await.unwrap();
+    publish(&pair, &client, "t1 NATURAL JOIN t2 NATURAL JOIN t3").await;
+    client.execute(&prepared, &[]).await.unwrap();
+
+    let mut raw = Raw::start(pair.cluster.port(0), "app");
+    raw.send(
+        &["Run SELECT 1", "Flush", "Run ALTER TABLE t2 SET UNLOGGED", "Sync"].map(encode).concat(),
+    );
+    assert!(raw.read_through("Z").contains(&"C ALTER TABLE.".into()));
+    run(&client, "DO $$ BEGIN EXECUTE format('ALTER TABLE %I SET UNLOGGED', 't' || 3); END $$")
+        .await;
+}
+
+#[tokio::test]
+async fn a_migration_can_be_cancelled_while_its_table_is_being_unpublished() {
+    let (pair, client) = start().await;
+    let holder = pair.direct("app").await;
+    run(&holder, "BEGIN; LOCK t IN SHARE MODE").await;
+    let cancel = async {
+        until("it to wait", async || answer(&holder, WAITING).await == "t").await;
+        client.cancel_token().cancel_query(NoTls).await.unwrap();
+    };
+    run(&client, "SET lock_timeout = '30s'").await;
+    assert_eq!(tokio::join!(answer(&client, "ALTER TABLE t SET UNLOGGED"), cancel).0, "57014");
+}
+
+#[tokio::test]
+async fn the_owner_of_one_table_gets_no_other_unpublished() {
+    let (pair, client) = start().await;
+    let setup = "CREATE ROLE guest LOGIN ROLE follower; CREATE SCHEMA mine AUTHORIZATION guest";
+    run(&pair.direct("postgres").await, setup).await;
+    let (guest, place) = (pair.through(0, "guest").await, answer(&client, PLACE).await);
+    run(&guest, &table("mine.t")).await;
+    publish(&pair, &guest, "mine.t").await;
+    for statement in ["BEGIN", "LOCK mine.t", "ALTER TABLE mine.t SET UNLOGGED", "ROLLBACK"] {
+        answer(&guest, statement).await;
+    }
+    let rename = "ALTER TABLE mine.t RENAME TO bystander";
+    for statement in ["BEGIN", rename, "ALTER TABLE mine.bystander SET UNLOGGED", "COMMIT"] {
+        run(&guest, statement).await;
+    }
+    assert_eq!(answer(&client, PLACE).await, place);
+}
+
+#[tokio::test]
+async fn a_table_that_cannot_be_updated_is_unpublished_or_else_reported() {
+    let (pair, client) = start().await;
+    let (admin, direct) = (pair.direct("postgres").await, pair.direct("app").await);
+    run(&direct, "CREATE TABLE audit (tag text CONSTRAINT strict CHECK (tag !~ 'PUBLICATION'))")
+        .await;
+    let trigger = "CREATE FUNCTION note() RETURNS event_trigger LANGUAGE plpgsql
+        AS 'BEGIN INSERT INTO audit VALUES (tg_tag); END';
+        CREATE EVENT TRIGGER note ON ddl_command_end EXECUTE FUNCTION note()";
+    run(&admin, trigger).await;
+    run(&direct, "ALTER TABLE t DROP CONSTRAINT t_pkey").await;
+    let reported = || pair.cluster.metric(0, "tributary_follow_unwritable_tables");
+    until("the alert", async || reported() == 1.0).await;
+    run(&direct, "ALTER TABLE audit DROP CONSTRAINT strict").await;
+    until("the alert to end", async || reported() == 0.0).await;
+    run(&client, "UPDATE t SET n = 1").await;
+}
+
+#[tokio::test]
+async fn a_table_that_cannot_be_updated_is_freed_beside_a_concurrent_index_build() {
+    let (pair, client) = start().await;
+    let (direct, builder) = (pair.direct("app").await, pair.direct("app").await);
+    run(&direct, "BEGIN; ALTER TABLE t DROP CONSTRAINT t_pkey").await;
+    let commit = async {
+        until("it to wait", async || answer(&direct, WAITING).await == "t").await;
+        run(&direct, "COMMIT").await;
+    };
+    tokio::join!(run(&builder, "BEGIN; LOCK t IN SHARE UPDATE EXCLUSIVE MODE"), commit);
+    until("an update", async || answer(&client, "UPDATE t SET n = 1").await.is_empty()).await;
+}
+
+#[tokio::test]
+async fn the_databases_owner_can_restore_its_dump() {
+    let (pair, client) = start().await;
+    run(&pair.direct("postgres").await, "CREATE DATABASE app2 OWNER app").await;
+    let (url, dump) = (pair.upstream_url("app"), pair.cluster.dir().join("dump"));
+    succeed(Command::new(Postgres::binary("pg_dump")).args([&url, "-Fc", "-f"]).arg(&dump));
+    for flags in [&["-1d", &format!("{url}2")][..], &["--clean", "--if-exists", "-1d", &url]] {
+        succeed(Command::new(Postgres::binary("pg_restore")).args(flags).arg(&dump));
+    }
+    run(&client, "UPDATE t SET n = 1").await;
+    expect_kept(&pair, &client, &unnative(&read("t")), "(1)").await;
+}
