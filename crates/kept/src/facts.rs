@@ -13,6 +13,9 @@ use crate::census::Census;
 /// Asks for them. It must run with only `pg_catalog` on the `search_path`.
 pub const FACTS: &str = include_str!("facts.sql");
 
+/// Follows the parsing of a query that is about to be studied, under the same path.
+pub const SECRETS: &str = include_str!("secrets.sql");
+
 #[derive(Deserialize)]
 pub struct Facts {
     /// Why the query's results cannot be kept.

@@ -17,6 +17,7 @@ mod facts;
 mod landmark;
 mod pins;
 mod recipe;
+mod rest;
 mod shapes;
 mod sightings;
 mod steps;
@@ -36,9 +37,10 @@ use tributary_host::{Counter, Gauge, Host};
 use tributary_schema::Watchlist;
 
 pub use self::allowance::Allowance;
-pub use self::facts::FACTS;
+pub use self::facts::{FACTS, SECRETS};
 pub use self::landmark::{HIDDEN, LANDMARK, Landmark};
 pub use self::recipe::{Findings, Recipe, Study};
+pub use self::rest::Rebuffs;
 pub use self::shapes::{Shape, Shapes, Verdict};
 use self::sightings::Sightings;
 pub use self::steps::MAX_ROWS;
@@ -59,6 +61,7 @@ pub struct Keeper {
     pub shapes: Shapes,
     pub landmark: Landmark,
     pub allowance: Allowance,
+    pub rebuffs: Rebuffs,
     /// No larger one is kept.
     pub largest_reply: usize,
     /// With the time until which it may be used.
@@ -101,6 +104,7 @@ impl Keeper {
             shapes: Shapes::new(for_shapes),
             landmark: Landmark::default(),
             allowance: Allowance::new(),
+            rebuffs: Rebuffs::default(),
             largest_reply: MAX_REPLY_BYTES.min(room / 16),
             store: RwLock::new((Store::new(room - for_shapes - for_sightings), Instant::now())),
             sightings: Sightings::new(for_sightings),

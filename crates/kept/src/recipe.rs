@@ -23,6 +23,7 @@ const MAX_SIGNS: usize = 4 * MAX_ROWS;
 /// Days begin, and clocks are put forward or back, only at a multiple of this many seconds. Between
 /// two, the date stands still, and `now()` less a month or a day runs evenly.
 const QUARTER_HOUR: f64 = 900.0;
+const UNTIMED: &str = "it does more with now() than compare it with a column";
 
 /// A query's tree, and what is in it.
 pub struct Study<'t> {
@@ -33,6 +34,8 @@ pub struct Study<'t> {
 pub struct Recipe {
     /// Empty if there is nothing to find. It takes the query's parameters.
     pub scout: String,
+    /// Whether that reads any table.
+    pub scouts_tables: bool,
     /// All whose definitions matter.
     pub relations: Vec<u32>,
     /// The application's own that the query reads, whose values are part of a result's key.
@@ -114,9 +117,10 @@ impl<'t> Study<'t> {
         let trails = trails.collect::<Option<_>>().ok_or("its tables are being changed")?;
         let reads_clock = census.nows > 0 || census.reads_date;
         if reads_clock {
-            let timed = draft.time(&scans.boundaries, &steps, &ground);
-            let timed = timed.filter(|()| scans.boundaries.len() == census.nows);
-            timed.ok_or("it does more with now() than compare it with a column")?;
+            if scans.boundaries.len() != census.nows {
+                return Err(UNTIMED.into());
+            }
+            draft.time(&scans.boundaries, &steps, &ground)?;
         }
         for (at, name) in census.settings.iter().enumerate() {
             let value = format!("pg_catalog.current_setting({}, true)", literal(name));
@@ -126,6 +130,7 @@ impl<'t> Study<'t> {
             (0..ground.tables.len()).filter(|it| steps.iter().all(|step| step.scan != *it));
         Ok(Recipe {
             scout: draft.sql(),
+            scouts_tables: !draft.tables.is_empty() || !scans.boundaries.is_empty(),
             relations: facts.relations.keys().copied().collect(),
             settings: census.settings.iter().cloned().collect(),
             is_permitted: facts.is_permitted,
@@ -243,17 +248,32 @@ impl Draft {
     }
 
     /// A comparison with the clock stays as it is for every row until the clock reaches the row's value.
-    fn time(&mut self, boundaries: &[Boundary], steps: &[Step], ground: &Ground) -> Option<()> {
+    fn time(
+        &mut self,
+        boundaries: &[Boundary],
+        steps: &[Step],
+        ground: &Ground,
+    ) -> Result<(), &'static str> {
         let now = ["epoch", "timezone"].map(|part| seconds(part, "pg_catalog.now()"));
         self.parts.push((Part::Now, now.into(), String::new()));
         for Boundary { place, time } in boundaries {
-            let column = ground.column(*place).filter(|_| ground.is_in_sight(place.scan))?;
-            let column = identifier(&column.name);
+            let column =
+                ground.column(*place).filter(|_| ground.is_in_sight(place.scan)).ok_or(UNTIMED)?;
             // Joined values may have been cut short.
             let pins = steps.iter().filter(|it| it.scan == place.scan).flat_map(|it| &it.pins);
             let given = pins.copied().filter(|pin| matches!(pin.values, Values::Given(..)));
-            let rows = matching(place.scan, given, ground)?;
-            let next = format!("pg_catalog.min({column}::pg_catalog.timestamptz)");
+            if !column.is_indexed && given.clone().next().is_none() && !ground.is_small(place.scan)
+            {
+                return Err("it compares now() with a column that has no index");
+            }
+            let (rows, column) =
+                (matching(place.scan, given, ground).ok_or(UNTIMED)?, identifier(&column.name));
+            // An index finds the least value. That is the earliest too, unless the clocks skip it in this zone.
+            let (least, instant) = (format!("pg_catalog.min({column})"), "pg_catalog.timestamptz");
+            let next = format!(
+                "CASE WHEN {least}::{instant}::pg_catalog.timestamp OPERATOR(pg_catalog.<>) {least}::pg_catalog.timestamp
+                 THEN {time} ELSE {least}::{instant} END"
+            );
             let rest = format!("{rows} AND {column} OPERATOR(pg_catalog.>=) {time}");
             self.parts.push((
                 Part::Boundary,
@@ -261,7 +281,7 @@ impl Draft {
                 rest,
             ));
         }
-        Some(())
+        Ok(())
     }
 
     fn sql(&self) -> String {

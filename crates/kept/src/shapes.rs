@@ -14,14 +14,13 @@ use tokio::time::Instant;
 use tributary_schema::{Watched, Watching, Watchlist};
 
 use crate::recipe::Recipe;
+use crate::rest::{LONGEST_REST, Rest};
 
 /// A shape is judged by what this many fills have saved.
 const TRIAL_FILLS: u32 = 100;
-/// One that has not paid is not filled for this long, which doubles each time.
-const REST: Duration = Duration::from_secs(1);
-/// Nor is one studied again sooner that was refused for something that is not watched.
-const LONGEST_REST: Duration = Duration::from_secs(600);
-/// The same after a study that failed or never ended, or whose relations were never put on the watchlist.
+/// Or sooner, once they have added this much more than that to the queries.
+const OVERDRAFT: Duration = Duration::from_millis(500);
+/// Before a shape is studied again whose study failed or never ended, or whose relations were never put on the watchlist.
 const RETRY: Duration = Duration::from_secs(5);
 
 pub enum Verdict {
@@ -68,8 +67,8 @@ struct Trial {
     fills: u32,
     /// What they took beyond their queries.
     added: Duration,
-    /// When its last rest began, and how long that is.
-    rest: Option<(Instant, Duration)>,
+    /// It is not filled meanwhile.
+    rest: Rest,
 }
 
 fn is_settled(watched: &Watched) -> bool {
@@ -124,7 +123,7 @@ impl Shape {
     }
 
     pub fn is_resting(&self) -> bool {
-        self.trial.lock().rest.is_some_and(|(began, length)| began.elapsed() < length)
+        self.trial.lock().rest.is_on()
     }
 
     pub(crate) fn note_hit(&self, saved: Duration) {
@@ -137,12 +136,18 @@ impl Shape {
     pub fn note_fill(&self, added: Duration) {
         let mut trial = self.trial.lock();
         (trial.fills, trial.added) = (trial.fills + 1, trial.added + added);
-        if trial.fills == TRIAL_FILLS {
-            let has_paid = Duration::from_nanos(self.saved.swap(0, Relaxed)) > trial.added;
-            let length = trial.rest.map_or(REST, |(_, last)| (2 * last).min(LONGEST_REST));
-            *trial =
-                Trial { rest: (!has_paid).then(|| (Instant::now(), length)), ..Trial::default() };
+        let saved = Duration::from_nanos(self.saved.load(Relaxed));
+        if trial.fills == TRIAL_FILLS || trial.added > saved + OVERDRAFT {
+            self.saved.store(0, Relaxed);
+            let rest = if saved > trial.added { Rest::default() } else { trial.rest.again() };
+            *trial = Trial { rest, ..Trial::default() };
         }
+    }
+
+    /// For a fill in which a statement of ours has failed.
+    pub fn note_failure(&self) {
+        let rest = &mut self.trial.lock().rest;
+        *rest = rest.again();
     }
 
     fn bytes(&self) -> usize {
@@ -219,6 +224,7 @@ impl Shapes {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::rest::REST;
 
     #[tokio::test(start_paused = true)]
     async fn a_shape_that_does_not_pay_rests_for_longer_each_time() {

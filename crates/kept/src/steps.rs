@@ -62,6 +62,10 @@ impl<'f> Ground<'f> {
         keys.next().filter(|first| keys.all(|it| it == *first))?
     }
 
+    pub fn is_small(&self, scan: usize) -> bool {
+        self.leaves(scan).map(|it| it.1.bytes).sum::<u64>() <= SMALL_BYTES
+    }
+
     fn is_streamed(&self, place: Place) -> bool {
         let name = self.column(place).map(|it| &it.name);
         let is_it = |it: &Column| Some(&it.name) == name && is_signed_type(it.ty);
@@ -94,7 +98,6 @@ impl<'f> Ground<'f> {
 
     fn step<'p>(&self, scan: usize, pins: &'p [Pin], earlier: &[Step]) -> Option<Step<'p>> {
         let key = self.key(scan).filter(|_| self.is_in_sight(scan))?;
-        let is_small = self.leaves(scan).map(|it| it.1.bytes).sum::<u64>() <= SMALL_BYTES;
         let count_of = |from: &Place| {
             self.column(*from).filter(|it| is_signed_type(it.ty))?;
             let step = earlier.iter().find(|it| it.scan == from.scan);
@@ -120,7 +123,11 @@ impl<'f> Ground<'f> {
             0 => pins.retain(|pin| loops(pin) == 0),
             _ => pins.truncate(1),
         }
-        (is_small || (!lacks_index && rows <= MAX_ROWS as f64)).then_some(Step { scan, pins, rows })
+        (self.is_small(scan) || (!lacks_index && rows <= MAX_ROWS as f64)).then_some(Step {
+            scan,
+            pins,
+            rows,
+        })
     }
 }
 

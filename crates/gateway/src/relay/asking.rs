@@ -104,6 +104,9 @@ impl<C: Client> RelayedSession<'_, C> {
             let whole = self.replies.buffer.split_to(size).freeze();
             let message = Message { tag: whole[0], body: whole.slice(5..) };
             bytes += size + size_of::<Message>();
+            if message.tag == b'E' {
+                self.last_words = Some(whole.clone());
+            }
             match (message.tag, &mut found) {
                 _ if seal.is_in(&whole) => is_sealed = true,
                 // PostgreSQL can send some of these at any time, and an error is never taken for an answer.
@@ -117,7 +120,7 @@ impl<C: Client> RelayedSession<'_, C> {
                     found = Err(SqlError::unsupported("so large a reply"))
                 }
                 (tag, Ok(found)) if is_sealed && tags.contains(&tag) => found.push(message),
-                (b'E', _) => (found, self.last_words) = (Err(message.error()), Some(whole)),
+                (b'E', _) => found = Err(message.error()),
                 (b'A' | b'S', _) => {
                     self.seen = self.freshness().floor();
                     if message.tag == b'S' {

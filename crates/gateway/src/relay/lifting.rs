@@ -181,6 +181,20 @@ mod tests {
     }
 
     #[test]
+    fn an_integer_within_a_term_is_not_taken_for_a_position() {
+        for term in ["(77) - a", "77 in (a, b)", "(a, 77) < (b, c)", "((77)) is distinct from a"] {
+            let query =
+                definition(&format!("group by rollup ((1, 2), 3) order by {term}, (4) limit all"));
+            let text = Lifted::of(&query, true).unwrap().definition();
+            let text = String::from_utf8_lossy(&text);
+            assert!(
+                !text.contains("77") && text.contains("((1, 2), 3)") && text.contains("(4)"),
+                "{text}"
+            );
+        }
+    }
+
+    #[test]
     fn no_spelling_of_the_present_passes_for_a_constant() {
         let names = |value: &str| {
             Lifted::of(&definition(value), true).is_none_or(|it| it.may_name_a_moment())

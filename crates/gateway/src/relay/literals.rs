@@ -22,6 +22,11 @@ const KEYWORDS: &str = "select and or like then else when ilike between from in 
     similar variadic limit offset";
 /// Each ends a list of positions, or begins a query inside other brackets.
 const CLAUSES: [&str; 7] = ["select", "having", "window", "limit", "offset", "fetch", "values"];
+/// Each may follow a whole term of such a list, as may those.
+const AFTER_TERMS: [&str; 9] =
+    ["asc", "desc", "nulls", "using", "order", "for", "union", "intersect", "except"];
+/// No position is looked for within more brackets, since each has the rest of the text read once more.
+const DEEPEST_POSITION: usize = 16;
 /// A list is not lengthened beyond this, after which its result would depend on the whole table.
 const LONGEST_PINNED: usize = tributary_kept::MAX_ROWS;
 
@@ -112,6 +117,25 @@ fn last_operator(text: &[u8]) -> &[u8] {
     text.rsplit(|byte| !b"+-*/<>=~!@#%^&|`?".contains(byte)).next().unwrap_or_default()
 }
 
+/// Whether a term of a list ends before this text.
+fn ends_term(rest: &[u8]) -> bool {
+    Tokens::new(rest, false).next().is_none_or(|next| {
+        matches!(next, Token::Mark(b',' | b')' | b';'))
+            || AFTER_TERMS.iter().chain(&CLAUSES).any(|it| next.is(it))
+    })
+}
+
+/// What follows the bracket that closes the one before this text.
+fn after_brackets(inside: &[u8]) -> &[u8] {
+    let (mut tokens, mut depth) = (Tokens::new(inside, false), 1);
+    while depth > 0
+        && let Some(token) = tokens.next()
+    {
+        depth += i32::from(token == Token::Mark(b'(')) - i32::from(token == Token::Mark(b')'));
+    }
+    inside.get(tokens.at..).unwrap_or_default()
+}
+
 impl<'t> Search<'t> {
     fn pass(&mut self, token: Token<'t>, end: usize) {
         let (last, pinned) = (self.before[1], self.pins[1]);
@@ -120,7 +144,10 @@ impl<'t> Search<'t> {
             Token::Mark(b'(' | b'[') => {
                 let groups = matches!(last, Token::Mark(b'(' | b','))
                     || is_any(last, &["by", "rollup", "cube", "sets"]);
-                let is_numbered = groups && self.items == Items::Numbered
+                let is_numbered = groups
+                    && self.items == Items::Numbered
+                    && self.outer.len() < DEEPEST_POSITION
+                    && ends_term(after_brackets(&self.text[end..]))
                     || self.before[0].is("distinct") && last.is("on")
                     || self.is_in_type_name;
                 self.outer.push(self.items);
@@ -184,10 +211,10 @@ impl<'t> Search<'t> {
             _ => NUMERIC,
         };
         let stands_alone = || {
-            let ends = |next| !matches!(next, Token::Mark(mark) if !b",);".contains(&mark));
             (matches!(last, Token::Mark(b'(' | b','))
-                || ["by", "distinct", "all"].iter().any(|it| last.is(it)))
-                && Tokens::new(&text[end..], false).next().is_none_or(ends)
+                || self.before.iter().any(|it| it.is("by"))
+                    && ["by", "distinct", "all"].iter().any(|it| last.is(it)))
+                && ends_term(&text[end..])
         };
         if !(self.items == Items::Numbered && ty == INT4 && stands_alone()) {
             let is_parameter = ty != NUMERIC && self.is_pin(self.pins[1], end);

@@ -192,7 +192,7 @@ pub fn question(catalog: &Catalog, upstream: &Upstream) -> String {
         "SELECT pg_catalog.concat('{DOUBTED}', oid), '' FROM pg_catalog.pg_class
          WHERE pg_catalog.pg_has_role(pg_catalog.to_regrole({})::pg_catalog.oid, 'pg_read_all_settings', 'USAGE') IS NOT TRUE
             AND oid OPERATOR(pg_catalog.=) ANY (ARRAY{oids:?}::pg_catalog.oid[])
-            AND NOT pg_catalog.pg_has_role(relowner, 'USAGE')",
+            AND NOT pg_catalog.nameeq(pg_catalog.pg_get_userbyid(relowner), CURRENT_USER)",
         literal(&identifier(&upstream.server.user))
     );
     let tables = format!(

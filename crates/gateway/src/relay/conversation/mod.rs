@@ -28,7 +28,8 @@ use tributary_upstream::{Message, Rows, put_message};
 use tributary_value::SqlError;
 
 pub use self::ours::{
-    STAND_IN, Seal, close_own_portal, put_own_definition, put_own_plan, put_own_statement,
+    STAND_IN, Seal, close_own_portal, put_own_definition, put_own_plan, put_own_read,
+    put_own_statement,
 };
 use self::turns::Copying;
 pub use self::turns::Turn;

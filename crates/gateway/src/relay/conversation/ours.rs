@@ -45,18 +45,23 @@ fn put_own_query(out: &mut BytesMut, sql: &[u8], arguments: &[String]) {
     put_message(out, b'C', &[b"S", OURS]);
     put_message(out, b'P', &[OURS, sql, b"\0\0\0"]);
     put_message(out, b'B', &[OURS, OURS, &[0; 2], &count.to_be_bytes(), &values, &[0; 2]]);
-    put_execution(out);
+    put_execution(out, 0);
     put_message(out, b'C', &[b"S", OURS]);
 }
 
 /// Describes a statement, or with a `binding` describes and runs it. Each is a message's body, from after its names.
 pub fn put_own_definition(out: &mut BytesMut, definition: &[u8], binding: Option<&[u8]>) {
+    put_own_read(out, definition, binding, 0);
+}
+
+/// The same, stopping at a `limit` of rows unless that is zero.
+pub fn put_own_read(out: &mut BytesMut, definition: &[u8], binding: Option<&[u8]>, limit: u32) {
     put_message(out, b'C', &[b"S", OURS]);
     put_message(out, b'P', &[OURS, definition]);
     if let Some(binding) = binding {
         put_message(out, b'B', &[OURS, OURS, binding]);
         put_message(out, b'D', &[b"P", OURS]);
-        put_execution(out);
+        put_execution(out, limit);
     } else {
         put_message(out, b'D', &[b"S", OURS]);
     }
@@ -73,8 +78,8 @@ pub fn put_own_plan(out: &mut BytesMut, definition: &[u8], binding: Option<&[u8]
     put_message(out, b'C', &[b"S", OURS]);
 }
 
-fn put_execution(out: &mut BytesMut) {
-    put_message(out, b'E', &[OURS, &[0; 4]]);
+fn put_execution(out: &mut BytesMut, limit: u32) {
+    put_message(out, b'E', &[OURS, &limit.to_be_bytes()]);
     close_own_portal(out);
 }
 

@@ -277,14 +277,18 @@ impl<C: Client> RelayedSession<'_, C> {
         let may_last = status != b'I' || !batch.ends_with(b"S\0\0\0\x04");
         let spent = (may_last && traits.kind == Kind::Select)
             .then(|| SpentPortal { definition: definition.clone(), binding: body.0.into() });
-        let portal = match self.kept_statement(name, Some(body.0), draft).await? {
-            Some(kept) => Portal {
-                action: Action::Kept(kept),
-                params: Params::new(),
-                formats: ColumnFormats::new(),
-            },
-            None => self.portal_of(name, body, draft)?,
-        };
+        let execution = messages(&batch[draft.used..]).find(|it| it[0] == b'E');
+        let limit =
+            execution.and_then(|it| it.last_chunk()).map_or(0, |it| i32::from_be_bytes(*it));
+        let portal =
+            match self.kept_statement(name, Some(body.0), limit.max(0) as u32, draft).await? {
+                Some(kept) => Portal {
+                    action: Action::Kept(kept),
+                    params: Params::new(),
+                    formats: ColumnFormats::new(),
+                },
+                None => self.portal_of(name, body, draft)?,
+            };
         (self.reader.portal, draft.is_suspended, draft.portal) = (Some(portal), false, Some(spent));
         self.out.signal(Signal::BindComplete);
         Ok(())
@@ -326,7 +330,7 @@ impl<C: Client> RelayedSession<'_, C> {
                             && self.talk.in_upstream_block()
                             && self.talk.locked.is_empty()),
                 )?;
-                if let Some(kept) = self.kept_statement(name, None, draft).await? {
+                if let Some(kept) = self.kept_statement(name, None, 0, draft).await? {
                     self.out.0.extend_from_slice(&kept.description);
                     return Ok(());
                 }

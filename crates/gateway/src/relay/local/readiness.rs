@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use tokio::time::{Instant, sleep, sleep_until};
 use tributary_follow::{Floor, LIBRARIES, Need};
+use tributary_value::SqlState;
 
 use super::{Attempt, Stop, require};
 use crate::relay::routes::{Cached, Route};
@@ -173,7 +174,10 @@ impl<C: Client> RelayedSession<'_, C> {
     async fn vet(&mut self) -> Result<bool, Ended> {
         let catalog = self.shared().cluster.catalog();
         let upstream = catalog.upstream.as_ref().filter(|it| Some(it.position) == self.following);
-        let Some(upstream) = upstream else { return Ok(false) };
+        let rebuffs = &self.shared().relaying.keeper.rebuffs;
+        let Some(upstream) = upstream.filter(|_| !rebuffs.is_resting(&self.user)) else {
+            return Ok(false);
+        };
         let (mut aside, asked) = (BytesMut::new(), self.freshness().now());
         let mut question = vet::question(&catalog, upstream);
         // PostgreSQL copies the text of every statement to list them, so it is asked only when in doubt.
@@ -192,6 +196,9 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         let answer = self.inquire(&question, &mut aside).await?;
         self.out.0.extend_from_slice(&aside);
+        if answer.as_ref().is_err_and(|error| error.state == SqlState::INSUFFICIENT_PRIVILEGE) {
+            rebuffs.note_refusal(&self.user);
+        }
         let Ok(answer) = answer else { return Ok(false) };
         if lists_statements {
             let held = vet::statements(&answer);

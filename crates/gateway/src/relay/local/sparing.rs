@@ -146,7 +146,7 @@ impl<C: Client> RelayedSession<'_, C> {
         put_own_statement(&mut self.talk.to_send, b"SET LOCAL search_path = pg_catalog, pg_temp");
         put_own_statement(&mut self.talk.to_send, b"SET LOCAL jit = off");
         put_own_statement(&mut self.talk.to_send, follow.question_for(&migration).as_bytes());
-        let replies = self.close_aside(opening + 2).await?;
+        let replies = self.close_aside(opening + 2, &[]).await?;
         let Some(answer) = replies.ok().and_then(|mut it| it.next_rows()) else { return Ok(false) };
         let mut left = Vec::new();
         for obstacle in follow.obstacles(&migration, answer).await {

@@ -102,6 +102,7 @@ async fn while_libraries_cannot_be_seen_postgresql_confirms_a_cache_for_each_oth
     run(&pair.direct("postgres").await, "REVOKE pg_read_all_settings FROM follower").await;
     pair.expect_cached(&client, &format!("{sql}1"), "a").await;
     let (guest, before) = (guest(&pair).await, pair.cached_reads(0));
+    run(&pair.direct("postgres").await, "GRANT app TO guest").await;
     for (id, name) in [(7, ""), (7, ""), (7, ""), (1, "a")] {
         assert_eq!(answer(&guest, &format!("{sql}{id}")).await, name);
     }

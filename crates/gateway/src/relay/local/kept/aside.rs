@@ -1,16 +1,32 @@
 //! Running a study or a fill on the client's connection, apart from the client's own work.
 //!
 //! Invariant: it runs read-only, in a transaction or a savepoint of its own, so whatever fails leaves the
-//! session as it was.
+//! session as it was. The client is told of a timeout only if its own query has met it.
 
 use bytes::BytesMut;
 use tributary_upstream::{Message, Rows, Snapshot};
-use tributary_value::SqlResult;
+use tributary_value::SqlError;
 
 use crate::relay::asking::{RELEASE, SAVE, UNDO, is_interruption};
 use crate::relay::conversation::{close_own_portal, put_own_statement};
 use crate::relay::local::{Attempt, Stop};
 use crate::relay::{Client, RelayedSession};
+
+/// They take a few, on a server that is not overloaded.
+const CATALOG_MILLIS: u32 = 1000;
+
+/// An error, and how many statements had ended before it.
+#[derive(Debug)]
+pub struct Failure {
+    pub error: SqlError,
+    ended: usize,
+    /// Whether it is that of the client's own query.
+    pub is_the_clients: bool,
+}
+
+fn is_end(message: &Message) -> bool {
+    matches!(message.tag, b'C' | b's')
+}
 
 /// What PostgreSQL said, from the first statement after the opening.
 pub struct Replies(std::vec::IntoIter<Message>);
@@ -18,7 +34,11 @@ pub struct Replies(std::vec::IntoIter<Message>);
 impl Replies {
     /// Those up to the end of the next statement that was run.
     pub fn next(&mut self) -> Vec<Message> {
-        self.0.by_ref().take_while(|message| message.tag != b'C').collect()
+        self.0.by_ref().take_while(|message| !is_end(message)).collect()
+    }
+
+    pub fn skip(&mut self, statements: usize) {
+        (0..statements).for_each(|_| drop(self.next()));
     }
 
     pub fn next_rows(&mut self) -> Option<Rows> {
@@ -41,11 +61,34 @@ impl<C: Client> RelayedSession<'_, C> {
         opening.len()
     }
 
-    /// Sends it. `opening` is what [`Self::open_aside`] returned.
+    /// Has the statements that follow give up at a lock, or after so many `millis`. Returns how many it has added.
+    pub(super) fn limit_aside(&mut self, millis: u32) -> usize {
+        let limits =
+            ["SET LOCAL lock_timeout = 5", &format!("SET LOCAL statement_timeout = {millis}")];
+        limits.iter().for_each(|it| put_own_statement(&mut self.talk.to_send, it.as_bytes()));
+        limits.len()
+    }
+
+    /// The same for a question about the catalogs, whose names must mean what is built in.
+    pub(in crate::relay::local) fn turn_to_catalogs(&mut self) -> usize {
+        let settings = [
+            "search_path = pg_catalog, pg_temp",
+            "jit = off",
+            "plan_cache_mode = force_generic_plan",
+        ];
+        for setting in settings {
+            put_own_statement(&mut self.talk.to_send, format!("SET LOCAL {setting}").as_bytes());
+        }
+        settings.len() + self.limit_aside(CATALOG_MILLIS)
+    }
+
+    /// Sends it. The replies to so many `opening` statements are left out. Of the rest, counting from zero, those
+    /// at the places `theirs` parse or run the client's query.
     pub(in crate::relay::local) async fn close_aside(
         &mut self,
         opening: usize,
-    ) -> Attempt<SqlResult<Replies>> {
+        theirs: &[usize],
+    ) -> Attempt<Result<Replies, Failure>> {
         let in_block = self.talk.in_upstream_block();
         let undo: &[_] = if in_block { &[UNDO, RELEASE] } else { &["ROLLBACK"] };
         // Operators watch the count of rollbacks.
@@ -57,23 +100,36 @@ impl<C: Client> RelayedSession<'_, C> {
         match replies {
             // The client's next statement must not run in a transaction of ours.
             _ if self.talk.in_upstream_block() != in_block => Err(Stop::Ended),
-            Err(error) if is_interruption(&error) || self.talk.status() == b'E' => {
-                Err(Stop::Cancelled(error))
+            Err(Failure { error, ended, .. }) => {
+                let is_the_clients = theirs.iter().any(|at| opening + at == ended);
+                if is_the_clients && is_interruption(&error) || self.talk.status() == b'E' {
+                    return Err(Stop::Cancelled(error));
+                }
+                tracing::debug!(%error, "a study or a fill failed");
+                Ok(Err(Failure { error, ended, is_the_clients }))
             }
             replies => Ok(replies.map(|replies| {
                 let mut replies = Replies(replies.into_iter());
-                (0..opening).for_each(|_| drop(replies.next()));
+                replies.skip(opening);
                 replies
             })),
         }
     }
 
-    async fn end_with(&mut self, statements: &[&str]) -> Attempt<SqlResult<Vec<Message>>> {
+    async fn end_with(&mut self, statements: &[&str]) -> Attempt<Result<Vec<Message>, Failure>> {
         statements.iter().for_each(|it| put_own_statement(&mut self.talk.to_send, it.as_bytes()));
         let mut unshown = std::mem::replace(&mut self.reader.unshown, BytesMut::new());
-        let replies = self.collect(b"CDNTt", &mut unshown).await?;
+        let replies = self.collect(b"CDENTst", &mut unshown).await?;
         self.reader.unshown = unshown;
-        Ok(replies)
+        let failure = |error, ended| Failure { error, ended, is_the_clients: false };
+        Ok(replies.map_err(|error| failure(error, 0)).and_then(|replies| {
+            match replies.iter().find(|it| it.tag == b'E') {
+                Some(error) => {
+                    Err(failure(error.error(), replies.iter().filter(|it| is_end(it)).count()))
+                }
+                None => Ok(replies),
+            }
+        }))
     }
 
     /// From the replies to the session's bearings: their snapshot, if the session is as it was vetted and

@@ -9,13 +9,15 @@ use bytes::{BufMut, Bytes, BytesMut};
 use tokio::time::Instant;
 use tributary_follow::Floor;
 use tributary_kept::{Findings, Grounds, Kept, Key, Ticket};
-use tributary_upstream::{Message, put_message};
+use tributary_upstream::{Message, Rows, put_message};
 use tributary_value::wire::Format;
 
-use super::Keepable;
 use super::aside::Replies;
+use super::{Keepable, Question};
 use crate::codec::Body;
-use crate::relay::conversation::put_own_definition;
+use crate::relay::conversation::{
+    put_own_definition, put_own_plan, put_own_read, put_own_statement,
+};
 use crate::relay::lifting::names_a_moment;
 use crate::relay::local::{Attempt, Draft, OrRelay, require};
 use crate::relay::{Client, RelayedSession};
@@ -23,11 +25,22 @@ use crate::relay::{Client, RelayedSession};
 /// A fill is sent whole before any of its reply is read, so it has to fit in the sockets' buffers.
 const MAX_BINDING_BYTES: usize = 16 << 10;
 
+/// A scout reads some thousands of rows by their indexes, unless a table has grown or its statistics are wrong.
+const SCOUT_MILLIS: u32 = 100;
+
 /// What a fill has brought.
 struct Filled {
     kept: Kept,
     /// If it can be kept: what it rests on, and the values that its recipe's settings had.
     grounds: Option<(Grounds, Vec<Option<String>>)>,
+}
+
+/// PostgreSQL's replies to a fill.
+struct Returns {
+    bearings: Vec<Message>,
+    scouted: Rows,
+    /// From the client's query on.
+    replies: Replies,
 }
 
 impl Keepable<'_> {
@@ -90,10 +103,9 @@ impl<C: Client> RelayedSession<'_, C> {
         let usual = keeper.sighting(key.asked).or_relay()?;
         require(query.question.binding.is_none_or(|it| it.len() <= MAX_BINDING_BYTES))?;
         if query.shape.is_resting() {
-            return Err(self.decline(
-                &query.question.route,
-                "they change before they have saved what they cost",
-            ));
+            return Err(
+                self.decline(&query.question.route, "they cost more to keep than they save")
+            );
         } else if query.may_be_given_the_time() {
             return Err(
                 self.decline(&query.question.route, "one of its values could be 'now' or 'today'")
@@ -137,33 +149,53 @@ impl<C: Client> RelayedSession<'_, C> {
         Ok(kept)
     }
 
-    async fn send_fill(&mut self, query: &Keepable<'_>) -> Attempt<Option<Replies>> {
+    async fn send_fill(&mut self, query: &Keepable<'_>) -> Attempt<Option<Returns>> {
         let scout = query.needs_scout().then(|| query.scout().or_relay()).transpose()?;
         let opening = self.open_aside();
         self.talk.take_bearings();
+        let (mut before, mut after) = (0, 0);
         if let Some([definition, binding]) = scout {
+            if query.recipe.scouts_tables {
+                // This takes the query's locks in the query's order. The savepoint ends the scout's limits.
+                put_own_plan(&mut self.talk.to_send, &query.question.definition, None);
+                put_own_statement(&mut self.talk.to_send, b"SAVEPOINT scout");
+                before = 1 + self.limit_aside(SCOUT_MILLIS);
+            }
             put_own_definition(&mut self.talk.to_send, &definition, Some(&binding));
+            if query.recipe.scouts_tables {
+                put_own_statement(&mut self.talk.to_send, b"ROLLBACK TO scout");
+                after = 1;
+            }
         }
-        put_own_definition(
-            &mut self.talk.to_send,
-            &query.question.definition,
-            query.question.binding,
-        );
+        let Question { definition, binding, limit, .. } = query.question;
+        put_own_read(&mut self.talk.to_send, definition, *binding, *limit);
         self.talk.take_bearings();
         self.talk.ask_hidden(&query.recipe.relations);
-        let replies = self.close_aside(opening).await?;
-        Ok(replies.inspect_err(|error| tracing::debug!(%error, "a fill failed")).ok())
+        let theirs = [1, 1 + before + usize::from(query.needs_scout()) + after];
+        let mut replies = match self.close_aside(opening, &theirs).await? {
+            Ok(replies) => replies,
+            Err(failure) => {
+                if !failure.is_the_clients {
+                    query.shape.note_failure();
+                }
+                return Ok(None);
+            }
+        };
+        let bearings = replies.next();
+        replies.skip(before);
+        let scouted = if query.needs_scout() { replies.next_rows() } else { Some(Vec::new()) };
+        replies.skip(after);
+        Ok(scouted.map(|scouted| Returns { bearings, scouted, replies }))
     }
 
     /// `None` if the client cannot be given it.
     fn read_fill(
         &mut self,
         query: &Keepable,
-        mut replies: Replies,
+        Returns { bearings, scouted, mut replies }: Returns,
         landmark: &str,
     ) -> Option<Filled> {
-        let before = self.check_bearings(&replies.next(), landmark);
-        let scouted = if query.needs_scout() { replies.next_rows()? } else { Vec::new() };
+        let before = self.check_bearings(&bearings, landmark);
         let reply = replies.next();
         let mut kept = Kept { description: joined(&reply, b"tT"), ..Kept::default() };
         // A statement that is only described has no end of its own, so the bearings are among its replies.

@@ -37,8 +37,11 @@ impl<C: Client> RelayedSession<'_, C> {
         draft: &mut Draft,
     ) -> Attempt<Arc<Kept>> {
         let definition = Bytes::from([text.as_bytes(), &[0; 3]].concat());
-        self.kept(&Question { route, definition, binding: Some(UNBOUND), prepared_as: None }, draft)
-            .await
+        self.kept(
+            &Question { route, definition, binding: Some(UNBOUND), limit: 0, prepared_as: None },
+            draft,
+        )
+        .await
     }
 
     /// For a statement's `Bind`, or without a `binding` for its `Describe`. `None` if it is of another kind.
@@ -46,13 +49,20 @@ impl<C: Client> RelayedSession<'_, C> {
         &mut self,
         name: &[u8],
         binding: Option<&[u8]>,
+        limit: u32,
         draft: &mut Draft,
     ) -> Attempt<Option<Arc<Kept>>> {
         let drafted = draft.parsed.iter().find(|it| *it.0 == *name).map(|it| &it.1);
         let prepared_as = drafted.is_none().then_some(name);
         let ask = |statement: &Statement| {
             let route = statement.route.as_ref().filter(|it| it.may_be_kept)?.clone();
-            Some(Question { route, definition: statement.definition.clone(), binding, prepared_as })
+            Some(Question {
+                route,
+                definition: statement.definition.clone(),
+                binding,
+                limit,
+                prepared_as,
+            })
         };
         let question = match drafted {
             Some(statement) => ask(statement),

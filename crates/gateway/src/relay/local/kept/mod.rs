@@ -36,6 +36,8 @@ struct Question<'b> {
     definition: Bytes,
     /// As in a `Bind`, from after the names. `None` if the statement is only described.
     binding: Option<&'b [u8]>,
+    /// The most rows that its `Execute` asks for, or zero for all. PostgreSQL computes no more than those.
+    limit: u32,
     /// The statement's name, if it was prepared before this batch.
     prepared_as: Option<&'b [u8]>,
 }
@@ -53,6 +55,7 @@ struct Keepable<'q> {
 impl Question<'_> {
     fn hash(&self) -> u64 {
         tributary_kept::hash_of_question(&self.definition, self.binding.unwrap_or_default())
+            ^ u64::from(self.limit)
     }
 }
 
@@ -170,6 +173,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 None => exact.put_u8(0),
             }
         }
+        exact.put_u32(query.question.limit);
         query.lifted.put_literals(&mut exact);
         exact.put_slice(query.question.binding.unwrap_or_default());
         Some(Key { asked, shape: query.shape.number, exact })

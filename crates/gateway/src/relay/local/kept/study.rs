@@ -5,12 +5,13 @@
 
 use std::sync::Arc;
 
-use tributary_kept::{Shape, Study, Verdict};
+use tributary_kept::{SECRETS, Shape, Study, Verdict};
 use tributary_schema::Watchlist;
 use tributary_upstream::{Message, put_message};
 
 use super::Keepable;
-use crate::relay::conversation::{Keeping, put_own_definition, put_own_statement};
+use super::aside::Failure;
+use crate::relay::conversation::{Keeping, put_own_definition, put_own_plan, put_own_statement};
 use crate::relay::lifting::Lifted;
 use crate::relay::local::{Attempt, OrRelay, require};
 use crate::relay::{Client, RelayedSession};
@@ -54,28 +55,46 @@ impl<C: Client> RelayedSession<'_, C> {
     }
 
     async fn judge(&mut self, lifted: &Lifted<'_>, landmark: &str) -> Attempt<Verdict> {
-        let (opening, definition) = (self.open_aside(), lifted.definition());
+        let definition = lifted.definition();
+        let failed = |failure: Failure| match failure.error.state.as_str() {
+            _ if !failure.error.state.as_str().starts_with("42") => Verdict::Unknown,
+            "42501" if !failure.is_the_clients => Verdict::Refuse(failure.error.message),
+            _ if lifted.has_literals() => Verdict::NeedsLiterals,
+            _ => Verdict::Unknown,
+        };
+        match self.find_secret(&definition).await? {
+            Err(failure) => return Ok(failed(failure)),
+            // An earlier query of the transaction may have met it.
+            Ok(Some(_)) if self.talk.in_upstream_block() => return Ok(Verdict::Unknown),
+            Ok(Some(name)) => {
+                return Ok(Verdict::Refuse(format!(
+                    "PostgreSQL would log a string in the definition or a policy of {name}"
+                )));
+            }
+            Ok(None) => {}
+        }
+        let opening = self.open_aside();
         self.talk.take_bearings();
         SHOW_TREES.iter().for_each(|it| put_own_statement(&mut self.talk.to_send, it.as_bytes()));
         put_own_definition(&mut self.talk.to_send, &definition, None);
         put_own_statement(&mut self.talk.to_send, HIDE_TREES.as_bytes());
         self.keeper().allowance.spend(definition.len());
-        let mut replies = match self.close_aside(opening).await? {
+        let mut replies = match self.close_aside(opening, &[]).await? {
             Ok(replies) => replies,
-            Err(error) if error.state.as_str().starts_with("42") && lifted.has_literals() => {
-                return Ok(Verdict::NeedsLiterals);
-            }
-            Err(_) => return Ok(Verdict::Unknown),
+            Err(failure) => return Ok(failed(failure)),
         };
         let is_steady = self.check_bearings(&replies.next(), landmark).is_some();
-        SHOW_TREES.iter().for_each(|_| drop(replies.next()));
+        replies.skip(SHOW_TREES.len());
         let replies = replies.next();
         self.keeper().allowance.spend(replies.iter().map(|it| it.body.len()).sum());
         let Some((tree, types)) = tree(&replies).zip(parameter_types(&replies)) else {
             return Ok(Verdict::Refuse("PostgreSQL did not show one tree for it".into()));
         };
         let recipe = match Study::of(&tree, &types) {
-            Ok(study) => study.recipe(&self.ask_facts(&study.arguments()).await?),
+            Ok(study) => match self.ask_facts(&study.arguments()).await? {
+                Ok(facts) => study.recipe(&facts),
+                Err(failure) => return Ok(failed(failure)),
+            },
             Err(why) => Err(why),
         };
         Ok(match recipe {
@@ -86,21 +105,29 @@ impl<C: Client> RelayedSession<'_, C> {
         })
     }
 
-    async fn ask_facts(&mut self, arguments: &[String]) -> Attempt<String> {
+    /// The name of a relation that would bring a value into the query's tree.
+    async fn find_secret(&mut self, definition: &[u8]) -> Attempt<Result<Option<String>, Failure>> {
         let opening = self.open_aside();
-        let settings = [
-            "SET LOCAL search_path = pg_catalog, pg_temp",
-            "SET LOCAL jit = off",
-            "SET LOCAL plan_cache_mode = force_generic_plan",
-        ];
-        for statement in settings {
-            put_own_statement(&mut self.talk.to_send, statement.as_bytes());
-        }
+        put_own_plan(&mut self.talk.to_send, definition, None);
+        let settings = self.turn_to_catalogs();
+        put_own_statement(&mut self.talk.to_send, SECRETS.as_bytes());
+        let mut replies = match self.close_aside(opening, &[0]).await? {
+            Ok(replies) => replies,
+            Err(failure) => return Ok(Err(failure)),
+        };
+        replies.skip(settings);
+        Ok(Ok(replies.next_rows().or_relay()?.into_iter().flatten().flatten().next()))
+    }
+
+    async fn ask_facts(&mut self, arguments: &[String]) -> Attempt<Result<String, Failure>> {
+        let opening = self.open_aside() + self.turn_to_catalogs();
         self.talk.ask_facts(arguments);
-        let replies = self.close_aside(opening + settings.len()).await?;
-        let replies =
-            replies.inspect_err(|error| tracing::debug!(%error, "a query could not be studied"));
-        replies.or_relay()?.next_rows().and_then(|mut rows| rows.pop()?.pop()?).or_relay()
+        match self.close_aside(opening, &[]).await? {
+            Ok(mut replies) => {
+                replies.next_rows().and_then(|mut rows| rows.pop()?.pop()?).map(Ok).or_relay()
+            }
+            Err(failure) => Ok(Err(failure)),
+        }
     }
 
     /// Fails unless a statement that was prepared earlier means what its text would now. PostgreSQL keeps the
@@ -115,7 +142,7 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         let opening = self.open_aside();
         put_message(&mut self.talk.to_send, b'D', &[b"S", name, b"\0"]);
-        let replies = Box::pin(self.close_aside(opening)).await?;
+        let replies = Box::pin(self.close_aside(opening, &[0])).await?;
         let types = replies.ok().and_then(|mut replies| parameter_types(&replies.next()));
         let agrees = types.is_some_and(|types| query.types.starts_with(&types));
         self.talk.statement(name).or_relay()?.keeping =

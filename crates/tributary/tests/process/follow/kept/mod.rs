@@ -1,5 +1,6 @@
 //! PostgreSQL's own replies are kept until a change touches what they read, and no longer.
 
+mod manners;
 mod random;
 mod unseen;
 
