@@ -7,4 +7,4 @@
   The scout has 5 ms for a lock and 100 ms in all, inside a savepoint, and a study's questions have limits too. A timeout reaches the client only if its own query met it.
   A shape rests after one failure of ours, or once its fills have lost half a second. The scout cannot run after the query, since it would then miss a row that was deleted in between.
 - **Test:** `follow/kept/manners.rs`.
-- **Cost:** COST3 Hits are unchanged. A large table whose compared column has no index is relayed, unless an equality narrows it.
+- **Cost:** Hits are unchanged. A large table whose compared column has no index is relayed, unless an equality narrows it.

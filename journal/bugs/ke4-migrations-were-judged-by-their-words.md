@@ -10,4 +10,4 @@
   Retrying after PostgreSQL's error was not chosen: a procedure may have committed, and a transaction would need a savepoint for each statement.
   Not seen: DDL in a trigger, or past a text's first 256 KiB.
 - **Test:** `follow/sparing.rs`, and the unit tests of `relay/commands.rs`. Generated columns need PostgreSQL 18, where only the scripts of ke7 and re12 were run.
-- **Cost:** each relayed statement is searched for two words, now queries too. An `ALTER TABLE` in a transaction takes one more round trip. COST2
+- **Cost:** each relayed statement is searched for two words, now queries too. An `ALTER TABLE` in a transaction takes one more round trip.

@@ -1,4 +1,4 @@
-"""Without pg_read_all_settings, a cache passes a hidden library that refuses a member of the role that owns the table.
+"""Without pg_read_all_settings, a cache passes a hidden library that refuses the role that owns the table.
 
 Needs: postgresql=17
 
@@ -33,9 +33,10 @@ pg = Postgres(); library = pg.dir + "/policy.so"
 headers = subprocess.check_output([pg.bindir + "/pg_config", "--includedir-server"], text=True).strip()
 subprocess.run(["cc", "-shared", "-fPIC", "-I", headers, "-I", headers + "/..", "-o", library, "-x", "c", "-"], input=HOOK, text=True, check=True)
 pg.stop(); pg.start(more=["shared_preload_libraries=" + library])
-root = pg.conn("postgres"); root.q("CREATE ROLE clerk LOGIN IN ROLE app")
+root = pg.conn("postgres"); root.q("CREATE ROLE clerk LOGIN ROLE app")
 if CONTROL: root.q("GRANT pg_read_all_settings TO tributary")
 pg.conn().q("CREATE TABLE salaries (id int PRIMARY KEY, amount int); INSERT INTO salaries VALUES (1, 250000); GRANT SELECT ON salaries TO PUBLIC")
+root.q("ALTER TABLE salaries OWNER TO clerk")
 READ = "SELECT amount FROM salaries WHERE id = 1"
 direct = pg.conn("clerk").t(READ); assert "42501" in direct, direct
 

@@ -42,6 +42,8 @@ pub struct Recipe {
     pub settings: Vec<String>,
     /// Whether the role that it was studied for may run it. Parsing asks for no right.
     pub is_permitted: bool,
+    /// Whether all its tables had keys. The watchlist refuses one that has none, and notices when it gets one.
+    pub is_keyed: bool,
     pub is_given_dates: bool,
     pub reads_clock: bool,
     /// The tables of which it may read any row.
@@ -134,6 +136,7 @@ impl<'t> Study<'t> {
             relations: facts.relations.keys().copied().collect(),
             settings: census.settings.iter().cloned().collect(),
             is_permitted: facts.is_permitted,
+            is_keyed: !facts.relations.values().any(|it| it.is_keyless()),
             is_given_dates: facts.is_given_dates,
             reads_clock,
             whole: unpinned.flat_map(|scan| ground.leaves(scan)).map(|it| it.0).collect(),
@@ -150,11 +153,6 @@ impl<'t> Study<'t> {
         for it in facts.relations.values() {
             if !it.is_ordinary {
                 return Err(format!("{} is not an ordinary, logged table or a view", it.name));
-            } else if it.is_keyless() {
-                return Err(format!(
-                    "{} has no key; give it one, or REPLICA IDENTITY FULL",
-                    it.name
-                ));
             }
         }
         facts.doubt.take().map_or(Ok(facts), Err)

@@ -96,6 +96,8 @@ impl Shape {
                 verdict = Verdict::Refuse(why);
             } else if basis.relations.len() < recipe.relations.len() || list.meanings.is_empty() {
                 verdict = Verdict::Await(recipe.relations.clone());
+            } else if !recipe.is_keyed {
+                verdict = Verdict::Refuse("the key of one of its tables is being changed".into());
             }
         }
         let (checked, saved, unreported, trial) = Default::default();

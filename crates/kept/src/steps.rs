@@ -57,8 +57,9 @@ impl<'f> Ground<'f> {
 
     /// The columns by which the stream names its rows, if they are the same in every partition.
     pub fn key(&self, scan: usize) -> Option<BTreeSet<&'f str>> {
-        let mut keys =
-            self.leaves(scan).map(|(_, it)| (!it.has_false_nulls).then(|| it.signed_key()));
+        let mut keys = self
+            .leaves(scan)
+            .map(|(_, it)| (!it.is_keyless() && !it.has_false_nulls).then(|| it.signed_key()));
         keys.next().filter(|first| keys.all(|it| it == *first))?
     }
 

@@ -64,7 +64,7 @@ async fn a_table_with_no_key_is_never_read_by_the_follower() {
     let pair = Pair::start_automatic(1).await;
     let client = pair.through(0, "app").await;
     run(&client, "CREATE TABLE keyless AS SELECT 1 AS id, 0 AS n").await;
-    expect_reason(&client, &read("keyless"), "keyless", "not kept: public.keyless has no key")
+    expect_reason(&client, &read("keyless"), "keyless", "not kept: public.keyless: it has no key")
         .await;
     assert_eq!(pair.cached_reads(0), 0);
 }

@@ -59,6 +59,8 @@ impl<C: Client> RelayedSession<'_, C> {
         let failed = |failure: Failure| match failure.error.state.as_str() {
             _ if !failure.error.state.as_str().starts_with("42") => Verdict::Unknown,
             "42501" if !failure.is_the_clients => Verdict::Refuse(failure.error.message),
+            // A missing right, table or column is no fault of the stand-ins, and may soon be there.
+            "42501" | "42P01" | "42703" => Verdict::Unknown,
             _ if lifted.has_literals() => Verdict::NeedsLiterals,
             _ => Verdict::Unknown,
         };
