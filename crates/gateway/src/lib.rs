@@ -14,6 +14,7 @@ mod automatic;
 mod cancel;
 mod claims;
 mod codec;
+mod formats;
 mod leases;
 mod ledger;
 mod prepared;

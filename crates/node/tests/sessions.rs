@@ -1,10 +1,14 @@
 //! What a session is promised, on whole nodes in memory and in simulated time.
 
+#[path = "sessions/bypasses.rs"]
+mod bypasses;
 mod common;
 #[path = "sessions/hits.rs"]
 mod hits;
 #[path = "sessions/portals.rs"]
 mod portals;
+#[path = "sessions/starts.rs"]
+mod starts;
 
 use std::time::Duration;
 

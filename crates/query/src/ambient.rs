@@ -56,6 +56,11 @@ pub trait Environment: Send + Sync {
         Ok(())
     }
 
+    /// What the [`clock`] showed when the statement's message came.
+    fn arrival(&self) -> Option<Value> {
+        None
+    }
+
     /// How long a statement may wait for a lock.
     fn lock_timeout(&self) -> Option<Duration> {
         None
@@ -109,7 +114,6 @@ pub(crate) trait World: Sync {
 pub(crate) struct Tape {
     tracks: FxHashMap<(AmbientCall, Row), Track>,
     length: usize,
-    started: Option<Value>,
     /// The session as the first evaluation found it.
     before: Option<Arc<Drawn>>,
     /// Whether that has been asked about.
@@ -349,8 +353,9 @@ impl World for Ambience<'_> {
                 return tributary_system::call(call, args, &self.shown_catalog()?);
             }
             (AmbientCall::StatementTimestamp, _) => {
-                let started = &mut self.state.lock().tape.started;
-                return Ok(started.get_or_insert_with(|| clock(self.engine.host())).clone());
+                // A transaction starts with its first statement, though it reads the clock a little later.
+                let arrival = self.environment.arrival().filter(|it| it.sql_cmp(&self.now).is_gt());
+                return Ok(arrival.unwrap_or_else(|| self.now.clone()));
             }
             (AmbientCall::ShardOf, [value]) => {
                 let shard = self.engine.cluster().membership().shard_of(key::shard_hash(value));

@@ -14,6 +14,7 @@
 mod alone;
 mod ambient;
 mod backfill;
+mod bisect;
 mod budget;
 mod convoy;
 mod copy;

@@ -23,6 +23,14 @@ pub struct Texts {
     pub indexes: Map<String, IndexText>,
 }
 
+impl Texts {
+    /// Whether the table's check of this name is no constraint, but evaluates the expressions of the index of that name.
+    pub fn is_check_of_index(&self, table: TableId, name: &str) -> bool {
+        self.indexes.get(name).is_some_and(|index| index.table == table && !index.unique)
+            && !self.checks.contains_key(&(table, name.to_owned()))
+    }
+}
+
 /// A column's default.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DefaultText {
@@ -45,6 +53,7 @@ pub struct IndexText {
     pub table: TableId,
     pub unique: bool,
     pub method: String,
+    /// Its keys, and then the columns of its `INCLUDE`.
     pub parts: Vec<IndexPart>,
     pub predicate: Option<Sql>,
     /// The columns that it is dropped with.
@@ -52,6 +61,14 @@ pub struct IndexText {
 }
 
 impl IndexText {
+    pub fn keys(&self) -> &[IndexPart] {
+        &self.parts[..self.parts.partition_point(|part| part.class.as_deref() != Some(""))]
+    }
+
+    pub fn included(&self) -> &[IndexPart] {
+        &self.parts[self.keys().len()..]
+    }
+
     /// Those among its parts, and its predicate.
     pub fn expressions(&self) -> impl Iterator<Item = &Sql> {
         let keys = self.parts.iter().filter_map(|part| match &part.key {
@@ -74,6 +91,7 @@ impl IndexText {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct IndexPart {
     pub key: IndexKey,
+    /// `None` for the default. It is empty for a column that is only included, since that has none.
     pub class: Option<String>,
     pub direction: Direction,
 }

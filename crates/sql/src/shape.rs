@@ -13,6 +13,7 @@ use std::mem::discriminant;
 use tributary_schema::{Aggregate, Cache, Query, Rel, SortKey, as_now};
 use tributary_value::{Comparison, Expr, Value};
 
+use crate::bind::as_full_join;
 use crate::build;
 use crate::reference::referenced;
 
@@ -124,6 +125,9 @@ impl Matcher {
                 let more = if matches!(cached, Rel::Join { .. }) { more } else { vec![0] };
                 row.extend(more.into_iter().map(|column| left.0.width() + column));
                 row
+            }
+            _ if let Some((cached, rel)) = as_full_join(cached).zip(as_full_join(rel)) => {
+                self.rel(cached, rel)?
             }
             (Rel::Union { .. }, ..) => {
                 let mut rows = cached_inputs.iter().zip(&inputs).map(|(a, b)| self.rel(a.0, b.0));

@@ -169,13 +169,21 @@ fn constraints<'a>(table: &'a Table, catalog: &'a Viewpoint) -> Vec<Constraint<'
             ..new(&declared.name, if references.is_some() { "f" } else { "u" }, &declared.columns)
         }
     }));
-    all.extend(table.checks.iter().map(|check| {
+    all.extend(checks(table, catalog).map(|check| {
         let valid = !catalog
             .unvalidated
             .contains(&(table.id, schema::Constraint::Check(check.name.clone())));
         Constraint { valid, ..new(&check.name, "c", &Vec::from_iter(check.condition.columns())) }
     }));
     all
+}
+
+/// Those that are constraints.
+pub fn checks<'a>(
+    table: &'a Table,
+    catalog: &Viewpoint,
+) -> impl Iterator<Item = &'a schema::Check> {
+    table.checks.iter().filter(|check| !catalog.texts.is_check_of_index(table.id, &check.name))
 }
 
 /// The key of `table` that has just these columns, in any order.
@@ -339,8 +347,13 @@ impl Index {
             let class = class.as_ref().map(|class| format!(" {class}")).unwrap_or_default();
             Ok(format!("{}{class}{order}", self.key(table, key, catalog)?))
         };
-        let IndexText { unique, method, parts, .. } = &self.text;
-        let parts = parts.iter().map(part).collect::<SqlResult<Vec<_>>>()?.join(", ");
+        let IndexText { unique, method, .. } = &self.text;
+        let mut parts =
+            self.text.keys().iter().map(part).collect::<SqlResult<Vec<_>>>()?.join(", ");
+        for (at, included) in self.text.included().iter().enumerate() {
+            parts += if at == 0 { ") INCLUDE (" } else { ", " };
+            parts += &self.key(table, &included.key, catalog)?;
+        }
         let predicate = self.predicate(table, catalog).transpose()?;
         let predicate = predicate.map(|sql| format!(" WHERE {sql}")).unwrap_or_default();
         let (unique, name) = (if *unique { "UNIQUE " } else { "" }, quoted(&self.name));

@@ -8,7 +8,7 @@ use tributary_value::{Type, Value};
 
 use crate::functions::{all_types, or_why_not, view_definition};
 use crate::objects::{
-    Attribute, Constraint, Index, Kind, OWNER, Relation, SCHEMAS, action, column_number,
+    Attribute, Constraint, Index, Kind, OWNER, Relation, SCHEMAS, action, checks, column_number,
     default_oid, key_on, near, oid_of, schema_oid,
 };
 use crate::record::{Record, record};
@@ -175,7 +175,7 @@ fn class(relation: &Relation, catalog: &Viewpoint) -> Record {
     common.and(match &relation.kind {
         Kind::Table(table, constraints) => record! {
             relkind: "r", relam: method("heap"), relreplident: "d",
-            relchecks: table.checks.len() as i64,
+            relchecks: checks(table, catalog).count() as i64,
             relhasindex: has_index(table, constraints, catalog),
             relhastriggers: has_foreign_key(table, constraints, catalog),
         },
@@ -271,19 +271,19 @@ fn type_record(ty: Type, catalog: &Viewpoint) -> Record {
 }
 
 fn classes<'a>(catalog: &'a Viewpoint) -> BTreeSet<&'a str> {
-    let parts = catalog.texts.indexes.values().flat_map(|index| &index.parts);
+    let parts = catalog.texts.indexes.values().flat_map(|index| index.keys());
     parts.filter_map(|part| part.class.as_deref()).collect()
 }
 
 fn index(oid: i64, table: &Table, index: &Index, catalog: &Viewpoint) -> Record {
-    let parts = &index.text.parts;
+    let parts = index.text.keys();
     let each = |number: &dyn Fn(&IndexPart) -> i64| {
         Value::array(parts.iter().map(|part| number(part).into()))
     };
-    let keys = each(&|part| match part.key {
-        IndexKey::Column(column) => column_number(table, column),
-        IndexKey::Expression(_) => 0,
-    });
+    let keys = Value::array(index.text.parts.iter().map(|part| match part.key {
+        IndexKey::Column(column) => Value::Int(column_number(table, column)),
+        IndexKey::Expression(_) => Value::Int(0),
+    }));
     let options = each(&|part| {
         i64::from(part.direction.descending) + 2 * i64::from(part.direction.nulls_first)
     });
@@ -297,7 +297,7 @@ fn index(oid: i64, table: &Table, index: &Index, catalog: &Viewpoint) -> Record 
         key => Some(or_why_not(index.key(table, key, catalog))),
     });
     record! {
-        indexrelid: oid, indrelid: oid_of(table.id.0), indnatts: parts.len() as i64,
+        indexrelid: oid, indrelid: oid_of(table.id.0), indnatts: index.text.parts.len() as i64,
         indnkeyatts: parts.len() as i64, indisunique: index.text.unique,
         indisprimary: index.primary, indimmediate: true, indisvalid: index.valid,
         indisready: true, indislive: true, indkey: keys, indclass: classes, indoption: options,

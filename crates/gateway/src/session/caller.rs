@@ -98,6 +98,11 @@ impl Caller {
         &self.locals.settings
     }
 
+    /// For a message that starts a statement.
+    pub fn note_arrival(&mut self) {
+        self.locals.settings.arrival = Some(tributary_query::clock(&self.host));
+    }
+
     /// Takes in the time that a token carries.
     pub fn raise_clock(&self, time: i64) {
         self.clock.raise(time, &tributary_query::clock(&self.host));

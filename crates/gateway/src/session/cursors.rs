@@ -42,8 +42,8 @@ fn no_such_cursor(name: &str) -> SqlError {
 }
 
 impl Cursors {
-    pub fn description(&self, name: &str) -> SqlResult<&RowDescription> {
-        self.0.get(name).map(|cursor| &cursor.description).ok_or_else(|| no_such_cursor(name))
+    pub fn description(&self, name: &str) -> Option<&RowDescription> {
+        self.0.get(name).map(|cursor| &cursor.description)
     }
 
     pub fn end_transaction(&mut self, committed: bool) {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use tributary_schema::{CacheId, Catalog, Delta, LeaseId, Query, Rel, Restart, SourceId};
+use tributary_schema::{Cache, CacheId, Catalog, Delta, LeaseId, Query, Rel, Restart, SourceId};
 use tributary_sql::{Applied, Ddl, FollowUp, Notice, Statement, Task, is_being_altered};
 use tributary_value::meter::Meter;
 use tributary_value::{AmbientCall, Expr, Scope, SqlError, SqlResult, SqlState, Value, planning};
@@ -369,14 +369,35 @@ impl Definer<'_> {
         if existed {
             self.out.notice(&format!("cache \"{}\" already exists, skipping", cache.name));
         }
-        let withdraw = |catalog: &Catalog| match !existed && catalog.caches.contains_key(&cache.id)
-        {
-            true => Ok(tributary_plan::drop_cache(catalog, cache.id)),
-            false => Ok(catalog.clone()),
-        };
-        self.await_built(&cache.sources, withdraw).await?;
+        self.await_cache(cache, existed).await?;
         self.caller.start_clock();
         Ok(Tag::plain("CREATE CACHE"))
+    }
+
+    /// A build starts afresh after a very large write. But one that meets too large a row does so every time.
+    async fn await_cache(&mut self, mut cache: Arc<Cache>, existed: bool) -> SqlResult<()> {
+        const BUILDS: usize = 3;
+        let (name, query) = (cache.name.clone(), cache.query.clone());
+        let current =
+            |catalog: &Catalog| catalog.cache_named(&name).filter(|it| it.query == query).cloned();
+        let withdraw = |catalog: &Catalog| match current(catalog).filter(|_| !existed) {
+            Some(cache) => Ok(tributary_plan::drop_cache(catalog, cache.id)),
+            None => Ok(catalog.clone()),
+        };
+        for _ in 0..BUILDS {
+            let told = self.out.0.len();
+            self.await_built(&cache.sources, withdraw).await?;
+            let again = current(&self.blocks.catalog()).filter(|it| it.sources != cache.sources);
+            let Some(again) = again else { return Ok(()) };
+            // It was warned that the cache is not ready.
+            self.out.0.truncate(told);
+            cache = again;
+        }
+        self.alter_now(|catalog| Ok((withdraw(catalog)?, ()))).await?;
+        let message = format!("cache \"{name}\" could not be built in {BUILDS} attempts");
+        Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint(
+            "A row may be too long for its conditions, or very large writes may be going on.",
+        ))
     }
 
     pub async fn drop_cache(&mut self, name: &str, if_exists: bool) -> SqlResult<Tag> {

@@ -20,6 +20,7 @@ pub struct Answer {
 
 pub async fn execute(session: &mut Session, sql: &str, params: &[Value]) -> SqlResult<Answer> {
     session.caller.start_clock();
+    session.caller.note_arrival();
     let columns = Box::pin(run_and_commit(session, sql, params)).await;
     if let Err(error) = &columns {
         session.fail(error.clone()).await;

@@ -271,11 +271,13 @@ impl Migration {
         Ok(())
     }
 
-    /// Whether it has made, restarted or altered the sequence of this name, other than in its owner.
+    /// Whether it has made, restarted or altered the sequence of this name, other than in its owner. A column's new
+    /// type alters only an identity's, as in PostgreSQL.
     pub fn has_defined(&self, sequence: &str) -> bool {
         let of = |it: &Catalog| {
-            it.sequence_named(sequence)
-                .map(|one| (one.id, it.sequence_range(one), one.first, one.cache))
+            let one = it.sequence_named(sequence)?;
+            let ty = one.identity.map(|_| it.sequence_type(one)).or(one.declared);
+            Some((one.id, ty, one.min, one.max, one.first, one.cache))
         };
         of(&self.private) != of(&self.base)
     }

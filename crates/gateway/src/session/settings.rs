@@ -303,6 +303,8 @@ pub struct Settings {
     /// What `set_config` has asked for in the running statement.
     requested: Mutex<Requests>,
     pub process_id: u32,
+    /// See [`Environment::arrival`].
+    pub arrival: Option<Value>,
     pub login: Option<Login>,
     /// Knows the rights of the role that `SET ROLE` names. It is there from the first of those.
     pub cluster: Option<Cluster>,
@@ -328,6 +330,7 @@ impl Default for Settings {
             changes: 0,
             requested: Mutex::default(),
             process_id: 0,
+            arrival: None,
             login: None,
             canceller: Arc::default(),
             timeout: NO_TIMEOUT,
@@ -587,6 +590,10 @@ impl Environment for Settings {
 
     fn watch_advisory(&self, locks: &tributary_query::Locks) {
         self.canceller.advisory.get_or_init(|| locks.clone());
+    }
+
+    fn arrival(&self) -> Option<Value> {
+        self.arrival.clone()
     }
 
     fn check_is_wanted(&self) -> SqlResult<()> {

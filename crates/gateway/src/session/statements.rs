@@ -395,7 +395,7 @@ impl<'a> Binder<'a> {
                 prepared.description = target.0.description.clone();
             }
             Statement::Fetch { name, skips: false, .. } => {
-                prepared.description = Some(self.cursors.description(name)?.clone());
+                prepared.description = self.cursors.description(name).cloned();
             }
             Statement::Show { name } if name != "all" && name != settings::TOKEN => {
                 self.caller.settings().get(name).ok_or_else(|| settings::unrecognized(name))?;

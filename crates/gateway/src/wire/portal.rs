@@ -135,6 +135,14 @@ impl Portals {
         self.slots[..self.open].iter().position(|portal| portal.name.iter().eq(name))
     }
 
+    /// The name of the cursor that `statement` is about, if that is one of these.
+    pub fn named_by<'a>(&self, statement: &'a Statement) -> Option<&'a [u8]> {
+        let (Statement::Fetch { name, .. } | Statement::Close(Some(name))) = statement else {
+            return None;
+        };
+        self.position(name.as_bytes()).map(|_| name.as_bytes())
+    }
+
     /// After `control` has left `depth` savepoints. Portals end with the transaction or the savepoint that
     /// they were bound in, except the one that ran it, which may still be described.
     pub fn follow(&mut self, control: &Control, depth: usize, running: Option<&[u8]>) {

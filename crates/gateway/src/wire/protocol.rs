@@ -21,7 +21,7 @@ use super::hit::{self, Outcome};
 use super::portal::{Portals, Stage};
 use super::rows::Rows;
 use crate::Session;
-use crate::codec::{Body, Signal, message_size, violation};
+use crate::codec::{Body, Signal, Tag, message_size, violation};
 use crate::prepared::Prepared;
 use crate::session::{Call, Copying, Done, Export, catch_up_to_bind};
 
@@ -203,6 +203,9 @@ impl Protocol {
         let spent =
             if matches!(tag, BIND | DESCRIBE | EXECUTE | SYNC) { spent } else { Duration::ZERO };
         self.session.caller.resume_clock(spent);
+        if matches!(tag, QUERY | BIND | EXECUTE) {
+            self.session.caller.note_arrival();
+        }
         let result = match (&self.mode, tag) {
             (_, TERMINATE) => return Err(Closed::ByClient),
             (Mode::CopyIn(_), _) => Box::pin(self.copy(tag, body, later)).await,
@@ -410,6 +413,9 @@ impl Protocol {
         let call = Call { prepared, params, formats: &[] };
         let done = match prepared.shows_token() && self.script.iter().all(VecDeque::is_empty) {
             true => Box::pin(self.session.show_final_token(call)).await?,
+            false if let Some(name) = self.portals.named_by(&prepared.statement) => {
+                Done::Complete(Box::pin(self.steer(name, &prepared.statement)).await?)
+            }
             false => self.session.run(call, !self.has_missed).await?,
         };
         if let Statement::Transaction(control) = &prepared.statement {
@@ -517,9 +523,22 @@ impl Protocol {
     async fn execute(&mut self, mut body: Body<'_>, later: &[u8]) -> SqlResult<()> {
         let (name, limit) = (body.name()?, body.int()?);
         body.end()?;
-        let statement = self.portals.get(name)?.statement.clone();
+        let is_declared = |name| self.session.cursors.description(name).is_some();
+        let statement = match self.portals.get(name) {
+            Err(_) if str::from_utf8(name).is_ok_and(is_declared) => {
+                let error = SqlError::unsupported("an Execute message for a cursor of DECLARE");
+                return Err(error.with_hint("Use FETCH."));
+            }
+            portal => portal?.statement.clone(),
+        };
         self.session.blocks.admit(statement.0.parsed.as_ref())?;
         self.make_way(&statement.0.statement, Some(name)).await?;
+        if let Some(other) = self.portals.named_by(&statement.0.statement) {
+            let tag = Box::pin(self.steer(other, &statement.0.statement)).await?;
+            self.portals.get(name)?.stage = Stage::Ran(Rows::none(tag));
+            self.session.out.complete(tag);
+            return Ok(());
+        }
         let portal = self.portals.get(name)?;
         let returns_rows = portal.statement.0.description.is_some();
         let limit = usize::try_from(limit).ok().filter(|limit| *limit > 0 && returns_rows);
@@ -549,8 +568,40 @@ impl Protocol {
         Box::pin(self.fetch(name, limit)).await
     }
 
-    /// Sends up to `limit` of a portal's rows, and keeps the rest. It runs first, if it has not.
+    /// Runs a `statement` on the portal that it takes for a cursor, as PostgreSQL lets it.
+    async fn steer(&mut self, name: &[u8], statement: &Statement) -> SqlResult<Tag> {
+        self.session.writer().undefer().await?;
+        let has_rows = self.portals.get(name)?.statement.0.description.is_some();
+        match *statement {
+            Statement::Close(_) => {
+                self.portals.close(name);
+                Ok(Tag::plain("CLOSE CURSOR"))
+            }
+            Statement::Fetch { count, skips: true, .. } if has_rows => {
+                let skip = |rows: &mut Rows, session: &mut Session| {
+                    rows.advance(count, session.blocks.transaction(), |_| {})
+                };
+                Ok(Tag::counted("MOVE", self.with_rows(name, skip).await? as u64))
+            }
+            _ => Err(SqlError::unsupported("FETCH from a portal of a Bind message")
+                .with_hint("Send an Execute message.")),
+        }
+    }
+
+    /// Sends up to `limit` of a portal's rows.
     async fn fetch(&mut self, name: &[u8], limit: usize) -> SqlResult<()> {
+        let send = |rows: &mut Rows, session: &mut Session| {
+            rows.fetch(limit, session.blocks.transaction(), &mut session.out)
+        };
+        self.with_rows(name, send).await
+    }
+
+    /// Keeps those of a portal's rows that `take` leaves. It runs first, if it has not.
+    async fn with_rows<T>(
+        &mut self,
+        name: &[u8],
+        take: impl FnOnce(&mut Rows, &mut Session) -> SqlResult<T>,
+    ) -> SqlResult<T> {
         let (portal, session) = (self.portals.get(name)?, &mut self.session);
         session.writer().undefer().await?;
         let stage = std::mem::replace(&mut portal.stage, Stage::Failed);
@@ -564,9 +615,9 @@ impl Protocol {
         if is_new {
             session.unsent.hold(self.portals.bytes_of_rows() + rows.bytes())?;
         }
-        rows.fetch(limit, session.blocks.transaction(), &mut session.out)?;
+        let taken = take(&mut rows, session)?;
         self.portals.get(name)?.stage = Stage::Ran(rows);
-        Ok(())
+        Ok(taken)
     }
 
     async fn copy(&mut self, tag: u8, body: &[u8], later: &[u8]) -> SqlResult<()> {

@@ -113,6 +113,21 @@ impl Rows {
         transaction: Option<&Transaction>,
         out: &mut Output,
     ) -> SqlResult<()> {
+        let count = self.advance(limit, transaction, |row| out.0.extend_from_slice(row))?;
+        match count == limit {
+            true => out.signal(Signal::PortalSuspended),
+            false => out.complete(Tag { rows: self.tag.rows.map(|_| count as u64), ..self.tag }),
+        }
+        Ok(())
+    }
+
+    /// The same, but it gives them to `take`, and counts them.
+    pub fn advance(
+        &mut self,
+        limit: usize,
+        transaction: Option<&Transaction>,
+        mut take: impl FnMut(&[u8]),
+    ) -> SqlResult<usize> {
         let mark = self.locks.as_ref().and_then(|locks| locks.mark);
         let has_changed = transaction.map(|transaction| transaction.changes_since(mark));
         self.locks.iter().try_for_each(|locks| locks.check(transaction))?;
@@ -131,17 +146,13 @@ impl Rows {
                 locks.origins.pop_front();
             }
             if !is_skipped {
-                out.0.extend_from_slice(row);
+                take(row);
                 count += 1;
             }
             self.messages.advance(row.len());
         }
         self.shrink();
-        match count == limit {
-            true => out.signal(Signal::PortalSuspended),
-            false => out.complete(Tag { rows: self.tag.rows.map(|_| count as u64), ..self.tag }),
-        }
-        Ok(())
+        Ok(count)
     }
 
     /// Only the rows that are left count against a limit, so they must not keep much more alive.

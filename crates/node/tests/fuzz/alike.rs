@@ -1,7 +1,8 @@
 //! Statements that have to give PostgreSQL's rows or its error, and the same again once they have a cache.
 //!
 //! Each file of `alike/` has one statement on a line. A mark before it says what else is asked:
-//! `fails:` that it is an error in both, `cached:` that a cache serves it too, `refused:` that it gets `0A000` here.
+//! `fails:` that it is an error in both, `cached:` that a cache serves it too, `refused:` that it gets `0A000` here,
+//! and `own:` only that it succeeds here. An `EXPLAIN` has to name a cache.
 
 use tributary_testkit::Postgres;
 
@@ -21,6 +22,8 @@ fn steps(number: usize, line: &str) -> Vec<Step> {
     vec![match line.split_once(": ") {
         Some(("fails", sql)) => step(Role::Fail, sql, false),
         Some(("refused", sql)) => step(Role::Refused, sql, false),
+        Some(("own", sql)) => step(Role::Manage, sql, false),
+        _ if line.starts_with("EXPLAIN") => step(Role::Explain, line, false),
         _ if line.starts_with("SELECT") || line.starts_with("WITH") => read(line),
         _ => change(line),
     }]
@@ -28,7 +31,10 @@ fn steps(number: usize, line: &str) -> Vec<Step> {
 
 fn compare(name: &str) {
     let path = format!("{}/tests/fuzz/alike/{name}.sql", env!("CARGO_MANIFEST_DIR"));
-    let file = std::fs::read_to_string(path).unwrap();
+    compare_lines(&std::fs::read_to_string(path).unwrap());
+}
+
+fn compare_lines(file: &str) {
     let lines = file.lines().filter(|it| !it.is_empty() && !it.starts_with("--"));
     let script = script(lines.enumerate().flat_map(|(number, it)| steps(number, it)).collect());
     let postgres = Postgres::start();
@@ -59,4 +65,28 @@ fn a_cache_with_the_clock_is_refused_unless_it_is_exact() {
 #[test]
 fn a_subquery_finds_all_the_kept_rows_that_it_needs() {
     compare("subqueries");
+}
+
+#[test]
+fn definitions_are_checked_kept_and_depended_on_as_in_postgres() {
+    compare("definitions");
+}
+
+#[test]
+fn a_transaction_pages_through_its_own_writes() {
+    compare("pages");
+}
+
+#[test]
+fn long_lists_and_cases_keep_their_nulls_and_their_first_arms() {
+    let list = Vec::from_iter((0..300).map(|at| (at * 37 % 401).to_string())).join(", ");
+    let arms = String::from_iter((0..300).map(|at| format!("WHEN {} THEN {at} ", at * 37 % 211)));
+    compare_lines(&format!(
+        "CREATE TABLE t (id int PRIMARY KEY, n numeric)
+INSERT INTO t SELECT i, nullif(i, 7) * 1.0 FROM generate_series(-3, 410) i
+SELECT id, n IN ({list}), n IN (NULL, {list}), CASE n WHEN NULL THEN 0 {arms} ELSE -id END FROM t
+SELECT id FROM t WHERE n NOT IN ({list})
+UPDATE t SET n = CASE id {arms} ELSE n + 1 END WHERE id IN ({list})
+SELECT * FROM t"
+    ));
 }

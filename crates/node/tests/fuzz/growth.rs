@@ -86,3 +86,27 @@ async fn bounds_on_every_column_of_a_long_key_do_not_multiply() {
     let reply = Cluster::start(&script(Vec::new())).await.run(&change(&sql)).await;
     assert_eq!(reply.text(0, 0), "9", "{reply}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_long_list_is_not_gone_through_for_each_row() {
+    check_linear(|rows| {
+        let ids = Vec::from_iter((1..rows).map(|id| id.to_string())).join(",");
+        let arms = String::from_iter((1..rows).map(|id| format!("WHEN id = {id} THEN -{id} ")));
+        vec![
+            format!("SELECT count(*) FROM a WHERE NOT (id IN ({ids}))"),
+            format!("UPDATE a SET v = (CASE {arms} ELSE NULL END)::int WHERE id IN ({ids})"),
+        ]
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_costs_no_more_for_what_its_transaction_has_written() {
+    let write =
+        "CREATE TABLE t (g int, id int, v int, PRIMARY KEY (g, id)); CREATE INDEX ON t (v, id);
+        COMMIT; BEGIN; INSERT INTO t SELECT 1, i, 1 FROM generate_series(1, #) i";
+    let page = |key| format!("SELECT id FROM t WHERE {key} = 1 AND id > 50 ORDER BY id LIMIT 1");
+    let statements = [write.to_owned(), page("g"), page("v"), page("g"), page("v")];
+    let (small, large) = (costs(SIZES[0], &statements).await, costs(SIZES[1], &statements).await);
+    assert!((3..5).all(|at| large[at] < 2 * small[at]), "{small:?} {large:?}");
+}

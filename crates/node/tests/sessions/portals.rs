@@ -383,3 +383,23 @@ async fn a_result_that_no_portal_may_hold_waits_for_its_execute() {
     assert_eq!(outcome_of(&mut client, "small").await, "SELECT 1");
     assert_eq!(outcome_of(&mut client, "0").await, "0A000");
 }
+
+#[tokio::test(start_paused = true)]
+async fn sql_moves_and_closes_a_portal_as_it_does_a_cursor() {
+    let (_network, nodes) = start(11).await;
+    let client = &mut connect(&nodes[0]).await;
+    assert_eq!(state_of(client, &format!("{JOBS}; {FRESH_JOBS}")).await, "");
+    begin_with(client, &[PLAIN, LOCKING]).await;
+    assert_eq!(state_of(client, "MOVE FORWARD 1 \"0\"").await, "");
+    assert_eq!(fetch(client, "0", 1).await, "2");
+    bind(client, "", "MOVE FORWARD 5 \"1\"").await;
+    assert_eq!(outcome_of(client, "").await, "MOVE 3");
+    assert_eq!(state_of(client, "CLOSE \"0\"").await, "");
+    assert_eq!(fetch(client, "0", 1).await, "34000");
+
+    assert_eq!(state_of(client, "ROLLBACK").await, "");
+    begin_with(client, &[PLAIN]).await;
+    assert_eq!(state_of(client, "FETCH 1 \"0\"").await, "0A000");
+    assert_eq!(state_of(client, "ROLLBACK; BEGIN; DECLARE c CURSOR FOR SELECT 1").await, "");
+    assert_eq!(fetch(client, "c", 1).await, "0A000");
+}

@@ -12,6 +12,7 @@ use tributary_value::{Comparison, Direction, Expr, SqlResult, Value};
 
 use super::bounds::{Bounds, excludes_null, fixed_value, only_value};
 use super::{Demand, Plan, PlanNode, Planner, Traits, equality, is_fixed};
+use crate::bisect::bisected;
 use crate::scalar::{conjoin, conjuncts, is_correlated};
 use crate::tables::{KeyOrder, table_of};
 
@@ -175,7 +176,7 @@ impl Planner<'_> {
             table,
             width,
             path,
-            filter: conjoin(filters),
+            filter: conjoin(filters).map(bisected),
             columns,
             rows,
             is_ordered: ordered || self.is_steady,

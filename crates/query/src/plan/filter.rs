@@ -6,6 +6,7 @@ use tributary_schema::{Catalog, Rel, passes_fences};
 use tributary_value::{Expr, SqlResult};
 
 use super::{Demand, Plan, PlanNode, Planner, Traits, is_fixed, varies};
+use crate::bisect::bisected;
 use crate::scalar::{conjoin, conjuncts, is_correlated};
 
 impl Demand {
@@ -48,7 +49,7 @@ impl Planner<'_> {
         if correlated && !plan.traits.correlated && !plan.traits.probed {
             plan = self.shared(plan, &filters);
         }
-        let Some(condition) = conjoin(filters) else { return plan };
+        let Some(condition) = conjoin(filters).map(bisected) else { return plan };
         let traits =
             Traits { correlated: plan.traits.correlated || varies(&condition), ..plan.traits };
         Plan { node: PlanNode::Filter { input: Box::new(plan), condition }, traits }

@@ -5,6 +5,7 @@ use tributary_value::{Expr, SqlResult};
 
 use super::ties::Rerun;
 use super::{Demand, Join, Plan, PlanNode, Planner, Traits, bare_column, equality, sorts, varies};
+use crate::bisect::bisected;
 use crate::scalar::conjoin;
 
 /// One input of a join, with the part of the join's demand that it can meet alone.
@@ -83,7 +84,7 @@ impl Planner<'_> {
         let correlated = correlated || driver.traits.correlated || other.traits.correlated;
         let narrow = driver.traits.narrow && other.traits.narrow;
         let traits = Traits { correlated, narrow, ..driver.traits };
-        let (condition, keeps_order) = (conjoin(on), traits.ordered);
+        let (condition, keeps_order) = (conjoin(on).map(bisected), traits.ordered);
         let join = Join {
             driver,
             other,

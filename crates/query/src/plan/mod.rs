@@ -38,6 +38,7 @@ use tributary_schema::{
 use tributary_value::{AmbientCall, Comparison, Direction, Expr, SqlResult, Value, planning};
 
 use self::copies::Copies;
+use crate::bisect::bisected;
 use crate::scalar::{conjuncts, is_correlated, outer_references};
 
 pub(crate) struct Plan {
@@ -512,7 +513,7 @@ impl Planner<'_> {
         };
         let kept = |(column, expr): (usize, &Expr)| {
             let is_needed = demand.columns.contains(&column) || has_effect(expr);
-            if is_needed { expr.clone() } else { Expr::NULL }
+            if is_needed { bisected(expr.clone()) } else { Expr::NULL }
         };
         let columns: Vec<Expr> = outputs.iter().enumerate().map(kept).collect();
         demand

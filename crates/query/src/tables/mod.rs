@@ -4,6 +4,7 @@
 //! from that so that a commit can check it, and [`Overlaid`] lays a transaction's writes on top.
 
 mod frozen;
+mod layer;
 mod memory;
 mod narrowed;
 mod overlay;

@@ -3,7 +3,6 @@
 //! Invariant: a row here is exactly what the commit will store, since the transaction has locked it.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -12,6 +11,7 @@ use tributary_schema::{Ordering, SourceId, Table, TableId};
 use tributary_shard::KeyRange;
 use tributary_value::{Row, Scope, SqlResult, Value, key};
 
+use super::layer::Layer;
 use super::narrowed::Narrowed;
 use super::{Batches, KeyOrder, Listed, Page, Pages, Selection, Tables, encoded_key};
 use crate::plan::IndexOrder;
@@ -48,23 +48,15 @@ pub(crate) struct Overlay {
     deferrals: Deferrals,
 }
 
-#[derive(Clone, Debug, Default)]
-struct Layer {
-    /// Whether nothing below shows through.
-    opaque: bool,
-    /// `None` if it was deleted.
-    rows: BTreeMap<Vec<u8>, Option<Row>>,
-}
-
 impl Overlay {
     pub fn apply(&mut self, edits: &[Edit]) {
         for edit in edits {
             match edit.clone() {
                 Edit::Row { table, key, row } => {
-                    self.tables.entry(table).or_default().rows.insert(key, row);
+                    self.tables.entry(table).or_default().write(key, row);
                 }
                 Edit::Clear(table) => {
-                    self.tables.insert(table, Layer { opaque: true, rows: BTreeMap::new() });
+                    self.tables.insert(table, Layer::cleared());
                 }
                 Edit::Hold(table) => _ = self.held.insert(table.id, table),
                 Edit::Defer(deferral) => self.deferrals.apply(deferral),
@@ -94,18 +86,6 @@ impl Overlay {
     }
 }
 
-impl Layer {
-    fn hides(&self, key: &[u8]) -> bool {
-        self.opaque || self.rows.contains_key(key)
-    }
-
-    /// The rows whose keys start with `prefix`.
-    fn under<'a>(&'a self, prefix: &'a [u8]) -> impl Iterator<Item = &'a Row> {
-        let rows = self.rows.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
-        rows.take_while(move |(key, _)| key.starts_with(prefix)).filter_map(|(_, row)| row.as_ref())
-    }
-}
-
 pub(crate) struct Overlaid<'a> {
     base: Narrowed<'a>,
     overlay: &'a Overlay,
@@ -129,22 +109,20 @@ impl<'a> Overlaid<'a> {
     ) -> SqlResult<()> {
         let table = &selection.table;
         page.rows.retain(|row| !layer.hides(&encoded_key(table, row)));
-        for row in layer.under(&range.key) {
-            if page.covers(range, &order.place(table, row)) {
-                page.rows.extend(selected(selection, row)?);
-            }
+        if order.prefix == table.key.len() {
+            let own = layer.row(&range.key).filter(|_| page.covers(range, &[]));
+            page.rows.extend(own.map_or(Ok(None), |row| selected(selection, row))?);
+            return Ok(());
+        }
+        let by = (&**table, &table.key[..order.prefix], &order.columns(table)[..]);
+        let own = layer.rows_on(by, range, page);
+        page.rows
+            .truncate(page.rows.partition_point(|it| page.covers(range, &order.place(table, it))));
+        for (_, row) in own {
+            page.rows.extend(selected(selection, row)?);
         }
         page.rows.sort_by_cached_key(|row| order.place(table, row));
         Ok(())
-    }
-}
-
-impl<T> Page<T> {
-    /// Whether this page of `range` is where a row with this `place` belongs.
-    fn covers(&self, range: &KeyRange, place: &[u8]) -> bool {
-        let through = self.boundary.as_ref().or(range.through.as_ref());
-        range.after.as_ref().is_none_or(|after| *place > after[..])
-            && through.is_none_or(|through| *place <= through[..])
     }
 }
 
@@ -166,7 +144,7 @@ impl Tables for Overlaid<'_> {
         let Some(layer) = self.overlay.tables.get(&selection.table.id) else {
             return self.base.scan(selection);
         };
-        let own = layer.under(&[]).map(|row| selected(&selection, row));
+        let own = layer.rows().map(|row| selected(&selection, row));
         let own = stream::iter([own.filter_map(Result::transpose).collect()]);
         if layer.opaque {
             return own.boxed();
@@ -226,22 +204,15 @@ impl Tables for Overlaid<'_> {
                 true => ranges.iter().map(|_| Page::default()).collect(),
                 false => self.base.search(selection, index, ranges).await?,
             };
-            for page in &mut pages {
+            let (table, Ordering { key, order }) = (&*selection.table, index.1);
+            for (range, page) in ranges.iter().zip(&mut pages) {
+                let own = layer.rows_on((table, key.as_slice(), order), range, page);
+                page.rows.truncate(page.rows.partition_point(|it| page.covers(range, &it.0)));
                 page.rows.retain(|(_, row_key)| !layer.hides(&key::encode(row_key)));
+                page.rows
+                    .extend(own.into_iter().map(|(at, row)| (at.into(), pick(row, &table.key))));
+                page.rows.sort_by(|a, b| a.0.cmp(&b.0));
             }
-            let slots: BTreeMap<&[u8], usize> =
-                ranges.iter().map(|it| &it.key[..]).zip(0..).collect();
-            let (whole, ordering) = (Selection::whole(&selection.table), index.1);
-            for row in layer.under(&[]).map(|row| widen(&whole, row)) {
-                let key = key::encode(ordering.key.map(|column| &row[column]));
-                let (Some(&at), place) = (slots.get(&key[..]), ordering.place(&row)) else {
-                    continue;
-                };
-                if pages[at].covers(&ranges[at], &place) {
-                    pages[at].rows.push((place.into(), pick(&row, &whole.table.key)));
-                }
-            }
-            pages.iter_mut().for_each(|page| page.rows.sort_by(|a, b| a.0.cmp(&b.0)));
             Ok(pages)
         }
         .boxed()

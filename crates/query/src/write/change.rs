@@ -14,6 +14,7 @@ use super::draft::{Assurance, Draft};
 use super::enforce::{Changes, Views};
 use super::writer::{Arrival, Writer, equalities};
 use super::{Affected, RowWrite, Size, Target};
+use crate::bisect::bisected;
 use crate::exec::{Found, Statement, fetch};
 use crate::locks::{Locking, REMOVAL, overtaken};
 use crate::scalar::{conjoin, is_exactly, may_change, pick, row_size};
@@ -97,10 +98,15 @@ impl<'a> Writer<'a> {
         let is_whole = filter.as_ref().is_some_and(|(_, pinned)| pinned.is_empty());
         let optional = is_whole && rows.len() > FEW_ROWS && !self.is_guarded() && !self.is_linked();
         let (width, is_small) = (table.columns.len(), rows.len() <= FEW_ROWS);
-        let mut arrivals = Vec::new();
+        // No op carries long assignments, so they need not be copied for each row. Without a filter, it is swapped.
+        let long = set.filter(|set| is_long(set)).map(|set| self.for_all_rows(set)).transpose()?;
+        let (filter, mut arrivals) = (filter.filter(|_| long.is_none()), Vec::new());
         for mut row in rows {
-            let set = set.map(|set| resolve_set(set, self.params, self.statement)).transpose()?;
-            let set = set.map(|set| self.over_own_columns(set, &row)).transpose()?;
+            let of_row = |set| match &long {
+                Some(long) => self.evaluated(long, &row),
+                None => self.over_own_columns(resolve_set(set, self.params, self.statement)?, &row),
+            };
+            let set = set.map(of_row).transpose()?;
             row.truncate(width);
             let filter = filter.as_ref().map(|(short, pinned)| {
                 let pinned = pinned.iter().copied().filter(|column| may_change(table, *column));
@@ -184,12 +190,22 @@ impl<'a> Writer<'a> {
         set: Vec<(usize, Expr)>,
         row: &[Value],
     ) -> SqlResult<Vec<(usize, Expr)>> {
-        let has_failure = row.iter().any(|value| matches!(value, Value::Failed(_)));
-        let own = |expr| match has_failure {
-            true => self.statement.eval(&expr, row, &Scope::default()).map(Expr::Const),
-            false => Ok(narrowed(expr, self.table().columns.len(), row)),
-        };
-        set.into_iter().map(|(column, expr)| Ok((column, own(expr)?))).collect()
+        if row.iter().any(|value| matches!(value, Value::Failed(_))) {
+            return self.evaluated(&set, row);
+        }
+        let own = |(column, expr)| (column, narrowed(expr, self.table().columns.len(), row));
+        Ok(set.into_iter().map(own).collect())
+    }
+
+    fn for_all_rows(&self, set: &[(usize, Expr)]) -> SqlResult<Vec<(usize, Expr)>> {
+        let resolved = |expr| self.statement.resolve(expr, self.params).map(bisected);
+        set.iter().map(|(column, expr)| Ok((*column, resolved(expr)?))).collect()
+    }
+
+    /// `set` with the constants that it gives for `row`.
+    fn evaluated(&self, set: &[(usize, Expr)], row: &[Value]) -> SqlResult<Vec<(usize, Expr)>> {
+        let values = self.statement.eval_all(set.iter().map(|it| &it.1), row, &Scope::default())?;
+        Ok(set.iter().map(|it| it.0).zip(values.into_iter().map(Expr::Const)).collect())
     }
 
     /// Guards that the row with this key, if there is one, still fails `filter`.

@@ -218,20 +218,31 @@ impl Binder<'_> {
     }
 
     fn full_join(&mut self, sides: Sides, on: Expr) -> SqlResult<Rel> {
-        let (left_width, right_width) = (sides.left.width(), sides.right.width());
-        let swap = |column: usize| column.checked_sub(left_width).unwrap_or(column + right_width);
-        let swapped = self.repeat(&on)?.map_columns(swap);
-        let marked = build::columns(0..left_width).into_iter().chain([Expr::TRUE]).collect();
-        let marked = build::project(self.repeat_rel(&sides.left)?, marked);
-        let probed =
-            build::join(JoinKind::Left, self.repeat_rel(&sides.right)?, marked, swapped, false);
-        let unmatched =
-            build::filter(probed, build::is_null(Expr::Column(left_width + right_width)));
-        let padded = [vec![Expr::NULL; left_width], build::columns(0..right_width)].concat();
-        Ok(Rel::Union {
-            inputs: vec![sides.join(JoinKind::Left, on), build::project(unmatched, padded)],
-        })
+        let again = self.repeat(&on)?;
+        let rest = unmatched(self.repeat_rel(&sides.left)?, self.repeat_rel(&sides.right)?, again);
+        Ok(Rel::Union { inputs: vec![sides.join(JoinKind::Left, on), rest] })
     }
+}
+
+/// The rows that a full join has beyond those of the left join.
+fn unmatched(left: Rel, right: Rel, on: Expr) -> Rel {
+    let (left_width, right_width) = (left.width(), right.width());
+    let swap = |column: usize| column.checked_sub(left_width).unwrap_or(column + right_width);
+    let marked = build::columns(0..left_width).into_iter().chain([Expr::TRUE]).collect();
+    let marked = build::project(left, marked);
+    let probed = build::join(JoinKind::Left, right, marked, on.map_columns(swap), false);
+    let unmatched = build::filter(probed, build::is_null(Expr::Column(left_width + right_width)));
+    build::project(
+        unmatched,
+        [vec![Expr::NULL; left_width], build::columns(0..right_width)].concat(),
+    )
+}
+
+/// If `rel` is a full join, the left join within it. That says all about it: the rest only passes the same columns on.
+pub(crate) fn as_full_join(rel: &Rel) -> Option<&Rel> {
+    let Rel::Union { inputs } = rel else { return None };
+    let [join @ Rel::Join { left, right, on, .. }, rest] = &inputs[..] else { return None };
+    (*rest == unmatched(Rel::clone(left), Rel::clone(right), on.clone())).then_some(join)
 }
 
 struct Sides {

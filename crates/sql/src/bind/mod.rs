@@ -46,6 +46,7 @@ pub use self::constants::Constants;
 pub(crate) use self::expr::check_collation;
 pub(crate) use self::expr::column_name;
 pub(crate) use self::function::assume_default_path;
+pub(crate) use self::join::as_full_join;
 pub(crate) use self::mutation::column_of;
 pub use self::noting::needs_of_query;
 use self::scope::{Clause, Level, Output, Scope};
@@ -311,8 +312,14 @@ impl<'a> Binder<'a> {
 
     /// An expression over a row of `table`, such as the `USING` of a change of type.
     pub(crate) fn conversion(&mut self, node: &Node, table: &Table) -> SqlResult<Expr> {
+        Ok(self.over_row(node, table)?.0)
+    }
+
+    /// The same, with its type.
+    pub(crate) fn over_row(&mut self, node: &Node, table: &Table) -> SqlResult<(Expr, Type)> {
         let scope = Scope::of_definition(table);
-        Ok(self.within(scope, Clause::scalar("USING"), |binder| binder.expr(node))?.0.expr)
+        let (value, _) = self.within(scope, Clause::scalar("USING"), |binder| binder.expr(node))?;
+        Ok((value.expr, value.ty))
     }
 
     fn charge(&mut self, nodes: usize) -> SqlResult<()> {

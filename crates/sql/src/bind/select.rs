@@ -9,7 +9,7 @@
 use pg_query::protobuf::a_const::Val;
 use pg_query::protobuf::{LimitOption, SetOperation, SortByDir, SortByNulls};
 use tributary_schema::{Over, Rel, SortKey};
-use tributary_value::{Direction, Expr, Function, SqlResult, Type};
+use tributary_value::{Comparison, Direction, Expr, Function, MathOp, SqlResult, Type, Value};
 
 use super::expr::{column_name, is_named_by_subquery, is_star};
 use super::from::Named;
@@ -430,15 +430,35 @@ impl Binder<'_> {
         }
         let offset = self.row_count(select.limit_offset.as_deref(), "OFFSET")?;
         let limit = self.row_count(select.limit_count.as_deref(), "LIMIT")?;
-        if limit.is_some() || offset.is_some() {
-            stage.wrap(|input| Rel::Limit { input: Box::new(input), limit, offset });
+        // PostgreSQL evaluates the select list for the rows that it skips too.
+        let mut values = outputs.iter().map(|output| &output.value.expr);
+        let skips_late =
+            offset.is_some() && values.any(|it| it.has_effect() || !self.effects_of(it).is_empty());
+        let limited = |limit, offset| |input| Rel::Limit { input: Box::new(input), limit, offset };
+        match (&limit, &offset) {
+            (Some(limit), Some(offset)) if skips_late => {
+                const NONE: Expr = Expr::Const(Value::Int(0));
+                let skipped = Expr::Coalesce(vec![self.repeat(offset)?, NONE]);
+                let add = Function::Attempt(MathOp::Add, Type::Int8);
+                let otherwise = Box::new(Expr::Call(add, vec![self.repeat(limit)?, skipped]));
+                let arms = vec![(Expr::compare(Comparison::Eq, self.repeat(limit)?, NONE), NONE)];
+                stage.wrap(limited(Some(Expr::Case { arms, otherwise }), None));
+            }
+            (None, None) => {}
+            _ if skips_late => {}
+            _ => stage.wrap(limited(limit.clone(), offset.clone())),
         }
         // A literal or a parameter stays where it is, since it may have no type yet.
         let values = outputs.iter_mut().map(|output| &mut output.value.expr);
         let mut values: Vec<_> =
             values.filter(|value| !matches!(value, Expr::Const(_) | Expr::Param(_))).collect();
         if !self.place_in_order(&mut stage, &mut values)? {
-            values.into_iter().try_for_each(|value| self.place(&mut stage, value))?;
+            values.iter_mut().try_for_each(|value| self.place(&mut stage, value))?;
+        }
+        if skips_late {
+            let values = values.into_iter().enumerate();
+            let row = values.map(|(at, it)| std::mem::replace(it, Expr::Column(at))).collect();
+            stage.wrap(|input| limited(limit, offset)(build::project(input, row)));
         }
         Ok(Selection { input: stage.rel, outputs })
     }

@@ -10,7 +10,7 @@ use super::Editor;
 use super::constraint::Written;
 use super::foreign::{adds_foreign_key, binds_foreign_key};
 use super::lineage::reads_column;
-use super::table::column_type;
+use super::table::{check_column_name, column_type};
 use crate::ast::{self, N, Node, each, pg, required};
 use crate::bind::{Binder, assume_default_path, column_of};
 use crate::build;
@@ -66,6 +66,10 @@ pub(super) fn checks_under_new_default(alter: &pg::AlterTableStmt) -> bool {
         && commands().any(|it| it.subtype() == Kind::AtColumnDefault && !adds(&it.name))
 }
 
+pub(super) fn retypes(alter: &pg::AlterTableStmt) -> bool {
+    each!(AlterTableCmd, alter.cmds).any(|command| command.subtype() == Kind::AtAlterColumnType)
+}
+
 impl Editor {
     pub(super) fn alter_table(&mut self, alter: &pg::AlterTableStmt) -> SqlResult<()> {
         let Some(id) = self.altered_table(required(&alter.relation)?, alter.missing_ok)? else {
@@ -92,6 +96,15 @@ impl Editor {
                 "an ALTER TABLE that both drops or retypes and checks existing rows",
             );
             return Err(error.with_hint("Use two statements."));
+        }
+        // A wider type can give another result, as a shift does that no longer wraps round.
+        let (before, after) = (self.original.tables[&id].clone(), self.table(id).clone());
+        for check in after.checks.iter().filter(|it| retypes(alter) && !before.checks.contains(it))
+        {
+            let constraint = Constraint::Check(check.name.clone());
+            if !self.catalog.unvalidated.contains(&(id, constraint.clone())) {
+                self.validate(id, constraint);
+            }
         }
         Ok(())
     }
@@ -133,6 +146,8 @@ impl Editor {
             }
             (Kind::AtDropConstraint | Kind::AtValidateConstraint, _)
                 if !self.has_constraint(id, name)
+                    || self.catalog.texts.is_check_of_index(id, name)
+                        && table.checks.iter().any(|check| check.name == name)
                     || self
                         .catalog
                         .texts
@@ -365,14 +380,17 @@ impl Editor {
     /// A check means what its text does for the column's new type: `x + 1` may now be a `bigint`.
     fn rebind_checks(&mut self, id: TableId, column: usize) -> SqlResult<()> {
         let table = self.table(id).clone();
-        for (at, check) in table.checks.iter().enumerate() {
+        // From the last, since that of an index may go.
+        for (at, check) in table.checks.iter().enumerate().rev() {
+            if self.catalog.texts.is_check_of_index(id, &check.name) {
+                self.set_check_of_index(id, &check.name)?;
+            }
             let text = self.catalog.texts.checks.get(&(id, check.name.clone()));
             let Some(text) = text.filter(|_| check.condition.columns().contains(&column)) else {
                 continue;
             };
             let text = Viewpoint::of(&self.catalog).check(&text.sql, &table, &check.name)?;
             let condition = record_check(&text, &table, &self.catalog)?.bound;
-            // Wider integers give the same results, so the older rows need no second look.
             refuse(&[(
                 condition != check.condition && !table.columns[column].ty.is_integer(),
                 "a change of type that changes the meaning of a CHECK",
@@ -394,13 +412,7 @@ impl Editor {
         }
         let table = self.annotate(id);
         let column = column_of(table, &rename.subname)?;
-        if table.column_named(&name).is_some() {
-            bail!(
-                DUPLICATE_COLUMN,
-                "column \"{name}\" of relation \"{}\" already exists",
-                table.name
-            );
-        }
+        check_column_name(table, &name)?;
         table.columns[column].name = name;
         // A duplicate's error names the columns of the claims.
         for unique in table.uniques.clone() {

@@ -241,10 +241,11 @@ impl Editor {
             "check",
         )?;
         self.catalog.texts.checks.insert((id, name.clone()), CheckText { sql, reads_zone });
-        let checks = &mut self.revise(id).checks;
-        // PostgreSQL reports the first that fails, by name.
-        let place = checks.partition_point(|check| check.name < name);
-        checks.insert(place, Check { name: name.clone(), condition });
+        // PostgreSQL reports the first that fails, by name, and comes to the indexes last.
+        let place = self.table(id).checks.partition_point(|check| {
+            check.name < name && !self.catalog.texts.is_check_of_index(id, &check.name)
+        });
+        self.revise(id).checks.insert(place, Check { name: name.clone(), condition });
         if constraint.skip_validation {
             self.catalog.unvalidated.insert((id, Constraint::Check(name)));
         } else {

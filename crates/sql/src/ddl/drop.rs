@@ -149,6 +149,11 @@ impl Editor {
                 "cannot drop index {name} because a primary key requires it"
             );
         }
+        if self.catalog.texts.is_check_of_index(id, name)
+            && self.table(id).checks.iter().any(|it| it.name == name)
+        {
+            self.remove_constraint(id, name);
+        }
         let text = self.catalog.texts.indexes.remove(name);
         if text.is_none() && self.has_constraint(id, name) {
             let error = error!(

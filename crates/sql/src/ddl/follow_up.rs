@@ -117,6 +117,10 @@ fn undo(
         now.uniques.iter().filter(|u| after.uniques.contains(u) && !before.uniques.contains(u));
     for name in checks.map(|check| &check.name).chain(uniques.map(|unique| &unique.name)) {
         editor.remove_constraint(id, name);
+        if catalog.texts.is_check_of_index(id, name) {
+            editor.catalog.texts.indexes.remove(name);
+            editor.annotate(id).indexes.retain(|index| index.name != *name);
+        }
     }
     editor.remove_declarations(|known| declarations.contains(known));
     for (index, new) in

@@ -6,11 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pg_query::protobuf::SortBy;
-use tributary_schema::{Catalog, IndexKey, IndexPart, IndexText, Ordering, SourceId, TableId};
+use tributary_schema::{
+    Catalog, Constraint, IndexKey, IndexPart, IndexText, Ordering, SourceId, TableId,
+};
 use tributary_value::{Direction, SqlResult};
 
 use super::Editor;
 use super::constraint::{check_indexable, check_unique};
+use super::index_rules::{check_class, check_immutable, check_method};
 use crate::ast::{self, N, Node, each, pg, required};
 use crate::bind::{Binder, check_collation, column_name, column_of, direction};
 use crate::definition::{record_index_expression, recorded_as};
@@ -72,13 +75,23 @@ impl Editor {
             refuse(&[
                 (text.method != "btree", &format!("a unique index USING {}", text.method)),
                 (
-                    columns.len() < text.parts.len(),
+                    columns.len() < text.keys().len(),
                     "a unique index on an expression or with an operator class",
                 ),
                 (text.predicate.is_some(), "a partial unique index"),
                 (index.nulls_not_distinct, "NULLS NOT DISTINCT"),
             ])?;
             check_unique(self.table(id), &columns)?;
+        }
+        check_method(&text)?;
+        for (part, element) in text.keys().iter().zip(each!(IndexElem, index.index_params)) {
+            let ty = match part.key {
+                IndexKey::Column(column) => self.table(id).columns[column].ty,
+                _ => {
+                    Binder::new(&self.catalog).over_row(required(&element.expr)?, self.table(id))?.1
+                }
+            };
+            check_class(&text.method, part.class.as_deref(), ty)?;
         }
         if built.is_some() {
             check_indexable(self.table(id), &columns)?;
@@ -94,6 +107,9 @@ impl Editor {
             given => self.index_name(id, given, &[], "idx")?,
         };
         self.catalog.texts.indexes.insert(name.clone(), text);
+        if self.set_check_of_index(id, &name)? {
+            self.validate(id, Constraint::Check(name.clone()));
+        }
         if index.unique {
             self.add_unique(id, name, columns);
         } else if let Some(elements) = built {
@@ -114,6 +130,7 @@ impl Editor {
             let bind = || Binder::new(&self.catalog).conversion(node, table);
             let recorded =
                 recorded_as(node, bind, |it| record_index_expression(it, table, &self.catalog))?;
+            check_immutable(&recorded)?;
             reads.extend(recorded.bound.columns());
             self.check_literals(&recorded.literals).map(|()| recorded.sql)
         };
@@ -134,7 +151,13 @@ impl Editor {
             parts.push(part(key, element)?);
         }
         for element in each!(IndexElem, index.index_including_params) {
-            named.push(column_of(table, &element.name)?);
+            let (column, class) = (column_of(table, &element.name)?, Some(String::new()));
+            named.push(column);
+            parts.push(IndexPart {
+                key: IndexKey::Column(column),
+                class,
+                direction: Direction::ASCENDING,
+            });
         }
         reads.extend(named);
         Ok(IndexText { table: id, unique: index.unique, method, parts, predicate, reads })
@@ -149,8 +172,15 @@ impl Editor {
             self.notice(format!("relation \"{old}\" does not exist, skipping"));
             return Ok(());
         };
-        refuse(&[(self.has_constraint(id, old), "renaming a unique index")])?;
+        let is_plain = self.catalog.texts.is_check_of_index(id, old);
+        refuse(&[(!is_plain && self.has_constraint(id, old), "renaming a unique index")])?;
         self.is_new(new, false)?;
+        if let Some(at) = self.table(id).checks.iter().position(|check| check.name == old) {
+            if self.catalog.is_being_altered(id) {
+                return Err(super::follow_up::table_is_being_altered());
+            }
+            self.revise(id).checks[at].name = self.constraint_name(id, new, &[], "idx")?;
+        }
         let built = self.annotate(id).indexes.iter_mut().filter(|index| index.name == old);
         built.for_each(|index| index.name = new.clone());
         let text = self.catalog.texts.indexes.remove(old);
@@ -173,7 +203,7 @@ fn part(key: IndexKey, element: &pg::IndexElem) -> SqlResult<IndexPart> {
 }
 
 fn plain_elements(text: &IndexText) -> Vec<(usize, Direction)> {
-    text.parts.iter().map_while(|part| Some((plain_column(part)?, part.direction))).collect()
+    text.keys().iter().map_while(|part| Some((plain_column(part)?, part.direction))).collect()
 }
 
 /// `None` if the index is only recorded.

@@ -2,6 +2,7 @@
 
 use tributary_schema::{Rel, TableId};
 
+use crate::bind::as_full_join;
 use crate::reference::referenced;
 
 pub(super) fn reads_table(rel: &Rel, id: TableId) -> bool {
@@ -26,6 +27,7 @@ struct Search {
 impl Search {
     /// Where the rows of `rel` hold the column.
     fn walk(&mut self, rel: &Rel) -> Vec<usize> {
+        let rel = as_full_join(rel).unwrap_or(rel);
         let mut row = match rel {
             Rel::Table { table, width } if *table == self.table && self.column < *width => {
                 vec![self.column]

@@ -12,6 +12,7 @@ mod enumeration;
 mod follow_up;
 mod foreign;
 mod index;
+mod index_rules;
 mod lineage;
 mod names;
 mod sequence;
@@ -91,10 +92,10 @@ impl Ddl {
 
     /// Whether it has to lock its tables, and so be a transaction even by itself. A foreign key cannot
     /// be checked while writes go on, since they would cascade along it though it may yet fail.
-    /// Likewise they would store a default that may yet be taken back.
+    /// Likewise they would store a default, or a value of a type, that may yet be taken back.
     pub fn needs_locks(&self) -> bool {
         matches!(&*self.parsed.syntax, Syntax::Postgres(N::AlterTableStmt(alter))
-            if foreign::binds_foreign_key(alter) || alter::checks_under_new_default(alter))
+            if foreign::binds_foreign_key(alter) || alter::checks_under_new_default(alter) || alter::retypes(alter))
     }
 
     pub fn is_concurrent(&self) -> bool {

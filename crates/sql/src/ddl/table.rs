@@ -153,13 +153,7 @@ impl Editor {
     ) -> SqlResult<Vec<Written<'d>>> {
         let (table, name) = (self.table(id), &definition.colname);
         let index = table.columns.len();
-        if table.column_named(name).is_some() {
-            bail!(
-                DUPLICATE_COLUMN,
-                "column \"{name}\" of relation \"{}\" already exists",
-                table.name
-            );
-        }
+        check_column_name(table, name)?;
         if index >= MAX_COLUMNS {
             bail!(TOO_MANY_COLUMNS, "tables can have at most {MAX_COLUMNS} columns");
         }
@@ -281,4 +275,15 @@ fn shard_key(options: &[Node]) -> SqlResult<Option<String>> {
         }
     }
     Ok(shard_key)
+}
+
+/// For a column that is to get this name.
+pub(super) fn check_column_name(table: &Table, name: &str) -> SqlResult<()> {
+    if table.column_named(name).is_some() {
+        bail!(DUPLICATE_COLUMN, "column \"{name}\" of relation \"{}\" already exists", table.name);
+    }
+    if matches!(name, "ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid") {
+        bail!(DUPLICATE_COLUMN, "column name \"{name}\" conflicts with a system column name");
+    }
+    Ok(())
 }

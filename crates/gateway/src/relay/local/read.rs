@@ -10,13 +10,12 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout};
 use tributary_epoch::Epoch;
 use tributary_follow::Reading;
-use tributary_value::wire::{Format, write_data_row};
-use tributary_value::{Scope, SqlResult, SqlState, Type, Value};
-use tributary_view::{At, Formats, Request};
+use tributary_value::wire::Format;
+use tributary_value::{Scope, SqlResult, SqlState, Value};
+use tributary_view::{At, Request};
 
 use super::{Attempt, Draft, OrRelay, Stop, require};
-use crate::codec::{Body, Output, messages};
-use crate::prepared::Prepared;
+use crate::formats;
 use crate::relay::routes::{Cached, Route};
 use crate::relay::{Client, RelayedSession};
 
@@ -24,8 +23,6 @@ use crate::relay::{Client, RelayedSession};
 const MISS_PATIENCE: Duration = Duration::from_secs(2);
 /// A read would rather go upstream than wait longer for a barrier, if there is room there.
 pub(super) const BARRIER_PATIENCE: Duration = Duration::from_millis(100);
-/// A cache gives this many columns a format of their own, and one format to all the rest.
-const OWN_FORMATS: usize = 63;
 
 impl<C: Client> RelayedSession<'_, C> {
     /// An epoch that has all that the session may have seen of a route's tables, their definitions included.
@@ -80,14 +77,8 @@ impl<C: Client> RelayedSession<'_, C> {
             assured.ok().and_then(Result::ok).ok_or(Stop::Unready)?;
         }
         let (at, start) = (self.epoch.max(floor).max(shared.cluster.shown()), self.out.0.len());
-        let asked = Formats::of(is_binary.clone());
-        let narrow = || Formats::of(is_binary.take(OWN_FORMATS));
-        let request = Request {
-            cache,
-            args: &args,
-            formats: asked.or_else(narrow).or_relay()?,
-            at: At::Latest(at),
-        };
+        let request =
+            Request { cache, args: &args, formats: formats::of_cache(formats), at: At::Latest(at) };
         let sample = shared.sampler.start(&mut self.next_sample);
         let is_ready = at <= shared.cluster.newest();
         let hit =
@@ -122,9 +113,7 @@ impl<C: Client> RelayedSession<'_, C> {
         if !shared.cluster.describes(route.version, served.epoch) {
             return Err(Stop::Unvetted);
         }
-        if asked.is_none() {
-            finish_formats(&mut self.out, start, prepared, formats).or_relay()?;
-        }
+        formats::finish(&mut self.out, start, prepared, formats).or_relay()?;
         // PostgreSQL can stream what there is no room to hold.
         self.unsent.cover(self.out.0.len()).or_relay()?;
         self.epoch = self.epoch.max(served.epoch);
@@ -135,28 +124,4 @@ impl<C: Client> RelayedSession<'_, C> {
         route.account(shared).note_cached_hit(&self.user, matched.cache.id);
         Ok(served.rows)
     }
-}
-
-/// For the rows from `start`, whose columns past the first [`OWN_FORMATS`] are all text.
-#[cold]
-fn finish_formats(
-    out: &mut Output,
-    start: usize,
-    prepared: &Prepared,
-    formats: &[Format],
-) -> SqlResult<()> {
-    let rows = out.0.split_off(start);
-    for row in messages(&rows) {
-        let (mut body, mut values) = (Body(&row[7..]), Vec::new());
-        for (at, (field, format)) in prepared.fields().iter().zip(formats).enumerate() {
-            // As a `bytea` in binary, any other stays as it is.
-            let (ty, is) = match (at >= OWN_FORMATS, format) {
-                (true, Format::Binary) => (field.ty, Format::Text),
-                _ => (Type::Bytea, Format::Binary),
-            };
-            values.push((body.value_in(&prepared.catalog, ty, is)?, ty));
-        }
-        write_data_row(&mut out.0, values.iter().map(|(value, ty)| (value, *ty, Format::Binary)));
-    }
-    Ok(())
 }
