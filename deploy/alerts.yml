@@ -65,6 +65,13 @@ groups:
         annotations:
           summary: "PostgreSQL cannot be followed, and another of its hosts has been promoted. Tributary moves there only when told."
 
+      - alert: TributaryTableUnwritable
+        expr: tributary_follow_unwritable_tables > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "PostgreSQL refuses updates to a published table that has lost its key, and Tributary cannot unpublish it."
+
       - alert: TributaryTableNotFollowed
         expr: tributary_follow_table{state="upstream"} == 1
         for: 15m
