@@ -280,6 +280,7 @@ async fn the_locks_of_a_lost_session_or_node_are_released_and_it_cannot_commit()
     let (network, nodes) = start(8).await;
     let [mut writer, mut dropped, mut stranded] = sessions(&nodes);
     run(&mut dropped, &format!("BEGIN; {NEW_COLUMN}")).await;
+    run(&mut writer, "SET statement_timeout = '5s'").await;
     let blocked = attempt(&mut writer, "INSERT INTO u VALUES (3, 'eve')").await;
     assert_eq!(blocked, Err(SqlState::REFUSED));
     drop(dropped);

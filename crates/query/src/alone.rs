@@ -1,25 +1,24 @@
 //! The writes that are transactions of their own: a lone statement, or a batch.
 //!
-//! One that the shards can work out for themselves takes no lock, and waits only if a transaction has one
-//! of its rows. A lone statement that has to read first tries the same, under guards. If those fail, and
-//! in every other case, it runs as a [`Transaction`](crate::Transaction), and so takes its turn.
+//! One that the shards can work out for themselves is sent with no lock. A lone statement that has to read first
+//! tries the same, under guards. Both only try: if they meet a lock or their guards fail, and in every other case,
+//! they start afresh as a [transaction](waiting).
 //!
 //! Invariant: a write is sent again only after a shard has said that it had no effect.
 
-use std::collections::BTreeSet;
-use std::slice;
+mod waiting;
+
 use std::sync::Arc;
 
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout_at;
 use tributary_epoch::Epoch;
-use tributary_schema::Catalog;
-use tributary_shard::{Commit, Held, LockError, Op, Verb, Want, WriteError, Written};
-use tributary_value::{Cause, Expr, SqlError, SqlResult, Value};
+use tributary_schema::{Catalog, TableMode};
+use tributary_shard::{Commit, Held, Op, WriteError, Written};
+use tributary_value::{Cause, SqlError, SqlResult, Value};
 
 use crate::ambient::{Ambience, Draws, Tape};
 use crate::cut::Cut;
 use crate::engine::{failed_op, is_outdated, serialization_failure};
-use crate::locks::{Locks, Wait};
 use crate::tables::{Later, Overlay, Stored};
 use crate::transaction::breaks_constraint;
 use crate::write::{Assurance, Draft, Size};
@@ -37,13 +36,6 @@ enum Tried {
 
 /// Statements, each with its parameters.
 type Batch = [(Arc<PreparedWrite>, Vec<Value>)];
-
-/// Whether `error` is a deadlock that starting again would end. Locks for the session would outlast that.
-fn may_give_way(error: &SqlError, locks: &Locks, deadline: Instant) -> bool {
-    error.state == SqlError::from(LockError::Deadlock).state
-        && !locks.locker.holds_any_for_session()
-        && Instant::now() < deadline
-}
 
 impl Engine {
     /// Runs one statement as a transaction of its own.
@@ -68,8 +60,14 @@ impl Engine {
             }
             Err(error) => return Outcome::at(epoch, Err(error)),
         };
-        drop(ambience);
-        let Written { result, commit } = self.send_alone(catalog, direct.take(), context).await;
+        let tape = ambience.into_tape();
+        let Written { result, commit } = match self.try_alone(catalog, direct.take(), context).await
+        {
+            Ok(written) => written,
+            Err(held) => {
+                return Box::pin(self.write_held((write, params), held, tape, context)).await;
+            }
+        };
         let answer = |replies: Vec<_>| write.answer(direct.counted(&replies), params);
         Outcome { result: result.map_err(SqlError::from).and_then(answer), epoch, commit }
     }
@@ -81,17 +79,32 @@ impl Engine {
         context: &mut Context<'_>,
     ) -> Outcome<Affected> {
         let (now, mut tape) = (self.start_of(context), Tape::default());
+        let mut holder = self.begin(Isolation::ReadCommitted, false);
         for _ in 0..if write.needs_locks() { 0 } else { TRIES_WITHOUT_LOCKS } {
+            // No op would notice the rows that a holder of the table adds after the search.
+            if write.searches()
+                && let Err(error) = holder.lock_tables(&write.table_locks(), context).await
+            {
+                return Outcome::at(context.epoch, Err(error));
+            }
             match self.try_without_locks((write, params), (&now, &mut tape), context).await {
                 Tried::Done(outcome) => return outcome,
                 Tried::Conflict(commit) => self.await_rival(commit, context).await,
                 Tried::NeedsLocks => break,
             }
+            if write.assigns() {
+                tape.erase();
+            }
         }
-        let batch = [(write.clone(), params.to_vec())];
-        let (Outcome { result, epoch, commit }, _) =
-            Box::pin(self.write_locked(&batch, (now, tape), context)).await;
-        Outcome { result: result.map(|mut all| all.remove(0)), epoch, commit }
+        Box::pin(self.write_one_locked((write, params), (now, tape), context)).await
+    }
+
+    /// Whether others let it write all the tables that it has to do with.
+    async fn are_tables_free(&self, write: &PreparedWrite, context: &mut Context<'_>) -> bool {
+        let (locks, tables) = (self.locks_of(context.session), write.tables(context.catalog));
+        let want = |id| locks.locker.want_of_table(id, TableMode::RowExclusive);
+        let wants = Vec::from_iter(tables.iter().filter_map(|table| want(table.id)));
+        matches!(timeout_at(context.deadline, locks.locker.are_free(&wants)).await, Ok(Ok(true)))
     }
 
     /// Moves the context to an epoch that shows what a write has lost to, if that comes in time.
@@ -133,16 +146,17 @@ impl Engine {
             // The row that is in its way may be about to go. And only a transaction moves to a later epoch.
             _ => return Tried::NeedsLocks,
         };
+        // Only an op that writes or refers meets a table's lock at its shard.
+        if (counted.is_empty() && !write.inserts() || !searched_parents.is_empty())
+            && !Box::pin(self.are_tables_free(write, context)).await
+        {
+            return Tried::NeedsLocks;
+        }
         write.searched_table().into_iter().for_each(|table| cut.forbid_moves(&mut ops, table));
         let forbid = |(anchors, key): (Arc<_>, _)| cut.forbid_references(&anchors, key);
         ops.extend(searched_parents.into_iter().map(forbid));
-        let Written { result, commit } = match self.try_alone(catalog, ops, context).await {
-            Ok(written) => written,
-            // It would queue for its rows in another order than transactions lock them, and deadlock with those.
-            Err(_) if counted.len() > 1 => return Tried::NeedsLocks,
-            // Only a transaction can drop all that follows from a row which is deleted during the wait.
-            Err(_) if !write.inserts() => return Tried::NeedsLocks,
-            Err(held) => Box::pin(self.send_in_turn((catalog, held), context)).await,
+        let Ok(Written { result, commit }) = self.try_alone(catalog, ops, context).await else {
+            return Tried::NeedsLocks;
         };
         let result = match result {
             Ok(replies) => write.answer(counted.iter().map(|at| &replies[*at]), params),
@@ -166,8 +180,7 @@ impl Engine {
         } else if batch.iter().all(|(write, _)| write.is_blind()) {
             self.write_blind(batch, context).await
         } else {
-            let start = (self.start_of(context), Tape::default());
-            Box::pin(self.write_locked(batch, start, context)).await
+            Box::pin(self.write_afresh(batch, context)).await
         }
     }
 
@@ -178,6 +191,7 @@ impl Engine {
     ) -> (Outcome<Vec<Affected>>, usize) {
         let (catalog, epoch, last) =
             (context.catalog, context.epoch, batch.len().saturating_sub(1));
+        let drawn = context.session.drawn.clone();
         let (mut ambience, mut ops, mut parts) = (self.ambience(context), Vec::new(), Vec::new());
         let (mut size, mut hold, mut draws) = (Size::default(), None, Draws::default());
         batch.iter().filter_map(|(write, _)| write.draws()).for_each(|it| draws.add(it));
@@ -201,7 +215,14 @@ impl Engine {
         }
         drop(ambience);
         let Written { result, commit } = match self.holdings().resize(&mut hold, size.footprint()) {
-            Ok(()) => Box::pin(self.send_batch(catalog, ops, context)).await,
+            Ok(()) => match Box::pin(self.try_batch(catalog, ops, context)).await {
+                Ok(written) => written,
+                Err(Held(_)) => {
+                    drop(hold);
+                    context.session.drawn = drawn;
+                    return Box::pin(self.write_afresh(batch, context)).await;
+                }
+            },
             Err(why) => WriteError::Refused(why).into(),
         };
         let failed = result.as_ref().err().and_then(failed_op);
@@ -218,44 +239,6 @@ impl Engine {
         (Outcome { result, epoch, commit }, at.unwrap_or(last))
     }
 
-    /// The `tape` is the first statement's. Since the client has been told nothing, a deadlock only makes
-    /// it start again.
-    async fn write_locked(
-        &self,
-        batch: &Batch,
-        (now, mut tape): (Value, Tape),
-        context: &mut Context<'_>,
-    ) -> (Outcome<Vec<Affected>>, usize) {
-        let (drawn, first_deadline) = (context.session.drawn.clone(), context.deadline);
-        let locks = self.locks_of(context.session);
-        'attempt: loop {
-            context.epoch = match self.newest_for(context) {
-                Ok(epoch) => epoch,
-                Err(error) => return (Outcome::at(context.epoch, Err(error)), 0),
-            };
-            let (mut transaction, mut answers) =
-                (self.begin(Isolation::ReadCommitted, false), Vec::new());
-            transaction.is_alone = true;
-            transaction.backdate(Some(now.clone()));
-            for (write, params) in batch {
-                match transaction
-                    .write_with(write, params, std::mem::take(&mut tape), context)
-                    .await
-                {
-                    Ok(affected) => answers.push(affected),
-                    Err(error) if may_give_way(&error, &locks, first_deadline) => {
-                        self.retries().increment();
-                        context.session.drawn = drawn.clone();
-                        continue 'attempt;
-                    }
-                    Err(error) => return (Outcome::at(context.epoch, Err(error)), answers.len()),
-                }
-            }
-            let Outcome { result, epoch, commit } = transaction.commit(context).await;
-            return (Outcome { result: result.map(|()| answers), epoch, commit }, batch.len() - 1);
-        }
-    }
-
     /// The newer the epoch that a write reads at, the less likely a conflict. This fails if there is a later
     /// catalog, under which its tables' names and columns may mean something else.
     fn newest_for(&self, context: &Context<'_>) -> SqlResult<Epoch> {
@@ -266,35 +249,22 @@ impl Engine {
         }
     }
 
-    /// Applies `ops`, of which there may be none, for a session that has no transaction.
-    async fn send_alone(
+    /// [`Engine::try_alone`], in a [convoy](crate::convoy) if that saves waiting.
+    async fn try_batch(
         &self,
         catalog: &Catalog,
         ops: Vec<Op>,
         context: &mut Context<'_>,
-    ) -> Written {
-        match self.try_alone(catalog, ops, context).await {
-            Ok(written) => written,
-            Err(held) => Box::pin(self.send_in_turn((catalog, held), context)).await,
-        }
-    }
-
-    /// The same, in a [convoy](crate::convoy) if that saves waiting.
-    async fn send_batch(
-        &self,
-        catalog: &Catalog,
-        ops: Vec<Op>,
-        context: &mut Context<'_>,
-    ) -> Written {
+    ) -> Result<Written, Held> {
         if !self.locks_of(context.session).locker.holds_any()
             && let Some(written) = self.convoys().send(catalog, &ops, context.deadline).await
         {
-            return written;
+            return Ok(written);
         }
-        self.send_alone(catalog, ops, context).await
+        self.try_alone(catalog, ops, context).await
     }
 
-    /// [`Engine::send_alone`], unless a lock is in the way.
+    /// Applies `ops`, of which there may be none, unless a lock is in the way.
     pub(crate) async fn try_alone(
         &self,
         catalog: &Catalog,
@@ -307,78 +277,4 @@ impl Engine {
         let locks = self.locks_of(context.session);
         locks.locker.write(catalog, ops, None, context.deadline).await
     }
-
-    async fn send_in_turn(&self, held: (&Catalog, Held), context: &mut Context<'_>) -> Written {
-        let locks = self.locks_of(context.session);
-        let written = take_turn(&locks, held, None, true, context).await;
-        locks.release(None);
-        written
-    }
-
-    /// Applies `ops` for a transaction that holds `locks`, with any `replacement` of the catalog.
-    pub(crate) async fn send_as(
-        &self,
-        locks: &Locks,
-        (catalog, ops): (&Catalog, Vec<Op>),
-        replacement: Option<(&Catalog, &Catalog)>,
-        context: &mut Context<'_>,
-    ) -> Written {
-        if let Some(written) = self.without_sending(&ops)
-            && !(ops.is_empty() && replacement.is_some())
-        {
-            return written;
-        }
-        match locks.locker.write(catalog, ops, replacement, context.deadline).await {
-            Ok(written) => written,
-            Err(held) => {
-                Box::pin(take_turn(locks, (catalog, held), replacement, false, context)).await
-            }
-        }
-    }
-}
-
-/// Waits for the locks that have kept ops out, and sends those again. One that `is_alone` holds nothing
-/// else, and so can give way in a deadlock.
-async fn take_turn(
-    locks: &Locks,
-    (catalog, Held(mut ops)): (&Catalog, Held),
-    replacement: Option<(&Catalog, &Catalog)>,
-    is_alone: bool,
-    context: &mut Context<'_>,
-) -> Written {
-    let first_deadline = context.deadline;
-    loop {
-        let wait = Wait::new(context.environment, context.deadline, replacement.is_some());
-        let wants = Want::of_ops(catalog, &ops);
-        locks.locker.forget_waits();
-        let queued = wait.until(&locks.locker, locks.locker.queue(&wants)).await;
-        context.deadline = wait.deadline();
-        let void = |()| if is_alone { void_deleted(&mut ops, locks, context) } else { Ok(()) };
-        match queued.and_then(void) {
-            Ok(()) => match locks.locker.write(catalog, ops, replacement, context.deadline).await {
-                Ok(written) => return written,
-                Err(Held(back)) => ops = back,
-            },
-            Err(error) if is_alone && may_give_way(&error, locks, first_deadline) => {
-                locks.release(None)
-            }
-            Err(error) => return WriteError::Failed { op: ops.len(), error }.into(),
-        }
-    }
-}
-
-/// Has an op that has waited for a row find none, if that was deleted meanwhile. As in PostgreSQL, a new
-/// row with its key is there only for later statements.
-fn void_deleted(ops: &mut [Op], locks: &Locks, context: &Context<'_>) -> SqlResult<()> {
-    let mut seen = BTreeSet::new();
-    for op in ops {
-        if let Some(Want { name, .. }) = Want::of_ops(context.catalog, slice::from_ref(op)).pop()
-            && seen.insert(name.clone())
-            && let Verb::Update { filter, .. } | Verb::Delete { filter, .. } = &mut op.verb
-            && locks.locker.was_deleted(&name, context.epoch, true)?
-        {
-            *filter = Some(Expr::Const(Value::Bool(false)));
-        }
-    }
-    Ok(())
 }

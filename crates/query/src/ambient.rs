@@ -35,7 +35,7 @@ pub(crate) use self::sequences::{nth_value, sequence_of};
 use crate::budget::{Budget, STATEMENT_BYTES};
 use crate::exec::{Statement, timed_out};
 use crate::locks::{Locking, Locks};
-use crate::{Context, Engine, system};
+use crate::{Context, Engine, Isolation, system};
 
 /// Later answers are not kept, and are drawn afresh if the statement is evaluated again.
 const MAX_TAPED: usize = 1 << 18;
@@ -59,6 +59,11 @@ pub trait Environment: Send + Sync {
     /// What the [`clock`] showed when the statement's message came.
     fn arrival(&self) -> Option<Value> {
         None
+    }
+
+    /// The level of a transaction that begins now.
+    fn isolation(&self) -> Isolation {
+        Isolation::ReadCommitted
     }
 
     /// How long a statement may wait for a lock.
@@ -158,7 +163,7 @@ enum Want {
     Numbers(Source),
     Standing(SequenceId),
     /// The end of a lease that has locked the sequence of this name.
-    Release(LeaseId, String),
+    Release(SequenceId, String),
     Advisory(Advisory, Row),
 }
 
@@ -296,7 +301,7 @@ impl<'a> Ambience<'a> {
             Want::Advisory(call, key) => Box::pin(self.advise(call, key)).await,
             Want::Numbers(source) => self.refill(source).await,
             Want::Standing(sequence) => self.find_standing(sequence).await,
-            Want::Release(lease, name) => Box::pin(self.await_release(lease, &name)).await,
+            Want::Release(id, name) => Box::pin(self.await_release(id, &name)).await,
         }
     }
 
@@ -397,6 +402,11 @@ impl World for Ambience<'_> {
 }
 
 impl Tape {
+    /// Has the next evaluation draw afresh.
+    pub fn erase(&mut self) {
+        (self.tracks, self.length) = Default::default();
+    }
+
     /// How many of the next so many `calls` of a sequence's `nextval` will draw a number.
     fn numbers_to_draw(&self, sequence: SequenceId, calls: u64) -> u64 {
         let track = self.tracks.get(&(AmbientCall::NextVal, vec![Value::Int(sequence.0.into())]));

@@ -339,7 +339,9 @@ impl Transaction {
 
     /// Gives up the locks that it has taken since `savepoint`, or else all. It can then only roll back so far.
     pub fn unlock_since(&self, savepoint: Option<Savepoint>) {
-        self.locks.iter().for_each(|locks| locks.release(savepoint.and_then(|it| it.locks)));
+        self.locks
+            .iter()
+            .for_each(|locks| locks.release(savepoint.map(|it| it.locks.unwrap_or_default())));
     }
 }
 

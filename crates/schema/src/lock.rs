@@ -1,4 +1,4 @@
-//! What `FOR UPDATE` and its kin ask for.
+//! What `FOR UPDATE`, its kin and `LOCK TABLE` ask for.
 
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +11,25 @@ pub enum Strength {
     Share,
     NoKeyUpdate,
     Update,
+}
+
+/// PostgreSQL's modes of table locks. Plain reads take none, so `ACCESS EXCLUSIVE` is `Exclusive`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum TableMode {
+    /// For whoever locks its rows.
+    RowShare,
+    /// For whoever writes them.
+    RowExclusive,
+    Share,
+    ShareRowExclusive,
+    Exclusive,
+}
+
+impl TableMode {
+    /// Whether it is one of those that ordinary statements take. No two of those conflict.
+    pub fn is_weak(self) -> bool {
+        self <= TableMode::RowExclusive
+    }
 }
 
 /// What to do about a row that another has locked. Where two clauses differ, the later here wins.
@@ -34,6 +53,13 @@ pub struct RowLock {
 }
 
 impl Rel {
+    /// The tables whose rows it locks, each with the mode that this takes.
+    pub fn table_locks(&self) -> Vec<(TableId, TableMode)> {
+        let own = if let Rel::Lock { locks, .. } = self { &locks[..] } else { &[] };
+        let below = self.inputs().into_iter().flat_map(|(input, _)| input.table_locks());
+        own.iter().map(|lock| (lock.table, TableMode::RowShare)).chain(below).collect()
+    }
+
     /// Each [`Rel::Table`] in it, from left to right.
     pub fn scans_mut(&mut self) -> Vec<&mut Rel> {
         match self {

@@ -1,8 +1,10 @@
 //! What a statement asks for, once its names and types are resolved.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use tributary_schema::{CacheId, CopyFrom, CopyOptions, Mutation, Query, Restart, TableId};
+use tributary_schema::{
+    CacheId, CopyFrom, CopyOptions, Mutation, Query, Restart, TableId, TableMode,
+};
 use tributary_value::{Expr, Type};
 
 use crate::{Arguments, Ddl, Parsed, RoleChange};
@@ -27,7 +29,7 @@ pub enum Statement {
     /// `LOCK TABLE … IN ACCESS SHARE MODE`: the transaction's snapshot is to stay readable.
     HoldTables,
     /// `LOCK TABLE` in a mode that keeps out writers.
-    LockTables(BTreeSet<TableId>),
+    LockTables(Vec<(TableId, TableMode)>),
     /// `SET CONSTRAINTS`, for these foreign keys, by table and name, or else for all.
     SetConstraints {
         keys: Option<Vec<(TableId, String)>>,

@@ -357,11 +357,11 @@ impl Caller {
             let message = "canceling statement due to lock timeout";
             freed.await.map(drop).map_err(|_| SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message))
         });
-        self.interrupts.guard(deadline, freed).await.flatten().map_err(|error| {
-            error.with_detail(
-                "A table is locked by DDL, LOCK TABLE or TRUNCATE that has not committed.",
-            )
-        })
+        self.interrupts
+            .guard(deadline, freed)
+            .await
+            .flatten()
+            .map_err(|error| error.with_detail("A table is locked by DDL that has not committed."))
     }
 
     /// Evaluates expressions that refer to no column or parameter.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use tributary_query::{Context, Schedule, Transaction};
-use tributary_schema::Catalog;
+use tributary_schema::{Catalog, TableId, TableMode};
 use tributary_sql::{Control, Modes};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
@@ -16,6 +16,7 @@ use super::caller::Caller;
 use super::catalog::{epoch_for, is_outdated};
 use super::cursors::Cursors;
 use super::doubt::Doubt;
+use super::locks::{await_leases, lock_tables};
 use crate::Shared;
 use crate::codec::{Output, Tag};
 
@@ -57,7 +58,8 @@ impl Controller<'_> {
         }
         let result = match block.migration {
             Some(migration) => {
-                let committing = migration.commit(block.transaction, self.caller, self.out);
+                let committing =
+                    migration.commit(block.transaction, &self.shared.engine, self.caller, self.out);
                 Box::pin(committing).await
             }
             None => self.commit(block.transaction, block.pinned).await,
@@ -84,9 +86,7 @@ impl Controller<'_> {
         if transaction.has_writes() {
             self.caller.assure(Duration::ZERO).await?;
         }
-        let is_locked =
-            |catalog: &Catalog| transaction.tables().any(|it| catalog.lessee(it).is_some());
-        self.caller.await_unlocked(self.caller.locals.deadline, is_locked).await?;
+        await_leases(&self.shared.engine, self.caller, |_| transaction.tables().collect()).await?;
         self.caller.settings().check_login()?;
         let catalog = pinned.unwrap_or_else(|| self.shared.cluster.catalog());
         let epoch = self.caller.read_epoch();
@@ -103,6 +103,21 @@ impl Controller<'_> {
         let result = self.caller.conclude(outcome, || doubt).await;
         self.shared.metrics.writes.observe(started.elapsed());
         result
+    }
+
+    /// `LOCK TABLE`.
+    pub async fn lock(
+        &mut self,
+        tables: &[(TableId, TableMode)],
+        catalog: &Catalog,
+    ) -> SqlResult<Tag> {
+        self.caller.settings().check_writable("LOCK TABLE")?;
+        if self.blocks.open.is_none() {
+            let message = "LOCK TABLE can only be used in transaction blocks";
+            return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
+        }
+        lock_tables(self.caller, self.blocks, tables, catalog).await?;
+        Ok(Tag::plain("LOCK TABLE"))
     }
 
     /// `SET CONSTRAINTS`. It reads, and so takes a snapshot, only if there is something to check.

@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_query::{CopyIn, CopyOut, Outlet};
-use tributary_schema::{Catalog, CopyFormat, CopyFrom, CopyOptions, Field, TableId};
+use tributary_schema::{Catalog, CopyFormat, CopyFrom, CopyOptions, Field, TableId, TableMode};
 use tributary_sql::Statement;
 use tributary_value::heap::{Account, Claim};
 use tributary_value::{Row, SqlError, SqlResult, SqlState, meter};
@@ -23,6 +23,7 @@ use super::control::COPY_PATIENCE;
 use super::ddl::Definer;
 use super::doubt::Doubt;
 use super::interrupts::check_deadline;
+use super::locks::{await_leases, lock_tables};
 use super::set::apply_set_config;
 use super::settings::COPY_IN_BATCHES;
 use super::{Canceller, Done};
@@ -70,16 +71,17 @@ impl Copier<'_> {
         self.caller.settings().check_writable("COPY FROM")?;
         let is_first = self.blocks.open.is_none();
         if is_first {
-            let is_locked = |catalog: &Catalog| {
+            let tables = |catalog: &Catalog| {
                 let keys = catalog.foreign_keys().filter(|key| key.child == copy.table);
-                keys.map(|key| key.parent)
-                    .chain([copy.table])
-                    .any(|it| catalog.lessee(it).is_some())
+                keys.map(|key| key.parent).chain([copy.table]).collect()
             };
-            self.caller.await_unlocked(self.caller.locals.deadline, is_locked).await?;
+            await_leases(&self.shared.engine, self.caller, tables).await?;
             if self.caller.settings().get(COPY_IN_BATCHES) != Some("on") {
                 self.blocks.begin_implicitly(self.caller.settings()).is_for_copy = true;
             }
+        } else {
+            let table = [(copy.table, TableMode::RowExclusive)];
+            lock_tables(self.caller, self.blocks, &table, catalog).await?;
         }
         epoch_for(self.caller, self.blocks, catalog).await?;
         let mut started = self.shared.engine.copy_in(copy.clone(), catalog.clone())?;

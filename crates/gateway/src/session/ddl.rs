@@ -1,7 +1,7 @@
 //! Statements that change the catalog, and `EVICT CACHE`.
 //!
 //! DDL that is a transaction of its own builds the next catalog from this node's and swaps it in at
-//! the sequencer, starting over if another got there first. It locks nothing, and a new constraint
+//! the sequencer, starting over if another got there first. It keeps no write out, and a new constraint
 //! is checked while writes go on. If it is cut short meanwhile, it is [taken back](crate::leases).
 //! With other statements, if it [needs locks](Ddl::needs_locks), or if it [reshapes] a table, it is part of a
 //! [migration](super::migration).
@@ -15,7 +15,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use tributary_schema::{Cache, CacheId, Catalog, Delta, LeaseId, Query, Rel, Restart, SourceId};
+use tributary_query::{Context, Isolation, Transaction};
+use tributary_schema::{
+    Cache, CacheId, Catalog, Delta, LeaseId, Query, Rel, Restart, SourceId, TableId, TableMode,
+};
 use tributary_sql::{Applied, Ddl, FollowUp, Notice, Statement, Task, is_being_altered};
 use tributary_value::meter::Meter;
 use tributary_value::{AmbientCall, Expr, Scope, SqlError, SqlResult, SqlState, Value, planning};
@@ -23,10 +26,10 @@ use tributary_value::{AmbientCall, Expr, Scope, SqlError, SqlResult, SqlState, V
 use super::block::Blocks;
 use super::caller::Caller;
 use super::interrupts::check_deadline;
+use super::locks::await_leases;
 use super::migration::tables_newly_viewed;
 use super::migrator::Migrator;
 use super::set::apply_set_config;
-use super::settings::NO_TIMEOUT;
 use super::swap::{
     MAX_ATTEMPTS, PATIENCE, await_finished, await_published, await_published_or_warn, contended,
     enforce_revocations, fence, leave_as_it_is, swap,
@@ -55,6 +58,15 @@ fn reshapes(old: &Catalog, new: &Catalog) -> bool {
         let old = old.tables.get(&id).filter(|old| !old.hidden);
         old.is_some_and(|old| new.is_none_or(|it| it.name != old.name || it.columns != old.columns))
     })
+}
+
+/// The tables and sequences that a change has to wait for, if others have locked them.
+fn concerned((old, new): (&Catalog, &Catalog), delta: &Delta) -> Vec<TableId> {
+    let changed = delta.definitions.tables.iter().map(|(table, _)| *table);
+    let checked = new.unfinished.iter().filter(|it| !old.leases.contains_key(it.0));
+    let sequences = delta.definitions.sequences.iter().map(|(id, _)| id.lock());
+    let others = checked.map(|it| it.1.table()).chain(sequences);
+    changed.chain(tables_newly_viewed(old, new)).chain(others).collect()
 }
 
 /// The change that gives each of these sequences its next value.
@@ -86,6 +98,7 @@ impl Definer<'_> {
         &mut self,
         change: impl Fn(&Catalog) -> SqlResult<(Catalog, T)> + Send + Sync + 'static,
     ) -> SqlResult<T> {
+        self.caller.begin_long_statement();
         self.caller.stop_clock();
         let change = move |catalog: &Catalog| super::bounds::apply(catalog, &change);
         match self.blocks.open {
@@ -94,7 +107,9 @@ impl Definer<'_> {
                 let canceller = self.caller.settings().canceller.clone();
                 let deadline = self.caller.locals.deadline;
                 let watch = |_| canceller.check().and(check_deadline(deadline));
-                self.alter_now(|catalog| planning::watched(&watch, || change(catalog))).await
+                let mut holder = self.shared.engine.begin(Isolation::ReadCommitted, false);
+                let change = |catalog: &Catalog| planning::watched(&watch, || change(catalog));
+                self.alter_under(Some(&mut holder), change).await
             }
         }
     }
@@ -103,12 +118,18 @@ impl Definer<'_> {
         &mut self,
         change: impl Fn(&Catalog) -> SqlResult<(Catalog, T)>,
     ) -> SqlResult<T> {
-        let (shared, migration) = (self.shared, self.blocks.migration());
-        // A migration's `setval` comes here. It must not wait for its own locks, nor for ever for
-        // those of another that may be waiting for them.
-        let own = migration.map(|it| it.tenancy.id);
-        let holds_locks = migration.is_some_and(|it| !it.lease.locked.is_empty());
-        let patience = if holds_locks { PATIENCE } else { NO_TIMEOUT };
+        self.alter_under(None, change).await
+    }
+
+    /// With a `holder` for its locks, it waits for whoever has locked one of its tables as a whole.
+    async fn alter_under<T>(
+        &mut self,
+        mut holder: Option<&mut Transaction>,
+        change: impl Fn(&Catalog) -> SqlResult<(Catalog, T)>,
+    ) -> SqlResult<T> {
+        // A migration's `setval` comes here. It must not wait for its own lease.
+        let (shared, own) = (self.shared, self.blocks.migration().map(|it| it.tenancy.id));
+        let mut locked = Vec::new();
         for _ in 0..MAX_ATTEMPTS {
             let turn = self.caller.interrupts.cancellable(shared.ddl_turn.lock()).await?;
             let current = shared.cluster.catalog();
@@ -121,19 +142,26 @@ impl Definer<'_> {
                 changed => changed?,
             };
             let delta = Delta::between(&current, &next);
-            let viewed = tables_newly_viewed(&current, &next);
-            let is_locked = |catalog: &Catalog| {
-                let changed =
-                    delta.definitions.tables.iter().map(|(table, _)| table).chain(&viewed).copied();
-                let checked =
-                    next.unfinished.iter().filter(|it| !current.leases.contains_key(it.0));
-                let sequences = delta.definitions.sequences.iter().map(|(id, _)| id.lock());
-                let mut tables = changed.chain(checked.map(|it| it.1.table())).chain(sequences);
-                tables.any(|it| catalog.lessee(it).is_some_and(|lessee| Some(lessee) != own))
+            let concerned = concerned((&current, &next), &delta);
+            let tables = concerned.iter().flat_map(|id| current.tables.get(id));
+            let tables = tables.filter(|it| !it.hidden && current.upstream.is_none());
+            let tables = Vec::from_iter(tables.map(|it| (it.id, TableMode::RowExclusive)));
+            let is_leased = |catalog: &Catalog| {
+                concerned.iter().any(|it| catalog.lessee(*it).is_some_and(|it| Some(it) != own))
             };
-            if is_locked(&current) {
+            if is_leased(&current) {
                 drop(turn);
-                self.caller.await_unlocked(Instant::now() + patience, is_locked).await?;
+                self.caller.begin_long_statement();
+                self.caller.stop_clock();
+                await_leases(&shared.engine, self.caller, |_| concerned).await?;
+            } else if let Some(holder) = holder.as_mut().filter(|_| tables != locked) {
+                drop(turn);
+                let mut context =
+                    self.caller.locals.context(&current, self.caller.progress.epoch());
+                holder.lock_tables(&tables, &mut context).await?;
+                let Context { epoch, deadline, .. } = context;
+                self.caller.follow_locks(epoch, deadline);
+                locked = tables;
             } else if delta.is_empty() {
                 if leave_as_it_is(self.caller, &current).await? {
                     return Ok(extra);

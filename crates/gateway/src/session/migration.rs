@@ -14,13 +14,14 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tributary_query::{Amended, Transaction};
+use tributary_query::{Amended, Engine, Transaction};
 use tributary_schema::{Catalog, Delta, Lease, Map, Role, SequenceId, Sql, Table, TableId, View};
 use tributary_sql::reads_column;
 use tributary_value::{Enum, SqlError, SqlResult};
 
 use super::caller::Caller;
 use super::doubt::Doubt;
+use super::locks::await_leases;
 use super::swap::{
     MAX_ATTEMPTS, PATIENCE, await_everywhere, await_published_or_warn, contended,
     enforce_revocations, leave_as_it_is, swap,
@@ -42,10 +43,6 @@ pub struct Migration {
     pub tenancy: Tenancy,
     /// What it is known to have been granted.
     pub lease: Lease,
-    /// The tables that it has locked for `TRUNCATE`, and for nothing else.
-    pub only_emptied: BTreeSet<TableId>,
-    /// Whether it has run no DDL and no `LOCK TABLE`, so that its commit has a timeout like any other.
-    pub is_only_writes: bool,
     steps: Vec<Alteration>,
     /// The cluster's catalog that `private` was made from.
     pub base: Arc<Catalog>,
@@ -190,24 +187,12 @@ impl Alteration {
 
 impl Migration {
     pub fn new(tenancy: Tenancy, base: Arc<Catalog>, frozen: bool) -> Migration {
-        let (lease, only_emptied, steps) = Default::default();
-        let private = base.clone();
-        Migration {
-            tenancy,
-            lease,
-            only_emptied,
-            is_only_writes: true,
-            steps,
-            private,
-            base,
-            frozen,
-        }
+        let ((lease, steps), private) = (Default::default(), base.clone());
+        Migration { tenancy, lease, steps, private, base, frozen }
     }
 
     /// Adds a statement, which has made `private` of the private catalog.
     pub fn push(&mut self, step: Alteration, private: Catalog) {
-        self.only_emptied.retain(|table| !step.tables.contains(table));
-        self.is_only_writes = false;
         self.steps.push(step);
         self.adopt(private);
     }
@@ -335,26 +320,22 @@ impl Migration {
     pub async fn commit(
         mut self: Box<Self>,
         mut transaction: Transaction,
+        engine: &Engine,
         caller: &mut Caller,
         out: &mut Output,
     ) -> SqlResult<()> {
-        if !self.is_only_writes {
-            caller.begin_long_statement();
-        }
+        caller.begin_long_statement();
         for _ in 0..MAX_ATTEMPTS {
-            if !self.is_only_writes {
-                caller.allow(PATIENCE);
-            }
+            caller.allow(PATIENCE);
             caller.assure(Duration::ZERO).await?;
             let (id, viewed) = (self.tenancy.id, tables_newly_viewed(&self.base, &self.private));
-            let is_taken = |catalog: &Catalog| {
-                transaction
-                    .tables()
-                    .chain(viewed.iter().copied())
-                    .any(|table| catalog.lessee(table).is_some_and(|it| it != id))
-            };
-            caller.await_unlocked(caller.locals.deadline, is_taken).await?;
+            let tables = || transaction.tables().chain(viewed.iter().copied());
+            await_leases(engine, caller, |_| tables().collect()).await?;
             self.rebase(caller.cluster.catalog())?;
+            // Its ops would pass for the lessee's.
+            if tables().any(|table| self.base.lessee(table).is_some_and(|it| it != id)) {
+                continue;
+            }
             caller.settings().check_login()?;
             let (current, epoch) = (&self.base, caller.read_epoch());
             let next = self.outcome(epoch.0)?;
@@ -364,13 +345,8 @@ impl Migration {
             caller.locals.deadline = context.deadline;
             let sources = next.sources.keys().filter(|id| !current.sources.contains_key(*id));
             let sources: Vec<_> = sources.copied().collect();
-            let doubt = || match self.is_only_writes {
-                true => Doubt::of_tables(transaction.tables()),
-                false => Doubt::of_catalog(current.version),
-            };
+            let doubt = || Doubt::of_catalog(current.version);
             let committed = match caller.conclude(outcome, doubt).await? {
-                // No definition has changed, and what is left of its lease ends with its tenancy.
-                Amended::Committed(_) | Amended::Needless if self.is_only_writes => return Ok(()),
                 Amended::Committed(epoch) => {
                     await_everywhere(caller, epoch).await.map(|()| true)?
                 }
@@ -381,6 +357,7 @@ impl Migration {
                 Amended::Needless => swap(caller, current, next).await?,
             };
             if committed {
+                transaction.unlock_since(None);
                 enforce_revocations(caller, current, out).await;
                 await_published_or_warn(caller, out, &sources).await;
                 caller.start_clock();

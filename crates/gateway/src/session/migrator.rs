@@ -5,24 +5,20 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 use tributary_query::Context;
 use tributary_schema::{Action, Catalog, Lease, Mutation, Rel, Table, TableId};
-use tributary_shard::Mode;
 use tributary_sql::{Task, is_being_altered};
 use tributary_value::{SqlError, SqlResult, SqlState, planning};
 
 use super::block::Blocks;
 use super::caller::Caller;
 use super::catalog::outdated;
-use super::interrupts::{check_deadline, timed_out};
+use super::interrupts::check_deadline;
 use super::migration::{Alteration, CatalogEdit, Migration};
 use super::settings::NO_TIMEOUT;
-use super::swap::{
-    MAX_ATTEMPTS, PATIENCE, await_finished, await_shards, contended, fence, swap_unseen,
-};
+use super::swap::{MAX_ATTEMPTS, await_finished, await_shards, contended, fence, swap_unseen};
 use crate::Shared;
-use crate::codec::Tag;
 
 fn tables_read(rel: &Rel, tables: &mut BTreeSet<TableId>) {
     if let Rel::Table { table, .. } = rel {
@@ -101,14 +97,8 @@ impl<'a> Migrator<'a> {
     /// What fills a held table must not miss a row that others add to the tables that it copies
     /// from, since those are likely to be dropped next. So they are locked too.
     pub async fn hold_inputs(&mut self, mutation: &Mutation, catalog: &Catalog) -> SqlResult<()> {
-        let (Some(block), Some(migration)) = (&self.blocks.open, self.blocks.migration()) else {
-            return Ok(());
-        };
-        if !block.transaction.holds(mutation.table)
-            || migration.only_emptied.contains(&mutation.table)
-        {
-            return Ok(());
-        }
+        let block = self.blocks.open.as_ref().filter(|it| it.transaction.holds(mutation.table));
+        let Some(block) = block else { return Ok(()) };
         let (Action::Insert { rows, .. }
         | Action::Update { target: rows, .. }
         | Action::Delete { target: rows }) = &mutation.action;
@@ -117,71 +107,14 @@ impl<'a> Migrator<'a> {
         if inputs.iter().all(|table| block.transaction.holds(*table)) {
             return Ok(());
         }
-        self.lock_tables(&inputs, catalog).await
-    }
-
-    /// `TRUNCATE` runs when its block commits, so nobody may write to its tables until then.
-    pub async fn hold_to_empty(
-        &mut self,
-        tables: &BTreeSet<TableId>,
-        catalog: &Catalog,
-    ) -> SqlResult<()> {
-        self.await_holders(tables, true, catalog).await?;
-        let new = tables - &self.migrate()?.lease.locked;
-        // It is a write, and so has a timeout. A lease that comes later ends with the transaction.
-        let deadline = self.caller.locals.deadline;
-        let locked = timeout_at(deadline, self.lock_tables(tables, catalog)).await;
-        locked.map_err(|_| timed_out())??;
-        self.caller.locals.deadline = deadline;
-        let migration = self.migrate()?;
-        migration.only_emptied.extend(new.intersection(&migration.lease.locked));
-        Ok(())
-    }
-
-    /// Waits for the transactions that have locked rows of `tables`, and makes later ones wait.
-    async fn await_holders(
-        &mut self,
-        tables: &BTreeSet<TableId>,
-        is_emptied: bool,
-        catalog: &Catalog,
-    ) -> SqlResult<()> {
-        // While it waits for this turn, a deadlock is noticed. While it waits for a lease, it is not.
-        self.lock_rows(tables, &[], catalog).await?;
-        // A migration that has one of them may yet need its rows, and may give its name to another.
-        let Migration { tenancy, lease, .. } = self.migrate()?;
-        let (id, patience) =
-            (tenancy.id, if lease.locked.is_empty() { NO_TIMEOUT } else { PATIENCE });
-        let is_taken =
-            |now: &Catalog| tables.iter().any(|it| now.lessee(*it).is_some_and(|it| it != id));
-        let deadline =
-            if is_emptied { self.caller.locals.deadline } else { Instant::now() + patience };
-        self.caller.await_unlocked(deadline, is_taken).await?;
-        if are_renamed(tables, catalog, &self.migrate()?.private) {
-            return Err(outdated());
-        }
-        // Whatever the statement's mode: it may go on to write any row, and its commit fails every other holder.
-        self.lock_rows(tables, &[Mode::Update, Mode::Presence], catalog).await
-    }
-
-    async fn lock_rows(
-        &mut self,
-        tables: &BTreeSet<TableId>,
-        modes: &[Mode],
-        catalog: &Catalog,
-    ) -> SqlResult<()> {
-        let tables = Vec::from_iter(tables.iter().flat_map(|id| catalog.tables.get(id)).cloned());
-        let (epoch, block) = (self.caller.read_epoch(), self.blocks.open.as_mut());
-        let transaction = &mut block.expect("a block is open").transaction;
-        let mut context = self.caller.locals.context(catalog, epoch);
-        let locked = transaction.lock_tables(&tables, modes, &mut context).await;
-        let Context { epoch, deadline, .. } = context;
-        self.caller.follow_locks(epoch, deadline);
-        locked
+        self.caller.begin_long_statement();
+        self.caller.stop_clock();
+        self.lease_tables(&inputs, catalog).await
     }
 
     /// Keeps others from writing `tables` until the open block ends. A statement found them by
     /// their names in `catalog`, and is bound again if those have changed while it waited.
-    async fn lock_tables(
+    async fn lease_tables(
         &mut self,
         tables: &BTreeSet<TableId>,
         catalog: &Catalog,
@@ -189,6 +122,7 @@ impl<'a> Migrator<'a> {
         for _ in 0..MAX_ATTEMPTS {
             let migration = self.migrate()?;
             if are_renamed(tables, catalog, &migration.private) {
+                self.caller.allow(self.caller.settings().timeout());
                 return Err(outdated());
             }
             let lease = migration.lease_for(tables, &migration.private);
@@ -215,14 +149,15 @@ impl<'a> Migrator<'a> {
         if lease.locked.iter().any(|table| base.is_being_altered(*table)) {
             return await_finished(self.caller, &base).await.map(|()| false);
         }
-        if is_taken(&base) {
-            // Two that each hold something may be waiting for one another.
-            let patience = if migration.lease.locked.is_empty() { NO_TIMEOUT } else { PATIENCE };
-            self.caller.await_unlocked(Instant::now() + patience, is_taken).await?;
-            return Ok(false);
-        }
-        if lease.locked.difference(&migration.lease.locked).any(|it| base.tables.contains_key(it)) {
+        let new = Vec::from_iter(lease.locked.difference(&migration.lease.locked).copied());
+        if new.iter().any(|it| base.tables.contains_key(it)) {
             await_shards(self.caller).await?;
+        }
+        self.lock_leases(&new, &base).await?;
+        if is_taken(&base) {
+            // The last lessee no longer has its lock, so the catalog is about to follow.
+            self.caller.await_unlocked(Instant::now() + NO_TIMEOUT, is_taken).await?;
+            return Ok(false);
         }
         let mut next = Catalog { version: base.version + 1, ..Catalog::clone(&base) };
         next.last_id = next.last_id.max(last_id.unwrap_or(0));
@@ -240,6 +175,16 @@ impl<'a> Migrator<'a> {
         (migration.lease, migration.base) = (lease, Arc::new(next));
         self.caller.locals.state.lease = Some(id);
         Ok(true)
+    }
+
+    async fn lock_leases(&mut self, ids: &[TableId], catalog: &Catalog) -> SqlResult<()> {
+        let (epoch, block) = (self.caller.read_epoch(), self.blocks.open.as_mut());
+        let transaction = &mut block.expect("a block is open").transaction;
+        let mut context = self.caller.locals.context(catalog, epoch);
+        let locked = transaction.lock_leases(ids, &mut context).await;
+        let Context { epoch, deadline, .. } = context;
+        self.caller.follow_locks(epoch, deadline);
+        locked
     }
 
     /// Has the transaction hold whatever in its lease it does not yet.
@@ -298,24 +243,5 @@ impl<'a> Migrator<'a> {
             }
         }
         Ok(())
-    }
-
-    /// `LOCK TABLE`.
-    pub async fn run_lock(
-        &mut self,
-        tables: &BTreeSet<TableId>,
-        catalog: &Catalog,
-    ) -> SqlResult<Tag> {
-        self.caller.settings().check_writable("LOCK TABLE")?;
-        if self.blocks.open.is_none() {
-            let message = "LOCK TABLE can only be used in transaction blocks";
-            return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
-        }
-        self.await_holders(tables, false, catalog).await?;
-        self.lock_tables(tables, catalog).await?;
-        let migration = self.migrate()?;
-        migration.only_emptied.retain(|table| !tables.contains(table));
-        migration.is_only_writes = false;
-        Ok(Tag::plain("LOCK TABLE"))
     }
 }

@@ -14,7 +14,7 @@
 //! | [`Binder`] | parsing and binding | |
 //! | [`Controller`] | `BEGIN`, `COMMIT` and savepoints | |
 //! | [`Reports`] | `SHOW` and `EXPLAIN` | |
-//! | [`Migrator`] | leases, for DDL in a block | |
+//! | [`Migrator`](migrator::Migrator) | leases, for DDL in a block | |
 //! | [`Definer`] | DDL | `Migrator` |
 //! | [`Reader`], [`Writer`], [`Copier`] | queries, writes and `COPY` | the last three |
 //!
@@ -33,6 +33,7 @@ mod ddl;
 mod direct;
 mod doubt;
 mod interrupts;
+mod locks;
 mod login;
 mod migration;
 mod migrator;
@@ -60,7 +61,7 @@ use tributary_schema::{Catalog, Query};
 use tributary_sql::{Arguments, Ddl, Statement};
 use tributary_value::heap::Claim;
 use tributary_value::wire::Format;
-use tributary_value::{Cause, Expr, SqlError, SqlResult, SqlState, Value};
+use tributary_value::{AmbientCall, Cause, Expr, SqlError, SqlResult, SqlState, Value};
 
 use self::block::Blocks;
 use self::caller::Caller;
@@ -75,7 +76,6 @@ pub(crate) use self::interrupts::Canceller;
 use self::login::Login;
 pub use self::login::verifier_of;
 pub(crate) use self::migration::is_private;
-use self::migrator::Migrator;
 pub(crate) use self::portals::{Moment, Origin, Origins};
 use self::read::Reader;
 pub(crate) use self::read::Unfillable;
@@ -318,12 +318,14 @@ impl Session {
         self.writer().undefer().await?;
         match &call.prepared.statement {
             Statement::Select { query, locks, .. } => {
+                // No rollback takes back what it has done about a session's advisory locks.
+                let may_repeat = || !locks && !query.rel.calls(AmbientCall::is_advisory);
                 match self.reader().select(call, query, *locks, try_hit).await {
                     Ok(rows) => Ok(Done::Complete(Tag::counted("SELECT", rows))),
-                    Err(error) if !locks && self.is_outdated(call.prepared, &error) => {
+                    Err(error) if may_repeat() && self.is_outdated(call.prepared, &error) => {
                         Box::pin(self.run(call, true)).await
                     }
-                    Err(error) if !locks && self.is_overtaken(&error, began) => {
+                    Err(error) if may_repeat() && self.is_overtaken(&error, began) => {
                         Box::pin(tokio::time::sleep(catalog::OVERTAKEN_PAUSE)).await;
                         Err(catalog::outdated())
                     }
@@ -398,11 +400,7 @@ impl Session {
             Statement::CopyFrom(copy) => return self.copier().start_copy(copy, catalog).await,
             Statement::CopyTo { .. } => return self.copier().start_export(call.prepared).await,
             Statement::HoldTables => self.copier().hold_tables(catalog).await?,
-            Statement::LockTables(tables) => {
-                Migrator::new(&self.shared, &mut self.caller, &mut self.blocks)
-                    .run_lock(tables, catalog)
-                    .await?
-            }
+            Statement::LockTables(tables) => self.controller().lock(tables, catalog).await?,
             Statement::SetConstraints { keys, is_deferred } => {
                 let schedule = Schedule { keys: keys.clone(), is_deferred: *is_deferred };
                 self.controller().set_constraints(schedule, catalog).await?

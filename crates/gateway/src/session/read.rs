@@ -25,6 +25,7 @@ use super::block::Blocks;
 use super::caller::Caller;
 use super::catalog::{describes, epoch_for, epoch_now, outdated};
 use super::ddl::Definer;
+use super::locks::lock_tables;
 use super::report::{Reports, reads_tables};
 use super::settings::NO_TIMEOUT;
 use crate::Shared;
@@ -340,6 +341,10 @@ impl Reader<'_> {
         snapshot: Option<Epoch>,
     ) -> SqlResult<(Epoch, Vec<Row>)> {
         self.start_query(locks).await?;
+        if locks {
+            Box::pin(lock_tables(self.caller, self.blocks, &query.rel.table_locks(), catalog))
+                .await?;
+        }
         let may_wait = may_wait(query, locks);
         if may_wait {
             self.blocks.begin_implicitly(self.caller.settings());

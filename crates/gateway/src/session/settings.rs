@@ -584,6 +584,10 @@ impl Settings {
 }
 
 impl Environment for Settings {
+    fn isolation(&self) -> Isolation {
+        self.isolation
+    }
+
     fn is_deadline_firm(&self) -> bool {
         self.has_chosen_timeout()
     }

@@ -29,6 +29,7 @@ use super::caller::Caller;
 use super::catalog::{catch_up_to_bind, epoch_for, is_outdated};
 use super::ddl::{Definer, restart};
 use super::doubt::Doubt;
+use super::locks::{await_leases, lock_tables};
 use super::migrator::Migrator;
 use super::set::apply_set_config;
 use super::statements::{Common, as_told};
@@ -48,8 +49,6 @@ pub struct Deferred {
     gaps: Vec<Gap>,
     bytes: usize,
     claim: Claim,
-    truncates: bool,
-    searches: bool,
     reads: bool,
 }
 
@@ -80,10 +79,6 @@ fn restarts(prepared: &Prepared) -> Option<&BTreeMap<String, Restart>> {
         Statement::Truncate(_, sequences, _) if !sequences.is_empty() => Some(sequences),
         _ => None,
     }
-}
-
-fn truncates(prepared: &Prepared) -> bool {
-    matches!(prepared.statement, Statement::Truncate(..))
 }
 
 fn is_stale(error: &SqlError) -> bool {
@@ -137,18 +132,14 @@ impl Writer<'_> {
     }
 
     /// Only a transaction keeps to a snapshot, and checks what a write found there. And only there is
-    /// a `set_config`, which can fail, carried out before the commit.
+    /// a `set_config`, which can fail, carried out before the commit, or a statement sure to be run only once.
     pub fn may_defer(&self, prepared: &Prepared) -> bool {
         let Some((write, _)) = &prepared.write else { return false };
-        // A `TRUNCATE` would erase what others wrote after the search, so it needs its lock.
-        let needs_lock = (self.deferred.truncates || truncates(prepared))
-            && (self.deferred.searches || !write.is_self_contained());
         // Statements that read, one after another, could each find another state of their rows.
         let is_atomic = write.is_self_contained()
             && (self.deferred.is_empty() || write.is_blind() && !self.deferred.reads);
         self.blocks.open.is_none()
-            && !needs_lock
-            && !write.sets_config()
+            && !write.changes_session()
             && restarts(prepared).is_none()
             && (is_atomic || self.caller.settings().isolation() == Isolation::ReadCommitted)
     }
@@ -163,8 +154,6 @@ impl Writer<'_> {
         let statement = if repeated { 0 } else { call.prepared.weight() };
         let params = call.params.iter().map(|value| size_of::<Value>() + value.heap_size());
         self.deferred.bytes += size_of::<Gap>() + statement + params.sum::<usize>();
-        self.deferred.truncates |= truncates(call.prepared);
-        self.deferred.searches |= !analysed(call.prepared).is_self_contained();
         self.deferred.reads |= !analysed(call.prepared).is_blind();
         self.deferred.writes.push((analysed(call.prepared).clone(), call.params.to_vec()));
         self.deferred.gaps.push(Gap {
@@ -270,17 +259,13 @@ impl Writer<'_> {
     }
 
     async fn lock_and_pick_epoch(&mut self, prepared: &Prepared) -> SqlResult<Epoch> {
-        let (catalog, is_migration) = (&prepared.catalog, self.blocks.migration().is_some());
-        let mut migrator = Migrator::new(self.shared, self.caller, self.blocks);
-        match &prepared.statement {
-            Statement::Truncate(deletes, ..) => {
-                let tables = deletes.iter().map(|delete| delete.table).collect();
-                Box::pin(migrator.hold_to_empty(&tables, catalog)).await?
-            }
-            Statement::Mutation(mutation) if is_migration => {
-                Box::pin(migrator.hold_inputs(mutation, catalog)).await?
-            }
-            _ => {}
+        let (catalog, tables) = (&prepared.catalog, analysed(prepared).table_locks());
+        lock_tables(self.caller, self.blocks, &tables, catalog).await?;
+        if let (Statement::Mutation(mutation), Some(_)) =
+            (&prepared.statement, self.blocks.migration())
+        {
+            let mut migrator = Migrator::new(self.shared, self.caller, self.blocks);
+            Box::pin(migrator.hold_inputs(mutation, catalog)).await?;
         }
         epoch_for(self.caller, self.blocks, catalog).await
     }
@@ -288,7 +273,9 @@ impl Writer<'_> {
     pub async fn write_in_block(&mut self, call: Call<'_>) -> SqlResult<Tag> {
         self.caller.settings().check_writable(tag(call.prepared, 0).name.trim_end_matches(" 0"))?;
         if let Some(sequences) = restarts(call.prepared) {
-            self.blocks.begin_implicitly(self.caller.settings());
+            // The tables' writers may have numbers yet to draw.
+            let tables = analysed(call.prepared).table_locks();
+            lock_tables(self.caller, self.blocks, &tables, &call.prepared.catalog).await?;
             Box::pin(self.definer().alter(restart(sequences.clone()))).await?;
             self.caller.start_clock();
         }
@@ -374,11 +361,15 @@ impl Writer<'_> {
                     gap.prepared = rebound;
                 }
             }
-            let is_locked = |catalog: &Catalog| {
-                let mut tables = deferred.writes.iter().flat_map(|(it, _)| it.tables(catalog));
-                tables.any(|table| catalog.lessee(table.id).is_some())
+            let tables = |catalog: &Catalog| {
+                deferred
+                    .writes
+                    .iter()
+                    .flat_map(|(it, _)| it.tables(catalog))
+                    .map(|it| it.id)
+                    .collect()
             };
-            self.caller.await_unlocked(self.caller.locals.deadline, is_locked).await?;
+            await_leases(&self.shared.engine, self.caller, tables).await?;
             if self.caller.progress.epoch().0 < catalog.since {
                 self.caller.progress.raise(Epoch(catalog.since));
                 catch_up_to_bind(self.caller, self.blocks).await?;

@@ -188,18 +188,17 @@ async fn a_hit_after_ddl_that_was_rolled_back_goes_by_the_newest_names() {
 
 #[tokio::test(start_paused = true)]
 async fn a_batch_that_truncates_and_searches_locks_the_table() {
-    let (_network, nodes) = wire::start(0).await;
-    let mut client = Connection::to(&nodes[0]).await;
-    for sql in SETUP {
-        client.ok(sql).await;
-    }
-    let mut schema = nodes[1].cluster.watch_schema();
-    let rebuild = client.ok("TRUNCATE entries; INSERT INTO entries SELECT id, 1 FROM accounts");
-    tokio::select! {
-        biased;
-        _ = schema.wait_for(|it| !it.catalog.leases.is_empty()) => {}
-        _ = rebuild => panic!("a write between its search and its commit would have been erased"),
-    }
+    // A write between its search and its commit would be erased.
+    tell_both(
+        "a BEGIN; SELECT FROM accounts FOR UPDATE
+         b TRUNCATE entries; INSERT INTO entries SELECT id, 1 FROM accounts; DELETE FROM accounts => waits
+         c INSERT INTO entries VALUES (7, 7) => waits
+         a COMMIT
+         b …
+         c …
+         a SELECT account FROM entries ORDER BY 1 => 1 2 7",
+    )
+    .await;
 }
 
 #[tokio::test(start_paused = true)]

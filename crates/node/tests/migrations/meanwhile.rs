@@ -72,7 +72,8 @@ async fn a_lock_that_had_to_wait_is_on_the_table_that_has_the_name_by_then() {
         };
         let begin = format!("BEGIN; {lock}");
         tokio::join!(biased; run(&mut locker, &begin), commit);
-        run(&mut writer, "INSERT INTO retired VALUES (3, 'eve')").await;
+        run(&mut writer, "SET statement_timeout = '5s'; INSERT INTO retired VALUES (3, 'eve')")
+            .await;
         assert_eq!(attempt(&mut writer, "INSERT INTO u VALUES (3, 'eve')").await, REFUSED);
     }
 }
@@ -412,7 +413,8 @@ async fn migrations_that_draw_from_each_others_sequences_do_not_wait_for_ever() 
     };
     let ended = tokio::time::timeout(Duration::from_secs(20), both).await;
     let (one, other) = ended.expect("the deadlock ends");
-    assert!(one == REFUSED || other == REFUSED);
+    let deadlock = Err(SqlState::DEADLOCK_DETECTED);
+    assert!(one == deadlock && other.is_ok() || one.is_ok() && other == deadlock);
 }
 
 #[tokio::test(start_paused = true)]

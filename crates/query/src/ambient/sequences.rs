@@ -6,9 +6,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout_at;
 use tributary_epoch::{Numbers, Unreachable};
 use tributary_schema::{Catalog, LeaseId, Restart, Resumption, Sequence, SequenceId};
 use tributary_value::{AmbientCall, Row, SqlError, SqlResult, SqlState, Value, panics};
@@ -16,6 +15,7 @@ use tributary_value::{AmbientCall, Row, SqlError, SqlResult, SqlState, Value, pa
 use super::piles::{Draws, Pile};
 use super::{Ambience, SessionState, State, Want};
 use crate::exec::timed_out;
+use crate::locks::Wait;
 
 /// A larger `CACHE` counts as this, so that no number of sessions can overflow a sequence's counter.
 const LARGEST_CACHE: u64 = 1 << 24;
@@ -208,8 +208,8 @@ impl Ambience<'_> {
         self.vet_cached(state);
         let newest = &*self.engine.cluster().schema().catalog;
         let current @ Current { catalog, sequence } = self.current(sequence, newest)?;
-        if let Some(lease) = Self::rival(state, sequence, newest) {
-            state.wanted = Some(Want::Release(lease, sequence.name.clone()));
+        if Self::rival(state, sequence, newest).is_some() {
+            state.wanted = Some(Want::Release(sequence.id, sequence.name.clone()));
             return Err(SqlError::refused("a sequence is locked"));
         }
         // The statement's own `setval` takes effect when it ends, from after these numbers.
@@ -286,36 +286,16 @@ impl Ambience<'_> {
     }
 
     /// Waits for the migration that has locked the sequence of this name.
-    pub(super) async fn await_release(&self, lease: LeaseId, name: &str) -> SqlResult<()> {
-        /// How often it looks whether the statement is still wanted.
-        const GLANCE: Duration = Duration::from_millis(100);
-        /// How long it waits if it holds locks itself, since the other may be waiting for those.
-        const PATIENCE: Duration = Duration::from_secs(15);
-        const WHY: &str = "A transaction that has not committed restarts the sequence.";
-        let own = self.state.lock().session.lease;
-        let own = own.and_then(|id| self.engine.cluster().catalog().leases.get(&id).cloned());
-        let deadline = match own.is_some_and(|it| !it.locked.is_empty()) {
-            true => self.deadline().min(Instant::now() + PATIENCE),
-            false => self.deadline(),
+    pub(super) async fn await_release(&self, id: SequenceId, name: &str) -> SqlResult<()> {
+        let (cluster, own) = (self.engine.cluster(), Wait::new(self.environment, self.deadline()));
+        let locks = self.engine.locks_of(self.state.lock().session);
+        let ended = locks.await_lease(cluster, id.lock(), self.locking.map_or(&own, |it| &it.wait));
+        match self.locking {
+            Some(_) => ended.await?,
+            // Only a statement that takes locks has a deadline that can be put off.
+            None => timeout_at(self.deadline(), ended).await.map_err(|_| timed_out())??,
         };
-        let limit = self.environment.lock_timeout().and_then(|it| Instant::now().checked_add(it));
-        let limit = limit.filter(|limit| *limit < deadline);
-        let (deadline, mut schema) =
-            (limit.unwrap_or(deadline), self.engine.cluster().watch_schema());
-        while Instant::now() < deadline {
-            self.environment.check_is_wanted()?;
-            let ended = schema.wait_for(|it| !it.catalog.leases.contains_key(&lease));
-            match timeout_at(deadline.min(Instant::now() + GLANCE), ended).await {
-                Ok(Ok(now)) => {
-                    return now.catalog.sequence_named(name).map(drop).ok_or_else(dropped);
-                }
-                Ok(Err(_)) => break,
-                Err(_) => {}
-            }
-        }
-        let message = "canceling statement due to lock timeout";
-        let locked = || SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message);
-        Err(limit.map_or_else(timed_out, |_| locked()).with_detail(WHY))
+        cluster.catalog().sequence_named(name).map(drop).ok_or_else(dropped)
     }
 
     pub(super) async fn find_standing(&self, sequence: SequenceId) -> SqlResult<()> {

@@ -18,15 +18,15 @@ use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 use tributary_epoch::{Epoch, ShardId};
-use tributary_schema::Catalog;
-use tributary_shard::{Commit, OnDuplicate, Op, WriteError, Written};
+use tributary_schema::{Catalog, TableId, TableMode};
+use tributary_shard::{Commit, Held, OnDuplicate, Op, WriteError, Written};
 use tributary_value::{Row, SqlError, SqlResult, SqlState, key};
 
 use super::Fault;
-use crate::Engine;
 use crate::engine::failed_op;
 use crate::scalar::row_size;
 use crate::write::Target;
+use crate::{Context, Engine, Isolation};
 
 /// About 4,000 narrow rows. A shard applies nothing else while it applies a batch.
 pub(super) const BATCH_BYTES: usize = 256 << 10;
@@ -45,6 +45,8 @@ pub(super) const INSISTENCE: Duration = Duration::from_secs(10);
 const PROMPT: Duration = Duration::from_millis(200);
 /// A load goes on after this long, even if its last batch does not show yet.
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+type Reply = BoxFuture<'static, Option<Result<Written, Held>>>;
 
 #[derive(Default)]
 struct Batch {
@@ -69,7 +71,7 @@ pub(super) struct Loader {
     open: BTreeMap<Option<ShardId>, Batch>,
     sharded: bool,
     buffered: usize,
-    in_flight: VecDeque<(Batch, BoxFuture<'static, Option<Written>>)>,
+    in_flight: VecDeque<(Batch, Reply)>,
     /// How many bytes may be in flight.
     window: usize,
     /// Between them, they cover every batch that has been answered.
@@ -105,7 +107,11 @@ impl Loader {
     }
 
     /// Takes rows, each with its line, and waits while too many are in flight.
-    pub async fn add(&mut self, mut rows: Vec<(u64, Row)>) -> Result<(), Fault> {
+    pub async fn add(
+        &mut self,
+        mut rows: Vec<(u64, Row)>,
+        context: &mut Context<'_>,
+    ) -> Result<(), Fault> {
         if let Some((head, bytes)) = &mut self.head {
             *bytes += rows.iter().map(|(_, row)| row_size(row)).sum::<usize>();
             head.append(&mut rows);
@@ -127,21 +133,21 @@ impl Loader {
             (batch.rows, batch.bytes) = (batch.rows + 1, batch.bytes + bytes);
             self.buffered += bytes;
             if batch.bytes >= BATCH_BYTES {
-                self.send(shard).await?;
+                self.send(shard, context).await?;
             } else if self.buffered >= BUFFERED_BYTES {
                 let fullest = self.open.iter().max_by_key(|(_, batch)| batch.bytes);
-                self.send(fullest.and_then(|(shard, _)| *shard)).await?;
+                self.send(fullest.and_then(|(shard, _)| *shard), context).await?;
             }
         }
         Ok(())
     }
 
-    pub async fn send_rest(&mut self) -> Result<(), Fault> {
+    pub async fn send_rest(&mut self, context: &mut Context<'_>) -> Result<(), Fault> {
         if let Some((head, _)) = self.head.take() {
-            self.add(head).await?;
+            self.add(head, context).await?;
         }
         while let Some(shard) = self.open.keys().next().copied() {
-            self.send(shard).await?;
+            self.send(shard, context).await?;
         }
         Ok(())
     }
@@ -152,9 +158,13 @@ impl Loader {
         is_free && self.in_flight.len() < IN_FLIGHT && bytes < self.window
     }
 
-    async fn send(&mut self, shard: Option<ShardId>) -> Result<(), Fault> {
+    async fn send(
+        &mut self,
+        shard: Option<ShardId>,
+        context: &mut Context<'_>,
+    ) -> Result<(), Fault> {
         while !self.has_room(shard) {
-            self.pace().await?;
+            self.pace(context).await?;
         }
         let mut batch = Batch {
             shard,
@@ -179,9 +189,9 @@ impl Loader {
     }
 
     /// Waits until the oldest batch in flight shows, and fits the window to how long that took.
-    async fn pace(&mut self) -> Result<(), Fault> {
+    async fn pace(&mut self, context: &mut Context<'_>) -> Result<(), Fault> {
         let sent = self.in_flight.front().and_then(|(batch, _)| batch.sent);
-        if let Some(commit) = self.receive().await? {
+        if let Some(commit) = self.receive(Some(context)).await? {
             let (cluster, shards) = (self.engine.cluster(), self.engine.shards());
             let shown = async { cluster.wait_settled(shards.visible(commit).await).await };
             _ = timeout(LONGEST_PAUSE, shown).await;
@@ -192,11 +202,26 @@ impl Loader {
         Ok(())
     }
 
-    /// Waits for the oldest batch in flight.
-    async fn receive(&mut self) -> Result<Option<Commit>, Fault> {
+    /// Waits for the oldest batch in flight. One that has met a lock is dropped, unless there is a `context` to wait in.
+    async fn receive(
+        &mut self,
+        context: Option<&mut Context<'_>>,
+    ) -> Result<Option<Commit>, Fault> {
         let Some((batch, write)) = self.in_flight.pop_front() else { return Ok(None) };
         let unknown = Written { result: Err(WriteError::Unknown), commit: None };
-        let Written { result, commit } = write.await.unwrap_or(unknown);
+        let Written { result, commit } = match (write.await.unwrap_or(Ok(unknown)), context) {
+            (Ok(written), _) => written,
+            (Err(held), Some(context)) => {
+                Box::pin(wait_and_send(
+                    &self.engine,
+                    (&self.catalog, self.target.table.id),
+                    held,
+                    context,
+                ))
+                .await
+            }
+            (Err(_), None) => return Ok(None),
+        };
         let commit = commit.filter(Commit::is_known);
         if let Some(commit) = commit.filter(|new| !self.commits.iter().any(|old| old.covers(new))) {
             self.commits.retain(|old| !commit.covers(old));
@@ -209,13 +234,11 @@ impl Loader {
         Ok(commit)
     }
 
-    /// Waits for every batch in flight, and returns the faults among them.
-    pub async fn drain(&mut self) -> Vec<Fault> {
-        let mut faults = Vec::new();
+    /// Waits for every batch in flight, and adds to `faults`. Once there is one, no lock is waited for.
+    pub async fn drain(&mut self, faults: &mut Vec<Fault>, context: &mut Context<'_>) {
         while !self.in_flight.is_empty() {
-            faults.extend(self.receive().await.err());
+            faults.extend(self.receive(faults.is_empty().then_some(context)).await.err());
         }
-        faults
     }
 
     /// An epoch, from `epoch` on, that shows every batch that has been answered.
@@ -231,15 +254,51 @@ impl Loader {
     }
 }
 
-/// Repeats a batch that is refused, for a while. The client could only start the whole load again.
-async fn insist(engine: &Engine, catalog: &Catalog, ops: Vec<Op>) -> Written {
+/// Sends a batch, unless a lock is in the way.
+async fn insist(engine: &Engine, catalog: &Catalog, ops: Vec<Op>) -> Result<Written, Held> {
+    if let Some(written) = engine.without_sending(&ops) {
+        return Ok(written);
+    }
     let started = Instant::now();
     loop {
-        let written = engine.send(catalog, ops.clone(), started + PATIENCE).await;
-        if !matches!(written.result, Err(WriteError::Refused(_))) || started.elapsed() > INSISTENCE
-        {
+        let written =
+            engine.shards().write_while(catalog, ops.clone(), || true, started + PATIENCE).await?;
+        if !pause_to_repeat(&written, started).await {
+            return Ok(written);
+        }
+    }
+}
+
+/// Sends one that has met a lock as a transaction of its session's.
+async fn wait_and_send(
+    engine: &Engine,
+    (catalog, table): (&Catalog, TableId),
+    Held(ops): Held,
+    context: &mut Context<'_>,
+) -> Written {
+    let started = Instant::now();
+    loop {
+        let mut transaction = engine.begin(Isolation::ReadCommitted, false);
+        let written =
+            match transaction.lock_tables(&[(table, TableMode::RowExclusive)], context).await {
+                Ok(_) => transaction.send((catalog, ops.clone()), None, context).await,
+                Err(error) => WriteError::Failed { op: ops.len(), error }.into(),
+            };
+        if Instant::now() >= context.deadline || !pause_to_repeat(&written, started).await {
             return written;
         }
+    }
+}
+
+/// A batch that is refused is repeated for a while. The client could only start the whole load again.
+async fn pause_to_repeat(written: &Written, started: Instant) -> bool {
+    let is_refused = match &written.result {
+        Err(WriteError::Failed { error, .. }) => error.state == SqlState::REFUSED,
+        result => matches!(result, Err(WriteError::Refused(_))),
+    };
+    let repeats = is_refused && started.elapsed() <= INSISTENCE;
+    if repeats {
         tokio::time::sleep(INSISTENCE / 100).await;
     }
+    repeats
 }

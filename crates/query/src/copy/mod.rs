@@ -203,7 +203,7 @@ impl CopyIn {
                 Ok(transaction.set_constraints(None, context).await?)
             }
             (None, Some(checked)) => checked.send((&self.engine, &self.copy), context).await,
-            (None, None) => self.loader.send_rest().await,
+            (None, None) => self.loader.send_rest(context).await,
         }
     }
 
@@ -221,7 +221,7 @@ impl CopyIn {
 
     async fn conclude(mut self, context: &mut Context<'_>) -> Outcome<u64> {
         let mut faults = Vec::from_iter(self.fault.take());
-        faults.extend(self.loader.drain().await);
+        self.loader.drain(&mut faults, context).await;
         let epoch = self.checked.as_ref().map_or(context.epoch, |it| it.epoch.max(context.epoch));
         let visible = self.loader.visible(epoch).await;
         let epoch = *visible.as_ref().unwrap_or(&epoch);
@@ -291,7 +291,7 @@ impl CopyIn {
                         checked.send((&self.engine, &self.copy), &mut context).await?;
                     }
                 }
-                (None, None) => self.loader.add(rows).await?,
+                (None, None) => self.loader.add(rows, &mut context).await?,
             }
             if !more {
                 return Ok(());
@@ -398,5 +398,6 @@ async fn insert(
         locks: false,
     };
     let write = PreparedWrite::part_of_copy(mutation, context.catalog)?;
+    transaction.lock_tables(&write.table_locks(), context).await?;
     transaction.write(&write, &[], context).await.map(drop)
 }

@@ -1,4 +1,4 @@
-//! Row locks and advisory locks, as PostgreSQL takes them. The shards' leaders keep them.
+//! Locks of rows and tables, and advisory locks, as PostgreSQL takes them. The shards' leaders keep them.
 //!
 //! A statement finds its rows at one epoch, locks them, and then reads them again at the epoch that
 //! came with the locks, which shows all that their earlier holders wrote. [`Locking`] does that for one
@@ -9,14 +9,18 @@
 
 mod advisory;
 mod statement;
+mod tables;
 mod wait;
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 pub(crate) use statement::{Changed, Locking, REMOVAL, Taken, overtaken};
-use tributary_shard::{LockMark, Locker, Released, Shards};
+use tributary_shard::{LockMark, Locker, Released, Shards, Want};
+use tributary_value::SqlResult;
 pub(crate) use wait::Wait;
+
+use crate::Context;
 
 /// The locks of one session. Clones are the same, and the last releases them all.
 #[derive(Clone)]
@@ -43,6 +47,19 @@ impl Locks {
         if !released.is_nothing() {
             self.unheard.lock().push(released);
         }
+    }
+
+    /// Waits until a write that needs `wants` would pass, and keeps that so until its transaction ends.
+    pub(crate) async fn await_turn(
+        &self,
+        wants: &[Want],
+        context: &mut Context<'_>,
+    ) -> SqlResult<()> {
+        let wait = Wait::new(context.environment, context.deadline);
+        self.locker.forget_waits();
+        let queued = wait.until(&self.locker, self.locker.queue(wants)).await;
+        context.deadline = wait.deadline();
+        queued
     }
 
     /// `pg_advisory_unlock_all`.

@@ -33,19 +33,19 @@ pub(crate) type Changed = BTreeMap<Vec<u8>, Option<Row>>;
 
 pub(crate) struct Locking<'a> {
     pub engine: &'a Engine,
-    catalog: &'a Catalog,
+    pub(super) catalog: &'a Catalog,
     pub(super) locks: &'a Locks,
-    overlay: &'a Overlay,
+    pub(super) overlay: &'a Overlay,
     isolation: Isolation,
     /// The epoch at which the statement finds its rows.
     pub found_at: Epoch,
     began: Instant,
-    later: Later,
+    pub(super) later: Later,
     /// Whether its client has been told nothing yet, so that it may as well begin later.
     pub is_alone: bool,
     pub wait: Wait<'a>,
     /// Subqueries run side by side, and a locker makes one call at a time.
-    turn: tokio::sync::Mutex<()>,
+    pub(super) turn: tokio::sync::Mutex<()>,
     notes: Mutex<Notes>,
 }
 
@@ -120,7 +120,7 @@ impl<'a> Locking<'a> {
             began: Instant::now(),
             later: Later::default(),
             is_alone: false,
-            wait: Wait::new(environment, deadline, overlay.holds_any()),
+            wait: Wait::new(environment, deadline),
             turn: tokio::sync::Mutex::default(),
             notes: Mutex::default(),
         }
@@ -216,18 +216,6 @@ impl<'a> Locking<'a> {
             |name: LockName| modes.iter().map(move |&mode| Want { name: name.clone(), mode });
         let wanted: Vec<Want> = names.flat_map(each).collect();
         self.take(&wanted, true).await.map(drop)
-    }
-
-    /// Waits for every row of `tables`, or with no `modes` only for its turn to. Two that did so at once would
-    /// each get some shards first, so they take turns by a name that no row has. One that has written a
-    /// table goes ahead, as in PostgreSQL: whoever has the turn is waiting for it.
-    pub async fn lock_whole(&self, tables: &[Arc<Table>], modes: &[Mode]) -> SqlResult<()> {
-        const NO_TABLE: TableId = TableId(0);
-        let turn = |table: &Arc<Table>| LockName::row(NO_TABLE, &[Value::Int(table.id.0.into())]);
-        let new = tables.iter().filter(|table| !self.has_written(&[table.id]));
-        let turns = Vec::from_iter(new.map(|table| Want { name: turn(table), mode: Mode::Update }));
-        self.take(&turns, true).await?;
-        self.lock(&Vec::from_iter(tables.iter().map(|table| (table, Vec::new()))), modes).await
     }
 
     /// [`Locking::lock`] for rows of one table.
@@ -440,7 +428,7 @@ impl<'a> Locking<'a> {
     }
 
     /// Whether a locked row of `table` may have changed since `epoch`. Fails if its columns may have.
-    fn is_behind(&self, table: &Table, epoch: Epoch) -> SqlResult<bool> {
+    pub(super) fn is_behind(&self, table: &Table, epoch: Epoch) -> SqlResult<bool> {
         let (is_behind, newest) =
             (self.is_open(table) && self.epoch() > epoch, self.engine.cluster());
         if is_behind && newest.schema().catalog.is_rewritten_since(table.id, table.revision) {

@@ -18,17 +18,11 @@ use crate::exec::timed_out;
 /// How often a wait looks whether its statement is still wanted.
 const GLANCE: Duration = Duration::from_millis(50);
 
-/// The shards do not know who waits for a table that DDL has locked. So a transaction that has locked one
-/// waits only so long, which ends any such deadlock.
-const MIGRATION_PATIENCE: Duration = Duration::from_secs(15);
-
 /// The waits of one statement, which come one at a time.
 pub(crate) struct Wait<'a> {
     environment: &'a dyn Environment,
     /// The statement's, as it began.
     deadline: Instant,
-    /// The longest that one wait may take, after which it is taken for a deadlock.
-    limit: Option<Duration>,
     stopped: Mutex<Stopped>,
 }
 
@@ -50,9 +44,8 @@ impl Drop for Pause<'_> {
 }
 
 impl<'a> Wait<'a> {
-    pub fn new(environment: &'a dyn Environment, deadline: Instant, is_migration: bool) -> Self {
-        let limit = is_migration.then_some(MIGRATION_PATIENCE);
-        Self { environment, deadline, limit, stopped: Mutex::default() }
+    pub fn new(environment: &'a dyn Environment, deadline: Instant) -> Self {
+        Self { environment, deadline, stopped: Mutex::default() }
     }
 
     /// The statement's deadline, as its waits have put it off so far.
@@ -80,7 +73,6 @@ impl<'a> Wait<'a> {
                 .lock_timeout()
                 .map(|it| (started + it, lock_timed_out as fn() -> SqlError)),
             is_firm.then_some((self.deadline, timed_out as _)),
-            self.limit.map(|it| (started + it, presumed_deadlock as _)),
         ];
         let end = ends.into_iter().flatten().min_by_key(|(at, _)| *at);
         loop {
@@ -114,10 +106,4 @@ impl<'a> Wait<'a> {
 
 fn lock_timed_out() -> SqlError {
     SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")
-}
-
-fn presumed_deadlock() -> SqlError {
-    SqlError::from(LockError::Deadlock).with_detail(
-        "The holder of a row may be waiting for a table that this transaction has locked.",
-    )
 }

@@ -3,7 +3,7 @@
 //! Invariant: a commit succeeds only if every lock was held until then, and is never tried a second time.
 
 use tributary_schema::Catalog;
-use tributary_shard::{LockError, Op, WriteError, Written};
+use tributary_shard::{Held, LockError, Op, Want, WriteError, Written};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::{Isolation, Transaction};
@@ -27,11 +27,36 @@ impl Transaction {
                 let kept = if is_kept { locks.locker.check() } else { Err(LockError::Lost) };
                 return Outcome::at(context.epoch, kept.map_err(SqlError::from));
             }
-            Ok(ops) => self.engine.send_as(&locks, (catalog, ops), None, context).await,
+            Ok(ops) => self.send((catalog, ops), None, context).await,
             Err(error) => return Outcome::at(context.epoch, Err(error)),
         };
         let Written { result, commit } = written;
         Outcome { result: result.map(drop).map_err(as_told), epoch: context.epoch, commit }
+    }
+
+    /// Applies `ops` under its locks, with any `replacement` of the catalog. If they need more, it takes its turn.
+    pub(crate) async fn send(
+        &mut self,
+        (catalog, mut ops): (&Catalog, Vec<Op>),
+        replacement: Option<(&Catalog, &Catalog)>,
+        context: &mut Context<'_>,
+    ) -> Written {
+        if let Some(written) = self.engine.without_sending(&ops)
+            && !(ops.is_empty() && replacement.is_some())
+        {
+            return written;
+        }
+        let locks = self.locks(context);
+        loop {
+            match locks.locker.write(catalog, ops, replacement, context.deadline).await {
+                Ok(written) => return written,
+                Err(Held(back)) => ops = back,
+            }
+            let wants = Want::of_ops(catalog, &ops);
+            if let Err(error) = Box::pin(locks.await_turn(&wants, context)).await {
+                return WriteError::Failed { op: ops.len(), error }.into();
+            }
+        }
     }
 
     /// The guards on the stored tables, and then the steps' own ops.

@@ -223,14 +223,13 @@ impl Transaction {
         // What a cache answered is read again as it was then, before any of its DDL.
         let before = &mut Context { catalog: current, session: context.session, ..*context };
         let ops = match self.final_ops(&stored, before).await {
-            Ok(ops) if ops.is_empty() && !locks.locker.holds_any() => {
+            Ok(ops) if ops.is_empty() && !locks.locker.has_any_to_prove() => {
                 return Outcome::at(epoch, Ok(Amended::Needless));
             }
             Ok(ops) => ops,
             Err(error) => return Outcome::at(epoch, Err(error)),
         };
-        let Written { result, commit } =
-            self.engine.send_as(&locks, (&stored, ops), replacement, context).await;
+        let Written { result, commit } = self.send((&stored, ops), replacement, context).await;
         let is_overtaken = self.engine.cluster().catalog().version != current.version;
         let result = match (result, commit) {
             (Ok(_), Some(Commit::Sequenced(epoch))) => Ok(Amended::Committed(epoch)),

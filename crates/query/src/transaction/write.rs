@@ -2,11 +2,8 @@
 //!
 //! Invariant: a statement that fails adds no step. Its locks stay until its savepoint is rolled back.
 
-use std::sync::Arc;
-
 use tributary_epoch::Epoch;
-use tributary_schema::Table;
-use tributary_shard::Mode;
+use tributary_schema::{TableId, TableMode};
 use tributary_value::{SqlResult, Value};
 
 use super::{Isolation, Transaction};
@@ -26,7 +23,8 @@ pub(super) enum Work<'a> {
 }
 
 impl Transaction {
-    /// Locks a statement's rows, and buffers it. It reads at the context's epoch, or earlier.
+    /// Locks a statement's rows, and buffers it. It reads at the context's epoch, or earlier. Its
+    /// [tables](PreparedWrite::table_locks) must be locked.
     pub async fn write(
         &mut self,
         write: &PreparedWrite,
@@ -68,18 +66,42 @@ impl Transaction {
         self.push(draft, true).map(|()| affected)
     }
 
-    /// Waits for all rows of `tables` in these `modes`, or with none only for others that do so. That comes
-    /// before a table's lease, which the shards would not know it waits for.
+    /// Locks `tables`, as a statement must before its epoch is chosen. Says whether it has had to wait.
     pub async fn lock_tables(
         &mut self,
-        tables: &[Arc<Table>],
-        modes: &[Mode],
+        tables: &[(TableId, TableMode)],
+        context: &mut Context<'_>,
+    ) -> SqlResult<bool> {
+        self.lock_wholes((tables, &[]), context).await
+    }
+
+    /// Before its migration takes a lease on `ids`. It waits for their lessees, and for whoever has locked one as a
+    /// whole, but not for those who have only written it.
+    pub async fn lock_leases(
+        &mut self,
+        ids: &[TableId],
         context: &mut Context<'_>,
     ) -> SqlResult<()> {
+        let tables =
+            ids.iter().flat_map(|id| context.catalog.tables.get(id)).filter(|it| !it.hidden);
+        let tables = Vec::from_iter(tables.map(|it| (it.id, TableMode::RowExclusive)));
+        self.lock_wholes((&tables, ids), context).await.map(drop)
+    }
+
+    async fn lock_wholes(
+        &mut self,
+        (tables, leases): (&[(TableId, TableMode)], &[TableId]),
+        context: &mut Context<'_>,
+    ) -> SqlResult<bool> {
         let (locks, own) = (self.locks(context), (&self.overlay, self.isolation));
-        let locking = Locking::new((&self.engine, &locks), own, context.epoch, context);
-        let locked = locking.lock_whole(tables, modes).await;
+        let locking = Box::new(Locking::new((&self.engine, &locks), own, context.epoch, context));
+        let locked = Box::pin(async {
+            let has_waited = locking.lock_tables(tables).await?;
+            locking.lock_leases(leases).await.map(|()| has_waited)
+        });
+        let locked = locked.await;
         let taken = locking.finish(None).await;
+        drop(locking);
         self.note_taken(taken, context);
         locked
     }

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use tributary_schema::{Action, Table, TableId};
-use tributary_shard::{Mode, Op};
+use tributary_shard::Op;
 use tributary_value::{Row, SqlResult, Value};
 
 use super::enforce::{Changes, Enforcer, Views};
@@ -101,9 +101,6 @@ impl PreparedWrite {
             Kind::Rows(write) => write,
             Kind::Truncate(tables) => {
                 let tables = with_claims(tables, statement.catalog)?;
-                if let Some(locking) = statement.locking() {
-                    locking.lock_whole(&tables, &[Mode::Update]).await?;
-                }
                 let (ops, edits) =
                     tables.iter().map(|t| (delete_all(t), Edit::Clear(t.id))).unzip();
                 return Ok(Draft { ops, edits, ..Draft::default() });

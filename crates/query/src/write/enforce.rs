@@ -15,7 +15,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tributary_schema::{Strength, Table, TableId};
+use tributary_schema::{Strength, Table, TableId, TableMode};
 use tributary_value::{Row, SqlResult, Value, key};
 
 use super::deferral::{Deferral, Deferrals, Duty, KeyName, Schedule};
@@ -244,6 +244,9 @@ impl<'a> Enforcer<'a> {
         let anchors: BTreeSet<_> =
             references.map(|it| key::encode(&link.anchor_key(&it))).collect();
         let anchors = Vec::from_iter(anchors);
+        if !anchors.is_empty() {
+            locking.lock_linked(&link.parent, TableMode::RowShare).await?;
+        }
         if link.anchors.id != link.parent.id {
             self.lock_claimants(locking, link, &anchors).await?;
         }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use tributary_schema::{Arbiter, OnConflict, Rel, Strength, Upsert};
+use tributary_schema::{Arbiter, OnConflict, Rel, Strength, TableId, Upsert};
 use tributary_shard::{Expect, OnDuplicate, Op, Verb, check_constraints};
 use tributary_value::{
     AmbientCall, Expr, Function, Row, Scope, SqlError, SqlResult, SqlState, Value,
@@ -99,6 +99,7 @@ impl<'a> Writer<'a> {
                     let old = rival.and_then(|(_, rival)| self.occupant(&rival).cloned());
                     self.upsert_in_place(row, old, on_conflict)?
                 }
+                (Some((found, _)), None) if !self.is_guarded() => self.pass_over(&row, found.table),
                 (Some((found, rival)), update) => {
                     self.draft.ops.extend(self.guards_reads().then_some(found));
                     let Some(update) = update else { continue };
@@ -113,6 +114,16 @@ impl<'a> Writer<'a> {
             self.pace().await?;
         }
         self.pace().await
+    }
+
+    /// Leaves out `row`, whose key in `table` is taken. It holds no lock, and a mere guard would pass whoever
+    /// is giving that key up.
+    fn pass_over(&mut self, row: &Row, table: TableId) -> Option<Row> {
+        let Arrival { table, row } =
+            self.with_claims(row).into_iter().find(|it| it.table.id == table)?;
+        let op = Op::new(table, Verb::Insert { row, on_duplicate: OnDuplicate::Nothing });
+        self.draft.ops.push(Op { expect: Some(Expect::Count(0)), ..op });
+        None
     }
 
     /// If `arbiter` says that a row is in the way of `row`: a guard that it still is, and one with its key.

@@ -26,7 +26,7 @@ pub(crate) use enforce::{Enforcer, Views};
 pub(crate) use link::Link;
 pub(crate) use revise::Revisions;
 use tributary_schema::{
-    Action, Catalog, Mutation, OnConflict, Rel, SourceId, Table, TableId, Unique, Upsert,
+    Action, Catalog, Mutation, OnConflict, Rel, SourceId, Table, TableId, TableMode, Unique, Upsert,
 };
 use tributary_shard::{Expect, OnDuplicate, Op, Reply, Verb};
 use tributary_value::{
@@ -77,7 +77,8 @@ struct RowWrite {
     direct: Option<direct::Direct>,
     /// Whether it has a `FOR UPDATE`, or calls for an advisory lock.
     locks: bool,
-    sets_config: bool,
+    changes_session: bool,
+    is_volatile: bool,
     /// The tables that foreign keys may make it read or write. Empty if none has a say in it.
     linked: BTreeSet<TableId>,
     /// See [`PreparedWrite::part_of_copy`].
@@ -314,10 +315,7 @@ impl PreparedWrite {
         if write.direct.is_some() {
             return Ok(vec![format!("{title} by key, with no read")]);
         }
-        let (Action::Insert { rows, .. }
-        | Action::Update { target: rows, .. }
-        | Action::Delete { target: rows }) = &write.action;
-        let reads = plan::explain(rows, catalog, published)?.into_iter();
+        let reads = plan::explain(write.rows(), catalog, published)?.into_iter();
         Ok([title].into_iter().chain(reads.map(|line| format!("  {line}"))).collect())
     }
 
@@ -367,19 +365,27 @@ impl PreparedWrite {
         self.is_linked() && matches!(&self.0, Kind::Rows(it) if !it.target.children.is_empty())
     }
 
-    /// Whether it calls `set_config`, which its caller carries out once it has run.
-    pub fn sets_config(&self) -> bool {
-        matches!(&self.0, Kind::Rows(write) if write.sets_config)
+    /// Whether it calls `set_config`, or for an advisory lock. Such a statement must be run only once.
+    pub fn changes_session(&self) -> bool {
+        matches!(&self.0, Kind::Rows(write) if write.changes_session)
+    }
+
+    /// The tables that it locks before it begins. Those of its foreign keys are locked when they are reached.
+    pub fn table_locks(&self) -> Vec<(TableId, TableMode)> {
+        match &self.0 {
+            Kind::Truncate(tables) => tables.iter().map(|it| (*it, TableMode::Exclusive)).collect(),
+            Kind::Rows(write) => {
+                let own = (write.target.table.id, TableMode::RowExclusive);
+                [own].into_iter().chain(write.rows().table_locks()).collect()
+            }
+        }
     }
 
     /// Whether it finds rows by reading. No op can notice a row that it missed, so it has to read at
     /// an epoch that is [confirmed](tributary_epoch::Cluster::confirmed).
     pub fn searches(&self) -> bool {
         let Kind::Rows(write) = &self.0 else { return false };
-        let (Action::Insert { rows, .. }
-        | Action::Update { target: rows, .. }
-        | Action::Delete { target: rows }) = &write.action;
-        write.key.is_none() && rows.any(&|rel| matches!(rel, Rel::Table { .. }))
+        write.key.is_none() && write.rows().any(&|rel| matches!(rel, Rel::Table { .. }))
     }
 
     /// The table whose rows it updates or deletes, unless it names the one row by its key.
@@ -402,6 +408,19 @@ impl PreparedWrite {
 
     pub(crate) fn inserts(&self) -> bool {
         matches!(&self.0, Kind::Rows(write) if matches!(write.action, Action::Insert { .. }))
+    }
+
+    /// Whether it may assign to a row that exists. What it draws for that has to be drawn after the row's last write.
+    pub(crate) fn assigns(&self) -> bool {
+        let Kind::Rows(write) = &self.0 else { return false };
+        matches!(write.action, Action::Update { .. })
+            || write.on_conflict().is_some_and(|it| it.update.is_some())
+    }
+
+    /// Whether it is one op that assigns to one row, and that would be the same if it were made later.
+    pub(crate) fn commutes(&self) -> bool {
+        self.assigns()
+            && matches!(&self.0, Kind::Rows(it) if it.direct.is_some() && !it.is_volatile)
     }
 
     /// Its answer, from the replies to the ops that write the rows that it counts.
@@ -434,7 +453,8 @@ impl RowWrite {
             let value = |column: &usize| terms.iter().find_map(|term| fixed_value(*column, term));
             target.table.key.iter().map(value).collect()
         });
-        let sets_config = mutation.calls(|call| call == AmbientCall::SetConfig);
+        let changes_session = mutation.calls(|it| it == AmbientCall::SetConfig || it.is_advisory());
+        let is_volatile = mutation.calls(AmbientCall::is_volatile);
         let locks = mutation.locks || mutation.calls(AmbientCall::is_advisory);
         let returning = mutation.returning.into_iter().map(|(_, expr)| expr).collect();
         let action = mutation.action;
@@ -448,7 +468,8 @@ impl RowWrite {
             key,
             direct,
             locks,
-            sets_config,
+            changes_session,
+            is_volatile,
             linked,
             is_partial,
         };
@@ -467,7 +488,8 @@ impl RowWrite {
             key: None,
             direct: None,
             locks: false,
-            sets_config: false,
+            changes_session: false,
+            is_volatile: false,
             linked: [table].into(),
             is_partial: false,
         }
@@ -488,6 +510,14 @@ impl RowWrite {
         are_safe
             && added <= MOST_ADDED_BYTES
             && shown.chunk_by(|a, b| a == b).all(|copies| copies.len() <= 2)
+    }
+
+    /// What it inserts, or finds to change.
+    fn rows(&self) -> &Rel {
+        let (Action::Insert { rows, .. }
+        | Action::Update { target: rows, .. }
+        | Action::Delete { target: rows }) = &self.action;
+        rows
     }
 
     fn on_conflict(&self) -> Option<&OnConflict> {

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tributary_schema::{Reaction, Strength, TableId};
+use tributary_schema::{Reaction, Strength, TableId, TableMode};
 use tributary_value::{Expr, Row, SqlError, SqlResult, Value, key};
 
 use super::change::{Assignments, act_on};
@@ -257,6 +257,11 @@ impl Enforcer<'_> {
         }
         let (child, rel, locking) =
             (&link.child, link.children(references, limit), self.statement.locking());
+        if let Some(locking) = locking {
+            let writes = strength > Strength::KeyShare;
+            let mode = if writes { TableMode::RowExclusive } else { TableMode::RowShare };
+            locking.lock_linked(child, mode).await?;
+        }
         loop {
             let epoch =
                 locking.map(|it| if it.follows_changes() { it.epoch() } else { it.found_at });

@@ -16,7 +16,7 @@ use tributary_schema::Catalog;
 
 use super::horizon::{Backlog, Horizon, Outlook};
 use super::name::{Lock, LockName, Modes, Space};
-use super::needs::{needs, supplanted};
+use super::needs::{needs, needs_of_table, supplanted};
 use super::register::{Registration, Round, Rounds, TenancyId};
 use super::table::{Granted, Owner, Table};
 use super::tenant::{Supplanted, Tenant, Waiting};
@@ -212,7 +212,7 @@ impl<C> Landlord<C> {
             return Ok(());
         }
         let serial = self.horizon.upcoming();
-        let mut written = Vec::new();
+        let (has_tables, mut written) = (pass.is_some_and(|it| it.has_tables), Vec::new());
         for op in ops {
             let space = Space::Table(op.table);
             let Some(&is_awaited) = self.spaces.get(&space) else {
@@ -220,6 +220,10 @@ impl<C> Landlord<C> {
                 continue;
             };
             let Some((name, modes)) = needs(op, catalog) else { continue };
+            let of_table = needs_of_table(op, &name, modes).filter(|_| !has_tables);
+            if of_table.is_some_and(|lock| is_awaited || !self.table.is_free(owner, &lock)) {
+                return Err(Bar::Held);
+            }
             let lock = Lock { name, modes: Modes::passing(modes) };
             let may_pass = modes.is_empty()
                 || owner.is_some_and(|owner| self.table.is_covered(owner, &lock))
@@ -258,7 +262,7 @@ impl<C> Landlord<C> {
 
     /// The owners that a pass speaks for: of rows, and of advisory locks.
     fn check(&self, pass: Pass) -> Result<[Option<Owner>; 2], Bar> {
-        let Pass { rows, advisory, locker, stamp, last } = pass;
+        let Pass { rows, advisory, locker, stamp, last, .. } = pass;
         if last > self.last {
             return Err(Bar::Moved);
         }
@@ -357,6 +361,9 @@ impl<C> Landlord<C> {
                 let waiting = Waiting { since: ask.since, known: self.horizon.known() };
                 self.tenant(owner.tenancy).waits.insert(owner.locker, waiting);
                 granted.extend(self.table.wait(owner, lock, stamp));
+                if ask.goes_first {
+                    granted.extend(self.table.promote(owner, stamp));
+                }
                 self.grant(granted);
             }
             Question::Try(locks) => {
@@ -414,7 +421,12 @@ impl<C> Landlord<C> {
         if let Some(holder) = self.tenant(tenancy).holders.get_mut(&locker) {
             holder.since = stamp;
             let wrote = holder.wrote;
-            let touch = |name| self.horizon.touch(name, wrote);
+            // The holders of a table's weak locks have nothing to hand on to each other.
+            let touch = |name: &LockName| {
+                if name.needs_proof() {
+                    self.horizon.touch(name, wrote)
+                }
+            };
             match &locks {
                 Some(locks) => locks.iter().map(|lock| &lock.name).for_each(touch),
                 None => self.table.held_by(owner).for_each(touch),

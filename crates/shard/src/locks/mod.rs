@@ -1,4 +1,4 @@
-//! Row locks and advisory locks, as a shard's leader keeps them. Nothing here does any I/O.
+//! Locks of rows and tables, and advisory locks, as a shard's leader keeps them. Nothing here does any I/O.
 //!
 //! Locks are only in memory: in the leader's [`table`], and on the node of the session that holds
 //! them. That node has one *tenancy* at the shard for all its sessions' rows, and one for their advisory

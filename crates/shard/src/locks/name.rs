@@ -5,11 +5,11 @@
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tributary_schema::TableId;
+use tributary_schema::{TableId, TableMode};
 use tributary_value::{Value, key};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// PostgreSQL's four row locks, weakest first, and one for inserts.
+/// PostgreSQL's four row locks, weakest first, one for inserts, and those of tables.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Mode {
     KeyShare,
@@ -18,6 +18,7 @@ pub enum Mode {
     Update,
     /// The right to decide whether the row exists. It conflicts only with itself.
     Presence,
+    Table(TableMode),
 }
 
 /// The keys among which names are compared.
@@ -27,10 +28,23 @@ pub enum Space {
     Table(TableId),
 }
 
-/// A row, whether it exists or not; all rows whose keys start alike; or an advisory lock.
+/// What a name is of, within its space. Names of different parts never meet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+enum Part {
+    Keys,
+    /// The table itself. A [weak](TableMode::is_weak) mode is held on any one shard, and the others on all.
+    Table,
+    /// The place at the head of the line for that, so that two do not each get some of its shards.
+    Turn,
+    /// A migration holds it for as long as it has the table's lease in the catalog.
+    Lease,
+}
+
+/// A row, whether it exists or not; all rows whose keys start alike; a table; or an advisory lock.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LockName {
     space: Space,
+    part: Part,
     /// A hash of each value of the key. The first begins with the shard hash.
     path: SmallVec<[u64; 2]>,
 }
@@ -46,8 +60,8 @@ pub struct Want {
 /// waits for its turn. The shard orders such writes anyway, so they do not conflict with each other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Modes {
-    held: u8,
-    passing: u8,
+    held: u16,
+    passing: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -57,30 +71,56 @@ pub(crate) struct Lock {
 }
 
 impl Mode {
-    pub(super) const ALL: [Mode; 5] =
-        [Mode::KeyShare, Mode::Share, Mode::NoKeyUpdate, Mode::Update, Mode::Presence];
+    pub(super) const ALL: [Mode; 10] = [
+        Mode::KeyShare,
+        Mode::Share,
+        Mode::NoKeyUpdate,
+        Mode::Update,
+        Mode::Presence,
+        Mode::Table(TableMode::RowShare),
+        Mode::Table(TableMode::RowExclusive),
+        Mode::Table(TableMode::Share),
+        Mode::Table(TableMode::ShareRowExclusive),
+        Mode::Table(TableMode::Exclusive),
+    ];
 
-    fn bit(self) -> u8 {
-        1 << self as u8
+    fn bit(self) -> u16 {
+        match self {
+            Mode::KeyShare => 1,
+            Mode::Share => 2,
+            Mode::NoKeyUpdate => 4,
+            Mode::Update => 8,
+            Mode::Presence => 16,
+            Mode::Table(mode) => 32 << mode as u16,
+        }
     }
 
-    fn opponents(self) -> u8 {
+    fn opponents(self) -> u16 {
         use Mode::*;
+        use TableMode::{Exclusive, RowExclusive, RowShare, Share as Whole, ShareRowExclusive};
+        let table = |modes: &[TableMode]| modes.iter().fold(0, |bits, it| bits | Table(*it).bit());
         match self {
             KeyShare => bits(&[Update]),
             Share => bits(&[NoKeyUpdate, Update]),
             NoKeyUpdate => bits(&[Share, NoKeyUpdate, Update]),
             Update => bits(&[KeyShare, Share, NoKeyUpdate, Update]),
             Presence => bits(&[Presence]),
+            Table(RowShare) => table(&[Exclusive]),
+            Table(RowExclusive) => table(&[Whole, ShareRowExclusive, Exclusive]),
+            Table(Whole) => table(&[RowExclusive, ShareRowExclusive, Exclusive]),
+            Table(ShareRowExclusive) => table(&[RowExclusive, Whole, ShareRowExclusive, Exclusive]),
+            Table(Exclusive) => {
+                table(&[RowShare, RowExclusive, Whole, ShareRowExclusive, Exclusive])
+            }
         }
     }
 }
 
-fn bits(modes: &[Mode]) -> u8 {
+fn bits(modes: &[Mode]) -> u16 {
     modes.iter().fold(0, |bits, mode| bits | mode.bit())
 }
 
-fn opponents(of: u8) -> u8 {
+fn opponents(of: u16) -> u16 {
     Mode::ALL.iter().filter(|it| of & it.bit() != 0).fold(0, |all, it| all | it.opponents())
 }
 
@@ -141,17 +181,58 @@ impl LockName {
             });
             key = rest;
         }
-        Self { space: Space::Table(table), path }
+        Self { space: Space::Table(table), part: Part::Keys, path }
     }
 
     /// No advisory lock includes another, even if its key starts the other's.
     pub fn advisory(key: &[Value]) -> Self {
-        Self { space: Space::Advisory, path: [xxh3_64(&key::encode(key))].into_iter().collect() }
+        Self::single(Space::Advisory, Part::Keys, xxh3_64(&key::encode(key)))
     }
 
-    /// It includes every name of `space`, and sorts before them.
+    /// A table, on every shard.
+    pub(crate) fn table(table: TableId) -> Self {
+        Self { space: Space::Table(table), part: Part::Table, path: SmallVec::new() }
+    }
+
+    /// The same on the shard that has `hash`. Each `locker` has a name of its own, so that none has many holders.
+    pub(crate) fn table_at(table: TableId, hash: u32, locker: u64) -> Self {
+        Self::single(
+            Space::Table(table),
+            Part::Table,
+            u64::from(hash) << 32 | u64::from(locker as u32),
+        )
+    }
+
+    pub(crate) fn turn(table: TableId) -> Self {
+        Self { part: Part::Turn, ..Self::lease(table) }
+    }
+
+    /// That on which a migration's lease of a table, or of a sequence, is waited for.
+    pub fn lease(table: TableId) -> Self {
+        Self::single(Space::Table(table), Part::Lease, xxh3_64(&table.0.to_be_bytes()))
+    }
+
+    fn single(space: Space, part: Part, hash: u64) -> Self {
+        Self { space, part, path: [hash].into_iter().collect() }
+    }
+
+    pub(crate) fn is_turn(&self) -> bool {
+        self.part == Part::Turn
+    }
+
+    pub(crate) fn is_lease(&self) -> bool {
+        self.part == Part::Lease
+    }
+
+    /// Whether every write of its holder's has to prove that it is still held. A weak lock of a table matters
+    /// only to a write that meets a strong one, and a lease is its own proof.
+    pub(crate) fn needs_proof(&self) -> bool {
+        self.part == Part::Keys || self.path.is_empty()
+    }
+
+    /// It includes every key of `space`, and sorts before all its names.
     pub(crate) fn whole(space: Space) -> Self {
-        Self { space, path: SmallVec::new() }
+        Self { space, part: Part::Keys, path: SmallVec::new() }
     }
 
     pub(crate) fn space(&self) -> Space {
@@ -165,12 +246,12 @@ impl LockName {
 
     /// Those that it includes sort right after it.
     pub(crate) fn includes(&self, other: &Self) -> bool {
-        self.space == other.space && other.path.starts_with(&self.path)
+        (self.space, self.part) == (other.space, other.part) && other.path.starts_with(&self.path)
     }
 
     /// The other names that include it.
     pub(crate) fn wider(&self) -> impl Iterator<Item = Self> {
-        let cut = |length| Self { space: self.space, path: self.path[..length].into() };
+        let cut = |length| Self { path: self.path[..length].into(), ..*self };
         (0..self.path.len()).map(cut)
     }
 }

@@ -4,9 +4,9 @@
 
 use std::collections::BTreeSet;
 
-use tributary_schema::Catalog;
+use tributary_schema::{Catalog, TableMode};
 
-use super::name::{LockName, Mode, Want};
+use super::name::{Lock, LockName, Mode, Want};
 use crate::protocol::{Expect, OnDuplicate, Op, Verb};
 
 /// The rows that `op` is for, and the modes that it needs of them. `None` if it cannot run.
@@ -26,6 +26,18 @@ pub(super) fn needs(op: &Op, catalog: &Catalog) -> Option<(LockName, &'static [M
         Verb::Read { .. } | Verb::Put { .. } => &[],
     };
     Some((LockName::row(op.table, key), modes))
+}
+
+/// What an op that [`needs`] these `modes` of `rows` needs of their table.
+pub(super) fn needs_of_table(op: &Op, rows: &LockName, modes: &[Mode]) -> Option<Lock> {
+    let here = |hash| LockName::table_at(op.table, hash, 0);
+    let (name, mode) = match (modes, rows.shard_hash()) {
+        ([], _) => return None,
+        (_, None) => (LockName::table(op.table), TableMode::Exclusive),
+        ([Mode::KeyShare], Some(hash)) => (here(hash), TableMode::RowShare),
+        (_, Some(hash)) => (here(hash), TableMode::RowExclusive),
+    };
+    Some(Want { name, mode: Mode::Table(mode) }.passing())
 }
 
 /// The rows that `ops` delete and then insert again, of those that `matter`.

@@ -107,7 +107,9 @@ impl Stage {
         let stamp = Stamp(self.askers.len() as u64 - 1);
         let since =
             ClusterTime(rest.last().and_then(|it| it.strip_prefix('@')?.parse().ok()).unwrap_or(0));
-        let ask = |question| Step::Ask(Ask { locker, stamp, since, last: u32::MAX, question });
+        let ask = |question| {
+            Step::Ask(Ask { locker, stamp, since, last: u32::MAX, goes_first: false, question })
+        };
         let step = match verb {
             "waits" => ask(Question::Wait(lock(rest))),
             "tries" => ask(Question::Try(vec![lock(rest)])),
@@ -123,7 +125,8 @@ impl Stage {
             "writes" => {
                 let rows = Some(self.nodes[&node].tenancy.expect("it has asked before"));
                 let stamp = if rest.is_empty() { stamp } else { Stamp(1) };
-                let pass = Pass { rows, advisory: None, locker, stamp, last: u32::MAX };
+                let pass =
+                    Pass { rows, advisory: None, locker, stamp, has_tables: false, last: u32::MAX };
                 let verdict = self.landlord.screen(&[], Some(pass), &Default::default());
                 match verdict {
                     Ok(()) => self.tell(Input::Proposed),

@@ -4,7 +4,7 @@
 //! with, so nobody starves. It passes those that wait for something which its owner holds a part of:
 //! they may be waiting for that owner.
 //!
-//! Invariants: no two owners are *granted* locks that clash, and whoever waits has someone to wait for.
+//! Invariants: no two owners are *granted* locks that clash, but for a table's turn, and whoever waits has someone to wait for.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -79,7 +79,8 @@ impl Table {
     pub fn is_used(&self, space: Space, tenancy: TenancyId) -> bool {
         let whole = LockName::whole(space);
         self.owners(tenancy).any(|owner| {
-            self.holds_part_of(owner, &whole)
+            let first = self.held.get(&owner).and_then(|held| held.range(&whole..).next());
+            first.is_some_and(|name| name.space() == space)
                 || self.waits.get(&owner).is_some_and(|wait| wait.lock.name.space() == space)
         })
     }
@@ -142,11 +143,14 @@ impl Table {
         self.grant_around(&freed)
     }
 
-    /// Moves a wait to the front, so that only holders keep it.
+    /// Moves a wait to the front, so that only holders keep it. That of a turn is only ahead in the line.
     pub fn promote(&mut self, owner: Owner, stamp: Stamp) -> Granted {
         let Some(wait) = self.waits.get_mut(&owner).filter(|it| it.stamp == stamp) else {
             return Granted::new();
         };
+        if wait.lock.name.is_turn() {
+            return self.grant(owner).into_iter().collect();
+        }
         wait.ticket = FRONT;
         let queue =
             self.entries.get_mut(&wait.lock.name).into_iter().flat_map(|it| &mut it.waiters);
@@ -164,7 +168,7 @@ impl Table {
         if is_by_queue {
             others.extend(self.waiters_against(Some(owner), lock, *ticket).next());
         }
-        Some((wait, others, is_by_queue))
+        Some((wait, others, is_by_queue || lock.name.is_turn()))
     }
 
     /// Forgets the locks of hashes past `last`, and the waits that concern any.
@@ -242,6 +246,10 @@ impl Table {
         if self.is_blocked(Some(owner), lock, *ticket) {
             return None;
         }
+        self.grant(owner)
+    }
+
+    fn grant(&mut self, owner: Owner) -> Option<(Owner, Wait)> {
         let wait = self.unqueue(owner)?;
         self.take(owner, &wait.lock);
         Some((owner, wait))

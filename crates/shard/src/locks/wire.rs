@@ -103,6 +103,8 @@ pub(crate) struct Ask {
     /// The last hash that the node took to be the shard's. If a split has made that wrong for this
     /// question, there is no answer, and the node asks again when it hears of the split.
     pub last: u32,
+    /// A wait that does is kept only by holders.
+    pub goes_first: bool,
     pub question: Question,
 }
 
@@ -182,6 +184,8 @@ pub(crate) struct Pass {
     pub locker: u64,
     /// It is void if the locker has released anything here since.
     pub stamp: Stamp,
+    /// Whether the write proves its locks of tables too, wherever it has those.
+    pub has_tables: bool,
     /// The last hash that the node took to be the shard's.
     pub last: u32,
 }

@@ -2,7 +2,7 @@
 
 use pg_query::protobuf::a_const::Val;
 use pg_query::protobuf::{DiscardMode, FetchDirection, TransactionStmtKind, VariableSetKind};
-use tributary_schema::{Catalog, Declaration, Timing};
+use tributary_schema::{Catalog, Declaration, TableMode, Timing};
 use tributary_value::{Expr, SqlError, SqlResult, Type, Zone};
 
 use super::scope::{Clause, Scope};
@@ -159,7 +159,14 @@ impl Binder<'_> {
             N::LockStmt(lock) => {
                 const ACCESS_SHARE: i32 = 1;
                 const SHARE: i32 = 5;
-                let tables = each!(RangeVar, lock.relations).map(|it| Ok(self.table(it)?.id));
+                const SHARE_ROW_EXCLUSIVE: i32 = 6;
+                let mode = match lock.mode {
+                    SHARE => TableMode::Share,
+                    SHARE_ROW_EXCLUSIVE => TableMode::ShareRowExclusive,
+                    _ => TableMode::Exclusive,
+                };
+                let tables =
+                    each!(RangeVar, lock.relations).map(|it| Ok((self.table(it)?.id, mode)));
                 let tables = tables.collect::<SqlResult<_>>()?;
                 match lock.mode {
                     ACCESS_SHARE => Statement::HoldTables,

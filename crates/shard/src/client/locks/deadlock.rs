@@ -98,7 +98,7 @@ pub(in crate::client) fn answer_inquiries(tenancies: &Arc<Tenancies>) {
 
 async fn explain(tenancies: &Arc<Tenancies>, inquiry: Inquiry) -> Vec<Blockage> {
     let Inquiry { locker, through, promote } = inquiry;
-    let party = Party { number: locker.number, standing: Arc::default() };
+    let party = Party { number: locker.number, ..Party::default() };
     let question = promote.map_or(Question::Explain, Question::Promote);
     let asked = tenancies.ask_where(&party, question, |tenancy| {
         tenancy.wait_of(locker.number).is_some_and(|wait| (wait.since, locker) <= through)
@@ -115,7 +115,7 @@ async fn explain(tenancies: &Arc<Tenancies>, inquiry: Inquiry) -> Vec<Blockage> 
 /// Ends if the wait that `party` began at `since` has to fail.
 pub(super) async fn watch(tenancies: &Arc<Tenancies>, party: &Party, since: ClusterTime) {
     let locker = tenancies.id_of(party.number);
-    let holds = tenancies.least(|it| it.holds_for(party.number).then_some(())).is_some();
+    let holds = tenancies.least(|it| it.vouches_for(party.number).then_some(())).is_some();
     let mut pause = if holds { HOLDERS_FIRST_PAUSE } else { FIRST_PAUSE };
     let search = Search { tenancies, own: (since, locker) };
     loop {

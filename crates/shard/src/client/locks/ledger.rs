@@ -3,7 +3,7 @@
 //! Invariant: a lock is left out of the transaction's only if an earlier one covers it, and so lasts
 //! at least as long.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use crate::locks::{Lock, LockName, Modes, Space};
 
@@ -40,6 +40,10 @@ impl Ledger {
         !self.session.is_empty()
     }
 
+    pub fn needs_proof(&self) -> bool {
+        self.has_session() || self.transaction.keys().any(LockName::needs_proof)
+    }
+
     /// Advisory locks sort first.
     pub fn has_advisory(&self) -> bool {
         let firsts =
@@ -66,12 +70,15 @@ impl Ledger {
         }
     }
 
-    /// Drops what the transaction has taken since `mark`, or only the `names` among that. Returns those.
-    pub fn take_back(&mut self, mark: LockMark, names: Option<&[LockName]>) -> Vec<Lock> {
-        let names = names.map(BTreeSet::from_iter);
-        let is_meant = |lock: &Lock| names.as_ref().is_none_or(|it| it.contains(&lock.name));
+    /// The transaction's names that `wide` includes.
+    pub fn within<'a>(&'a self, wide: &'a LockName) -> impl Iterator<Item = &'a LockName> {
+        self.transaction.range(wide..).map(|(name, _)| name).take_while(|it| wide.includes(it))
+    }
+
+    /// Drops those that are meant of the locks that the transaction has taken since `mark`, and returns them.
+    pub fn take_back(&mut self, mark: LockMark, is_meant: impl Fn(&LockName) -> bool) -> Vec<Lock> {
         let first = self.taken.partition_point(|(at, _)| *at < mark);
-        let dropped = self.taken.extract_if(first.., |(_, lock)| is_meant(lock));
+        let dropped = self.taken.extract_if(first.., |(_, lock)| is_meant(&lock.name));
         let dropped: Vec<_> = dropped.map(|(_, lock)| lock).collect();
         for Lock { name, modes } in &dropped {
             match self.modes_of(name).without(*modes) {

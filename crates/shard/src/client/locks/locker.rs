@@ -3,7 +3,9 @@
 //! Invariant: whatever has been asked for is either entered in the ledger or released, even if the
 //! call that asked is dropped.
 
-use std::collections::BTreeMap;
+mod tables;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -16,7 +18,7 @@ use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tributary_epoch::{ClusterTime, Epoch, Position, ShardId};
 use tributary_host::Bug;
-use tributary_schema::Catalog;
+use tributary_schema::{Catalog, TableMode};
 
 use super::deadlock;
 use super::ledger::{Ledger, LockMark};
@@ -65,6 +67,8 @@ struct Book {
     awaited_deletions: BTreeMap<LockName, (ShardId, Deletion)>,
     /// Whether a write under its present locks may yet be committed.
     is_in_doubt: bool,
+    /// Whether the transaction's writes prove its weak locks of tables too. They do once one has been kept out.
+    proves_tables: bool,
     /// Of the releases that no caller has been given to wait for.
     receipts: Vec<oneshot::Receiver<()>>,
 }
@@ -96,6 +100,8 @@ impl Future for Released {
 #[derive(Clone, Copy, PartialEq)]
 enum How {
     Wait,
+    /// Waits, ahead of the queue.
+    WaitFirst,
     Try,
     Peek,
 }
@@ -103,7 +109,7 @@ enum How {
 impl How {
     fn question(self) -> fn(Vec<Lock>) -> Question {
         match self {
-            How::Wait => |mut locks| Question::Wait(locks.remove(0)),
+            How::Wait | How::WaitFirst => |mut locks| Question::Wait(locks.remove(0)),
             How::Try => Question::Try,
             How::Peek => Question::Peek,
         }
@@ -131,7 +137,8 @@ impl Drop for Attempt<'_> {
 impl Inner {
     /// Releases what `drop` takes out of the ledger, unless that is still held for another reason.
     fn give_back(&self, drop: impl FnOnce(&mut Ledger) -> Vec<Lock>) -> Released {
-        let Book { ledger, deletions, is_in_doubt, receipts, .. } = &mut *self.book.lock();
+        let Book { ledger, deletions, is_in_doubt, proves_tables, receipts, .. } =
+            &mut *self.book.lock();
         let mut locks = drop(ledger);
         locks.retain(|lock| !ledger.has(lock));
         let is_all = ledger.len() == 0;
@@ -143,6 +150,7 @@ impl Inner {
         *is_in_doubt &= !is_all;
         if !ledger.has_transaction() {
             deletions.clear();
+            *proves_tables = false;
             self.party.standing.has_lost_rows.store(false, SeqCst);
         }
         Released::new(std::mem::take(receipts))
@@ -152,7 +160,7 @@ impl Inner {
 impl Drop for Inner {
     fn drop(&mut self) {
         let all = |it: &mut Ledger| {
-            [it.take_back(LockMark::default(), None), it.clear_session()].concat()
+            [it.take_back(LockMark::default(), |_| true), it.clear_session()].concat()
         };
         drop(self.give_back(all));
     }
@@ -253,19 +261,29 @@ impl Locker {
         self.0.book.lock().ledger.len() > 0
     }
 
-    /// Releases all that the transaction has taken since `mark`.
-    pub fn release_to(&self, mark: LockMark) -> Released {
-        self.0.give_back(|ledger| ledger.take_back(mark, None))
+    pub fn holds(&self, want: &Want) -> bool {
+        self.0.book.lock().ledger.covers(&want.held())
     }
 
-    /// The same for some names only.
+    /// Whether it has any that a write would have to prove.
+    pub fn has_any_to_prove(&self) -> bool {
+        self.0.book.lock().ledger.needs_proof()
+    }
+
+    /// Releases all that the transaction has taken since `mark`, but for the locks of leases, which outlast savepoints.
+    pub fn release_to(&self, mark: LockMark) -> Released {
+        self.0.give_back(|ledger| ledger.take_back(mark, |name| !name.is_lease()))
+    }
+
+    /// Releases what it has taken of these `names` since `mark`.
     pub fn release_some(&self, mark: LockMark, names: &[LockName]) -> Released {
-        self.0.give_back(|ledger| ledger.take_back(mark, Some(names)))
+        let names = BTreeSet::from_iter(names);
+        self.0.give_back(|ledger| ledger.take_back(mark, |name| names.contains(name)))
     }
 
     /// For the end of the transaction. Its write need not be visible yet.
     pub fn release(&self) -> Released {
-        self.release_to(LockMark::default())
+        self.0.give_back(|ledger| ledger.take_back(LockMark::default(), |_| true))
     }
 
     /// Whether the call under way waits only for other lockers, and not for a leader, for others' claims
@@ -313,7 +331,13 @@ impl Locker {
         // Early enough for the write to end in certainty.
         let last_call = deadline - deadline.saturating_duration_since(Instant::now()) / 5;
         loop {
-            let turn = timeout_at(last_call, self.queue(&Want::of_ops(catalog, &held.0))).await;
+            let turn = async {
+                for table in BTreeSet::from_iter(held.0.iter().map(|op| op.table)) {
+                    self.lock_table(table, TableMode::RowExclusive).await?;
+                }
+                self.queue(&Want::of_ops(catalog, &held.0)).await
+            };
+            let turn = timeout_at(last_call, turn).await;
             if !matches!(turn, Ok(Ok(()))) || Instant::now() >= last_call {
                 return WriteError::Refused("a transaction kept its rows locked").into();
             }
@@ -334,21 +358,27 @@ impl Locker {
     ) -> Result<Written, Held> {
         let Inner { tenancies, writer, party, book } = &*self.0;
         let holds_any = self.holds_any();
-        let confirm =
-            || Box::pin(timeout_at(deadline, self.confirm(|it| it.holds_for(party.number))));
-        if holds_any && ops.is_empty() && !matches!(confirm().await, Ok(Ok(()))) {
+        let confirm = |is_asked: fn(&Tenancy, u64) -> bool| {
+            Box::pin(timeout_at(deadline, self.confirm(move |it| is_asked(it, party.number))))
+        };
+        if holds_any && ops.is_empty() && !matches!(confirm(Tenancy::vouches_for).await, Ok(Ok(())))
+        {
             return Ok(LOST.into());
         }
-        let passes = || if holds_any { tenancies.passes(party) } else { Ok(Vec::new()) };
+        let has_tables = holds_any && book.lock().proves_tables;
+        let passes =
+            || if holds_any { tenancies.passes(party, has_tables) } else { Ok(Vec::new()) };
         let was_in_doubt = holds_any && std::mem::replace(&mut book.lock().is_in_doubt, true);
         let written = writer.write(catalog, ops, replacement, (claims, &passes), deadline).await;
         if holds_any {
             let is_unknown = written.as_ref().is_ok_and(|it| it.result == Err(WriteError::Unknown));
-            book.lock().is_in_doubt = was_in_doubt || is_unknown;
+            let book = &mut *book.lock();
+            book.is_in_doubt = was_in_doubt || is_unknown;
+            book.proves_tables |= written.is_err() && book.ledger.has_transaction();
         }
         // A new leader may only be waiting for this node's claims. A loss shows at the next write.
         if holds_any && written.is_err() {
-            _ = confirm().await;
+            _ = confirm(Tenancy::holds_for).await;
         }
         written
     }
@@ -481,6 +511,7 @@ impl Locker {
             return Ok((vec![false; locks.len()], Attempt { locker: &self.0, asked }));
         }
         let since = tenancies.leaders.cluster.now();
+        let party = &Party { goes_first: how == How::WaitFirst, ..party.clone() };
         loop {
             let shares = tenancies.ask_about(party, (&asked, since), how.question())?;
             let at_stake = if how == How::Peek { Vec::new() } else { asked.clone() };
@@ -535,7 +566,7 @@ impl Locker {
         tokio::select! {
             biased;
             answers = answers => answers,
-            () = deadlock::watch(tenancies, party, since), if how == How::Wait => {
+            () = deadlock::watch(tenancies, party, since), if matches!(how, How::Wait | How::WaitFirst) => {
                 tenancies.deadlocks.increment();
                 Err(LockError::Deadlock)
             }

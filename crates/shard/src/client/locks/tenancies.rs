@@ -4,16 +4,19 @@
 //! tenancy of its kind whose range has it.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
+use rustc_hash::FxBuildHasher;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
-use tributary_epoch::{ClusterTime, Membership, ShardId};
+use tributary_epoch::{ClusterTime, Membership, ShardId, ShardInfo};
 use tributary_host::Counter;
+use tributary_schema::TableId;
 
 use super::tenancy::{Kind, Outcome, Standing, Tenancy};
 use crate::client::LockError;
@@ -45,10 +48,12 @@ struct State {
 }
 
 /// Who asks.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Party {
     pub number: u64,
     pub standing: Arc<Standing>,
+    /// See [`Ask::goes_first`].
+    pub goes_first: bool,
 }
 
 /// A question on its way to one shard. Dropping it gives up on the answer.
@@ -117,7 +122,7 @@ impl Tenancies {
     }
 
     pub(super) fn new_party(&self) -> Party {
-        Party { number: self.next_locker.fetch_add(1, Relaxed), standing: Arc::default() }
+        Party { number: self.next_locker.fetch_add(1, Relaxed), ..Party::default() }
     }
 
     pub(super) fn id_of(&self, number: u64) -> LockerId {
@@ -182,7 +187,8 @@ impl Tenancies {
     ) -> (Stamp, oneshot::Receiver<Outcome>) {
         let (stamp, (asker, answer)) = (state.stamp(), oneshot::channel());
         let tenancy = state.by_site.get_mut(&site).expect("the caller has seen to it");
-        let ask = Ask { locker: party.number, stamp, since, last: tenancy.last, question };
+        let Party { number: locker, goes_first, .. } = *party;
+        let ask = Ask { locker, stamp, since, last: tenancy.last, goes_first, question };
         tenancy.ask(Instant::now(), ask, party.standing.clone(), asker);
         (stamp, answer)
     }
@@ -218,10 +224,29 @@ impl Tenancies {
         shares.into_iter().filter_map(send).collect()
     }
 
-    /// One for each shard where the party holds anything.
+    /// A hash of the shard at which a weak lock of `table` costs `locker` least: one that it has to do
+    /// with anyway, or else one that this node leads.
+    pub(super) fn place_for(&self, locker: u64, table: TableId) -> u32 {
+        let (cluster, state) = (&self.leaders.cluster, self.state.lock());
+        let membership = cluster.membership();
+        let merit = |shard: &&ShardInfo| {
+            let (site, leader) = ((shard.id, Kind::Rows), shard.replication.leader);
+            (
+                membership.is_available(shard.id),
+                leader.is_some_and(|leader| membership.is_live(leader)),
+                state.by_site.get(&site).is_some_and(|it| it.holds_for(locker)),
+                leader == Some(cluster.node_id()),
+                FxBuildHasher.hash_one((shard.id.0, table)),
+            )
+        };
+        *membership.shards().max_by_key(merit).expect("a cluster has a shard").hashes.start()
+    }
+
+    /// One for each shard where the party holds anything that needs proof, or with `has_tables`, anything at all.
     pub(super) fn passes(
         self: &Arc<Self>,
         party: &Party,
+        has_tables: bool,
     ) -> Result<Vec<(ShardId, Pass)>, LockError> {
         let mut state = self.state();
         // Under the lock, so that each tenancy either still has its locks or has said so.
@@ -230,8 +255,10 @@ impl Tenancies {
             return Err(LockError::Lost);
         }
         let (locker, stamp, mut passes) = (party.number, state.stamp(), BTreeMap::new());
-        for (&(shard, kind), tenancy) in state.by_site.iter().filter(|it| it.1.holds_for(locker)) {
-            let blank = Pass { rows: None, advisory: None, locker, stamp, last: tenancy.last };
+        let is_shown = if has_tables { Tenancy::holds_for } else { Tenancy::vouches_for };
+        for (&(shard, kind), tenancy) in state.by_site.iter().filter(|it| is_shown(it.1, locker)) {
+            let blank =
+                Pass { rows: None, advisory: None, locker, stamp, has_tables, last: tenancy.last };
             let pass = passes.entry(shard).or_insert(blank);
             match kind {
                 Kind::Rows => pass.rows = tenancy.id,

@@ -150,6 +150,11 @@ impl Tenancy {
         self.holdings.contains_key(&locker)
     }
 
+    /// Whether the locker has a lock here that [needs proof](LockName::needs_proof).
+    pub fn vouches_for(&self, locker: u64) -> bool {
+        self.holdings.get(&locker).is_some_and(|it| it.locks.keys().any(LockName::needs_proof))
+    }
+
     /// Until when nobody else can be granted the locker's advisory locks here, if it has any.
     pub fn advisory_until(&self, locker: u64) -> Option<Instant> {
         let holds = self.kind == Kind::Advisory && self.holds_for(locker);
