@@ -92,7 +92,7 @@ impl Engine {
                 Tried::Conflict(commit) => self.await_rival(commit, context).await,
                 Tried::NeedsLocks => break,
             }
-            if write.assigns() {
+            if write.assigns_draws() {
                 tape.erase();
             }
         }

@@ -5,6 +5,7 @@
 //!
 //! Invariant: a call is drawn only if the tape has no answer left for it.
 
+mod advice;
 mod piles;
 mod sequences;
 
@@ -28,6 +29,7 @@ use tributary_value::{
     Advisory, AmbientCall, Meter, Row, SqlError, SqlResult, Value, key, meter, panics,
 };
 
+use self::advice::{Guess, unasked};
 pub(crate) use self::piles::Draws;
 use self::piles::Pile;
 use self::sequences::{Drawn, Source};
@@ -96,6 +98,8 @@ pub struct SessionState {
     pub lease: Option<LeaseId>,
     /// From its first write or lock on.
     pub locks: Option<Locks>,
+    /// How many calls it has made about advisory locks that outlast its transactions.
+    pub lasting_calls: u64,
     /// What its client has yet to be told.
     pub warnings: Vec<String>,
 }
@@ -151,6 +155,7 @@ struct State<'a> {
     session: &'a mut SessionState,
     tape: Tape,
     wanted: Option<Want>,
+    guess: Guess,
     piles: BTreeMap<SequenceId, Pile>,
     /// Whether it has looked over the session's cached numbers.
     has_vetted: bool,
@@ -164,7 +169,8 @@ enum Want {
     Standing(SequenceId),
     /// The end of a lease that has locked the sequence of this name.
     Release(SequenceId, String),
-    Advisory(Advisory, Row),
+    /// These calls, in order.
+    Advice(Vec<(Advisory, Row)>),
 }
 
 /// What this node's clock shows.
@@ -188,9 +194,10 @@ impl<'a> Ambience<'a> {
     /// `now` is the start of the transaction.
     pub fn new(engine: &'a Engine, context: &'a mut Context<'_>, now: Value, tape: Tape) -> Self {
         let Context { catalog, environment, deadline, .. } = *context;
-        let (session, (wanted, piles, standings)) = (&mut *context.session, Default::default());
+        let (session, (wanted, guess, piles, standings)) =
+            (&mut *context.session, Default::default());
         let state =
-            Mutex::new(State { session, tape, wanted, piles, has_vetted: false, standings });
+            Mutex::new(State { session, tape, wanted, guess, piles, has_vetted: false, standings });
         Self {
             engine,
             catalog,
@@ -298,31 +305,19 @@ impl<'a> Ambience<'a> {
 
     async fn supply(&self, want: Want) -> SqlResult<()> {
         match want {
-            Want::Advisory(call, key) => Box::pin(self.advise(call, key)).await,
+            Want::Advice(calls) => Box::pin(self.advise(calls)).await,
             Want::Numbers(source) => self.refill(source).await,
             Want::Standing(sequence) => self.find_standing(sequence).await,
             Want::Release(id, name) => Box::pin(self.await_release(id, &name)).await,
         }
     }
 
-    /// Makes the call, and puts its answer on the tape for the next evaluation.
-    async fn advise(&self, call: Advisory, key: Row) -> SqlResult<()> {
-        let outside = || SqlError::unsupported("an advisory lock outside a query or a write");
-        let locking = self.locking.ok_or_else(outside)?;
-        self.state.lock().session.locks.iter().for_each(|it| self.environment.watch_advisory(it));
-        let answer = locking.advise(call, &key).await?;
-        let State { session, tape, .. } = &mut *self.state.lock();
-        if let (Advisory::Unlock { is_shared }, Value::Bool(false)) = (call, &answer) {
-            let kind = if is_shared { "ShareLock" } else { "ExclusiveLock" };
-            session.warnings.push(format!("you don't own a lock of type {kind}"));
-        }
-        tape.tracks.entry((AmbientCall::Advisory(call), key)).or_default().answers.push(answer);
-        Ok(())
-    }
-
     fn draw(&self, state: &mut State, call: AmbientCall, args: &[Value]) -> SqlResult<Value> {
         let host = self.engine.host();
         match call {
+            _ if call.is_volatile() && matches!(state.wanted, Some(Want::Advice(_))) => {
+                Err(unasked())
+            }
             AmbientCall::ClockTimestamp => Ok(clock(host)),
             AmbientCall::Random => Ok(Value::float((host.random() >> 11) as f64 / 2f64.powi(53))),
             AmbientCall::RandomUuid => {
@@ -337,10 +332,7 @@ impl<'a> Ambience<'a> {
                 self.environment.check_may_move_sequences()?;
                 state.session.set_value(self.catalog, args)
             }
-            AmbientCall::Advisory(call) => {
-                state.wanted.get_or_insert_with(|| Want::Advisory(call, args.to_vec()));
-                Err(SqlError::refused("the lock's leader has not been asked"))
-            }
+            AmbientCall::Advisory(_) => Err(unasked()),
             _ => self.environment.call(call, args),
         }
     }
@@ -372,6 +364,9 @@ impl World for Ambience<'_> {
         let mut tape = std::mem::take(&mut state.tape);
         let answer = tape.play(call, args, || self.draw(&mut state, call, args));
         state.tape = tape;
+        if let (AmbientCall::Advisory(call), Err(_)) = (call, &answer) {
+            return state.put_off(call, args);
+        }
         let answer = answer?;
         // Also for an answer from the tape.
         if let (AmbientCall::NextVal, _) | (AmbientCall::SetVal, [.., Value::Bool(true)]) =

@@ -61,7 +61,7 @@ use tributary_schema::{Catalog, Query};
 use tributary_sql::{Arguments, Ddl, Statement};
 use tributary_value::heap::Claim;
 use tributary_value::wire::Format;
-use tributary_value::{AmbientCall, Cause, Expr, SqlError, SqlResult, SqlState, Value};
+use tributary_value::{Cause, Expr, SqlError, SqlResult, SqlState, Value};
 
 use self::block::Blocks;
 use self::caller::Caller;
@@ -280,10 +280,13 @@ impl Session {
     pub(crate) async fn run(&mut self, call: Call<'_>, try_hit: bool) -> SqlResult<Done> {
         self.binder().vouch_for(call.prepared).await?;
         self.authorize(call.prepared)?;
-        let began = Instant::now();
+        let (began, calls) = (Instant::now(), self.lasting_calls());
         loop {
             match self.bind_and_run(call, try_hit, began).await {
-                Err(error) if catalog::is_outdated(&error) && !self.caller.is_overdue() => {}
+                Err(error)
+                    if catalog::is_outdated(&error)
+                        && !self.caller.is_overdue()
+                        && self.lasting_calls() == calls => {}
                 result => {
                     for warning in self.caller.locals.state.warnings.drain(..) {
                         self.out.warning(SqlState::WARNING, &warning);
@@ -292,6 +295,11 @@ impl Session {
                 }
             }
         }
+    }
+
+    /// A statement that has added to these is never run again, since nothing takes them back.
+    fn lasting_calls(&self) -> u64 {
+        self.caller.locals.state.lasting_calls
     }
 
     async fn bind_and_run(
@@ -318,14 +326,14 @@ impl Session {
         self.writer().undefer().await?;
         match &call.prepared.statement {
             Statement::Select { query, locks, .. } => {
-                // No rollback takes back what it has done about a session's advisory locks.
-                let may_repeat = || !locks && !query.rel.calls(AmbientCall::is_advisory);
+                let calls = self.lasting_calls();
                 match self.reader().select(call, query, *locks, try_hit).await {
                     Ok(rows) => Ok(Done::Complete(Tag::counted("SELECT", rows))),
-                    Err(error) if may_repeat() && self.is_outdated(call.prepared, &error) => {
+                    Err(error) if self.lasting_calls() != calls => Err(error),
+                    Err(error) if !locks && self.is_outdated(call.prepared, &error) => {
                         Box::pin(self.run(call, true)).await
                     }
-                    Err(error) if may_repeat() && self.is_overtaken(&error, began) => {
+                    Err(error) if !locks && self.is_overtaken(&error, began) => {
                         Box::pin(tokio::time::sleep(catalog::OVERTAKEN_PAUSE)).await;
                         Err(catalog::outdated())
                     }
@@ -395,7 +403,7 @@ impl Session {
         let tag = match &call.prepared.statement {
             Statement::Select { .. } => unreachable!("the caller runs these"),
             Statement::Mutation(_) | Statement::Truncate(..) => {
-                self.writer().write_in_block(call).await?
+                self.writer().write_in_block(call).boxed().await?
             }
             Statement::CopyFrom(copy) => return self.copier().start_copy(copy, catalog).await,
             Statement::CopyTo { .. } => return self.copier().start_export(call.prepared).await,

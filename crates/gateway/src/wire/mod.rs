@@ -159,10 +159,17 @@ async fn converse(
     let canceller = protocol.session.canceller().clone();
     loop {
         while protocol.is_copying_out() {
-            Box::pin(protocol.copy_out(stream)).await?;
+            let revoked = protocol.session.revoked();
+            unless(revoked, Box::pin(protocol.copy_out(stream))).await?;
         }
         let size = message_size(&input)?;
-        let Some(size) = size.filter(|size| *size <= input.len()) else {
+        let is_ready = |size: &usize| {
+            input.get(*size..).is_some_and(|later| {
+                input.len() > BUFFER_BYTES
+                    || !protocol.awaits_next(input[0], &input[HEADER_BYTES..*size], later)
+            })
+        };
+        let Some(size) = size.filter(is_ready) else {
             if protocol.is_listening() && protocol.session.has_news() {
                 protocol.session.tell_news()?;
             }
@@ -300,7 +307,29 @@ async fn receive_large(
     attend(stream, &canceller, message[0] == protocol::COPY_DATA, handled.as_mut()).await?
 }
 
-async fn send(stream: &mut (impl AsyncWrite + Unpin), protocol: &mut Protocol) -> io::Result<()> {
+/// A client that does not read must not keep the locks of a role that has been `revoked`.
+async fn unless<E: Into<Closed>>(
+    revoked: impl Future<Output = SqlError>,
+    sending: impl Future<Output = Result<(), E>>,
+) -> Result<(), Closed> {
+    tokio::select! {
+        biased;
+        sent = sending => sent.map_err(E::into),
+        error = revoked => Err(error.into()),
+    }
+}
+
+async fn send(
+    stream: &mut (impl AsyncWrite + Unpin),
+    protocol: &mut Protocol,
+) -> Result<(), Closed> {
+    unless(protocol.session.revoked(), write_out(stream, protocol)).await
+}
+
+async fn write_out(
+    stream: &mut (impl AsyncWrite + Unpin),
+    protocol: &mut Protocol,
+) -> io::Result<()> {
     if !protocol.sendable().is_empty() {
         protocol.is_sending = true;
         let bytes = protocol.sendable();

@@ -64,16 +64,21 @@ enum Mode {
     CopyOut(Export),
 }
 
-/// Whether `input` has a `Sync` before anything else that would run.
-fn syncs_next(mut input: &[u8]) -> bool {
-    while let Ok(Some(size)) = message_size(input) {
-        match (input[0], input.get(size..)) {
-            (SYNC, _) => return true,
-            (CLOSE | DESCRIBE | FLUSH, Some(rest)) => input = rest,
-            _ => break,
+/// Whether `input` has a `Sync` before anything else that would run. `None` if only more input can tell, and
+/// the client has not asked for its replies.
+fn syncs_next(mut input: &[u8]) -> Option<bool> {
+    let mut flushes = false;
+    while let Some(size) = message_size(input).transpose() {
+        match (input[0], size.map(|size| input.get(size..))) {
+            (SYNC, Ok(_)) => return Some(true),
+            (tag @ (CLOSE | DESCRIBE | FLUSH), Ok(Some(rest))) => {
+                (input, flushes) = (rest, flushes || tag == FLUSH)
+            }
+            (CLOSE | DESCRIBE | FLUSH, Ok(None)) => break,
+            _ => return Some(false),
         }
     }
-    false
+    flushes.then_some(false)
 }
 
 /// Whether a message of this kind may begin a write, or commit one.
@@ -127,6 +132,21 @@ impl Protocol {
         (self.finished_reply, self.is_sending) = (false, false);
         self.session.out.0.clear();
         self.session.unsent.sent(|| self.portals.bytes_of_rows());
+    }
+
+    /// Whether a message commits its batch if it is the last, and what has arrived `later` does not tell that yet.
+    #[inline]
+    pub fn awaits_next(&mut self, tag: u8, body: &[u8], later: &[u8]) -> bool {
+        let is_implicit = |it: &Session| it.has_deferred() || it.blocks.is_implicit();
+        let may_commit = match (tag, &self.mode) {
+            (COPY_DONE, Mode::CopyIn(_)) => self.script.is_none() && is_implicit(&self.session),
+            (EXECUTE, Mode::Normal) if is_implicit(&self.session) => {
+                let portal = Body(body).name().and_then(|name| self.portals.get(name));
+                portal.is_ok_and(|portal| portal.statement.0.shows_token())
+            }
+            _ => false,
+        };
+        may_commit && syncs_next(later).is_none()
     }
 
     /// Answers a whole request, if `input` starts with a [hit], and returns its length. Its first message has `size` bytes.
@@ -548,12 +568,12 @@ impl Protocol {
             }
             return Box::pin(self.fetch(name, limit.unwrap_or(usize::MAX))).await;
         }
-        if portal.statement.0.changes_catalog() && !syncs_next(later) {
+        if portal.statement.0.changes_catalog() && syncs_next(later) != Some(true) {
             self.session.expect_more().await?;
         }
         let Some(limit) = limit else {
             let try_hit = matches!(portal.stage, Stage::Bound);
-            let done = match portal.statement.0.shows_token() && syncs_next(later) {
+            let done = match portal.statement.0.shows_token() && syncs_next(later) == Some(true) {
                 true => Box::pin(self.session.show_final_token(portal.call())).await?,
                 false => self.session.run(portal.call(), try_hit).await?,
             };
@@ -638,11 +658,10 @@ impl Protocol {
             _ => Some(format!("unexpected message type 0x{tag:02X}")),
         };
         // Drivers take the tag for success and read no further, so a `COPY` with which its implicit
-        // transaction ends commits first. One that began it does not wait to see what comes next.
-        let began_it = self.session.blocks.open.as_ref().is_some_and(|block| block.is_for_copy);
+        // transaction ends commits first.
         let is_last = match &self.script {
             Some(script) => script.is_empty(),
-            None => syncs_next(later) || later.is_empty() && began_it,
+            None => syncs_next(later) == Some(true),
         };
         let tag = self.session.copier().end_copy(*copying, failure.as_deref(), is_last).await?;
         if is_last {

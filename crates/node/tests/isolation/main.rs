@@ -8,6 +8,7 @@
 
 mod advisory;
 mod anomalies;
+mod batches;
 mod builds;
 #[path = "../common/mod.rs"]
 mod common;
@@ -18,6 +19,8 @@ mod keys;
 mod locks;
 mod lone;
 mod losses;
+mod meetings;
+mod needless;
 mod orderings;
 mod rechecks;
 mod reshaped;

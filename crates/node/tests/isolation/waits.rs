@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tributary_epoch::ShardId;
 
@@ -647,73 +646,4 @@ async fn a_migration_does_not_wait_for_ever_for_a_holder_that_waits_for_it() {
          a …"
     ))
     .await;
-}
-
-/// Statements for [`random_meetings_end_as_in_postgresql`]. `#` is a small number.
-const MOVES: [&str; 20] = [
-    "SELECT balance FROM accounts WHERE id = # FOR UPDATE",
-    "SELECT balance FROM accounts WHERE id = # FOR SHARE",
-    "SELECT id FROM accounts WHERE id = # FOR KEY SHARE",
-    "SELECT id FROM accounts WHERE id = # FOR NO KEY UPDATE NOWAIT",
-    "SELECT id, balance FROM accounts WHERE balance % 2 = 0 ORDER BY id LIMIT # FOR UPDATE",
-    "SELECT id FROM accounts ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED",
-    "SELECT * FROM accounts LEFT JOIN notes ON account = accounts.id ORDER BY 1, 4",
-    "UPDATE accounts SET balance = balance + 1 WHERE id = # RETURNING balance",
-    "UPDATE accounts SET balance = balance + 2 WHERE id = # AND balance % 2 = 0 RETURNING balance",
-    "UPDATE accounts SET email = id || '.' || balance WHERE id = # RETURNING email",
-    "DELETE FROM accounts WHERE id = # RETURNING balance",
-    "INSERT INTO accounts VALUES (#, 0) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1 RETURNING balance",
-    "INSERT INTO notes SELECT id, id FROM accounts WHERE id = # ON CONFLICT DO NOTHING RETURNING id",
-    "DELETE FROM notes WHERE id = # RETURNING id",
-    "SELECT pg_advisory_xact_lock(#)",
-    "SELECT pg_try_advisory_xact_lock_shared(#)",
-    "ROLLBACK TO s",
-    "COMMIT; BEGIN; SAVEPOINT s",
-    "COMMIT; BEGIN; SAVEPOINT s",
-    "COMMIT; BEGIN; SAVEPOINT s",
-];
-
-/// Two clients that never stop to think meet on three rows. What they are told is then held against PostgreSQL.
-#[test]
-fn random_meetings_end_as_in_postgresql() {
-    let seeds: Vec<u64> = crate::seeds().collect();
-    for seeds in seeds.chunks(16) {
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        runtime.enable_time().start_paused(true).build().unwrap().block_on(meet(seeds));
-    }
-}
-
-async fn meet(seeds: &[u64]) {
-    let mut waits = 0;
-    for &seed in seeds {
-        let (mut stage, mut dice) = (Stage::cluster(seed).await, StdRng::seed_from_u64(seed));
-        stage.patience = Duration::from_secs(1);
-        let (mut story, mut waiting) = (String::new(), None);
-        let mut play = async |name: char, sql: &str| {
-            let told = stage.step(name, sql, true).await;
-            story += &format!("{name} {sql} => {told}\n");
-            told
-        };
-        play('a', "CREATE TABLE notes (id int PRIMARY KEY, account int REFERENCES accounts ON DELETE CASCADE)").await;
-        play('a', "BEGIN; SAVEPOINT s").await;
-        play('b', "BEGIN; SAVEPOINT s").await;
-        for _ in 0..100 {
-            let name = if waiting.map_or(dice.random(), |it| it == 'b') { 'a' } else { 'b' };
-            let sql = MOVES
-                .choose(&mut dice)
-                .unwrap()
-                .replace('#', &dice.random_range(1..=3).to_string());
-            if play(name, &sql).await == WAITS {
-                (waiting, waits) = (Some(name), waits + 1);
-            } else if let Some(other) = waiting {
-                waiting = (play(other, "…").await == WAITS).then_some(other);
-            }
-        }
-        // The holder of an advisory lock tries for it shared while another waits. That is true here and
-        // from PostgreSQL 17 on, but false in the older release that plays these stories.
-        let is_known_to_differ = [13, 33].contains(&seed);
-        let differs = std::panic::catch_unwind(|| tell_postgres(&story)).is_err();
-        assert_eq!(differs, is_known_to_differ, "whether seed {seed} differs from PostgreSQL");
-    }
-    assert!(waits > 2 * seeds.len(), "only {waits} statements waited");
 }

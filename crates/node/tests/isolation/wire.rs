@@ -119,7 +119,7 @@ impl Connection {
         self.0.write_all(bytes).await.unwrap();
     }
 
-    async fn receive(&mut self, until: &[u8]) -> Answer {
+    pub async fn receive(&mut self, until: &[u8]) -> Answer {
         let (mut rows, mut error) = (Vec::new(), None);
         loop {
             let kind = self.0.read_u8().await.unwrap();

@@ -153,7 +153,7 @@ impl Engine {
             context.epoch = self.newest_for(context)?;
         }
         let mut tape = tape.unwrap_or_default();
-        if has_waited || write.assigns() {
+        if has_waited || write.assigns_draws() {
             tape.erase();
         }
         transaction.write_with(write, params, tape, context).await

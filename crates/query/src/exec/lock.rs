@@ -137,7 +137,17 @@ impl<'e> Locked<'_, 'e> {
 
     /// Locks as many of the waiting rows as are still wanted, and returns those.
     async fn take(&mut self) -> SqlResult<Vec<Row>> {
-        let wanted = self.plan.rows.map_or(usize::MAX, |it| it.saturating_sub(self.given).max(1));
+        let mut wanted =
+            self.plan.rows.map_or(usize::MAX, |it| it.saturating_sub(self.given).max(1));
+        // As in PostgreSQL, a join waits for a part of one row before it has any part of the next.
+        if self.plan.locks.len() > 1
+            && self.plan.locks.iter().any(|it| it.when_locked == WhenLocked::Wait)
+        {
+            wanted = wanted.min(self.waiting.len()).max(1);
+            while wanted > 1 && !self.try_first(wanted).await? {
+                wanted /= 2;
+            }
+        }
         let offered = wanted.saturating_add(SPARE_ROWS).min(self.waiting.len());
         let mut rows: Vec<Row> = self.waiting.drain(..offered).collect();
         for lock in &self.plan.locks {
@@ -148,6 +158,25 @@ impl<'e> Locked<'_, 'e> {
             rows = taken.into_iter().map(|at| std::mem::take(&mut rows[at])).collect();
         }
         Ok(rows)
+    }
+
+    /// Locks all parts of the first `count` waiting rows, or else none.
+    async fn try_first(&mut self, count: usize) -> SqlResult<bool> {
+        let mark = self.locking.mark();
+        for lock in &self.plan.locks {
+            let keys =
+                Vec::from_iter(self.waiting.range(..count).filter_map(|row| key_of(lock, row)));
+            if !self.locking.try_lock_in(self.table(lock)?, &keys, lock.strength).await? {
+                let parts = self.plan.locks.iter().flat_map(|lock| {
+                    self.waiting
+                        .range(..count)
+                        .filter_map(|row| Some((lock.table, key_of(lock, row)?)))
+                });
+                self.locking.release(mark, Vec::from_iter(parts).into_iter()).await;
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// The positions of the first `most` of `rows` that `lock` lets through.

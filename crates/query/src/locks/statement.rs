@@ -210,12 +210,24 @@ impl<'a> Locking<'a> {
 
     /// Waits for the rows with these encoded keys, in order, whether they exist or not.
     pub async fn lock(&self, rows: &[(&Arc<Table>, Vec<u8>)], modes: &[Mode]) -> SqlResult<()> {
+        self.take(&self.wants_of(rows, modes), true).await.map(drop)
+    }
+
+    /// Says whether it has locked them all, without waiting.
+    pub async fn try_lock(
+        &self,
+        rows: &[(&Arc<Table>, Vec<u8>)],
+        modes: &[Mode],
+    ) -> SqlResult<bool> {
+        self.take(&self.wants_of(rows, modes), false).await
+    }
+
+    fn wants_of(&self, rows: &[(&Arc<Table>, Vec<u8>)], modes: &[Mode]) -> Vec<Want> {
         let open = rows.iter().filter(|(table, _)| self.is_open(table));
         let names = open.map(|(table, key)| LockName::encoded(table.id, key));
         let each =
             |name: LockName| modes.iter().map(move |&mode| Want { name: name.clone(), mode });
-        let wanted: Vec<Want> = names.flat_map(each).collect();
-        self.take(&wanted, true).await.map(drop)
+        names.flat_map(each).collect()
     }
 
     /// [`Locking::lock`] for rows of one table.

@@ -4,7 +4,7 @@
 
 use tributary_epoch::Epoch;
 use tributary_schema::{TableId, TableMode};
-use tributary_value::{SqlResult, Value};
+use tributary_value::{SqlError, SqlResult, SqlState, Value};
 
 use super::{Isolation, Transaction};
 use crate::ambient::{Ambience, Tape};
@@ -13,6 +13,10 @@ use crate::locks::Locking;
 use crate::tables::{Evidence, Tables, Witness};
 use crate::write::{Assurance, Draft, Schedule};
 use crate::{Affected, Context, PreparedWrite};
+
+/// Foreign keys lead a statement to its children in no one order, so two can deadlock. Then one gives up its own
+/// locks and starts again, so many times. If that does not help, the deadlock is its transaction's.
+const CONCESSIONS: usize = 8;
 
 /// What a step is drafted from.
 #[derive(Clone, Copy)]
@@ -117,8 +121,17 @@ impl Transaction {
         self.revisions.check_overlay(&self.overlay, context.catalog)?;
         let engine = self.engine.clone();
         let mut cut = self.has_snapshot().then(|| Cut::of_all(engine.cluster(), epoch));
+        let reaches_children =
+            matches!(work, Work::Write(write, _) if write.searches_for_children());
+        let (locker, mut concessions) = (self.locks(context).locker, 0..CONCESSIONS);
+        let mark = locker.mark();
+        let mut gives_way = |error: &SqlError| {
+            let may_help = reaches_children && locker.mark() > mark;
+            error.state == SqlState::DEADLOCK_DETECTED && may_help && concessions.next().is_some()
+        };
         let draft = loop {
             match self.draft_at(work, tape, epoch, context).await {
+                (Err(error), _) if gives_way(&error) => locker.release_to(mark).await,
                 (_, Some(later)) => epoch = later,
                 (draft, None) => break draft,
             }

@@ -1,12 +1,12 @@
 //! `INSERT`, with or without `ON CONFLICT`.
 //!
 //! Invariant: in a transaction, a key is locked before it is looked up. One that `DO NOTHING` has passed
-//! over is not kept, and none is kept while the row that has it is waited for.
+//! over is not kept while another is waited for, nor is any while the row that has it is waited for.
 
 use std::collections::BTreeSet;
 
 use tributary_schema::{Arbiter, OnConflict, Rel, Strength, TableId, Upsert};
-use tributary_shard::{Expect, OnDuplicate, Op, Verb, check_constraints};
+use tributary_shard::{Expect, Mode, OnDuplicate, Op, Verb, check_constraints};
 use tributary_value::{
     AmbientCall, Expr, Function, Row, Scope, SqlError, SqlResult, SqlState, Value,
 };
@@ -36,22 +36,46 @@ impl<'a> Writer<'a> {
             self.prefetch_or_presume_free(&arrivals).await?;
             return self.admit(arrivals).await;
         };
-        let locking = self.statement.locking().map(|locking| (locking, locking.mark()));
-        match locking.filter(|_| on_conflict.update.is_some()) {
-            Some((locking, _)) => {
+        match self.statement.locking() {
+            Some(locking) if on_conflict.update.is_none() => {
+                return Box::pin(self.insert_missing(locking, rows, on_conflict)).await;
+            }
+            Some(locking) => {
                 Box::pin(self.lock_rivals(locking, (&rows, &arrivals), on_conflict.arbiter)).await?
             }
             None => self.prefetch(&arrivals).await?,
         }
-        self.settle_conflicts(rows, on_conflict).await?;
-        if let Some((locking, mark)) = locking.filter(|_| on_conflict.update.is_none()) {
-            let written = self.draft.edits.iter().filter_map(|edit| match edit {
-                Edit::Row { table, key, .. } => Some((*table, key.clone())),
-                _ => None,
-            });
-            let written: BTreeSet<_> = written.collect();
-            let unused = arrivals.iter().map(Arrival::key).filter(|key| !written.contains(key));
-            locking.release(mark, Vec::from_iter(unused).into_iter()).await;
+        self.settle_conflicts(rows, on_conflict).await
+    }
+
+    /// `DO NOTHING`, for as many rows at a time as have free keys. It waits only for a single row's.
+    async fn insert_missing(
+        &mut self,
+        locking: &Locking<'_>,
+        rows: Vec<Row>,
+        on_conflict: &OnConflict,
+    ) -> SqlResult<()> {
+        let mut runs = vec![rows];
+        while let Some(mut run) = runs.pop() {
+            let mut arrivals = Vec::from_iter(run.iter().flat_map(|row| self.with_claims(row)));
+            arrivals.retain(|arrival| !self.known.contains_key(&arrival.key()));
+            let keys = Vec::from_iter(arrivals.iter().map(|it| (it.table, it.key().1)));
+            let (mark, edited) = (locking.mark(), self.draft.edits.len());
+            if run.len() > 1 && !locking.try_lock(&keys, &[Mode::Presence]).await? {
+                runs.extend([run.split_off(run.len() / 2), run]);
+                continue;
+            }
+            self.prefetch(&arrivals).await?;
+            self.settle_conflicts(run, on_conflict).await?;
+            let mut unused =
+                BTreeSet::from_iter(keys.into_iter().map(|(table, key)| (table.id, key)));
+            for edit in &self.draft.edits[edited..] {
+                if let Edit::Row { table, key, .. } = edit {
+                    unused.remove(&(*table, key.clone()));
+                }
+            }
+            unused.iter().for_each(|key| _ = self.known.remove(key));
+            locking.release(mark, unused.into_iter()).await;
         }
         Ok(())
     }

@@ -395,10 +395,11 @@ impl PreparedWrite {
         searches.then_some(write.target.table.id)
     }
 
-    /// Whether it has to lock rows even if it is alone: it says so, or its answer has to be worked out
-    /// before it commits.
+    /// Whether it has to lock rows even if it is alone: it says so, its answer has to be worked out
+    /// before it commits, or it assigns what cannot be drawn twice.
     pub(crate) fn needs_locks(&self) -> bool {
         matches!(&self.0, Kind::Rows(it) if it.direct.is_none() && (it.locks || !it.answers_late()))
+            || self.assigned().any(Expr::has_effect)
     }
 
     /// Whether it updates or deletes a row that it names by its key.
@@ -410,16 +411,24 @@ impl PreparedWrite {
         matches!(&self.0, Kind::Rows(write) if matches!(write.action, Action::Insert { .. }))
     }
 
-    /// Whether it may assign to a row that exists. What it draws for that has to be drawn after the row's last write.
-    pub(crate) fn assigns(&self) -> bool {
-        let Kind::Rows(write) = &self.0 else { return false };
-        matches!(write.action, Action::Update { .. })
-            || write.on_conflict().is_some_and(|it| it.update.is_some())
+    /// What it may assign to a row that exists.
+    fn assigned(&self) -> impl Iterator<Item = &Expr> {
+        let set = match &self.0 {
+            Kind::Rows(it) if let Action::Update { set, .. } = &it.action => Some(set),
+            Kind::Rows(it) => it.on_conflict().and_then(|it| Some(&it.update.as_ref()?.set)),
+            Kind::Truncate(_) => None,
+        };
+        set.into_iter().flatten().map(|(_, expr)| expr)
+    }
+
+    /// Whether it assigns something that has to be drawn after the row's last write.
+    pub(crate) fn assigns_draws(&self) -> bool {
+        self.assigned().any(Expr::is_volatile)
     }
 
     /// Whether it is one op that assigns to one row, and that would be the same if it were made later.
     pub(crate) fn commutes(&self) -> bool {
-        self.assigns()
+        self.assigned().next().is_some()
             && matches!(&self.0, Kind::Rows(it) if it.direct.is_some() && !it.is_volatile)
     }
 

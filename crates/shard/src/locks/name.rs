@@ -256,6 +256,16 @@ impl LockName {
     }
 }
 
+impl Lock {
+    pub fn shares_a_row(&self) -> bool {
+        let (shared, LockName { space, part, .. }) =
+            (bits(&[Mode::KeyShare, Mode::Share]), &self.name);
+        (self.modes.held | self.modes.passing) & !shared == 0
+            && *space != Space::Advisory
+            && *part == Part::Keys
+    }
+}
+
 impl Want {
     pub(crate) fn held(&self) -> Lock {
         Lock { name: self.name.clone(), modes: Modes::held(self.mode) }

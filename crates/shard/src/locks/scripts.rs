@@ -239,8 +239,10 @@ fn play(script: &str) {
 #[test]
 fn waits_end_in_order_and_sharers_go_together() {
     play(
-        "a1 waits 7 Share => a1 has it
+        "a6 waits 7 Share => a6 has it
          a2 waits 7 Update
+         a1 waits 7 Share => a1 has it
+         a6 releases
          a3 waits 7 Share
          a4 waits 7 KeyShare
          a5 tries 7 Share => a5 busy
@@ -256,7 +258,7 @@ fn an_upgrade_passes_the_queue_and_can_be_undone() {
     play(
         "a1 waits 7 KeyShare => a1 has it
          a2 waits 7 Update
-         a3 waits 7 Share
+         a3 waits 7 NoKeyUpdate
          a1 waits 7 Update => a1 has it
          a2 releases
          a1 releases 7 Update => a3 has it",

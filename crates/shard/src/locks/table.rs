@@ -2,7 +2,8 @@
 //!
 //! A request waits for the holders that it conflicts with, and for earlier requests that it conflicts
 //! with, so nobody starves. It passes those that wait for something which its owner holds a part of:
-//! they may be waiting for that owner.
+//! they may be waiting for that owner. As in PostgreSQL, the sharer of a row passes them too. It does so only
+//! while one of the holders that they found is left, so that they do not starve.
 //!
 //! Invariants: no two owners are *granted* locks that clash, but for a table's turn, and whoever waits has someone to wait for.
 
@@ -39,6 +40,8 @@ pub(super) struct Table {
 #[derive(Default)]
 struct Entry {
     holders: SmallVec<[(Owner, Modes); 1]>,
+    /// While there are waiters: how many of those, which come first, have passed none.
+    elders: usize,
     /// In order of arrival.
     waiters: Vec<Waiter>,
 }
@@ -106,12 +109,15 @@ impl Table {
 
     /// Gives `owner` a lock that is free, or that it claims.
     pub fn take(&mut self, owner: Owner, Lock { name, modes }: &Lock) {
-        let holders = &mut self.entries.entry(name.clone()).or_default().holders;
+        let Entry { holders, elders, .. } = self.entries.entry(name.clone()).or_default();
         if let Some((_, held)) = holders.iter_mut().find(|(holder, _)| *holder == owner) {
             *held = held.with(*modes);
             return;
         }
         holders.push((owner, *modes));
+        if holders.len() == 1 {
+            *elders = 1;
+        }
         self.held.entry(owner).or_default().insert(name.clone());
         self.count += 1;
     }
@@ -120,7 +126,11 @@ impl Table {
     pub fn wait(&mut self, owner: Owner, lock: Lock, stamp: Stamp) -> Granted {
         self.last_ticket += 1;
         let waiter = Waiter { owner, modes: lock.modes, ticket: self.last_ticket };
-        self.entries.entry(lock.name.clone()).or_default().waiters.push(waiter);
+        let entry = self.entries.entry(lock.name.clone()).or_default();
+        if entry.waiters.is_empty() {
+            entry.elders = entry.holders.len();
+        }
+        entry.waiters.push(waiter);
         let earlier = self.waits.insert(owner, Wait { lock, stamp, ticket: self.last_ticket });
         assert!(earlier.is_none(), "an owner has one wait");
         self.grant_if_due(owner).into_iter().collect()
@@ -213,7 +223,10 @@ impl Table {
         ticket: Ticket,
     ) -> impl Iterator<Item = Owner> {
         let queues = self.around(&lock.name).filter(move |(name, entry)| {
-            !entry.waiters.is_empty() && !owner.is_some_and(|it| self.holds_part_of(it, name))
+            let joins = || entry.elders > 0 && **name == lock.name && lock.shares_a_row();
+            !entry.waiters.is_empty()
+                && !joins()
+                && !owner.is_some_and(|it| self.holds_part_of(it, name))
         });
         let opponents = lock.modes.opponents();
         let waiters = queues.flat_map(|(_, entry)| &entry.waiters);
@@ -266,7 +279,7 @@ impl Table {
     /// Leaves the owner with what is `left` of its modes, and says whether that may end a wait. It cannot
     /// if two others hold as much, since a waiter is at most one of them.
     fn weaken(&mut self, owner: Owner, name: &LockName, left: impl FnOnce(Modes) -> Modes) -> bool {
-        let Some(Entry { holders, .. }) = self.entries.get_mut(name) else { return false };
+        let Some(Entry { holders, elders, .. }) = self.entries.get_mut(name) else { return false };
         let Some(at) = holders.iter().position(|(holder, _)| *holder == owner) else {
             return false;
         };
@@ -275,7 +288,8 @@ impl Table {
         let may_free = peers.nth(1).is_none();
         holders[at].1 = left(had);
         if holders[at].1.is_empty() {
-            holders.swap_remove(at);
+            holders.remove(at);
+            *elders -= usize::from(at < *elders);
             self.count -= 1;
             self.tidy(name);
             if self.held.get_mut(&owner).is_some_and(|held| held.remove(name) && held.is_empty()) {

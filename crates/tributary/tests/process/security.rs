@@ -165,6 +165,27 @@ async fn a_dropped_roles_silent_sessions_keep_no_locks() {
 }
 
 #[tokio::test]
+async fn a_dropped_role_keeps_no_locks_by_leaving_a_result_unread() {
+    let cluster = Cluster::start_secure(1);
+    let admin = log_in(admin_url(&cluster, 0)).await.unwrap();
+    admin.batch_execute(TABLE).await.unwrap();
+    let large = "SELECT repeat('x', 1000) FROM generate_series(1, 30000)";
+    for copies in [false, true] {
+        admin.batch_execute("CREATE ROLE app PASSWORD 'pw' IN ROLE read_write").await.unwrap();
+        let holder = log_in(url(&cluster, 0, "app", "pw")).await.unwrap();
+        holder.batch_execute("BEGIN; LOCK t").await.unwrap();
+        let _unread = match copies {
+            true => {
+                (Some(holder.copy_out(&format!("COPY ({large}) TO STDOUT")).await.unwrap()), None)
+            }
+            false => (None, Some(holder.query_raw(large, [0; 0]).await.unwrap())),
+        };
+        admin.batch_execute("SET lock_timeout = '20s'; DROP ROLE app").await.unwrap();
+        assert_eq!(outcome(&admin, "BEGIN; LOCK t; COMMIT").await, "ok", "{copies}");
+    }
+}
+
+#[tokio::test]
 async fn a_right_that_is_given_back_does_not_hide_a_rollback() {
     let cluster = Cluster::start_secure(1);
     let admin = log_in(admin_url(&cluster, 0)).await.unwrap();

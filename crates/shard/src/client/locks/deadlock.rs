@@ -9,20 +9,19 @@
 //! Invariant: a wait fails only if a second look found every wait of the cycle still going on. A locker
 //! releases nothing while it waits, so they all held at one moment between the two looks.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::future::join_all;
-use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
-use tributary_epoch::ClusterTime;
-use tributary_host as host;
+use tributary_epoch::{ClusterTime, NodeId};
 
+use super::inquiry::{Age, Matter, inquire};
 use super::tenancies::{Party, Tenancies};
 use crate::locks::Lock;
-use crate::locks::wire::{Answer, Blockage, LockerId, Question, Stamp};
+use crate::locks::wire::{Blockage, LockerId, Stamp};
 
 /// Most waits are over by the first look. The pause doubles after each that finds the wait in a
 /// queue and in no cycle. One that a new leader has put off may yet close a cycle.
@@ -30,49 +29,11 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 /// For a waiter that holds a lock. Cycles are closed by such, and all who need its rows wait with it.
 const HOLDERS_FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-/// A node that takes longer to answer is passed over until the next look.
-const TIMEOUT: Duration = Duration::from_secs(1);
-/// How many lockers are asked about at once.
-const BREADTH: usize = 64;
-
-/// When a wait began. Ties go by who waits.
-type Age = (ClusterTime, LockerId);
-
-/// Asks a node for whom one of its lockers waits.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Inquiry {
-    locker: LockerId,
-    /// Later waits are of no interest.
-    through: Age,
-    /// First lets this wait pass its queue.
-    promote: Option<Stamp>,
-}
-
-impl host::Message for Inquiry {
-    const NAME: &str = "shard.locks.inquiry";
-    const LANE: host::Lane = host::Lane::Data;
-}
-
-impl host::Request for Inquiry {
-    /// A lock on a whole table is waited for at several shards.
-    type Response = Vec<Blockage>;
-}
-
-/// Asks a node to have one of its lockers [give way](Tenancies::give_way).
-#[derive(Serialize, Deserialize)]
-struct Plea {
-    locker: u64,
-    lock: Lock,
-}
-
-impl host::Message for Plea {
-    const NAME: &str = "shard.locks.plea";
-    const LANE: host::Lane = host::Lane::Data;
-}
-
-impl host::Request for Plea {
-    type Response = bool;
-}
+/// A search that has reached more lockers than this is *wide*. Thousands of waiters may each find thousands of
+/// holders, so a node's wide searches take turns,
+const NARROW: usize = 64;
+/// and each is followed by a rest of so long for each locker.
+const REST: Duration = Duration::from_micros(10);
 
 /// One locker's wait for another.
 #[derive(Clone, PartialEq)]
@@ -84,40 +45,13 @@ struct Edge {
     is_by_queue: bool,
 }
 
-pub(in crate::client) fn answer_inquiries(tenancies: &Arc<Tenancies>) {
-    let this = tenancies.clone();
-    tenancies.leaders.host.on_request(move |_, Plea { locker, lock }, responder| {
-        responder.reply(this.give_way(locker, &lock))
-    });
-    let this = tenancies.clone();
-    tenancies.leaders.host.on_request(move |_, inquiry: Inquiry, responder| {
-        let tenancies = this.clone();
-        this.leaders.host.spawn(async move { responder.reply(explain(&tenancies, inquiry).await) });
-    });
-}
-
-async fn explain(tenancies: &Arc<Tenancies>, inquiry: Inquiry) -> Vec<Blockage> {
-    let Inquiry { locker, through, promote } = inquiry;
-    let party = Party { number: locker.number, ..Party::default() };
-    let question = promote.map_or(Question::Explain, Question::Promote);
-    let asked = tenancies.ask_where(&party, question, |tenancy| {
-        tenancy.wait_of(locker.number).is_some_and(|wait| (wait.since, locker) <= through)
-    });
-    let mut blockages = Vec::new();
-    for mut awaited in asked {
-        if let Ok(Some((_, Answer::Blocked(blockage)))) = awaited.answer().await {
-            blockages.push(blockage);
-        }
-    }
-    blockages
-}
-
 /// Ends if the wait that `party` began at `since` has to fail.
 pub(super) async fn watch(tenancies: &Arc<Tenancies>, party: &Party, since: ClusterTime) {
     let locker = tenancies.id_of(party.number);
     let holds = tenancies.least(|it| it.vouches_for(party.number).then_some(())).is_some();
     let mut pause = if holds { HOLDERS_FIRST_PAUSE } else { FIRST_PAUSE };
-    let search = Search { tenancies, own: (since, locker) };
+    let search =
+        Search { tenancies, own: (since, locker), turns: &tenancies.searches[usize::from(holds)] };
     loop {
         sleep(pause).await;
         let was_queued = party.standing.is_queued.load(SeqCst);
@@ -126,7 +60,8 @@ pub(super) async fn watch(tenancies: &Arc<Tenancies>, party: &Party, since: Clus
         pause = if is_quiet { LONGEST_PAUSE.min(2 * pause) } else { FIRST_PAUSE };
         let Some(cycle) = cycle else { continue };
         if let Some(queued) = cycle.iter().find(|edge| edge.is_by_queue) {
-            search.inquire(queued.from, Some(queued.wait)).await;
+            let LockerId { node, number } = queued.from;
+            inquire(&tenancies.leaders, node, Matter::Promote(number, queued.wait)).await;
         } else if !search.find_way(&cycle).await && search.still_holds(&cycle).await {
             return;
         }
@@ -136,21 +71,29 @@ pub(super) async fn watch(tenancies: &Arc<Tenancies>, party: &Party, since: Clus
 struct Search<'a> {
     tenancies: &'a Tenancies,
     own: Age,
+    turns: &'a tokio::sync::Mutex<()>,
 }
 
 impl Search<'_> {
     async fn find_cycle(&self) -> Option<Vec<Edge>> {
         let (_, start) = self.own;
-        let (mut reached, mut queue) = (BTreeMap::<LockerId, Edge>::new(), VecDeque::from([start]));
-        while !queue.is_empty() && !reached.contains_key(&start) {
-            let next = queue.drain(..BREADTH.min(queue.len()));
-            let edges = join_all(next.map(|locker| self.inquire(locker, None))).await;
-            for edge in edges.into_iter().flatten() {
+        let (mut reached, mut next, mut turn) =
+            (BTreeMap::<LockerId, Edge>::new(), vec![start], None);
+        while !next.is_empty() && !reached.contains_key(&start) {
+            if reached.len() > NARROW && turn.is_none() {
+                // It begins again, since what it has found would take memory and grow old meanwhile.
+                (reached, next) = (BTreeMap::new(), vec![start]);
+                turn = Some(self.turns.lock().await);
+            }
+            for edge in self.edges_from(std::mem::take(&mut next)).await {
                 reached.entry(edge.to).or_insert_with(|| {
-                    queue.push_back(edge.to);
+                    next.push(edge.to);
                     edge
                 });
             }
+        }
+        if turn.is_some() {
+            sleep(REST * reached.len() as u32).await;
         }
         let before = |edge: &Edge| (edge.from != start).then(|| reached[&edge.from].clone());
         Some(std::iter::successors(Some(reached.get(&start)?.clone()), before).collect())
@@ -161,31 +104,38 @@ impl Search<'_> {
         let is_wide =
             |it| cycle.iter().any(|edge| edge.from == it && edge.lock.name.shard_hash().is_none());
         for Edge { to, lock, .. } in cycle.iter().filter(|edge| is_wide(edge.to)) {
-            if self.call(*to, Plea { locker: to.number, lock: lock.clone() }).await != Some(false) {
+            let plea = Matter::GiveWay(to.number, lock.clone());
+            if inquire(&self.tenancies.leaders, to.node, plea).await.is_none_or(|it| it.gives_way) {
                 return true;
             }
         }
         false
     }
 
-    async fn call<R: host::Request>(&self, about: LockerId, request: R) -> Option<R::Response> {
-        let leaders = &self.tenancies.leaders;
-        let node = leaders.cluster.membership().address(about.node).cloned()?;
-        leaders.host.call(&node, request, TIMEOUT).await.ok()
-    }
-
     async fn still_holds(&self, cycle: &[Edge]) -> bool {
-        let again = join_all(cycle.iter().map(|edge| self.inquire(edge.from, None))).await;
-        cycle.iter().zip(again).all(|(edge, edges)| edges.contains(edge))
+        let again = self.edges_from(cycle.iter().map(|edge| edge.from).collect()).await;
+        cycle.iter().all(|edge| again.contains(edge))
     }
 
-    async fn inquire(&self, from: LockerId, promote: Option<Stamp>) -> Vec<Edge> {
-        let inquiry = Inquiry { locker: from, through: self.own, promote };
-        let blockages = self.call(from, inquiry).await.unwrap_or_default();
-        let edges = blockages.into_iter().flat_map(|Blockage { wait, lock, by, is_by_queue }| {
+    /// Asks each node once.
+    async fn edges_from(&self, lockers: Vec<LockerId>) -> Vec<Edge> {
+        let mut by_node = BTreeMap::<NodeId, BTreeSet<u64>>::new();
+        lockers
+            .into_iter()
+            .for_each(|it| _ = by_node.entry(it.node).or_default().insert(it.number));
+        join_all(by_node.into_iter().map(|(node, numbers)| self.edges_at(node, numbers)))
+            .await
+            .concat()
+    }
+
+    async fn edges_at(&self, node: NodeId, lockers: BTreeSet<u64>) -> Vec<Edge> {
+        let finding = inquire(&self.tenancies.leaders, node, Matter::Explain(lockers, self.own));
+        let blockages = finding.await.unwrap_or_default().blockages.into_iter();
+        let edges = blockages.flat_map(|(number, Blockage { wait, lock, by, is_by_queue })| {
+            let from = LockerId { node, number };
             by.into_iter().map(move |to| Edge { from, wait, lock: lock.clone(), to, is_by_queue })
         });
         // It waits for itself only under a tenancy that is about to end.
-        edges.filter(|edge| edge.to != from).collect()
+        edges.filter(|edge| edge.to != edge.from).collect()
     }
 }

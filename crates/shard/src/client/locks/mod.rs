@@ -10,12 +10,13 @@
 //! is released or the locker is marked as having lost it.
 
 mod deadlock;
+mod inquiry;
 mod ledger;
 mod locker;
 mod tenancies;
 mod tenancy;
 
-pub(super) use self::deadlock::answer_inquiries;
+pub(super) use self::inquiry::answer_inquiries;
 pub use self::ledger::LockMark;
 pub use self::locker::{Locker, Released};
 pub(super) use self::tenancies::Tenancies;

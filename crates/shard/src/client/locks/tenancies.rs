@@ -3,7 +3,7 @@
 //! Invariant: the tenancies' ranges of hashes are those of one membership, and a lock is in the
 //! tenancy of its kind whose range has it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::pin::pin;
 use std::sync::Arc;
@@ -36,6 +36,8 @@ type Site = (ShardId, Kind);
 pub(in crate::client) struct Tenancies {
     pub(super) leaders: Arc<Leaders>,
     pub(super) deadlocks: Counter,
+    /// Wide searches for deadlocks take turns: those of waiters that hold no row, and those of the others.
+    pub(super) searches: [tokio::sync::Mutex<()>; 2],
     /// It starts at random, so that an earlier boot's lockers are not taken for this one's.
     next_locker: AtomicU64,
     state: Mutex<State>,
@@ -110,6 +112,7 @@ impl Tenancies {
         let this = Arc::new(Self {
             deadlocks: metrics
                 .counter("tributary_deadlocks_total", "Waits that this node ended with 40P01."),
+            searches: Default::default(),
             next_locker: AtomicU64::new(leaders.host.random() >> 1),
             state: Mutex::new(state),
             leaders,
@@ -232,7 +235,7 @@ impl Tenancies {
         let merit = |shard: &&ShardInfo| {
             let (site, leader) = ((shard.id, Kind::Rows), shard.replication.leader);
             (
-                membership.is_available(shard.id),
+                !cluster.is_stopped(shard.id),
                 leader.is_some_and(|leader| membership.is_live(leader)),
                 state.by_site.get(&site).is_some_and(|it| it.holds_for(locker)),
                 leader == Some(cluster.node_id()),
@@ -285,6 +288,13 @@ impl Tenancies {
             waits.iter().for_each(|(wait, _)| tenancy.forget(*wait));
         }
         true
+    }
+
+    /// Those of `lockers` that wait, each with when that began.
+    pub(super) fn waits(&self, lockers: &BTreeSet<u64>) -> BTreeMap<u64, ClusterTime> {
+        let state = self.state.lock();
+        let waits = state.by_site.values().flat_map(Tenancy::waits);
+        waits.filter(|it| lockers.contains(&it.locker)).map(|it| (it.locker, it.since)).collect()
     }
 
     /// The least of what `look` finds in any tenancy.

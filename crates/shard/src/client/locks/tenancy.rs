@@ -168,8 +168,14 @@ impl Tenancy {
 
     /// The locker's wait here.
     pub fn wait_of(&self, locker: u64) -> Option<&Ask> {
-        let mut asks = self.asked.values().map(|asked| &asked.ask);
-        asks.find(|ask| ask.locker == locker && matches!(ask.question, Question::Wait(_)))
+        self.waits().find(|ask| ask.locker == locker)
+    }
+
+    pub fn waits(&self) -> impl Iterator<Item = &Ask> {
+        self.asked
+            .values()
+            .map(|asked| &asked.ask)
+            .filter(|ask| matches!(ask.question, Question::Wait(_)))
     }
 
     /// Whether the locker holds anything here that keeps out `other`, apart from the lock `but`.
