@@ -56,7 +56,7 @@ pub use inclusion::{NOTHING_INCLUDED, admits_any};
 pub use messages::{Bulletin, Choices, Need, Progress, Status, TableStatus};
 pub use senders::sender_of;
 pub use signs::{Imprint, Sign, is_signed_type};
-pub use sparing::{Migration, Obstacle};
+pub use sparing::{HASTE, Migration, Obstacle};
 
 /// When there is no follower, it falls to the node that owns this key.
 const FOLLOWER_KEY: u64 = 0x666f_6c6c_6f77_6572;

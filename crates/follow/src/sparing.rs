@@ -2,8 +2,8 @@
 //!
 //! PostgreSQL refuses to make a published table unlogged, and to update one that has lost its key. So before a
 //! statement is relayed that may do the first or take the key, the table is *spared*: unpublished until the
-//! transactions then running have ended. The client's own session does that if it may, since only it can
-//! get past its own locks.
+//! transactions then running have ended. If the client's transaction has locked it, only that can do so, and
+//! it then keeps others from changing the publication until it ends.
 //!
 //! Invariant: a table that a cache made by hand needs is not spared, and no table is unpublished for a sender
 //! who may not drop it.
@@ -27,6 +27,9 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// For the statement to reach PostgreSQL once its table has been spared.
 const GRACE: Duration = Duration::from_secs(3);
 
+/// For a lock that a migration cannot be kept waiting for.
+pub const HASTE: Duration = Duration::from_millis(20);
+
 /// The bodies of the routines that may alter a table, by name.
 pub type Routines = Arc<BTreeMap<String, String>>;
 
@@ -48,7 +51,9 @@ pub struct Obstacle {
     /// Whether the session that found it may unpublish it.
     pub is_removable: bool,
     /// Whether the migration's session holds a lock that keeps any other from that.
-    is_locked: bool,
+    pub is_locked: bool,
+    /// Whether the migration is known to name this very table. No other is worth waiting for.
+    pub is_certain: bool,
 }
 
 impl Follow {
@@ -76,13 +81,14 @@ impl Follow {
         let tables = asked.flat_map(|(_, it)| &it.tables).filter_map(|it| upstream.tables.get(it));
         let needed = Vec::from_iter(tables.map(|it| it.relation.oid));
         let obstacle = |row: Vec<Option<String>>| {
-            let [oid, name, is_removable, is_locked] = <[_; 4]>::try_from(row).ok()?;
+            let [oid, name, is_removable, is_locked, is_certain] = <[_; 5]>::try_from(row).ok()?;
             let oid = oid?.parse().ok().filter(|oid| !needed.contains(oid))?;
             Some(Obstacle {
                 oid,
                 name: name?,
                 is_removable: is_removable? == "t",
                 is_locked: is_locked? == "t",
+                is_certain: is_certain? == "t",
             })
         };
         let obstacles = Vec::from_iter(answer.into_iter().filter_map(obstacle));
@@ -102,31 +108,33 @@ impl Follow {
     }
 
     /// Spares tables over a connection of our own: those that the migration's session has `found`, or else all.
-    /// It waits for each one's lock for so much `patience`.
+    /// It waits for each one's lock for so much `patience`. Returns those that are left to that session.
     pub async fn give_way(
         &self,
         migration: &Migration,
         found: Option<Vec<Obstacle>>,
         patience: Duration,
-    ) {
+    ) -> Vec<Obstacle> {
         let (catalog, slot) = (self.0.cluster.catalog(), slot_name(self.0.cluster.id()));
+        let (is_asked, mut left) = (found.is_some(), found.unwrap_or_default());
+        let is_the_sessions = |it: &Obstacle| is_asked && it.is_removable && it.is_certain;
         let spare = async {
             let mut connection = Connection::open(&upstream_of(&catalog)?.server).await?;
-            let obstacles = match found {
-                Some(found) => found,
-                None => {
-                    self.obstacles(
-                        migration,
-                        connection.query(&self.question_for(migration)).await?,
-                    )
-                    .await
-                }
-            };
-            for Obstacle { oid, name, is_locked, .. } in obstacles {
-                if is_locked
-                    || publication::remove(&mut connection, &slot, &name, patience).await.is_err()
+            if !is_asked {
+                let answer = connection.query(&self.question_for(migration)).await?;
+                left = self.obstacles(migration, answer).await;
+            }
+            for it in std::mem::take(&mut left) {
+                let patience = if it.is_certain { patience } else { HASTE };
+                if !it.is_locked
+                    && publication::remove(&mut connection, &slot, &it.name, patience).await.is_ok()
                 {
-                    publication::drop_for(&mut connection, &slot, oid, &migration.sender).await?;
+                    continue;
+                } else if is_the_sessions(&it) {
+                    left.push(it);
+                } else if it.is_locked || it.is_certain {
+                    publication::drop_for(&mut connection, &slot, it.oid, &migration.sender)
+                        .await?;
                 }
             }
             SqlResult::Ok(())
@@ -134,6 +142,7 @@ impl Follow {
         if let Ok(Err(error)) = timeout(4 * PATIENCE, spare).await {
             tracing::warn!(%error, "a table could not be unpublished for a migration");
         }
+        left.into_iter().filter(is_the_sessions).collect()
     }
 
     /// They are read once for each state of PostgreSQL's definitions, and only by a node that meets a call of one.

@@ -10,8 +10,21 @@ use tributary_value::SqlState;
 
 use super::scan::{Token, Tokens};
 
-/// A statement that has none of these is harmless, however its pieces are put together.
-const PERILOUS: [&str; 4] = ["drop", "unlogged", "replica", "generated"];
+/// Dropping one of these takes no key, unless that cascades.
+const KEYLESS: [&str; 8] =
+    ["table", "view", "materialized", "trigger", "function", "sequence", "default", "not"];
+
+/// Whether some statement that is put together from this code could unlog a table or take its key.
+fn may_harm(code: &[u8]) -> bool {
+    let code = String::from_utf8_lossy(code).to_ascii_lowercase();
+    let words = || {
+        code.split(|it: char| !it.is_alphanumeric() && !"_%'".contains(it))
+            .filter(|it| !it.is_empty())
+    };
+    let mut pairs = words().zip(words().skip(1));
+    pairs.any(|(word, next)| word.trim_matches('\'') == "drop" && !KEYLESS.contains(&next))
+        || ["unlogged", "replica", "generated"].iter().any(|it| code.contains(it))
+}
 
 /// The names, in lower case, that `text` has before a bracket.
 fn calls(text: &[u8]) -> impl Iterator<Item = String> {
@@ -30,9 +43,9 @@ pub fn has_word(text: &[u8], word: &str) -> bool {
     text.windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
 }
 
-/// `text` may be several, with a zero byte after each. `routines` are the bodies of those that may alter a table.
-pub fn threats(text: &[u8], routines: &BTreeMap<String, String>) -> Threats {
-    let (mut found, mut called) = (Threats::default(), BTreeSet::new());
+/// Adds to what was `found` before. `text` may be several, with a zero byte after each. `routines` are the bodies of those that may alter a table.
+pub fn threats(text: &[u8], routines: &BTreeMap<String, String>, mut found: Threats) -> Threats {
+    let mut called = BTreeSet::new();
     let mut left = Vec::from_iter(text.rsplit(|byte| *byte == 0).map(|text| (text, 0)));
     while let Some((text, depth)) = left.pop() {
         for name in search(text, depth, false, &mut found) {
@@ -46,7 +59,7 @@ pub fn threats(text: &[u8], routines: &BTreeMap<String, String>) -> Threats {
 /// At a `depth` of one it is the body of a routine, and at two a string that such a body may execute, of which
 /// it is then known whether `is_perilous`. Returns what it calls.
 fn search(text: &[u8], depth: usize, is_perilous: bool, found: &mut Threats) -> Vec<String> {
-    let is_perilous = is_perilous || PERILOUS.iter().any(|word| has_word(text, word));
+    let is_perilous = is_perilous || may_harm(text);
     let executes = depth == 1 && Tokens::new(text, false).any(|it| it.is("execute"));
     let (mut tokens, mut start, mut called) =
         (Tokens::new(text, false), 0, Vec::from_iter(calls(text)));
@@ -114,7 +127,7 @@ mod tests {
         let routines =
             [("outer", "begin perform inner(); end"), ("inner", "drop index i; select outer()")];
         let routines = routines.map(|(name, body)| (name.into(), body.into())).into();
-        let all = threats(text.as_bytes(), &routines).all.into_iter();
+        let all = threats(text.as_bytes(), &routines, Threats::default()).all.into_iter();
         Vec::from_iter(
             all.map(|it| format!("{:?} {}.{}.{}", it.peril, it.schema, it.name, it.part)),
         )
@@ -136,6 +149,7 @@ mod tests {
             "do ''; insert into c values ('drop index i')",
             "do $$ begin insert into c values ('execute ''drop index i'''); end $$",
             "do $$ begin execute format('alter table %I add n int', t); end $$",
+            "do $$ begin execute format('alter table t detach partition %I; drop table %1$I', p); end $$",
         ] {
             assert_eq!(found(value), "", "{value}");
         }

@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use tributary_follow::Migration;
-use tributary_sql::Peril;
+use tributary_follow::{HASTE, Migration, Obstacle};
+use tributary_sql::{Peril, Threat, Threats};
+use tributary_upstream::{Rows, identifier, literal};
 
 use super::{Attempt, Stop};
 use crate::codec::messages;
@@ -22,8 +23,6 @@ use crate::relay::{Client, RelayedSession};
 
 /// For a table's lock. It is longer than the second after which PostgreSQL stops an autovacuum that is in the way.
 const PATIENCE: Duration = Duration::from_millis(1200);
-/// The same once the statement has been queued, since a cancellation meanwhile would find nothing to cancel.
-const HASTE: Duration = Duration::from_millis(20);
 /// Of the texts that one session has held for it.
 const MAX_PREPARED: usize = 64;
 
@@ -35,6 +34,8 @@ pub struct Sparing {
     suspects: Vec<u8>,
     /// The statements that have been prepared from such texts, by name.
     prepared: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// What its transaction has renamed, for as long as the session cannot be asked.
+    earlier: Threats,
     /// Whether the batch being sent has been dealt with as a whole.
     pub is_cleared: bool,
 }
@@ -116,7 +117,11 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         let routines =
             if self.calls_a_routine(text) { self.follow().routines().await } else { None };
-        let mut threats = commands::threats(text, &routines.unwrap_or_default()).all;
+        let earlier = Some(std::mem::take(&mut self.sparing.earlier))
+            .filter(|_| self.talk.in_upstream_block());
+        self.sparing.earlier =
+            commands::threats(text, &routines.unwrap_or_default(), earlier.unwrap_or_default());
+        let mut threats = std::mem::take(&mut self.sparing.earlier.all);
         let may_last = self.talk.in_upstream_block() || has_word(text, "begin");
         threats.retain(|it| it.peril != Peril::Locked || may_last);
         let (sender, backend) = (self.user.clone(), self.sparing.backend);
@@ -126,56 +131,103 @@ impl<C: Client> RelayedSession<'_, C> {
     /// For a batch that is about to be relayed, while PostgreSQL is idle.
     pub(super) async fn clear_way(&mut self, batch: &[u8]) -> Attempt<()> {
         let text = self.suspects_in(batch);
-        self.sparing.is_cleared = text.is_empty() || Box::pin(self.spare(&text, batch)).await?;
+        if !text.is_empty() {
+            Box::pin(self.spare(&text, batch)).await?;
+        }
+        self.sparing.is_cleared = true;
         Ok(())
     }
 
-    /// Returns false if the session could not be asked.
-    async fn spare(&mut self, text: &[u8], batch: &[u8]) -> Attempt<bool> {
-        let Some(migration) = self.migration(text).await else { return Ok(true) };
-        // A question would fix the snapshot of a transaction that has yet to choose its level.
-        let is_early = self.talk.in_upstream_block() && has_word(batch, "isolation");
-        if is_early
-            || self.talk.status() == b'E'
-            || self.talk.has_other_encoding
-            || self.lost.is_some()
-        {
-            return Ok(false);
-        }
-        let (follow, opening) = (self.follow(), self.open_aside());
-        put_own_statement(&mut self.talk.to_send, b"SET LOCAL search_path = pg_catalog, pg_temp");
-        put_own_statement(&mut self.talk.to_send, b"SET LOCAL jit = off");
-        put_own_statement(&mut self.talk.to_send, follow.question_for(&migration).as_bytes());
-        let replies = self.close_aside(opening + 2, &[]).await?;
-        let Some(answer) = replies.ok().and_then(|mut it| it.next_rows()) else { return Ok(false) };
-        let mut left = Vec::new();
-        for obstacle in follow.obstacles(&migration, answer).await {
-            self.canceller.check_is_not_cancelled().map_err(Stop::Cancelled)?;
-            if !(obstacle.is_removable && self.attempt(&follow.removal(&obstacle)).await?) {
-                left.push(obstacle);
+    async fn spare(&mut self, text: &[u8], batch: &[u8]) -> Attempt<()> {
+        let Some(mut migration) = self.migration(text).await else { return Ok(()) };
+        let (follow, mut found, mut own) = (self.follow(), None, Vec::new());
+        if self.may_be_asked(batch).await? {
+            self.sparing.earlier = Threats::default();
+            let may_stray = self.calls_a_routine(text)
+                || ["search_path", "schema", "role "].iter().any(|it| has_word(batch, it));
+            self.resolve(&mut migration.threats, may_stray).await?;
+            if let Some(answer) = self.ask_catalogs(&follow.question_for(&migration)).await? {
+                let in_block = self.talk.in_upstream_block();
+                let is_own = |it: &mut Obstacle| {
+                    it.is_removable && if in_block { it.is_locked } else { it.is_certain }
+                };
+                own.extend(
+                    found.insert(follow.obstacles(&migration, answer).await).extract_if(.., is_own),
+                );
             }
         }
-        if !left.is_empty() {
+        if found.as_ref().is_none_or(|it| !it.is_empty()) {
             tokio::select! {
-                () = follow.give_way(&migration, Some(left), PATIENCE) => {}
+                left = follow.give_way(&migration, found, PATIENCE) => own.extend(left),
                 cancelled = self.canceller.next() => return Err(Stop::Cancelled(cancelled)),
             }
         }
-        Ok(true)
+        for obstacle in own {
+            self.canceller.check_is_not_cancelled().map_err(Stop::Cancelled)?;
+            self.attempt(&follow.removal(&obstacle)).await?;
+        }
+        Ok(())
     }
 
-    /// Returns whether it succeeded. It waits only for a lock that the client's own statement needs too.
-    async fn attempt(&mut self, statement: &str) -> Attempt<bool> {
+    /// Above `READ COMMITTED`, a question could fix the transaction's snapshot ahead of a `LOCK`. At any level,
+    /// it would keep the batch from choosing another.
+    async fn may_be_asked(&mut self, batch: &[u8]) -> Attempt<bool> {
+        if self.talk.status() == b'E' || self.talk.has_other_encoding || self.lost.is_some() {
+            return Ok(false);
+        } else if !self.talk.in_upstream_block() {
+            return Ok(true);
+        }
+        let may_choose = has_word(batch, "isolation") || has_word(batch, "transaction ");
+        Ok(!may_choose
+            && self.attempt("SHOW transaction_isolation").await?
+                == [[Some("read committed".into())]])
+    }
+
+    /// Gives each bare name the schema that it has in this session. If the statements `may_stray` to another
+    /// path, it stands for every schema as well.
+    async fn resolve(&mut self, threats: &mut Vec<Threat>, may_stray: bool) -> Attempt<()> {
+        let schema = |it: &Threat| {
+            format!(
+                "((SELECT nspname FROM pg_catalog.pg_class c, pg_catalog.pg_namespace n
+                   WHERE n.oid OPERATOR(pg_catalog.=) relnamespace AND c.oid OPERATOR(pg_catalog.=) pg_catalog.to_regclass({})))",
+                literal(&identifier(&it.name))
+            )
+        };
+        let is_bare = |it: &&mut Threat| {
+            it.schema.is_empty() && !matches!(it.peril, Peril::Unknown | Peril::Cascade)
+        };
+        let unresolved = if may_stray { threats.clone() } else { Vec::new() };
+        let bare = Vec::from_iter(threats.iter_mut().filter(is_bare));
+        if !bare.is_empty() {
+            let question =
+                format!("VALUES {}", Vec::from_iter(bare.iter().map(|it| schema(it))).join(","));
+            let schemas = self.attempt(&question).await?.into_iter().flatten();
+            bare.into_iter()
+                .zip(schemas)
+                .for_each(|(it, schema)| it.schema = schema.unwrap_or_default());
+            threats.extend(unresolved);
+        }
+        Ok(())
+    }
+
+    async fn ask_catalogs(&mut self, question: &str) -> Attempt<Option<Rows>> {
+        let opening = self.open_aside() + self.turn_to_catalogs();
+        put_own_statement(&mut self.talk.to_send, question.as_bytes());
+        Ok(self.close_aside(opening, &[]).await?.ok().and_then(|mut it| it.next_rows()))
+    }
+
+    /// Returns no rows if it fails. It waits only for what the client's own statement cannot do without.
+    async fn attempt(&mut self, statement: &str) -> Attempt<Rows> {
         let mut aside = BytesMut::new();
         let outcome = self.inquire(statement, &mut aside).await?;
         self.out.0.extend_from_slice(&aside);
         match outcome {
             Err(error) if is_interruption(&error) => Err(Stop::Cancelled(error)),
-            outcome => Ok(outcome.is_ok()),
+            outcome => Ok(outcome.unwrap_or_default()),
         }
     }
 
-    /// For the statements that have been queued without that.
+    /// For the statements that have been queued without that. A cancellation meanwhile finds nothing to cancel.
     pub(in crate::relay) async fn give_way(&mut self) {
         let text = std::mem::take(&mut self.sparing.suspects);
         if !self.is_in_database {

@@ -94,6 +94,37 @@ async fn a_migration_can_be_cancelled_while_its_table_is_being_unpublished() {
 }
 
 #[tokio::test]
+async fn a_migration_takes_its_snapshot_after_its_lock() {
+    let (pair, client) = start().await;
+    let writer = pair.direct("app").await;
+    run(&writer, "BEGIN; INSERT INTO t VALUES (2, 0)").await;
+    run(&client, "BEGIN ISOLATION LEVEL REPEATABLE READ").await;
+    let commit = async {
+        until("it to wait", async || answer(&writer, WAITING).await == "t").await;
+        run(&writer, "COMMIT").await;
+    };
+    let count = "LOCK t; ALTER TABLE t RENAME TO u; SELECT count(*) FROM u";
+    assert_eq!(tokio::join!(answer(&client, count), commit).0, "2");
+    run(&client, "ALTER TABLE u SET UNLOGGED").await;
+}
+
+#[tokio::test]
+async fn a_migration_waits_for_no_other_tables() {
+    let (pair, client) = start().await;
+    let tenant = pair.through(0, "app").await;
+    run(&tenant, "CREATE SCHEMA s; SET search_path = s; SET lock_timeout = '10s'").await;
+    run(&tenant, &table("bystander")).await;
+    publish(&pair, &tenant, "bystander").await;
+    let place = answer(&client, PLACE).await;
+    for statement in ["BEGIN", "ALTER TABLE t SET UNLOGGED", "LOCK bystander"] {
+        run(&client, statement).await;
+    }
+    run(&tenant, "ALTER TABLE bystander SET UNLOGGED").await;
+    assert_eq!(answer(&client, PLACE).await, place);
+    run(&tenant, "DO $$ BEGIN EXECUTE format('ALTER TABLE %I DROP n', 'bystander'); END $$").await;
+}
+
+#[tokio::test]
 async fn the_owner_of_one_table_gets_no_other_unpublished() {
     let (pair, client) = start().await;
     let setup = "CREATE ROLE guest LOGIN ROLE follower; CREATE SCHEMA mine AUTHORIZATION guest";
