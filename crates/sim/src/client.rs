@@ -215,16 +215,20 @@ impl<'a> Client<'a> {
         let Some(Answer { rows, .. }) = self.attempt(sql, &args).await? else { return Ok(None) };
         self.confirm();
         let (machine, epoch) = (self.connection.machine, self.connection.epoch());
-        if snapshot.is_none() && !self.allows_staleness && epoch < acknowledged {
+        let through = self.connection.answered_at;
+        if snapshot.is_none() && !self.allows_staleness && through < acknowledged {
             let node = machine + 1;
             return Err(format!(
-                "node{node} missed a write: read {epoch:?} after {acknowledged:?}"
+                "node{node} missed a write: read {through:?} after {acknowledged:?}"
             ));
         }
-        let read = Read { machine, query, args, epoch: snapshot.unwrap_or(epoch), rows };
         let mut history = self.world.history.borrow_mut();
         history.counts.reads += 1;
-        history.reads.push(read);
+        if snapshot.is_none() && through > epoch {
+            let (args, rows) = (args.clone(), rows.clone());
+            history.reads.push(Read { machine, query, args, epoch: through, rows });
+        }
+        history.reads.push(Read { machine, query, args, epoch: snapshot.unwrap_or(epoch), rows });
         Ok(Some(epoch))
     }
 

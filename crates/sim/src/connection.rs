@@ -22,12 +22,14 @@ pub struct Connection {
     /// `None` once the connection is lost.
     session: Option<Box<Session>>,
     epoch: Epoch,
+    /// The last read was exact from the session's epoch through this one.
+    pub answered_at: Epoch,
 }
 
 impl Connection {
     pub(crate) fn new(node: Node, machine: usize, pauses: Rc<Cell<u64>>) -> Connection {
         let session = Some(Box::new(node.gateway.session()));
-        Connection { node, machine, pauses, session, epoch: Epoch(0) }
+        Connection { node, machine, pauses, session, epoch: Epoch(0), answered_at: Epoch(0) }
     }
 
     /// The session's epoch after its last answer.
@@ -56,7 +58,7 @@ impl Connection {
         });
         match timeout(PATIENCE, running).await {
             Ok(Some((session, answer))) => {
-                self.epoch = session.epoch();
+                (self.epoch, self.answered_at) = (session.epoch(), session.answered_at());
                 self.session = Some(session);
                 answer
             }

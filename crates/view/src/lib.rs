@@ -38,6 +38,7 @@ mod request;
 mod resident;
 mod resting;
 mod serve;
+mod settling;
 mod sliding;
 mod stats;
 mod subplans;

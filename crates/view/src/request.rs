@@ -51,6 +51,8 @@ pub enum At {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Served {
     pub epoch: Epoch,
+    /// They are known to have been the same from this epoch on.
+    pub since: Epoch,
     pub rows: u64,
 }
 

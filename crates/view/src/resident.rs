@@ -296,12 +296,13 @@ impl Residents {
                 .ok()?;
             may_be_overtaken();
             if changed <= at && !shown.is_retired.load(SeqCst) {
-                let epoch = floor.max(version.step.end).max(changed);
+                let since = version.step.end.max(changed);
+                let epoch = floor.max(since);
                 if request.is_exact() && epoch != floor {
                     out.truncate(start);
                     return None;
                 }
-                return Some(Served { epoch, rows: shown.page.rows as u64 });
+                return Some(Served { epoch, since, rows: shown.page.rows as u64 });
             }
             out.truncate(start);
             let later = changed.max(resident.history.latest().step.end);

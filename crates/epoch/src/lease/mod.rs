@@ -23,6 +23,7 @@
 
 pub(crate) mod aside;
 pub(crate) mod floor;
+mod ground;
 pub(crate) mod holders;
 pub(crate) mod length;
 pub(crate) mod register;
@@ -100,6 +101,8 @@ pub(crate) struct Lease {
     changed: Notify,
     should_ask: Notify,
     questions: Questions<Floor>,
+    /// What had settled when the root last left a read's question unanswered.
+    silent_at: AtomicU64,
     asked: Counter,
 }
 
@@ -119,6 +122,7 @@ impl Lease {
             changed,
             should_ask,
             questions: Questions::new(),
+            silent_at: u64::MAX.into(),
             asked,
         }
     }

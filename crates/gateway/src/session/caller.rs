@@ -7,6 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::BytesMut;
 use tokio::time::Instant;
 use tributary_epoch::{Cluster, Epoch, Unreachable};
 use tributary_host::{Bug, Host};
@@ -15,6 +16,7 @@ use tributary_schema::Catalog;
 use tributary_shard::{Commit, Shards, Suspects};
 use tributary_value::heap::Account;
 use tributary_value::{Expr, SqlError, SqlResult, SqlState, Value, planning};
+use tributary_view::Served;
 
 use super::clock::SessionClock;
 use super::doubt::{Doubt, Inquiry};
@@ -39,6 +41,13 @@ pub struct Caller {
     pub progress: Progress,
     /// Into its writes whose outcomes are unknown, and those of the sessions whose tokens it has.
     inquiry: Option<Box<Inquiry>>,
+    /// The latest epoch at which this statement's cached answer is known to hold. The session may not rise so far.
+    pub answered_at: Epoch,
+    /// Where the query that is running reads, in place of the epoch that this node shows.
+    pub ground: Option<Epoch>,
+    /// The rows of a hit that was not answered at once, since their last change had not settled, and the version
+    /// of its catalog.
+    pub unsettled: Option<Box<(Served, BytesMut, u64)>>,
     pub clock: SessionClock,
     pub locals: Locals,
     pub interrupts: Interrupts,
@@ -82,6 +91,9 @@ impl Caller {
             shards,
             progress: Progress::default(),
             inquiry: None,
+            answered_at: Epoch(0),
+            ground: None,
+            unsettled: None,
             clock: SessionClock::default(),
             interrupts: Interrupts::new(deadline, settings.canceller.clone()),
             locals: Locals { settings, state: SessionState::default(), deadline },
@@ -110,7 +122,7 @@ impl Caller {
 
     /// The epoch for a read that no cache serves. The session rises to it.
     pub fn read_epoch(&mut self) -> Epoch {
-        self.progress.raise(self.cluster.shown());
+        self.progress.raise(self.ground.unwrap_or_else(|| self.cluster.shown()));
         self.progress.epoch()
     }
 

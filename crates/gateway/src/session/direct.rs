@@ -21,6 +21,7 @@ pub struct Answer {
 pub async fn execute(session: &mut Session, sql: &str, params: &[Value]) -> SqlResult<Answer> {
     session.caller.start_clock();
     session.caller.note_arrival();
+    session.caller.answered_at = Default::default();
     let columns = Box::pin(run_and_commit(session, sql, params)).await;
     if let Err(error) = &columns {
         session.fail(error.clone()).await;

@@ -619,4 +619,9 @@ impl Session {
     pub fn epoch(&self) -> Epoch {
         self.caller.progress.epoch()
     }
+
+    /// That read was exact from there through this epoch.
+    pub fn answered_at(&self) -> Epoch {
+        self.epoch().max(self.caller.answered_at)
+    }
 }

@@ -130,7 +130,10 @@ impl Reader<'_> {
     }
 
     fn served(&mut self, served: Served) -> u64 {
-        self.caller.progress.raise(served.epoch);
+        self.caller.answered_at = served.epoch;
+        // A later read may have to go back to what has settled.
+        let is_common = self.shared.cluster.has_settled(served.epoch);
+        self.caller.progress.raise(if is_common { served.epoch } else { served.since });
         served.rows
     }
 
@@ -156,16 +159,53 @@ impl Reader<'_> {
             self.out.take_back(start);
             return None;
         }
-        call.finish_rows(start, self.caller.settings(), self.out, self.unsent).ok().map(|()| served)
+        Some(served)
+    }
+
+    /// Whether a later read on another node could show less than one at `epoch`, and the session minds.
+    #[inline]
+    fn is_ahead(&self, epoch: Epoch) -> bool {
+        !self.shared.cluster.has_settled(epoch) && self.caller.allowed_staleness().is_zero()
+    }
+
+    fn will_take_snapshot(&self) -> bool {
+        self.caller.settings().isolation() != Isolation::ReadCommitted && !self.has_snapshot()
+    }
+
+    fn has_snapshot(&self) -> bool {
+        self.blocks.transaction().is_some_and(|it| it.has_snapshot())
+    }
+
+    async fn find_ground(&mut self) -> SqlResult<()> {
+        let shown = self.shared.cluster.shown();
+        self.caller.ground = Some(match self.is_ahead(shown) {
+            true => {
+                let ground = Box::pin(self.shared.cluster.common_ground(shown));
+                self.caller.interrupts.guard(self.caller.locals.deadline, ground).await?
+            }
+            false => shown,
+        });
+        Ok(())
     }
 
     /// Answers from this node's memory, if it can. The session must be at rest.
     pub fn hit(&mut self, call: Call) -> Option<Tag> {
-        let cached = self.cached(call)?;
+        self.caller.unsettled = None;
+        if self.will_take_snapshot() && self.is_ahead(self.shared.cluster.newest()) {
+            return None;
+        }
+        let (cached, start) = (self.cached(call)?, self.out.0.len());
         if !self.blocks.is_current(call.prepared, self.caller.settings()) {
             return None;
         }
         let served = self.resident(&cached, call)?;
+        if self.is_ahead(served.since) && matches!(cached.at, At::Latest(_)) {
+            let version = call.prepared.catalog.version;
+            self.caller.unsettled = Some(Box::new((served, self.out.0[start..].into(), version)));
+            self.out.take_back(start);
+            return None;
+        }
+        call.finish_rows(start, self.caller.settings(), self.out, self.unsent).ok()?;
         Some(Tag::counted("SELECT", self.served(served)))
     }
 
@@ -201,6 +241,20 @@ impl Reader<'_> {
         locks: bool,
         try_hit: bool,
     ) -> SqlResult<u64> {
+        let rows = self.select_on_ground(call, query, locks, try_hit).await;
+        self.caller.ground = None;
+        rows
+    }
+
+    async fn select_on_ground(
+        &mut self,
+        call: Call<'_>,
+        query: &Query,
+        locks: bool,
+        try_hit: bool,
+    ) -> SqlResult<u64> {
+        let version = call.prepared.catalog.version;
+        let unsettled = self.caller.unsettled.take().filter(|hit| !try_hit && hit.2 == version);
         self.caller.progress.raise(Epoch(call.prepared.catalog.since));
         let draws = |call| call == AmbientCall::NextVal;
         let is_planted =
@@ -215,12 +269,50 @@ impl Reader<'_> {
             );
         }
         self.caller.catch_up().await?;
+        if self.will_take_snapshot() {
+            self.find_ground().await?;
+        }
         let Some(cached) = self.cached(call) else {
+            if self.caller.ground.is_none() && !self.has_snapshot() && !may_wait(query, locks) {
+                match reads_tables(&query.rel) {
+                    true => self.find_ground().await?,
+                    false => self.caller.ground = Some(self.shared.cluster.settled()),
+                }
+            }
             return Ok(Box::pin(self.select_uncached(call, query, locks, None)).await?.len() as u64);
         };
-        if try_hit && let Some(served) = self.resident(&cached, call) {
-            return Ok(self.served(served));
+        let length = self.out.0.len();
+        let mut served = match unsettled {
+            Some(hit) => {
+                self.out.0.extend_from_slice(&hit.1);
+                hit.0
+            }
+            None if try_hit && let Some(served) = self.resident(&cached, call) => served,
+            None => self.miss(call, (query, locks), &cached).await?,
+        };
+        if self.is_ahead(served.since) && matches!(cached.at, At::Latest(_)) {
+            let (request, seen) = (cached.request(), self.caller.progress.epoch());
+            let held =
+                self.shared.views.settle(&request, (served, seen), (&mut self.out.0, length));
+            let held = self.caller.interrupts.guard(self.caller.locals.deadline, Box::pin(held));
+            served = held.await.inspect_err(|_| self.out.take_back(length))?;
         }
+        if !self.is_described(&cached, call, &served) {
+            self.out.take_back(length);
+            // A migration that cannot move on to the new catalog has to fail instead.
+            return epoch_now(self.caller, self.blocks, &call.prepared.catalog)
+                .and(Err(outdated()));
+        }
+        call.finish_rows(length, self.caller.settings(), self.out, self.unsent)?;
+        Ok(self.served(served))
+    }
+
+    async fn miss(
+        &mut self,
+        call: Call<'_>,
+        (query, locks): (&Query, bool),
+        cached: &CachedRead<'_>,
+    ) -> SqlResult<Served> {
         let (request, views) = (cached.request(), &self.shared.views);
         let (started, length) = (Instant::now(), self.out.0.len());
         let served = {
@@ -233,23 +325,15 @@ impl Reader<'_> {
             self.caller.interrupts.guard(self.caller.locals.deadline, read).await.flatten()
         };
         self.shared.metrics.slow_reads.observe(started.elapsed());
-        let served = match served.inspect_err(|_| self.out.take_back(length)) {
+        match served.inspect_err(|_| self.out.take_back(length)) {
             // Making a cache must not turn an answer into an error.
             Err(error)
-                if may_be_the_plans_own(error.state) || self.lacks_source(&cached, &error) =>
+                if may_be_the_plans_own(error.state) || self.lacks_source(cached, &error) =>
             {
-                Box::pin(self.select_unfillable(call, query, locks, &cached)).await?
+                Box::pin(self.select_unfillable(call, query, locks, cached)).await
             }
-            served => served?,
-        };
-        if !self.is_described(&cached, call, &served) {
-            self.out.take_back(length);
-            // A migration that cannot move on to the new catalog has to fail instead.
-            return epoch_now(self.caller, self.blocks, &call.prepared.catalog)
-                .and(Err(outdated()));
+            served => served,
         }
-        call.finish_rows(length, self.caller.settings(), self.out, self.unsent)?;
-        Ok(self.served(served))
     }
 
     /// Whether the fill may have been refused because a source of its cache is being mended or refilled, or

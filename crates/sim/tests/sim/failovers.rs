@@ -10,7 +10,7 @@ use tributary_host::memory::Stalls;
 use tributary_sim::{Fleet, Layout};
 
 use crate::narrows::set_byte_time;
-use crate::pools::{CACHED, MS, WRITE, root, stage_with};
+use crate::pools::{CACHED, LONGEST_HOLD, MS, UNCHANGED, WRITE, root, stage_with};
 use crate::stage::Stage;
 
 const ELECTIONS: &str = "tributary_raft_elections_total";
@@ -22,6 +22,9 @@ async fn stage(nodes: usize) -> Stage {
     stage.run("CREATE TABLE events (id serial PRIMARY KEY, n int)").await;
     stage.run("INSERT INTO t SELECT g, 0 FROM generate_series(0, 99) g").await;
     stage.run("INSERT INTO users VALUES (1, 'ann')").await;
+    for _ in 0..10 {
+        stage.expect(UNCHANGED, "").await;
+    }
     (0..nodes).for_each(|node| stage.fleet.slow_disk(node, MS));
     sleep(10_000 * MS).await;
     stage
@@ -43,7 +46,8 @@ fn all_writes() -> Vec<String> {
 }
 
 /// Has clients of all nodes but the `victims` repeat `writes` until `story` ends, and returns how long each took,
-/// longest last. None may fail. No hit on those nodes may wait, be refused or lack an acknowledged write.
+/// longest last. None may fail. No hit on those nodes may be refused, lack an acknowledged write, or wait
+/// but for its own change.
 async fn waits(
     fleet: &Fleet,
     victims: &[usize],
@@ -67,7 +71,10 @@ async fn waits(
         while !is_over.get() {
             let (least, sent) = (acknowledged.get(), Instant::now());
             let score = reader.execute(CACHED, &[]).await.unwrap().rows[0][0].as_int().unwrap();
-            assert!(score >= least && sent.elapsed().is_zero(), "a hit took {:?}", sent.elapsed());
+            let held = sent.elapsed();
+            assert!(score >= least && held < LONGEST_HOLD, "a hit took {held:?}");
+            reader.execute(UNCHANGED, &[]).await.unwrap();
+            assert_eq!(sent.elapsed(), held, "a hit of an unchanged key waited");
             sleep(5 * MS).await;
         }
     };

@@ -11,7 +11,9 @@ use tributary_host::{Bug, Lane};
 use tributary_sim::{Connection, Fleet, Layout};
 use tributary_value::{SqlResult, SqlState, Value};
 
-use crate::pools::{CACHED, MS, NETWORK, UNCACHED, WRITE, root, stage_with, top_relay};
+use crate::pools::{
+    CACHED, LONGEST_HOLD, MS, NETWORK, UNCACHED, UNCHANGED, WRITE, root, stage_with, top_relay,
+};
 use crate::stage::Stage;
 
 pub const QUESTIONS: &str = "tributary_lease_questions_total";
@@ -29,6 +31,7 @@ async fn reader(fleet: &Fleet, node: usize) -> Connection {
     let mut reader = fleet.connect(node).unwrap();
     for _ in 0..30 {
         score(&mut reader, CACHED).await.unwrap();
+        reader.execute(UNCHANGED, &[]).await.unwrap();
     }
     sleep(10 * MS).await;
     reader
@@ -243,7 +246,7 @@ async fn a_voter_that_restarts_allows_for_the_leases_that_it_has_forgotten() {
     assert_needs(Bug::RestartedVoterForgetsLeases, story).await;
 }
 
-/// Under writes, every other node goes on answering at once, and none has to ask anyone.
+/// Under writes, every other node keeps its lease, and a hit waits only for its own change.
 async fn assert_hits_go_on(stage: &Stage, victim: usize, fault: &str) {
     let fleet = &stage.fleet;
     let others = Vec::from_iter(fleet.members().into_iter().filter(|node| *node != victim));
@@ -266,7 +269,10 @@ async fn assert_hits_go_on(stage: &Stage, victim: usize, fault: &str) {
             sleep(20 * MS).await;
             let (least, started) = (acknowledged.get(), Instant::now());
             assert!(score(reader, CACHED).await.unwrap() >= least);
-            assert_eq!(started.elapsed(), Duration::ZERO, "a hit waited after a {fault}");
+            let held = started.elapsed();
+            assert!(held < LONGEST_HOLD, "a hit took {held:?} after a {fault}");
+            reader.execute(UNCHANGED, &[]).await.unwrap();
+            assert_eq!(started.elapsed(), held, "a hit of an unchanged key waited after a {fault}");
         }
     }));
     let fail = async {

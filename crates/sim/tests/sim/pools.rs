@@ -20,6 +20,10 @@ pub const NETWORK: Conditions = Conditions { delay: MS, jitter: MS, loss: 0.0, d
 pub const WRITE: &str = "UPDATE threads SET score = score + 1 WHERE id = 1 RETURNING score";
 pub const CACHED: &str = "SELECT score FROM threads WHERE id = 1";
 pub const UNCACHED: &str = "SELECT score, author FROM threads WHERE id = 1";
+/// The same cache, for a key that no write changes.
+pub const UNCHANGED: &str = "SELECT score FROM threads WHERE id = 2";
+/// The longest that a read is held for a change of its answer, even if the root has failed. A lease is longer.
+pub const LONGEST_HOLD: Duration = Duration::from_millis(150);
 
 async fn stage(nodes: usize) -> Stage {
     stage_with(Layout { nodes, shards: 1, ..Layout::default() }).await
@@ -686,4 +690,64 @@ async fn a_long_pipeline_of_hits_lets_other_connections_have_turns() {
     });
     assert_eq!(replies.await.matches("SELECT 1").count(), 400);
     assert!((1..=16).contains(&longest_turn), "{longest_turn} hits in one turn");
+}
+
+/// Reads on each of `readers` in turn, beside a writer. Returns how often the answer went back, and the longest read.
+async fn read_in_turn(fleet: &Fleet, readers: &[usize], sql: &str) -> (usize, Duration) {
+    let end = Instant::now() + 2000 * MS;
+    let write = async {
+        let mut writer = fleet.connect(readers[0]).unwrap();
+        while Instant::now() < end {
+            _ = writer.execute(WRITE, &[]).await;
+            sleep(MS).await;
+        }
+    };
+    let read = async {
+        let mut pool = Vec::from_iter(readers.iter().map(|node| fleet.connect(*node).unwrap()));
+        let (mut last, mut back, mut longest) = (0, 0, Duration::ZERO);
+        while Instant::now() < end {
+            for connection in &mut pool {
+                // Neither may take the session beyond what it has been shown.
+                for other in ["SELECT 1", UNCHANGED] {
+                    connection.execute(other, &[]).await.unwrap();
+                }
+                let started = Instant::now();
+                let score =
+                    connection.execute(sql, &[]).await.unwrap().rows[0][0].as_int().unwrap();
+                (back, last) = (back + usize::from(score < last), score);
+                longest = longest.max(started.elapsed());
+            }
+            sleep(MS).await;
+        }
+        assert!(last > 3);
+        (back, longest)
+    };
+    tokio::join!(write, read).1
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_on_one_node_after_another_never_go_back() {
+    for (sql, delay) in [(CACHED, MS), (UNCACHED, MS), (CACHED, 60 * MS), (UNCACHED, 60 * MS)] {
+        let stage = stage(3).await;
+        delay_links(&stage.fleet, (root(&stage.fleet) + 1) % 3, delay);
+        assert_eq!(read_in_turn(&stage.fleet, &[0, 1, 2], sql).await.0, 0, "{sql}, {delay:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_read_waits_out_the_lease_of_a_node_that_has_failed() {
+    for case in 0..48 {
+        let (sql, past_root, when) =
+            ([CACHED, UNCACHED][case % 2], case / 2 % 2, 500 + case as u32 / 4);
+        let stage = stage(3).await;
+        let (fleet, failing) = (&stage.fleet, (root(&stage.fleet) + past_root) % 3);
+        let fail = async {
+            sleep(when * MS).await;
+            fleet.network.isolate(&fleet.address(failing));
+        };
+        let readers = [(failing + 1) % 3, (failing + 2) % 3];
+        let (back, longest) = tokio::join!(fail, read_in_turn(fleet, &readers, sql)).1;
+        assert!(longest < LONGEST_HOLD, "{longest:?}");
+        assert!(back == 0 || past_root == 0);
+    }
 }

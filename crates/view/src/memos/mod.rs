@@ -203,7 +203,7 @@ impl Memos {
             memo.was_repeated.store(true, Relaxed);
         }
         out.extend_from_slice(reply);
-        Ok(Served { epoch: memo.epoch, rows: memo.rows.into() })
+        Ok(Served { epoch: memo.epoch, since: memo.epoch, rows: memo.rows.into() })
     }
 
     /// Keeps a reply in place of its key's last, if there is room or it is worth more than what has to go.
@@ -214,7 +214,7 @@ impl Memos {
         (request, key): (&Request, &Key),
         made: Made,
     ) {
-        let Made { served: Served { epoch, rows }, price, marks, reply } = made;
+        let Made { served: Served { epoch, rows, .. }, price, marks, reply } = made;
         let (parts, cache) =
             ([&key.args, marks.all.as_flattened(), reply], &request.cache.definition);
         let (size, catalog) =

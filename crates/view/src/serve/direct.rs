@@ -292,9 +292,9 @@ impl Direct {
     ) -> Result<Served, Lack> {
         let Keeping { cluster, residents, memos, .. } = &*self.keeping;
         let epochs = (request.earliest_shared(floor, residents), residents.done());
-        let Served { epoch, rows } = memos.read(cluster, (request, key), epochs, out)?;
+        let served = memos.read(cluster, (request, key), epochs, out)?;
         self.repeats.increment();
-        Ok(Served { epoch: epoch.max(floor), rows })
+        Ok(Served { epoch: served.epoch.max(floor), ..served })
     }
 
     /// A fill that has not waited for a turn, but counts against the present one.
@@ -336,7 +336,7 @@ impl Direct {
         cache.fill_cost.record_direct(rows.is_ok(), took);
         let Ok(rows) = rows.inspect_err(|_| out.truncate(start)) else { return (None, took) };
         [&self.fills, &cache.fills].into_iter().for_each(Counter::increment);
-        let served = Served { epoch, rows };
+        let served = Served { epoch, since: epoch, rows };
         if let Some(marks) = &sources.marks {
             let made = Made {
                 served,

@@ -601,5 +601,5 @@ async fn follow(turn: Passenger<Filled>, fresh: Epoch) -> Result<Option<Filled>,
 
 fn write(request: &Request, epoch: Epoch, page: &Page, out: &mut BytesMut) -> SqlResult<Served> {
     render(request, page, &Overrides::new(), out)?;
-    Ok(Served { epoch, rows: page.rows as u64 })
+    Ok(Served { epoch, since: epoch, rows: page.rows as u64 })
 }

@@ -137,7 +137,10 @@ impl List<'_> {
         if !request.cache.fill_cost.has_costly_parts() && !union.has_costly_part {
             self.adopt(misses, request, &whole, union.cost, out.len() - start);
         }
-        Ok(Answer { served: Served { epoch, rows: union.rows }, was_resident: !union.has_missed })
+        Ok(Answer {
+            served: Served { epoch, since: epoch, rows: union.rows },
+            was_resident: !union.has_missed,
+        })
     }
 
     /// A list that has been refused is owed an answer if any node has it whole, or each part is on some node.

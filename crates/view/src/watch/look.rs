@@ -178,7 +178,7 @@ impl Looker {
         fills.keys.extend(circuit.keys(&cache.definition.plan, args).iter());
         fills.keys.extend(&filled.page.slots);
         render(request, &filled.page, &Overrides::new(), out)?;
-        let served = Served { epoch, rows: filled.page.rows as u64 };
+        let served = Served { epoch, since: epoch, rows: filled.page.rows as u64 };
         fills.replies.push((key, served, out.clone()));
         Ok(served)
     }

@@ -88,7 +88,7 @@ impl<C: Client> RelayedSession<'_, C> {
         if let Some(started) = sample {
             shared.sampler.record(started, hit.is_some(), &matched.cache, &args);
         }
-        let served = match hit {
+        let mut served = match hit {
             Some(served) => served,
             None => {
                 self.out.take_back(start);
@@ -110,13 +110,21 @@ impl<C: Client> RelayedSession<'_, C> {
                 }
             }
         };
+        if !shared.cluster.has_settled(served.since) && self.staleness().is_zero() {
+            // An earlier answer would not be known to hold for all the times that `now()` may be.
+            let seen = if latest.is_some() { served.since } else { self.epoch.max(floor) };
+            let seen = seen.max(shared.cluster.schema().epoch);
+            served =
+                Box::pin(shared.views.settle(&request, (served, seen), (&mut self.out.0, start)))
+                    .await;
+        }
         if !shared.cluster.describes(route.version, served.epoch) {
             return Err(Stop::Unvetted);
         }
         formats::finish(&mut self.out, start, prepared, formats).or_relay()?;
         // PostgreSQL can stream what there is no room to hold.
         self.unsent.cover(self.out.0.len()).or_relay()?;
-        self.epoch = self.epoch.max(served.epoch);
+        self.epoch = self.epoch.max(served.since);
         let style =
             crate::codec::Style { zone: self.reader.zone().cloned(), has_iso_intervals: false };
         self.out.localize(start, prepared.fields(), formats, &style).or_relay()?;

@@ -57,6 +57,6 @@ impl Reader<'_> {
         };
         let rows = rows?;
         self.out.rows(&rows, &query.columns, call.formats)?;
-        Ok(Served { epoch, rows: rows.len() as u64 })
+        Ok(Served { epoch, since: epoch, rows: rows.len() as u64 })
     }
 }

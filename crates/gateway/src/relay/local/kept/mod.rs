@@ -197,6 +197,10 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             miss => return Ok(miss),
         };
         self.seen.raise(&kept.floor);
+        // Other nodes may not have heard of what its fill saw.
+        if self.reader.is_monotonic() && freshness.epoch_after(kept.floor.moment).is_none() {
+            self.owe_what_is_shown();
+        }
         // No commit is pending for a kept result, since an announcement is made only once it has been heard of.
         let reading = Reading { version: route.version, tables: &[] };
         if freshness.epoch_above(&self.seen, reading).is_none()

@@ -1,0 +1,43 @@
+//! Holding back an answer whose last change other nodes may not show yet.
+//!
+//! Invariant: an answer is released only at the [common ground](tributary_epoch::Cluster::common_ground), or at the
+//! least epoch that its session can take.
+
+use bytes::BytesMut;
+use tributary_epoch::Epoch;
+
+use crate::{At, Request, Served, Views};
+
+impl Views {
+    /// For rows that were `served` from `start` in the output, to a session that has `seen` an epoch. It may put
+    /// earlier ones in their place. The caller bounds the wait.
+    pub async fn settle(
+        &self,
+        request: &Request<'_>,
+        (served, seen): (Served, Epoch),
+        (out, start): (&mut BytesMut, usize),
+    ) -> Served {
+        let cluster = &self.0.cluster;
+        let ground = cluster.common_ground(served.since).await;
+        let at = ground.max(seen).max(request.cache.published);
+        if at >= served.since {
+            return served;
+        }
+        let (request, mut rows) = (Request { at: At::Exactly(at), ..*request }, BytesMut::new());
+        let earlier = async {
+            match self.hit(&request, &mut rows) {
+                Some(earlier) => Ok(earlier),
+                None => self.read(&request, &mut rows).await,
+            }
+        };
+        tokio::select! {
+            biased;
+            () = cluster.wait_settled(served.since) => served,
+            Ok(earlier) = earlier => {
+                out.truncate(start);
+                out.extend_from_slice(&rows);
+                earlier
+            }
+        }
+    }
+}
