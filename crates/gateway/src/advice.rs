@@ -9,10 +9,10 @@ use std::time::Duration;
 use tributary_follow::{Candidate, WantedQueries};
 use tributary_plan::Excess;
 use tributary_schema::{Cache, Catalog, Query, Rel, TableId};
-use tributary_sql::{Bound, Statement};
+use tributary_sql::Statement;
 use tributary_upstream::Message;
 use tributary_value::planning::{self, Limits};
-use tributary_value::{SqlError, SqlResult, Zone};
+use tributary_value::{Expr, SqlError, SqlResult, Zone};
 
 use crate::ledger::{Cost, Usage};
 use crate::prepared;
@@ -197,13 +197,25 @@ fn bind(text: &str, catalog: &Catalog) -> SqlResult<Statement> {
     }
 }
 
-/// Whether the cache's own text now means another query in this `zone`, as `*` does after a new column.
-pub fn is_outdated(cache: &Cache, catalog: &Catalog, zone: Option<&Zone>) -> bool {
+/// How the cache would serve its own text in this `zone`: with which arguments, if at all. `None` if the text is no
+/// query there, as after its table was renamed.
+pub fn own_match(
+    cache: &Cache,
+    catalog: &Catalog,
+    zone: Option<&Zone>,
+) -> Option<Option<Vec<Expr>>> {
     let declared = Vec::from_iter(cache.query.params.iter().copied().map(Some));
-    let parsed = tributary_sql::parse(&cache.sql).ok().and_then(|mut all| all.pop());
-    let bound = parsed.map(|it| tributary_sql::bind_in(&it, catalog, &declared, zone, None));
-    matches!(bound, Some(Ok(Bound { statement: Statement::Select { query, .. }, .. }))
-        if tributary_sql::match_shape(cache, &query).is_none())
+    let parsed = tributary_sql::parse(&cache.sql).ok()?.pop()?;
+    let bind = |declared| tributary_sql::bind_in(&parsed, catalog, declared, zone, None).ok();
+    let Statement::Select { query, .. } = bind(&declared).or_else(|| bind(&[]))?.statement else {
+        return None;
+    };
+    Some(tributary_sql::match_shape(cache, &query))
+}
+
+/// Whether a migration has changed what the cache's own text means, as a new column does to `*`.
+pub fn is_outdated(cache: &Cache, catalog: &Catalog) -> bool {
+    own_match(cache, catalog, None) == Some(None)
 }
 
 /// The cache over the same tables that is most like `query`, and where the two first differ.

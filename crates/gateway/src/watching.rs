@@ -14,7 +14,7 @@ use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value, Zo
 use tributary_view::{News, Watches};
 
 use crate::Shared;
-use crate::advice::is_outdated;
+use crate::advice::{is_outdated, own_match};
 use crate::codec::{Output, put_string};
 
 #[derive(Default)]
@@ -28,12 +28,12 @@ struct Held {
 
 /// Fails if the session's reads would have another answer than the one that is watched.
 fn check(cache: &Cache, catalog: &Catalog, zone: Option<&Zone>) -> SqlResult<()> {
-    if !is_outdated(cache, catalog, zone) {
-        Ok(())
-    } else if is_outdated(cache, catalog, None) {
+    if is_outdated(cache, catalog) {
         let message = format!("a migration has changed the meaning of cache \"{}\"", cache.name);
         Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message)
             .with_detail("It cannot be watched until it is dropped and made again."))
+    } else if zone.is_none() || own_match(cache, catalog, zone) == own_match(cache, catalog, None) {
+        Ok(())
     } else {
         Err(SqlError::unsupported(format!("a watch of cache \"{}\" outside UTC", cache.name))
             .with_detail("Its query has another answer in this session's time zone."))

@@ -378,12 +378,11 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             }
             if self.requests.buffer.len() < HELD_BYTES {
                 match self.requests.poll_fill(&mut self.client, context) {
-                    Poll::Ready(Err(Ended)) if has_waiting => {}
                     // It may only have finished sending. PostgreSQL is shown the same, and judges for itself.
-                    Poll::Ready(Err(Ended)) if is_owed_replies => {
+                    Poll::Ready(Err(Ended)) if has_waiting || is_owed_replies => {
                         has_news |= !std::mem::replace(&mut self.has_finished, true);
                         let backend = self.backend.as_mut().ok_or(Ended)?;
-                        if self.talk.to_send.is_empty() {
+                        if !has_waiting && self.talk.to_send.is_empty() {
                             _ = Pin::new(&mut backend.stream).poll_shutdown(context);
                         }
                     }

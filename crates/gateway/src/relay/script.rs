@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use bytes::BytesMut;
 use tributary_upstream::put_message;
+use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::scan::{Kind, Tokens, statements};
 
@@ -61,8 +62,10 @@ fn query(text: &[u8]) -> BytesMut {
     message
 }
 
-fn cut(text: &[u8]) -> Vec<(Piece, Range<usize>)> {
-    let (mut pieces, mut is_in_body) = (Vec::<(Piece, Range<usize>)>::new(), false);
+/// PostgreSQL runs none of a text that has a syntax error, so this fails for one that would follow a commit.
+fn cut(text: &[u8]) -> SqlResult<Vec<(Piece, Range<usize>)>> {
+    let mut pieces = Vec::<(Piece, Range<usize>)>::new();
+    let (mut is_in_body, mut may_have_committed) = (false, false);
     for (range, traits) in statements(Tokens::new(text, false)) {
         let words = Vec::from_iter(Tokens::new(&text[range.clone()], false));
         let starts = |verbs: &[&str]| verbs.iter().any(|verb| words[0].is(verb));
@@ -82,10 +85,19 @@ fn cut(text: &[u8]) -> Vec<(Piece, Range<usize>)> {
             _ => Piece::Work,
         };
         // The body of a function can have semicolons, and the `END` after them commits nothing.
+        let was_in_body = is_in_body;
         is_in_body = match is_in_body {
             true => !starts(&["end"]),
             false => starts(&["create"]) && has("begin", "atomic") && !has("atomic", "end"),
         };
+        if may_have_committed
+            && !(was_in_body || is_in_body)
+            && let Err(error) = tributary_sql::parse(&String::from_utf8_lossy(&text[range.clone()]))
+            && error.state == SqlState::SYNTAX_ERROR
+        {
+            return Err(SqlError::new(error.state, error.message));
+        }
+        may_have_committed |= matches!(piece, Piece::Control(_) | Piece::Handover);
         match (pieces.last_mut(), piece) {
             (Some((last @ (Piece::Work | Piece::Query), run)), Piece::Work | Piece::Query) => {
                 (*last, run.end) = (Piece::Work, range.end)
@@ -93,24 +105,18 @@ fn cut(text: &[u8]) -> Vec<(Piece, Range<usize>)> {
             _ => pieces.push((piece, range)),
         }
     }
-    pieces
+    Ok(pieces)
 }
 
 impl Script {
-    pub fn of(text: &[u8]) -> Script {
-        let pieces = cut(text).into_iter().map(|(piece, range)| (piece, query(&text[range])));
-        Script { pieces: pieces.collect(), ..Script::default() }
+    pub fn of(text: &[u8]) -> SqlResult<Script> {
+        let pieces = cut(text)?.into_iter().map(|(piece, range)| (piece, query(&text[range])));
+        Ok(Script { pieces: pieces.collect(), ..Script::default() })
     }
 
     /// For a batch whose `BEGIN` is sent ahead. The rest of it stays in the client's input.
     pub fn opening() -> Script {
         Script { running: Some(Piece::Opening), ..Script::default() }
-    }
-
-    /// Whether a piece may be committed before the last has been parsed.
-    pub fn commits_early(&self) -> bool {
-        let mut earlier = self.pieces.iter().rev().skip(1);
-        earlier.any(|(piece, _)| matches!(piece, Piece::Control(_) | Piece::Handover))
     }
 
     pub fn is_empty(&self) -> bool {

@@ -272,7 +272,7 @@ impl Reports<'_> {
     fn state_of(&self, cache: &Cache, catalog: &Catalog) -> &'static str {
         match self.is_published(cache) {
             false => "building",
-            true if advice::is_outdated(cache, catalog, None) => "outdated",
+            true if advice::is_outdated(cache, catalog) => "outdated",
             true => "ready",
         }
     }

@@ -118,6 +118,15 @@ async fn a_change_beside_a_lost_shard_is_told() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_time_of_day_that_changes_no_answer_is_not_told() {
+    let stage = furnish(Stage::new().await).await;
+    let sql = "SELECT name, localtime < '24:00', extract(day FROM now() - '1990-01-01 05:17') FROM users WHERE id = $1";
+    stage.run(&format!("CREATE CACHE open AS {sql}")).await;
+    let mut page = Page::open(&stage, 0, ("open", sql), 1).await.unwrap();
+    assert!(page.listener.next(10 * SECOND).await.unwrap().is_none());
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_a_change_of_the_answer_is_told_and_only_between_transactions() {
     let stage = furnish(Stage::new().await).await;
     let mut page = Page::open(&stage, 1, CACHES[2], 2).await.unwrap();

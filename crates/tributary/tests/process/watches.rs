@@ -219,6 +219,10 @@ async fn a_watch_ends_when_its_caches_text_means_something_else() {
         ("n FROM t", "ALTER TABLE t RENAME TO retired; ALTER TABLE fresh RENAME TO t"),
         ("n FROM t", "ALTER TABLE t RENAME n TO was; ALTER TABLE t RENAME m TO n"),
         ("n FROM v", "CREATE OR REPLACE VIEW v AS SELECT id, n FROM fresh"),
+        (
+            "n FROM t",
+            "ALTER TABLE t RENAME TO retired; CREATE TABLE t (id text PRIMARY KEY, n int)",
+        ),
         ("* FROM t", "ALTER TABLE t ADD more int"),
     ] {
         listening(&url, async |listener| {
@@ -241,8 +245,10 @@ async fn a_watch_ends_when_its_caches_text_means_something_else() {
 async fn keep_to_the_sessions_clock(url: &str, client: &Client) {
     run(client, "CREATE CACHE today AS SELECT id FROM offers WHERE day = CURRENT_DATE").await;
     run(client, "CREATE CACHE live AS SELECT id FROM offers WHERE id = $1 AND ends > now()").await;
+    run(client, "CREATE CACHE ending AS SELECT id FROM offers WHERE ends = $1::timestamp").await;
     listening(url, async |listener| {
         listener.run("SET TimeZone = 'Asia/Tokyo'").await?;
+        expect(listener.run("WATCH CACHE ending ('2030-01-01')").await.unwrap_err(), "0A000")?;
         expect(listener.run("WATCH CACHE today").await.unwrap_err(), "0A000")?;
         listener.run("SET TimeZone = 'UTC'").await?;
         listener.run("WATCH CACHE today").await?;

@@ -35,16 +35,29 @@ fn movement(expr: &Expr, params: &[Value], times: [i64; 2]) -> Option<Option<[Va
     let (first, last) = (at(times[0])?, at(times[1])?);
     let is_straight = match &moving[..] {
         [] => true,
-        [(place, ends)] => match (following(expr, *place, &ends[0])?, ends) {
-            (Following::Monotonic, _) => true,
-            (Following::Cyclic, [Value::Timestamp(from), Value::Timestamp(to)]) => {
-                from < to && first <= last && from.abs_diff(*to) < SHORTEST_CYCLE
+        [(place, [from, to])] => match following(expr, *place, from)? {
+            Following::Monotonic => true,
+            Following::Cyclic => {
+                distance(from, to)? < SHORTEST_CYCLE
+                    && (first == last || (first < last) == (from < to))
             }
-            (Following::Cyclic, _) => false,
         },
         _ => false,
     };
     is_straight.then(|| (first != last).then_some([first, last]))
+}
+
+/// In microseconds.
+fn distance(from: &Value, to: &Value) -> Option<u64> {
+    match (from, to) {
+        (Value::Timestamp(from), Value::Timestamp(to)) | (Value::Time(from), Value::Time(to)) => {
+            Some(from.abs_diff(*to))
+        }
+        (Value::Interval(from), Value::Interval(to)) => ((from.months, from.days)
+            == (to.months, to.days))
+            .then(|| from.micros.abs_diff(to.micros)),
+        _ => None,
+    }
 }
 
 /// For the operand at this `place`, which has had this `value`.
@@ -55,6 +68,7 @@ fn following(expr: &Expr, place: usize, value: &Value) -> Option<Following> {
         _ if matches!(value, Value::Bool(_)) => Following::Monotonic,
         Expr::Compare(Comparison::Eq | Comparison::Ne, ..) => return None,
         Expr::Compare(..) | Expr::Coalesce(_) | Expr::Case { .. } => Following::Monotonic,
+        Expr::Cast { to: Type::Time, .. } => Following::Cyclic,
         Expr::Cast {
             to: Date | Timestamp | Timestamptz | Int4 | Int8 | Numeric | Float4 | Float8,
             ..

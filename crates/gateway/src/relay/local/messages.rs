@@ -117,15 +117,7 @@ impl<C: Client> RelayedSession<'_, C> {
             }
             Kind::Script => {
                 require(self.talk.reads_alike(text))?;
-                let script = Script::of(text);
-                // PostgreSQL runs none of a text that has a syntax error.
-                if script.commits_early()
-                    && let Err(error) = tributary_sql::parse(&String::from_utf8_lossy(text))
-                    && error.state == SqlState::SYNTAX_ERROR
-                {
-                    return Err(error.into());
-                }
-                self.script = script;
+                self.script = Script::of(text)?;
                 return Ok(());
             }
             Kind::Explain { has_params: false } => {

@@ -214,8 +214,7 @@ async fn a_simple_query_with_statements_of_ours_is_one_transaction() {
     run(&client, "CREATE TABLE u (); CREATE PROCEDURE p() LANGUAGE plpgsql AS 'BEGIN COMMIT; END'")
         .await;
     assert_eq!(answer(&client, "SHOW CACHES; CALL p()").await, "2D000");
-    let body =
-        "CREATE FUNCTION one() RETURNS int BEGIN ATOMIC SELECT 1; END; DROP CACHE c; SELECT one()";
+    let body = "BEGIN; COMMIT; CREATE FUNCTION one() RETURNS int BEGIN ATOMIC SELECT 1; END; DROP CACHE c; SELECT one()";
     assert_eq!(answer(&client, body).await, "1");
 }
 

@@ -98,15 +98,18 @@ async fn a_kept_statement_outlives_the_widening_of_its_parameters_column() {
 
 #[tokio::test]
 async fn postgresql_sees_that_a_waiting_client_has_said_goodbye() {
-    let (pair, _, mut raw) = with_cache(RANKED, "1001").await;
+    let (pair, ..) = with_cache(RANKED, "1001").await;
     let holder = pair.direct("app").await;
     run(&holder, "BEGIN; LOCK posts").await;
-    raw.query("SET client_connection_check_interval = 50");
-    raw.send(&encode("Query DELETE FROM posts"));
-    until_one_waits(&pair).await;
-    raw.send(&message(b'X', &[]));
-    drop(raw);
-    until("its backend to end", async || answer(&holder, WAITING).await.is_empty()).await;
+    for last in [message(b'X', &[]), encode("Query SHOW CACHES")] {
+        let mut raw = Raw::start(pair.cluster.port(0), "app");
+        raw.query("SET client_connection_check_interval = 50");
+        raw.send(&encode("Query DELETE FROM posts"));
+        until_one_waits(&pair).await;
+        raw.send(&last);
+        drop(raw);
+        until("its backend to end", async || answer(&holder, WAITING).await.is_empty()).await;
+    }
 }
 
 #[tokio::test]
