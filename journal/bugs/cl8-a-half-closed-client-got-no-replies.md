@@ -13,3 +13,5 @@ PostgreSQL's replies are sent before the next batch is begun. A reply that a cac
 **Cost.** A client that closes in mid-statement keeps its place for a quarter of a second.
 
 **Tests.** `a_client_that_has_finished_sending_gets_all_its_replies`, and the last two of `follow/waits.rs`.
+
+A test of this fix found that a client was not probed while more of its requests were waiting (fg2). Now it is.

@@ -13,3 +13,6 @@
 **Cost.** Each `WATCH` binds its cache's query, and so does each watching session after DDL, and `SHOW CACHES` for each cache. A `SELECT *` cache cannot be watched after a new column until it is made again.
 
 **Tests.** The last four of `process/watches.rs`, and `a_change_beside_a_lost_shard_is_told`.
+
+A test of this fix found three gaps, now closed. A swap that changed the key's type did not bind, and so passed (fg3). A zone could change only the arguments, or keep the text from binding (fg4).
+Times of day and fields of intervals were not proved, and so were told without end (fg5).

@@ -14,3 +14,5 @@ A description waits for the session's floor, as a read does. A withheld statemen
 **Cost.** Two more short statements in the round trip that takes the locks.
 
 **Tests.** `follow/waits.rs`. dr11 has none: only its script was run.
+
+A test of this fix found the same in a kept result's fill, which parses the text anew (fg6). A client that has been told the types now has its fill parsed with them, and gets it only if the columns are the same.

@@ -6,6 +6,7 @@
 
 **Cause.** A text with a statement of Tributary's runs in pieces, each of which was parsed in its turn.
 
-**Fix.** If it commits before its last piece, all of it is parsed first. The parser is ours, so such a text cannot use the syntax of a later PostgreSQL.
+**Fix.** What follows a commit is parsed first. The parser is ours, so those statements must suit its version of PostgreSQL too: a column called `system_user` needs quotes.
+A test of this fix found that, and that the bodies of functions were refused (fg1). Those are now left to PostgreSQL.
 
 **Test.** `a_simple_query_with_statements_of_ours_is_one_transaction`.

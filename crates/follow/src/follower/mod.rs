@@ -36,7 +36,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tributary_host::{AbortHandle, MetricName, Responder};
 use tributary_schema::Catalog;
 use tributary_upstream::Connection;
@@ -44,6 +44,7 @@ use tributary_value::{SqlError, SqlState};
 
 pub(crate) use self::publishing::outlast_transactions;
 pub(crate) use self::start::{drop_slot, free_slot};
+use crate::freshness::LEASE;
 use crate::messages::{AskReport, Barrier, Glance, Listen, Report, Savings};
 use crate::{Follow, Node, catalog, failover, follower_of, until_following, upstream_mut};
 
@@ -64,6 +65,8 @@ pub struct Desk {
     report: Mutex<Report>,
     /// The address of a host that has been promoted while ours cannot be followed.
     promoted: Mutex<Option<String>>,
+    /// When the end of the log was last looked at, until the follower fails.
+    looked: Mutex<Option<Instant>>,
     takings: thrift::Takings,
     renewals: labels::Renewals,
     pace: pace::Pace,
@@ -78,7 +81,15 @@ impl Desk {
         self.promoted.lock().clone().filter(|_| is_troubled)
     }
 
+    /// A server that has gone unwatched may have acknowledged any number of writes.
+    fn forget_unwatched_end(&self) {
+        if self.looked.lock().is_some_and(|it| it.elapsed() > LEASE) {
+            self.report.lock().log_end = None;
+        }
+    }
+
     fn full_report(&self) -> Report {
+        self.forget_unwatched_end();
         let mut report = self.report.lock().clone();
         if let Some((trouble, host)) = report.trouble.as_mut().zip(self.undecided()) {
             *trouble += &format!("; {host} has been promoted: to move there, run tributary follow");
@@ -216,6 +227,8 @@ async fn keep_following(node: &Arc<Node>) {
             Err(error) = async { start::start(node).await?.run().await } => error,
             error = leaving::until_shutdown(node) => error,
         };
+        node.desk.forget_unwatched_end();
+        *node.desk.looked.lock() = None;
         let had_started = {
             let mut report = node.desk.report.lock();
             report.copies.clear();

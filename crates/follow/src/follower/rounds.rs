@@ -223,6 +223,7 @@ impl Follower {
         // While transactions are coming, it would seldom still hold.
         self.last_probe = self.backlog.is_empty().then(|| probe.clone());
         let Probe { snapshot, inserted: end, flushed, .. } = probe;
+        *self.node.desk.looked.lock() = Some(Instant::now());
         self.node.desk.report.lock().log_end = Some(flushed.0);
         self.backlog.add_cut(Cut { snapshot, end, is_flushed: flushed >= end, asked });
         Ok(())

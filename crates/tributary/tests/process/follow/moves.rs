@@ -2,6 +2,7 @@
 
 use std::process::Command;
 
+use rustix::process::{Pid, Signal, kill_process};
 use tokio_postgres::Client;
 use tributary_testkit::Postgres;
 
@@ -183,6 +184,29 @@ async fn a_primary_that_ran_on_unwatched_is_not_left_by_the_same_url() {
     let status = || succeed(&mut tool(&pair.cluster, "status"));
     until("a refusal", async || status().contains("too many connections")).await;
     pair.postgres.stop();
+    let said = complaint(follow(&pair, &failover.url_of_both(&pair)));
+    assert!(said.contains("may lack acknowledged writes"), "{said}");
+}
+
+#[tokio::test]
+async fn a_primary_that_died_while_the_follower_heard_nothing_is_not_left_by_the_same_url() {
+    let (pair, failover) = with_both_hosts().await;
+    let admin = pair.direct("postgres").await;
+    let pids = answer(&admin, "SELECT pid FROM pg_stat_activity WHERE usename = 'follower'").await;
+    let signal = |signal| {
+        let pids = pids.split(';').filter_map(|pid| Pid::from_raw(pid.parse().ok()?));
+        pids.for_each(|pid| _ = kill_process(pid, signal));
+    };
+    signal(Signal::STOP);
+    run(&admin, "UPDATE t SET n = 1").await;
+    let copy = connect(&url_of(&failover.other, "postgres")).await.unwrap();
+    until("the standby to pass the follower", async || answer(&copy, READ).await == "1").await;
+    assert_eq!(answer(&copy, "SELECT pg_promote()").await, "t");
+    run(&admin, "UPDATE t SET n = 2 FROM pg_sleep(1.5)").await;
+    signal(Signal::QUIT);
+    pair.postgres.shell("kill -QUIT $(head -1 data/postmaster.pid)");
+    signal(Signal::CONT);
+    pair.postgres.shell("while [ -e data/postmaster.pid ]; do sleep 0.05; done");
     let said = complaint(follow(&pair, &failover.url_of_both(&pair)));
     assert!(said.contains("may lack acknowledged writes"), "{said}");
 }

@@ -120,3 +120,25 @@ async fn a_reply_is_not_held_by_a_later_read_that_waits() {
     let read = format!("Query {}", RANKED.replace("$1", "7"));
     assert_eq!(talk(&mut raw, &["Query BEGIN", &read], 1), "C BEGIN., Z T");
 }
+
+#[tokio::test]
+async fn a_fill_that_waited_for_a_migration_does_not_misread_a_parameter() {
+    let pair = Pair::start_automatic(1).await;
+    let migration = pair.direct("app").await;
+    run(&pair.through(0, "app").await, TABLES).await;
+    run(&migration, "INSERT INTO users VALUES (888, 8)").await;
+    let sql = super::kept::unnative("SELECT id FROM users WHERE rank = $1");
+    let mut raw = Raw::start(pair.cluster.port(0), "app");
+    talk(&mut raw, &[&format!("Parse s | {sql}"), "Sync"], 1);
+    until("kept results", async || {
+        run_with(&mut raw, "s", &7i64.to_be_bytes());
+        pair.cached_reads(0) > 20
+    })
+    .await;
+    run_with(&mut raw, "s", &8i64.to_be_bytes());
+    run(&migration, "BEGIN; ALTER TABLE users ALTER rank TYPE float8").await;
+    let read = std::thread::spawn(move || run_with(&mut raw, "s", &8i64.to_be_bytes()));
+    until_one_waits(&pair).await;
+    run(&migration, "COMMIT").await;
+    assert!(read.join().unwrap().contains("888"));
+}

@@ -14,7 +14,7 @@ use tributary_value::wire::Format;
 
 use super::aside::Replies;
 use super::{Keepable, Question};
-use crate::codec::Body;
+use crate::codec::{Body, messages};
 use crate::relay::conversation::{
     put_own_definition, put_own_plan, put_own_read, put_own_statement,
 };
@@ -50,10 +50,8 @@ impl Keepable<'_> {
 
     /// For its `Parse` and its `Bind`. It is given the client's parameters as they came, and then the literals.
     fn scout(&self) -> Option<[Vec<u8>; 2]> {
-        let mut definition = [self.recipe.scout.as_bytes(), b"\0"].concat();
+        let definition = definition_of(self.recipe.scout.as_bytes(), self.types)?;
         let total = u16::try_from(self.types.len()).ok()?;
-        definition.put_u16(total);
-        self.types.iter().for_each(|ty| definition.put_u32(*ty));
 
         let (mut body, mut binding) = (Body(self.question.binding?), Vec::new());
         let given = self.types.len().checked_sub(self.lifted.values().count())?;
@@ -76,6 +74,13 @@ impl Keepable<'_> {
         Some([definition, binding])
     }
 
+    /// Its definition, with the types that its parameters had when it was studied.
+    fn typed(&self) -> Option<Bytes> {
+        let given = self.types.len().checked_sub(self.lifted.values().count())?;
+        let text = Body(&self.question.definition).name().ok()?;
+        definition_of(text, &self.types[..given]).map(Bytes::from)
+    }
+
     fn may_be_given_the_time(&self) -> bool {
         self.recipe.is_given_dates
             && (self.lifted.may_name_a_moment()
@@ -83,8 +88,16 @@ impl Keepable<'_> {
     }
 }
 
+/// The body of a `Parse`, from after its name.
+fn definition_of(text: &[u8], types: &[u32]) -> Option<Vec<u8>> {
+    let mut definition = [text, b"\0"].concat();
+    definition.put_u16(u16::try_from(types.len()).ok()?);
+    types.iter().for_each(|ty| definition.put_u32(*ty));
+    Some(definition)
+}
+
 /// In memory of their own, which is no larger than they are.
-fn joined(messages: &[Message], tags: &[u8]) -> Bytes {
+pub(super) fn joined(messages: &[Message], tags: &[u8]) -> Bytes {
     let chosen = || messages.iter().filter(|it| tags.contains(&it.tag));
     let mut out = BytesMut::with_capacity(chosen().map(|it| 5 + it.body.len()).sum());
     chosen().for_each(|it| put_message(&mut out, it.tag, &[&it.body]));
@@ -116,8 +129,24 @@ impl<C: Client> RelayedSession<'_, C> {
             self.transaction_time(draft).await?;
         }
         let landmark = keeper.landmark.expected(self.freshness()).or_relay()?;
-        let replies = self.send_fill(query).await?;
+        // A fill parses the text anew, perhaps after a migration. The client goes by what it was told before.
+        let told = match query.question.prepared_as {
+            Some(name) => self.talk.statement(name).and_then(|it| it.told.clone()),
+            None => draft.parsed.iter().find_map(|(_, statement)| statement.told.clone()),
+        };
+        let definition = match told.is_some() {
+            true => query.typed().or_relay()?,
+            false => query.question.definition.clone(),
+        };
+        let replies = self.send_fill(query, &definition).await?;
+        let columns = |all: &Bytes| {
+            let last = messages(all).last()?;
+            Some(Message { tag: last[0], body: all.slice_ref(&last[5..]) }.columns())
+        };
         let filled = replies.and_then(|replies| self.read_fill(query, replies, &landmark));
+        let filled = filled.filter(|it| {
+            told.as_ref().is_none_or(|told| columns(told) == columns(&it.kept.description))
+        });
         query.shape.note_fill(began.elapsed().saturating_sub(usual * u32::from(filled.is_some())));
         let Some(Filled { kept, grounds }) = filled else {
             keeper.forget_sighting(key.asked);
@@ -149,7 +178,11 @@ impl<C: Client> RelayedSession<'_, C> {
         Ok(kept)
     }
 
-    async fn send_fill(&mut self, query: &Keepable<'_>) -> Attempt<Option<Returns>> {
+    async fn send_fill(
+        &mut self,
+        query: &Keepable<'_>,
+        definition: &[u8],
+    ) -> Attempt<Option<Returns>> {
         let scout = query.needs_scout().then(|| query.scout().or_relay()).transpose()?;
         let opening = self.open_aside();
         self.talk.take_bearings();
@@ -167,7 +200,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 after = 1;
             }
         }
-        let Question { definition, binding, limit, .. } = query.question;
+        let Question { binding, limit, .. } = query.question;
         put_own_read(&mut self.talk.to_send, definition, *binding, *limit);
         self.talk.take_bearings();
         self.talk.ask_hidden(&query.recipe.relations);

@@ -11,6 +11,7 @@ use tributary_upstream::{Message, put_message};
 
 use super::Keepable;
 use super::aside::Failure;
+use super::fill::joined;
 use crate::relay::conversation::{Keeping, put_own_definition, put_own_plan, put_own_statement};
 use crate::relay::lifting::Lifted;
 use crate::relay::local::{Attempt, OrRelay, require};
@@ -145,9 +146,11 @@ impl<C: Client> RelayedSession<'_, C> {
         let opening = self.open_aside();
         put_message(&mut self.talk.to_send, b'D', &[b"S", name, b"\0"]);
         let replies = Box::pin(self.close_aside(opening, &[0])).await?;
-        let types = replies.ok().and_then(|mut replies| parameter_types(&replies.next()));
-        let agrees = types.is_some_and(|types| query.types.starts_with(&types));
-        self.talk.statement(name).or_relay()?.keeping =
+        let replies = replies.map(|mut replies| replies.next()).unwrap_or_default();
+        let agrees = parameter_types(&replies).is_some_and(|types| query.types.starts_with(&types));
+        let statement = self.talk.statement(name).or_relay()?;
+        statement.told = agrees.then(|| joined(&replies, b"tT"));
+        statement.keeping =
             if agrees { Keeping::Agreed(number) } else { Keeping::Disagreed(number) };
         require(agrees)
     }
