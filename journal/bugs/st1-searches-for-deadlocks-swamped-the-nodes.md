@@ -11,3 +11,5 @@
 **Test.** `a_deadlock_across_a_broken_link_is_noticed`, in `crates/node/tests/isolation/needless.rs`.
 
 **Cost.** A deadlock through a row with very many holders is found later if many others search too.
+
+**Left.** In one run of st1's script on a busy machine, other reads and writes stood still for at most 0.3 s and no lock was lost. But 574 of the 3,000 waiters got `40001`, for too many costly statements. We have not traced that, so the script stays.
