@@ -24,7 +24,8 @@ const LIVE_IF_BUSY: usize = 4 << 10;
 const ALWAYS_LIVE: usize = 64 << 10;
 
 pub enum Resting {
-    Packed(Box<[u8]>),
+    /// With what it would weigh if it stayed live.
+    Packed(Box<[u8]>, usize),
     Live(Box<(Circuit, Weight)>),
 }
 
@@ -43,15 +44,17 @@ impl Weight {
 
 impl Resting {
     pub fn new(circuit: Circuit) -> Self {
-        Self::Packed(postcard::to_stdvec(&circuit).expect("a circuit is plain data").into())
+        let bytes = postcard::to_stdvec(&circuit).expect("a circuit is plain data");
+        let weighed = if bytes.len() > LIVE_IF_BUSY { circuit.weight(bytes.len()) } else { 0 };
+        Self::Packed(bytes.into(), weighed)
     }
 
     /// The circuit, and its weight if it is to stay live after this step.
     pub fn wake(self, is_busy: bool) -> (Circuit, Option<Weight>) {
         match self {
-            Self::Packed(bytes) => {
+            Self::Packed(bytes, weighed) => {
                 let stays = bytes.len() > if is_busy { LIVE_IF_BUSY } else { ALWAYS_LIVE };
-                let weight = Weight { weighed: bytes.len() * INFLATION, made_since: 0 };
+                let weight = Weight { weighed, made_since: 0 };
                 (postcard::from_bytes(&bytes).expect("it was packed here"), stays.then_some(weight))
             }
             Self::Live(live) => (live.0, Some(live.1).filter(|weight| !weight.is_stale())),
@@ -68,7 +71,7 @@ impl Resting {
     /// The bytes that the next step will pack or unpack, if that is no usual part of a step.
     pub fn unusual_bytes(&self) -> usize {
         match self {
-            Self::Packed(bytes) if bytes.len() > ALWAYS_LIVE => bytes.len(),
+            Self::Packed(bytes, _) if bytes.len() > ALWAYS_LIVE => bytes.len(),
             Self::Live(live) if live.1.is_stale() => self.size() / INFLATION,
             _ => 0,
         }
@@ -82,8 +85,8 @@ impl Resting {
     pub fn size(&self) -> usize {
         match self {
             // Its first change must not push out all the other results.
-            Self::Packed(bytes) if bytes.len() > ALWAYS_LIVE => bytes.len() * INFLATION,
-            Self::Packed(bytes) => allocated(bytes.len()),
+            Self::Packed(bytes, weighed) if bytes.len() > ALWAYS_LIVE => *weighed,
+            Self::Packed(bytes, _) => allocated(bytes.len()),
             Self::Live(live) => live.1.weighed + live.1.made_since,
         }
     }

@@ -44,7 +44,7 @@ pub struct Instance<T> {
 pub struct Charge(usize, [Arc<AtomicUsize>; 2]);
 
 impl Charge {
-    pub fn set(&mut self, bytes: usize) {
+    fn set(&mut self, bytes: usize) {
         let growth = bytes.wrapping_sub(std::mem::replace(&mut self.0, bytes));
         self.1.iter().for_each(|total| _ = total.fetch_add(growth, Relaxed));
     }
@@ -95,7 +95,16 @@ impl<T> Subplans<T> {
     /// None if there is no room, in which case its result keeps the instance to itself.
     pub fn charge(&self, cache: &Arc<AtomicUsize>, bytes: usize) -> Option<Charge> {
         let mut charge = Charge(0, [self.bytes.clone(), cache.clone()]);
-        (self.bytes() + bytes <= self.most_bytes).then(|| charge.set(bytes)).map(|()| charge)
+        self.recharge(&mut charge, bytes).then_some(charge)
+    }
+
+    /// The same for an instance that has been stepped. Returns whether there is room.
+    pub fn recharge(&self, charge: &mut Charge, bytes: usize) -> bool {
+        let fits = bytes <= charge.0 || self.bytes() + (bytes - charge.0) <= self.most_bytes;
+        if fits {
+            charge.set(bytes);
+        }
+        fits
     }
 
     pub fn find(&self, name: &Name) -> Option<Seat<T>> {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tributary_schema::{Aggregate, AggregateFunction, Blob, Operator};
 use tributary_value::{Row, Scope, SqlError, SqlResult, Sum, Value, key, meter, row};
 
+use super::bulk::Bulk;
 use super::float_sum::FloatSum;
 use super::leaders::{Leaders, Order};
 use super::rows::{Bag, Rows, Sorter, consolidate, count_copies, count_row, prefix_length};
@@ -79,6 +80,26 @@ pub async fn open(
 }
 
 impl Groups {
+    pub fn weigh(&self, bulk: &mut Bulk) {
+        use Accumulator::{Distinct, DistinctTotal, Floats, Inputs, Sorted, Total};
+        bulk.bytes += size_of::<Self>();
+        bulk.add_state(&self.input);
+        bulk.add_map(&self.groups);
+        for Aggregated { members, accumulators } in self.groups.values() {
+            members.weigh(bulk);
+            bulk.bytes += size_of_val(&**accumulators);
+            for accumulator in accumulators {
+                match accumulator {
+                    Total(_) => {}
+                    Sorted(leaders) => leaders.weigh(bulk),
+                    Distinct(bag) | DistinctTotal(bag, _) | Floats(bag, ..) | Inputs(bag) => {
+                        bulk.add_rows(bag.len())
+                    }
+                }
+            }
+        }
+    }
+
     pub async fn step(
         &mut self,
         operator: &Operator,

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tributary_schema::{Blob, KeyHash, Plan, Scan, SourceId};
 use tributary_value::{SqlError, SqlResult, SqlState, Value, meter, row};
 
+use super::bulk::Bulk;
 use super::computed::{Computer, is_computed};
 use super::decorations::{Found, find_all};
 use super::rows::{Decoder, prefix_length};
@@ -69,6 +70,13 @@ pub fn calls_for_checking<T>(plan: &Plan, outcome: &SqlResult<T>) -> bool {
 }
 
 impl Circuit {
+    /// What it takes once it is live, if it packs into so many bytes.
+    pub fn weight(&self, packed: usize) -> usize {
+        let mut bulk = Bulk::default();
+        self.top.weigh(&mut bulk);
+        bulk.weight(packed)
+    }
+
     pub async fn open(
         plan: &Plan,
         args: &[Value],

@@ -18,6 +18,7 @@ use smallvec::SmallVec;
 use tributary_schema::{Blob, Join, KeyHash, Matching, Operator};
 use tributary_value::{Scope, SqlError, SqlResult, SqlState, Value, meter, row};
 
+use super::bulk::Bulk;
 use super::rows::{Bag, Builder, Decoder, Rows, consolidate, require_present};
 use super::rows::{size_of_rows, write_nulls};
 use super::{Cutoff, Env, Opened, Sorted, Sources, State, Stepping, beneath_maps, shared};
@@ -287,6 +288,19 @@ pub async fn open(
 }
 
 impl JoinState {
+    pub fn weigh(&self, bulk: &mut Bulk) {
+        bulk.bytes += size_of::<Self>();
+        bulk.add_state(&self.left);
+        bulk.add_list::<Group>(self.groups.len());
+        let scans = bulk.scans;
+        for group in self.groups.iter() {
+            bulk.add_list::<LeftRow>(group.left_rows.len());
+            bulk.add_rows(group.right_rows.as_ref().map_or(0, |rows| rows.len()));
+            bulk.add_state(&group.right);
+        }
+        bulk.add_tree::<(KeyHash, Blob, i32)>(bulk.scans - scans);
+    }
+
     pub async fn step(
         &mut self,
         join: &Join,

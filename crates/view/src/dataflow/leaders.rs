@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tributary_schema::Blob;
 use tributary_value::SqlResult;
 
+use super::bulk::Bulk;
 use super::rows::{Bag, Rows, Sorter, require_present};
 
 /// How many rows to keep in reserve, where making up for them means reading `all` again. That many have to leave
@@ -35,6 +36,10 @@ pub struct Leaders {
 }
 
 impl Leaders {
+    pub fn weigh(&self, bulk: &mut Bulk) {
+        bulk.add_rows(self.held.len());
+    }
+
     pub fn first(&self) -> Option<&Blob> {
         self.end(self.is_reversed)
     }

@@ -20,6 +20,7 @@
 //! opens or steps them [supervises](tributary_value::Meter::supervise) that.
 
 mod aggregate;
+mod bulk;
 mod circuit;
 mod computed;
 mod decorations;
@@ -60,7 +61,7 @@ pub use self::sorted::Sorted;
 use self::top::Cutoff;
 pub use self::top::shown_range;
 
-/// How many times larger a live state of short rows is than a packed one.
+/// How many times larger a live list of short rows is than a packed one. No state is taken to grow less.
 pub const INFLATION: usize = 12;
 
 /// What an instance's expressions read as their parameters.

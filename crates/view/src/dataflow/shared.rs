@@ -16,11 +16,12 @@ use serde::{Deserialize, Serialize};
 use tributary_epoch::Epoch;
 use tributary_schema::{Blob, Cache, KeyHash, Operator, SortKey};
 use tributary_value::meter::STEPS_PER_BYTE;
-use tributary_value::{Expr, SqlResult, Value, row};
+use tributary_value::{Expr, SqlResult, Value, meter, row};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::bulk::Bulk;
 use super::rows::{Rows, consolidate, size_of_rows};
-use super::{Cutoff, Env, INFLATION, Opened, Sources, State, Stepping, beneath_maps};
+use super::{Cutoff, Env, Opened, Sources, State, Stepping, beneath_maps};
 use crate::costs::timed;
 use crate::subplans::{self, Instance, Name};
 
@@ -45,7 +46,7 @@ pub struct Sharing<'a> {
 /// What a result holds of an instance.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Share {
-    rows: Rows,
+    pub(super) rows: Rows,
     pub keys: Vec<KeyHash>,
     epoch: Epoch,
 }
@@ -63,7 +64,10 @@ impl Held {
     fn new(Opened { state, rows }: &Opened) -> Self {
         let packed = postcard::to_stdvec(&(state, rows)).expect("a state is plain data");
         let (state, rows) = postcard::from_bytes(&packed).expect("it was just packed");
-        Self { opened: Opened { state, rows }, weighed: packed.len() * INFLATION, made_since: 0 }
+        let (opened, mut bulk) = (Opened { state, rows }, Bulk::default());
+        bulk.add_state(&opened.state);
+        bulk.add_rows(opened.rows.len());
+        Self { opened, weighed: bulk.weight(packed.len()), made_since: 0 }
     }
 
     fn size(&self, name: &Name) -> usize {
@@ -246,7 +250,11 @@ pub(super) async fn step(
             };
             match held.take_if(is_heard) {
                 Some(it) => {
-                    share_of(held.insert(advance((operator, env, &name), it, sources).await?))
+                    let mut it = advance((operator, env), it, sources).await?;
+                    match sharing.subplans.recharge(&mut it.charge, it.state.size(&name)) {
+                        true => share_of(held.insert(it)),
+                        false => it.state.opened,
+                    }
                 }
                 None => {
                     let (envs, mut cutoff) = ([env.into()], Cutoff::default());
@@ -257,6 +265,10 @@ pub(super) async fn step(
             }
         }
     };
+    if !matches!(new.state, State::Shared(_)) {
+        // Its result is charged by the meter.
+        meter::make(Held::new(&new).weighed)?;
+    }
     *state = new.state;
     stepping.reroutes.extend(old.keys.iter().map(|hash| (*hash, -1)));
     super::keys(operator, state, env, &mut |hash| stepping.reroutes.push((hash, 1)));
@@ -268,8 +280,8 @@ pub(super) async fn step(
 
 /// Steps an instance with those of one result's changes that it lacks.
 async fn advance(
-    (operator, env, name): (&Operator, &[Value], &Name),
-    Instance { state: mut held, through, mut charge, .. }: Instance<Held>,
+    (operator, env): (&Operator, &[Value]),
+    Instance { state: mut held, through, charge, .. }: Instance<Held>,
     sources: &impl Sources,
 ) -> SqlResult<Instance<Held>> {
     let epoch = sources.sharing().expect("it has been asked").epoch;
@@ -284,7 +296,6 @@ async fn advance(
     if held.made_since > held.weighed / 2 {
         held = Held::new(&held.opened);
     }
-    charge.set(held.size(name));
     let keys = keys_of(operator, &held.opened.state, env);
     Ok(Instance { state: held, epoch, through: epoch, keys, charge })
 }

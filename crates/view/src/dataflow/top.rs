@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tributary_schema::{Blob, KeyHash, Operator, Ranking};
 use tributary_value::{Expr, Scope, SqlResult, Value, row_count};
 
+use super::bulk::Bulk;
 use super::leaders::reserve_for;
 use super::rows::{Bag, Rows, Sorter, consolidate, count_copies, require_present, total};
 use super::trials::Trials;
@@ -78,6 +79,12 @@ fn capacity_for(length: usize, needed: usize, spare: usize) -> usize {
 }
 
 impl Top {
+    pub fn weigh(&self, bulk: &mut Bulk) {
+        bulk.bytes += size_of::<Self>() + size_of_val(&*self.head);
+        bulk.add_rows(self.tail.len());
+        bulk.add_state(&self.input);
+    }
+
     pub async fn open(
         input: &Operator,
         ranking: &Ranking,

@@ -210,6 +210,18 @@ impl Held {
     pub fn size(&self) -> usize {
         self.size
     }
+
+    /// About what it would weigh after an update, and how much more the inventory then would.
+    pub fn size_after(&self, update: &Update) -> (usize, usize) {
+        let old = &self.resident.history.latest().value.page;
+        let page = update.page.as_ref().unwrap_or(old);
+        let routed = update.reroutes.iter().map(|it| isize::from(it.1)).sum();
+        let keys = update.afresh.as_ref().map_or(self.keys.len(), |(keys, _)| keys.len());
+        let keys = keys.saturating_add_signed(routed);
+        let size = size_of_result(&self.resident.key, &update.state, keys, page);
+        let superseded = if update.page.is_some() { least_size(old) } else { 0 };
+        (size, with_holes((size + superseded).saturating_sub(self.size)))
+    }
 }
 
 impl Superseding {
@@ -224,6 +236,11 @@ impl Superseding {
 /// A step for so many rows, as a multiple of one for a single row.
 fn weight_of(rows: usize) -> f32 {
     1.0 + rows.saturating_sub(1) as f32 / ROWS_TO_A_STEP
+}
+
+/// With a seventh more for the holes that eviction leaves in the allocator's pages.
+fn with_holes(bytes: usize) -> usize {
+    bytes + bytes / 7
 }
 
 fn with_watches(size: usize, slots: u32) -> usize {
@@ -259,14 +276,13 @@ impl Inventory {
         }
     }
 
-    /// With a seventh more for the holes that eviction leaves in the allocator's pages.
     pub fn bytes(&self) -> usize {
         let held = self.bytes
             + self.superseded_bytes
             + self.routes.feed.bytes()
             + self.watched.len() * WATCH_SIZE
             + self.places.len() * PLACE_SIZE;
-        held + held / 7
+        with_holes(held)
     }
 
     pub fn superseded_bytes(&self) -> usize {

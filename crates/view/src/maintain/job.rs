@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt};
 use tributary_schema::KeyHash;
-use tributary_value::{Meter, SqlResult, SqlState, row};
+use tributary_value::{Meter, SqlError, SqlResult, SqlState, row};
 
 use super::changes::{Backlog, Since, Upqueries};
 use super::tables::Slot;
@@ -106,6 +106,9 @@ impl Job {
     }
 
     async fn update(self) -> SqlResult<Update> {
+        if self.resident.parking.is_evicted() {
+            return Err(SqlError::refused("the result has been evicted"));
+        }
         if self.is_stale {
             return Ok(self.refill_if_possible().await);
         }

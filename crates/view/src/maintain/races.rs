@@ -103,7 +103,7 @@ impl Writer {
             key: Key::new(&self.cache, &ARGS),
             epoch,
             began: epoch,
-            state: Resting::Packed(Box::default()),
+            state: Resting::Packed(Box::default(), 0),
             keys: Box::default(),
             page: self.page(n),
             saving: Saving::of_hop(0),
@@ -116,7 +116,7 @@ impl Writer {
 
     fn update(&mut self, slot: Slot, n: u64, end: u64) {
         let (step, page) = (Step { start: Epoch(n - 1), end: Epoch(end) }, Some(self.page(n)));
-        let (state, reroutes) = (Resting::Packed(Box::default()), Vec::new());
+        let (state, reroutes) = (Resting::Packed(Box::default(), 0), Vec::new());
         let update = Update { state, reroutes, page, stands_alone: false, afresh: None };
         self.inventory.update(slot, step, update, step.end);
     }

@@ -34,6 +34,7 @@ use crate::costs::Price;
 use crate::history::Step;
 use crate::keeping::Keeping;
 use crate::resident::Resident;
+use crate::resting::{LARGEST_SHARE, Resting};
 
 /// What a page usually takes. A step waits for no result that would cost more than all of a thread's
 /// [eager](crate::Config::eager_results) ones should.
@@ -469,6 +470,7 @@ impl Maintainer {
         }
         if !waiting.is_empty() {
             self.elsewhere.run(&host, own);
+            waiting.retain(|slot, (resident, _)| self.inventory.holds(*slot, resident));
             waiting.into_keys().for_each(|slot| self.leave_behind(slot, end));
         }
         has_held
@@ -491,9 +493,13 @@ impl Maintainer {
         arrivals.results.insert(slot, Arrival { exact_at: own.end, unheard: Some(unheard) });
     }
 
-    /// Notes what a job took. If it failed, evicts its result.
+    /// Notes what a job took. If it failed, or its result has grown too large, evicts that. Otherwise it makes
+    /// room for the update, which may cost any result its place.
     fn account_for(&mut self, outcome: JobResult) -> Option<Update> {
         let JobResult { slot, resident, rows, price, is_typical, update, .. } = outcome;
+        if !self.inventory.holds(slot, &resident) {
+            return None;
+        }
         self.inventory.charge(slot, price, is_typical.then_some(rows));
         self.keeping.thrift.charge(
             &resident.cache.debt,
@@ -511,9 +517,15 @@ impl Maintainer {
         // The search for the pages that show a lost cell may have passed this one.
         let may_hold = |page: &Arc<_>| self.inventory.may_hold(&resident.cache, page);
         let update = update.ok().filter(|update| update.page.as_ref().is_none_or(may_hold));
-        if update.is_none() {
-            self.evict(slot);
+        let sizes = update.as_ref().map(|it| self.inventory.results()[slot].size_after(it));
+        let largest = self.config.budget / LARGEST_SHARE;
+        let fits = sizes.is_some_and(|(size, growth)| size <= largest && self.reserve(growth));
+        match self.inventory.holds(slot, &resident) {
+            true if fits => return update,
+            true => self.evict(slot),
+            false => {}
         }
-        update
+        self.drop_aside(Vec::from_iter(update.map(|it| it.state).filter(Resting::is_slow_to_free)));
+        None
     }
 }

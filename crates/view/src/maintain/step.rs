@@ -153,6 +153,8 @@ impl Maintainer {
             work_of(&mut work, slot, step.start).has_turn = true;
         }
         work.retain(|slot, work| self.may_go_on(*slot, work, self.inventory.standing(*slot)));
+        self.reserve_for_step(work.len());
+        work.retain(|slot, _| self.inventory.results().get(*slot).is_some());
 
         let (mut lost, upqueries) =
             (changes.lost_keys.clone(), Arc::new(Upqueries::new(shards, step.end)));

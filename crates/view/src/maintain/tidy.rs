@@ -25,6 +25,9 @@ const MOST_SAMPLES: usize = 4;
 const EVICTIONS_AT_ONCE: usize = 32;
 /// Then this many go, and the next slice follows at once.
 const EVICTIONS_OVER_BUDGET: usize = 256;
+/// A step may evict so many to stay within the budget, and so many more for each result that it changes.
+const VICTIMS_TO_A_STEP: usize = 4096;
+const VICTIMS_TO_A_RESULT: usize = 2;
 /// So many results can be looked at in the time that it takes to free one.
 const VISITS_TO_A_FREEING: usize = 8;
 /// And so many of the sketch's counters can be halved.
@@ -52,6 +55,8 @@ pub struct Chores {
     halving_sketch: Option<usize>,
     /// If the last slice ended over the budget: the bytes in use, and how many results it evicted.
     over_budget: Option<(usize, usize)>,
+    /// How many more results the present step, or else the next, may evict.
+    victims_left: usize,
     /// How many parts of the budget the memos have earned.
     ceded: usize,
     /// Some chores are done once in each.
@@ -124,6 +129,7 @@ impl Maintainer {
             self.drop_aside(self.keeping.subplans.remove_unused(is_read));
         }
         self.make_room();
+        self.chores.victims_left = VICTIMS_TO_A_STEP;
         self.go_round(slice * VISITS_TO_A_FREEING);
     }
 
@@ -211,6 +217,41 @@ impl Maintainer {
         self.held() + self.keeping.residents.reply_bytes()
     }
 
+    /// Makes room for a step's newcomers, and for the changes that it keeps for so many `results`. Hits must not
+    /// wait for all that a huge newcomer displaces, so the rest of that is left to slices.
+    pub(super) fn reserve_for_step(&mut self, results: usize) {
+        self.chores.victims_left += results * VICTIMS_TO_A_RESULT;
+        if !self.reserve(0) {
+            self.chores.over_budget = Some((self.used(), EVICTIONS_OVER_BUDGET));
+        }
+    }
+
+    /// Within a step: evicts until so many `more` bytes fit the budget, and returns whether they do. An
+    /// excess that slices are at work on is left to those, but does not grow.
+    pub(super) fn reserve(&mut self, more: usize) -> bool {
+        let excess = self.chores.over_budget.map_or(0, |(used, _)| used);
+        let room = self.budget_beside_stamps().max(excess).saturating_sub(more);
+        if self.used() + self.keeping.memos.bytes() <= room {
+            return true;
+        }
+        self.keeping.residents.allow_replies(0);
+        if self.used() > room {
+            self.inventory.forget_before(self.keeping.residents.done());
+        }
+        while self.used() > room && self.chores.victims_left > 0 && self.free_some() {
+            self.chores.victims_left -= 1;
+        }
+        let Some(left) = room.checked_sub(self.used()) else { return false };
+        let Keeping { memos, policy, .. } = &*self.keeping;
+        let most = self.chores.victims_left * VISITS_TO_A_FREEING;
+        memos.fit(left.min(memos.bytes()), most, policy, || draw(&mut self.random));
+        true
+    }
+
+    fn budget_beside_stamps(&self) -> usize {
+        self.config.budget.saturating_sub(self.keeping.memos.fixed_size())
+    }
+
     fn make_room(&mut self) {
         let keeping = self.keeping.clone();
         let (residents, policy, budget) = (&keeping.residents, &keeping.policy, self.config.budget);
@@ -272,7 +313,7 @@ impl Maintainer {
             Some((used, evicted)) if self.used() > used => evicted * 2,
             _ => EVICTIONS_OVER_BUDGET,
         };
-        let budget = self.config.budget.saturating_sub(self.keeping.memos.fixed_size());
+        let budget = self.budget_beside_stamps();
         for evicted in 0.. {
             let limit = limit.saturating_sub(self.vacant_for_guests());
             if self.used() <= if evicted < EVICTIONS_AT_ONCE { limit } else { budget } {

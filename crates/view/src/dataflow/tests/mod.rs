@@ -2,16 +2,20 @@
 
 mod model;
 
+use std::alloc::System;
+use std::sync::Arc;
+
 use futures::executor::block_on;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tributary_query::MemoryTables;
 use tributary_schema::{Cache, Catalog, Rel, Scan};
 use tributary_sql::{Statement, apply_ddl, bind, parse};
-use tributary_value::{Expr, Row, Scope, SqlResult, SqlState, Type, Value, meter, row};
+use tributary_value::{Expr, Row, Scope, SqlResult, SqlState, Type, Value, heap, meter, row};
 
 use self::model::Model;
 use super::{Circuit, Page, Sources, flat};
+use crate::resting::Resting;
 
 const SEEDS: u64 = 6;
 const STEPS: usize = 40;
@@ -59,7 +63,51 @@ fn a_changed_float_costs_the_same_in_any_large_sum() {
     assert!(many <= 2 * few, "{few} steps, but {many} with more state");
 }
 
+#[test]
+fn a_live_circuit_takes_no_more_memory_than_it_is_charged() {
+    #[global_allocator]
+    static ALLOCATOR: heap::Counting<System> = heap::Counting(System);
+    let tables = "CREATE TABLE l (k int, id int, r int, v int, PRIMARY KEY (k, id));
+        CREATE TABLE r (id int, v int, PRIMARY KEY (id, v))";
+    for query in [
+        "SELECT count(*) FROM l JOIN r ON r.id = l.r WHERE l.k = 1",
+        "SELECT max(l.v + r.v), count(DISTINCT r.v) FROM l JOIN r ON r.id = l.r WHERE l.k = 1",
+        "SELECT l.id FROM l LEFT JOIN r ON r.id = -l.r WHERE l.k = 1 ORDER BY r.v, l.id LIMIT 5",
+        "SELECT r.v, sum(l.v), min(l.id) FROM l JOIN r ON r.id = l.r WHERE l.k = 1
+         GROUP BY r.v ORDER BY 2 LIMIT 5",
+        "SELECT max((SELECT count(DISTINCT r.v + s.v) FROM r JOIN r s ON s.id = r.v WHERE r.id = l.r))
+         FROM l WHERE l.k = 1",
+    ] {
+        let (cache, circuit, page, [model, _]) = before_two_changes(tables, query, 2000);
+        let resting = Resting::new(circuit);
+        let Resting::Packed(packed, charged) = &resting else { panic!("it starts out packed") };
+        let (_live, taken) = heap::measure(|| {
+            let mut circuit: Circuit = postcard::from_bytes(packed).unwrap();
+            block_on(circuit.step(&cache.plan, &[], &page, true, &model)).unwrap();
+            circuit
+        });
+        assert!((taken..3 * taken).contains(charged), "{charged} for {taken} bytes: {query}");
+    }
+}
+
 fn cost_of_a_change(schema: &str, query: &str, rows: usize) -> u64 {
+    let (cache, mut circuit, mut page, models) = before_two_changes(schema, query, rows);
+    // The first change makes the indexes.
+    let costs = models.map(|model| {
+        let before = meter::taken();
+        let stepped = block_on(circuit.step(&cache.plan, &[], &page, true, &model)).unwrap();
+        stepped.page.into_iter().for_each(|new| page = new);
+        meter::taken() - before
+    });
+    costs[1]
+}
+
+/// A result over so many rows of `l` and `r`, and the sources after each change of one row.
+fn before_two_changes(
+    schema: &str,
+    query: &str,
+    rows: usize,
+) -> (Arc<Cache>, Circuit, Page, [Model; 2]) {
     let (mut catalog, mut tables) = (Catalog::default(), MemoryTables::default());
     let mut run = |sql: &str, model: &Model| {
         for parsed in parse(sql).unwrap() {
@@ -77,17 +125,11 @@ fn cost_of_a_change(schema: &str, query: &str, rows: usize) -> u64 {
     let series = format!("FROM generate_series(1, {rows}) g");
     let load =
         format!("INSERT INTO l SELECT 1, g, g, g {series}; INSERT INTO r SELECT g, g {series}");
-    let (cache, mut model) = run(&format!("{schema}; {query}; {load}"), &Model::default());
-    let (mut circuit, mut page) = block_on(Circuit::open(&cache.plan, &[], &model)).unwrap();
-    // The first change makes the indexes.
-    let costs = [1, 2].map(|id| {
-        model = run(&format!("UPDATE r SET v = 1000000 + id WHERE id = {id}"), &model).1;
-        let before = meter::taken();
-        let stepped = block_on(circuit.step(&cache.plan, &[], &page, true, &model)).unwrap();
-        stepped.page.into_iter().for_each(|new| page = new);
-        meter::taken() - before
-    });
-    costs[1]
+    let (cache, model) = run(&format!("{schema}; {query}; {load}"), &Model::default());
+    let (circuit, page) = block_on(Circuit::open(&cache.plan, &[], &model)).unwrap();
+    let first = run("UPDATE r SET v = 1000000 + id WHERE id = 1", &model).1;
+    let second = run("UPDATE r SET v = 1000000 + id WHERE id = 2", &first).1;
+    (cache, circuit, page, [first, second])
 }
 
 fn run(catalog: &Catalog, seed: u64) {
