@@ -11,6 +11,7 @@
 mod course;
 mod look;
 mod mailbox;
+mod queue;
 mod table;
 mod watcher;
 

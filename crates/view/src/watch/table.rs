@@ -6,18 +6,19 @@
 //! Invariant: no frame through `heard` has touched a key since its last look, unless it [needs](Need) another or is
 //! being looked at.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 use tributary_epoch::{Epoch, Frame};
-use tributary_schema::{Cache, KeyHash, SourceId};
+use tributary_schema::{Cache, CacheId, KeyHash, SourceId};
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Value, wire};
 
 use super::look::{Look, Sight, Steadiness};
 use super::mailbox::{Mailbox, News, Topic, WatchId};
+use super::queue::{Place, Queue};
 use crate::published::CacheHandle;
 
 const MOST_WATCHES: usize = 1_000_000;
@@ -73,6 +74,7 @@ pub struct Errand {
     pub look: Look,
     id: WatchId,
     need: Need,
+    place: Place,
 }
 
 #[derive(Default)]
@@ -81,7 +83,7 @@ pub struct Table {
     watched: FxHashMap<WatchId, Box<Watched>>,
     ids: BTreeMap<Arc<Topic>, WatchId>,
     readers: BTreeSet<(KeyHash, WatchId)>,
-    queue: VecDeque<WatchId>,
+    queue: Queue,
     alarms: BTreeSet<(Instant, WatchId)>,
     /// News whose epoch has yet to settle, each with its time.
     unsettled: BTreeMap<(Epoch, WatchId), Option<i64>>,
@@ -146,6 +148,9 @@ impl Table {
             })
         });
         watched.clients.insert(client.id, client.clone());
+        if self.queue.contains(id) {
+            self.queue.push(id, watched.cache.id, std::iter::once(client.id));
+        }
         let topic = watched.topic.clone();
         if !cache.clock.readings.is_empty() && time < watched.steady_since {
             client.post(id, News { topic: topic.clone(), epoch: since, time: Some(now.time) });
@@ -183,7 +188,7 @@ impl Table {
             self.alarms.insert((due, id));
         } else {
             watched.is_busy = true;
-            self.queue.push_back(id);
+            self.queue.push(id, watched.cache.id, watched.clients.keys().copied());
         }
     }
 
@@ -272,16 +277,18 @@ impl Table {
         clients.for_each(|client| client.end(error));
     }
 
-    /// Begins the look that has waited longest.
+    /// Begins the look whose turn it is.
     pub fn next_errand(
         &mut self,
-        handle_of: impl Fn(&Cache) -> Option<CacheHandle>,
+        handle_of: impl Fn(CacheId) -> Option<CacheHandle>,
         now: Now,
     ) -> Option<Errand> {
         loop {
-            let id = self.queue.pop_front()?;
-            let Some(watched) = self.watched.get_mut(&id) else { continue };
-            let Some(cache) = handle_of(&watched.cache) else {
+            let (id, place) = self.queue.pop(|cache| handle_of(cache)?.fill_cost.known_time())?;
+            let watched = self.watched.get_mut(&id);
+            let Some((cache, watched)) = watched.and_then(|it| Some((handle_of(it.cache.id)?, it)))
+            else {
+                self.queue.release(place);
                 self.put_off(id, now);
                 continue;
             };
@@ -301,7 +308,7 @@ impl Table {
             };
             (watched.need, watched.epoch) = (Need::None, epoch);
             let look = Look { cache, params: watched.params.clone(), epoch, time };
-            return Some(Errand { look, id, need });
+            return Some(Errand { look, id, need, place });
         }
     }
 
@@ -314,11 +321,12 @@ impl Table {
     /// Takes in what a look has `found`, with the frames that have been heard since its epoch. The key then has a `rest`.
     pub fn conclude(
         &mut self,
-        Errand { look, id, need }: Errand,
+        Errand { look, id, need, place }: Errand,
         found: Option<(Sight, Vec<Arc<Frame>>)>,
         rest: Duration,
         now: Now,
     ) {
+        self.queue.release(place);
         let Some((sight, since)) = found else { return self.put_off(id, now) };
         let Some(watched) = self.watched.get_mut(&id) else { return };
         let is_news = match need {

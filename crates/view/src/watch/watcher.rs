@@ -158,7 +158,7 @@ impl Watcher {
                 found.drain(..).for_each(|found| self.conclude(table, found, now));
                 self.catch_up(table, &mut version, now);
                 table.ring_alarms(now);
-                let handle_of = |cache: &Cache| self.caches.handle_of(cache.id);
+                let handle_of = |cache| self.caches.handle_of(cache);
                 let errands = std::iter::from_fn(|| table.next_errand(handle_of, now));
                 looks.extend(
                     errands.take(MOST_LOOKS - looks.len()).map(|it| self.run_errand(&looker, it)),
