@@ -130,6 +130,7 @@ impl Maintainer {
     ) -> bool {
         let (shards, thresholds) = (self.keeping.shards.clone(), self.config.thresholds);
         let (passed, frames) = frames.split_at(frames.partition_point(|it| it.epoch <= step.start));
+        self.tolerate_excess();
         let behind = Behind::new(arrivals, &self.inventory, step);
         let ((mut changes, late), (mut arrears, overdue)) = futures::join!(
             gather(&shards, frames, &self.inventory, thresholds),

@@ -57,6 +57,8 @@ pub struct Chores {
     over_budget: Option<(usize, usize)>,
     /// How many more results the present step, or else the next, may evict.
     victims_left: usize,
+    /// The bytes up to which it need not, if those are over the budget.
+    tolerated: usize,
     /// How many parts of the budget the memos have earned.
     ceded: usize,
     /// Some chores are done once in each.
@@ -130,6 +132,7 @@ impl Maintainer {
         }
         self.make_room();
         self.chores.victims_left = VICTIMS_TO_A_STEP;
+        self.tolerate_excess();
         self.go_round(slice * VISITS_TO_A_FREEING);
     }
 
@@ -217,20 +220,23 @@ impl Maintainer {
         self.held() + self.keeping.residents.reply_bytes()
     }
 
-    /// Makes room for a step's newcomers, and for the changes that it keeps for so many `results`. Hits must not
-    /// wait for all that a huge newcomer displaces, so the rest of that is left to slices.
+    /// Leaves any present excess to slices. Newcomers were in memory before they came, so there is no hurry.
+    pub(super) fn tolerate_excess(&mut self) {
+        self.chores.tolerated = self.used() + self.keeping.memos.bytes();
+    }
+
+    /// Makes room for the changes that a step keeps for so many `results`.
     pub(super) fn reserve_for_step(&mut self, results: usize) {
         self.chores.victims_left += results * VICTIMS_TO_A_RESULT;
         if !self.reserve(0) {
-            self.chores.over_budget = Some((self.used(), EVICTIONS_OVER_BUDGET));
+            self.tolerate_excess();
         }
     }
 
     /// Within a step: evicts until so many `more` bytes fit the budget, and returns whether they do. An
     /// excess that slices are at work on is left to those, but does not grow.
     pub(super) fn reserve(&mut self, more: usize) -> bool {
-        let excess = self.chores.over_budget.map_or(0, |(used, _)| used);
-        let room = self.budget_beside_stamps().max(excess).saturating_sub(more);
+        let room = self.budget_beside_stamps().max(self.chores.tolerated).saturating_sub(more);
         if self.used() + self.keeping.memos.bytes() <= room {
             return true;
         }
