@@ -12,4 +12,4 @@ Trouble on either side ends the whole import, which drops what it made. Imports 
 **Test.** `an_interrupted_import_shows_nothing_and_can_be_run_again` cuts the source, sends `SIGINT`, and kills the command in its last transaction. It fails on the build before.
 
 **Cost.** Into three nodes of one release build, on three busy cores: 100 small tables with keys and views took 22 and 24 s, against 35 and 40 s before. Two tables of 400,000 rows took 26 s, against 36 and 37 s.
-The new command was a debug build. One schema's definitions must now fit one transaction's 8 MiB, and a foreign key to an earlier import's table holds up that table's writes until the commit.
+The new command was a debug build. A foreign key to an earlier import's table holds up that table's writes until the commit.

@@ -12,11 +12,14 @@ use tokio_postgres::error::SqlState;
 
 use crate::source::{Column, Definition, Sequence, Table};
 use crate::stage::{self, Stage};
-use crate::{Report, reason};
+use crate::{Progress, Report, reason};
 
 /// How many times a transaction is sent while the cluster says to try again.
 const ATTEMPTS: usize = 30;
 const RETRY: Duration = Duration::from_secs(1);
+
+/// Each with why.
+type Refused<'d> = Vec<(&'d Definition, String)>;
 
 pub struct Definer<'a> {
     pub target: &'a Client,
@@ -63,6 +66,14 @@ async fn send(target: &Client, sql: &str) -> Result<Option<String>> {
 /// As [`send`], outside a transaction.
 pub async fn refusal(target: &Client, sql: &str) -> Result<Option<String>> {
     insist(async || send(target, sql).await).await
+}
+
+async fn refusal_in_transaction(target: &Client, sql: &str) -> Result<Option<String>> {
+    target.batch_execute("SAVEPOINT offer").await?;
+    let why = send(target, sql).await?;
+    let end = if why.is_some() { "ROLLBACK TO offer; RELEASE offer" } else { "RELEASE offer" };
+    target.batch_execute(end).await?;
+    Ok(why)
 }
 
 pub async fn demand(target: &Client, sql: &str) -> Result<()> {
@@ -249,36 +260,66 @@ impl Definer<'_> {
                 let default = literal.filter(|it| it.starts_with('\'')).unwrap_or(default);
                 let alter =
                     format!("ALTER TABLE {table} ALTER COLUMN {name} SET DEFAULT {default}");
-                defaults
-                    .push(Definition { what: format!("default of {table}.{name}"), sql: alter });
+                defaults.push(Definition {
+                    what: format!("default of {table}.{name}"),
+                    sql: alter,
+                    is_view: false,
+                });
             }
         }
         defaults
     }
 
     /// Gives the tables their names and adds the `definitions`, all in one transaction. The `sequences`
-    /// are those that the stage holds.
+    /// are those that the stage holds. If that is too much for one, the views follow it. If it is
+    /// too much even then, there is none.
     pub async fn show(
         &mut self,
-        tables: &[Table],
-        sequences: &[&Sequence],
+        (tables, sequences): (&[Table], &[&Sequence]),
         definitions: &[Definition],
+        progress: impl Fn(Progress),
     ) -> Result<()> {
+        let all = Vec::from_iter(definitions);
+        let refused = match self.show_at_once((tables, sequences), &all).await? {
+            Some(refused) => refused,
+            None => {
+                progress(Progress::InParts);
+                let (views, others): (Vec<_>, Vec<_>) = all.iter().partition(|it| it.is_view);
+                let left = match self.show_at_once((tables, sequences), &others).await? {
+                    Some(refused) => refused.into_iter().map(|(it, _)| it).chain(views).collect(),
+                    None => self.unstage(tables, sequences).await.map(|()| all)?,
+                };
+                self.add(left, refusal).await?
+            }
+        };
+        for (definition, why) in refused {
+            self.report.omit(&definition.what, format!("left out; {why}"));
+        }
+        Ok(())
+    }
+
+    /// `None` if it is more than one transaction may define.
+    async fn show_at_once<'d>(
+        &self,
+        (tables, sequences): (&[Table], &[&Sequence]),
+        definitions: &[&'d Definition],
+    ) -> Result<Option<Refused<'d>>> {
         let transaction = async || {
             self.target.batch_execute("BEGIN ISOLATION LEVEL READ COMMITTED").await?;
             let refused = async {
                 self.unstage(tables, sequences).await?;
-                self.add(definitions).await
+                self.add(definitions.to_vec(), refusal_in_transaction).await
             };
             let refused = refused.await;
             let end = if refused.is_ok() { "COMMIT" } else { "ROLLBACK" };
-            let ended = self.target.batch_execute(end).await;
-            refused.and_then(|refused| Ok(ended.map(|()| refused)?))
+            match (self.target.batch_execute(end).await, refused?) {
+                (Err(error), _) if error.code() == Some(&SqlState::PROGRAM_LIMIT_EXCEEDED) => {
+                    Ok(None)
+                }
+                (ended, refused) => Ok(ended.map(|()| Some(refused))?),
+            }
         };
-        for (what, why) in insist(transaction).await? {
-            self.report.omit(what, format!("left out; {why}"));
-        }
-        Ok(())
+        insist(transaction).await
     }
 
     async fn unstage(&self, tables: &[Table], sequences: &[&Sequence]) -> Result<()> {
@@ -292,30 +333,25 @@ impl Definer<'_> {
         stage::leave(self.target).await
     }
 
-    /// Returns what was refused, and why. That is offered again while others are taken, since a view
-    /// may need a later one.
-    async fn add(&self, definitions: &[Definition]) -> Result<Vec<(String, String)>> {
-        let mut offered = Vec::from_iter(definitions);
+    /// What is refused is offered again while others are taken, since a view may need a later one.
+    async fn add<'d>(
+        &self,
+        mut offered: Vec<&'d Definition>,
+        offer: impl AsyncFn(&Client, &str) -> Result<Option<String>>,
+    ) -> Result<Refused<'d>> {
         loop {
             let mut refused = Vec::new();
             for &definition in &offered {
-                refused.extend(self.try_adding(definition).await?.map(|why| (definition, why)));
+                let why = match self.mistakable.get(&definition.what) {
+                    Some(why) => Some(why.clone()),
+                    None => offer(self.target, &definition.sql).await?,
+                };
+                refused.extend(why.map(|why| (definition, why)));
             }
             if refused.len() == offered.len() {
-                return Ok(refused.into_iter().map(|(it, why)| (it.what.clone(), why)).collect());
+                return Ok(refused);
             }
             offered = refused.into_iter().map(|(definition, _)| definition).collect();
         }
-    }
-
-    async fn try_adding(&self, Definition { what, sql }: &Definition) -> Result<Option<String>> {
-        if let Some(why) = self.mistakable.get(what) {
-            return Ok(Some(why.clone()));
-        }
-        self.target.batch_execute("SAVEPOINT offer").await?;
-        let why = send(self.target, sql).await?;
-        let end = if why.is_some() { "ROLLBACK TO offer; RELEASE offer" } else { "RELEASE offer" };
-        self.target.batch_execute(end).await?;
-        Ok(why)
     }
 }

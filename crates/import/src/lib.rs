@@ -4,7 +4,8 @@
 //! and notes the refusals. Tables come first, on a [`stage`], then [`rows`], then all that is built on them.
 //!
 //! Invariants: the source is only read, and all rows and definitions are from one snapshot of it.
-//! Whatever is not taken as it was is in the [`Report`]. The cluster shows all the tables at once, or none.
+//! Whatever is not taken as it was is in the [`Report`]. The cluster shows all the tables at once or none,
+//! if one transaction can define them.
 
 mod define;
 mod drift;
@@ -37,6 +38,8 @@ pub enum Progress {
     Waiting,
     /// The estimate is by the source's statistics, which may be old or missing.
     Copying { rows: u64, estimated_rows: u64 },
+    /// The definitions are more than one transaction may have.
+    InParts,
 }
 
 #[derive(Debug, Default)]
@@ -140,7 +143,7 @@ async fn import_on(
     definer.mistakable.extend(misread);
     definer.report.omissions.extend(changed);
 
-    let counts = rows::copy(lanes, spare.as_ref(), stage, &tables, progress).await?;
+    let counts = rows::copy(lanes, spare.as_ref(), stage, &tables, &progress).await?;
     for lane in lanes {
         lane.source.batch_execute("COMMIT").await?;
     }
@@ -153,7 +156,7 @@ async fn import_on(
     let mut all = Vec::from_iter(held.iter().filter_map(|it| it.ownership()));
     all.extend(definer.defaults(&tables, &made));
     all.extend(definitions);
-    definer.show(&tables, &held, &all).await?;
+    definer.show((&tables, &held), &all, progress).await?;
     definer.report.omissions.extend(rest);
     Ok(definer.report)
 }

@@ -122,7 +122,7 @@ impl Sequence {
     pub fn ownership(&self) -> Option<Definition> {
         let (name, (table, column)) = (&self.name, self.owner.as_ref()?);
         let sql = format!("ALTER SEQUENCE {name} OWNED BY {table}.{column}");
-        Some(Definition { what: format!("owner of sequence {name}"), sql })
+        Some(Definition { what: format!("owner of sequence {name}"), sql, is_view: false })
     }
 }
 
@@ -130,6 +130,7 @@ impl Sequence {
 pub struct Definition {
     pub what: String,
     pub sql: String,
+    pub is_view: bool,
 }
 
 pub async fn query(client: &Client, schema: &str, select: &str) -> Result<Vec<Row>> {
@@ -411,22 +412,23 @@ pub async fn definitions(client: &Client, schema: &str) -> Result<Vec<Definition
     let select = "
         SELECT format('constraint %I of %s', conname, name),
             format('ALTER TABLE %s ADD CONSTRAINT %I %s', name, conname, pg_get_constraintdef(k.oid)),
-            CASE contype WHEN 'f' THEN 2 ELSE 0 END AS turn, k.oid
+            CASE contype WHEN 'f' THEN 2 ELSE 0 END AS turn, k.oid, false
         FROM pg_constraint k JOIN tables t ON t.oid = conrelid
         WHERE contype IN ('c', 'u', 'f', 'x') AND NOT EXISTS (
             SELECT FROM pg_constraint whole WHERE whole.oid = k.conparentid AND whole.conrelid = t.oid)
         UNION ALL
         SELECT format('index %s', indexrelid::regclass),
-            replace(pg_get_indexdef(indexrelid, 0, true), ' ON ONLY ', ' ON '), 1, indexrelid
+            replace(pg_get_indexdef(indexrelid, 0, true), ' ON ONLY ', ' ON '), 1, indexrelid, false
         FROM pg_index JOIN tables t ON t.oid = indrelid
         WHERE indexrelid IN (TABLE in_force) AND NOT EXISTS (
             SELECT FROM pg_constraint WHERE conindid = indexrelid AND contype IN ('p', 'u', 'x'))
         UNION ALL
         SELECT format('view %I', relname),
-            format('CREATE VIEW %I AS %s', relname, pg_get_viewdef(oid)), 3, oid
+            format('CREATE VIEW %I AS %s', relname, pg_get_viewdef(oid)), 3, oid, true
         FROM pg_class WHERE relnamespace = (TABLE space) AND relkind = 'v'
         ORDER BY turn, oid";
-    let definition = |row: &Row| Definition { what: row.get(0), sql: row.get(1) };
+    let definition =
+        |row: &Row| Definition { what: row.get(0), sql: row.get(1), is_view: row.get(4) };
     Ok(print(client, schema, select).await?.iter().map(definition).collect())
 }
 

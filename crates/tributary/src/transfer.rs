@@ -159,12 +159,17 @@ impl Import {
             });
         }
         let ticker = Ticker::new();
-        let progress = |progress| match progress {
+        let progress = |progress| {
+            match progress {
+            Progress::InParts => ticker.say(
+                "the schema is too large to appear at once; if this is interrupted, drop what has appeared",
+            ),
             Progress::Waiting => ticker.say("waiting for another import to end"),
             Progress::Copying { rows, estimated_rows } if estimated_rows >= rows => {
                 ticker.show(|| format!("{rows} of about {estimated_rows} rows"))
             }
             Progress::Copying { rows, .. } => ticker.show(|| format!("{rows} rows")),
+        }
         };
         let (once, twice) = (interruptions(1)?, interruptions(2)?);
         let once = async {

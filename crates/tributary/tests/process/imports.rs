@@ -235,3 +235,19 @@ async fn the_sources_timeouts_do_not_end_an_import() {
     run(&ends.source, "COMMIT").await;
     outcome(import).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_schema_that_is_too_much_for_one_transaction_is_imported_in_parts() {
+    let table = "CREATE TABLE r%s (s text DEFAULT %L); INSERT INTO r%1$s DEFAULT VALUES";
+    for each in ["CREATE VIEW r%s AS SELECT %L::text AS s", table] {
+        let ends = Ends::with(&format!(
+            "{SHOP}; DO $$ BEGIN FOR n IN 1..12 LOOP
+                EXECUTE format('{each}', n, repeat('x', 400000)); END LOOP; END $$"
+        ))
+        .await;
+        assert!(!ends.import().await.unwrap().contains("Not as in the source"));
+        for sql in [EVERYTHING, "SELECT length(s) FROM r12", "INSERT INTO z (a) VALUES (9)"] {
+            ends.agree(sql).await;
+        }
+    }
+}
