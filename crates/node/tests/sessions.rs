@@ -7,6 +7,8 @@ mod common;
 mod hits;
 #[path = "sessions/portals.rs"]
 mod portals;
+#[path = "sessions/slides.rs"]
+mod slides;
 #[path = "sessions/starts.rs"]
 mod starts;
 

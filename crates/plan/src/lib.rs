@@ -87,6 +87,25 @@ pub fn plan_again(catalog: &Catalog, cache: &Cache) -> SqlResult<Option<Catalog>
     Ok(next.cache_named(&cache.name).is_some_and(|new| differs(new)).then_some(next))
 }
 
+/// The catalog with `cache` mended, if an earlier release let it slide in a way that is not proved right. One that
+/// would now be refused keeps only its first plan, in which each time is a key of its own.
+pub fn mend_sliding(catalog: &Catalog, cache: &Cache) -> Option<Catalog> {
+    let sliding = cache.clock.sliding.as_deref()?;
+    let shown = if sliding.finish.outputs.is_empty() { cache.query.columns.len() } else { 0 };
+    match planning::within(LIMITS, || clock::Translated::of(catalog, &cache.query)) {
+        Ok(now) if now.slides_like(sliding) && sliding.plan.outputs.len() > shown => None,
+        Ok(_) => plan_again(catalog, cache).ok()?,
+        Err(_) => {
+            let mut next = catalog.clone();
+            let mut exact = Cache { id: CacheId(next.next_id()), ..cache.clone() };
+            exact.clock.sliding = None;
+            next.caches.remove(&cache.id);
+            next.caches.insert(exact.id, Arc::new(exact));
+            Some(next)
+        }
+    }
+}
+
 /// The catalog without a cache, and without the sources that only it read.
 pub fn drop_cache(catalog: &Catalog, cache: CacheId) -> Catalog {
     let mut catalog = catalog.clone();

@@ -17,14 +17,21 @@ use super::bounds;
 const RETRY: Duration = Duration::from_millis(20);
 
 pub async fn renew_older_plans(cluster: Cluster) {
-    let mut schema = cluster.watch_schema();
+    let (mut schema, mut vetted) = (cluster.watch_schema(), None);
     loop {
         let catalog = cluster.catalog();
+        // Ids only rise, so each cache is looked at once.
+        for cache in catalog.caches.values().filter(|it| it.clock.sliding.is_some()) {
+            while Some(cache.id) > vetted && !renew(&cluster, &cache.name, mended).await {
+                tokio::time::sleep(RETRY).await;
+            }
+            vetted = vetted.max(Some(cache.id));
+        }
         // A plan that is made while claims are in doubt would do without them for good.
         if catalog.has_older_plans() && catalog.doubts.claims.is_none() {
             // By name, since a cache whose sources start afresh gets another id.
             for name in catalog.caches.values().map(|cache| &cache.name) {
-                while !renew(&cluster, name).await {
+                while !renew(&cluster, name, planned_again).await {
                     tokio::time::sleep(RETRY).await;
                 }
                 tokio::task::yield_now().await;
@@ -41,9 +48,16 @@ pub async fn renew_older_plans(cluster: Cluster) {
 }
 
 /// Says false if it has to be tried again.
-async fn renew(cluster: &Cluster, name: &str) -> bool {
+async fn renew(
+    cluster: &Cluster,
+    name: &str,
+    plan: fn(&Catalog, &str) -> SqlResult<Option<Catalog>>,
+) -> bool {
     let current = cluster.catalog();
-    match bounds::apply(&current, |catalog| planned_again(catalog, name)) {
+    let change = |catalog: &Catalog| {
+        Ok(plan(catalog, name)?.map_or_else(|| (catalog.clone(), false), |next| (next, true)))
+    };
+    match bounds::apply(&current, change) {
         Ok((next, true)) => cluster.swap_catalog(current.version, next).await.is_ok(),
         Ok((_, false)) => true,
         Err(error) if is_being_altered(&error) => false,
@@ -54,11 +68,13 @@ async fn renew(cluster: &Cluster, name: &str) -> bool {
     }
 }
 
-/// With whether that has changed anything.
-fn planned_again(catalog: &Catalog, name: &str) -> SqlResult<(Catalog, bool)> {
+fn planned_again(catalog: &Catalog, name: &str) -> SqlResult<Option<Catalog>> {
     let cache = catalog.cache_named(name).filter(|_| catalog.has_older_plans());
-    let next = cache.map(|cache| tributary_plan::plan_again(catalog, cache)).transpose()?;
-    Ok(next.flatten().map_or_else(|| (catalog.clone(), false), |next| (next, true)))
+    cache.map_or(Ok(None), |cache| tributary_plan::plan_again(catalog, cache))
+}
+
+fn mended(catalog: &Catalog, name: &str) -> SqlResult<Option<Catalog>> {
+    Ok(catalog.cache_named(name).and_then(|cache| tributary_plan::mend_sliding(catalog, cache)))
 }
 
 /// Unless a constraint has fallen into doubt since `first`, on which the first plans may rely. That was a
