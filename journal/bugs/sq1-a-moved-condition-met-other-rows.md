@@ -10,11 +10,13 @@ A cast or a division failed for rows that the query had left out (sq3). Five sma
 **Fix.** `schema/src/motion.rs` has the rules for both planners, and `schema/src/spelling.rs` the one account of which values have spellings, in place of two.
 
 - No planner moves a condition that tells equal values apart beneath a grouping.
-- PostgreSQL does move one, unless a *fence* is in the way: `EXCEPT`, or a query of `WITH` that is `MATERIALIZED`, named twice or volatile. To hold such a condition back everywhere would have been
+- PostgreSQL does move one, unless a *fence* is in the way: `EXCEPT`, or a query of `WITH` that is `MATERIALIZED`, named twice or volatile, `LIMIT ALL`, and the rows of an `IN` or a `count(*) OVER ()`. To hold such a condition back everywhere would have been
   standard SQL, but would have changed answers that agreed with PostgreSQL, such as the first two of ca5. So the binder makes that one move (`sql/src/bind/fences.rs`), and both planners start from its result.
 - Only a condition that cannot fail passes a fence, so lookups by key still do. A fence is stored as `LIMIT NULL`, so no stored type changed. Matching a cache ignores fences.
 - A subquery tests what reads only its outer row first. Aggregates, window calls and lateral columns that nothing reads are not computed, nor is a window's argument for a row in no frame.
 - A stored sum notices an overflow beside a null, and a cache keeps an unread `LIMIT 1` whose order or condition can fail.
+
+A test of the first version of this fix found the last three fences missing. It also found that a scalar subquery's condition on its outer row was no longer moved as PostgreSQL moves it. Both are mended.
 
 **Left.** A view that an earlier release stored has lost its `MATERIALIZED`, and must be replaced to get it back. Its `EXCEPT` is recognised by its form.
 

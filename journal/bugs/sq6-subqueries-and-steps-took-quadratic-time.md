@@ -13,4 +13,8 @@ Booleans are counted. At most 128 bounds are narrowed, and the rest only bound t
 
 **Test.** `crates/node/tests/fuzz/growth.rs` counts the meter's steps at two sizes. `crates/node/tests/fuzz/alike/subqueries.sql` compares the answers with PostgreSQL's.
 
+At 100,000 rows and at a million, `IN` over a grouping took 1.3 and 30 s, `NOT IN` 0.9 and 10 s, the recursion 0.7 and 11 s, and the frame 0.3 and 4.6 s. Those are single runs of a debug build, on a busy machine.
+
+**Left.** Rows that take over 128 MiB cannot be kept, and are still computed for each run. A statement that is merely too slow still gets `40001`, and not `57014`.
+
 **Cost.** A kept row takes eight bytes more.

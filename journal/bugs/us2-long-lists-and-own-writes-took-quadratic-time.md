@@ -11,4 +11,6 @@ Long assignments are resolved once. `query/src/tables/layer.rs` keeps a transact
 
 **Test.** `crates/node/tests/fuzz/growth.rs` counts steps at two sizes. `alike.rs` and `alike/pages.sql` beside it compare the answers with PostgreSQL's.
 
+The list took 0.5 s, and 7.3 s at ten times the rows and ids. The update took 0.3 and 6.4 s. Those are single runs of a debug build, on a busy machine.
+
 **Cost.** Each order that a transaction reads holds a copy of the key and the place of each row that it has written.

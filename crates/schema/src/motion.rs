@@ -2,7 +2,7 @@
 //!
 //! A move can show in two ways: the condition tells apart the [spellings](Spellings) within a group, or it
 //! fails for a row that it would not have met. PostgreSQL makes such moves too, but never into a *fence*:
-//! an `EXCEPT`, or a query of `WITH` that it materializes.
+//! an `EXCEPT`, a query of `WITH` that it materializes, `LIMIT ALL`, or the rows of an `IN` or a `count(*) OVER ()`.
 //!
 //! Invariant: no planner makes a move of the first kind, or one of the second kind through a fence. The binder
 //! has already put a condition that sees spellings where PostgreSQL has it. A cache needs no fences, since a

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
-use tributary_value::{Row, SqlResult, key};
+use tributary_value::{Row, SqlResult, SqlState, key};
 
 use super::apply::is_about_values;
 use super::{BATCH_ROWS, Operator};
@@ -55,7 +55,8 @@ fn merged<'a>(mut a: &'a [usize], mut b: &'a [usize]) -> Places<'a> {
 
 /// `None` for an error that the run itself may never come to.
 fn unless_failed<T>(outcome: SqlResult<Option<T>>) -> SqlResult<Option<T>> {
-    outcome.or_else(|error| if is_about_values(error.state) { Ok(None) } else { Err(error) })
+    let is_avoidable = |state| is_about_values(state) || state == SqlState::PROGRAM_LIMIT_EXCEEDED;
+    outcome.or_else(|error| if is_avoidable(error.state) { Ok(None) } else { Err(error) })
 }
 
 impl<'a> Operator<'a, '_> {

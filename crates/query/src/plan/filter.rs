@@ -35,8 +35,8 @@ impl Demand {
         })
     }
 
-    /// The same for a join. The test of an `IN` is among its subquery's filters, but is not for the rows that the
-    /// join drops. One that can fail finds no rows by a key, so little is lost if others like it wait too.
+    /// The same for a join. PostgreSQL joins the outer row of an `EXISTS` only to the rows that this join has left.
+    /// A filter that can fail finds no rows by a key, so little is lost if it waits.
     pub(super) fn hold_back_from_join(&mut self) -> Vec<Expr> {
         let waits = |filter: &mut Expr| is_correlated(filter) && !passes_fences(filter);
         self.filters.extract_if(.., waits).collect()

@@ -7,7 +7,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use tributary_schema::{Catalog, JoinKind, Rel};
+use tributary_schema::{Catalog, JoinKind, Rel, SubqueryKind};
 use tributary_value::Expr;
 
 use super::expr_size;
@@ -32,11 +32,14 @@ pub(super) fn settle(rel: &mut Rel, catalog: &Catalog) {
         *copies.entry(at_any_depth(grouping)).or_default() += 1;
     }
     add_fences(rel, false, &fenced);
-    Sinker { catalog, copies }.visit(rel);
+    Sinker { catalog, copies }.visit(rel, false);
 }
 
 fn is_grouping(rel: &Rel) -> bool {
-    matches!(rel, Rel::Aggregate { groups: keys, .. } | Rel::DistinctOn { on: keys, .. } if !keys.is_empty())
+    match rel {
+        Rel::Aggregate { groups: keys, .. } | Rel::DistinctOn { on: keys, .. } => !keys.is_empty(),
+        _ => matches!(rel, Rel::Window { over, .. } if !over.partition.is_empty()),
+    }
 }
 
 fn each_operator<'a>(rel: &'a Rel, visit: &mut impl FnMut(&'a Rel)) {
@@ -71,22 +74,25 @@ struct Sinker<'a> {
 }
 
 impl Sinker<'_> {
-    fn visit(&self, rel: &mut Rel) {
-        rel.inputs_mut().into_iter().for_each(|(input, _)| self.visit(input));
+    /// PostgreSQL takes the outer row for a constant in a subquery that `is_scalar`, and makes a join of most others.
+    fn visit(&self, rel: &mut Rel, is_scalar: bool) {
+        let has_scalar = matches!(rel, Rel::Subquery { kind: SubqueryKind::Scalar, .. });
+        for (input, deeper) in rel.inputs_mut() {
+            self.visit(input, if deeper > 0 { has_scalar } else { is_scalar });
+        }
         let (Rel::Filter { condition, .. } | Rel::Join { on: condition, .. }) = &*rel else {
             return;
         };
         let mut terms = condition.clone().into_conjuncts();
         let count = terms.len();
         terms.retain(|term| {
-            // PostgreSQL makes a join of most that read an outer row.
-            let is_own = !term.contains(&|it| matches!(it, Expr::Outer { .. }));
+            let is_own = is_scalar || !term.contains(&|it| matches!(it, Expr::Outer { .. }));
             if !(is_own && term.is_deterministic() && rel.shows_spellings_to(term, self.catalog)) {
                 return true;
             }
             match rel {
-                Rel::Join { kind: JoinKind::Left, left, right, .. } => {
-                    !self.sink_right(left, right, term)
+                Rel::Join { kind: JoinKind::Left, left, right, lateral, .. } => {
+                    !self.sink_right(left, (right, *lateral), term)
                 }
                 _ => !self.sink(rel, term),
             }
@@ -113,8 +119,17 @@ impl Sinker<'_> {
             {
                 self.sink(input, condition)
             }
-            Rel::Join { kind: JoinKind::Inner, left, right, .. } => {
-                self.sink_right(left, right, condition)
+            Rel::Window { input, over }
+                if read.iter().all(|at| over.partition.contains(&Expr::Column(*at))) =>
+            {
+                if let Rel::Window { .. } = **input {
+                    return self.sink(input, condition);
+                }
+                self.apply(input, condition.clone());
+                true
+            }
+            Rel::Join { kind: JoinKind::Inner, left, right, lateral, .. } => {
+                self.sink_right(left, (right, *lateral), condition)
             }
             Rel::Project { input, columns } => {
                 substituted(condition, columns).is_some_and(|it| self.sink(input, &it))
@@ -140,10 +155,21 @@ impl Sinker<'_> {
         }
     }
 
-    fn sink_right(&self, left: &Rel, right: &mut Rel, condition: &Expr) -> bool {
-        let start = left.width();
-        condition.columns().first().is_some_and(|first| *first >= start)
-            && self.sink(right, &condition.clone().map_columns(|at| at - start))
+    fn sink_right(
+        &self,
+        left: &Rel,
+        (right, is_lateral): (&mut Rel, bool),
+        condition: &Expr,
+    ) -> bool {
+        let (start, mut inner) = (left.width(), condition.clone());
+        if condition.columns().first().is_none_or(|first| *first < start) {
+            return false;
+        }
+        rewrite(&mut inner, |reach, at| match reach {
+            0 => Expr::Column(at - start),
+            _ => reference(reach + usize::from(is_lateral), at),
+        });
+        self.sink(right, &inner)
     }
 
     /// A sort stays directly beneath its `DISTINCT ON`.

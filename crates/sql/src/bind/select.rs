@@ -174,6 +174,9 @@ impl Binder<'_> {
             "FOR UPDATE with a window function",
         )])?;
         self.count_window(&stage.rel)?;
+        if self.level().total.is_some() {
+            stage.wrap(Rel::fence);
+        }
         self.place_windows(&mut stage, windows)?;
         self.finish(stage, tail, select)
     }
@@ -444,6 +447,7 @@ impl Binder<'_> {
                 let arms = vec![(Expr::compare(Comparison::Eq, self.repeat(limit)?, NONE), NONE)];
                 stage.wrap(limited(Some(Expr::Case { arms, otherwise }), None));
             }
+            (None, None) if select.limit_count.is_some() => stage.wrap(Rel::fence),
             (None, None) => {}
             _ if skips_late => {}
             _ => stage.wrap(limited(limit.clone(), offset.clone())),

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pg_query::protobuf::{BoolExprType, SubLinkType};
 use tributary_schema::{
-    Aggregate, AggregateFunction, JoinKind, Rel, SortKey, SubqueryKind, order_shows,
+    Aggregate, AggregateFunction, JoinKind, Rel, SortKey, SubqueryKind, order_shows, passes_fences,
 };
 use tributary_value::{AmbientCall, Expr, SqlResult, Value};
 
@@ -342,6 +342,14 @@ impl Binder<'_> {
         self.compare_rows(name, lifted, selection.outputs.iter().map(|o| o.value.clone()).collect())
     }
 
+    /// The `rows` of a subquery, for a `test` that has its select list in it. That is only for rows which the subquery gives.
+    fn rows_for(&self, test: &Expr, rows: Rel) -> Rel {
+        let may_move = rows.any(&|it| !matches!(it, Rel::Filter { .. } | Rel::Table { .. }))
+            && !matches!(rows, Rel::Limit { .. });
+        let shows = || !passes_fences(test) || rows.shows_spellings_to(test, self.catalog);
+        if may_move && shows() { Rel::fence(rows) } else { rows }
+    }
+
     /// `ANY` is true if a row passes, and otherwise null if a row's test is null.
     pub(super) fn quantified_subquery(
         &mut self,
@@ -352,8 +360,9 @@ impl Binder<'_> {
     ) -> SqlResult<Expr> {
         let test = not_if(all, self.row_test(name, subject, &selection)?);
         let undecided = build::is_null(self.repeat(&test)?);
-        let undecided = build::filter(self.repeat_rel(&selection.input)?, undecided);
-        let passes = self.exists(build::filter(selection.input, test))?;
+        let rows = self.rows_for(&test, selection.input);
+        let undecided = build::filter(self.repeat_rel(&rows)?, undecided);
+        let passes = self.exists(build::filter(rows, test))?;
         let arms = vec![(passes, Expr::TRUE), (self.exists(undecided)?, Expr::NULL)];
         Ok(not_if(all, Expr::Case { arms, otherwise: Box::new(Expr::FALSE) }))
     }
@@ -393,7 +402,7 @@ impl Binder<'_> {
         let is_outer = |it: &Expr| matches!(it, Expr::Outer { .. });
         let is_correlated = reads_outer_rows(&selection.input)
             || selection.outputs.iter().any(|output| output.value.expr.contains(&is_outer));
-        let query = build::filter(selection.input, test);
+        let query = build::filter(self.rows_for(&test, selection.input), test);
         let query = if negated || is_correlated { query } else { self.as_joined(query) };
         Ok(not_if(negated, self.exists(query)?))
     }

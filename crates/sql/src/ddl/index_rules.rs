@@ -3,7 +3,9 @@
 //! Invariant: if an expression of an index can fail, its table has a check of the index's name that evaluates it.
 
 use tributary_schema::{Check, IndexKey, IndexText, Sql, TableId};
-use tributary_value::{AmbientCall, Direction, Expr, Function, JsonOp, SqlResult, TextOp, Type};
+use tributary_value::{
+    AmbientCall, ArrayOp, Direction, Expr, Function, JsonOp, SqlResult, TextOp, Type,
+};
 
 use super::Editor;
 use crate::bind::check_equality;
@@ -20,6 +22,7 @@ pub(super) fn check_immutable(recorded: &Recorded<Expr>) -> SqlResult<()> {
         // A literal such as `'t'::regclass` is a constant in PostgreSQL.
         Expr::Call(Function::Ambient(AmbientCall::Catalog(_)), _) => !node.is_row_independent(),
         Expr::Call(Function::Ambient(_) | Function::Template(_) | Function::Enumerate, _)
+        | Expr::Call(Function::Array(ArrayOp::Join), _)
         | Expr::Call(Function::Text(TextOp::Concat | TextOp::ConcatWith), _) => true,
         Expr::Cast { from, to, .. } => {
             from.is_string() && is_styled(to) || is_styled(from) && to.is_string()

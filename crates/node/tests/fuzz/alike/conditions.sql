@@ -28,6 +28,9 @@ cached: SELECT n FROM (SELECT price * 2 AS twice, count(*) n FROM offered GROUP 
 cached: SELECT sum(sold) FROM offered GROUP BY price HAVING price::text = '1.00' AND count(*) < 5
 cached: SELECT n FROM withdrawn w JOIN (SELECT price, count(*) n FROM offered GROUP BY price) p ON p.price = w.price AND p.price::text = '1.00'
 cached: SELECT * FROM (SELECT price FROM offered UNION SELECT price FROM withdrawn) p WHERE price::text = '1.00'
+cached: SELECT id, (SELECT n FROM (SELECT price, count(*) n FROM offered GROUP BY price) p WHERE p.price::text = o.price::text) FROM offered o
+SELECT id, (SELECT n FROM withdrawn w, LATERAL (SELECT price, count(*) n FROM offered WHERE sold > w.price GROUP BY price) p WHERE p.price::text = o.price::text) FROM offered o
+SELECT * FROM (SELECT id, price, count(*) OVER (PARTITION BY price) FROM offered) p WHERE price::text = '1.00'
 
 CREATE TABLE fields (id int PRIMARY KEY, kind text)
 CREATE TABLE answers (id int PRIMARY KEY, field int, value text, qty int, factor int, big int)
@@ -52,6 +55,11 @@ cached: SELECT count(*) FROM (SELECT field, sum(10 / qty) FROM answers GROUP BY 
 SELECT n FROM (SELECT count(*) n, max(q) FROM (SELECT 10 / qty AS q FROM answers) y) z WHERE n > 0
 SELECT id FROM (SELECT id, sum(10 / qty) OVER (PARTITION BY id) FROM answers) z
 SELECT id, sum(10 / qty) OVER (ORDER BY qty ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING) FROM answers ORDER BY id
+cached: SELECT * FROM (SELECT a.id, value FROM answers a JOIN fields f ON f.id = field WHERE kind = 'number' LIMIT ALL) z WHERE value::int > 10
+cached: SELECT * FROM (SELECT *, count(*) OVER () FROM (SELECT a.id, value FROM answers a JOIN fields f ON f.id = field WHERE kind = 'number') n) z WHERE value::int > 10
+cached: SELECT name FROM users WHERE id IN (SELECT value::int FROM answers WHERE field IN (SELECT id FROM fields WHERE kind = 'number'))
+SELECT name, id NOT IN (SELECT value::int FROM answers GROUP BY value HAVING min(field) = 1) FROM users
+SELECT name FROM users WHERE 7 NOT IN (SELECT value::int FROM (SELECT a.id, value FROM answers a JOIN fields f ON f.id = field WHERE kind = 'number') n)
 
 -- Nor does a cache lose an error.
 cached: fails: SELECT sum((big + big) * factor) FROM answers WHERE field = 1
