@@ -17,6 +17,9 @@ A first version let no blank disk count at all. A clean restart on an empty disk
 **Test.** `a_sequencer_on_old_disks_waits_for_witnesses_that_have_their_disks`, in the simulator's `histories.rs`. It replaces `a_witness_that_comes_late_is_still_heard`, which required the bug.
 `start_a_second_history` now takes an operator's false word.
 
-**What is left.** The shard that answers in full may have been without a majority when the DDL ran, while in each other shard one node was down, one is old and one is late. Only waiting for every node would close that.
+**The rest.** The shard that answers in full may have been without a majority when the DDL ran, while in another one node was down, one is old and one is late. We first had the sequencer wait for every node.
+Five stories then failed that need it to go on beside a missing one. So the writer does more instead (`epoch/src/keepers.rs`): DDL and a sequence's block are acknowledged once all of some shard have them, or a majority of
+every shard. Both meet what the sequencer hears. The simulator's `keepers.rs` shows it. Where the voters can be a minority of every shard, DDL now asks up to 24 nodes in place of three. Asking one shard first made a failover 50 ms slower, which `failovers.rs` caught.
+It waits for as long as one shard has no majority and each other lacks a node.
 
 **Cost.** After a power cut, one shard without a majority stops the whole cluster until `resume`. Nothing on the path of a read or a write.

@@ -9,8 +9,7 @@
 **Fix.** A witness must have a charter, which a new node gets by meeting the first while that still runs alone. A node that has yet to be confirmed no longer passes its own on, or it would come back as testimony.
 With blank peers it waits for `resume --disks-are-current`, which `cluster up` gives by itself.
 
-**What is left.** Two blank stores are still taken for growth, so that starting three nodes at once goes on working. That is three lost disks, but in a large cluster they may be a minority of every shard.
-The disks and the messages are then the same as in a true growth, so only asking the operator each time would close it.
+Two blank stores were at first still taken for growth. [That ended later](ad3-a-first-node-that-is-put-back-whole.md).
 
 **Test.** `an_old_first_disk_and_an_empty_second_are_no_cluster_of_their_own`, in `fleet`'s `disks.rs`. `a_cluster_of_one_restarts_alone_or_once_its_join_peers_know_no_better` required the bug, and now requires the wait.
 

@@ -11,7 +11,10 @@ recorded with the state, so that a replica which is past the entry can say which
 
 **Test.** `an_entry_that_another_replica_has_applied_is_not_skipped` and `an_entry_is_skipped_once_every_voter_is_told_to`, in `replica`.
 
-**What is left.** If every replica is given the flag, and a crash has taken all of their stores back to before the entry, none knows that it once survived it. A skip by an earlier release has no record, so a replica that
-has to replay that entry stops.
+**The rest.** A crash could take every store back to before a sound entry, and all then agreed to skip it. But no client hears of an entry before the sequencer has it, so that now stops the skip too.
+A skip is flushed at once, so that it cannot be taken for such an entry later, and its writes are listed in `raft/set-aside`.
+
+A test of the first fix found that a new replica waited for a dead node's consent (ru4), and was told to apply an entry which an earlier release had skipped (ru5). One recorded skip is now consent enough. And a replica that
+has the flag and is past the entry discards its log that far, so a new one gets a snapshot. The tests are in `replica`'s `replay.rs`, from `an_entry_that_was_published_…` on.
 
 **Cost.** None without the flag.

@@ -14,7 +14,10 @@ We considered a name for the loss, which the flag would have to repeat. That wou
 
 **Test.** The simulator's `flags.rs`. `a_shard_that_starts_again_empty_after_earlier_losses_has_all_its_nodes_come_up` now starts without the flag between its losses, or only the first would count.
 
-**What is left.** A flag that is never spent, since some node stays down, still holds. So does one on a cluster of one with a damaged log. A sequence repeats if the lost disks had given out more than it skips.
-The flag still does not say which rows are missing (K8): only the lost disks knew.
+**The rest.** The flag was never spent while a node stayed down. It now is once every group has a majority that is up. A lone node opened a damaged log before it looked at its note, and now looks first.
+Tests of the first fix found that a new disk forgot being told that the flag was spent (ru2), that a node went on obeying it until its restart (ru8), and that a lone node could not clear its note to accept a second loss (ru7). The tests are in `flags.rs`, and `a_flag_that_was_left_on_a_lone_node_accepts_no_later_loss` in the process tests.
+
+**K8.** A shard that goes on without writes that the sequencer still knows of now logs which shard, and which entries of its log. It cannot name the rows: only the lost disks had them, and frames keep only hashes of most keys, for ten seconds.
+For the same reason, a sequence repeats if the lost disks had given out more than it skips.
 
 **Cost.** A second loss takes one more restart, if the flag was left on, or if a disk is put back that was copied while it was on. `a_shard_that_has_lost_writes_is_copied_again` met the latter, and now removes the flag before its next copy. Sequences get a gap.

@@ -15,6 +15,10 @@ At first such a node got no replica at all for a while. A test of that fix (fd5)
 
 **Test.** The last four in `fleet/src/placement/tests.rs`, `a_running_node_is_not_drained_onto_a_dead_one` in `fleet`, and `a_dead_voter_loses_its_vote_before_its_successor_gets_one` in `replica`.
 
-**What is left.** A drain cannot be taken back. If a node dies after one was accepted, and too few are left, repair waits for a new node.
+**The rest.** If a node died after a drain had been accepted, repair waited for a new node. `drain --cancel` now takes the drain back, and a `drain` that is waiting says so
+(`a_drain_is_called_off_so_that_its_node_can_replace_a_dead_one`).
+
+The simulator's *recoveries* found di11 again at their first run. A node that was drained within two seconds of its death did not yet count as dead, so its shard went through four voters. A leader now takes no step
+while it cannot tell. Two deaths within the same few tenths of a second of a move still stop the shard until one of the two returns.
 
 **Cost.** A replica that takes over four times `--rebuild-after` to copy (20 s to 10 minutes) is begun again elsewhere. That is unmeasured, and at most triples its time.

@@ -108,6 +108,7 @@ impl Options {
         let mixes = |kind: &Kind| match kind {
             _ if kind.needs_postgres() => self.follow && has_firewall(kind),
             Kind::None | Kind::Mixed | Kind::Grow | Kind::OldDisks | Kind::EmptyDisks => false,
+            Kind::LateWitnesses | Kind::FalseResume | Kind::DyingSuccessor => false,
             // Amid other faults, the two that are left may have had no time to pledge.
             Kind::CrashBesideDead => false,
             // The others take every node to have a disk.

@@ -214,3 +214,18 @@ catches! {
     catches_a_holder_with_no_lease: "holder-ignores-lease" under "isolate" breaks "Sequences",
     catches_a_minority_that_acknowledges: "minority-accepts-writes" under "isolate" breaks "Minority",
 }
+
+/// Each needs a race to go its way, so they run for long, and only when asked for.
+#[test]
+#[ignore = "it takes ten minutes"]
+fn recoveries_keep_every_promise_unless_a_bug_is_planted() {
+    for (fault, bug, promise) in [
+        ("late-witnesses --nodes 8 --shards 2", "witnesses-not-awaited", "Heals"),
+        ("false-resume", "histories-merge", "Errors"),
+        ("dying-successor --nodes 6 --shards 1", "dead-voter-unseated-last", "Heals"),
+    ] {
+        let arguments = format!("--seconds 60 --seed 0 --fault {fault}");
+        check(&arguments, None, "every promise was kept");
+        check(&arguments, Some(bug), promise);
+    }
+}

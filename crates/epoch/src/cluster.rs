@@ -41,6 +41,8 @@ struct Inner {
     /// The sequencer had yet to hear some shard when the node joined, and may not have yet.
     is_doubtful: AtomicBool,
     is_admitted: AtomicBool,
+    /// The epoch at which the node joined, if it accepts a loss. Shards note theirs only later.
+    loss_accepted_at: Option<Epoch>,
     lines: Arc<Lines>,
     ceiling: Arc<Ceiling>,
 }
@@ -68,7 +70,10 @@ impl Cluster {
         node.host.metrics().gauge_fn("tributary_lease_held", help, held);
         let is_doubtful = (was_doubtful || unanswered.is_some()).into();
         let (is_admitted, lines) = (false.into(), Arc::new(Lines::new(&node.host)));
+        let accepts_loss = node.sequencer.replicas.accepts_loss();
+        let joined_at = node.timeline.read().state().epoch;
         Cluster(Arc::new(Inner {
+            loss_accepted_at: accepts_loss.then_some(joined_at),
             id,
             node,
             unanswered,
@@ -658,11 +663,18 @@ impl Cluster {
     /// Whether the token's epoch is sure to be the one that has that number here, now or later.
     pub fn vouches_for(&self, Token { epoch, history }: Token) -> bool {
         match history {
+            _ if self.precedes_loss(epoch) => false,
             None => epoch == Epoch(0) || !self.0.is_doubtful.load(Acquire),
             Some(_) if epoch > self.newest() => false,
             Some(token::MIXED) => false,
             Some(mark) => self.node().timeline.read().state().lineage.includes(epoch, mark),
         }
+    }
+
+    /// Whether a shard may have gone on without writes that this epoch showed.
+    fn precedes_loss(&self, epoch: Epoch) -> bool {
+        let noted = self.schema().catalog.losses.values().map(|it| Epoch(it.since)).max();
+        epoch > Epoch(0) && Some(epoch) < self.0.loss_accepted_at.or(noted)
     }
 
     /// Waits until it is known which epoch has all that a token covers. `None` if its own does.
@@ -672,6 +684,9 @@ impl Cluster {
     /// rebuild has made up for that epoch. A bare one cannot be told from a new one, and waits only while some
     /// write is known to be hidden.
     pub async fn redeem(&self, token: Token) -> Result<Option<Epoch>, TokenError> {
+        if self.precedes_loss(token.epoch) {
+            return Err(TokenError::OtherHistory);
+        }
         if token.history.is_none() {
             if !self.vouches_for(token) {
                 self.outlast(|it| it.holds_writes).await;

@@ -4,24 +4,28 @@
 //! and on the nodes' [mementos](crate::witness), for which nothing else waits. Where most voters can
 //! lose their disks and still be a minority of every shard, such an epoch is first given to *keepers*.
 //!
-//! Invariant: the keepers are a majority of some shard, so one of them keeps its disk. If no shard has
-//! a majority, they are all the nodes with disks that are running.
+//! Invariant: the keepers are all of some shard, or a majority of every shard. A sequencer that restarts hears a
+//! majority of every shard and all of one, so either way it hears a keeper whose disk is not old.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tributary_host::{Lane, Message, Request};
 
 use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::{Epoch, Membership, NodeId};
 
-/// After this, another shard is tried. It doubles, since all disks may be slow.
+/// After this, a node is asked again. It grows, since all disks may be slow.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(500);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(8);
+/// So many that a node which has just fallen silent holds nobody up.
+const SHARDS_AT_FIRST: usize = 8;
 
 /// Asks a node to sync a memento of this epoch or a later one.
 #[derive(Serialize, Deserialize)]
@@ -54,43 +58,49 @@ pub(crate) fn serve(node: &Arc<Node>) {
 
 /// Returns once the epoch, which this node has, no longer rests on the sequencer alone.
 pub(crate) async fn secure(node: &Node, epoch: Epoch) {
-    let mut patience = FIRST_TIMEOUT;
-    for turn in 0.. {
+    let (mut asked, mut kept) = (BTreeSet::new(), BTreeSet::new());
+    let (mut calls, began) = (FuturesUnordered::new(), Instant::now());
+    for round in 0.. {
         let membership = node.membership.current.load_full();
-        if !is_exposed(&membership) {
+        if !is_exposed(&membership) || are_enough(&membership, &kept) {
             return;
         }
-        let (keepers, mut needed) = keepers(&membership, turn);
-        let addresses = keepers.iter().filter_map(|id| membership.address(*id));
-        let mut calls: FuturesUnordered<_> =
-            addresses.map(|it| node.host.call(it, Remember(epoch), patience)).collect();
-        while needed > 0
-            && needed <= calls.len()
-            && let Some(answer) = calls.next().await
-        {
-            needed -= usize::from(answer.is_ok());
+        let patience = began.elapsed().clamp(FIRST_TIMEOUT, LONGEST_TIMEOUT);
+        for id in candidates(&membership, round).into_iter().filter(|id| asked.insert(*id)) {
+            let call =
+                membership.address(id).map(|it| node.host.call(it, Remember(epoch), patience));
+            calls.extend(call.map(|call| call.map(move |answer| (id, answer.is_ok()))));
         }
-        if needed == 0 {
-            return;
+        let next = Instant::now() + HEARTBEAT / 2;
+        while let Ok(Some((id, has_kept))) = timeout_at(next, calls.next()).await {
+            if !has_kept {
+                asked.remove(&id);
+            } else if kept.insert(id) && are_enough(&membership, &kept) {
+                return;
+            }
         }
-        patience = LONGEST_TIMEOUT.min(2 * patience);
-        sleep(HEARTBEAT / 2).await;
+        sleep_until(next).await;
     }
 }
 
-/// Whom to ask, and how many of them must answer.
-fn keepers(membership: &Membership, turn: usize) -> (Vec<NodeId>, usize) {
-    let available = membership.shards().filter(|it| membership.is_available(it.id));
-    let shard =
-        turn.checked_rem(available.clone().count()).and_then(|at| available.clone().nth(at));
-    match shard.map(|it| &it.replication.replicas) {
-        Some(replicas) => (replicas.clone(), replicas.len() / 2 + 1),
-        None => {
-            let all = membership.nodes_with_disks().map(|it| it.id);
-            let live = all.filter(|it| membership.is_live(*it));
-            (live.clone().collect(), live.count())
-        }
-    }
+fn are_enough(membership: &Membership, keepers: &BTreeSet<NodeId>) -> bool {
+    let count = |it: &Vec<NodeId>| it.iter().filter(|id| keepers.contains(id)).count();
+    let mut shards = membership.shards().map(|it| &it.replication.replicas);
+    shards.clone().any(|it| count(it) == it.len()) || shards.all(|it| 2 * count(it) > it.len())
+}
+
+/// The running nodes of some shards, whole ones first, and of many more in each further round.
+fn candidates(membership: &Membership, round: u32) -> Vec<NodeId> {
+    let is_live = |id: &NodeId| membership.is_live(*id);
+    let mut shards = Vec::from_iter(membership.shards().map(|it| &it.replication.replicas));
+    shards.sort_by_cached_key(|it| !it.iter().all(is_live));
+    shards
+        .into_iter()
+        .take(SHARDS_AT_FIRST.saturating_pow(round + 1))
+        .flatten()
+        .copied()
+        .filter(is_live)
+        .collect()
 }
 
 /// Whether some majority of the voters, of whom there are few, is a minority of every shard.

@@ -87,6 +87,11 @@ impl Steering<'_> {
         !matches!(self.0.ask(Request::Drain(node)).await, Ok(Answer::Rejected(_)))
     }
 
+    /// The same, for calling that off.
+    pub async fn keep(self, node: NodeId) -> bool {
+        !matches!(self.0.ask(Request::Keep(node)).await, Ok(Answer::Rejected(_)))
+    }
+
     /// Asks that this cache node, which has been forgotten, be a member again.
     pub async fn come_back(self, zone: String) {
         let (address, former) = (self.0.node().host.address().clone(), self.0.node_id());

@@ -46,6 +46,8 @@ const FOUNDING_PATIENCE: Duration = Duration::from_secs(10);
 /// How long `resume` goes on while a group gives the same reason for staying stopped.
 const RESUME_PATIENCE: Duration = Duration::from_secs(15);
 
+const NO_SEQUENCER: &str = "waiting for the sequencer";
+
 /// What an operator asks of a new cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Init {
@@ -61,6 +63,8 @@ enum Operation {
     Init(Init),
     Status,
     Drain(NodeId),
+    AwaitDrain(NodeId),
+    CancelDrain(NodeId),
     /// With the last hash that the shard had when the operator asked.
     Split(ShardId, u32),
 }
@@ -108,7 +112,15 @@ pub async fn status(host: &Host, peer: &Address) -> Result<Status, Refusal> {
 
 /// Moves every replica off a node, and returns once it holds none and may be stopped for good.
 pub async fn drain(host: &Host, peer: &Address, node: NodeId) -> Result<(), Refusal> {
-    complete(host, peer, Operation::Drain(node), |news| tracing::info!("{news}")).await.map(drop)
+    for operation in [Operation::Drain(node), Operation::AwaitDrain(node)] {
+        complete(host, peer, operation, |news| tracing::info!("{news}")).await?;
+    }
+    Ok(())
+}
+
+/// Lets a running node that is being drained, or has been, take replicas again.
+pub async fn cancel_drain(host: &Host, peer: &Address, node: NodeId) -> Result<(), Refusal> {
+    complete(host, peer, Operation::CancelDrain(node), |_| {}).await.map(drop)
 }
 
 /// Halves a shard, and returns the new one once that has a leader.
@@ -196,7 +208,11 @@ async fn step(boot: &Boot, operation: Operation) -> Verdict {
         (Operation::Init(_), Some(cluster)) => {
             when_serving(cluster.status(), cluster.steering().age() < FOUNDING_PATIENCE)
         }
-        (Operation::Drain(node), Some(cluster)) => drain_step(&boot.host, cluster, node).await,
+        (Operation::Drain(node), Some(cluster)) => begin_drain(cluster, node).await,
+        (Operation::AwaitDrain(node), Some(cluster)) => {
+            when_drained(&boot.host, cluster, node).await
+        }
+        (Operation::CancelDrain(node), Some(cluster)) => end_drain(cluster, node).await,
         (Operation::Split(shard, end), Some(cluster)) => split_step(cluster, shard, end).await,
         (Operation::Init(init), None) if boot.rebuff.lock().is_none() => {
             init_step(boot, init).await
@@ -252,32 +268,62 @@ fn when_serving(status: Status, is_young: bool) -> Verdict {
     }
 }
 
-async fn drain_step(host: &Host, cluster: &Cluster, node: NodeId) -> Verdict {
+async fn begin_drain(cluster: &Cluster, node: NodeId) -> Verdict {
+    let status = current_status(cluster).await?;
+    let Some(member) = status.membership.node(node) else {
+        return match node.0 > 0 && node < status.membership.next_node_id() {
+            true => Ok(status),
+            false => Err(Unfinished::Refused(format!("there is no node {}", node.0))),
+        };
+    };
+    if member.draining || !member.has_disk() {
+        return Ok(status);
+    }
+    // The drain of a running node does not count on one that is down.
+    let is_live = |it: &Member| status.membership.is_live(it.id);
+    let has_room = !is_live(member) || status.membership.can_spare(node, is_live);
+    Err(match has_room && cluster.steering().drain(node).await {
+        true => Unfinished::Waiting(NO_SEQUENCER.into()),
+        false => Unfinished::Refused(
+            "too few nodes would be left to hold the replicas; add one first".into(),
+        ),
+    })
+}
+
+async fn end_drain(cluster: &Cluster, node: NodeId) -> Verdict {
+    let status = current_status(cluster).await?;
+    if status.membership.node(node).is_some_and(|it| !it.draining) {
+        return Ok(status);
+    }
+    Err(match cluster.steering().keep(node).await {
+        true => Unfinished::Waiting(NO_SEQUENCER.into()),
+        false => Unfinished::Refused(format!("node {} is not running in this cluster", node.0)),
+    })
+}
+
+/// Another node may just have begun a drain, or called it off.
+async fn current_status(cluster: &Cluster) -> Verdict {
+    let newest = cluster.confirmed_unsettled().await;
+    cluster.wait_epoch(newest.map_err(|_| Unfinished::Waiting(NO_SEQUENCER.into()))?).await;
+    Ok(cluster.status())
+}
+
+async fn when_drained(host: &Host, cluster: &Cluster, node: NodeId) -> Verdict {
     let status = cluster.status();
     let Some(member) = status.membership.node(node) else {
-        let retired = node.0 > 0 && node < status.membership.next_node_id();
-        return if retired {
-            when_unseated(host, status, node).await
-        } else {
-            Err(Unfinished::Refused(format!("there is no node {}", node.0)))
-        };
+        return when_unseated(host, status, node).await;
     };
     if !member.has_disk() {
         return Ok(status);
     }
-    // A drain cannot be taken back, so that of a running node does not count on one that is down.
-    let is_live = |it: &Member| status.membership.is_live(it.id);
-    let has_room = !is_live(member) || status.membership.can_spare(node, is_live);
-    if !(member.draining || has_room && cluster.steering().drain(node).await) {
-        return Err(Unfinished::Refused(
-            "too few nodes would be left to hold the replicas; add one first".into(),
-        ));
+    if !member.draining {
+        return Err(Unfinished::Refused(format!("the drain of node {} was called off", node.0)));
     }
     match status.membership.groups().filter(|(_, it)| it.involves(node)).count() {
         0 if may_hide_seats(&status.membership) => {
             Err(Unfinished::Waiting("waiting for a split, or a group that lacks a majority".into()))
         }
-        0 if member.draining => when_unseated(host, status, node).await,
+        0 => when_unseated(host, status, node).await,
         left => Err(Unfinished::Waiting(format!("node {} still holds {left} replicas", node.0))),
     }
 }
@@ -311,7 +357,7 @@ async fn split_step(cluster: &Cluster, shard: ShardId, end: u32) -> Verdict {
 }
 
 async fn init_step(boot: &Boot, init: Init) -> Verdict {
-    let (members, doubtful) = canvass(boot).await;
+    let (members, doubt) = canvass(boot).await;
     let fresh = boot.registry.charter().is_none_or(|charter| !charter.founders().is_empty());
     if fresh && members.len() < init.nodes {
         return Err(Unfinished::Waiting(format!(
@@ -324,10 +370,8 @@ async fn init_step(boot: &Boot, init: Init) -> Verdict {
         return Err(Unfinished::Waiting("found no node with --role store".into()));
     }
     if boot.registry.charter().is_none() {
-        if let Some(peer) = doubtful {
-            return Err(Unfinished::Waiting(format!(
-                "waiting for {peer}, which may know of a cluster"
-            )));
+        if let Some(doubt) = doubt {
+            return Err(Unfinished::Waiting(doubt));
         }
         if members.len() == 1 && boot.started.elapsed() < SOLITUDE {
             return Err(Unfinished::Waiting(
@@ -358,7 +402,14 @@ async fn init_step(boot: &Boot, init: Init) -> Verdict {
         });
         members.iter().for_each(|member| boot.registry.invite(member.address.clone()));
     }
-    if let Some(charter) = boot.registry.charter().filter(|_| fresh) {
+    if let Some(charter) = boot.registry.charter() {
+        if !fresh {
+            return Err(Unfinished::Waiting(format!(
+                "waiting for the cluster {:016x}, which this node knows of. For a new one, stop \
+                 all nodes, and only then empty their directories",
+                charter.cluster
+            )));
+        }
         found(boot, &init, &charter, &members).await;
     }
     Err(Unfinished::Waiting("starting the sequencer".into()))
@@ -375,21 +426,27 @@ async fn found(boot: &Boot, init: &Init, charter: &Charter, members: &[Member]) 
     }
 }
 
-/// Every node with a disk that can be found from this one, numbered by address, and one that may know of a
+/// Every node with a disk that can be found from this one, numbered by address, and what to say of one that may know of a
 /// cluster: it has a charter, or it is a `--join` peer and did not answer.
-async fn canvass(boot: &Boot) -> (Vec<Member>, Option<Address>) {
+async fn canvass(boot: &Boot) -> (Vec<Member>, Option<String>) {
     let mut asked = BTreeSet::from([boot.host.address().clone()]);
     let mut next = Vec::from_iter(asked.iter().cloned());
-    let (mut found, mut doubtful) = (BTreeMap::new(), None);
+    let (mut found, mut doubt) = (BTreeMap::new(), None);
     while !next.is_empty() {
         let peers = std::mem::take(&mut next);
         let greetings = join_all(peers.iter().map(|peer| boot.registry.greet(peer, true))).await;
         for (peer, greeting) in peers.into_iter().zip(greetings) {
             let Some(greeting) = greeting else {
-                doubtful = doubtful.or(Some(peer).filter(|it| boot.registry.seeds().contains(it)));
+                if boot.registry.seeds().contains(&peer) {
+                    doubt.get_or_insert(format!("waiting for {peer}, which may know of a cluster"));
+                }
                 continue;
             };
-            doubtful = doubtful.or(greeting.charter.map(|_| peer));
+            if let Some(Charter { cluster, .. }) = greeting.charter {
+                doubt.get_or_insert(format!(
+                    "{peer} is of the cluster {cluster:016x}. For a new cluster, stop that node"
+                ));
+            }
             next.extend(greeting.acquaintances.into_iter().filter(|it| asked.insert(it.clone())));
             // Shorter first, so that node9 comes before node10.
             found.insert(
@@ -407,5 +464,5 @@ async fn canvass(boot: &Boot) -> (Vec<Member>, Option<Address>) {
         draining: false,
         role,
     });
-    (members.collect(), doubtful)
+    (members.collect(), doubt)
 }

@@ -22,6 +22,7 @@ use tributary_store::{Batch, Store};
 
 use crate::acceptance::Acceptance;
 use crate::solo::Solos;
+use crate::{Config, Provenance};
 
 /// No group has this id, so its keys are free for the node's own use.
 pub(crate) const LOCAL: GroupId = GroupId(u32::MAX - 1);
@@ -33,13 +34,13 @@ pub(crate) const GREETING_TIMEOUT: Duration = Duration::from_millis(500);
 const ROUNDS_PER_WARNING: u64 = 100;
 /// Bounds what is remembered of strangers. It is more than any cluster has nodes.
 const MAX_CALLERS: usize = 1 << 14;
-/// If so many blank stores were once members, then with an old first node as many disks are lost as a shard
-/// usually has. So they are taken to be new.
-const NEW_STORES: usize = 2;
 
 const NO_WITNESS: &str = "this node's disk says that it is the whole cluster, and its --join peers are \
     blank, so they cannot tell whether that has grown since. Start its other nodes if it has. If it \
     is growing now, run `tributary resume --disks-are-current`";
+const COPIED: &str = "this node's data directory is a copy, and says that the node is the whole \
+    cluster, which may have grown since the copy was made. If it has, add another node to --join. \
+    If not, run `tributary resume --disks-are-current`";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Charter {
@@ -70,6 +71,7 @@ impl Charter {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
     charter: Option<Charter>,
+    role: NodeRole,
     /// Asks for [`Greeting::acquaintances`].
     canvass: bool,
     /// See [`Acceptance`].
@@ -119,8 +121,8 @@ struct Known {
     is_solo: bool,
     /// An operator has said that the disk is current.
     is_trusted: bool,
-    /// It waits for that, since its only witnesses are blank.
-    lacks_witness: bool,
+    /// Why it waits for that, if it does.
+    doubt: Option<&'static str>,
     /// A voter of the grown cluster from which this disk's history has parted.
     rival: Option<Address>,
 }
@@ -140,6 +142,7 @@ pub(crate) struct Registry {
     zone: String,
     role: NodeRole,
     seeds: Vec<Address>,
+    provenance: Provenance,
     known: Mutex<Known>,
     saved: tokio::sync::Mutex<Option<Charter>>,
     pub changed: Notify,
@@ -150,16 +153,15 @@ impl Registry {
     pub fn start(
         host: Host,
         store: Arc<dyn Store>,
-        (zone, role): (String, NodeRole),
-        seeds: Vec<Address>,
+        config: &Config,
         replicas: Replicas,
     ) -> Result<Arc<Registry>, Refusal> {
+        let acceptance = Acceptance::load(host.clone(), store.clone(), replicas.clone())
+            .map_err(|it| unreadable(&it))?;
         let rival = store.get(&LOCAL.key(b"rival")).map_err(|error| unreadable(&error))?;
         if let Some(rival) = rival.filter(|_| !replicas.accepts_loss()) {
             return Err(second_history(&String::from_utf8_lossy(&rival)));
         }
-        let acceptance =
-            Acceptance::load(store.clone(), replicas.clone()).map_err(|it| unreadable(&it))?;
         let charter = load(&*store, host.address())?;
         match &charter {
             Some(charter) => check_log(&replicas, charter.cluster)?,
@@ -176,7 +178,7 @@ impl Registry {
             is_unconfirmed: charter.as_ref().is_some_and(|it| it.is_only(host.address())),
             is_solo: false,
             is_trusted: false,
-            lacks_witness: false,
+            doubt: None,
             rival: None,
             charter,
             standing,
@@ -187,9 +189,10 @@ impl Registry {
             host: host.clone(),
             store,
             replicas,
-            zone,
-            role,
-            seeds,
+            zone: config.zone.clone(),
+            role: config.role,
+            seeds: config.join.clone(),
+            provenance: config.provenance,
             saved: tokio::sync::Mutex::new(known.charter.clone()),
             known: Mutex::new(known),
             changed: Notify::new(),
@@ -235,7 +238,7 @@ impl Registry {
 
     /// Why the node waits for that word, if it does.
     pub fn complaint(&self) -> Option<String> {
-        self.known.lock().lacks_witness.then(|| NO_WITNESS.into())
+        self.known.lock().doubt.map(String::from)
     }
 
     pub fn set_admitted(&self) {
@@ -266,6 +269,14 @@ impl Registry {
         self.changed.notify_one();
     }
 
+    /// A cache node may outlive all the disks of its cluster, so a blank disk is not tied to that on its word.
+    fn hear_of_cluster(&self, charter: Option<Charter>, from: NodeRole) {
+        let is_blank = self.role != NodeRole::Cache && self.known.lock().charter.is_none();
+        if let Some(charter) = charter.filter(|_| !(is_blank && from == NodeRole::Cache)) {
+            self.adopt(charter);
+        }
+    }
+
     /// Stops the node, with a note on its disk so that it does not start again.
     fn give_way(&self, rival: Address) {
         let (host, store) = (self.host.clone(), self.store.clone());
@@ -284,7 +295,7 @@ impl Registry {
 
     fn on_hello(&self, from: &Address, hello: Hello) -> Greeting {
         self.hear_of_flag(hello.has_spent_flag);
-        hello.charter.into_iter().for_each(|charter| self.adopt(charter));
+        self.hear_of_cluster(hello.charter, hello.role);
         let mut known = self.known.lock();
         if known.standing < Standing::Admitted && known.callers.len() < MAX_CALLERS {
             known.callers.insert(from.clone());
@@ -307,7 +318,8 @@ impl Registry {
         let charter =
             known.charter.clone().filter(|_| known.shown_standing() > Standing::Unchecked);
         drop(known);
-        let hello = Hello { charter, canvass, has_spent_flag: self.acceptance.is_spent() };
+        let hello =
+            Hello { charter, role: self.role, canvass, has_spent_flag: self.acceptance.is_spent() };
         let call = self.host.call(peer, hello, GREETING_TIMEOUT);
         let seed = self.seeds.contains(peer).then(|| peer.clone());
         async move {
@@ -318,7 +330,7 @@ impl Registry {
             }
             let trusted =
                 greeting.charter.clone().filter(|_| greeting.standing > Standing::Unchecked);
-            trusted.into_iter().for_each(|charter| self.adopt(charter));
+            self.hear_of_cluster(trusted, greeting.role);
             Some(greeting)
         }
     }
@@ -360,7 +372,7 @@ impl Registry {
     /// Settles whether a disk that says that this node is the whole cluster may be used, and how.
     pub async fn confirm_solitude(self: &Arc<Self>) {
         self.ask_witnesses().await;
-        self.known.lock().lacks_witness = false;
+        self.known.lock().doubt = None;
         let names_another = self.names_another();
         if self.take_verdict(names_another) {
             // `give_way` is stopping the node.
@@ -414,17 +426,21 @@ impl Registry {
             }
             let is_silent = |it: &Address| it != me && !heard.contains_key(it);
             let silent = Vec::from_iter(self.seeds.iter().filter(|it| is_silent(it)).cloned());
-            if silent.is_empty() && (self.known.lock().is_trusted || self.rule_out_growth(&heard)) {
+            let doubt = self.doubt(&heard).filter(|_| !self.known.lock().is_trusted);
+            if silent.is_empty() && doubt.is_none() {
                 return;
             }
-            self.known.lock().lacks_witness = silent.is_empty();
+            let doubt = doubt.filter(|_| silent.is_empty());
+            self.known.lock().doubt = doubt;
             if round % ROUNDS_PER_WARNING == 1 && !silent.is_empty() {
                 tracing::warn!(
                     ?silent,
                     "waiting for --join peers, which may know of a larger cluster"
                 );
-            } else if round % ROUNDS_PER_WARNING == ROUNDS_PER_WARNING / 10 && silent.is_empty() {
-                tracing::warn!("{NO_WITNESS}");
+            } else if round % ROUNDS_PER_WARNING == ROUNDS_PER_WARNING / 10
+                && let Some(doubt) = doubt
+            {
+                tracing::warn!("{doubt}");
             }
             let asked =
                 BTreeSet::from_iter(self.callers().into_iter().filter(is_silent).chain(silent));
@@ -437,12 +453,15 @@ impl Registry {
         }
     }
 
-    /// Given that none of these knows of a larger cluster.
-    fn rule_out_growth(&self, heard: &BTreeMap<Address, Greeting>) -> bool {
-        let is_blank = |it: &&Greeting| it.charter.is_none();
-        let stores = heard.values().filter(is_blank).filter(|it| it.role == NodeRole::Store);
-        !self.seeds.iter().filter_map(|seed| heard.get(seed)).any(|it| is_blank(&it))
-            || BTreeSet::from_iter(stores.map(|it| &it.address)).len() >= NEW_STORES
+    /// Why the cluster may have grown, although none of these knows of that.
+    fn doubt(&self, heard: &BTreeMap<Address, Greeting>) -> Option<&'static str> {
+        let mut seeds = self.seeds.iter().filter_map(|seed| heard.get(seed));
+        match self.provenance {
+            Provenance::Unbroken => None,
+            _ if seeds.any(|it| it.charter.is_none()) => Some(NO_WITNESS),
+            Provenance::Copied if !self.names_another() => Some(COPIED),
+            Provenance::Copied | Provenance::Unknown => None,
+        }
     }
 
     /// Makes the charter durable, and returns it.

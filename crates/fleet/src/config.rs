@@ -17,8 +17,19 @@ pub struct Config {
     pub rebuild_after: Duration,
     /// When shards split by themselves. With `None`, only when an operator says so.
     pub splitting: Option<Splitting>,
+    pub provenance: Provenance,
     /// For this node's part in the flow of epochs.
     pub epochs: tributary_epoch::Config,
+}
+
+/// What the machine can tell of the node's disk, since the disk itself cannot tell that it is old.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Provenance {
+    /// These are the files that the node last ran on, and their volume has been mounted ever since.
+    Unbroken,
+    Unknown,
+    /// They are copies.
+    Copied,
 }
 
 /// A shard also splits if the cluster has grown, and has fewer than two shards for each node.
@@ -39,6 +50,7 @@ impl Default for Config {
             role: NodeRole::Store,
             rebuild_after: Duration::from_secs(60),
             splitting: None,
+            provenance: Provenance::Unknown,
             epochs: tributary_epoch::Config::default(),
         }
     }

@@ -88,9 +88,7 @@ impl Fleet {
         if config.role == NodeRole::Cache {
             host.stay_unranked();
         }
-        let (station, seeds) = ((config.zone.clone(), config.role), config.join.clone());
-        let registry =
-            Registry::start(host.clone(), store.clone(), station, seeds, replicas.clone())?;
+        let registry = Registry::start(host.clone(), store.clone(), &config, replicas.clone())?;
         let rules = Rules { registry: registry.clone(), config: config.clone() };
         let entrance =
             Entrance::start(host.clone(), store, replicas.clone(), rules, config.epochs.clone());
@@ -184,9 +182,8 @@ impl Boot {
             self.host.spawn(visit::stay(self.host.clone(), cluster.clone(), zone));
         }
         if self.replicas.accepts_loss() {
-            let (host, registry, cluster) =
-                (self.host.clone(), self.registry.clone(), cluster.clone());
-            self.host.spawn(async move { registry.acceptance.spend(&host, &cluster).await });
+            let (registry, cluster) = (self.registry.clone(), cluster.clone());
+            self.host.spawn(async move { registry.acceptance.spend(&cluster).await });
         }
         Fleet(Steward::start(self, cluster))
     }

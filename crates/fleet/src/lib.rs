@@ -47,9 +47,10 @@ mod solo;
 mod steward;
 mod visit;
 
-pub use admin::{Init, drain, init, inquire, resume, split, status};
+pub use acceptance::{LEFT_OVER, is_flag_spent};
+pub use admin::{Init, cancel_drain, drain, init, inquire, resume, split, status};
 pub use charter::{Charter, voters_on_disk};
-pub use config::{Config, Splitting};
+pub use config::{Config, Provenance, Splitting};
 pub use hosting::{Opening, ShardHost};
 pub use join::{Fleet, Joining};
 pub use links::status_with_links;

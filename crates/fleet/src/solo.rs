@@ -1,8 +1,8 @@
 //! The starts of a cluster of one that nobody witnessed, and how a second history is found out.
 //!
 //! A node starts *solo* if its disk says that it is the whole cluster, and its `--join` names nobody
-//! who could say otherwise. Such a disk may be from before the cluster grew, and nothing on that
-//! machine can tell. So each solo start leaves a random mark in the charter, and hears nothing but
+//! who could say otherwise. Such a disk may be from before the cluster grew. Copied files
+//! [give themselves away](crate::Provenance), but an image of a machine or a volume does not. So each solo start leaves a random mark in the charter, and hears nothing but
 //! greetings from other nodes. A cluster never grows during one, so a grown cluster's charter has
 //! the marks of all the solo starts in its past, and lacks any that came after.
 //!

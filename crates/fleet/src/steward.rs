@@ -214,6 +214,7 @@ impl Steward {
         };
         !self.cluster.steering().is_behind()
             && !notes.lag.is_lagging
+            && !self.replicas.is_hung()
             && notes.voting.iter().all(has_recovered)
             && (notes.has_been_up || has_all())
     }

@@ -109,11 +109,17 @@ pub enum Bug {
     SnapshotIgnored,
     /// A kept result is served before the node has heard of all that the session has seen.
     KeptFloorIgnored,
+    /// A sequencer that has restarted goes on without the nodes that may know more than its disks.
+    WitnessesNotAwaited,
+    /// A node of an abandoned history is heard like any other, and its DDL takes effect.
+    HistoriesMerge,
+    /// A dead voter keeps its vote until its successor has one.
+    DeadVoterUnseatedLast,
 }
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 49] = [
+    pub const ALL: [Bug; 52] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -163,6 +169,9 @@ impl Bug {
         Bug::PendingTablesUntold,
         Bug::SnapshotIgnored,
         Bug::KeptFloorIgnored,
+        Bug::WitnessesNotAwaited,
+        Bug::HistoriesMerge,
+        Bug::DeadVoterUnseatedLast,
     ];
 }
 
@@ -218,6 +227,9 @@ impl fmt::Display for Bug {
             Bug::PendingTablesUntold => "pending-tables-untold",
             Bug::SnapshotIgnored => "snapshot-ignored",
             Bug::KeptFloorIgnored => "kept-floor-ignored",
+            Bug::WitnessesNotAwaited => "witnesses-not-awaited",
+            Bug::HistoriesMerge => "histories-merge",
+            Bug::DeadVoterUnseatedLast => "dead-voter-unseated-last",
         })
     }
 }

@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::Acquire;
 
 use tributary_store::{Error, Result};
 
-use crate::shared::Node;
+use crate::shared::{Node, Shared};
 use crate::{EntryId, GroupId, Log, Machine, format};
 
 /// Starts the name of a transcript whose writes may have been acknowledged.
@@ -34,7 +34,7 @@ const READ_ENTRIES: u64 = 4096;
 pub type Entries<'a, T> = &'a mut dyn Iterator<Item = Result<(EntryId, T)>>;
 
 /// Puts into words the entries that are past an index. It is first given those before it that its
-/// machine may not have applied. It runs on another thread than the machine.
+/// machine may not have applied. It may run on another thread than the machine.
 pub type Scribe<T> = Box<dyn Fn(Entries<T>, u64) -> Result<String> + Send + Sync>;
 
 /// The entries that a write is about to drop from a group's log.
@@ -93,6 +93,21 @@ pub fn set_aside(node: &Node, Cut { group, base, kept, may_lose }: Cut) -> Resul
     }
     tracing::info!(group = group.0, file = name, "put the replaced end of a log in raft/set-aside");
     make_room(log, &name)
+}
+
+/// Says what an operator has left out with an entry. It blocks.
+pub fn set_skipped_aside(
+    log: &dyn Log,
+    group: &Shared,
+    entry: EntryId,
+    commands: bytes::Bytes,
+) -> Result<()> {
+    let Some(scribe) = group.scribe.get() else { return Ok(()) };
+    let transcript = scribe(&mut [Ok((entry, commands))].into_iter(), entry.index - 1)?;
+    let name = format!("skipped-group-{}-entry-{}.jsonl", group.id.0, entry.index);
+    log.put_aside(&name, transcript.as_bytes())?;
+    tracing::warn!(file = name, "the writes that were skipped are listed in raft/set-aside");
+    Ok(())
 }
 
 /// How many transcripts wait for an operator.

@@ -26,7 +26,7 @@ use crate::snapshot::{CONCURRENT_TRANSFERS, Chunk, Summary};
 use crate::stalls::Stalls;
 use crate::storage::LogState;
 use crate::wire::{Body, Bundle, Envelope, Standing};
-use crate::{EntryId, GroupId, Log, LogWrite, Options, lookout, soundings, throttle};
+use crate::{GroupId, Log, LogWrite, Options, lookout, soundings, throttle};
 
 /// Leaders send a heartbeat on every tick.
 const TICK: Duration = Duration::from_millis(100);
@@ -43,6 +43,8 @@ pub enum Event {
     Synced(u64),
     /// The store is durable through these indexes.
     Flushed(Vec<(Arc<Shared>, u64)>),
+    /// And past this entry, which no replica is to be sent.
+    Passed(Arc<Shared>, u64),
     Staged {
         group: Arc<Shared>,
         from: Address,
@@ -117,9 +119,12 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
         groups: Mutex::default(),
         leaving: false.into(),
         refuses_loss: false.into(),
+        refuses_further_loss: false.into(),
         stalling: false.into(),
         narrow: false.into(),
         throttled: false.into(),
+        hangs: Mutex::default(),
+        hung: false.into(),
         kept_waiting,
         doubts,
         leeway: Mutex::default(),
@@ -242,6 +247,7 @@ impl Driver {
             if ticked {
                 stalls.leeway = *self.node.leeway.lock();
                 self.set_stalling(stalls.tick(Instant::now()));
+                self.look_for_hangs();
                 self.replicas.values_mut().for_each(|replica| replica.tick(&mut self.turn));
                 self.touched.extend(self.replicas.keys());
             }
@@ -252,6 +258,15 @@ impl Driver {
     fn set_stalling(&self, is_stalling: bool) {
         if !self.node.stalling.swap(is_stalling, Relaxed) && is_stalling {
             tracing::warn!("this node keeps standing still, and hands over what it leads");
+        }
+    }
+
+    fn look_for_hangs(&self) {
+        let is_hung = self.node.hangs.lock().tick();
+        if !self.node.hung.swap(is_hung, Relaxed) && is_hung {
+            tracing::warn!(
+                "a read of this node's disk does not end, so it hands over what it leads"
+            );
         }
     }
 
@@ -277,8 +292,7 @@ impl Driver {
             LogState::read(&*self.node.log, group)
             && (removed || self.node.log.state(group).is_none())
         {
-            let body =
-                Body::Report(Report { term, last: EntryId::default(), membership, vouches: false });
+            let body = Body::Report(Report { term, membership, ..Report::default() });
             let (from_boot, standing, descent) =
                 (REMOVED_BOOT, Standing::Surveying, Some(Default::default()));
             self.turn
@@ -315,6 +329,9 @@ impl Driver {
                 for (group, index) in groups {
                     self.with_same(&group, |replica, turn| replica.flushed(index, turn));
                 }
+            }
+            Event::Passed(group, index) => {
+                self.with_same(&group, |replica, turn| replica.discard_through(index, turn));
             }
             Event::Staged { group, from, term, summary, responder } => {
                 self.with_same(&group, |replica, _| replica.offer_snapshot(&from, term, *summary));

@@ -255,9 +255,14 @@ impl Replicas {
             .is_some_and(|it| it.is_trusted.load(std::sync::atomic::Ordering::Relaxed))
     }
 
-    /// Whether this node is stopped for most of its time, or its link is far narrower than others'.
+    /// Whether this node is stopped for most of its time, its link is far narrower than others', or it [is hung](Self::is_hung).
     pub fn is_hampered(&self) -> bool {
         self.node.is_hampered()
+    }
+
+    /// Whether some groups apply nothing, since a read of the disk does not end.
+    pub fn is_hung(&self) -> bool {
+        self.node.hung.load(std::sync::atomic::Ordering::Relaxed)
     }
 
     /// For a node that may be keeping others waiting: finds out whether its link is narrower than the first `peers`'.
@@ -325,6 +330,11 @@ impl Replicas {
     /// For the rest of this boot, whatever its options say.
     pub fn accept_no_loss(&self) {
         self.node.refuses_loss.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+
+    /// The same once every group serves again. What is left to do about the last loss is still done.
+    pub fn accept_no_further_loss(&self) {
+        self.node.refuses_further_loss.store(true, std::sync::atomic::Ordering::Relaxed);
     }
 
     /// Why each replica that has neither a leader nor its vote is waiting.
@@ -435,6 +445,12 @@ impl<M: Machine> Group<M> {
     /// of which every replica has been lost, and whose machine can make up for that.
     pub fn found_again(&self, founders: Vec<Address>) {
         *self.shared.founders.lock() = Some(founders);
+    }
+
+    /// Says that these members have left in entries that may be lost. It is for a machine that can tell
+    /// that from elsewhere, and make up for those entries.
+    pub fn stop_waiting_for(&self, leavers: Vec<Address>) {
+        *self.shared.leavers.lock() = leavers;
     }
 
     /// The last index that its log had when it was opened.

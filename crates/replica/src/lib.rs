@@ -19,6 +19,7 @@ mod cuts;
 mod driver;
 mod format;
 mod handle;
+mod hangs;
 mod leaps;
 mod log;
 mod lookout;

@@ -105,6 +105,11 @@ impl Pedigree {
         while self.0.pop_if(|it| it.first.index >= index).is_some() {}
     }
 
+    /// Whether its last reign has no mark.
+    pub fn is_unmarked(&self) -> bool {
+        self.0.last().is_some_and(|it| it.mark == 0)
+    }
+
     pub fn last_term(&self) -> Option<u64> {
         self.0.last().map(|it| it.first.term)
     }

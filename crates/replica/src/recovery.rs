@@ -122,6 +122,8 @@ pub struct Report {
     pub membership: Seating,
     /// The receiver's earlier boots promised nothing beyond this term and this log.
     pub vouches: bool,
+    /// Those of that membership that are [known to have left it](Recovery::note_leavers).
+    pub leavers: Vec<Address>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -136,6 +138,8 @@ pub struct Recovery {
     reports: BTreeMap<Address, Report>,
     /// Those of them that are of another history, and so count as blank.
     strangers: BTreeSet<Address>,
+    /// The entry of a membership, and those who have left it in entries that no log has any more.
+    leavers: (EntryId, Vec<Address>),
     obstacle: Option<Obstacle>,
     barrier: Option<EntryId>,
     /// Whether the survey has ended without some member, on an operator's word.
@@ -150,6 +154,7 @@ impl Recovery {
             phase: Phase::Surveying,
             reports: BTreeMap::new(),
             strangers: BTreeSet::new(),
+            leavers: Default::default(),
             obstacle: None,
             barrier: None,
             has_excused: false,
@@ -185,10 +190,24 @@ impl Recovery {
     /// Takes a report that was made during this boot.
     pub fn record(&mut self, from: Address, report: Report) {
         self.newest.learn(&report.membership);
+        self.note_leavers(report.membership.entry, &report.leavers);
         if !self.is_over() {
             self.strangers.remove(&from);
             self.reports.insert(from, report);
         }
+    }
+
+    /// Takes word that these gave up the seats that they have as of `entry`. They have erased their logs, so they
+    /// could only report as blank. What they had committed is with their successors, or made up for.
+    pub fn note_leavers(&mut self, entry: EntryId, leavers: &[Address]) {
+        if entry == self.newest.entry && !leavers.is_empty() {
+            self.leavers = (entry, leavers.to_vec());
+        }
+    }
+
+    /// Of the newest membership.
+    pub fn leavers(&self) -> &[Address] {
+        if self.leavers.0 == self.newest.entry { &self.leavers.1 } else { &[] }
     }
 
     /// Notes that a member has shown during this boot that it has nothing of our history but its start.
@@ -257,6 +276,10 @@ impl Recovery {
         self.voters_logs().max().is_some_and(|best| self.shows_loss(best, evidence))
     }
 
+    pub fn has_blank_voter(&self) -> bool {
+        self.voters_logs().any(|last| last.index == 0)
+    }
+
     /// Where the logs end of the voters that have reported.
     fn voters_logs(&self) -> impl Iterator<Item = EntryId> {
         self.newest.with(Seat::Voter).filter_map(|node| Some(self.reports.get(node)?.last))
@@ -267,7 +290,8 @@ impl Recovery {
         others: impl Iterator<Item = &'a Address>,
         disk: Disk,
     ) -> Option<Obstacle> {
-        let is_silent = |node: &&Address| !self.reports.contains_key(*node);
+        let is_silent =
+            |node: &&Address| !self.reports.contains_key(*node) && !self.leavers().contains(node);
         let mut silent: BTreeSet<_> = others.filter(is_silent).cloned().collect();
         let has_majority = 2 * self.voters_logs().count() > self.newest.with(Seat::Voter).count();
         let may_excuse_members = silent.is_empty() && has_majority;

@@ -62,7 +62,9 @@ impl Replicas {
 
     /// Lets a replica that was opened [from](Self::open_from) a later floor take a snapshot of this one.
     pub fn lower_floor(&self, group: GroupId, floor: u64) {
-        self.salvageable(group).into_iter().for_each(|it| _ = it.floor.fetch_min(floor, Relaxed));
+        let group =
+            self.node.groups.lock().get(&group).filter(|_| self.node.has_accepted_loss()).cloned();
+        group.into_iter().for_each(|it| _ = it.floor.fetch_min(floor, Relaxed));
     }
 
     fn salvageable(&self, group: GroupId) -> Option<Arc<Shared>> {

@@ -37,6 +37,8 @@ pub struct Node {
     pub leaving: AtomicBool,
     /// See [`Replicas::accept_no_loss`](crate::Replicas::accept_no_loss).
     pub refuses_loss: AtomicBool,
+    /// See [`Replicas::accept_no_further_loss`](crate::Replicas::accept_no_further_loss).
+    pub refuses_further_loss: AtomicBool,
     pub stalling: AtomicBool,
     /// Whether [soundings](crate::soundings) have found its link far narrower than others'.
     pub narrow: AtomicBool,
@@ -44,6 +46,9 @@ pub struct Node {
     pub kept_waiting: mpsc::Sender<Vec<Address>>,
     /// See [`crate::throttle`].
     pub throttled: AtomicBool,
+    pub hangs: Mutex<crate::hangs::Hangs>,
+    /// What the last tick made of those.
+    pub hung: AtomicBool,
     /// Has the [lookout](crate::lookout) examine a leader.
     pub doubts: mpsc::Sender<Address>,
     /// See [`Replicas::tolerate_pauses`](crate::Replicas::tolerate_pauses).
@@ -57,6 +62,11 @@ pub struct Node {
 
 impl Node {
     pub fn accepts_loss(&self) -> bool {
+        self.has_accepted_loss() && !self.refuses_further_loss.load(Ordering::Relaxed)
+    }
+
+    /// For finishing what an accepted loss has begun.
+    pub fn has_accepted_loss(&self) -> bool {
         self.options.accepts_loss && !self.refuses_loss.load(Ordering::Relaxed)
     }
 
@@ -75,7 +85,9 @@ impl Node {
 
     /// Whether it would hold up others' writes even if it led nothing.
     pub fn is_hampered(&self) -> bool {
-        self.throttled.load(Ordering::Relaxed) || self.is_narrow()
+        self.throttled.load(Ordering::Relaxed)
+            || self.hung.load(Ordering::Relaxed)
+            || self.is_narrow()
     }
 
     /// Tells the driver of `event` once all that the store now holds is durable.
@@ -197,6 +209,8 @@ pub struct Shared {
     pub opened_at: AtomicU64,
     /// See [`Group::found_again`](crate::Group::found_again).
     pub founders: Mutex<Option<Vec<Address>>>,
+    /// See [`Group::stop_waiting_for`](crate::Group::stop_waiting_for).
+    pub leavers: Mutex<Vec<Address>>,
     /// See [`Replicas::go_on_alone`](crate::Replicas::go_on_alone).
     pub goes_alone: AtomicBool,
     /// See [`Replicas::bequeath`](crate::Replicas::bequeath).
@@ -252,6 +266,7 @@ impl Shared {
             recovered_at: AtomicU64::new(u64::MAX),
             opened_at: AtomicU64::new(0),
             scribe: Default::default(),
+            leavers: Mutex::default(),
             founders: Mutex::default(),
             goes_alone: AtomicBool::new(false),
             bequeaths: AtomicBool::new(false),

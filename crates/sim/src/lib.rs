@@ -25,6 +25,7 @@ mod observer;
 mod oracle;
 mod queries;
 pub mod quillhouse;
+mod recoveries;
 mod run;
 mod scenario;
 mod tables;

@@ -23,7 +23,7 @@ use crate::observer::{self, Observer};
 use crate::queries::{self, Query};
 use crate::scenario::Scenario;
 use crate::tables::{ACCOUNTS, MEMBERS, TABLES};
-use crate::{Connection, Contest, Fleet, Verdict, calm, oracle};
+use crate::{Connection, Contest, Fleet, Verdict, calm, oracle, recoveries};
 
 /// In real time. A run that takes longer is taken to be in a loop that never waits.
 const WATCHDOG: Duration = Duration::from_secs(300);
@@ -39,7 +39,7 @@ pub struct Report {
 }
 
 impl Report {
-    fn failed(seed: u64, why: &str) -> Report {
+    pub(crate) fn failed(seed: u64, why: &str) -> Report {
         Report { seed, verdict: Err(why.into()), counts: Counts::default(), fingerprint: 0 }
     }
 
@@ -107,6 +107,9 @@ pub fn run(seed: u64, bug: Option<Bug>) -> Report {
 }
 
 async fn simulate(seed: u64, bug: Option<Bug>) -> Report {
+    if seed >= recoveries::FIRST_SEED {
+        return recoveries::simulate(seed, bug).await;
+    }
     let mut dice = Dice::new(seed);
     let mut scenario = Scenario::draw(seed, &mut dice);
     scenario.layout.bug = bug;

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use crate::waiting::unless_refused;
 use crate::{Error, Result, durable};
 
-const NOTE: &str = "CORRUPT";
+/// The name of the note.
+pub const NOTE: &str = "CORRUPT";
 
 /// How much opening reads just to find damage. A replica that votes on the strength of what it
 /// cannot read leaves its group a copy short, but a large disk must not delay a restart: the rest is read
@@ -48,12 +49,17 @@ pub fn check(dir: &Path) -> Result<()> {
     std::fs::read_to_string(dir.join(NOTE)).map_or(Ok(()), |reason| Err(Error::Corrupt(reason)))
 }
 
+/// Leaves one.
+pub fn note(dir: &Path, reason: &str) -> std::io::Result<()> {
+    std::fs::write(dir.join(NOTE), reason).and_then(|()| durable::sync(dir))
+}
+
 /// Leaves a note in `dir` if `result` says that it is corrupt.
 pub fn noting<T>(dir: &Path, result: std::result::Result<T, impl Into<Error>>) -> Result<T> {
     // A read that was refused says nothing of the disk, however it failed.
     unless_refused(result.map_err(Into::into)).inspect_err(|error| {
         if let Error::Corrupt(reason) = error {
-            _ = std::fs::write(dir.join(NOTE), reason).and_then(|()| durable::sync(dir));
+            _ = note(dir, reason);
         }
     })
 }

@@ -10,10 +10,12 @@
 //! Invariant: once a read has been refused, every store operation of that scope fails, whatever
 //! RocksDB made of the refusal. So nothing that is short of a block is returned or cached.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::fs::File;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::{RwLock, RwLockReadGuard};
@@ -33,6 +35,31 @@ enum Mode {
 thread_local! {
     static MODE: Cell<Mode> = const { Cell::new(Mode::MayWait) };
     static DISK_READS: Cell<u64> = const { Cell::new(0) };
+    static WAITS: OnceCell<Waits> = const { OnceCell::new() };
+}
+
+/// Shows other threads whether one is waiting for the disk. It counts each start and each end of a wait.
+#[derive(Clone, Default)]
+pub struct Waits(Arc<AtomicU64>);
+
+impl Waits {
+    /// Those that the calling thread makes from now on.
+    pub fn of_this_thread() -> Waits {
+        WAITS.with(|waits| waits.get_or_init(Waits::default).clone())
+    }
+
+    /// A number for the wait that is under way, if one is.
+    pub fn current(&self) -> Option<u64> {
+        Some(self.0.load(Relaxed)).filter(|count| count % 2 == 1)
+    }
+}
+
+fn waiting<T>(wait: impl FnOnce() -> T) -> T {
+    let count = || _ = WAITS.try_with(|waits| waits.get().map(|it| it.0.fetch_add(1, Relaxed)));
+    count();
+    let result = wait();
+    count();
+    result
 }
 
 /// How many of this thread's reads have needed the disk, whether they waited or were refused.
@@ -108,7 +135,7 @@ mod system {
     use std::io;
     use std::os::fd::BorrowedFd;
 
-    use super::{MODE, Mode, need_disk};
+    use super::{MODE, Mode, need_disk, waiting};
 
     /// # Safety
     ///
@@ -128,7 +155,7 @@ mod system {
         }
         let cannot_tell = io::Error::last_os_error().raw_os_error() == Some(libc::EOPNOTSUPP);
         if read < 0 && cannot_tell && (may_wait || is_in_memory(file)) || need_disk().is_ok() {
-            return plainly();
+            return waiting(plainly);
         }
         // SAFETY: it is this thread's `errno`.
         unsafe { *libc::__errno_location() = libc::EAGAIN };

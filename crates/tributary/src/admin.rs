@@ -126,6 +126,9 @@ pub struct Drain {
     /// The id of the node to drain, as `tributary status` shows it [default: the node at --peer]
     #[arg(long, value_name = "ID")]
     node: Option<u32>,
+    /// Call the drain off, so that the node takes replicas again
+    #[arg(long)]
+    cancel: bool,
 }
 
 impl Drain {
@@ -135,6 +138,11 @@ impl Drain {
             Some(id) => NodeId(id),
             None => tributary_fleet::status(&host, peer).await?.node,
         };
+        if self.cancel {
+            tributary_fleet::cancel_drain(&host, peer, node).await?;
+            println!("node {} stays, and must be kept running", node.0);
+            return Ok(());
+        }
         eprintln!("moving the replicas of node {} elsewhere", node.0);
         tributary_fleet::drain(&host, peer, node).await?;
         println!("node {} holds nothing, and may be stopped for good", node.0);

@@ -5,12 +5,13 @@
 
 use std::cell::Cell;
 use std::fs::{self, File, TryLockError};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use tributary_fleet::voters_on_disk;
+use tributary_fleet::{LEFT_OVER, is_flag_spent, voters_on_disk};
 use tributary_host::Address;
 use tributary_migrate::{FORMAT, Migration, earlier_voters};
 use tributary_replica::{DiskLog, Log, find_gap};
@@ -19,8 +20,9 @@ use tributary_store::{Error, RocksStore, corruption, durable};
 use crate::label::{self, Label};
 
 const LOCK: &str = "lock";
-const STORE: &str = "store";
+pub const STORE: &str = "store";
 const LOG: &str = "raft";
+const ASIDE: &str = "damaged-";
 const IN_USE: &str = "it is locked by another running node";
 /// Ten seconds in all, which is ample for a look at the lock even on a starved machine.
 const LOCK_ATTEMPTS: u32 = 1000;
@@ -97,8 +99,13 @@ impl DataDir {
             // Its `--join` may have this very node under another name, or nodes that have yet to join.
             let is_alone = voters.as_ref().is_some_and(|it| *it == [self.peer.clone()]);
             has_peers.set(has_peers.get() && !is_alone);
-            let log = self.open_log(&store, voters, has_peers.get() || accepts_loss)?;
-            Ok((store, log))
+            let is_spent = is_flag_spent(&store, accepts_loss)?;
+            let log = self.open_log(&store, voters, has_peers.get() || accepts_loss && !is_spent);
+            if is_spent && log.is_err() {
+                tracing::warn!("{LEFT_OVER}");
+            }
+            let log = log?;
+            Ok((store, if has_peers.get() { log } else { log.being_the_only_copy() }))
         };
         let disks = match open() {
             Err(Error::Corrupt(reason)) if has_peers.get() => {
@@ -179,7 +186,7 @@ impl DataDir {
     }
 
     fn aside(&self, number: usize) -> PathBuf {
-        self.path.join(format!("damaged-{number}"))
+        self.path.join(format!("{ASIDE}{number}"))
     }
 
     /// A disk that goes on corrupting data needs an operator in the end: before the copies fill it.
@@ -195,12 +202,39 @@ impl DataDir {
         durable::private_dir(&aside)?;
         self.label.write(&aside)?;
         for part in [LOG, STORE].into_iter().filter(|part| self.path.join(part).exists()) {
-            fs::rename(self.path.join(part), aside.join(part))?;
+            move_part(&self.path.join(part), &aside.join(part))?;
         }
         durable::sync(&aside)?;
         durable::sync(&self.path)?;
         Ok(aside)
     }
+}
+
+/// A part that has a volume of its own, as a mount point or a link, stays there. So do its files, which may not fit
+/// elsewhere: they go into a folder, and `to` becomes a link to that.
+fn move_part(part: &Path, to: &Path) -> std::io::Result<()> {
+    if !part.is_symlink() {
+        match fs::rename(part, to) {
+            Err(error) if error.kind() == ErrorKind::ResourceBusy => {}
+            moved => return moved,
+        }
+    }
+    let mut folders = (1..).map(|number| part.join(format!("{ASIDE}{number}")));
+    let folder = folders.find(|it| !it.exists()).expect("some number is free");
+    durable::private_dir(&folder)?;
+    symlink(folder.canonicalize()?, to)?;
+    // The note goes last, so that what a crash leaves behind is not opened.
+    corruption::note(part, "it was being set aside")?;
+    for entry in fs::read_dir(part)? {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        if !(name.starts_with(ASIDE) || ["lost+found", corruption::NOTE].contains(&&*name)) {
+            fs::rename(part.join(&name), folder.join(&name))?;
+        }
+    }
+    durable::sync(&folder)?;
+    durable::sync(part)?;
+    fs::remove_file(part.join(corruption::NOTE))?;
+    durable::sync(part)
 }
 
 fn unpaired(why: &str) -> Error {

@@ -23,12 +23,13 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
+use tributary_fleet::Provenance;
 use tributary_security::certs;
 use tributary_store::durable;
 
 use crate::admin::{Layout, Peer};
 use crate::size::Size;
-use crate::{data_dir, follow};
+use crate::{data_dir, follow, provenance};
 
 const MANIFEST: &str = "cluster.json";
 const CERTS: &str = "certs";
@@ -161,6 +162,13 @@ impl Up {
         let old = Manifest::read(dir)?.map_or(Vec::new(), |old| old.nodes);
         // A cluster of one admits only nodes that its --join names, so it is restarted with the new list.
         let was_alone = old.len() == 1 && manifest.nodes.len() > 1;
+        // The manifest would list any node that had joined since a copy was made.
+        if let [only] = &manifest.nodes[..]
+            && let store = only.data_dir.join(data_dir::STORE)
+            && provenance::of(&store) == Provenance::Copied
+        {
+            provenance::stamp(&store)?;
+        }
         let certs_dir = self.certs_dir(dir);
         let missing_certs = certs_dir.as_ref().filter(|certs_dir| !certs_dir.exists());
         for (at, node) in manifest.nodes.iter().enumerate() {

@@ -10,6 +10,7 @@ mod https;
 mod label;
 mod local;
 mod node;
+mod provenance;
 mod size;
 mod transfer;
 mod usage;

@@ -31,6 +31,7 @@ const SQL_PORT: u16 = 22000;
 const PEER_PORT: u16 = 22001;
 const HTTP_PORT: u16 = 22002;
 const PROXY_PORT: u16 = 22003;
+const CLOSED_PORT: u16 = 22004;
 /// How long `tributary init`, `drain` and the like may take.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -270,9 +271,18 @@ impl Cluster {
     }
 
     pub fn targets(&self) -> Vec<Target> {
+        self.targets_at(SQL_PORT)
+    }
+
+    /// For clients that are to find no node running.
+    pub fn closed_targets(&self) -> Vec<Target> {
+        self.targets_at(CLOSED_PORT)
+    }
+
+    fn targets_at(&self, port: u16) -> Vec<Target> {
         let target = |&node: &usize| Target {
             node,
-            sql: format!("{}:{SQL_PORT}", ip(node)),
+            sql: format!("{}:{port}", ip(node)),
             login: self.login.clone(),
         };
         self.nodes.keys().map(target).collect()
@@ -403,6 +413,18 @@ impl Cluster {
                 outcome => return outcome.map(drop),
             }
         }
+    }
+
+    /// The drain goes on even if the result is dropped.
+    pub async fn drain_dead(&self, through: usize, dead: usize) -> Result<()> {
+        let json = output(self.config.tool("status", through).arg("--json")).await?;
+        let nodes = serde_json::from_str::<Status>(&json)?.nodes;
+        let Some(node) = nodes.iter().find(|it| it.peer == self.config.peer(dead)) else {
+            return Ok(());
+        };
+        output(self.config.tool("drain", through).args(["--node", &node.id.to_string()]))
+            .await
+            .map(drop)
     }
 
     pub async fn drain(&self, node: usize) -> Result<()> {

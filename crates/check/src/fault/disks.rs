@@ -31,7 +31,12 @@ impl Saboteur<'_> {
             status.sequencer.replicas.iter().partition(|voter| nodes.contains(voter));
         eprintln!("            nodes {nodes:?}, with voters {harmed:?} and not {spared:?}");
         let (start, stops) = (self.now(), self.cluster.count_logged(STOPPED)?);
-        if kind == Kind::OldDisks {
+        if kind == Kind::LateWitnesses && harmed.len() > spared.len() {
+            // Or they would hear of the lost epochs by way of other nodes, and be witnesses themselves.
+            self.cluster.kill(&spared).await?;
+        }
+        let are_old = kind != Kind::EmptyDisks;
+        if are_old {
             self.copy_disks(&nodes).await?;
             // Then no voter's disk will have what is published from here on. The first fault does
             // this, since in a short run it may be the only one.
@@ -41,16 +46,20 @@ impl Saboteur<'_> {
             }
             sleep(Duration::from_secs(4)).await;
         }
+        if kind == Kind::LateWitnesses {
+            self.run_sql(nodes[0], &format!("CREATE OR REPLACE VIEW made_at_{start} AS SELECT 1"))
+                .await?;
+        }
         self.cluster.kill(&nodes).await?;
         for node in self.still_a_minority(&nodes).await? {
             let data = &self.cluster.node(node).data;
-            swap_disk(
-                data,
-                (kind == Kind::OldDisks).then(|| data.with_extension("old")).as_deref(),
-            )?;
+            swap_disk(data, are_old.then(|| data.with_extension("old")).as_deref())?;
         }
-        if kind == Kind::OldDisks {
+        if are_old {
             network::drop_packets(&[], 0).await?;
+        }
+        if kind == Kind::LateWitnesses {
+            self.start_only(&status.sequencer.replicas, &format!("made_at_{start}")).await?;
         }
         self.cluster.revive()?;
         self.record(&nodes, self.load.recorder.since(start), Effect::Other, true);
@@ -121,7 +130,7 @@ impl Saboteur<'_> {
     }
 
     /// All at one moment, as for a snapshot of the volume that they share.
-    async fn copy_disks(&mut self, nodes: &[usize]) -> Result<()> {
+    pub(super) async fn copy_disks(&mut self, nodes: &[usize]) -> Result<()> {
         let start = self.now();
         nodes.iter().try_for_each(|&node| self.cluster.signal(node, Signal::STOP))?;
         sleep(POLL).await;

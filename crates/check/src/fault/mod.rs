@@ -6,6 +6,7 @@
 mod absent;
 mod autoscale;
 mod disks;
+mod recoveries;
 mod upstream;
 
 use std::fs::{self, File};
@@ -119,6 +120,12 @@ pub enum Kind {
     EmptyDisks,
     /// Add cache nodes, and kill, stop, pause and cut off one each until it is forgotten
     Autoscale,
+    /// As old-disks, in a power cut after which the sequencer's voters start first
+    LateWitnesses,
+    /// Put all nodes but one back to before a DROP TABLE, run `tributary resume`, and start that one
+    FalseResume,
+    /// Drain a dead node, and kill -9 another just as that gets its vote in a shard; needs 6 nodes
+    DyingSuccessor,
 }
 
 impl Kind {
@@ -131,6 +138,7 @@ impl Kind {
             Self::None | Self::Mixed | Self::RestartAll | Self::Clock | Self::SlowDisk => 1,
             Self::StayDown => 4,
             Self::Minority | Self::LostShard | Self::CrashBesideDead => 5,
+            Self::DyingSuccessor => 6,
             _ => 3,
         }
     }
@@ -144,6 +152,7 @@ impl Kind {
                 Self::CleanStopLagging,
                 Self::Resume,
                 Self::OldDisks,
+                Self::LateWitnesses,
             ]
             .contains(&self)
     }
@@ -315,7 +324,11 @@ impl<'a> Saboteur<'a> {
             Kind::OldDiskLagging | Kind::EmptyDiskLagging | Kind::CleanStopLagging => {
                 self.forget(kind, node, &status).await
             }
-            Kind::OldDisks | Kind::EmptyDisks => self.swap_disks(kind, node, &status).await,
+            Kind::FalseResume => self.resume_falsely(node).await,
+            Kind::DyingSuccessor => self.kill_successor(&status).await,
+            Kind::OldDisks | Kind::EmptyDisks | Kind::LateWitnesses => {
+                self.swap_disks(kind, node, &status).await
+            }
             Kind::StayDown => self.stay_down(node).await,
             Kind::LostShard => self.lose_shard(&status).await,
             Kind::Storm => self.storm().await,

@@ -113,6 +113,8 @@ pub enum Request {
     },
     /// See [`Event::Withdrawn`](crate::Event::Withdrawn).
     Withdraw(NodeId),
+    /// Takes back a [`Request::Drain`] of a node that is running.
+    Keep(NodeId),
 }
 
 impl Request {

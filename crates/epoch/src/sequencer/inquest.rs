@@ -27,7 +27,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
-use tributary_host::{Address, Host};
+use tributary_host::{Address, Bug, Host};
 
 use super::command::Rebuilt;
 use super::rebuild::{self, Evidence};
@@ -135,6 +135,24 @@ impl Inquest<'_> {
         (is_lost && is_enough).then(|| founders.collect())
     }
 
+    /// The ledger's voters that have given up their seats since, if all of today's have answered, and a leader
+    /// will find all that the log lacks.
+    pub async fn find_leavers(&self) -> Vec<Address> {
+        let (testimonies, latest) = self.canvass().await;
+        let Some(State { membership: today, .. }) =
+            latest.filter(|it| it.continues(self.state.postmark()))
+        else {
+            return Vec::new();
+        };
+        let holders = today.nodes().filter(|it| today.sequencer().involves(it.id));
+        let holders = Vec::from_iter(holders.map(|it| &it.address));
+        let is_sure = holders.iter().all(|it| testimonies.contains_key(it))
+            && are_witnessed(&today, &testimonies);
+        let then = &self.state.membership;
+        let voters = then.sequencer().replicas.iter().filter_map(|id| then.address(*id));
+        voters.filter(|it| is_sure && !holders.contains(it)).cloned().collect()
+    }
+
     /// The ledger may move on meanwhile, so the testimonies are held against a later look at it.
     pub async fn judge(open: impl Fn() -> Self) -> Verdict {
         let (testimonies, latest) = open().canvass().await;
@@ -143,6 +161,7 @@ impl Inquest<'_> {
         let awaited =
             this.awaited(&latest.as_ref().unwrap_or(&this.state).membership, &testimonies);
         let is_excused = this.has_gone_on
+            || this.host.has_bug(Bug::WitnessesNotAwaited)
             || this.are_most_voters(&testimonies, |it| it.is_sound || it.is_trusted);
         match awaited.is_empty() || is_excused {
             true => this.weigh(testimonies, latest),
@@ -152,7 +171,7 @@ impl Inquest<'_> {
 
     /// The silent nodes without which nobody may know of the last change of the catalog.
     ///
-    /// That was given to a majority of [some shard](crate::keepers), and to any other node that was running. So a
+    /// That was [given](crate::keepers) to all of some shard, or to a majority of each. So a
     /// majority of each must answer. If most voters have restarted, a blank disk is no part of that majority. If
     /// they can go back within what is promised, some shard must also be complete, since one of a majority may be
     /// old, and the other have been down. A majority that has been running is as good, since none of it is old.
@@ -278,6 +297,7 @@ impl Inquest<'_> {
         } else if latest.has_schema_of(&self.state)
             && has_room_for(&latest, &self.state)
             && (is_contested || self.are_awaited(dissenters))
+            || self.host.has_bug(Bug::HistoriesMerge) && latest.has_schema_of(&self.state)
         {
             true
         } else if self.accepts_loss && is_contested {

@@ -357,6 +357,7 @@ impl Ledger {
                 join(address, (zone, role), Some(former), draft)
             }
             Request::Drain(node) => drain(node, draft),
+            Request::Keep(node) => keep(node, draft),
             Request::Split { shard, end } => split(shard, end, draft),
             Request::SwapCatalog { nonce, expected, delta } => {
                 if let Some((_, epoch)) = self.swaps.iter().find(|(other, _)| *other == nonce) {
@@ -597,6 +598,16 @@ fn drain(node: NodeId, draft: &mut Draft) -> bool {
         draft.amend(Amendment::Member(Member { draining: true, ..member }));
     }
     enough
+}
+
+/// Rejected if the node is down, since it may have been switched off for good.
+fn keep(node: NodeId, draft: &mut Draft) -> bool {
+    let member = draft.membership.node(node).filter(|_| draft.membership.is_live(node));
+    let Some(member) = member.cloned() else { return false };
+    if member.draining {
+        draft.amend(Amendment::Member(Member { draining: false, ..member }));
+    }
+    true
 }
 
 fn backfill_id(source: SourceId, shard: ShardId) -> u64 {

@@ -451,7 +451,7 @@ impl Sequencer {
         }
     }
 
-    /// Voters that are mostly blank elect no leader, unless it will be able to rebuild the ledger.
+    /// Voters that are mostly blank, or that miss one who has left, elect no leader, unless it will be able to rebuild the ledger.
     async fn seek_witnesses(&self, group: &Group<SequencerMachine>) {
         let mut status = group.watch();
         _ = status.wait_for(|it| it.recovering).await;
@@ -463,6 +463,8 @@ impl Sequencer {
             && let Some(founders) = self.inquest(group).find_founders().await
         {
             group.found_again(founders);
+        } else if matches!(group.obstacle(), Some(Obstacle::Silence(_))) {
+            group.stop_waiting_for(self.inquest(group).find_leavers().await);
         }
     }
 

@@ -96,7 +96,9 @@ async fn a_disk_from_when_the_cluster_was_one_node_waits_for_its_join_peers() {
     let mut harness = Harness::up(1, 1, Config::default()).await;
     let old = harness.member(1).disk.crash_image();
     (2..=3).for_each(|node| harness.start(node, Disk::default()));
+    harness.config.provenance = Provenance::Unbroken;
     harness.name_in_join(2);
+    harness.config.provenance = Provenance::Unknown;
     harness.all_up().await;
     let replicated =
         || harness.cluster(2).membership().groups().all(|(_, it)| it.replicas.len() == 3);
@@ -166,6 +168,16 @@ async fn an_old_first_disk_and_an_empty_second_are_no_cluster_of_their_own() {
 
     // The second must not have learnt the old charter from the first, and give that as its own.
     harness.name_in_join(2);
+    sleep(millis(30_000)).await;
+    assert!(harness.joined(1).is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_first_disk_and_two_empty_stores_are_not_taken_for_growth() {
+    let (harness, old) = grown_from_one().await;
+    (1..=3).for_each(|node| _ = harness.kill(node));
+    (2..=3).for_each(|node| harness.start(node, Disk::default()));
+    harness.start(1, old);
     sleep(millis(30_000)).await;
     assert!(harness.joined(1).is_none());
 }
@@ -240,12 +252,21 @@ async fn a_second_history_stops_for_good_at_its_first_contact_and_leaves_no_trac
     }
 }
 
-/// An open bug, in docs/known-issues.md. Nothing on that machine tells this from a restart of a cluster of one.
+/// An open bug, in docs/known-issues.md. Nothing tells an image of that machine from a restart of a cluster of one.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it runs by itself")]
 async fn a_first_node_that_is_put_back_with_its_old_join_does_not_run_by_itself() {
+    put_back_with_its_old_join(Provenance::Unknown).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_node_whose_files_are_put_back_with_its_old_join_does_not_run_by_itself() {
+    put_back_with_its_old_join(Provenance::Copied).await;
+}
+
+async fn put_back_with_its_old_join(provenance: Provenance) {
     let (mut harness, old) = grown_from_one().await;
-    harness.frames = Default::default();
+    (harness.frames, harness.config.provenance) = (Default::default(), provenance);
     harness.kill(1);
     harness.network.isolate(&address(1));
     harness.config.join = addresses([1]);

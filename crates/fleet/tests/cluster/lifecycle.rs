@@ -219,3 +219,43 @@ async fn a_running_node_is_not_drained_onto_a_dead_one() {
     within(5000, drain(&harness.operator, &address(1), NodeId(1))).await.unwrap_err();
     within(60_000, drain(&harness.operator, &address(1), NodeId(4))).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_is_called_off_so_that_its_node_can_replace_a_dead_one() {
+    let harness =
+        Harness::up(1, 4, Config { rebuild_after: millis(2000), ..Config::default() }).await;
+    let (operator, peer) = (&harness.operator, &address(2));
+    let call_off = async {
+        let is_draining = || harness.cluster(2).membership().node(NodeId(1)).unwrap().draining;
+        until(5000, "the drain begins", is_draining).await;
+        harness.kill(4);
+        sleep(millis(20_000)).await;
+        cancel_drain(operator, peer, NodeId(1)).await.unwrap();
+    };
+    let (drained, ()) =
+        within(60_000, async { tokio::join!(drain(operator, peer, NodeId(1)), call_off) }).await;
+    assert!(drained.unwrap_err().0.contains("called off"));
+    let survivors = [1, 2, 3].map(NodeId);
+    let is_whole = || harness.cluster(2).membership().groups().all(|it| it.1.replicas == survivors);
+    until(60_000, "every group is repaired", is_whole).await;
+    within(5000, cancel_drain(operator, peer, NodeId(9))).await.unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cache_node_does_not_tie_emptied_stores_to_its_cluster() {
+    let mut harness = Harness::up(1, 3, Config::default()).await;
+    harness.config.role = NodeRole::Cache;
+    harness.start(4, Disk::default());
+    harness.all_up().await;
+    (harness.config.role, harness.frames) = (NodeRole::Store, Default::default());
+    (1..=3).for_each(|node| _ = harness.kill(node));
+    (1..=3).for_each(|node| harness.start(node, Disk::default()));
+    sleep(millis(5000)).await;
+    let obey = |news: &str| {
+        if news.starts_with("node4:1") && news.ends_with("stop that node") {
+            harness.kill(4);
+        }
+    };
+    let request = Init { nodes: 3, shards: None, replicas: 3 };
+    within(20_000, init(&harness.operator, &address(1), request, obey)).await.unwrap();
+}

@@ -189,6 +189,7 @@ async fn run(
     inbox: &Mutex<Vec<Input>>,
     mut rings: mpsc::Receiver<()>,
 ) -> Result<()> {
+    node.hangs.lock().watch_this_thread();
     let mut slots = BTreeMap::<GroupId, Slot>::new();
     let (mut received, mut busy) = (Vec::new(), Vec::new());
     let mut passes_in_memory = READ_AHEAD_PASSES;

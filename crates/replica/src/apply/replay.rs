@@ -31,6 +31,10 @@ impl EntryName {
     pub(crate) fn new(cluster: Option<u64>, group: GroupId, index: u64, commands: &[u8]) -> Self {
         Self { group, index, checksum: xxh3_64_with_seed(commands, cluster.unwrap_or(0)) }
     }
+
+    pub(crate) fn index_in(self, group: GroupId) -> Option<u64> {
+        (self.group == group).then_some(self.index)
+    }
 }
 
 impl fmt::Display for EntryName {

@@ -1,8 +1,11 @@
 //! Holds an operator's `--skip-entry` against the group's other replicas.
 //!
-//! Invariant: a replica skips an entry only once every other voter has said that it skips it too. After
+//! Invariant: a replica skips an entry only once every other voter has said that it skips it too, or one has. After
 //! `tributary resume`, a majority will do. If one has applied the entry, a client may have been told of it, and
-//! this node stops.
+//! this node stops. A crash can make them all forget that, but a client is told only once the sequencer has
+//! the entry. So that stops the node too, unless a replica had skipped the entry, which it never forgets.
+//!
+//! Once past such an entry, a replica discards its log through it. So a new one is given the state, and need not ask.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
@@ -16,6 +19,7 @@ use tributary_host::{Address, Responder};
 use super::Job;
 use super::own_keys::OwnKeys;
 use super::replay::EntryName;
+use crate::Evidence;
 use crate::shared::{Node, Shared};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -28,6 +32,8 @@ struct AskFate(EntryName);
 enum Fate {
     Applied,
     Skipped,
+    /// It has been told to skip it.
+    Willing,
     Unknown,
 }
 
@@ -52,7 +58,7 @@ fn fate(node: &Node, entry: EntryName) -> Fate {
         return Fate::Unknown;
     };
     if group.written.load(Acquire) < entry.index {
-        return if node.options.skipped.contains(&entry) { Fate::Skipped } else { Fate::Unknown };
+        return if node.options.skipped.contains(&entry) { Fate::Willing } else { Fate::Unknown };
     }
     match OwnKeys(entry.group).has_skipped(&*node.store, entry.index) {
         Ok(true) => Fate::Skipped,
@@ -81,9 +87,22 @@ pub async fn seek_consent(
                 voters[at]
             ));
         }
-        let skipping = fates.iter().filter(|it| **it == Some(Fate::Skipped)).count();
-        if skipping == voters.len() || 2 * skipping > voters.len() && group.is_trusted.load(Relaxed)
-        {
+        if fates.contains(&Some(Fate::Skipped)) {
+            return group.enqueue(Job::Skip(entry));
+        }
+        let skipping = fates.iter().filter(|it| **it == Some(Fate::Willing));
+        let needed =
+            if group.is_trusted.load(Relaxed) { voters.len() / 2 + 1 } else { voters.len() };
+        let evidence = group.goal.lock().as_ref().map(|it| it.evidence);
+        if let Some(evidence) = evidence.filter(|_| skipping.count() >= needed) {
+            let is_published = matches!(evidence, Evidence::Reached(it) if it.index >= entry.index);
+            if is_published && !node.accepts_loss() {
+                return node.host.fail(format!(
+                    "the shard has survived the entry {entry} before, and clients may have been told \
+                     of its writes. Remove --skip-entry, and give the nodes more memory. To go on \
+                     without those writes, add --accept-data-loss"
+                ));
+            }
             return group.enqueue(Job::Skip(entry));
         }
         sleep(PAUSE).await;

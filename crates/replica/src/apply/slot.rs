@@ -26,7 +26,7 @@ use crate::replica::Replica;
 use crate::shared::{Node, Shared};
 use crate::snapshot::{Applied, Summary};
 use crate::storage::{LogState, Storage};
-use crate::{EntryId, GroupId, Status};
+use crate::{EntryId, GroupId, Status, cuts};
 
 /// A turn ends after about this much, and its writes become one batch.
 const TURN_BYTES: usize = 64 << 10;
@@ -102,6 +102,7 @@ impl Slot {
         self.applied = applied;
         self.incoming = staged.clone().map_or(Incoming::Nothing, Incoming::Staged);
         if self.applied.entry.index >= log.base.index {
+            self.recall_reign(log.base)?;
             return self.discard_staging();
         }
         if let Some(manifest) = staged.filter(|it| it.applied.entry.index >= log.base.index) {
@@ -113,6 +114,32 @@ impl Slot {
             log.membership = Seating::default();
         }
         self.discard_staging()
+    }
+
+    /// A release without marks may have applied the entry that began the state's last reign, and not have noted it.
+    fn recall_reign(&mut self, base: EntryId) -> Result<()> {
+        let (log, id, applied) = (&self.node.log, self.group.id, self.applied.entry);
+        let has_entry = base.term < applied.term
+            && base.index < applied.index
+            && log.last_index(id) >= Some(applied.index);
+        if !has_entry || !self.pedigree.is_unmarked() {
+            return Ok(());
+        }
+        let read = |index| log.read(id, index..index + 1, 0).map(|mut it| it.remove(0));
+        let (mut before, mut first) = (base.index, applied.index);
+        while first - before > 1 {
+            let middle = before.midpoint(first);
+            *if read(middle)?.term < applied.term { &mut before } else { &mut first } = middle;
+        }
+        let (entry, mut recalled) = (read(first)?, Pedigree::default());
+        recalled.begin(EntryId { term: entry.term, index: first }, &entry.data);
+        if entry.term != applied.term || recalled.is_unmarked() {
+            return Ok(());
+        }
+        let mut batch = Batch::new();
+        self.own_keys.put_pedigree(&recalled, &mut batch);
+        self.pedigree = recalled;
+        self.node.store.write(&batch)
     }
 
     pub fn push(&mut self, job: Job) {
@@ -192,7 +219,7 @@ impl Slot {
 
     fn apply_entries(&mut self) -> Result<()> {
         let (mut batch, mut answers, mut bytes) = (Batch::new(), Vec::new(), 0);
-        let membership_before = self.applied.membership.entry;
+        let (membership_before, mut skipped) = (self.applied.membership.entry, Vec::new());
         while bytes < TURN_BYTES
             && !self.lacks_consent()
             && let Some(Job::Apply(job)) =
@@ -205,6 +232,7 @@ impl Slot {
             );
             if self.replay.skips(job.entry.index, &job.commands) {
                 self.own_keys.put_skipped(job.entry.index, &mut batch);
+                skipped.push((job.entry, job.commands.clone()));
             }
             let wanted = !job.waiters.is_empty();
             let commands = self.replay.begin(job.entry.index, &job.commands)?;
@@ -237,6 +265,12 @@ impl Slot {
             return Ok(());
         }
         self.write_with_record(batch)?;
+        for (entry, commands) in skipped {
+            // First, since whatever is fatal about the entry may be so to its scribe too.
+            self.node.store.flush()?;
+            cuts::set_skipped_aside(&*self.node.log, &self.group, entry, commands)
+                .unwrap_or_else(|error| tracing::warn!(%error, "cannot list what was skipped"));
+        }
         self.replay.end()?;
         self.machine.written(self.applied.entry);
         self.group.backlog.fetch_sub(bytes, Relaxed);

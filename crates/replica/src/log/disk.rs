@@ -46,6 +46,7 @@ pub struct DiskLog {
     /// Only a write moves it, and the first of a boot records any loss.
     twin: Option<Mark>,
     fell_short: bool,
+    is_only_copy: bool,
 }
 
 struct Entries;
@@ -96,8 +97,18 @@ impl DiskLog {
         files.sync()?;
         files.note_progress(in_use(&engine))?;
         let (seal, files, twin) = (files.seal(), Mutex::new(files), None);
-        let log =
-            Self { engine, dir: dir.into(), applying, seal, files, end, mark, twin, fell_short };
+        let log = Self {
+            engine,
+            dir: dir.into(),
+            applying,
+            seal,
+            files,
+            end,
+            mark,
+            twin,
+            fell_short,
+            is_only_copy: false,
+        };
         log.verify()?;
         Ok(log)
     }
@@ -105,6 +116,12 @@ impl DiskLog {
     /// For a new log, in the place of one that has gone with all its writes.
     pub fn replacing_a_lost_one(mut self) -> Self {
         self.fell_short = true;
+        self
+    }
+
+    /// No peer could show that this log has fallen short, so every write waits for its mark to be synced too.
+    pub fn being_the_only_copy(mut self) -> Self {
+        self.is_only_copy = true;
         self
     }
 
@@ -120,7 +137,7 @@ impl DiskLog {
 
     /// Makes the knowledge of how far the log is synced outlive a power cut. It may block.
     pub fn sync_mark(&self) -> Result<()> {
-        self.twin.iter().chain([&self.mark]).try_for_each(Mark::sync)
+        self.twin.iter().chain([&self.mark]).try_for_each(Mark::sync_if_moved)
     }
 
     /// The engine has checked its index, but not the entries that it points to. Logs are truncated, so
@@ -166,7 +183,8 @@ impl DiskLog {
         // Only a write begins a new file, and it does that first.
         *end = start_of(self.engine.file_span(LogQueue::Append).1).max(*end);
         end.bytes += written as u64;
-        self.mark.set(*end)
+        self.mark.set(*end)?;
+        if self.is_only_copy { self.mark.sync() } else { Ok(()) }
     }
 }
 

@@ -1,8 +1,8 @@
 //! How far the log had been synced, kept beside it, since its own end cannot say so.
 //!
 //! Without that, a log whose last batches are damaged, or that was cut short, looks like one that a
-//! power cut tore. The mark moves after each sync, and before anything is acknowledged. It is
-//! synced itself only now and then, so that a write waits for one sync and not two.
+//! power cut tore. The mark moves after each sync, and before anything is acknowledged. Where
+//! peers have the log too, it is synced only now and then, so that a write waits for one sync and not two.
 //!
 //! An older log brings its older mark along. So there may be a *twin* of the mark in another directory.
 //!
@@ -77,7 +77,11 @@ impl Mark {
     }
 
     pub fn sync(&self) -> Result<()> {
-        let has_moved = self.has_moved.swap(false, Ordering::Acquire);
-        if has_moved { self.file.sync_data().map_err(io) } else { Ok(()) }
+        self.has_moved.store(false, Ordering::SeqCst);
+        self.file.sync_data().map_err(io)
+    }
+
+    pub fn sync_if_moved(&self) -> Result<()> {
+        if self.has_moved.load(Ordering::Acquire) { self.sync() } else { Ok(()) }
     }
 }

@@ -28,13 +28,19 @@ const LEAP_SPREAD: u64 = 1 << 20;
 impl Replica {
     /// Whether it is for the survey that has just ended to accept a loss. If other voters have their
     /// votes back, ours may be a mere restart. Its leap then deposes a leader, whose last entries were
-    /// never acknowledged and are no reason to stop.
+    /// never acknowledged and are no reason to stop. Nor is there a loss to accept if an operator says that the
+    /// disks are current, and nothing speaks against that.
     pub(super) fn may_be_losing(&self) -> bool {
         let voters = || self.recovery.newest.with(Seat::Voter);
         let peers = voters().filter_map(|node| self.peers.get(&raft_id(node)));
         let ahead = peers.filter(|peer| peer.has_surveyed).count();
         let evidence = self.group.goal.lock().as_ref().map(|it| it.evidence).unwrap_or_default();
-        let is_in_doubt = self.recovery.has_excused() || self.recovery.falls_short(evidence);
+        let falls_short = self.recovery.falls_short(evidence);
+        let has_lost_disk = self.recovery.has_blank_voter() || self.raft.store().was_lost();
+        if self.recovery.has_excused() && !falls_short && !has_lost_disk {
+            return false;
+        }
+        let is_in_doubt = self.recovery.has_excused() || falls_short;
         ahead == 0 || is_in_doubt && 2 * ahead <= voters().count()
     }
 

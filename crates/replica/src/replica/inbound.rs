@@ -42,6 +42,7 @@ impl Replica {
         if id == self.raft.raft.id {
             return;
         }
+        let Some(envelope) = self.take_ages(from, envelope) else { return };
         let (kinship, overlap) = self.relation_to(&envelope);
         // What the sequencer loses is made up for, so its spares are of no use to anyone.
         let is_exempt =
@@ -254,7 +255,10 @@ impl Replica {
         if idle || self.raft.raft.raft_log.has_next_entries() {
             return;
         }
+        let leavers = std::mem::take(&mut *self.group.leavers.lock());
+        self.recovery.note_leavers(self.applied.membership.entry, &leavers);
         let report = Report {
+            leavers: self.recovery.leavers().to_vec(),
             term: self.raft.raft.term,
             last: self.last_entry(),
             membership: self.recovery.newest.clone(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use raft::eraftpb::{ConfChange, Entry};
 use raft::{ProgressState, SnapshotStatus};
-use tributary_host::Address;
+use tributary_host::{Address, Bug};
 
 use super::{
     LEASE_TICKS, MAX_MESSAGE_BYTES, MAX_UNSYNCED_TURNS, Peer, Replica, SILENCE_TICKS, Transfer,
@@ -14,7 +14,7 @@ use crate::driver::{Event, Turn};
 use crate::membership::{Seat, SeatChange, raft_id};
 use crate::shared::Proposed;
 use crate::wire::{Body, Standing};
-use crate::{Evidence, ProposeError, format, snapshot};
+use crate::{Evidence, Goal, ProposeError, format, snapshot};
 
 /// Commands queue while this many batches are uncommitted, so batches grow with the load.
 pub const PIPELINE_BATCHES: usize = 2;
@@ -106,7 +106,7 @@ impl Replica {
 
     /// How far the log falls short of where the group is known to have got, if that is accepted.
     fn lost_entries(&self) -> u64 {
-        if !self.node.accepts_loss() || self.is_bequeathing() {
+        if !self.node.has_accepted_loss() || self.is_bequeathing() {
             return 0;
         }
         match self.group.goal.lock().as_ref().map(|goal| goal.evidence) {
@@ -251,14 +251,27 @@ impl Replica {
             self.next_hand_over = self.now + STALLED_RETRY_TICKS;
             return self.raft.transfer_leader(heir);
         }
+        let is_careless = self.node.host.has_bug(Bug::DeadVoterUnseatedLast);
         // A new leader has yet to hear from those that are alive.
         let is_dead = |node: &Address| {
             let peer = self.peers.get(&raft_id(node));
             self.now >= self.next_hand_over
                 && peer.is_some_and(|it| !it.in_touch(self.now, SILENCE_TICKS))
+                && !is_careless
+        };
+        // Whether a silent voter is dead decides the order of the steps that replace it.
+        let is_in_doubt = |node: &Address| {
+            let peer = self.peers.get(&raft_id(node));
+            peer.is_some_and(|it| !it.in_touch(self.now, LEASE_TICKS as u64 / 2))
+                && !is_dead(node)
+                && !is_careless
         };
         let goal = self.group.goal.lock();
-        let step = goal.as_ref().and_then(|goal| {
+        let is_clear = |goal: &&Goal| {
+            let mut voters = self.applied.membership.with(Seat::Voter);
+            goal.voters.is_empty() || voters.all(|it| goal.voters.contains(it) || !is_in_doubt(it))
+        };
+        let step = goal.as_ref().filter(is_clear).and_then(|goal| {
             self.applied.membership.next_step(
                 goal,
                 self.address(),

@@ -5,6 +5,7 @@
 //! proposes (`lead`), and how a replica goes (`release`, `farewell`). Nothing here waits: writes and messages
 //! go into the driver's [`Turn`], and committed entries to the applier.
 
+mod ages;
 mod bequest;
 mod election;
 mod farewell;
@@ -19,13 +20,13 @@ mod strangers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use raft::{Config, RawNode, StateRole};
 use tributary_host::{AbortHandle, Address, Bug};
 
 use crate::apply::Role;
-use crate::driver::Turn;
+use crate::driver::{Event, Turn};
 use crate::membership::{Seating, raft_id};
 use crate::pedigree::{Overlap, Pedigree};
 use crate::recovery::{Obstacle, Recovery};
@@ -55,6 +56,8 @@ pub struct Replica {
     node: Arc<Node>,
     raft: RawNode<Storage>,
     boot: u64,
+    /// Of the [reigns](crate::pedigree) of this boot.
+    mark: u32,
     /// Ticks since opening.
     now: u64,
     recovery: Recovery,
@@ -93,6 +96,8 @@ pub struct Replica {
     pipeline: [EntryId; lead::PIPELINE_BATCHES],
     /// The applied index at each of the store's recent flushes.
     flushes: VecDeque<u64>,
+    /// The last entry that an operator wants [skipped](crate::apply::skips), and that it has got past.
+    buried: u64,
     announced: Role,
     election: election::Timer,
     last_led: u64,
@@ -107,6 +112,8 @@ struct Peer {
     address: Address,
     /// Zero until it is heard from.
     boot: u64,
+    /// The highest of its [`ages`] that we have heard.
+    age: u64,
     /// Which of our meetings was with this boot.
     meeting: u64,
     standing: Standing,
@@ -155,6 +162,7 @@ impl Peer {
         Self {
             address,
             boot: 0,
+            age: 0,
             meeting: 0,
             standing,
             heard: 0,
@@ -207,8 +215,10 @@ impl Replica {
         }
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let raft = RawNode::new(&config, storage, &logger).expect("the configuration is valid");
+        let random = node.host.random();
         let mut replica = Self {
-            boot: node.host.random().max(1),
+            boot: ages::new_boot(random),
+            mark: random as u32,
             now: 0,
             recovery,
             stuck_ticks: 0,
@@ -230,6 +240,7 @@ impl Replica {
             proposed: VecDeque::new(),
             pipeline: Default::default(),
             flushes: VecDeque::new(),
+            buried: 0,
             announced: Role::default(),
             election: election::Timer::default(),
             last_led: 0,
@@ -261,6 +272,7 @@ impl Replica {
             return;
         }
         self.complain();
+        self.bury_skipped();
         self.take_founders();
         self.go_on_alone();
         self.begin_bequest();
@@ -298,6 +310,20 @@ impl Replica {
         let goal = self.group.goal.lock();
         let seats = |goal: &Goal| membership.seats.keys().chain(&goal.voters).cloned().collect();
         *self.group.seats.lock() = goal.as_ref().filter(|_| is_settled).map(seats);
+    }
+
+    fn bury_skipped(&mut self) {
+        let named = self.node.options.skipped.iter().filter_map(|it| it.index_in(self.group.id));
+        let passed = named.filter(|index| *index <= self.group.written.load(Acquire)).max();
+        if let Some(index) = passed.filter(|index| *index > self.buried) {
+            self.buried = index;
+            self.node.after_flush(Event::Passed(self.group.clone(), index));
+        }
+    }
+
+    /// The store must be durable that far.
+    pub fn discard_through(&mut self, index: u64, turn: &mut Turn) {
+        turn.writes.extend(self.raft.mut_store().truncate(index));
     }
 
     fn take_founders(&mut self) {
@@ -417,7 +443,8 @@ impl Replica {
         } else {
             Standing::Ready
         };
-        let (group, from_boot, to_boot) = (self.group.id, self.boot, peer.boot);
+        let (group, from_boot, to_boot) =
+            (self.group.id, ages::aged(self.boot, self.now), ages::aged(peer.boot, peer.age));
         let is_implied = matches!(&body, Body::Raft(it) if peer.overlap.term() == Some(it.term));
         let descent = (!is_implied).then(|| self.raft.store().descent(peer.overlap));
         Some((

@@ -120,7 +120,7 @@ impl Replica {
         let copies =
             entries.iter_mut().chain(messages.iter_mut().flat_map(|it| it.entries.iter_mut()));
         for entry in copies.filter(|it| Some((it.term, it.index)) == first) {
-            entry.data = pedigree::first_entry(self.boot as u32);
+            entry.data = pedigree::first_entry(self.mark);
         }
     }
 

@@ -6,7 +6,7 @@
 //!
 //! Invariant: no term, vote, entry, snapshot, membership or release is taken from a stranger.
 
-use tributary_host::Address;
+use tributary_host::{Address, Bug};
 
 use super::{Peer, Replica, SILENCE_TICKS};
 use crate::driver::Turn;
@@ -17,6 +17,7 @@ use crate::wire::{Body, Envelope, Standing};
 impl Replica {
     pub(super) fn relation_to(&self, envelope: &Envelope) -> (Kinship, Overlap) {
         match (&envelope.descent, &envelope.body) {
+            _ if self.node.host.has_bug(Bug::HistoriesMerge) => (Kinship::Kin, Overlap::Nothing),
             (Some(descent), _) => self.raft.store().compare(descent),
             // Either that reign lasts, or we are in a later term and Raft ignores the message.
             (None, Body::Raft(message)) if envelope.to_boot == self.boot => {

@@ -5,6 +5,7 @@ mod damage;
 mod disk;
 mod faults;
 mod history;
+mod memories;
 mod recovery;
 mod replay;
 mod resumes;

@@ -8,7 +8,7 @@ use tributary_host::memory::Network;
 use tributary_store::{Batch, Error, KeyRange, Result};
 
 use super::cluster::{Disk, SECOND, simulate};
-use crate::{EntryId, EntryName, Goal, Group, GroupId, Log, Machine, Options, Replicas};
+use crate::{EntryId, EntryName, Evidence, Goal, Group, GroupId, Log, Machine, Options, Replicas};
 
 const GROUP: GroupId = GroupId(3);
 
@@ -73,10 +73,7 @@ fn an_entry_that_is_fatal_twice_is_named_and_can_be_skipped() {
 }
 
 /// Three replicas, of which the first so many are told to skip the entry.
-async fn start_three(
-    disks: &[Disk],
-    skip: Option<(EntryName, usize)>,
-) -> (Network, Vec<Group<Fragile>>) {
+fn open_three(disks: &[Disk], skip: Option<(EntryName, usize)>) -> (Network, Vec<Group<Fragile>>) {
     let (network, addresses) = (Network::new(1), ["a:1", "b:1", "c:1"].map(Address::new));
     let start = |(at, disk): (usize, &Disk)| {
         let (store, log) = (Arc::new(disk.store.clone()), Arc::new(disk.log.clone()));
@@ -88,8 +85,16 @@ async fn start_three(
         group
     };
     let groups = disks.iter().enumerate().map(start).collect();
-    sleep(5 * SECOND).await;
     (network, groups)
+}
+
+async fn start_three(
+    disks: &[Disk],
+    skip: Option<(EntryName, usize)>,
+) -> (Network, Vec<Group<Fragile>>) {
+    let opened = open_three(disks, skip);
+    sleep(5 * SECOND).await;
+    opened
 }
 
 /// Commits one entry on three replicas, and cuts their power.
@@ -123,6 +128,54 @@ fn an_entry_is_skipped_once_every_voter_is_told_to() {
         assert_eq!(network.failures(), []);
         let leader = groups.iter().find(|it| it.status().leading).unwrap();
         assert!(leader.propose(&false).await.is_ok());
+    });
+}
+
+/// Tells the replicas that clients may have seen the group get past this entry.
+async fn publish(groups: &[Group<Fragile>], entry: EntryName) {
+    let index = entry.index_in(GROUP).unwrap();
+    let evidence = Evidence::Reached(EntryId { term: 1, index });
+    groups.iter().for_each(|group| group.steer(Goal { evidence, ..Goal::default() }));
+    sleep(5 * SECOND).await;
+}
+
+#[test]
+fn an_entry_that_was_published_is_not_skipped_though_every_store_has_lost_it() {
+    simulate(async {
+        let (disks, entry) = commit_on_three(false).await;
+        let (network, groups) = open_three(&disks, Some((entry, 3)));
+        publish(&groups, entry).await;
+        let failures = network.failures();
+        assert!(
+            failures.iter().any(|(_, why)| why.contains("Remove --skip-entry")),
+            "{failures:?}"
+        );
+    });
+}
+
+#[test]
+fn a_skip_outlives_a_power_cut_and_its_flag() {
+    simulate(async {
+        let (disks, entry) = commit_on_three(true).await;
+        start_three(&disks, Some((entry, 3))).await.0.shut_down();
+        for skip in [None, Some((entry, 3))] {
+            let (network, groups) = open_three(&disks.each_ref().map(Disk::image), skip);
+            publish(&groups, entry).await;
+            assert_eq!(network.failures(), []);
+            assert!(groups.iter().any(|it| it.status().leading));
+        }
+    });
+}
+
+#[test]
+fn a_new_replica_is_not_sent_an_entry_that_was_skipped() {
+    simulate(async {
+        let (disks, entry) = commit_on_three(true).await;
+        start_three(&disks, Some((entry, 3))).await.0.shut_down();
+        let (network, groups) =
+            start_three(&[disks[0].image(), disks[1].image(), Disk::empty()], None).await;
+        assert_eq!(network.failures(), []);
+        assert!(!groups[2].status().recovering);
     });
 }
 

@@ -200,7 +200,13 @@ impl<'a> Leader<'a> {
     fn write_off(&mut self) {
         let Context { cluster, shard, reader, accepts_loss, .. } = self.context;
         let cut = cluster.steering().reached(shard.id).unwrap_or_default();
-        if *accepts_loss && reader.status().visible.0 < cut.index {
+        let kept = reader.status().visible.0;
+        if *accepts_loss && kept < cut.index {
+            let (shard, first, last) = (shard.id.0, kept + 1, cut.index);
+            tracing::error!(
+                "shard {shard} goes on without its last writes, the log entries {first} to {last}. \
+                 Rows whose tributary_shard_of(key) is {shard} may be missing, old or back from deletion"
+            );
             self.writing_off = true;
             self.propose(&Command::WriteOff(self.reporter.unresolved()), Purpose::WriteOff);
         } else {

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
+use tributary_epoch::ShardId;
 use tributary_sim::Layout;
+use tributary_value::SqlState;
 
 use crate::histories::boot_all;
-use crate::losses::restart_all;
+use crate::losses::{holders, restart_all};
 use crate::stage::Stage;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -27,9 +29,22 @@ async fn run_past_the_first(stage: &Stage, script: &str) -> String {
 
 #[tokio::test(start_paused = true)]
 async fn a_flag_that_was_left_on_accepts_no_later_loss() {
+    leave_the_flag_on(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_disk_remembers_being_told_that_the_flag_is_spent() {
+    leave_the_flag_on(true).await;
+}
+
+async fn leave_the_flag_on(replaces_a_disk: bool) {
     let mut stage = stage().await;
     (1..3).for_each(|node| stage.fleet.empty_disk(node));
     restart_all(&mut stage, true).await;
+    if replaces_a_disk {
+        stage.fleet.empty_disk(0);
+        boot_all(&stage.fleet).await;
+    }
     run_past_the_first(&stage, "INSERT INTO users VALUES (1, 'kept')").await;
     let fleet = &stage.fleet;
     let unmounted = [1, 2].map(|node| (node, fleet.copy_disk(node)));
@@ -50,4 +65,61 @@ async fn no_number_is_given_again_after_an_accepted_loss() {
     (1..3).for_each(|node| stage.fleet.empty_disk(node));
     restart_all(&mut stage, true).await;
     assert!(stage.run("SELECT nextval('s')::int").await.parse::<u64>().unwrap() > given);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flag_is_spent_although_a_node_stays_down() {
+    let mut stage = Stage::with(Layout { nodes: 8, shards: 1, ..Layout::default() }).await;
+    let [first, second, third] = holders(&stage, ShardId(1))[..] else { panic!("it has three") };
+    let absent = (5..8).find(|it| ![first, second, third].contains(it)).unwrap();
+    stage.fleet.discard(absent);
+    sleep(5 * SECOND).await;
+    restart_all(&mut stage, true).await;
+
+    let fleet = &stage.fleet;
+    fleet.kill(first);
+    sleep(3 * SECOND).await;
+    stage.on(second, "INSERT INTO users VALUES (1, 'kept')").await;
+    let unmounted = [second, third].map(|node| (node, fleet.copy_disk(node)));
+    [second, third].into_iter().for_each(|node| fleet.empty_disk(node));
+    fleet.members().into_iter().for_each(|node| fleet.boot(node));
+    sleep(30 * SECOND).await;
+    assert!(!fleet.is_up(first), "it went on without the row");
+    unmounted.into_iter().for_each(|(node, disk)| fleet.swap_disk(node, disk));
+    boot_all(fleet).await;
+    stage.expect("SELECT name FROM users", "kept").await;
+}
+
+/// The sequencer keeps its majority, and so the token's epoch.
+#[tokio::test(start_paused = true)]
+async fn the_token_of_a_write_that_a_shard_has_lost_is_refused() {
+    let mut stage = Stage::with(Layout { nodes: 5, shards: 1, ..Layout::default() }).await;
+    let holders = holders(&stage, ShardId(1));
+    stage.fleet.kill(holders[0]);
+    sleep(3 * SECOND).await;
+    let write = |id| format!("INSERT INTO users VALUES ({id}, 'a'); SHOW tributary.token");
+    let read = |token| format!("SET tributary.token = '{token}'; SELECT id FROM users");
+    let lost = read(stage.on(holders[1], &write(1)).await);
+    holders[1..].iter().for_each(|node| stage.fleet.empty_disk(*node));
+    for accepts_loss in [true, false] {
+        restart_all(&mut stage, accepts_loss).await;
+        let refusal = stage.try_on(0, &lost).await.unwrap_err();
+        assert_eq!(refusal.state, SqlState::INVALID_PARAMETER_VALUE);
+    }
+    assert_eq!(stage.on(1, &read(stage.run(&write(2)).await)).await, "2");
+}
+
+/// Only the first node keeps its process, and so the flag. If it still accepted a loss, sequences would skip for that.
+#[tokio::test(start_paused = true)]
+async fn a_flag_that_is_spent_no_longer_holds_on_a_node_that_runs_on() {
+    let mut stage = stage().await;
+    restart_all(&mut stage, true).await;
+    stage.fleet.layout.config.replicas.accepts_loss = false;
+    let old = [1, 2].map(|node| (node, stage.fleet.copy_disk(node)));
+    let draw = async || stage.run("SELECT nextval('s')").await.parse::<u64>().unwrap();
+    let before = draw().await;
+    sleep(SECOND).await;
+    old.into_iter().for_each(|(node, disk)| stage.fleet.swap_disk(node, disk));
+    boot_all(&stage.fleet).await;
+    assert!(draw().await - before < 100_000_000);
 }

@@ -599,6 +599,14 @@ async fn a_sequencer_on_old_disks_waits_for_witnesses_that_have_their_disks() {
     }
 }
 
+/// Too few nodes run to keep the DDL, so it takes effect and is not acknowledged.
+async fn make_a_rival(fleet: &Fleet, node: usize) {
+    let version = || fleet.node(node).unwrap().cluster.catalog_version();
+    let (before, mut connection) = (version(), fleet.connect(node).unwrap());
+    _ = timeout(Duration::from_millis(100), connection.execute("CREATE ROLE rival", &[])).await;
+    assert!(version() > before);
+}
+
 /// Only the voters are started, and an operator says that their disks are current.
 async fn start_a_second_history() -> (Stage, Cast) {
     let (stage, cast) = lose_some_ddl().await;
@@ -640,8 +648,7 @@ async fn a_witness_that_joined_in_the_lost_epochs_is_heard_until_the_others_have
 async fn choose_between_two_histories() -> Stage {
     let (mut stage, cast) = start_a_second_history().await;
     let fleet = &stage.fleet;
-    let mut connection = fleet.connect(cast.losers[0]).unwrap();
-    connection.execute("CREATE ROLE rival", &[]).await.unwrap();
+    make_a_rival(fleet, cast.losers[0]).await;
     fleet.members().into_iter().for_each(|node| fleet.boot(node));
     sleep(LONG).await;
     assert!(fleet.node(cast.client).is_none());
@@ -665,6 +672,7 @@ async fn choosing_between_two_histories_stops_only_the_nodes_whose_entries_it_lo
     assert!(why.starts_with("group 1 went on without this node"), "{why}");
     fleet.empty_disk((0..8).find(|node| fleet.address(*node) == *stopped).unwrap());
     boot_all(fleet).await;
+    stage.forget_epoch();
     stage.expect("SELECT count(*) FROM orders", "0").await;
 }
 
@@ -674,7 +682,7 @@ async fn a_sequencer_that_stops_and_goes_on_in_the_same_term_keeps_its_clock() {
     for stall in [7, 25].map(Duration::from_secs) {
         let (stage, cast) = start_a_second_history().await;
         let (fleet, node) = (&stage.fleet, cast.losers[0]);
-        fleet.connect(node).unwrap().execute("CREATE ROLE rival", &[]).await.unwrap();
+        make_a_rival(fleet, node).await;
         let cluster = fleet.node(node).unwrap().cluster.clone();
         let ((term, before), began) = (cluster.steady_now(), Instant::now());
         cast.witnesses.iter().for_each(|node| fleet.boot(*node));
@@ -736,9 +744,7 @@ async fn a_node_that_returns_with_writes_that_the_others_went_on_without_stops()
     }
 }
 
-/// An open bug, in docs/known-issues.md. The old disks wait for the voter that was drained.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "has not joined")]
 async fn a_sequencer_on_old_disks_does_not_wait_for_a_voter_that_was_drained_since() {
     let stage = Stage::with(Layout { nodes: 12, shards: 1, ..Layout::default() }).await;
     let (fleet, operator) = (&stage.fleet, stage.fleet.network.start("drainer"));

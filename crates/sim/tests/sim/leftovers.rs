@@ -227,6 +227,7 @@ async fn no_write_is_judged_by_claims_that_have_yet_to_be_mended() {
         let (stage, fleet) = (&stage, &stage.fleet);
         fleet.members().into_iter().for_each(|node| fleet.kill(node));
         fleet.members().into_iter().for_each(|node| fleet.boot(node));
+        stage.forget_epoch();
         // First no lost split can be made again, and then no claim can be mended.
         let (began, writer) = (Instant::now(), fleet.address(node));
         let passes = move |from: &Address, name: &str| match began.elapsed().as_secs() {

@@ -182,9 +182,7 @@ async fn a_dead_leader_comes_back_by_itself_after_a_resume_on_current_disks() {
     assert!(!stops_for_a_write_that_nobody_was_told_of(false).await);
 }
 
-/// An open bug, in docs/known-issues.md. The flag says that the other disks may be old.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it stopped for nothing")]
 async fn a_dead_leader_comes_back_by_itself_after_a_resume_under_a_needless_flag() {
     assert!(!stops_for_a_write_that_nobody_was_told_of(true).await, "it stopped for nothing");
 }

@@ -31,8 +31,8 @@ use tributary_store::{MemoryStore, RocksStore, Store};
 
 pub use self::options::{Options, host_and_port, time};
 use crate::data_dir::{self, DataDir};
-use crate::gauges;
 use crate::http::{self, Process};
+use crate::{gauges, provenance};
 
 /// Parsing, binding and evaluating recurse over a statement, whose depth is limited but not small.
 const STACK_BYTES: usize = 16 << 20;
@@ -175,10 +175,15 @@ async fn serve(
     let run = async {
         let mut config = options.config(secrets.clone());
         config.cluster.epochs.has_lost_disk = directory.is_some_and(DataDir::has_set_aside);
+        let store_dir = directory.map(|it| it.path().join(data_dir::STORE));
+        if let Some(store_dir) = &store_dir {
+            config.cluster.provenance = provenance::of(store_dir);
+        }
         let slot = replicas.clone();
         let admitted = move |replicas| _ = slot.set(replicas);
         let starting = Node::start_telling(host.clone(), store.clone(), log, config, admitted);
         let node = join(host.run(starting), &process, options).await?;
+        store_dir.as_deref().map_or(Ok(()), provenance::stamp).context("disk error")?;
         tracing::info!(node = node.cluster.node_id().0, sql = %options.sql, http = %options.http, "serving");
         gauges::of_cluster(&node);
         process.node.get_or_init(|| node);

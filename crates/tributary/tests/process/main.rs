@@ -33,4 +33,5 @@ mod stalls;
 mod strangers;
 mod transfer;
 mod upgrades;
+mod volumes;
 mod watches;

@@ -1,0 +1,13 @@
+# fd3: the token of a write that a shard had lost was taken
+
+**Who found it.** A test of the fix for ad5.
+
+**How it showed.** A shard went on under `--accept-data-loss` while the sequencer kept its majority. The writer's token was accepted, and the read lacked its rows.
+
+**Cause.** Only the sequencer's lineage was asked.
+
+**Fix.** A token from before any shard's noted loss gets `22023`. A shard notes its loss only after it has a leader, so a node that accepts a loss also refuses every token from before it joined.
+
+**Test.** `the_token_of_a_write_that_a_shard_has_lost_is_refused`, in the simulator's `flags.rs`. Two stories that carried a token past an accepted loss now drop it.
+
+**Cost.** Earlier tokens are refused even if their writes survived, since nothing says in which epoch the first lost entry was. Otherwise it is one look at an empty map for each token.
