@@ -78,8 +78,9 @@ Someone who wrote none of these changes read each change to a test since `249d4a
 Each file in bugs/ names the tests that its fix replaced. Tests of the fixes read most of those, and found these weaker or gone:
 
 - `only_a_token_of_a_lost_epoch_waits_for_the_missing_shard` now expects `22023` for a token whose write survived. That is a cost of the fix for ad5.
-- The planted bug `snapshot-ignored` was made easier to catch, so `catches_an_old_announcement` proves less. Nobody else has checked that change.
-- `a_shard_that_has_lost_writes_is_copied_again` restarts once without `--accept-data-loss` between its losses, since the flag now covers one incident. Its checks are the same. Nobody else has checked that change.
-- `a_login_runs_nothing_in_its_session` is gone, since a login now asks for its role's oid. Nothing replaces it yet.
+- The planted bug `snapshot-ignored` was made easier to catch, so `catches_an_old_announcement` proves less: nothing shows that the check would notice a broken `covers`.
+- `a_shard_that_has_lost_writes_is_copied_again` restarts once without `--accept-data-loss` between its losses, since the flag now covers one incident. An outside review found it as strict.
+- `a_login_runs_nothing_in_its_session`, which no release had, is gone, since a login now asks for its role's oid.
+- In `a_late_child_of_a_split_that_was_lost_is_not_erased`, the late node had to join, and now has to stop. That its log is kept is still checked.
 - The simulator always confirms the growth of a cluster of one, which could hide a needless wait.
 - In a failed transaction, `follow/differential.rs` takes `08P01` for `25P02`.
