@@ -18,4 +18,16 @@ Waits ended in `40001` after 5 s or a false `40P01` after 15 s, and real deadloc
 
 **Cost.** One more call to a leader, usually on the same node, for each table of a transaction and for a lone statement that searches. `ALTER SEQUENCE` in a transaction needs one shard.
 
+These are test builds, on three nodes with four shards, run in turn twice on a badly overloaded machine. The load rose through the second runs, so only the last row is sure.
+Times are medians of 150 in ms. Rates are of 12 clients in 3 s, after one lock on the hot row.
+
+| | before | after |
+| --- | --- | --- |
+| a lone `UPDATE` by key, whose path has not changed | 5.1, 9.7 | 6.4, 17.0 |
+| the same in a transaction | 7.2, 10.4 | 7.9, 25.5 |
+| a lone `UPDATE` that searches | 7.9, 13.7 | 9.7, 39.8 |
+| a transaction with `LOCK TABLE` | 35, 101 | 15, 101 |
+| lone increments of a hot row, a second | 951, 267 | 904, 70 |
+| batches of two that share a hot row, a second | 283, 44 | 23, 6 |
+
 **Left.** DDL still does not wait for a table's open writers, and keeps its lock past `ROLLBACK TO`. A statement that takes no locks waits for a restarted sequence only until its default timeout.
