@@ -32,12 +32,7 @@ const REPORTED_FOR: Duration = Duration::from_secs(60);
 /// Why a key does not become resident.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum TooLarge {
-    /// Its fill evaluates a row that its query does not need, and fails for that.
-    Overreaching,
-    ToShow,
-    ToKeep {
-        bytes: usize,
-    },
+    ToKeep { bytes: usize },
     ToFill,
 }
 
@@ -85,17 +80,6 @@ impl Oversized {
     /// The same for one whose result would take so many `bytes` that it is never let in.
     pub fn record_unkept(&self, key: Key, bytes: usize, took: Duration) {
         self.pause(key, TooLarge::ToKeep { bytes }, None, took);
-    }
-
-    /// Takes note of a read that only the cache has failed, unless that is known for a graver reason.
-    pub fn record_bypass(&self, error: &SqlError) {
-        let why = match error.state {
-            SqlState::PROGRAM_LIMIT_EXCEEDED => TooLarge::ToShow,
-            _ => TooLarge::Overreaching,
-        };
-        if self.latest() <= Some(why) {
-            *self.latest.lock() = Some((why, Instant::now()));
-        }
     }
 
     fn pause(&self, key: Key, why: TooLarge, error: Option<SqlError>, took: Duration) {

@@ -90,11 +90,6 @@ impl Published {
         }
     }
 
-    /// For a read that has failed so through it, and has then been answered without.
-    pub fn note_bypass(&self, error: &tributary_value::SqlError) {
-        self.oversized.record_bypass(error);
-    }
-
     /// How many its plan takes.
     pub(crate) fn arguments(&self) -> usize {
         self.definition.query.params.len() + self.definition.clock.readings.len()

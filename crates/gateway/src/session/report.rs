@@ -67,12 +67,6 @@ fn why_oversized(too_large: TooLarge, cache: &Cache, catalog: &Catalog) -> Strin
             "A key would take {} KiB, over a quarter of --cache-memory, so each read computes it again",
             bytes >> 10
         ),
-        TooLarge::Overreaching => {
-            return "A key's fill fails for a row that the query leaves out, so it is read uncached.".into();
-        }
-        TooLarge::ToShow => {
-            "A key's columns take too much time or memory to compute, so it is read uncached".into()
-        }
         TooLarge::ToFill => {
             "A key takes over a second or 256 MiB to fill, so it is read uncached".into()
         }
