@@ -17,6 +17,7 @@ A cast or a division failed for rows that the query had left out (sq3). Five sma
 - A stored sum notices an overflow beside a null, and a cache keeps an unread `LIMIT 1` whose order or condition can fail.
 
 A test of the first version of this fix found the last three fences missing. It also found that a scalar subquery's condition on its outer row was no longer moved as PostgreSQL moves it. Both are mended.
+The first version also made its move within a view, so that an upgrade from format 8 would not have recognised that view's text. A view now keeps its conditions as written (`crates/sql/tests/sql/definitions.rs`).
 
 **Left.** A view that an earlier release stored has lost its `MATERIALIZED`, and must be replaced to get it back. Its `EXCEPT` is recognised by its form.
 

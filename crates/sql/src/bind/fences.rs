@@ -18,7 +18,9 @@ use crate::reference::{reference, rewrite};
 /// Putting expressions in place of its columns can double a condition at each level.
 const MOST_NODES: usize = 10_000;
 
-pub(super) fn settle(rel: &mut Rel, catalog: &Catalog) {
+/// A view keeps its conditions as they are written, since an upgrade recognises its text by them. They are
+/// moved in each statement that reads it.
+pub(super) fn settle(rel: &mut Rel, catalog: &Catalog, is_view: bool) {
     let (mut fenced, mut groupings) = (HashSet::new(), Vec::new());
     each_operator(rel, &mut |it| {
         fenced.extend(it.fenced().map(at_any_depth));
@@ -32,7 +34,9 @@ pub(super) fn settle(rel: &mut Rel, catalog: &Catalog) {
         *copies.entry(at_any_depth(grouping)).or_default() += 1;
     }
     add_fences(rel, false, &fenced);
-    Sinker { catalog, copies }.visit(rel, false);
+    if !is_view {
+        Sinker { catalog, copies }.visit(rel, false);
+    }
 }
 
 fn is_grouping(rel: &Rel) -> bool {

@@ -263,7 +263,7 @@ impl<'a> Binder<'a> {
         let columns = selection.outputs.iter().map(|output| output.field()).collect();
         let mut rel = selection.into_rel();
         check_depth(&rel)?;
-        fences::settle(&mut rel, self.catalog);
+        fences::settle(&mut rel, self.catalog, self.wording.is_some());
         Ok(Query { rel, params: self.param_types()?, columns })
     }
 

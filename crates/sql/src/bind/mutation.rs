@@ -115,7 +115,7 @@ impl<'a> Binder<'a> {
         | Action::Update { target: rel, .. }
         | Action::Delete { target: rel }) = &mut action;
         check_depth(rel)?;
-        super::fences::settle(rel, self.catalog);
+        super::fences::settle(rel, self.catalog, false);
         let returning = match returning {
             Some(returning) => self.returning(target, returning)?,
             None => Vec::new(),

@@ -3,8 +3,9 @@
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use tributary_schema::Rel;
 use tributary_sql::{Statement, Viewpoint};
-use tributary_value::{SqlResult, SqlState};
+use tributary_value::{SqlResult, SqlState, Value};
 
 use crate::database::Database;
 use crate::generated;
@@ -200,4 +201,16 @@ fn a_view_holds_all_that_it_names_and_nothing_else() {
 fn a_view_that_could_not_be_printed_once_its_table_grows_is_refused() {
     let view = "CREATE VIEW v AS SELECT count(*) FROM (SELECT * FROM p, (SELECT 1 i, 2 i) t GROUP BY 1, 4, 5) s";
     assert_eq!(run(&mut database("SELECT"), view).unwrap_err().state, SqlState::NOT_SUPPORTED);
+}
+
+/// Earlier releases stored it so, and their views' texts are recognised by binding them again.
+#[test]
+fn a_view_keeps_its_condition_where_it_is_written_and_its_readers_move_it() {
+    let mut database = Database::default();
+    let mut run = |sql| database.execute(&database.bind(sql).unwrap()).unwrap();
+    run("CREATE TABLE t (id int PRIMARY KEY, price numeric)");
+    run("INSERT INTO t VALUES (1, 1.0), (2, 1.00)");
+    run("CREATE VIEW v AS SELECT count(*) FROM t GROUP BY price HAVING price::text = '1.00'");
+    assert_eq!(run("TABLE v"), [[Value::Int(1)]]);
+    assert!(matches!(database.catalog.views["v"].query.rel.inputs()[0].0, Rel::Filter { .. }));
 }
