@@ -96,7 +96,10 @@ pub fn omission(scratch: &Upstream, tables: &BTreeSet<String>) -> Option<String>
 /// Includes what an earlier release has published without being told to, so that no cache is lost.
 pub fn inherit(upstream: &mut Upstream, survey: &Survey) {
     let cached = wanted_tables(upstream).into_iter().map(|name| format!("public.{name}"));
-    let tables = cached.chain(survey.published.values().cloned());
+    // A partition that is made later must be included too.
+    let roots = survey.published.keys().filter_map(|oid| survey.ancestors.get(oid)?.last());
+    let roots = roots.map(|(schema, name)| format!("{schema}.{name}"));
+    let tables = cached.chain(survey.published.values().cloned()).chain(roots);
     let tables = BTreeSet::from_iter(tables.map(|name| spelling(&name)));
     tracing::info!(?tables, "the tables that an earlier release published count as included");
     upstream.automatic.included.extend(tables);
@@ -161,10 +164,25 @@ mod tests {
     use super::*;
     use crate::{catalog, upstream_mut};
 
+    fn following() -> Catalog {
+        let server = tributary_upstream::parse_url("postgres://u@h/d").unwrap();
+        catalog::begin(&Catalog::default(), server)
+    }
+
+    #[test]
+    fn an_upgrade_includes_the_parent_of_a_published_partition() {
+        let (mut catalog, mut survey) = (following(), Survey::default());
+        let parent = vec![("s".into(), "Events".into())];
+        survey.published.insert(7, "s.first".into());
+        survey.ancestors.insert(7, parent.clone());
+        let upstream = upstream_mut(&mut catalog).unwrap();
+        inherit(upstream, &survey);
+        assert_eq!(bar(upstream, "s", "second", &parent), None);
+    }
+
     #[test]
     fn a_table_goes_by_what_was_last_said_of_it_or_its_parent_and_then_by_its_schema() {
-        let server = tributary_upstream::parse_url("postgres://u@h/d").unwrap();
-        let mut catalog = catalog::begin(&Catalog::default(), server);
+        let mut catalog = following();
         let mut admitted = |include: &str, exclude: &str| {
             let [include, exclude] =
                 [include, exclude].map(|it| it.split_terminator(',').map(String::from).collect());

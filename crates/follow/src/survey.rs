@@ -52,8 +52,8 @@ pub struct Survey {
     pub unwritable: BTreeMap<u32, String>,
     /// As in [`Upstream`].
     pub routines: BTreeSet<String>,
-    /// Of the relations, and of the watched ones, that are partitions or children: what is above each, the nearest first.
-    ancestors: BTreeMap<u32, Vec<Name>>,
+    /// Of the relations, watched and published ones too, that are partitions or children: what is above each, the nearest first.
+    pub ancestors: BTreeMap<u32, Vec<Name>>,
     #[serde(skip)]
     pub watched: watchlist::Sightings,
     /// As [`extensions::objection`] takes them.

@@ -331,11 +331,13 @@ async fn publish(surveyor: &mut Surveyor, name: &str) -> SqlResult<String> {
          WHERE pubname = '{name}'"
     );
     if surveyor.connection.query_row(&is_whole).await? != Some(["t".into()]) {
-        // It has dropped the publication, and would fail to make it again.
-        let restoring = "SELECT FROM pg_stat_activity
-            WHERE application_name = 'pg_restore' AND datname = current_database()";
+        // A restore drops the publication, and would fail to make it again. A script may be between two statements.
+        let restoring = r"SELECT FROM pg_stat_activity WHERE datname = current_database()
+            AND (application_name = 'pg_restore' OR application_name = 'psql'
+                AND (state = 'active' OR state_change > now() - interval '2 s')
+                AND query ~ '(^|\n)(ALTER|COMMENT|COPY|CREATE|DROP|GRANT|INSERT|SELECT pg_catalog|SET)')";
         if !surveyor.connection.query(restoring).await?.is_empty() {
-            return Err(SqlError::refused("pg_restore is running"));
+            return Err(SqlError::refused("a restore may be running, in pg_restore or psql"));
         }
         let create = format!("DROP PUBLICATION IF EXISTS {name}; CREATE PUBLICATION {name}");
         surveyor.connection.query(&create).await?;

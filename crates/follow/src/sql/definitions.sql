@@ -28,7 +28,7 @@ tables AS (
         AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END
     WHERE nspname = 'public' AND relname = ANY($1) AND relkind IN ('r', 'p', 'v', 'm', 'f')),
 ancestors (heir, ancestor, distance) AS (
-    SELECT inhrelid, inhparent, 1 FROM pg_inherits WHERE inhrelid = ANY ($3 || ARRAY(SELECT oid FROM tables))
+    SELECT inhrelid, inhparent, 1 FROM pg_inherits WHERE inhrelid = ANY ($3 || ARRAY(SELECT oid FROM tables UNION SELECT prrelid FROM members))
     UNION SELECT heir, inhparent, distance + 1 FROM ancestors JOIN pg_inherits ON inhrelid = ancestor),
 -- Each column with its type, and then with the type beneath each domain.
 layers AS (

@@ -182,6 +182,16 @@ async fn the_databases_owner_can_restore_its_dump() {
     for flags in [&["-1d", &format!("{url}2")][..], &["--clean", "--if-exists", "-1d", &url]] {
         succeed(Command::new(Postgres::binary("pg_restore")).args(flags).arg(&dump));
     }
+    // The follower would have made the publication again by the time that this script does.
+    let name = answer(&client, "SELECT pubname FROM pg_publication").await;
+    let script = [
+        &format!("DROP PUBLICATION {name}"),
+        "COPY (SELECT pg_sleep(3)) TO STDOUT",
+        &format!("CREATE PUBLICATION {name}"),
+    ];
+    succeed(
+        Command::new(Postgres::binary("psql")).arg(&url).args(script.map(|it| format!("-c{it}"))),
+    );
     run(&client, "UPDATE t SET n = 1").await;
     expect_kept(&pair, &client, &unnative(&read("t")), "(1)").await;
 }
