@@ -3,7 +3,7 @@
 What happens: the follower has given its publication to the database's owner, so it loses that too. A table that then loses its key stays published,
     and the app's UPDATEs fail with 55000 for good. `unfollow` cannot drop the publication either.
 What should: F8; F7, `unfollow` leaves nothing; docs/automatic.md, "A table that loses its key unseen is unpublished within a second".
-Cause: follow/src/follower/start.rs `publish` (ALTER PUBLICATION ... OWNER TO). Unpublishing needs only the publication's ownership, which used to stay.
+Cause: follow/src/follower/start.rs `publish` (ALTER PUBLICATION ... OWNER TO). Unpublishing needs only the publication's ownership.
 """
 from ke_support import *
 
