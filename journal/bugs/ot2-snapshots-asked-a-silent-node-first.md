@@ -8,6 +8,6 @@
 
 **Fix.** The snapshot remembers which holders failed their last read, and asks those last.
 
-**Test.** `a_silent_holder_is_waited_for_once_and_not_for_every_table`.
+**Test.** `a_silent_holder_is_waited_for_once_and_not_for_every_table`. Without the fix, its 100 tables take 500 simulated seconds, and with it 5.
 
 **Cost.** Four uncontended locks for each page, beside a call to another node.

@@ -63,7 +63,7 @@ impl Stragglers {
                 amendments.push(Amendment::Slow(node, false));
             }
         }
-        for node in [true, false].into_iter().flat_map(|it| self.newly_slow(membership, it)) {
+        for node in [true, false].map(|it| self.newly_slow(membership, it)).concat() {
             match self.aside.contains(node) {
                 true => tracing::info!(node = node.0, "stands aside; writes will not wait for it"),
                 false => tracing::warn!(
@@ -71,6 +71,7 @@ impl Stragglers {
                     "slow beside its peers; it will not relay or lead"
                 ),
             }
+            self.volunteers.extend(self.aside.contains(node).then_some(node));
             amendments.push(Amendment::Slow(node, true));
         }
         amendments
@@ -109,4 +110,26 @@ fn census(membership: &Membership, with_disks: bool) -> (usize, usize) {
     let counts = |it: &NodeId| !(with_disks && membership.is_cache_node(*it));
     let live = membership.live_nodes().iter().copied();
     (live.filter(counts).count(), membership.slow_nodes().filter(counts).count())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Member;
+
+    /// As a restarted node does, until its first plea replaces the last one before its stop.
+    #[test]
+    fn a_new_leader_puts_no_node_on_probation_for_standing_aside_a_moment() {
+        let (mut membership, mut stragglers) = (Membership::default(), Stragglers::default());
+        for id in 1..=3 {
+            let member = Member::new(NodeId(id), format!("h:{id}").into(), String::new());
+            membership.amend(&Amendment::Member(member));
+        }
+        for aside in [Some(NodeId(1)), None] {
+            stragglers.set_aside(aside.into_iter().collect());
+            let amendments = stragglers.review(&membership, Instant::now());
+            amendments.iter().for_each(|amendment| membership.amend(amendment));
+            assert_eq!(membership.is_slow(NodeId(1)), aside.is_some());
+        }
+    }
 }
