@@ -6,4 +6,4 @@
 - **Fix:** a transaction is asked only if `SHOW` says that it is `READ COMMITTED`. The session resolves bare names, and a table that is only possibly meant is waited for 20 ms.
   The client's transaction unpublishes only a table that it has locked. While such a transaction is open, another migration that needs a table spared still waits for it.
 - **Test:** `a_migration_takes_its_snapshot_after_its_lock`, `a_migration_waits_for_no_other_tables`.
-- **Cost:** up to two more round trips for an `ALTER TABLE` in a transaction. Above `READ COMMITTED`, taking the key of a locked table drops the publication.
+- **Cost:** up to two more round trips for an `ALTER TABLE` in a transaction. With ke4's question, it takes the backend 4.3 to 6.5 ms of CPU, against 0.6 to 0.7 before both (measured as for ke2). Above `READ COMMITTED`, taking the key of a locked table drops the publication.

@@ -7,4 +7,4 @@
   The scout has 5 ms for a lock and 100 ms in all, inside a savepoint, and a study's questions have limits too. A timeout reaches the client only if its own query met it.
   A shape rests after one failure of ours, or once its fills have lost half a second. The scout cannot run after the query, since it would then miss a row that was deleted in between.
 - **Test:** `follow/kept/manners.rs`.
-- **Cost:** Hits are unchanged. A large table whose compared column has no index is relayed, unless an equality narrows it.
+- **Cost:** a fill by an indexed column takes PostgreSQL's backend 2.7 to 3.7 ms of CPU, against 2.7 to 3.4 before (medians of 40, three runs each in turn, by its `schedstat`, on a busy machine). Hits are unchanged. A large table whose compared column has no index is relayed, unless an equality narrows it.
