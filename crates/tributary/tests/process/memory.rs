@@ -35,6 +35,7 @@ fn memory_that_only_the_allocator_sees_is_counted_in_binding_planning_and_evalua
     let copied = format!("{} SELECT 1 FROM c9 LIMIT 1", doubled(&separator, 9));
     assert_eq!(error(&mut client, &copied), "53200");
     let (rows, list) = (doubled("SELECT id x FROM t", 11), times(18_000, "x"));
+    let rows = rows.replace(" AS (", " AS NOT MATERIALIZED (");
     let pushed = format!("EXPLAIN {rows} SELECT 1 FROM c11 WHERE x = ANY (ARRAY[{list}])");
     assert_eq!(error(&mut client, &pushed), "53200");
     run(&mut client, &format!("PREPARE p ({}) AS SELECT 1", times(24, "text")));
