@@ -305,6 +305,19 @@ pub struct Check {
     pub condition: Expr,
 }
 
+impl Check {
+    /// One that only makes the `evaluations` of an index for the rows that pass its `predicate`. It is true unless it fails.
+    pub fn of_index(name: String, predicate: Expr, evaluations: Expr) -> Check {
+        let (arms, otherwise) = (vec![(predicate, evaluations)], Expr::And(Vec::new()).into());
+        Check { name, condition: Expr::Case { arms, otherwise } }
+    }
+
+    /// A shard has no texts, and knows such a one by its empty conjunction, which no SQL is bound to.
+    pub fn is_of_index(&self) -> bool {
+        matches!(&self.condition, Expr::Case { otherwise, .. } if **otherwise == Expr::And(Vec::new()))
+    }
+}
+
 /// A row claims its values of `columns`, unless one is null, with a row in the table `claims`:
 /// those values, which are that table's key, followed by the claimant's key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -21,7 +21,7 @@ pub use client::*;
 pub use locks::{LockName, Mode, Registration, Space, TenancyId, Want};
 pub use machine::{
     Division, Extent, Frozen, Locks, Mending, Pending, Progress, Reader, ShardMachine, Stage,
-    Status, check_constraints, duplicate, duplicated, stored,
+    Status, check_constraints, check_proposed, duplicate, duplicated, stored,
 };
 pub use protocol::*;
 pub use service::{Admission, Calls, Work, Worth};

@@ -53,6 +53,7 @@ async fn what_stays_the_same_in_a_subquery_or_a_step_is_not_gone_through_for_eac
         "id IN (SELECT DISTINCT ON (k) id FROM a ORDER BY k, id DESC)",
         "id IN (SELECT x.v FROM b JOIN a x ON x.k = b.k)",
         "id IN (SELECT b.v FROM b JOIN a x ON x.k = b.k)",
+        "v < 3 AND 0 < (SELECT count(*) FROM b x, b y WHERE x.k + 1 = id AND y.k + 1 = id)",
         "id NOT IN (SELECT k FROM b)",
         "id NOT IN (SELECT v FROM b)",
         "id NOT IN (SELECT min(id) FROM a GROUP BY k)",

@@ -34,13 +34,6 @@ impl Demand {
             filter.columns().into_iter().all(&is_key) && !rel.shows_spellings_to(filter, catalog)
         })
     }
-
-    /// The same for a join. PostgreSQL joins the outer row of an `EXISTS` only to the rows that this join has left.
-    /// A filter that can fail finds no rows by a key, so little is lost if it waits.
-    pub(super) fn hold_back_from_join(&mut self) -> Vec<Expr> {
-        let waits = |filter: &mut Expr| is_correlated(filter) && !passes_fences(filter);
-        self.filters.extract_if(.., waits).collect()
-    }
 }
 
 impl Planner<'_> {

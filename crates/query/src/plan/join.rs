@@ -53,7 +53,6 @@ impl Planner<'_> {
         let width = left.width();
         let on_left = |e: &Expr| e.is_deterministic() && e.columns().iter().all(|c| *c < width);
         let on_right = |e: &Expr| e.is_deterministic() && e.columns().iter().all(|c| *c >= width);
-        let waiting = demand.hold_back_from_join();
         let mut above = std::mem::take(&mut demand.filters);
         let left_filters: Vec<Expr> = match kind {
             JoinKind::Inner => {
@@ -62,7 +61,6 @@ impl Planner<'_> {
             }
             JoinKind::Left => above.extract_if(.., |filter| on_left(filter)).collect(),
         };
-        above.extend(waiting);
         let right_filters: Vec<Expr> = on.extract_if(.., |filter| on_right(filter)).collect();
         let correlated = on.iter().any(varies);
         let mut keys = (Vec::new(), Vec::new());

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use tributary_schema::{Arbiter, OnConflict, Rel, Strength, TableId, Upsert};
-use tributary_shard::{Expect, Mode, OnDuplicate, Op, Verb, check_constraints};
+use tributary_shard::{Expect, Mode, OnDuplicate, Op, Verb, check_constraints, check_proposed};
 use tributary_value::{
     AmbientCall, Expr, Function, Row, Scope, SqlError, SqlResult, SqlState, Value,
 };
@@ -113,7 +113,7 @@ impl<'a> Writer<'a> {
         let (table, mut written) = (self.table(), BTreeSet::new());
         let in_place = !self.is_guarded() && self.write.target.settles_in_place(on_conflict);
         for row in rows {
-            check_constraints(table, &row)?;
+            check_proposed(table, &row)?;
             let rival = self.in_the_way(&row, on_conflict.arbiter);
             let new = match (rival, &on_conflict.update) {
                 (Some((_, rival)), Some(_)) if written.contains(&rival.key().1) => {
@@ -184,7 +184,10 @@ impl<'a> Writer<'a> {
     ) -> SqlResult<Option<Row>> {
         let on_duplicate = on_duplicate(Some(on_conflict), self.params, self.statement)?;
         let new = match (&old, &on_duplicate) {
-            (None, _) => check_key(self.table(), &row).map(|()| Some(row.clone()))?,
+            (None, _) => {
+                check_constraints(self.table(), &row)?;
+                check_key(self.table(), &row).map(|()| Some(row.clone()))?
+            }
             (Some(old), OnDuplicate::Update(upsert)) => {
                 let RowChange { filter, set, .. } = upserted(old, &row, Upsert::clone(upsert));
                 let applies = filter.map_or(Ok(true), |f| f.holds(old, &Scope::default()))?;

@@ -68,7 +68,7 @@ use self::log::Record;
 pub(crate) use self::lookup::Sheet;
 pub(crate) use self::loss::KnownLosses;
 pub use self::mend::Mending;
-pub use self::ops::{check_constraints, duplicate, duplicated};
+pub use self::ops::{check_constraints, check_proposed, duplicate, duplicated};
 use self::progress::Patches;
 pub use self::reader::Reader;
 use self::reader::Shared;

@@ -205,9 +205,15 @@ impl Run<'_, '_> {
                 let missing = added.iter().map(|column| &column.missing);
                 self.check(&row.iter().chain(missing).cloned().collect())?
             }
-            _ => self.check(row)?,
+            _ => {
+                check_proposed(self.table, row)?;
+                self.key_of(row)?
+            }
         };
         let Some(stored) = self.edits.get(key)? else {
+            if row.len() == self.table.columns.len() {
+                check_indexes(self.table, row)?;
+            }
             return self.put(key, None, row);
         };
         read_row(self.edits[stored].len())?;
@@ -366,6 +372,10 @@ impl Run<'_, '_> {
     /// The key under which `row` may be stored.
     fn check(&mut self, row: &Row) -> OpResult<Stretch> {
         check_constraints(self.table, row)?;
+        self.key_of(row)
+    }
+
+    fn key_of(&mut self, row: &Row) -> OpResult<Stretch> {
         self.stored_key(self.table.key.iter().map(|&column| &row[column]))
     }
 
@@ -392,8 +402,19 @@ fn assign(row: &Row, set: &[(usize, Expr)], input: &[Value]) -> Result<Row, SqlE
     Ok(new)
 }
 
-/// Fails unless `row` meets the table's `NOT NULL` and `CHECK` constraints.
+/// Fails unless `row` may be stored.
 pub fn check_constraints(table: &Table, row: &Row) -> Result<(), SqlError> {
+    check_proposed(table, row)?;
+    check_indexes(table, row)
+}
+
+fn check_indexes(table: &Table, row: &Row) -> Result<(), SqlError> {
+    let mut checks = table.checks.iter().filter(|check| check.is_of_index());
+    checks.try_for_each(|check| check.condition.eval(row, &Scope::default()).map(drop))
+}
+
+/// Fails unless `row` meets the table's `NOT NULL` and `CHECK` constraints, as it must even if a conflict keeps it out.
+pub fn check_proposed(table: &Table, row: &Row) -> Result<(), SqlError> {
     if row.len() != table.columns.len() {
         return Err(SqlError::internal("a row is not as wide as its table"));
     }
@@ -412,7 +433,7 @@ pub fn check_constraints(table: &Table, row: &Row) -> Result<(), SqlError> {
         let error = broken(SqlState::NOT_NULL_VIOLATION, message);
         return Err(error.about_column(relation, &column.name));
     }
-    for check in &table.checks {
+    for check in table.checks.iter().filter(|check| !check.is_of_index()) {
         if check.condition.eval(row, &Scope::default())? == Value::Bool(false) {
             let message = format!(
                 "new row for relation \"{relation}\" violates check constraint \"{}\"",

@@ -3,6 +3,7 @@
 //! Invariant: if an expression of an index can fail, its table has a check of the index's name that evaluates it.
 
 use tributary_schema::{Check, IndexKey, IndexText, Sql, TableId};
+use tributary_value::CatalogCall::{QuoteIdentifier, QuoteLiteral};
 use tributary_value::{
     AmbientCall, ArrayOp, Direction, Expr, Function, JsonOp, SqlResult, TextOp, Type,
 };
@@ -19,6 +20,9 @@ pub(super) fn check_immutable(recorded: &Recorded<Expr>) -> SqlResult<()> {
         matches!(ty, Type::Date | Type::Timestamp | Type::Interval | Type::Enum(_) | Type::Array(_))
     };
     let is_mutable = |node: &Expr| match node {
+        Expr::Call(Function::Ambient(AmbientCall::Catalog(QuoteIdentifier | QuoteLiteral)), _) => {
+            false
+        }
         // A literal such as `'t'::regclass` is a constant in PostgreSQL.
         Expr::Call(Function::Ambient(AmbientCall::Catalog(_)), _) => !node.is_row_independent(),
         Expr::Call(Function::Ambient(_) | Function::Template(_) | Function::Enumerate, _)
@@ -42,6 +46,8 @@ pub(super) fn check_class(method: &str, class: Option<&str>, ty: Type) -> SqlRes
         _ if is_array => vec!["array"],
         Type::Text | Type::Varchar => vec!["text", "varchar", "bpchar"],
         Type::Enum(_) => vec!["enum"],
+        Type::Inet => vec!["inet", "cidr"],
+        Type::Int4 | Type::Oid => vec!["int4", "oid"],
         _ => vec![ty.name()],
     };
     let (has_default, kinds): (_, &[_]) = match (method, ty) {
@@ -114,14 +120,12 @@ impl Editor {
                 evaluations.push(build::not(build::is_null(build::is_null(bind(sql)?))));
             }
         }
-        // It is true whenever it does not fail.
-        let arms = vec![(predicate, Expr::all(evaluations))];
-        let condition = Expr::Case { arms, otherwise: Expr::TRUE.into() };
-        let is_needed = condition.is_deterministic() && may_fail(&condition);
+        let check = Check::of_index(name.to_owned(), predicate, Expr::all(evaluations));
+        let is_needed = check.condition.is_deterministic() && may_fail(&check.condition);
         if is_needed || table.checks.iter().any(|check| check.name == name) {
             let checks = &mut self.revise(id).checks;
             checks.retain(|check| check.name != name);
-            checks.extend(is_needed.then(|| Check { name: name.to_owned(), condition }));
+            checks.extend(is_needed.then_some(check));
         }
         Ok(is_needed)
     }

@@ -212,5 +212,6 @@ fn a_view_keeps_its_condition_where_it_is_written_and_its_readers_move_it() {
     run("INSERT INTO t VALUES (1, 1.0), (2, 1.00)");
     run("CREATE VIEW v AS SELECT count(*) FROM t GROUP BY price HAVING price::text = '1.00'");
     assert_eq!(run("TABLE v"), [[Value::Int(1)]]);
-    assert!(matches!(database.catalog.views["v"].query.rel.inputs()[0].0, Rel::Filter { .. }));
+    let (having, _) = database.catalog.views["v"].query.rel.inputs()[0];
+    assert!(matches!(having, Rel::Filter { condition, .. } if !condition.columns().is_empty()));
 }

@@ -88,3 +88,17 @@ BEGIN; ALTER TABLE w ALTER id TYPE bigint; SELECT setval('w_id_seq', 20); SELECT
 SELECT nextval('w_id_seq') > 21
 BEGIN; ALTER TABLE w ALTER id TYPE bigint; ALTER SEQUENCE w_id_seq AS bigint; SELECT setval('w_id_seq', 5000000000); COMMIT
 SELECT nextval('w_id_seq')
+
+-- An index is evaluated only for a row that is stored.
+CREATE TABLE r (id int PRIMARY KEY, total int, n int, s text, ip inet)
+CREATE INDEX by_mean ON r ((total / n))
+INSERT INTO r VALUES (1, 8, 2)
+INSERT INTO r VALUES (1, 2, 0) ON CONFLICT (id) DO UPDATE SET n = r.n + excluded.n
+INSERT INTO r VALUES (1, 2, 0) ON CONFLICT DO NOTHING
+BEGIN; INSERT INTO r SELECT 1, 2, 0 ON CONFLICT (id) DO UPDATE SET total = 9; COMMIT
+fails: INSERT INTO r VALUES (2, 2, 0) ON CONFLICT DO NOTHING
+BEGIN
+fails: INSERT INTO r SELECT 2, 2, 0 ON CONFLICT (id) DO UPDATE SET total = 9
+ROLLBACK
+SELECT * FROM r
+CREATE INDEX odd ON r (quote_ident(s), ip cidr_ops, n oid_ops)
