@@ -6,7 +6,7 @@
 
 **Cause.** Only the sequencer's lineage was asked.
 
-**Fix.** A token from before any shard's noted loss gets `22023`. A shard notes its loss only after it has a leader, so a node that accepts a loss also refuses every token from before it joined.
+**Fix.** A token from before any shard's noted loss gets `22023`. A shard notes its loss only after it has a leader, so a node that accepts a loss also refuses every token from before it joined. A test of this fix (fj1) found it doing so in a healthy cluster too, so it now does only if the sequencer has restarted or some shard is not up (`a_needless_flag_in_a_healthy_cluster_refuses_no_token`).
 
 **Test.** `the_token_of_a_write_that_a_shard_has_lost_is_refused`, in the simulator's `flags.rs`. Two stories that carried a token past an accepted loss now drop it.
 

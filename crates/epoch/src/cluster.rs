@@ -41,7 +41,7 @@ struct Inner {
     /// The sequencer had yet to hear some shard when the node joined, and may not have yet.
     is_doubtful: AtomicBool,
     is_admitted: AtomicBool,
-    /// The epoch at which the node joined, if it accepts a loss. Shards note theirs only later.
+    /// The epoch at which the node joined, if it accepts a loss and there may be one. Shards note theirs only later.
     loss_accepted_at: Option<Epoch>,
     lines: Arc<Lines>,
     ceiling: Arc<Ceiling>,
@@ -51,6 +51,15 @@ struct Inner {
 /// it can fail, and all may be cancelled.
 #[derive(Clone)]
 pub struct Cluster(Arc<Inner>);
+
+/// Whether most of each shard's nodes have caught up.
+fn are_shards_up(node: &Node) -> bool {
+    let membership = node.membership.current.load();
+    let is_up =
+        |id: &&NodeId| membership.node(**id).is_some_and(|it| it.state == crate::NodeState::Up);
+    let mut shards = membership.shards().map(|it| &it.replication.replicas);
+    shards.all(|it| 2 * it.iter().filter(is_up).count() > it.len())
+}
 
 /// Membership.
 impl Cluster {
@@ -70,7 +79,8 @@ impl Cluster {
         node.host.metrics().gauge_fn("tributary_lease_held", help, held);
         let is_doubtful = (was_doubtful || unanswered.is_some()).into();
         let (is_admitted, lines) = (false.into(), Arc::new(Lines::new(&node.host)));
-        let accepts_loss = node.sequencer.replicas.accepts_loss();
+        let may_have_lost = was_doubtful || unanswered.is_some() || !are_shards_up(&node);
+        let accepts_loss = node.sequencer.replicas.accepts_loss() && may_have_lost;
         let joined_at = node.timeline.read().state().epoch;
         Cluster(Arc::new(Inner {
             loss_accepted_at: accepts_loss.then_some(joined_at),

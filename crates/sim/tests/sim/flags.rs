@@ -123,3 +123,13 @@ async fn a_flag_that_is_spent_no_longer_holds_on_a_node_that_runs_on() {
     boot_all(&stage.fleet).await;
     assert!(draw().await - before < 100_000_000);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_needless_flag_in_a_healthy_cluster_refuses_no_token() {
+    let mut stage = stage().await;
+    stage.run("INSERT INTO users VALUES (1, 'kept')").await;
+    stage.fleet.layout.config.replicas.accepts_loss = true;
+    stage.fleet.stop(2).await;
+    boot_all(&stage.fleet).await;
+    stage.expect("SELECT name FROM users", "kept").await;
+}
