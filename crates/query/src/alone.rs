@@ -146,8 +146,8 @@ impl Engine {
             // The row that is in its way may be about to go. And only a transaction moves to a later epoch.
             _ => return Tried::NeedsLocks,
         };
-        // Only an op that writes or refers meets a table's lock at its shard.
-        if (counted.is_empty() && !write.inserts() || !searched_parents.is_empty())
+        // Only an op for one of a table's own rows meets that table's lock at its shard.
+        if (counted.is_empty() || !searched_parents.is_empty())
             && !Box::pin(self.are_tables_free(write, context)).await
         {
             return Tried::NeedsLocks;

@@ -10,7 +10,7 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
-use tributary_query::{CopyIn, CopyOut, Outlet};
+use tributary_query::{Context, CopyIn, CopyOut, Isolation, Outlet};
 use tributary_schema::{Catalog, CopyFormat, CopyFrom, CopyOptions, Field, TableId, TableMode};
 use tributary_sql::Statement;
 use tributary_value::heap::{Account, Claim};
@@ -23,7 +23,7 @@ use super::control::COPY_PATIENCE;
 use super::ddl::Definer;
 use super::doubt::Doubt;
 use super::interrupts::check_deadline;
-use super::locks::{await_leases, lock_tables};
+use super::locks::lock_tables;
 use super::set::apply_set_config;
 use super::settings::COPY_IN_BATCHES;
 use super::{Canceller, Done};
@@ -71,11 +71,7 @@ impl Copier<'_> {
         self.caller.settings().check_writable("COPY FROM")?;
         let is_first = self.blocks.open.is_none();
         if is_first {
-            let tables = |catalog: &Catalog| {
-                let keys = catalog.foreign_keys().filter(|key| key.child == copy.table);
-                keys.map(|key| key.parent).chain([copy.table]).collect()
-            };
-            await_leases(&self.shared.engine, self.caller, tables).await?;
+            self.await_tables(copy.table, catalog).await?;
             if self.caller.settings().get(COPY_IN_BATCHES) != Some("on") {
                 self.blocks.begin_implicitly(self.caller.settings()).is_for_copy = true;
             }
@@ -97,6 +93,20 @@ impl Copier<'_> {
             table: copy.table,
             limit,
         })))
+    }
+
+    /// Waits for whoever has locked `table` or its parents, and may yet alter them. It keeps no lock, since a
+    /// long load would then be lost with that.
+    async fn await_tables(&mut self, table: TableId, catalog: &Catalog) -> SqlResult<()> {
+        let keys = catalog.foreign_keys().filter(|key| key.child == table);
+        let mut tables = vec![(table, TableMode::RowExclusive)];
+        tables.extend(keys.map(|key| (key.parent, TableMode::RowShare)));
+        let mut waiter = self.shared.engine.begin(Isolation::ReadCommitted, false);
+        let mut context = self.caller.locals.context(catalog, self.caller.progress.epoch());
+        let locked = waiter.lock_tables(&tables, &mut context).await;
+        let Context { epoch, deadline, .. } = context;
+        self.caller.follow_locks(epoch, deadline);
+        locked.map(drop)
     }
 
     fn heed_interrupts(&self, copying: &mut Copying) {

@@ -227,3 +227,37 @@ async fn truncates_and_updates_of_every_row_take_turns() {
     };
     join_all((0..6).map(client)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn do_nothing_waits_for_the_table_even_if_only_a_unique_value_is_in_its_way() {
+    for keeper in ["TRUNCATE accounts", "LOCK TABLE accounts IN SHARE MODE"] {
+        tell_both(&format!(
+            "a UPDATE accounts SET email = id
+             a BEGIN; {keeper}
+             b INSERT INTO accounts VALUES (7, 0, '1') ON CONFLICT DO NOTHING RETURNING id => waits
+             a DELETE FROM accounts; COMMIT
+             b … => 7"
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_has_waited_loads_the_table_that_has_the_name_by_then() {
+    let (_network, nodes) = wire::start(0).await;
+    let (mut holder, mut loader) =
+        (Connection::to(&nodes[0]).await, Connection::to(&nodes[1]).await);
+    holder.ok(SETUP[1]).await;
+    for batches in ["off", "on"] {
+        loader.ok(&format!("SET tributary.copy_in_batches = {batches}")).await;
+        holder.ok("BEGIN; LOCK TABLE entries").await;
+        let swap = async {
+            sleep(Duration::from_secs(6)).await;
+            holder.ok(&format!("DROP TABLE entries; {}; COMMIT", SETUP[1])).await
+        };
+        let (told, _) =
+            tokio::join!(biased; loader.copy("COPY entries FROM STDIN", "1\t1\n"), swap);
+        assert_eq!(told, Ok(Vec::new()), "{batches}");
+        assert_eq!(holder.ok("SELECT * FROM entries").await, ["1|1"]);
+    }
+}

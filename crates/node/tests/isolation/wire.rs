@@ -55,7 +55,7 @@ impl Connection {
     /// A `COPY … FROM STDIN`, with its data.
     pub async fn copy(&mut self, sql: &str, data: &str) -> Answer {
         self.send(b'Q', &format!("{sql}\0")).await;
-        self.receive(b"GE").await?;
+        self.receive(b"GZ").await?;
         self.send(b'd', data).await;
         self.send(b'c', "").await;
         self.receive(b"Z").await
