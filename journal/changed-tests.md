@@ -84,3 +84,19 @@ Each file in bugs/ names the tests that its fix replaced. Tests of the fixes rea
 - In `a_late_child_of_a_split_that_was_lost_is_not_erased`, the late node had to join, and now has to stop. That its log is kept is still checked.
 - The simulator always confirms the growth of a cluster of one, which could hide a needless wait.
 - In a failed transaction, `follow/differential.rs` takes `08P01` for `25P02`.
+
+Tests of the later fixes read these changes, and did not run them:
+
+| test | change | verdict |
+| --- | --- | --- |
+| `failovers.rs`, and `assert_hits_go_on` in `leases.rs` | A hit of a key that is being written may take 150 ms. One of an unchanged key must take no time. | The old ones demanded de1. The limit is looser than it need be unless the root fails. |
+| the simulator's check for a missed write | It goes by the last epoch at which the answer holds, and the oracle checks both ends. | As strict. |
+| two of `migrations`, and two of `locks/scripts.rs` | They set a timeout, and sharers pass a mere waiter. | The old ones demanded tx15 and tx20. |
+| `a_batch_that_truncates_and_searches_locks_the_table` | It checks the behaviour, on PostgreSQL too, but gained a `DELETE`. | Slightly weaker. |
+| `random_meetings_end_as_in_postgresql` | It has more moves, and excepts no seed. | Stricter, but one case of advisory locks can no longer arise. |
+| `excerpts.rs`, `no_migration_fails_…`, `migrations_that_draw_…` | no refusal, no dropped publication, and exactly one `40P01` | Stricter. |
+| `while_libraries_…` in `leaks.rs` | Its guest is a member of the owner. | Harder, but a guest who is no member is no longer tried. |
+| `kept/random.rs` | A table with no key need not be kept. | Weaker, since that was removed. |
+| `make_a_rival` in `histories.rs`, and two uses of `forget_epoch` | DDL need not be acknowledged, and no token outlives a loss. | Acceptable: the old ones demanded the rest of ad1, and fd3. |
+| st1's script | It may go either way. | Weaker. Its stalls are fixed, and only some refusals are left. |
+| `memory_that_only_the_allocator_sees_…` | Its queries are `NOT MATERIALIZED`, since a condition no longer enters others. | Nobody else has checked it. |
