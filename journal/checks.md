@@ -1133,3 +1133,8 @@ Two failures under that load had other causes:
 
 - In three runs with `--follow`, one cache was still being copied or built after two minutes. That later failed CI, and is [ci1](bugs/ci1-a-name-used-again-cost-a-copy.md).
 - `pgbench --initialize` got `40003` for its commit of 100,000 rows. The fix for hi3 can add a resend under overload, so it is not ruled out.
+
+## What the fixes cost
+
+The main number fell by 17%, from 23,609 reads a second for each core on `6b053e90` (22,138 to 25,183) to 19,635 on `5e8e0c79` (19,182 to 20,795). Those are medians of three runs each, in turn, on 32 cores of an EPYC, built without a profile:
+`tributary bench --generator-cores 14 --duration 15 --check-keys 3000`. The later build waited longer for the host's CPUs in each pair, which may overstate the fall. It was not traced to single fixes.

@@ -20,6 +20,6 @@ and still shows the earlier epoch under its lease. The only sound answer is to w
 A test of this fix found that a commit or an advisory lock raises its session beyond the ground, so that it is shown what others are then not (fi1). It also saw one read go back at a load of over 60, with no fault.
 
 **Cost.** In the simulator, with links of 1 to 2 ms, the longest read of a key that is written without pause took 8 to 16 ms. It took 44 ms when another node was cut off, and 140 ms when the root was. Before, a hit took no time.
-The cost to throughput is not measured.
+Its cost to throughput is measured only [with the other fixes](../checks.md#what-the-fixes-cost).
 
 **Tests.** `reads_on_one_node_after_another_never_go_back` and `no_read_waits_out_the_lease_of_a_node_that_has_failed`. The rule for kept results has none.

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::Epoch;
 use tributary_follow::Reading;
 use tributary_value::wire::Format;
@@ -21,6 +21,8 @@ use crate::relay::{Client, RelayedSession};
 
 /// A miss that takes longer is left to PostgreSQL.
 const MISS_PATIENCE: Duration = Duration::from_secs(2);
+/// So is an answer that is held for longer than this, and such a miss on a node that has lost its lease.
+const LATE_PATIENCE: Duration = Duration::from_millis(400);
 /// A read would rather go upstream than wait longer for a barrier, if there is room there.
 pub(super) const BARRIER_PATIENCE: Duration = Duration::from_millis(100);
 
@@ -92,7 +94,7 @@ impl<C: Client> RelayedSession<'_, C> {
             Some(served) => served,
             None => {
                 self.out.take_back(start);
-                let started = Instant::now();
+                let (started, allows_lag) = (Instant::now(), self.allows_lag());
                 let miss = async {
                     shared.cluster.wait_epoch(at).await;
                     let served =
@@ -101,7 +103,20 @@ impl<C: Client> RelayedSession<'_, C> {
                     shared.cluster.wait_epoch(served.epoch).await;
                     SqlResult::Ok(served)
                 };
-                let served = Box::pin(timeout(MISS_PATIENCE, miss)).await.ok();
+                let lease_lost = async {
+                    sleep(LATE_PATIENCE).await;
+                    while shared.cluster.holds_lease() || allows_lag {
+                        sleep(BARRIER_PATIENCE).await;
+                    }
+                };
+                let served = Box::pin(async {
+                    tokio::select! {
+                        biased;
+                        served = timeout(MISS_PATIENCE, miss) => served.ok(),
+                        () = lease_lost => None,
+                    }
+                });
+                let served = served.await;
                 shared.metrics.slow_reads.observe(started.elapsed());
                 match served.or_relay()? {
                     // The answer is just changing with the time, and only PostgreSQL knows whether it has.
@@ -114,9 +129,8 @@ impl<C: Client> RelayedSession<'_, C> {
             // An earlier answer would not be known to hold for all the times that `now()` may be.
             let seen = if latest.is_some() { served.since } else { self.epoch.max(floor) };
             let seen = seen.max(shared.cluster.schema().epoch);
-            served =
-                Box::pin(shared.views.settle(&request, (served, seen), (&mut self.out.0, start)))
-                    .await;
+            let held = shared.views.settle(&request, (served, seen), (&mut self.out.0, start));
+            served = Box::pin(timeout(LATE_PATIENCE, held)).await.ok().or_relay()?;
         }
         if !shared.cluster.describes(route.version, served.epoch) {
             return Err(Stop::Unvetted);
