@@ -99,5 +99,6 @@ Tests of the later fixes read these changes, and did not run them:
 | `kept/random.rs` | A table with no key need not be kept. | Weaker, since that was removed. |
 | `make_a_rival` in `histories.rs`, and two uses of `forget_epoch` | DDL need not be acknowledged, and no token outlives a loss. | Acceptable: the old ones demanded the rest of ad1, and fd3. |
 | st1's script | It may go either way. | Weaker. Its stalls are fixed, and only some refusals are left. |
-| `memory_that_only_the_allocator_sees_…` | Its queries are `NOT MATERIALIZED`, since a condition no longer enters others. | Nobody else has checked it. |
-| the history check's claimants | They set their timeout of 5 s, where they used the default. The limit is the same. | One waited 7.6 s for a migration's lock while the sequencer was down. Since tx15 the default does not bind that wait. Nobody else has checked it. |
+| `memory_that_only_the_allocator_sees_…` | Its queries are `NOT MATERIALIZED`, since a condition no longer enters others. | As strict. |
+| `always_parked` in `parking.rs` | It turns off the catching up in spare time. | As strict. |
+| the history check's claimants, scribes and upserters | They set their timeout of 5 s, where they used the default. The limit is the same. | One waited 7.6 s for a migration's lock while the sequencer was down. Since tx15 the default does not bind that wait. A review found that the old form demanded that bug, and named the other two clients. |

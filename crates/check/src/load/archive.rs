@@ -58,7 +58,7 @@ pub async fn sweeper(mut client: Client) {
 /// Adds scrolls, alone or in a transaction that a migration may pass. Some repeat a `UNIQUE` value.
 pub async fn scribe(mut client: Client) {
     while client.load.is_running() {
-        let settings = client.some_settings();
+        let settings = client.some_timeout();
         let Some(mut session) = client.connect(None, settings).await else { continue };
         while client.load.is_running() && client.stays(&session) {
             let (id, forged) = (client.load.unique(), client.rng.random_bool(0.2));

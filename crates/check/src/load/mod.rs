@@ -457,6 +457,12 @@ impl Client {
         Settings { timeout: self.rng.random_bool(0.75).then_some(SECOND), local: false }
     }
 
+    /// For a client that waits for DDL's locks. Only a timeout that is set binds such a wait.
+    fn some_timeout(&mut self) -> Settings {
+        let settings = self.some_settings();
+        Settings { timeout: settings.timeout.or(Some(session::DEFAULT_TIMEOUT)), ..settings }
+    }
+
     fn some_route(&mut self) -> Route {
         if self.rng.random_bool(0.1) { Route::Uncached } else { Route::Cached }
     }

@@ -9,7 +9,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::Client;
-use super::session::{DEFAULT_TIMEOUT, Form, Session, Settings};
+use super::session::{Form, Session, Settings};
 use crate::history::{Micros, Reply, Request, Route, SECOND};
 use crate::model::{Query, Shape};
 
@@ -24,9 +24,7 @@ const LARGE: (i64, usize) = (400, 1500);
 /// Inserts a row, moves it from handle to handle, and deletes it.
 pub async fn claimant(mut client: Client) {
     while client.load.is_running() {
-        // Only a timeout that is set binds its wait for the alterer's lock.
-        let mut settings = client.some_settings();
-        settings.timeout.get_or_insert(DEFAULT_TIMEOUT);
+        let settings = client.some_timeout();
         let Some(mut session) = client.connect(None, settings).await else { continue };
         let mut held = None;
         while client.load.is_running() && session.is_usable() {

@@ -7,7 +7,7 @@ use rand::Rng;
 use super::Untried;
 use crate::history::{Request, Route};
 use crate::load::Client;
-use crate::load::session::{DEFAULT_TIMEOUT, Session, Settings, Step};
+use crate::load::session::{Session, Settings, Step};
 use crate::model::traps::{Bag, COUNT_POSTINGS, create_letters};
 use crate::model::{Query, Shape};
 
@@ -16,9 +16,7 @@ const REPEATABLE: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ";
 /// Adds rows: at once, or in a transaction that idles after its write, or after taking its snapshot.
 pub async fn poster(mut client: Client, bag: Bag, mut untried: Untried) {
     while client.load.is_running() {
-        // It waits for locks, which only a timeout that the client has set ends. So it sets the default's length.
-        let mut settings = client.some_settings();
-        settings.timeout.get_or_insert(DEFAULT_TIMEOUT);
+        let settings = client.some_timeout();
         let Some(mut session) = client.connect(None, settings).await else { continue };
         while client.load.is_running() && client.stays(&session) {
             let id = client.load.unique();

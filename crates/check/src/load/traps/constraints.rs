@@ -30,7 +30,7 @@ pub async fn mason(mut client: Client, mut untried: Untried) {
 /// Upserts by a code that is taken, which must find the old badge, or else no index to go by.
 pub async fn upserter(mut client: Client) {
     while client.load.is_running() {
-        let settings = client.some_settings();
+        let settings = client.some_timeout();
         let Some(mut session) = client.connect(None, settings).await else { continue };
         while client.load.is_running() && client.stays(&session) {
             let id = client.load.unique();
