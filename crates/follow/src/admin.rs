@@ -192,6 +192,7 @@ async fn stop(node: &Node) -> SqlResult<Vec<String>> {
     let tidy = async {
         let mut connection = Connection::open(&server).await?;
         follower::drop_slot(&mut connection, &name).await?;
+        crate::publication::take_back(&mut connection, &name, "true").await?;
         connection.query(&drop_publication).await
     };
     let remind = |Server { host, port, .. }| {

@@ -24,6 +24,8 @@ use crate::{Node, follower_of, slot_name, upstream_mut, upstream_of};
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Between looks for a slot that a former primary has kept.
 const TIDYING: Duration = Duration::from_secs(10);
+/// Between a cut-off node's looks at the other hosts.
+const LOOKOUT: Duration = Duration::from_millis(500);
 
 /// Which history a server's log has.
 #[derive(Clone, Copy, PartialEq)]
@@ -222,6 +224,32 @@ pub async fn seek_primary(node: &Node) -> SqlResult<Option<String>> {
         Ok(catalog)
     };
     node.alter(switch).await.map(|()| None)
+}
+
+/// A node that is cut off hears of no move. It can still see one, if it reaches another of the hosts: only our own
+/// follower would be reading our slot on a later primary. It never ends.
+pub async fn look_for_a_move(node: &Node) {
+    let in_use = format!(
+        "SELECT FROM pg_replication_slots WHERE slot_name = '{}' AND active",
+        slot_name(node.cluster.id())
+    );
+    loop {
+        sleep(LOOKOUT).await;
+        if node.cluster.holds_lease() {
+            node.freshness.set_left_behind(false);
+        }
+        let is_due = node.cluster.is_cut_off() && !node.freshness.is_left_behind();
+        let Some(upstream) = node.cluster.catalog().upstream.clone().filter(|_| is_due) else {
+            continue;
+        };
+        for (server, _) in promoted(&upstream.server, followed(&upstream)).await {
+            let slots = in_time(async { Connection::open(&server).await?.query(&in_use).await });
+            if slots.await.is_ok_and(|it| !it.is_empty()) {
+                tracing::warn!(to = address(&server), "the cluster has moved without this node");
+                node.freshness.set_left_behind(true);
+            }
+        }
+    }
 }
 
 /// Drops our slot on the other hosts, where it would keep the log. Returns those on which that failed.

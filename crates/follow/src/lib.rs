@@ -95,7 +95,8 @@ impl Follow {
             tokio::join!(
                 running.freshness.keep(),
                 follower::take_turns(&running),
-                follow.end_sparing()
+                follow.end_sparing(),
+                failover::look_for_a_move(&running)
             );
         });
         Follow(node)

@@ -1,6 +1,7 @@
 //! Taking a table out of the publication.
 //!
 //! That needs a lock on the table. Dropping the whole publication needs none, but has every table copied again.
+//! A session that has the lock, and not the right, can be *lent* a function that unpublishes that one table.
 //!
 //! Invariant: it is dropped only for the sake of a role that could have dropped all its tables.
 
@@ -10,6 +11,9 @@ use tributary_upstream::Connection;
 use tributary_value::SqlResult;
 
 use crate::senders::any_may;
+
+/// For a lock on something of our own.
+const PATIENCE: Duration = Duration::from_millis(500);
 
 /// A query for the tables that are locked against being unpublished. More conditions may follow.
 pub const LOCKED: &str = "SELECT relation FROM pg_locks WHERE locktype = 'relation' AND granted
@@ -57,12 +61,47 @@ pub async fn drop_for(
     );
     let is_due = !connection.query(&question).await?.is_empty();
     if is_due {
-        run(connection, &format!("DROP PUBLICATION {slot}"), Duration::from_millis(500)).await?;
+        run(connection, &format!("DROP PUBLICATION {slot}"), PATIENCE).await?;
         tracing::warn!(
             "dropped the publication, which a table could not leave; all will be copied again"
         );
     }
     Ok(is_due)
+}
+
+/// Lets the session of this `backend` unpublish a table, and returns the statement with which it does.
+pub async fn lend(
+    connection: &mut Connection,
+    slot: &str,
+    table: u32,
+    backend: u32,
+) -> SqlResult<String> {
+    let schema = format!("{slot}_{backend}_{table}");
+    let function = format!("{schema}.unpublish()");
+    // It runs with our rights, so it calls nothing that a user could have defined.
+    let create = format!(
+        "CREATE SCHEMA {schema};
+         CREATE FUNCTION {function} RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+            SET search_path = pg_catalog, public, pg_temp AS $$ BEGIN
+            IF pg_catalog.int4eq(pg_catalog.pg_backend_pid(), {backend}) THEN
+                EXECUTE pg_catalog.format('{}', '{table}'::pg_catalog.regclass);
+            END IF; END $$;
+         GRANT USAGE ON SCHEMA {schema} TO PUBLIC; GRANT EXECUTE ON FUNCTION {function} TO PUBLIC",
+        removal(slot, "%s")
+    );
+    run(connection, &create, PATIENCE).await.map(|()| format!("SELECT {function}"))
+}
+
+/// Drops what was lent to each `backend` of which this `test` in SQL holds.
+pub async fn take_back(connection: &mut Connection, slot: &str, test: &str) -> SqlResult<()> {
+    let lent = format!(
+        "SELECT nspname FROM pg_namespace, substring(nspname, '^{slot}_([0-9]+)_[0-9]+$') AS backend
+         WHERE backend IS NOT NULL AND pg_get_userbyid(nspowner) = current_user AND {test}"
+    );
+    for schema in connection.query(&lent).await?.into_iter().flatten().flatten() {
+        run(connection, &format!("DROP SCHEMA {schema} CASCADE"), PATIENCE).await?;
+    }
+    Ok(())
 }
 
 /// An event trigger, which only a superuser can make, may name tables as it could in the app's sessions.

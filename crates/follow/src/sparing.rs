@@ -41,6 +41,8 @@ pub struct Migration {
     pub backend: u32,
     /// The caches that its transaction has dropped.
     pub dropped: Vec<String>,
+    /// Whether that session can run a statement of ours first.
+    pub can_borrow: bool,
 }
 
 /// A published table that is in a migration's way.
@@ -54,11 +56,43 @@ pub struct Obstacle {
     pub is_locked: bool,
     /// Whether the migration is known to name this very table. No other is worth waiting for.
     pub is_certain: bool,
+    /// The statement that the session has been lent.
+    loan: Option<String>,
+}
+
+impl Obstacle {
+    /// From a row of the answer to a question for them.
+    pub fn of(row: Vec<Option<String>>) -> Option<Obstacle> {
+        let [oid, name, is_removable, is_locked, is_certain] = <[_; 5]>::try_from(row).ok()?;
+        Some(Obstacle {
+            oid: oid?.parse().ok()?,
+            name: name?,
+            is_removable: is_removable? == "t",
+            is_locked: is_locked? == "t",
+            is_certain: is_certain? == "t",
+            loan: None,
+        })
+    }
+
+    /// Whether something has to be [taken back](Follow::take_back) once it is gone.
+    pub fn is_lent(&self) -> bool {
+        self.loan.is_some()
+    }
 }
 
 impl Follow {
     /// Asks for a migration's [obstacles](Self::obstacles), in any session that has only `pg_catalog` on its path.
     pub fn question_for(&self, Migration { threats, sender, backend, .. }: &Migration) -> String {
+        let rights = [&*publication::owns_table(sender), &publication::owns_all(sender)];
+        self.question(threats, *backend, rights)
+    }
+
+    /// The same, for those that the session which is asked may unpublish by its own right.
+    pub fn question_for_itself(&self, threats: &[Threat], backend: u32) -> String {
+        self.question(threats, backend, ["pg_has_role(pubowner, 'USAGE')", "true"])
+    }
+
+    fn question(&self, threats: &[Threat], backend: u32, [owns_it, owns_all]: [&str; 2]) -> String {
         let row = |Threat { peril, schema, name, part }: &Threat| {
             format!("('{peril:?}', {})", [schema, name, part].map(|it| literal(it)).join(", "))
         };
@@ -67,8 +101,8 @@ impl Follow {
             .replace("LOCKED", LOCKED)
             .replace("BACKEND", &backend.to_string())
             .replace("SLOT", &slot_name(self.0.cluster.id()))
-            .replace("OWNS_ALL", &publication::owns_all(sender))
-            .replace("OWNS_IT", &publication::owns_table(sender))
+            .replace("OWNS_ALL", owns_all)
+            .replace("OWNS_IT", owns_it)
             .replace("THREATS", &Vec::from_iter(threats.iter().map(row)).join(", "))
     }
 
@@ -80,18 +114,8 @@ impl Follow {
             asked.filter(|(name, it)| it.motive.is_none() && !migration.dropped.contains(name));
         let tables = asked.flat_map(|(_, it)| &it.tables).filter_map(|it| upstream.tables.get(it));
         let needed = Vec::from_iter(tables.map(|it| it.relation.oid));
-        let obstacle = |row: Vec<Option<String>>| {
-            let [oid, name, is_removable, is_locked, is_certain] = <[_; 5]>::try_from(row).ok()?;
-            let oid = oid?.parse().ok().filter(|oid| !needed.contains(oid))?;
-            Some(Obstacle {
-                oid,
-                name: name?,
-                is_removable: is_removable? == "t",
-                is_locked: is_locked? == "t",
-                is_certain: is_certain? == "t",
-            })
-        };
-        let obstacles = Vec::from_iter(answer.into_iter().filter_map(obstacle));
+        let obstacles = answer.into_iter().filter_map(Obstacle::of);
+        let obstacles = Vec::from_iter(obstacles.filter(|it| !needed.contains(&it.oid)));
         let spare = |catalog: &Catalog| {
             let mut next = catalog.clone();
             upstream_mut(&mut next)?.automatic.withdrawn.extend(obstacles.iter().map(|it| it.oid));
@@ -104,7 +128,18 @@ impl Follow {
 
     /// The statement that unpublishes it.
     pub fn removal(&self, obstacle: &Obstacle) -> String {
-        publication::removal(&slot_name(self.0.cluster.id()), &obstacle.name)
+        let plain = || publication::removal(&slot_name(self.0.cluster.id()), &obstacle.name);
+        obstacle.loan.clone().unwrap_or_else(plain)
+    }
+
+    /// Drops what a migration's session was lent. If that fails, the follower does it later.
+    pub async fn take_back(&self, Migration { backend, .. }: &Migration) {
+        let (catalog, slot) = (self.0.cluster.catalog(), slot_name(self.0.cluster.id()));
+        let take = async {
+            let mut connection = Connection::open(&upstream_of(&catalog)?.server).await?;
+            publication::take_back(&mut connection, &slot, &format!("backend = '{backend}'")).await
+        };
+        _ = timeout(PATIENCE, take).await;
     }
 
     /// Spares tables over a connection of our own: those that the migration's session has `found`, or else all.
@@ -133,8 +168,14 @@ impl Follow {
                 } else if is_the_sessions(&it) {
                     left.push(it);
                 } else if it.is_locked || it.is_certain {
-                    publication::drop_for(&mut connection, &slot, it.oid, &migration.sender)
-                        .await?;
+                    let Migration { sender, backend, can_borrow, .. } = migration;
+                    let is_gone =
+                        publication::drop_for(&mut connection, &slot, it.oid, sender).await?;
+                    if !is_gone && it.is_locked && *can_borrow {
+                        let loan =
+                            publication::lend(&mut connection, &slot, it.oid, *backend).await?;
+                        left.push(Obstacle { loan: Some(loan), ..it });
+                    }
                 }
             }
             SqlResult::Ok(())
@@ -142,7 +183,7 @@ impl Follow {
         if let Ok(Err(error)) = timeout(4 * PATIENCE, spare).await {
             tracing::warn!(%error, "a table could not be unpublished for a migration");
         }
-        left.into_iter().filter(is_the_sessions).collect()
+        left.into_iter().filter(|it| is_the_sessions(it) || it.is_lent()).collect()
     }
 
     /// They are read once for each state of PostgreSQL's definitions, and only by a node that meets a call of one.
@@ -205,6 +246,10 @@ impl Follow {
             if let Ok(mut connection) = Connection::open(&upstream.server).await
                 && outlast_transactions(&mut connection).await.is_ok()
             {
+                let is_over =
+                    "backend NOT IN (SELECT pid::text FROM pg_locks WHERE pid IS NOT NULL)";
+                let slot = slot_name(self.0.cluster.id());
+                _ = publication::take_back(&mut connection, &slot, is_over).await;
                 _ = self.0.alter(release).await;
             }
         }

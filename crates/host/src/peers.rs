@@ -62,6 +62,9 @@ pub(crate) struct Peers {
     sent: Counter,
     dropped: Counter,
     dials: Counter,
+    breaks: Counter,
+    /// The uptime at the last of those, in nanoseconds, or zero.
+    last_break: AtomicU64,
     reply_bytes: Counter,
 }
 
@@ -75,6 +78,11 @@ impl Peers {
             casual: Casual::default(),
             screen: OnceLock::new(),
             dials: metrics.counter("tributary_peer_dials_total", "Connections opened to peers."),
+            breaks: metrics.counter(
+                "tributary_peer_breaks_total",
+                "Connections to other nodes that ended while in use.",
+            ),
+            last_break: AtomicU64::new(0),
             to_self,
             cluster: AtomicU64::new(0),
             is_wary: AtomicBool::new(false),
@@ -172,19 +180,18 @@ impl Peers {
         }
     }
 
-    /// Makes the next message for this link's peer and lane open a new link.
-    pub fn forget(&self, link: &Arc<Link>) {
+    /// Makes the next message for this link's peer and lane open a new link. Returns whether it was in use.
+    pub fn forget(&self, link: &Arc<Link>) -> bool {
         let mut links = self.links[link.lane as usize].write();
-        if links.get(&link.peer).is_some_and(|current| Arc::ptr_eq(current, link)) {
-            links.remove(&link.peer);
-        }
+        links.get(&link.peer).is_some_and(|current| Arc::ptr_eq(current, link))
+            && links.remove(&link.peer).is_some()
     }
 
     /// Forgets the links to a `boot` that was replaced. If it is paused, they neither end nor answer.
     pub fn forget_boot(&self, name: &Address, boot: u64) {
         for links in &self.links {
             let link = links.read().get(name).cloned();
-            link.iter().filter(|it| it.may_lead_to(boot)).for_each(|it| self.forget(it));
+            link.iter().filter(|it| it.may_lead_to(boot)).for_each(|it| _ = self.forget(it));
         }
     }
 
@@ -232,6 +239,22 @@ impl Host {
             // They concern the connection, whose own task has read them.
             Kind::Tidings | Kind::Squeezed => {}
         }
+    }
+
+    /// For a link whose connection has ended, if it ever `was_made`.
+    pub(crate) fn end_link(&self, link: &Arc<Link>, was_made: bool) {
+        let peers = &self.0.peers;
+        if peers.forget(link) && was_made && link.peer.is_a_node() {
+            peers.last_break.fetch_max(self.uptime().as_nanos() as u64, Ordering::Relaxed);
+            peers.breaks.increment();
+        }
+        link.close();
+    }
+
+    /// Whether a connection to another node has broken `within` this time, as all do when that node dies.
+    pub fn has_lost_a_peer(&self, within: Duration) -> bool {
+        let last = self.0.peers.last_break.load(Ordering::Relaxed);
+        last != 0 && self.uptime() < Duration::from_nanos(last) + within
     }
 
     /// From now on, refuses peers that belong to a cluster with another id. Must not be zero.

@@ -375,8 +375,7 @@ async fn serve_caller(host: &Host, mut stream: Box<dyn Stream>, hello: Hello) ->
         () = link.expire_calls() => Ok(()),
         () = give_up => Ok(()),
     };
-    host.0.peers.forget(&link);
-    link.close();
+    host.end_link(&link, true);
     result
 }
 
@@ -442,8 +441,7 @@ async fn dial(
         }
         Ok(()) => {}
     }
-    host.0.peers.forget(&link);
-    link.close();
+    host.end_link(&link, connected);
 }
 
 /// Returns once the link is unused, and no sender can still be about to use it.

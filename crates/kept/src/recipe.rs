@@ -38,6 +38,8 @@ pub struct Recipe {
     pub scouts_tables: bool,
     /// All whose definitions matter.
     pub relations: Vec<u32>,
+    /// Whether some are beneath others, so that the query's values decide which it locks.
+    pub has_partitions: bool,
     /// The application's own that the query reads, whose values are part of a result's key.
     pub settings: Vec<String>,
     /// Whether the role that it was studied for may run it. Parsing asks for no right.
@@ -134,6 +136,7 @@ impl<'t> Study<'t> {
             scout: draft.sql(),
             scouts_tables: !draft.tables.is_empty() || !scans.boundaries.is_empty(),
             relations: facts.relations.keys().copied().collect(),
+            has_partitions: facts.relations.values().any(|it| it.family.len() > 1),
             settings: census.settings.iter().cloned().collect(),
             is_permitted: facts.is_permitted,
             is_keyed: !facts.relations.values().any(|it| it.is_keyless()),

@@ -1,10 +1,13 @@
--- A view or a policy that the session's transaction has met, and that has a string or the like in it. PostgreSQL
--- would log that with the tree. A number, an empty string and a setting's name are no secrets.
+-- A view or a policy that the session's transaction has met, and that has a value in it. PostgreSQL would log that
+-- with the tree. These are no secrets: a null, an empty string, a boolean, a whole number under 100, an interval,
+-- an enum's label and a setting's name.
 SELECT relation::regclass FROM pg_locks, LATERAL (
     SELECT ev_action::text FROM pg_rewrite WHERE ev_class = relation
     UNION ALL SELECT polqual::text FROM pg_policy
     WHERE polrelid = relation AND polcmd IN ('r', '*') AND row_security_active(polrelid)) definitions (tree)
-WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384
-    AND regexp_replace(tree, ':funcid (2077|3294) [^{}]*[{]CONST [^}]*[}]', '', 'g')
-        ~ '[{]CONST :consttype (?!1700 |1186 )[^}]* :constbyval false [^}]* :constvalue (?!4 |<>)'
+WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384 AND EXISTS (
+    SELECT FROM regexp_matches(regexp_replace(tree, ':funcid (2077|3294) [^{}]*[{]CONST [^}]*[}]', '', 'g'),
+        '[{]CONST :consttype ([0-9]+) [^}]* :constvalue ([^}]*)', 'g') AS constant
+    WHERE constant[2] !~ '^(<>|[1248] [[] [0-9]{1,2}( 0)* []])' AND NOT EXISTS (
+        SELECT FROM pg_type WHERE oid = constant[1]::oid AND (typtype = 'e' OR oid = 1186)))
 LIMIT 1

@@ -25,6 +25,8 @@ pub enum Peril {
     Cascade,
     /// The statement cannot be read, so it names nothing and may do anything.
     Unknown,
+    /// A write has been refused, so some table has lost its key already. It names nothing either.
+    KeyLost,
 }
 
 /// One thing that a statement does.
@@ -36,6 +38,14 @@ pub struct Threat {
     pub name: String,
     /// The column or the constraint.
     pub part: String,
+}
+
+impl Threat {
+    /// One that names nothing.
+    pub fn general(peril: Peril) -> Threat {
+        let (schema, name, part) = Default::default();
+        Threat { peril, schema, name, part }
+    }
 }
 
 /// Those of a run of statements, under the names that things had before the first.
@@ -73,8 +83,7 @@ impl Threats {
 
     /// For a statement that cannot be read.
     pub fn add_unknown(&mut self) {
-        let (schema, name, part) = Default::default();
-        self.all = vec![Threat { peril: Peril::Unknown, schema, name, part }];
+        self.all = vec![Threat::general(Peril::Unknown)];
     }
 
     fn alter(&mut self, alter: &pg::AlterTableStmt) {

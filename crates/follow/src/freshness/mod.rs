@@ -16,8 +16,8 @@ mod hearing;
 mod register;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -83,6 +83,7 @@ struct Inner {
     barrier_time: AtomicU64,
     announcements: Announcements,
     register: Register,
+    is_left_behind: AtomicBool,
 }
 
 impl Freshness {
@@ -98,6 +99,7 @@ impl Freshness {
             barrier_time,
             announcements,
             register,
+            is_left_behind: false.into(),
         };
         Freshness(Arc::new(inner))
     }
@@ -130,6 +132,15 @@ impl Freshness {
         }
     }
 
+    /// Whether the rest of the cluster has been seen to follow another server.
+    pub fn is_left_behind(&self) -> bool {
+        self.0.is_left_behind.load(Acquire)
+    }
+
+    pub(crate) fn set_left_behind(&self, is_so: bool) {
+        self.0.is_left_behind.store(is_so, Release);
+    }
+
     /// Whether this node can give current answers: from its caches, or else by relaying. A node that is
     /// only behind must stay in service, since every other is too.
     pub async fn can_serve(&self) -> bool {
@@ -138,6 +149,7 @@ impl Freshness {
             return true;
         };
         match timeout(LEASE, Connection::open(&upstream.server)).await {
+            _ if self.is_left_behind() => false,
             // It may turn our own role away, and still serve the app's.
             Ok(Err(error)) => {
                 !matches!(error.state, SqlState::CONNECTION_FAILURE | SqlState::CANNOT_CONNECT_NOW)
@@ -162,6 +174,12 @@ impl Freshness {
     /// Whether this node's catalog agrees with a probe that began after `moment`.
     pub fn is_probed_since(&self, moment: LocalTime) -> bool {
         self.covered() > moment
+    }
+
+    /// Whether a node may have died within a lease. Its clients learn so at once, and may look here for
+    /// commits that nobody has waited for.
+    pub fn may_have_orphans(&self) -> bool {
+        self.0.host.has_lost_a_peer(LEASE)
     }
 
     /// Whether this node knows of one that is built, or of a relation whose results may be kept.
@@ -301,8 +319,6 @@ impl Freshness {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicBool;
-
     use tributary_host::Lane;
     use tributary_schema::{Server, Tls, Wanted};
     use tributary_shard::testing::{Setup, TestCluster, TestNode};

@@ -28,7 +28,7 @@ JOIN pg_namespace n ON n.oid = c.relnamespace
 LEFT JOIN pg_index ON indrelid = c.oid AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'd' THEN indisprimary END
 CROSS JOIN LATERAL (SELECT bool_or(is_certain) FROM named WHERE CASE peril
         WHEN 'Unfitted' THEN object = c.oid
-        -- If a later statement needs it gone, and it is locked by then, this sender has no way to have that done.
+        -- If a later statement needs it gone, and it is locked by then, this sender may have no way to have that done.
         WHEN 'Locked' THEN object = c.oid AND NOT pg_has_role(pubowner, 'USAGE') AND NOT OWNS_ALL
         WHEN 'GainsGenerated' THEN object = c.oid AND relreplident = 'f'
             AND current_setting('server_version_num')::int >= 180000
@@ -36,6 +36,7 @@ CROSS JOIN LATERAL (SELECT bool_or(is_certain) FROM named WHERE CASE peril
             SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = part::name AND attnum = ANY (indkey))
         ELSE object = indexrelid END) hits (is_certain)
 WHERE pubname = 'SLOT' AND CASE WHEN is_certain IS NOT NULL OR 'Unknown' IN (SELECT peril FROM threats)
+    OR 'KeyLost' IN (SELECT peril FROM threats) AND relreplident <> 'f' AND (indisvalid AND indimmediate) IS NOT TRUE
     OR EXISTS (SELECT FROM doomed WHERE catalog = c.tableoid
         AND (object = indexrelid OR object = c.oid AND number = ANY (indkey)))
     THEN OWNS_IT END

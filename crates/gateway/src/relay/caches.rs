@@ -1,7 +1,7 @@
 //! `CREATE CACHE` and `DROP CACHE`, in front of a PostgreSQL.
 //!
 //! In a transaction they are put off until it commits. The follower cannot see its tables before
-//! that, and a copy would wait for it for ever.
+//! that, and a copy would wait for it for ever. A batch that goes on after one is made such a transaction.
 //!
 //! Invariant: caches are made and dropped only by those who could drop all their tables.
 
@@ -99,7 +99,12 @@ impl<C: Client> RelayedSession<'_, C> {
         Ok(Ownership(self.inquire_texts(&question).await?.into_iter().collect()))
     }
 
-    pub(super) async fn edit_caches(&mut self, edit: &Edit, upstream: &Upstream) -> Attempt<()> {
+    pub(super) async fn edit_caches(
+        &mut self,
+        edit: &Edit,
+        upstream: &Upstream,
+        is_last: bool,
+    ) -> Attempt<()> {
         self.forget_undone().await?;
         let earlier = self.put_off.iter().rfind(|(earlier, ..)| earlier.name == edit.name);
         let exists =
@@ -114,7 +119,7 @@ impl<C: Client> RelayedSession<'_, C> {
             None => {}
         }
         let ownership = self.ownership(upstream).await?;
-        if !self.talk.in_upstream_block() {
+        if !self.talk.in_upstream_block() && is_last {
             return self.make(edit, &ownership).await;
         }
         if self.put_off.len() == MAX_PUT_OFF {
@@ -137,6 +142,10 @@ impl<C: Client> RelayedSession<'_, C> {
             }
             (None, Some(wanted)) if self.talk.is_plain() => ownership.check(&wanted.tables)?,
             _ => {}
+        }
+        if !self.talk.in_upstream_block() {
+            self.ask_upstream("BEGIN").await?;
+            self.script.enclose_batch();
         }
         self.last_put_off += 1;
         self.ask_upstream(&format!("SET {LAST_PUT_OFF} = {}", self.last_put_off)).await?;

@@ -36,8 +36,7 @@ pub struct Login {
     pub key: u64,
     /// Whether it is in the database that is followed, and so may write what caches show.
     pub is_in_database: bool,
-    /// Whether it is also an ordinary session, with no `replication` parameter.
-    pub is_followed: bool,
+    pub is_for_replication: bool,
     pub user: String,
 }
 
@@ -92,7 +91,7 @@ pub async fn log_in(
     let database =
         parameter(startup, "database").filter(|it| !it.is_empty()).or(parameter(startup, "user"));
     let is_in_database = database.map(as_name) == Some(as_name(server.database.as_bytes()));
-    let is_followed = is_in_database && parameter(startup, "replication").is_none();
+    let is_for_replication = parameter(startup, "replication").is_some();
     let user = String::from_utf8_lossy(parameter(startup, "user").unwrap_or_default()).into_owned();
     let wire = Wire::open(server).await?;
     proven.check(server, &wire).await?;
@@ -101,7 +100,7 @@ pub async fn log_in(
         greeting: BytesMut::new(),
         key: 0,
         is_in_database,
-        is_followed,
+        is_for_replication,
         user,
     };
     login.backend.send(&packet(code, &[KEEPALIVE_SETTINGS, startup].concat())).await?;

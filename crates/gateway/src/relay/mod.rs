@@ -17,6 +17,7 @@ mod completion;
 mod conversation;
 mod encoding;
 mod explain;
+mod keepalives;
 mod lifting;
 mod literals;
 mod local;
@@ -178,7 +179,9 @@ async fn admit(
     };
     let mut relay = RelayedSession {
         gateway,
-        following: login.is_followed.then_some(upstream.position),
+        following: (login.is_in_database && !login.is_for_replication).then_some(upstream.position),
+        is_for_replication: login.is_for_replication,
+        keepalives: Default::default(),
         is_in_database: login.is_in_database,
         login_name: login.user.clone(),
         user: login.user,
@@ -213,6 +216,7 @@ async fn admit(
         canceller,
         client,
     };
+    relay.begin_keepalives(&startup);
     let Err(Ended) = relay.run().await;
     relay.close().await;
 }
@@ -241,6 +245,8 @@ struct RelayedSession<'a, C> {
     /// Which `follow` it logged in under, unless it is in another database or is for replication.
     following: Option<TableId>,
     is_in_database: bool,
+    /// If so, nothing of ours can be run in it.
+    is_for_replication: bool,
     login_name: String,
     /// Once it has been [identified](Self::identify), as [`tributary_follow::sender_of`] gives it.
     user: String,
@@ -250,6 +256,7 @@ struct RelayedSession<'a, C> {
     /// The version of the catalog when its last batch was sent upstream.
     last_sent_under: u64,
     client: C,
+    keepalives: keepalives::Keepalives,
     requests: Inbound,
     /// Whether the client's input has ended before PostgreSQL had answered it.
     has_finished: bool,
@@ -314,6 +321,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 self.ready(has_failed);
                 continue;
             }
+            if self.has_chores() {
+                Box::pin(self.do_chores()).await?;
+            }
             self.check_address()?;
             self.take_requests().await?;
             if self.sparing.is_due() {
@@ -330,6 +340,29 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 Box::pin(self.lose_upstream()).await?;
             }
         }
+    }
+
+    /// Whether something of ours is to be run in the session, and now can be.
+    fn has_chores(&self) -> bool {
+        let status = self.talk.status();
+        (self.keepalives.are_due(status) || self.sparing.must_mend(status))
+            && self.talk.is_idle()
+            && self.script.is_empty()
+            && self.replies.passing + self.requests.passing == 0
+            && !(self.is_for_replication || self.has_finished)
+            && self.lost.is_none()
+            && self.last_words.is_none()
+    }
+
+    async fn do_chores(&mut self) -> Result<(), Ended> {
+        let status = self.talk.status();
+        let chores = async {
+            if self.keepalives.are_due(status) {
+                self.renew_keepalives().await?;
+            }
+            if self.sparing.must_mend(status) { self.mend().await } else { Ok(()) }
+        };
+        if let Err(local::Stop::Ended) = chores.await { Err(Ended) } else { Ok(()) }
     }
 
     /// Sends what it can, until there is more to deal with. Returns false if PostgreSQL has gone.
@@ -467,6 +500,13 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     }
 
     async fn close(mut self) {
+        // The client will look elsewhere for whatever it was not told of.
+        let is_in_doubt = !self.talk.is_idle() && !self.talk.is_rechecking();
+        self.owe(if is_in_doubt { Effects::ANY } else { Effects::default() });
+        // PostgreSQL must hear of a client's leaving at once, since a barrier may be waiting for its locks.
+        if self.backend.is_none() {
+            self.await_owed().await;
+        }
         match self.last_words.clone() {
             Some(last_words) => self.out.0.extend_from_slice(&last_words),
             None if self.lost.is_some() && self.replies.passing == 0 => self.out.fatal(&loss()),
@@ -512,6 +552,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                     self.watching.watches().inspect(|watches| watches.review());
                 }
                 b'C' if message[5..] == *b"DISCARD ALL\0" => self.watching = Default::default(),
+                b'E' => self.sparing.note_error(&message),
                 b'T' => self.note_description(&message[5..]),
                 _ => {}
             }
@@ -544,7 +585,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     fn show(&mut self, message: &[u8], query: Option<Simple>) {
         let is_replaced =
             self.footnote.as_mut().is_some_and(|it| it.amend(message, &mut self.out.0));
-        if is_replaced || self.script.hides(message[0]) {
+        if is_replaced || self.script.hides(message) {
             self.replies.is_dropping = true;
             return;
         }

@@ -145,17 +145,18 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         Ok(Own { params, ..own(command, description) })
     }
 
-    /// Returns its rows and its command tag.
+    /// Returns its rows and its command tag. Unless it `is_last`, its batch may yet fail.
     pub(super) async fn run_own(
         &mut self,
         own: &Own,
         params: &[Value],
+        is_last: bool,
     ) -> Attempt<(Vec<Row>, String)> {
         let (_, upstream) = self.catalog()?;
         let nothing = |()| Vec::new();
         let (rows, tag) = match &own.command {
             Command::Edit(edit) => {
-                (self.edit_caches(edit, &upstream).await.map(nothing)?, edit.tag())
+                (self.edit_caches(edit, &upstream, is_last).await.map(nothing)?, edit.tag())
             }
             Command::EvictCache { name } => {
                 (self.evict_cache(name, own, &upstream).await.map(nothing)?, "EVICT CACHE")

@@ -96,7 +96,9 @@ impl<C: Client> RelayedSession<'_, C> {
     /// so it may neither send another nor be told of one.
     pub(super) fn check_address(&mut self) -> Result<(), Ended> {
         let cluster = &self.shared().cluster;
-        if self.address_checked == cluster.catalog_version() {
+        if self.freshness().is_left_behind() {
+            return Err(self.end_for_a_move());
+        } else if self.address_checked == cluster.catalog_version() {
             return Ok(());
         }
         let catalog = cluster.catalog();
@@ -106,11 +108,15 @@ impl<C: Client> RelayedSession<'_, C> {
             self.address_checked = catalog.version;
             return Ok(());
         }
+        Err(self.end_for_a_move())
+    }
+
+    fn end_for_a_move(&mut self) -> Ended {
         if self.replies.passing == 0 {
             let message = "the cluster has been given another address for PostgreSQL";
             self.out.fatal(&SqlError::new(SqlState::ADMIN_SHUTDOWN, message));
         }
-        Err(Ended)
+        Ended
     }
 
     fn next_batch(&self) -> Result<Next, Ended> {
@@ -217,6 +223,9 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         self.reader.close_portal();
         self.note_suspect(message);
+        if matches!(tag, b'P' | b'Q') {
+            self.keepalives.note(message);
+        }
         self.note_sent(message.len());
         let kind = self.talk.send(message, is_whole, agreed);
         if matches!(kind, Kind::Own | Kind::Script) {

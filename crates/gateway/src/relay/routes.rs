@@ -19,6 +19,7 @@ use tributary_value::resolve::postgres::{self, Kind};
 use tributary_value::wire::Format;
 use tributary_value::{Expr, Function, JsonOp, SqlError, SqlResult, Type, Value, Zone};
 
+use super::local::SharedProofs;
 use super::scan::Traits;
 use crate::codec::{Body, Output, is_instant};
 use crate::prepared::Prepared;
@@ -71,6 +72,7 @@ pub struct Cached {
     pub escapes_quote: bool,
     /// Those whose rules could change its answer.
     pub zones: Vec<Zone>,
+    pub proofs: SharedProofs,
 }
 
 impl Route {
@@ -220,6 +222,7 @@ impl Cached {
             has_date_literal,
             escapes_quote: text.contains("\\'"),
             zones,
+            proofs: SharedProofs::default(),
         })
     }
 

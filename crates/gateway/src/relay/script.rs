@@ -109,9 +109,15 @@ fn cut(text: &[u8]) -> SqlResult<Vec<(Piece, Range<usize>)>> {
 }
 
 impl Script {
-    pub fn of(text: &[u8]) -> SqlResult<Script> {
+    pub fn add(&mut self, text: &[u8]) -> SqlResult<()> {
         let pieces = cut(text)?.into_iter().map(|(piece, range)| (piece, query(&text[range])));
-        Ok(Script { pieces: pieces.collect(), ..Script::default() })
+        (self.pieces, self.running) = (pieces.collect(), None);
+        Ok(())
+    }
+
+    /// For a `BEGIN` of ours amid the extended protocol. The transaction is ended with the batch.
+    pub fn enclose_batch(&mut self) {
+        self.is_implicit = true;
     }
 
     /// For a batch whose `BEGIN` is sent ahead. The rest of it stays in the client's input.
@@ -151,11 +157,17 @@ impl Script {
         self.running == Some(Piece::Bracket)
     }
 
-    /// Whether a reply with this tag comes only of our transaction. The client's own `BEGIN` is warned of it.
-    pub fn hides(&self, tag: u8) -> bool {
-        match self.running {
-            Some(Piece::Bracket) => tag == b'C',
-            Some(Piece::Begin) => tag == b'N' && self.is_implicit,
+    /// Whether a reply comes only of our transaction. The client's own `BEGIN` is warned of it, and takes it over.
+    pub fn hides(&mut self, message: &[u8]) -> bool {
+        match (message[0], &message[5..]) {
+            (tag, _) if self.is_at_bracket() => tag == b'C',
+            (b'N', body) => {
+                self.is_implicit && body.split(|byte| *byte == 0).any(|it| it == b"C25001")
+            }
+            (b'C', b"BEGIN\0" | b"START TRANSACTION\0") => {
+                self.is_implicit = false;
+                false
+            }
             _ => false,
         }
     }
@@ -164,7 +176,6 @@ impl Script {
     pub fn end_piece(&mut self, has_failed: bool, status: u8) -> Sequel {
         match self.running.take() {
             Some(Piece::Opening) => return if has_failed { Sequel::Skip } else { Sequel::More },
-            Some(Piece::Begin) if !has_failed => self.is_implicit = false,
             _ => self.is_implicit &= status != b'I',
         }
         if has_failed {

@@ -94,6 +94,13 @@ impl SessionState {
     }
 }
 
+/// That PostgreSQL has given a cache's answer too.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Proof {
+    pub cache: CacheId,
+    pub has_rows: bool,
+}
+
 pub struct Vetted {
     /// Of the catalog whose tables were asked about.
     pub version: u64,
@@ -115,8 +122,7 @@ pub struct Vetted {
     /// Whether PostgreSQL has our rules, for each zone that the session has needed.
     pub zones: Vec<(Zone, bool)>,
     pub session: SessionState,
-    /// The caches whose rows PostgreSQL has given it too.
-    pub confirmed: BTreeSet<CacheId>,
+    pub confirmed: BTreeSet<Proof>,
     /// Why no cache can answer.
     unfit: Option<String>,
     has_plain_intervals: bool,
@@ -127,8 +133,8 @@ pub struct Vetted {
     /// The enums whose bare names stand for other types, or for none.
     hidden_enums: BTreeSet<u32>,
     hides_built_in: bool,
-    /// The tables that it does not own, if Tributary's role cannot see which libraries are preloaded.
-    doubted: BTreeSet<u32>,
+    /// Whether it owns each table. Empty if Tributary's role can see which libraries are preloaded.
+    doubted: BTreeMap<u32, bool>,
 }
 
 fn settings() -> impl Iterator<Item = (&'static str, String)> {
@@ -189,10 +195,11 @@ pub fn question(catalog: &Catalog, upstream: &Upstream) -> String {
             pg_catalog.unnest(ARRAY[{names}]::pg_catalog.text[])) AS t (o, n)"
     );
     let doubted = format!(
-        "SELECT pg_catalog.concat('{DOUBTED}', oid), '' FROM pg_catalog.pg_class
+        "SELECT pg_catalog.concat('{DOUBTED}', oid),
+            pg_catalog.nameeq(pg_catalog.pg_get_userbyid(relowner), CURRENT_USER)::pg_catalog.text
+         FROM pg_catalog.pg_class
          WHERE pg_catalog.pg_has_role(pg_catalog.to_regrole({})::pg_catalog.oid, 'pg_read_all_settings', 'USAGE') IS NOT TRUE
-            AND oid OPERATOR(pg_catalog.=) ANY (ARRAY{oids:?}::pg_catalog.oid[])
-            AND NOT pg_catalog.nameeq(pg_catalog.pg_get_userbyid(relowner), CURRENT_USER)",
+            AND oid OPERATOR(pg_catalog.=) ANY (ARRAY{oids:?}::pg_catalog.oid[])",
         literal(&identifier(&upstream.server.user))
     );
     let tables = format!(
@@ -272,7 +279,10 @@ impl Vetted {
                 .filter_map(|(oid, _)| oid.parse().ok())
                 .collect(),
             confirmed: BTreeSet::new(),
-            doubted: pairs.keys().filter_map(|it| it.strip_prefix(DOUBTED)?.parse().ok()).collect(),
+            doubted: pairs
+                .iter()
+                .filter_map(|(a, b)| Some((a.strip_prefix(DOUBTED)?.parse().ok()?, *b == "true")))
+                .collect(),
             hides_built_in: pairs.contains_key(HIDING),
             hidden_enums: pairs
                 .iter()
@@ -334,11 +344,16 @@ impl Vetted {
 
     /// Why PostgreSQL has to confirm the answer of this `cache`.
     pub fn doubts(&self, cached: &Cached, cache: CacheId) -> Option<&'static str> {
-        let is_doubted = cached.tables.iter().any(|table| self.doubted.contains(table));
-        (is_doubted && !self.confirmed.contains(&cache)).then_some(
+        let is_doubted = cached.tables.iter().any(|table| self.doubted.contains_key(table));
+        (is_doubted && !self.confirmed.contains(&Proof { cache, has_rows: true })).then_some(
             "PostgreSQL had yet to give its session the cache's rows, which it must \
              until Tributary's role is granted pg_read_all_settings",
         )
+    }
+
+    /// For a query that it [doubts](Self::doubts).
+    pub fn owns(&self, cached: &Cached) -> bool {
+        cached.tables.iter().all(|table| self.doubted.get(table) == Some(&true))
     }
 
     /// Whether it says all that there is to say of `zones`.

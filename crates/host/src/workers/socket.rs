@@ -17,6 +17,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rustix::io::{Errno, ioctl_fionread};
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 use slab::Slab;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::coop;
 
@@ -189,10 +190,23 @@ impl HangUp {
 
     /// Whether so much is unread that the other end's close could be held up behind it.
     pub fn is_backed_up(&self) -> bool {
+        matches!(self.with_socket(|it| ioctl_fionread(it)), Some(Ok(SURELY_TAKEN_BYTES..)))
+    }
+
+    /// Has the other end count as gone after an `idle` time and so many probes at an `interval`, or once it has
+    /// acknowledged nothing for a `timeout`. As in PostgreSQL, what the system refuses is ignored.
+    pub fn probe(&self, [idle, interval, timeout]: [Duration; 3], count: u32) {
+        let keepalive = TcpKeepalive::new().with_time(idle).with_interval(interval);
+        self.with_socket(|it| {
+            _ = SockRef::from(&it).set_tcp_keepalive(&keepalive.with_retries(count));
+            _ = SockRef::from(&it).set_tcp_user_timeout(Some(timeout));
+        });
+    }
+
+    fn with_socket<T>(&self, act: impl FnOnce(BorrowedFd) -> T) -> Option<T> {
         let descriptor = self.0.descriptor.lock();
         // SAFETY: the socket takes its descriptor away, under this lock, before it closes it.
-        let unread = descriptor.map(|it| ioctl_fionread(unsafe { BorrowedFd::borrow_raw(it) }));
-        matches!(unread, Some(Ok(SURELY_TAKEN_BYTES..)))
+        descriptor.map(|it| act(unsafe { BorrowedFd::borrow_raw(it) }))
     }
 }
 

@@ -57,9 +57,9 @@ impl<C: Client> RelayedSession<'_, C> {
             self.reader.undescribed = Some(route.clone());
         }
         let (arguments, asked) = (hash_of_arguments(batch), self.reader.sighted.take());
-        // No other statement may add to its rows.
         let is_alone = || count(b"BQ") == 1 && count(b"EQ") == 1 && count(b"SQ") == 1;
-        let trial = self.reader.trial.take().filter(|_| is_alone());
+        let trial = self.reader.trial.take();
+        let trial = trial.and_then(|it| if is_alone() { Some(it) } else { it.among_others() });
         (count(b"EQ") > 0).then(|| Timed {
             route,
             sent: Instant::now(),
@@ -116,9 +116,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 account.note_uncached(*arguments, sent.elapsed(), *bytes);
             }
         }
-        if let Some((vetted, trial)) = self.reader.vetted.as_mut().zip(trial.as_ref()) {
-            vetted.confirmed.extend(trial.confirmed());
-        }
+        trial.iter().for_each(|trial| self.conclude_trial(route, trial));
     }
 
     fn hindrance<'r>(&'r self, route: &'r Route, finished: &Finished) -> Option<&'r str> {

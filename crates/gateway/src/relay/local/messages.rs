@@ -22,7 +22,6 @@ use crate::relay::explain::Explained;
 use crate::relay::own::Own;
 use crate::relay::routes::{Cached, Route};
 use crate::relay::scan::{Kind, Traits};
-use crate::relay::script::Script;
 use crate::relay::{Client, RelayedSession};
 
 /// The unnamed portal.
@@ -44,6 +43,7 @@ enum Action {
 
 impl<C: Client> RelayedSession<'_, C> {
     pub(super) async fn run_batch(&mut self, batch: &[u8], draft: &mut Draft) -> Attempt<()> {
+        require(self.following.is_some())?;
         self.reader.is_lone_read = messages(batch).filter(|it| it[0] == b'E').nth(1).is_none();
         let start = self.out.0.len();
         for message in messages(batch) {
@@ -117,7 +117,7 @@ impl<C: Client> RelayedSession<'_, C> {
             }
             Kind::Script => {
                 require(self.talk.reads_alike(text))?;
-                self.script = Script::of(text)?;
+                self.script.add(text)?;
                 return Ok(());
             }
             Kind::Explain { has_params: false } => {
@@ -391,7 +391,9 @@ impl<C: Client> RelayedSession<'_, C> {
             Action::End(tag) => draft.begin.take().map(|_| Tag::plain(tag)).or_relay()?,
             Action::Own(own) => {
                 require(!draft.is_unproven)?;
-                let (rows, tag) = Box::pin(self.run_own(&own, &params)).await?;
+                let next = messages(rest).map(|it| it[0]).find(|tag| !b"CH".contains(tag));
+                let is_last = draft.last == b'Q' || next == Some(b'S');
+                let (rows, tag) = Box::pin(self.run_own(&own, &params, is_last)).await?;
                 draft.is_final = true;
                 Box::pin(self.put_own_rows(rows, own.fields(), &formats)).await?;
                 self.out.message(b'C', |body| body.put_slice(&[tag.as_bytes(), b"\0"].concat()));

@@ -34,7 +34,7 @@ use self::block::Begin;
 use self::messages::Portal;
 use self::readiness::Efforts;
 pub use self::sparing::Sparing;
-pub use self::trial::Trial;
+pub use self::trial::{SharedProofs, Trial};
 use super::conversation::{Finished, SpentPortal, Statement};
 use super::explain::Explained;
 use super::routes::Route;
@@ -239,8 +239,11 @@ impl<C: Client> RelayedSession<'_, C> {
         self.reader.decoded.clear();
         self.reader.has_knocked = false;
         self.canceller.clear();
-        if self.following.is_none() {
+        if self.is_for_replication {
             return Ok(Outcome::Unanswered);
+        }
+        if self.freshness().may_have_orphans() && self.staleness().is_zero() {
+            self.seen = self.freshness().floor();
         }
         let mut efforts = Efforts::default();
         let (draft, error) = loop {

@@ -1,7 +1,8 @@
 //! Having published tables taken out of the way of a migration that is about to be relayed.
 //!
 //! The session itself is asked if it is idle, since only it sees what its transaction has done. Otherwise, as
-//! in the middle of a batch, a connection of Tributary's is.
+//! in the middle of a batch, a connection of Tributary's is. The session acts alone where Tributary's role cannot:
+//! in a restored copy of the database, and once a write has been refused.
 //!
 //! Invariant: the client's transaction is left as it was, but for the tables that have left the publication.
 
@@ -38,6 +39,8 @@ pub struct Sparing {
     earlier: Threats,
     /// Whether the batch being sent has been dealt with as a whole.
     pub is_cleared: bool,
+    /// Whether PostgreSQL has refused it a write, for a published table's lack of a key.
+    was_refused: bool,
 }
 
 impl Sparing {
@@ -48,6 +51,17 @@ impl Sparing {
 
     pub fn is_due(&self) -> bool {
         !self.suspects.is_empty()
+    }
+
+    /// For an `ErrorResponse`, which names the routine that raised it.
+    pub fn note_error(&mut self, message: &[u8]) {
+        self.was_refused |=
+            message.split(|byte| *byte == 0).any(|it| it == b"RCheckCmdReplicaIdentity");
+    }
+
+    /// For an idle session with this `status`.
+    pub fn must_mend(&self, status: u8) -> bool {
+        self.was_refused && status == b'I'
     }
 }
 
@@ -103,7 +117,7 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// Whether a batch had better wait until the session can be asked.
     pub(in crate::relay) fn may_migrate(&mut self, batch: &[u8]) -> bool {
-        self.following.is_some() && !self.suspects_in(batch).is_empty()
+        !self.is_for_replication && !self.suspects_in(batch).is_empty()
     }
 
     /// `None` if nothing could have to be spared for it.
@@ -112,7 +126,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let dropped = Vec::from_iter(drops.map(|(edit, ..)| edit.name.clone()));
         let upstream = self.shared().cluster.catalog().upstream.clone()?;
         let is_automatic = upstream.automatic.is_on && !upstream.automatic.included.is_empty();
-        if !is_automatic && dropped.is_empty() {
+        if !is_automatic && dropped.is_empty() && self.is_in_database {
             return None;
         }
         let routines =
@@ -125,7 +139,13 @@ impl<C: Client> RelayedSession<'_, C> {
         let may_last = self.talk.in_upstream_block() || has_word(text, "begin");
         threats.retain(|it| it.peril != Peril::Locked || may_last);
         let (sender, backend) = (self.user.clone(), self.sparing.backend);
-        (!threats.is_empty()).then_some(Migration { threats, sender, backend, dropped })
+        (!threats.is_empty()).then_some(Migration {
+            threats,
+            sender,
+            backend,
+            dropped,
+            can_borrow: false,
+        })
     }
 
     /// For a batch that is about to be relayed, while PostgreSQL is idle.
@@ -139,47 +159,102 @@ impl<C: Client> RelayedSession<'_, C> {
     }
 
     async fn spare(&mut self, text: &[u8], batch: &[u8]) -> Attempt<()> {
+        self.vacate_for(text).await;
         let Some(mut migration) = self.migration(text).await else { return Ok(()) };
-        let (follow, mut found, mut own) = (self.follow(), None, Vec::new());
-        if self.may_be_asked(batch).await? {
+        let is_asked = self.may_be_asked(batch).await?;
+        // Without a `LOCK`, the statements would take their snapshot as soon as ours does.
+        migration.can_borrow = is_asked || self.may_run_ours(batch) && !has_word(batch, "lock");
+        migration.threats.retain(|it| it.peril != Peril::Locked || !migration.can_borrow);
+        if is_asked {
             self.sparing.earlier = Threats::default();
             let may_stray = self.calls_a_routine(text)
                 || ["search_path", "schema", "role "].iter().any(|it| has_word(batch, it));
             self.resolve(&mut migration.threats, may_stray).await?;
-            if let Some(answer) = self.ask_catalogs(&follow.question_for(&migration)).await? {
-                let in_block = self.talk.in_upstream_block();
-                let is_own = |it: &mut Obstacle| {
-                    it.is_removable && if in_block { it.is_locked } else { it.is_certain }
-                };
-                own.extend(
-                    found.insert(follow.obstacles(&migration, answer).await).extract_if(.., is_own),
-                );
-            }
+        }
+        match self.is_in_database {
+            _ if migration.threats.is_empty() => Ok(()),
+            true => self.spare_for(&migration, is_asked).await,
+            false if is_asked => self.spare_alone(&migration.threats).await,
+            false => Ok(()),
+        }
+    }
+
+    async fn spare_for(&mut self, migration: &Migration, is_asked: bool) -> Attempt<()> {
+        let (follow, mut found, mut own) = (self.follow(), None, Vec::new());
+        if is_asked && let Some(answer) = self.ask_catalogs(&follow.question_for(migration)).await?
+        {
+            let in_block = self.talk.in_upstream_block();
+            let is_own = |it: &mut Obstacle| {
+                it.is_removable && if in_block { it.is_locked } else { it.is_certain }
+            };
+            let found = found.insert(follow.obstacles(migration, answer).await);
+            own.extend(found.extract_if(.., is_own));
         }
         if found.as_ref().is_none_or(|it| !it.is_empty()) {
             tokio::select! {
-                left = follow.give_way(&migration, found, PATIENCE) => own.extend(left),
+                left = follow.give_way(migration, found, PATIENCE) => own.extend(left),
                 cancelled = self.canceller.next() => return Err(Stop::Cancelled(cancelled)),
             }
         }
-        for obstacle in own {
+        let removed = self.remove(&own).await;
+        if own.iter().any(Obstacle::is_lent) {
+            follow.take_back(migration).await;
+        }
+        removed
+    }
+
+    async fn remove(&mut self, obstacles: &[Obstacle]) -> Attempt<()> {
+        for obstacle in obstacles {
             self.canceller.check_is_not_cancelled().map_err(Stop::Cancelled)?;
-            self.attempt(&follow.removal(&obstacle)).await?;
+            self.attempt(&self.follow().removal(obstacle)).await?;
         }
         Ok(())
     }
 
-    /// Above `READ COMMITTED`, a question could fix the transaction's snapshot ahead of a `LOCK`. At any level,
-    /// it would keep the batch from choosing another.
-    async fn may_be_asked(&mut self, batch: &[u8]) -> Attempt<bool> {
-        if self.talk.status() == b'E' || self.talk.has_other_encoding || self.lost.is_some() {
-            return Ok(false);
-        } else if !self.talk.in_upstream_block() {
-            return Ok(true);
+    /// Frees the tables that can no longer be updated.
+    pub(in crate::relay) async fn mend(&mut self) -> Attempt<()> {
+        self.sparing.was_refused = false;
+        let mended = self.spare_alone(&[Threat::general(Peril::KeyLost)]).await;
+        self.out.0.extend_from_slice(&std::mem::take(&mut self.reader.unshown));
+        mended
+    }
+
+    async fn spare_alone(&mut self, threats: &[Threat]) -> Attempt<()> {
+        let question = self.follow().question_for_itself(threats, self.sparing.backend);
+        let answer = self.ask_catalogs(&question).await?.unwrap_or_default();
+        for it in answer.into_iter().filter_map(Obstacle::of) {
+            if !it.is_certain && !it.is_locked {
+                // There the limit would outlast our statement.
+                if self.talk.in_upstream_block() {
+                    continue;
+                }
+                let limit = format!("SET LOCAL lock_timeout = {}", HASTE.as_millis());
+                put_own_statement(&mut self.talk.to_send, limit.as_bytes());
+            }
+            match self.attempt(&self.follow().removal(&it)).await {
+                Err(Stop::Cancelled(error))
+                    if !it.is_certain && error.state.as_str() == "55P03" => {}
+                outcome => drop(outcome?),
+            }
         }
-        let may_choose = has_word(batch, "isolation") || has_word(batch, "transaction ");
-        Ok(!may_choose
-            && self.attempt("SHOW transaction_isolation").await?
+        Ok(())
+    }
+
+    /// In a transaction, a query of ours would keep the batch from choosing another level.
+    fn may_run_ours(&self, batch: &[u8]) -> bool {
+        let may_choose = || has_word(batch, "isolation") || has_word(batch, "transaction ");
+        self.lost.is_none()
+            && self.talk.status() != b'E'
+            && !(self.talk.in_upstream_block() && may_choose())
+    }
+
+    /// Above `READ COMMITTED`, a question could also fix the transaction's snapshot ahead of a `LOCK`.
+    async fn may_be_asked(&mut self, batch: &[u8]) -> Attempt<bool> {
+        if !self.may_run_ours(batch) || self.talk.has_other_encoding {
+            return Ok(false);
+        }
+        Ok(!self.talk.in_upstream_block()
+            || self.attempt("SHOW transaction_isolation").await?
                 == [[Some("read committed".into())]])
     }
 
@@ -230,12 +305,17 @@ impl<C: Client> RelayedSession<'_, C> {
     /// For the statements that have been queued without that. A cancellation meanwhile finds nothing to cancel.
     pub(in crate::relay) async fn give_way(&mut self) {
         let text = std::mem::take(&mut self.sparing.suspects);
-        if !self.is_in_database {
-            if drops_database(&text, &self.server.database) {
-                self.follow().vacate(&self.login_name).await;
-            }
-        } else if let Some(migration) = self.migration(&text).await {
+        self.vacate_for(&text).await;
+        if self.is_in_database
+            && let Some(migration) = self.migration(&text).await
+        {
             self.follow().give_way(&migration, None, HASTE).await;
+        }
+    }
+
+    async fn vacate_for(&mut self, text: &[u8]) {
+        if !self.is_in_database && drops_database(text, &self.server.database) {
+            self.follow().vacate(&self.login_name).await;
         }
     }
 }

@@ -1,23 +1,37 @@
-//! Having PostgreSQL confirm a cache's answer, where a library that we cannot see may treat roles differently.
+//! Having PostgreSQL confirm a cache's answer, where a library that we cannot see may refuse or change it.
 //!
 //! Invariant: a session that is [doubted](crate::relay::vet::Vetted::doubts) gets a cache's rows only once
-//! PostgreSQL has given it the same ones. No rows prove nothing, since a mask would not show in them.
+//! PostgreSQL has given it the same ones. No rows prove nothing of others, since a mask would not show in them.
+//!
+//! The tables' owner is usually the app, whose every connection may be short and every read in a pipeline. So its
+//! sessions share what one with the same state was given, and where rows cannot be compared, a success will do.
 
+use std::collections::HashSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tributary_schema::CacheId;
 
 use super::{Attempt, OrRelay, Stop};
 use crate::codec::messages;
 use crate::relay::routes::Route;
+use crate::relay::vet::{Proof, SessionState};
 use crate::relay::{Client, RelayedSession};
+
+/// For one route. Sessions in further states each have their own trial.
+const MAX_SHARED: usize = 32;
+
+/// What PostgreSQL has given the sessions of the role that owns a route's tables.
+#[derive(Default)]
+pub struct SharedProofs(Mutex<HashSet<(SessionState, Proof)>>);
 
 /// A read that is relayed, so that its rows can be compared with a cache's.
 pub struct Trial {
-    cache: CacheId,
+    proof: Proof,
+    is_owners: bool,
     /// The sum of the hashes of the cache's rows, less those that PostgreSQL has sent. Ties may differ in order.
-    unmatched: u64,
+    unmatched: Option<u64>,
 }
 
 fn hash(row: &[u8]) -> u64 {
@@ -29,12 +43,12 @@ fn hash(row: &[u8]) -> u64 {
 impl Trial {
     /// For a `DataRow` of PostgreSQL's.
     pub fn hear(&mut self, row: &[u8]) {
-        self.unmatched = self.unmatched.wrapping_sub(hash(row));
+        self.unmatched = self.unmatched.map(|sum| sum.wrapping_sub(hash(row)));
     }
 
-    /// Once its batch has succeeded.
-    pub fn confirmed(&self) -> Option<CacheId> {
-        (self.unmatched == 0).then_some(self.cache)
+    /// What is left of it in a batch whose other statements may add to its rows.
+    pub fn among_others(self) -> Option<Trial> {
+        self.is_owners.then_some(Trial { unmatched: None, ..self })
     }
 }
 
@@ -46,13 +60,35 @@ impl<C: Client> RelayedSession<'_, C> {
         cache: CacheId,
         start: usize,
     ) -> Attempt<()> {
-        let (vetted, cached) = self.reader.vetted.as_ref().zip(route.cached.as_ref()).or_relay()?;
-        if vetted.doubts(cached, cache).is_none() {
+        let (vetted, cached) = self.reader.vetted.as_mut().zip(route.cached.as_ref()).or_relay()?;
+        let proof = Proof { cache, has_rows: start < self.out.0.len() };
+        if vetted.doubts(cached, cache).is_none() || vetted.confirmed.contains(&proof) {
             return Ok(());
         }
-        let unmatched = messages(&self.out.0[start..]).map(hash).reduce(u64::wrapping_add);
-        self.reader.trial = unmatched.map(|unmatched| Trial { cache, unmatched });
+        let is_owners = vetted.owns(cached);
+        let is_shared =
+            |it: &Proof| cached.proofs.0.lock().contains(&(vetted.session.clone(), *it));
+        if let Some(shared) = [Proof { cache, has_rows: true }, proof].into_iter().find(is_shared) {
+            vetted.confirmed.insert(shared);
+            return Ok(());
+        }
+        let unmatched = Some(messages(&self.out.0[start..]).map(hash).fold(0, u64::wrapping_add));
+        self.reader.trial =
+            (proof.has_rows || is_owners).then_some(Trial { proof, is_owners, unmatched });
         self.reader.missed = Some(route.clone());
         Err(Stop::RelayedSession)
+    }
+
+    /// Once its batch has succeeded.
+    pub(super) fn conclude_trial(&mut self, route: &Route, trial: &Trial) {
+        let both = self.reader.vetted.as_mut().zip(route.cached.as_ref());
+        let Some((vetted, cached)) = both.filter(|_| trial.unmatched.unwrap_or(0) == 0) else {
+            return;
+        };
+        vetted.confirmed.insert(trial.proof);
+        let mut shared = cached.proofs.0.lock();
+        if trial.is_owners && shared.len() < MAX_SHARED {
+            shared.insert((vetted.session.clone(), trial.proof));
+        }
     }
 }

@@ -4,7 +4,8 @@ use tokio_postgres::Client;
 
 use super::automatic::earn_cache;
 use super::kept::{expect_kept, unnative, with_blog};
-use super::{Pair, answer, run};
+use super::operations::{READ, TABLE};
+use super::{Pair, answer, run, until};
 
 const MEMBERS: &str = "SELECT oid, prrelid::regclass FROM pg_publication_rel ORDER BY 1";
 
@@ -108,4 +109,26 @@ async fn while_libraries_cannot_be_seen_postgresql_confirms_a_cache_for_each_oth
     }
     assert_eq!(pair.cached_reads(0), before);
     pair.expect_cached(&guest, &format!("{sql}2"), "b").await;
+}
+
+#[tokio::test]
+async fn while_libraries_cannot_be_seen_postgresql_confirms_a_cache_for_its_owner_too() {
+    let pair = Pair::start(1).await;
+    let (client, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    run(&admin, "REVOKE pg_read_all_settings FROM follower").await;
+    run(&client, TABLE).await;
+    // PostgreSQL now refuses the read for a reason that no catalog shows, as a library would.
+    run(&admin, "BEGIN; LOCK t").await;
+    run(&client, "SET lock_timeout = 20").await;
+    for _ in 0..50 {
+        assert_eq!(answer(&client, READ).await, "55P03");
+    }
+    run(&admin, "COMMIT").await;
+    pair.expect_cached(&client, "SELECT n FROM t WHERE id = 2", "").await;
+    let before = pair.cached_reads(0);
+    until("a hit for a connection's only read", async || {
+        assert_eq!(answer(&pair.through(0, "app").await, READ).await, "0");
+        pair.cached_reads(0) > before
+    })
+    .await;
 }

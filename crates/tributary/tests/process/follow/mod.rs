@@ -20,6 +20,7 @@ mod history;
 mod inclusion;
 mod kept;
 mod leaks;
+mod losses;
 mod migrations;
 mod moves;
 mod operations;

@@ -10,6 +10,7 @@ use super::failover::{Failover, expect_followed, until_each_node_relays, with_bo
 use super::operations::{READ, complaint, tool};
 use super::{Pair, answer, run, until};
 use crate::cluster::{connect, succeed};
+use crate::raw::{Raw, encode, message};
 
 /// The URL's other host has been promoted, and the primary has since set the value to 1.
 async fn forked() -> (Pair, Failover) {
@@ -209,4 +210,33 @@ async fn a_primary_that_died_while_the_follower_heard_nothing_is_not_left_by_the
     pair.postgres.shell("while [ -e data/postmaster.pid ]; do sleep 0.05; done");
     let said = complaint(follow(&pair, &failover.url_of_both(&pair)));
     assert!(said.contains("may lack acknowledged writes"), "{said}");
+}
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_stops_relaying_once_it_sees_the_slot_on_a_later_primary() {
+    let (pair, failover) = forked().await;
+    let (writer, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    [1, 2].into_iter().for_each(|node| pair.cluster.kill(node));
+    // A promoted copy proves nothing. These take a second each.
+    for _ in 0..4 {
+        run(&writer, "UPDATE t SET n = 2").await;
+    }
+    // This is what the rest of the cluster does there, once it has been moved.
+    let slot = answer(&admin, "SELECT pubname FROM pg_publication").await;
+    let moved = connect(&url_of(&failover.other, "postgres")).await.unwrap();
+    run(&moved, &format!("SELECT pg_create_logical_replication_slot('{slot}', 'pgoutput')")).await;
+    let mut stream = Raw::open(failover.other.port());
+    let startup = b"\0\x03\0\0user\0follower\0database\0app\0replication\0database\0\0";
+    stream.send(&message(0, startup)[1..]);
+    stream.read_through("Z");
+    let options = format!("(proto_version '1', publication_names '{slot}')");
+    stream.send(&encode(&format!("Query START_REPLICATION SLOT {slot} LOGICAL 0/0 {options}")));
+    stream.read_through("W");
+
+    until("a refusal", async || !answer(&writer, "UPDATE t SET n = 2").await.is_empty()).await;
+    let url = format!("postgres://app@127.0.0.1:{}/app", pair.cluster.port(0));
+    if let Ok(late) = connect(&url).await {
+        answer(&late, "UPDATE t SET n = 3").await;
+    }
+    assert_eq!(answer(&admin, READ).await, "2");
 }

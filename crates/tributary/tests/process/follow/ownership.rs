@@ -340,3 +340,50 @@ async fn a_client_that_has_finished_sending_gets_all_its_replies() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn each_kept_read_of_a_transaction_locks_its_partition() {
+    let pair = Pair::start_automatic(1).await;
+    let (client, other) = (pair.through(0, "app").await, pair.direct("app").await);
+    let setup = "CREATE TABLE parted (id int PRIMARY KEY) PARTITION BY LIST (id);
+        CREATE TABLE one PARTITION OF parted FOR VALUES IN (1); CREATE TABLE rest PARTITION OF parted DEFAULT";
+    run(&client, setup).await;
+    until("kept results to answer both", async || {
+        let before = pair.cached_reads(0);
+        run(&client, "BEGIN").await;
+        for id in [1, 2] {
+            run(&client, &format!("SELECT id FROM parted WHERE id = {id}")).await;
+        }
+        assert_eq!(answer(&other, "SELECT 1; LOCK rest NOWAIT").await, "55P03");
+        run(&client, "COMMIT").await;
+        pair.cached_reads(0) == before + 2
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_edit_of_a_cache_shares_the_fate_of_its_batch() {
+    let (pair, mut raw) = cached().await;
+    let client = pair.through(0, "app").await;
+    let (create, drop) =
+        ("Run CREATE CACHE extra AS SELECT count(*) FROM t", "Run DROP CACHE extra");
+    let failure = "Run SELECT 1 / 0";
+    for (lines, status, exists) in [
+        (&[create, failure][..], "Z I", false),
+        (&[create, "Flush", failure], "Z I", false),
+        (&[create, create], "Z I", false),
+        (&[create, "Run BEGIN"], "Z T", false),
+        (&[create, "Run SELECT 1"], "Z I", true),
+        (&[drop, failure], "Z I", true),
+        (&[drop, "Flush", "Flush"], "Z I", false),
+    ] {
+        let all = lines.iter().chain(&["Sync", "Query SELECT 7"]);
+        raw.send(&Vec::from_iter(all.flat_map(|line| encode(line))));
+        let replies = raw.read_through("Z");
+        assert!(replies.ends_with(&[status.into()]), "{lines:?}: {replies:?}");
+        assert!(!replies.concat().contains("WARNING 25"), "{lines:?}: {replies:?}");
+        assert!(raw.read_through("Z").contains(&"C SELECT 1.".into()), "{lines:?}");
+        raw.query("ROLLBACK");
+        assert_eq!(answer(&client, "SHOW CACHES").await.contains("extra"), exists, "{lines:?}");
+    }
+}

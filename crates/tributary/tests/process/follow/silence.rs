@@ -1,4 +1,4 @@
-//! A large request tells a PostgreSQL that is slow to read from one whose machine is silent.
+//! A machine that is silent counts as lost, be it a client's or PostgreSQL's. One that is slow to read does not.
 
 use std::io;
 use std::net::{TcpListener, TcpStream};
@@ -74,4 +74,14 @@ async fn a_large_copy_outlasts_a_server_that_reads_nothing() {
     tokio::time::sleep(Duration::from_secs(9)).await;
     run(&admin, "COMMIT").await;
     assert!(copy.join().unwrap().contains(&"C COPY 40000.".into()));
+}
+
+#[tokio::test]
+async fn a_client_whose_machine_goes_silent_loses_its_locks() {
+    let pair = Pair::start(1).await;
+    let (other, mut raw) = (pair.direct("app").await, Raw::start(pair.cluster.port(0), "app"));
+    raw.query("SET tcp_keepalives_idle = '1s'; SET tcp_keepalives_count = 2");
+    raw.query("BEGIN; SELECT set_config('tcp_user_timeout', '3s', true), pg_advisory_lock(1)");
+    socket2::SockRef::from(&raw.stream).attach_filter(&DROP_ALL).unwrap();
+    run(&other, "SET lock_timeout = '50s'; SELECT pg_advisory_lock(1)").await;
 }

@@ -8,7 +8,7 @@ use tributary_testkit::Postgres;
 use super::automatic::{PUBLISHED, read, table};
 use super::kept::{expect_kept, unnative};
 use super::{Pair, answer, run, until};
-use crate::cluster::succeed;
+use crate::cluster::{connect, succeed};
 use crate::raw::{Raw, encode};
 
 /// It changes if the table `bystander` is ever unpublished.
@@ -194,4 +194,75 @@ async fn the_databases_owner_can_restore_its_dump() {
     );
     run(&client, "UPDATE t SET n = 1").await;
     expect_kept(&pair, &client, &unnative(&read("t")), "(1)").await;
+}
+
+/// A role that owns neither the database nor the tables of [`start`]. These `tables` of its own are published.
+async fn guest_with(pair: &Pair, tables: &[&str]) -> Client {
+    let setup = "CREATE ROLE guest LOGIN ROLE follower; GRANT CREATE ON SCHEMA public TO guest";
+    run(&pair.direct("postgres").await, setup).await;
+    let guest = pair.through(0, "guest").await;
+    run(&guest, &String::from_iter(tables.iter().copied().map(table))).await;
+    publish(pair, &guest, &tables.join(" NATURAL JOIN ")).await;
+    guest
+}
+
+#[tokio::test]
+async fn the_owner_of_one_table_can_take_its_key_however_it_was_locked() {
+    let (pair, client) = start().await;
+    let guest = guest_with(&pair, &["a", "b", "c"]).await;
+    let place = answer(&client, PLACE).await;
+    for (name, begin, lock) in [
+        ("a", "BEGIN", "CREATE UNIQUE INDEX ON a (id, n)"),
+        ("b", "BEGIN", "LOCK b"),
+        ("c", "BEGIN ISOLATION LEVEL REPEATABLE READ", "COMMENT ON TABLE c IS 'new'"),
+    ] {
+        let unkey = format!("ALTER TABLE {name} DROP CONSTRAINT {name}_pkey");
+        let rest = format!("UPDATE {name} SET n = 1; ALTER TABLE {name} SET UNLOGGED");
+        for statement in [begin, lock, &unkey, &rest, "COMMIT"] {
+            run(&guest, statement).await;
+        }
+    }
+    assert_eq!(answer(&client, PLACE).await, place);
+    let left = "SELECT nspname FROM pg_namespace WHERE nspname ~ 'tributary'";
+    assert_eq!(answer(&client, left).await, "");
+}
+
+#[tokio::test]
+async fn the_owner_of_one_table_adds_a_column_without_its_being_unpublished() {
+    let (pair, client) = start().await;
+    let (guest, place) = (guest_with(&pair, &["a"]).await, PLACE.replace("bystander", "a"));
+    let before = answer(&client, &place).await;
+    for statement in ["BEGIN", "ALTER TABLE a ADD note text", "COMMIT"] {
+        run(&guest, statement).await;
+    }
+    assert_eq!(answer(&client, &place).await, before);
+}
+
+#[tokio::test]
+async fn a_session_frees_a_table_that_the_follower_no_longer_may() {
+    let (pair, _) = start().await;
+    let handover = "CREATE ROLE heir LOGIN; REASSIGN OWNED BY app TO heir; ALTER TABLE t DROP CONSTRAINT t_pkey";
+    run(&pair.direct("postgres").await, handover).await;
+    let heir = pair.through(0, "heir").await;
+    answer(&heir, "BEGIN; UPDATE t SET n = 1").await;
+    for statement in ["ROLLBACK", "BEGIN", "UPDATE t SET n = 1", "COMMIT"] {
+        run(&heir, statement).await;
+    }
+    assert_eq!(answer(&heir, PUBLISHED).await, "bystander");
+}
+
+#[tokio::test]
+async fn a_restored_copy_of_the_publication_gives_way_too() {
+    let (pair, client) = start().await;
+    run(&pair.direct("postgres").await, "CREATE DATABASE app2 OWNER app").await;
+    let (url, dump) = (pair.upstream_url("app"), pair.cluster.dir().join("dump"));
+    succeed(Command::new(Postgres::binary("pg_dump")).args([&url, "-Fc", "-f"]).arg(&dump));
+    succeed(Command::new(Postgres::binary("pg_restore")).arg(format!("-d{url}2")).arg(&dump));
+    let url = format!("postgres://app@127.0.0.1:{}/app2", pair.cluster.port(0));
+    let (copy, place) = (connect(&url).await.unwrap(), answer(&client, PLACE).await);
+    run(&copy, "ALTER TABLE bystander DROP CONSTRAINT bystander_pkey; DELETE FROM bystander").await;
+    for statement in ["BEGIN", "ALTER TABLE t SET UNLOGGED", "COMMIT"] {
+        run(&copy, statement).await;
+    }
+    assert_eq!(answer(&client, PLACE).await, place);
 }

@@ -144,7 +144,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             self.agree_on(name, query).await?;
         }
         if must_lock {
-            Box::pin(self.lock(&question.definition, question.binding, &recipe.relations)).await?;
+            let sure = if recipe.has_partitions { &[][..] } else { &recipe.relations };
+            Box::pin(self.lock(&question.definition, question.binding, sure)).await?;
         }
         if recipe.settings.iter().any(|name| self.setting(name).is_none()) {
             Box::pin(self.ask_settings(&recipe.settings)).await?;

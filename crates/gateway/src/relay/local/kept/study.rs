@@ -71,7 +71,7 @@ impl<C: Client> RelayedSession<'_, C> {
             Ok(Some(_)) if self.talk.in_upstream_block() => return Ok(Verdict::Unknown),
             Ok(Some(name)) => {
                 return Ok(Verdict::Refuse(format!(
-                    "PostgreSQL would log a string in the definition or a policy of {name}"
+                    "PostgreSQL would log a string or a number in the definition or a policy of {name}"
                 )));
             }
             Ok(None) => {}

@@ -108,3 +108,24 @@ async fn no_string_of_a_view_or_a_policy_reaches_the_log() {
     }
     assert!(!pair.postgres.log().contains("122 122"));
 }
+
+#[tokio::test]
+async fn no_number_of_a_view_or_a_policy_reaches_the_log() {
+    let (pair, client) = with_blog().await;
+    let setup = "CREATE VIEW masked AS SELECT id # 2054847098 FROM users;
+        CREATE VIEW priced AS SELECT id * 1.0735 FROM users;
+        CREATE VIEW flagged AS SELECT name FROM users WHERE (id = 1) = true AND id > 0::bigint;
+        ALTER TABLE posts ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE POLICY sealed ON posts USING (id <> 31354)";
+    run(&client, setup).await;
+    for name in ["masked", "priced", "posts"] {
+        let sql = format!("SELECT * FROM {name}");
+        until("a verdict", async || {
+            run(&client, &sql).await;
+            assert!(!pair.postgres.log().contains("122 122") && pair.cached_reads(0) == 0);
+            crate::follow::automatic::report(&client, "reason", name).await.contains("would log")
+        })
+        .await;
+    }
+    expect_kept(&pair, &client, "SELECT * FROM flagged", "a").await;
+}

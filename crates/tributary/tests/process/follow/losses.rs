@@ -1,0 +1,50 @@
+//! A client that has lost its connection finds its write on any other, once PostgreSQL shows it.
+
+use tokio_postgres::Client;
+
+use super::operations::{READ, TABLE};
+use super::{Pair, answer, run, until};
+
+/// The `write` goes through the last node, and is never answered, since `sever` ends its connection.
+async fn assert_found(pair: &Pair, write: &str, sever: impl AsyncFn(&Client)) {
+    let (reader, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    let writer = pair.through(pair.cluster.nodes() - 1, "app").await;
+    let direct = pair.direct("postgres").await;
+    run(&reader, TABLE).await;
+    pair.expect_cached(&reader, READ, "0").await;
+    // The follower's probe now waits, so no barrier passes.
+    run(&admin, "BEGIN; LOCK pg_enum").await;
+    assert_ne!(tokio::join!(answer(&writer, write), sever(&direct)).0, "");
+    assert_eq!(answer(&direct, READ).await, "1");
+    assert_eq!(answer(&reader, READ).await, "1");
+}
+
+#[tokio::test]
+async fn when_its_backend_was_ended() {
+    let pair = Pair::start(1).await;
+    let admin = pair.direct("postgres").await;
+    run(&admin, "ALTER SYSTEM SET synchronous_standby_names = absent").await;
+    run(&admin, "ALTER SYSTEM SET synchronous_commit = local").await;
+    pair.postgres.stop();
+    pair.postgres.resume();
+    let end = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+        WHERE wait_event = 'SyncRep' AND usename = 'app'";
+    assert_found(&pair, "SET synchronous_commit = on; UPDATE t SET n = 1", async |direct| {
+        until("the commit", async || answer(direct, end).await == "t").await
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn when_its_node_was_killed() {
+    let pair = Pair::start(3).await;
+    let write = "DO 'BEGIN UPDATE t SET n = 1; COMMIT; PERFORM pg_sleep(600); END'";
+    assert_found(&pair, write, async |direct| {
+        until("the commit", async || answer(direct, READ).await == "1").await;
+        let breaks = || pair.cluster.metric(0, "tributary_peer_breaks_total");
+        let before = breaks();
+        pair.cluster.kill(2);
+        until("the reader's node to notice", async || breaks() > before).await;
+    })
+    .await;
+}
