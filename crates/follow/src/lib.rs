@@ -53,7 +53,7 @@ pub use exact::{Admitted, Origin, admit, check_names, is_array_of_enum};
 pub use extensions::{LIBRARIES, objection as objection_to_extensions};
 pub use freshness::{Floor, Freshness, LocalTime, Reading};
 pub use inclusion::{NOTHING_INCLUDED, admits_any};
-pub use messages::{Bulletin, Choices, Need, Progress, Status, TableStatus};
+pub use messages::{Bulletin, Choices, Merges, Need, Progress, Status, TableStatus};
 pub use senders::sender_of;
 pub use signs::{Imprint, Sign, is_signed_type};
 pub use sparing::{HASTE, Migration, Obstacle};

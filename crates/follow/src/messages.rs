@@ -20,6 +20,7 @@ pub const HEARING: Duration = Duration::from_millis(400);
 requests! {
     Barrier("follow.barrier", Data) -> Epoch;
     Glance("follow.glance", Control) -> Announcement;
+    AskMerges("follow.merges", Data) -> Merges;
     Listen("follow.listen", Data) -> Bulletin;
     Savings("follow.savings", Data) -> ();
     AskReport("follow.report", Data) -> Report;
@@ -46,6 +47,25 @@ pub enum Need {
     Tables,
     /// At once, and whatever else in PostgreSQL's catalogs could change an answer.
     Everything,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct AskMerges;
+
+/// How long ago several commits were last applied as one, so that the caches skipped the states between them.
+#[derive(Serialize, Deserialize)]
+pub struct Merges {
+    /// For each table that they changed, by oid.
+    pub tables: BTreeMap<u32, Duration>,
+    /// The least that it is for any other.
+    pub others: Duration,
+}
+
+impl Merges {
+    /// Whether the caches may have skipped a state of these `tables`, `within` this time.
+    pub fn touch(&self, tables: &[u32], within: Duration) -> bool {
+        tables.iter().any(|oid| *self.tables.get(oid).unwrap_or(&self.others) <= within)
+    }
 }
 
 /// Asks which tables have commits that are yet to be applied. It is dropped if that cannot be told cheaply.

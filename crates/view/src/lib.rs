@@ -73,7 +73,7 @@ use crate::resident::Residents;
 use crate::serve::Misses;
 use crate::thrift::Thrift;
 use crate::watch::Watcher;
-pub use crate::watch::{News, Topic, Watches};
+pub use crate::watch::{News, TextKey, Topic, Watches};
 
 /// One node's views. It answers hits itself, and hands all else to its parts. Clones are cheap.
 #[derive(Clone)]

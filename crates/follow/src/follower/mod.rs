@@ -13,6 +13,7 @@ mod herald;
 mod labels;
 mod leaving;
 mod load;
+mod merges;
 mod pace;
 mod pieces;
 mod publisher;
@@ -45,7 +46,7 @@ use tributary_value::{SqlError, SqlState};
 pub(crate) use self::publishing::outlast_transactions;
 pub(crate) use self::start::{drop_slot, free_slot};
 use crate::freshness::LEASE;
-use crate::messages::{AskReport, Barrier, Glance, Listen, Report, Savings};
+use crate::messages::{AskMerges, AskReport, Barrier, Glance, Listen, Report, Savings};
 use crate::{Follow, Node, catalog, failover, follower_of, until_following, upstream_mut};
 
 /// How often a node looks whether following has fallen to it. That reads only memory.
@@ -62,6 +63,7 @@ pub struct Desk {
     glances: Mutex<Option<mpsc::Sender<Responder<Glance>>>>,
     /// With its term.
     ledger: Mutex<Option<(u64, Arc<announcer::Ledger>)>>,
+    merges: Mutex<Option<merges::MergeLog>>,
     report: Mutex<Report>,
     /// The address of a host that has been promoted while ours cannot be followed.
     promoted: Mutex<Option<String>>,
@@ -139,6 +141,13 @@ pub fn answer_peers(node: &Arc<Node>) {
     node.host.on_request(move |_, Savings(savings), responder| {
         follower.desk.takings.note_savings(savings);
         responder.reply(());
+    });
+    let follower = node.clone();
+    node.host.on_request(move |_, AskMerges, responder| {
+        let is_running = follower.desk.barriers.lock().as_ref().is_some_and(|it| !it.is_closed());
+        if let Some(merges) = follower.desk.merges.lock().as_ref().filter(|_| is_running) {
+            responder.reply(merges.as_of(Instant::now()));
+        }
     });
     let follower = node.clone();
     node.host.on_request(move |_, AskReport, responder| {

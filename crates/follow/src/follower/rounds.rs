@@ -24,6 +24,7 @@ use super::barriers::Barriers;
 use super::copy::CopyResult;
 use super::flush::FLUSH;
 use super::leaving::check_database;
+use super::merges::MergeLog;
 use super::publisher::publish_watched;
 use super::rows::{Misfit, Translator};
 use super::slot::{Slot, reopen};
@@ -102,6 +103,7 @@ impl Follower {
     ) -> SqlResult<Follower> {
         let (now, catalog) = (Instant::now(), node.cluster.catalog());
         let tables = Tables::new(upstream_of(&catalog)?);
+        *node.desk.merges.lock() = Some(MergeLog::new(now));
         let help = "Upstream transactions that this node has applied as the follower.";
         Ok(Follower {
             transactions: node.host.metrics().counter("tributary_follow_transactions_total", help),
@@ -542,6 +544,9 @@ impl Follower {
     /// Lets go of a batch, but for its changes to tables that are being copied.
     fn set_aside(&mut self, batch: Batch, catalog: &Catalog) -> SqlResult<()> {
         self.are_readers_recalled &= !batch.is_whole;
+        if let Some(merges) = &mut *self.node.desk.merges.lock() {
+            merges.note(self.backlog.transactions(batch), Instant::now());
+        }
         let mut translator = Translator::new(catalog, &self.tables.transitions)?;
         let mut failed = BTreeMap::new();
         for Transaction { xid, changes, .. } in self.backlog.remove(batch) {

@@ -32,7 +32,7 @@ use tributary_value::SqlState;
 use self::floor::Announcements;
 pub use self::floor::{Floor, Reading};
 use self::register::Register;
-use crate::messages::{Barrier, Need};
+use crate::messages::{AskMerges, Barrier, Merges, Need};
 
 /// The most that a cached answer may lag PostgreSQL. It is the second that is promised.
 pub(crate) const LEASE: Duration = Duration::from_secs(1);
@@ -224,7 +224,17 @@ impl Freshness {
         }
     }
 
-    /// How long one for [`Need::Tables`] has lately taken.
+    /// Of all that has been committed by now. It may never return.
+    pub async fn merges(&self) -> Merges {
+        loop {
+            self.barrier(Need::Tables).await;
+            if let Some(merges) = self.ask_follower(AskMerges, LEASE).await {
+                return merges;
+            }
+        }
+    }
+
+    /// How long a barrier for [`Need::Tables`] has lately taken.
     pub fn barrier_time(&self) -> Duration {
         Duration::from_nanos(self.0.barrier_time.load(Acquire))
     }

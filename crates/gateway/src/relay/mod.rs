@@ -17,6 +17,7 @@ mod completion;
 mod conversation;
 mod encoding;
 mod explain;
+mod glimpses;
 mod keepalives;
 mod lifting;
 mod literals;
@@ -41,7 +42,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::{Cluster, Epoch};
 use tributary_follow::{Floor, Follow, Freshness, LocalTime, Need};
 use tributary_host::workers::{HangUp, Presence};
@@ -94,6 +95,7 @@ pub struct Relaying {
     zones: zones::Verdicts,
     proven: login::Proven,
     spillway: Spillway,
+    glimpses: Arc<glimpses::Tray>,
     /// The last version of the catalog under which PostgreSQL refused a witness. A grant makes another.
     witness_refused: AtomicU64,
     cached_reads: Counter,
@@ -102,6 +104,8 @@ pub struct Relaying {
 
 impl Relaying {
     pub fn new(host: &Host, cluster: Cluster, follow: Follow, views: Views) -> Relaying {
+        let freshness = follow.freshness().clone();
+        let glimpses = glimpses::Tray::start(host, cluster.clone(), freshness, views.clone());
         // Native caches get whatever kept results leave of their half.
         let room = views.budget() / 2;
         let keeper = Keeper::start(host, cluster, follow.clone(), room, move |bytes| {
@@ -119,6 +123,7 @@ impl Relaying {
             zones: Default::default(),
             proven: Default::default(),
             spillway: Spillway::new(),
+            glimpses,
             witness_refused: Default::default(),
             cached_reads,
             relayed_reads,
@@ -209,6 +214,7 @@ async fn admit(
         committing: None,
         footnote: None,
         watching: Watching::default(),
+        transaction_sent: Instant::now(),
         last_words: None,
         lost: None,
         is_unflushed: [false; 2],
@@ -292,6 +298,8 @@ struct RelayedSession<'a, C> {
     /// When the connection upstream was lost. Only a session that allows old answers outlives that.
     lost: Option<LocalTime>,
     watching: Watching,
+    /// No snapshot that the session has in PostgreSQL is older.
+    transaction_sent: Instant,
     next_sample: Countdown,
     canceller: Arc<Canceller>,
 }
@@ -553,6 +561,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 }
                 b'C' if message[5..] == *b"DISCARD ALL\0" => self.watching = Default::default(),
                 b'E' => self.sparing.note_error(&message),
+                b'Z' => self.hand_in_glimpses(),
                 b'T' => self.note_description(&message[5..]),
                 _ => {}
             }
@@ -571,6 +580,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                     return Err(Ended);
                 }
             }
+        }
+        if self.talk.is_settled() {
+            self.hand_in_glimpses();
         }
         if self.talk.is_idle() && std::mem::take(&mut self.unread) > SURELY_RECEIVED {
             self.mind_silence(true);
@@ -608,10 +620,13 @@ impl<'a, C: Client> RelayedSession<'a, C> {
 
     /// The same for a commit of anyone's that the output may show.
     fn owe_what_is_shown(&mut self) {
-        // The wait would hide these bugs of a session's own floor, which is all that is left in mid-transaction.
+        self.owe(Effects { writes: self.owes_what_is_shown(), ..Effects::default() });
+    }
+
+    /// The wait would hide these bugs of a session's own floor, which is all that is left in mid-transaction.
+    fn owes_what_is_shown(&self) -> bool {
         let host = &self.shared().host;
-        let writes = !host.has_bug(Bug::PendingTablesUntold) && !host.has_bug(Bug::SnapshotIgnored);
-        self.owe(Effects { writes, ..Effects::default() });
+        !host.has_bug(Bug::PendingTablesUntold) && !host.has_bug(Bug::SnapshotIgnored)
     }
 
     async fn await_owed(&mut self) {

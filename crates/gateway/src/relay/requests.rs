@@ -6,6 +6,7 @@ use std::future::poll_fn;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 
+use tokio::time::Instant;
 use tributary_value::{SqlError, SqlState};
 
 use super::buffers::{poll_drain, size_of_message};
@@ -220,14 +221,23 @@ impl<C: Client> RelayedSession<'_, C> {
             self.talk.calls_witnesses = self.following.is_some()
                 && self.shared().relaying.witness_refused.load(Relaxed) < self.last_sent_under
                 && self.freshness().may_hide_commits();
+            self.talk.holds_reads = self.reader.is_monotonic() && self.owes_what_is_shown();
         }
         self.reader.close_portal();
         self.note_suspect(message);
         if matches!(tag, b'P' | b'Q') {
             self.keepalives.note(message);
         }
+        if self.talk.is_idle() && !self.talk.in_upstream_block() {
+            self.transaction_sent = Instant::now();
+        }
         self.note_sent(message.len());
         let kind = self.talk.send(message, is_whole, agreed);
+        match tag {
+            b'Q' => self.glimpse_query(Body(&message[5..])),
+            b'B' => self.glimpse_bind(Body(&message[5..])),
+            _ => {}
+        }
         if matches!(kind, Kind::Own | Kind::Script) {
             // PostgreSQL takes a token for any setting. This covers all that one could stand for.
             self.seen = self.freshness().floor();

@@ -193,6 +193,41 @@ async fn changes_to_a_postgresql_are_told_but_only_to_those_who_may_read_them() 
     .await;
 }
 
+#[tokio::test]
+async fn commits_that_cancel_out_around_a_relayed_read_are_told() {
+    let pair = Pair::start(2).await;
+    let url = format!("postgres://app@127.0.0.1:{}/app", pair.cluster.port(1));
+    let (admin, direct) = (pair.direct("postgres").await, pair.direct("postgres").await);
+    let reader = pair.through(0, "app").await;
+    run(&reader, &SCHEMA[..3].join(";")).await;
+    let prepared = reader.prepare(&SCORE.replace('7', "$1")).await.unwrap();
+    for form in ["simple", "prepared", "among others"] {
+        listening(&url, async |listener| {
+            listener.run("WATCH CACHE score (7)").await?;
+            run(&reader, "BEGIN ISOLATION LEVEL REPEATABLE READ").await;
+            // The follower's probe waits, so it applies both commits at once.
+            run(&admin, "BEGIN; LOCK pg_extension").await;
+            let is_held = "SELECT bool_or(NOT granted) FROM pg_locks, txid_current()";
+            until("it to wait", async || answer(&direct, is_held).await == "t").await;
+            run(&direct, "INSERT INTO votes VALUES (7, 1)").await;
+            let score = match form {
+                "simple" => answer(&reader, SCORE).await,
+                "prepared" => {
+                    reader.query_one(&prepared, &[&7]).await.unwrap().get::<_, i64>(0).to_string()
+                }
+                _ => answer(&reader, &format!("SET LOCAL jit = off; {SCORE}")).await,
+            };
+            assert_eq!(score, "1");
+            run(&direct, "DELETE FROM votes").await;
+            run(&admin, "COMMIT").await;
+            run(&reader, "COMMIT").await;
+            assert_eq!(listener.next().await?.1["key"], json!(["7"]), "{form}");
+            Ok(())
+        })
+        .await;
+    }
+}
+
 const CUT_OFF_FOLLOWER: &str = "BEGIN; ALTER ROLE follower NOLOGIN; COMMIT;
     SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'follower'";
 

@@ -21,11 +21,13 @@ const NOTIFICATION_BYTES: usize = 128;
 /// Of a watched key on one node. None is used twice.
 pub type WatchId = u64;
 
+/// Each argument as text, unless it is null.
+pub type TextKey = Vec<Option<String>>;
+
 /// A key as its client knows it, which outlasts the rebuilding of its cache.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Topic {
-    /// Each argument as text, unless it is null.
-    pub key: Vec<Option<String>>,
+    pub key: TextKey,
     pub cache: String,
 }
 

@@ -15,7 +15,7 @@ mod queue;
 mod table;
 mod watcher;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
@@ -27,7 +27,7 @@ use tributary_value::wire::to_text;
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Value};
 
 use self::mailbox::{Mailbox, WatchId};
-pub use self::mailbox::{News, Topic};
+pub use self::mailbox::{News, TextKey, Topic};
 pub use self::watcher::Watcher;
 use crate::Views;
 
@@ -61,11 +61,19 @@ impl Views {
             self.0.watcher.clock_lead.store(time - self.0.watcher.own_time(), Relaxed);
         }
     }
+
+    /// Tells the watchers of these `keys` of a cache, or else of all, whatever their answers are now.
+    pub fn doubt_watches(&self, cache: &str, keys: Option<BTreeSet<TextKey>>) {
+        self.0.watcher.doubt(cache, keys);
+    }
 }
 
-fn topic_of(cache: &Cache, params: &[Value]) -> Topic {
-    let key = params.iter().zip(&cache.query.params).map(|(value, ty)| to_text(value, *ty));
-    Topic { cache: cache.name.clone(), key: key.collect() }
+impl Topic {
+    /// For these arguments, without those that the clock adds.
+    pub fn of(cache: &Cache, params: &[Value]) -> Topic {
+        let key = params.iter().zip(&cache.query.params).map(|(value, ty)| to_text(value, *ty));
+        Topic { cache: cache.name.clone(), key: key.collect() }
+    }
 }
 
 impl Watches {
@@ -77,7 +85,7 @@ impl Watches {
         params: Row,
         since: (Epoch, Option<Value>),
     ) -> SqlResult<()> {
-        let topic = topic_of(cache, &params);
+        let topic = Topic::of(cache, &params);
         if self.held.get(&cache.name).is_some_and(|keys| keys.contains_key(&topic)) {
             return Ok(());
         }
@@ -101,7 +109,7 @@ impl Watches {
     pub fn remove(&mut self, cache: &Cache, params: Option<&[Value]>) {
         let Some(keys) = self.held.get_mut(&cache.name) else { return };
         let removed = match params {
-            Some(params) => Vec::from_iter(keys.remove(&topic_of(cache, params))),
+            Some(params) => Vec::from_iter(keys.remove(&Topic::of(cache, params))),
             None => std::mem::take(keys).into_values().collect(),
         };
         if keys.is_empty() {

@@ -17,7 +17,7 @@ use tributary_schema::{Cache, CacheId, KeyHash, SourceId};
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Value, wire};
 
 use super::look::{Look, Sight, Steadiness};
-use super::mailbox::{Mailbox, News, Topic, WatchId};
+use super::mailbox::{Mailbox, News, TextKey, Topic, WatchId};
 use super::queue::{Place, Queue};
 use crate::published::CacheHandle;
 
@@ -239,6 +239,16 @@ impl Table {
     /// Some frames will never be heard.
     pub fn doubt_all(&mut self, now: Now) {
         Vec::from_iter(self.watched.keys().copied()).into_iter().for_each(|id| self.doubt(id, now));
+    }
+
+    /// A client may have read answers of this cache that no epoch had, for these `keys` or else for any.
+    pub fn doubt_keys(&mut self, cache: &str, keys: Option<BTreeSet<TextKey>>, now: Now) {
+        let id_of = |key| self.ids.get(&Topic { key, cache: cache.into() }).copied();
+        let ids = match keys {
+            Some(keys) => Vec::from_iter(keys.into_iter().filter_map(id_of)),
+            None => self.ids.iter().filter(|it| it.0.cache == cache).map(|it| *it.1).collect(),
+        };
+        ids.into_iter().for_each(|id| self.doubt(id, now));
     }
 
     fn doubt(&mut self, id: WatchId, now: Now) {

@@ -5,6 +5,7 @@
 //!
 //! Invariant: news is posted only once its epoch has settled, so that a read on any node shows it.
 
+use std::collections::BTreeSet;
 use std::future::pending;
 use std::pin::pin;
 use std::sync::Arc;
@@ -24,7 +25,7 @@ use tributary_schema::{Cache, Catalog};
 use tributary_value::{Row, SqlError, SqlResult, SqlState, Value};
 
 use super::look::{Looker, Sight};
-use super::mailbox::{Mailbox, Topic, WatchId};
+use super::mailbox::{Mailbox, TextKey, Topic, WatchId};
 use super::table::{Errand, Now, Successor, Table};
 use crate::caches::Caches;
 use crate::keeping::Keeping;
@@ -118,6 +119,11 @@ impl Watcher {
         }
         self.has_newcomers.notify_one();
         Ok((id, topic))
+    }
+
+    pub(super) fn doubt(&self, cache: &str, keys: Option<BTreeSet<TextKey>>) {
+        self.table.lock().doubt_keys(cache, keys, self.now());
+        self.has_newcomers.notify_one();
     }
 
     async fn run(self: Arc<Self>) {

@@ -6,7 +6,8 @@
 //!
 //! Any query may write, through a view, a policy or an operator, and no reply says so. So a *witness*
 //! is put before the `Sync`: a statement of ours that asks whether the transaction has an id. A simple
-//! query commits by itself, so it is sent in the extended protocol to make room for one.
+//! query commits by itself, so it is sent in the extended protocol to make room for one. Where every
+//! read waits as a write does, none is needed until a cache is to answer in the same transaction. It is then asked apart.
 //!
 //! Invariants: a named statement is known here only once PostgreSQL has accepted it, and is forgotten
 //! as soon as PostgreSQL may have freed it. One that is not known is relayed, and may do anything.
@@ -36,6 +37,7 @@ pub use self::turns::Turn;
 pub use self::withheld::SpentPortal;
 use self::withheld::Withheld;
 use super::completion::Simple;
+use super::glimpses::Glimpses;
 use super::routes::Route;
 use super::scan::{Effects, Frees, Kind, Parsing, Traits, as_name, has_ascii_trails};
 use crate::codec::{Body, messages};
@@ -44,6 +46,7 @@ use crate::session::Name;
 /// No more statements are remembered while those that are take this much.
 const MAX_STATEMENT_BYTES: usize = 64 << 20;
 const WITNESS: &str = "SELECT pg_catalog.txid_current_if_assigned()";
+const WRITTEN: &str = "written";
 /// A `DataRow` of one null.
 const NO_ID: &[u8] = b"D\0\0\0\x0a\0\x01\xff\xff\xff\xff";
 
@@ -163,6 +166,7 @@ pub struct Batch {
     /// These have the parameters that they should. If it succeeds, they have the columns too.
     agreements: Vec<Agreement>,
     timed: Option<Timed>,
+    glimpses: Glimpses,
     /// Whether it may run anything but a query, such as a `BEGIN` or a `COPY`.
     has_more_than_queries: bool,
     /// The rows so far, if it is a recheck and so none of the client's.
@@ -297,6 +301,8 @@ pub struct Conversation {
     pub to_send: BytesMut,
     /// Whether there is a cache that could hide a write, so that a witness is worth its cost.
     pub calls_witnesses: bool,
+    /// Whether a commit that has only read is held all the same, so that a witness would spare it nothing.
+    pub holds_reads: bool,
     /// Whether code of the database's own may have run, and freed a statement, since they were listed.
     pub may_have_freed: bool,
     statements: FxHashMap<Name, Statement>,
@@ -324,6 +330,8 @@ pub struct Conversation {
     block_has_run: bool,
     /// What that transaction has done.
     block: Effects,
+    /// Whether it may have written besides, which a [late witness](Self::late_witness) can still tell.
+    is_unwitnessed: bool,
     /// As PostgreSQL last reported. Each changes where a string may end.
     has_backslash_escapes: bool,
     has_ascii_trails: bool,
@@ -401,12 +409,27 @@ impl Conversation {
 
     /// Whether it may have written.
     pub fn has_written(&self) -> bool {
-        self.block.writes
+        self.block.writes || self.is_unwitnessed
+    }
+
+    /// More rows for a question of two columns, which must be put before a cache answers.
+    pub fn late_witness(&self) -> String {
+        let rows = || format!(" UNION ALL SELECT '{WRITTEN}', '' WHERE ({WITNESS}) IS NOT NULL");
+        if self.is_unwitnessed { rows() } else { String::new() }
+    }
+
+    /// For the answer to such a question.
+    pub fn hear_late_witness(&mut self, answer: &Rows) {
+        let is_its = |row: &Vec<Option<String>>| {
+            row.first().is_some_and(|it| it.as_deref() == Some(WRITTEN))
+        };
+        self.block.writes |= std::mem::take(&mut self.is_unwitnessed) && answer.iter().any(is_its);
     }
 
     /// Whether PostgreSQL has run nothing in it but a plain `BEGIN`.
     pub fn is_block_blank(&self) -> bool {
-        !self.block_has_failed && !self.block_has_run && self.block == Effects::default()
+        !(self.block_has_failed || self.block_has_run || self.is_unwitnessed)
+            && self.block == Effects::default()
     }
 
     /// Which kind of simple query PostgreSQL is answering, if any.
@@ -435,6 +458,18 @@ impl Conversation {
 
     pub fn statement(&mut self, name: &[u8]) -> Option<&mut Statement> {
         self.statements.get_mut(as_name(name))
+    }
+
+    /// The definition of a query, though its `Parse` may be unanswered.
+    pub fn query_named(&mut self, name: &[u8]) -> Option<Bytes> {
+        let query =
+            |it: &Statement| (it.traits.kind == Kind::Select).then(|| it.definition.clone());
+        match self.statements.get(as_name(name)) {
+            Some(statement) => query(statement),
+            None => query(
+                self.pending_parses().rfind(|it| *it.name == *as_name(name))?.statement.as_ref()?,
+            ),
+        }
     }
 
     fn remember(&mut self, name: &[u8], statement: Statement) {
@@ -533,6 +568,11 @@ impl Conversation {
         self.may_have_freed || self.batches.iter().any(is_active)
     }
 
+    /// Those of each batch, from the one that PostgreSQL is answering.
+    pub fn glimpses(&mut self) -> impl DoubleEndedIterator<Item = &mut Glimpses> {
+        self.batches.iter_mut().map(|it| &mut it.glimpses)
+    }
+
     pub fn time_last_batch(&mut self, timed: Timed) {
         if let Some(batch) = self.batches.back_mut() {
             batch.timed = Some(timed);
@@ -614,16 +654,17 @@ impl Conversation {
                 traits = text.as_ref().map_or(Traits::UNKNOWN, |text| Traits::of(text));
                 // PostgreSQL may be skipping to a `Sync` after any other kind of batch.
                 let is_clear = self.batches.back().is_none_or(|batch| batch.end == End::Sync);
+                let is_one_query =
+                    is_whole && body.0.is_empty() && is_clear && traits.is_preparable;
                 if let Ok(text) = text
-                    && is_whole
-                    && body.0.is_empty()
-                    && is_clear
-                    && traits.is_preparable
+                    && is_one_query
                     && self.needs_witness(traits.effects)
                 {
                     self.translate(text, traits.effects);
                     return traits.kind;
                 }
+                self.open_batch().has_more_than_queries |=
+                    !is_one_query || traits.kind != Kind::Select || traits.effects.writes;
             }
             b'F' => traits.effects = Effects { defines: false, ..Effects::ANY },
             _ => {}
@@ -638,7 +679,11 @@ impl Conversation {
     }
 
     fn needs_witness(&self, effects: Effects) -> bool {
-        self.calls_witnesses && effects.reads && !effects.writes && !self.block.writes
+        self.calls_witnesses
+            && !self.holds_reads
+            && effects.reads
+            && !effects.writes
+            && !self.block.writes
     }
 
     fn call_witness(&mut self) {

@@ -128,6 +128,7 @@ impl Conversation {
             }
         }
         let is_inert = self.block == Effects::default()
+            && !self.is_unwitnessed
             && !runs_code
             && !has_failed
             && Effects { commits: false, ..effects } == Effects::default();
@@ -135,7 +136,11 @@ impl Conversation {
         let has_portals = self.in_block || !self.is_idle();
         self.is_portal_unfinished &= has_portals;
         self.has_copy_portal &= has_portals;
-        self.block |= Effects { writes: effects.writes || may_have_written, ..effects };
+        self.block |= effects;
+        self.is_unwitnessed |= may_have_written;
+        if !self.in_block || effects.commits || has_said_commit {
+            self.block.writes |= std::mem::take(&mut self.is_unwitnessed);
+        }
         let committed = match self.in_block {
             false => std::mem::take(&mut self.block),
             true if effects.commits || has_said_commit => self.block,

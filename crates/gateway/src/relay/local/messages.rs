@@ -446,7 +446,7 @@ fn text_and_types(statement: &Statement) -> Attempt<(&[u8], &[u8])> {
 }
 
 /// The rest of a `Bind`, from after its names.
-fn read_bind(
+pub(super) fn read_bind(
     mut body: Body,
     types: &[Type],
     columns: usize,

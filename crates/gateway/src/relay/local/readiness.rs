@@ -179,7 +179,7 @@ impl<C: Client> RelayedSession<'_, C> {
             return Ok(false);
         };
         let (mut aside, asked) = (BytesMut::new(), self.freshness().now());
-        let mut question = vet::question(&catalog, upstream);
+        let mut question = vet::question(&catalog, upstream) + &*self.talk.late_witness();
         // PostgreSQL copies the text of every statement to list them, so it is asked only when in doubt.
         let is_in_doubt = self.talk.may_have_freed && self.talk.has_answerable_names();
         let lists_statements = is_in_doubt && !self.talk.has_other_encoding;
@@ -200,6 +200,7 @@ impl<C: Client> RelayedSession<'_, C> {
             rebuffs.note_refusal(&self.user);
         }
         let Ok(answer) = answer else { return Ok(false) };
+        self.talk.hear_late_witness(&answer);
         if lists_statements {
             let held = vet::statements(&answer);
             self.talk.keep_only(|name| held.contains(name));

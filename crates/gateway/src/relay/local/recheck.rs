@@ -53,9 +53,11 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         let (mut aside, asked) = (BytesMut::new(), self.freshness().now());
         let more = if self.talk.has_answerable_names() { STATEMENTS } else { "" };
-        let answer = self.inquire(&[&RECHECK, more].concat(), &mut aside).await?;
+        let answer =
+            self.inquire(&[&RECHECK, more, &self.talk.late_witness()].concat(), &mut aside).await?;
         self.out.0.extend_from_slice(&aside);
         let Ok(answer) = answer else { return Ok(false) };
+        self.talk.hear_late_witness(&answer);
         self.note_snapshot(&answer, asked);
         Ok(self.trust_again(&answer))
     }

@@ -18,7 +18,7 @@ use crate::relay::{Client, Ended, RelayedSession};
 use crate::watching::{ended, notify};
 
 /// Watches end once the caches are so far behind PostgreSQL: two seconds after their lease has.
-const LONGEST_LAG: Duration = Duration::from_secs(3);
+pub const LONGEST_LAG: Duration = Duration::from_secs(3);
 
 impl<C: Client> RelayedSession<'_, C> {
     /// The zone in which it reads a watched key's times.

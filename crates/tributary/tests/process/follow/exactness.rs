@@ -456,13 +456,30 @@ async fn a_cast_to_an_enum_is_relayed_where_its_name_means_another_type() {
 async fn a_node_stops_calling_a_witness_that_it_has_been_refused() {
     let pair = Pair::start(1).await;
     let (client, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    run(&client, "SET tributary.monotonic_reads = off").await;
     run(&client, TABLE).await;
     pair.expect_cached(&client, READ, "0").await;
     let locker = pair.direct("postgres").await;
     run(&locker, "BEGIN; LOCK pg_enum").await;
     run(&admin, "REVOKE EXECUTE ON FUNCTION txid_current_if_assigned() FROM PUBLIC").await;
     answer(&client, "SELECT count(*) FROM t").await;
+    assert_eq!(answer(&client, "SELECT count(*) FROM t").await, "1");
     assert_eq!(answer(&pair.through(0, "app").await, "SELECT count(*) FROM t").await, "1");
+}
+
+#[tokio::test]
+async fn a_revoked_witness_fails_no_monotonic_read() {
+    let pair = Pair::start(1).await;
+    let (client, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    run(&client, TABLE).await;
+    pair.expect_cached(&client, READ, "0").await;
+    let (locker, count) = (pair.direct("postgres").await, "SELECT count(*) FROM t");
+    run(&locker, "BEGIN; LOCK pg_enum").await;
+    run(&admin, "REVOKE EXECUTE ON FUNCTION txid_current_if_assigned() FROM PUBLIC").await;
+    for sql in ["BEGIN", count, READ, "COMMIT", count] {
+        run(&client, sql).await;
+    }
+    client.query_one(count, &[]).await.unwrap();
 }
 
 #[tokio::test]

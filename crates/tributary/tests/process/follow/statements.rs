@@ -39,3 +39,12 @@ async fn a_simple_query_starts_with_its_transaction() {
     run(&client, TABLE).await;
     assert_eq!(answer(&client, "SELECT now() = statement_timestamp()").await, "t");
 }
+
+#[tokio::test]
+async fn a_simple_query_starts_with_its_transaction_in_a_view_too() {
+    let pair = Pair::start(1).await;
+    let client = pair.through(0, "app").await;
+    run(&client, TABLE).await;
+    run(&client, "CREATE VIEW v AS SELECT now() = statement_timestamp()").await;
+    assert_eq!(answer(&client, "SELECT * FROM v").await, "t");
+}
