@@ -22,7 +22,7 @@ would keep it for good. So a key is filled at the very epoch that first touched 
 The clock has the same trap: a row can come and go between two polls. So each fill shows how long the clock leaves its answer alone, from 125 ms to 32 s,
 and the next comes before that has run out. If it does not, clients are told.
 
-One case is left. In front of a PostgreSQL, commits that are applied together and cancel out make no notice, though a relayed read may have seen the first.
+In front of a PostgreSQL, commits that are applied together and cancel out make no notice, so [relayed reads are noted](bugs/k41-a-watcher-missed-commits-that-cancelled-out.md).
 
 ## Smaller choices
 

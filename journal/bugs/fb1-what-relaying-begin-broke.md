@@ -10,7 +10,7 @@ Covers fb1 to fb10.
 | fb7 | Such a session hung at `BEGIN` while PostgreSQL was paused. | It first sends an empty batch, which it gives up with the lease. A pause that begins between the two still holds it. |
 | fb1 | A transaction of cached reads was ended as idle, since PostgreSQL heard nothing. | A read sends that batch too, after 10 ms of silence. So that timeout can come 10 ms early. |
 | fb3 | A read that had waited for a lock missed its holder's commit. | Taking a lock raises the session's floor, unless it allows older answers. |
-| fb4 | A partition was not locked, since only the planner does that. | A kept query is planned too. A later one in the transaction, of another partition, still takes no lock. |
+| fb4 | A partition was not locked, since only the planner does that. | A kept query is planned too. A later one, of another partition, took no lock, so each such read now takes that round trip (`each_kept_read_of_a_transaction_locks_its_partition`). |
 | fb2 | `DROP CACHE c; ALTER TABLE t SET UNLOGGED` failed, since the drop was put off. | A table is spared if the transaction has dropped all its caches. |
 | fb9 | A wrong `CREATE CACHE` after a `CREATE TABLE` in one text only warned. | A missing table or column fails the text. What only Tributary refuses is still a warning at the commit. |
 | fb8 | Messages that waited for their turn were dropped when the client left. | The end of its input counts only once they have run. |

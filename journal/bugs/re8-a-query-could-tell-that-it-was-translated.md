@@ -8,7 +8,10 @@
 
 **Fix.** A query that names `statement_timestamp` or `query_start` goes as it came, and counts as a write. One that calls any function of the database's own already did.
 
-**What is left.** A view or a policy that makes the comparison is not seen. A witness inside the query's own text would end that, but would change `current_query()` and some syntax errors.
+A view or a policy that made the comparison was not seen. Now [no query is translated](x80-a-revoked-witness-fails-reads.md) for a session whose reads are monotonic,
+as they are by default (`…_in_a_view_too`).
+
+**What is left.** Under `monotonic_reads = off`, such a view still sees two times, which has a script. A witness inside the query's own text would end that, but would change `current_query()` and some syntax errors.
 
 **Test.** `crates/tributary/tests/process/follow/statements.rs`: `a_simple_query_starts_with_its_transaction`.
 

@@ -1,4 +1,4 @@
-# In front of a PostgreSQL, revoking the witness's function fails relayed reads (open)
+# In front of a PostgreSQL, revoking the witness's function fails relayed reads (open under `monotonic_reads = off`)
 
 **How it shows.** After `REVOKE EXECUTE ON FUNCTION txid_current_if_assigned()`, the first relayed read through a node can get `42501`, and so can those that are under way beside it. No answer is wrong.
 
@@ -21,6 +21,10 @@ The last of the three would close it, but changes how every batch is relayed, wh
 
 **What was fixed.** Reads used to fail until the follower had taken the caches out of use, and through a node that was cut off, until it was back. Now a node that has been
 refused calls no witness until the catalog changes. Each read then counts as a write, and waits as a commit does.
+
+**The default no longer has it.** Since [re3](re3-a-pool-missed-what-it-had-been-told.md), a monotonic session's reads wait as writes do, so a witness spares them nothing. Such a session now gets none in its batches.
+Only a cached read in the same transaction needs to know, and its recheck asks, in a savepoint of ours (`late_witness`). That saves PostgreSQL a statement for each relayed read.
+A session with another schema before `public` pays a whole vetting for it, in place of a recheck. The test is `a_revoked_witness_fails_no_monotonic_read`.
 
 **Test.** `tests/known/x80_revoked_witness_fails_statements.py`, which is expected to fail. For what was fixed, `a_node_stops_calling_a_witness_that_it_has_been_refused`,
 in `crates/tributary/tests/process/follow/exactness.rs`.

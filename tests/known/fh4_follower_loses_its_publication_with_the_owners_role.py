@@ -1,7 +1,7 @@
 """Once the database gets another owner by REASSIGN OWNED, or Tributary's role leaves the owner's (HOW=revoke), no table can be unpublished.
 
 What happens: the follower has given its publication to the database's owner, so it loses that too. A table that then loses its key stays published,
-    and the app's UPDATEs fail with 55000 for good. `unfollow` cannot drop the publication either.
+    and the app's UPDATEs fail with 55000 until the publication's new owner sends one through a node. `unfollow` cannot drop the publication either.
 What should: F8; F7, `unfollow` leaves nothing; docs/automatic.md, "A table that loses its key unseen is unpublished within a second".
 Cause: follow/src/follower/start.rs `publish` (ALTER PUBLICATION ... OWNER TO). Unpublishing needs only the publication's ownership.
 """

@@ -1,12 +1,12 @@
-"""Without pg_read_all_settings, a cache passes a hidden library that refuses the role that owns the table.
+"""Without pg_read_all_settings, cached reads pass a hidden library that audits every read of a table.
 
 Needs: postgresql=17
 
-What happens: PostgreSQL preloads a library with no settings, which refuses `clerk` any read of `salaries`, as an auditing or masking hook does. Without
-`pg_read_all_settings` the follower cannot see it, and takes "cannot see" for "none". Through a node, `clerk` gets the rows.
-What should: a role sees no more than PostgreSQL allows (F5), and what a hook could change is relayed (F13). crates/follow/README.md admits the gap.
+What happens: PostgreSQL preloads a library with no settings, which logs each read of `salaries`. Without `pg_read_all_settings` the follower
+cannot see it. PostgreSQL confirms the cache once for each role, and the library hears of no later read. Nor could it mask one key, or refuse a `WATCH`.
+What should: what a hook could change is relayed (F13).
 Cause: follow/src/sql/libraries.sql finds no row for `shared_preload_libraries`, and follow/src/sql/requirements.sql makes that only a note.
-Fix: cache nothing, or refuse to follow, while the role cannot read those settings, unless a superuser has vouched for the server.
+Fix: cache nothing without the grant. journal/bugs/ad29-a-cache-passed-a-refusal-of-its-owner.md says why that is not done.
 """
 from f_support import *
 from ad_support import CONTROL
@@ -23,7 +23,7 @@ static void start(QueryDesc *query, int flags) {
     foreach(cell, query->plannedstmt->rtable) {
         RangeTblEntry *entry = lfirst(cell);
         if (entry->rtekind == RTE_RELATION && !strcmp(get_rel_name(entry->relid), "salaries") && !strcmp(GetUserNameFromId(GetUserId(), false), "clerk"))
-            ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE), errmsg("the policy forbids salaries"));
+            ereport(LOG, errmsg("audited"));
     }
     standard_ExecutorStart(query, flags);
 }
@@ -38,7 +38,6 @@ if CONTROL: root.q("GRANT pg_read_all_settings TO tributary")
 pg.conn().q("CREATE TABLE salaries (id int PRIMARY KEY, amount int); INSERT INTO salaries VALUES (1, 250000); GRANT SELECT ON salaries TO PUBLIC")
 root.q("ALTER TABLE salaries OWNER TO clerk")
 READ = "SELECT amount FROM salaries WHERE id = 1"
-direct = pg.conn("clerk").t(READ); assert "42501" in direct, direct
 
 try: front = Front(pg)
 except AssertionError as e:
@@ -46,5 +45,6 @@ except AssertionError as e:
     verdict(False, "follow refuses a server whose libraries it cannot see")
 app = front.session(); app.t("CREATE CACHE salary AS SELECT amount FROM salaries WHERE id = $1"); front.warm(app, READ, seconds=10)
 clerk = front.session(user="clerk")
-leaks = [answer for _ in range(20) if isinstance(answer := clerk.t(READ), list) or time.sleep(.05)]
-verdict(leaks, f"PostgreSQL gives clerk {direct}; a node gave rows {len(leaks)} times of 20 {leaks[:1]}")
+for _ in range(20): clerk.q(READ); time.sleep(.05)
+audited = pg.log(10000).count("audited")
+verdict(audited < 20, f"the library saw {audited} reads of 20")
