@@ -53,6 +53,11 @@ pub struct RowLock {
 }
 
 impl Rel {
+    /// Whether it has a `FOR UPDATE` or the like, even in a subquery.
+    pub fn locks_rows(&self) -> bool {
+        self.any(&|rel| matches!(rel, Rel::Lock { .. }))
+    }
+
     /// The tables whose rows it locks, each with the mode that this takes.
     pub fn table_locks(&self) -> Vec<(TableId, TableMode)> {
         let own = if let Rel::Lock { locks, .. } = self { &locks[..] } else { &[] };

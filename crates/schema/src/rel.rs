@@ -254,7 +254,7 @@ impl Rel {
     }
 }
 
-/// Whether a sequence or a setting could show if, or when, `columns` have their `subqueries` run.
+/// Whether a sequence, a setting or a lock could show if, or when, `columns` have their `subqueries` run.
 pub fn order_shows<'a>(
     columns: impl Iterator<Item = &'a Expr> + Clone,
     mut subqueries: impl Iterator<Item = &'a Rel>,
@@ -263,6 +263,7 @@ pub fn order_shows<'a>(
     let sets_config = |column: &Expr| column.calls(|call| call == SetConfig);
     subqueries.any(|query| {
         query.calls(|call| call.has_effect() || matches!(call, CurrVal | LastVal))
+            || query.locks_rows()
             || query.calls(|call| call == CurrentSetting) && columns.clone().any(sets_config)
     })
 }

@@ -231,7 +231,7 @@ fn find_limits(rel: &Rel, is_outermost: bool, limits: &mut Vec<Option<Expr>>) {
             return find_limits(input, is_outermost, limits);
         }
         Rel::Limit { input, limit: Some(limit), .. }
-            if rel.fenced().is_none() && input.any(&|it| matches!(it, Rel::Lock { .. })) =>
+            if rel.fenced().is_none() && input.locks_rows() =>
         {
             limits.push(is_outermost.then(|| limit.clone()))
         }

@@ -22,6 +22,7 @@ mod losses;
 mod meetings;
 mod needless;
 mod orderings;
+mod reached;
 mod rechecks;
 mod reshaped;
 mod stage;

@@ -123,3 +123,75 @@ async fn ties_are_not_settled_again_after_a_wait() {
         .await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lateral_query_that_is_no_plain_join_keeps_its_row() {
+    let with = |rest| {
+        format!(
+            "SELECT n FROM files f, LATERAL (SELECT {rest}) d (n) WHERE f.id = 1 FOR UPDATE OF f"
+        )
+    };
+    after_the_move(&[
+        (&with("size + id FROM folders WHERE id = folder LIMIT 1"), "1"),
+        (&with("size + id FROM folders WHERE id = folder ORDER BY id"), "1"),
+        (&with("size + max(id) FROM folders WHERE id = folder HAVING count(*) > 0"), "1"),
+        (&with("size + 1"), "6"),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_union_all_and_a_constant_row_are_read_again() {
+    let both = "(SELECT id FROM folders UNION ALL SELECT account FROM entries)";
+    after_the_move(&[
+        (&format!("DELETE FROM files f USING {both} d WHERE d.id = folder AND f.id = 1 RETURNING f.id"), "1"),
+        (&format!("DELETE FROM files WHERE folder IN {both} AND id = 1 RETURNING id"), "1"),
+        (
+            &format!("DELETE FROM files WHERE folder IN {} RETURNING id", both.replace(" ALL", "")),
+            "2",
+        ),
+        (
+            "SELECT n FROM files f LEFT JOIN (SELECT 2 AS n) c ON n = folder WHERE id = 1 FOR UPDATE OF f",
+            "2",
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_that_had_no_match_is_not_given_one() {
+    let unless =
+        |query| format!("DELETE FROM files f WHERE NOT EXISTS ({query}) AND id = 3 RETURNING id");
+    after_the_move(&[
+        (&unless("SELECT FROM folders d WHERE d.id = folder"), "3"),
+        (&unless("SELECT FROM folders d WHERE d.id >= folder ORDER BY id LIMIT 1"), "3"),
+        (&unless("SELECT FROM folders d WHERE d.id = folder OFFSET 0"), ""),
+        (&unless("SELECT WHERE folder = 2"), ""),
+        ("DELETE FROM files WHERE folder NOT IN (SELECT id FROM folders) RETURNING id", ""),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_match_that_may_be_another_is_not_taken_for_the_first() {
+    let waiter = |test| {
+        format!(
+            "DELETE FROM files f WHERE EXISTS (SELECT FROM folders d WHERE {test}) RETURNING size"
+        )
+    };
+    after_the_move(&[
+        (&waiter("d.id = f.id AND d.id <> size"), "5 5"),
+        (&waiter("d.id BETWEEN folder AND folder"), "5"),
+        (&waiter("d.id <= folder AND f.id < 3"), "5 5"),
+    ])
+    .await;
+    tell(&format!(
+        "a {FILES}
+         a BEGIN; {MOVE}
+         b BEGIN; {} => waits
+         a COMMIT
+         b … => 40001",
+        waiter("d.id >= folder")
+    ))
+    .await;
+}

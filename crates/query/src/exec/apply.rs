@@ -156,7 +156,8 @@ impl Cursor for Applying<'_, '_> {
             self.charge.clear();
         }
         let (mut rows, mut runs) = (Vec::new(), Vec::new());
-        while runs.len() < CONCURRENT_RUNS.get(apply.depth).copied().unwrap_or(1)
+        let at_once = CONCURRENT_RUNS.get(apply.depth).filter(|_| !apply.locks);
+        while runs.len() < at_once.copied().unwrap_or(1)
             && let Some(row) = self.waiting.pop_front()
         {
             let arguments = match apply.is_stable {

@@ -1,4 +1,4 @@
-//! Runs a projection whose subqueries use a sequence or a setting, each only where it is reached.
+//! Runs a projection whose subqueries use a sequence or a setting or lock rows, each only where it is reached.
 //!
 //! An expression cannot wait. So a subquery's column starts as an error, which stops the expression that
 //! reads it. The subquery is then run, and the expression starts again with the answers that it has had.

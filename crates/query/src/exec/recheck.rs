@@ -6,10 +6,12 @@ use std::collections::BTreeMap;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
-use tributary_value::{Row, SqlResult, Value};
+use tributary_schema::Rel;
+use tributary_value::{Expr, Row, SqlResult, Value, key};
 
 use super::{Operator, deferred};
-use crate::plan::{Plan, Recheck, Source};
+use crate::engine::serialization_failure;
+use crate::plan::{Link, Plan, Recheck, Source};
 use crate::scalar::pick;
 use crate::tables::Batches;
 
@@ -54,7 +56,7 @@ impl<'a> Operator<'a, '_> {
         for (at, Stale { row, versions }) in stale.iter().enumerate() {
             let partners = recheck.partners.iter().map(|partner| {
                 let row = pick(row, &partner.columns);
-                (partner.slot, Some(row).filter(|row| row.last() != Some(&Value::Null)))
+                (partner.slot, Some(row).filter(|row| row.last().is_some_and(|it| !it.is_null())))
             });
             let locked = recheck.locked.iter().copied().zip(versions.iter().cloned()).skip(1);
             let given: Given =
@@ -77,11 +79,11 @@ impl<'a> Operator<'a, '_> {
                 )
             });
             for ((_, members), made) in runs.iter().zip(try_join_all(Vec::from_iter(made)).await?) {
-                let encoded = |row: &[Value]| tributary_value::key::encode(&pick(row, key));
+                let encoded = |row: &[Value]| key::encode(&pick(row, key));
                 let made = BTreeMap::from_iter(made.into_iter().map(|row| (encoded(&row), row)));
                 for &at in members {
                     if let Some(row) = made.get(&encoded(stale[at].row))
-                        && self.links(recheck, row)? == self.links(recheck, stale[at].row)?
+                        && self.keeps_matches(&recheck.links, [stale[at].row, row]).await?
                     {
                         remade[at] = Some(row.clone());
                     }
@@ -101,8 +103,39 @@ impl<'a> Operator<'a, '_> {
         .boxed()
     }
 
-    fn links(self, recheck: &Recheck, row: &[Value]) -> SqlResult<Vec<u8>> {
-        let mut links = Vec::new();
-        self.encode(&recheck.links, row, &mut links).map(|_| links)
+    /// For the old and the new `versions` of a row, which both have a match by each of `links`.
+    async fn keeps_matches(self, links: &[Link], versions: [&[Value]; 2]) -> SqlResult<bool> {
+        let mut is_sure = true;
+        for link in links {
+            match self.keeps_match(link, versions.map(|row| pick(row, &link.columns))).await? {
+                Some(false) => return Ok(false),
+                kept => is_sure &= kept.is_some(),
+            }
+        }
+        let why =
+            "A row changed while the statement waited, and may have lost its match in a subquery.";
+        if is_sure { Ok(true) } else { Err(serialization_failure().with_detail(why)) }
+    }
+
+    /// `None` if that may depend on which of its matches PostgreSQL would have met first.
+    async fn keeps_match(self, link: &Link, [old, new]: [Row; 2]) -> SqlResult<Option<bool>> {
+        let encoded = |row| self.eval_all(&link.equal, row).map(|it| key::encode(&it));
+        if encoded(&old)? != encoded(&new)? {
+            return Ok(Some(false));
+        } else if self.eval_all(&link.compared, &old)? == self.eval_all(&link.compared, &new)? {
+            return Ok(Some(true));
+        }
+        let Some((rows, test)) = &link.search else { return Ok(None) };
+        let test_for = |row: &Row| {
+            test.clone().transform(&mut |node| match node {
+                Expr::Outer { column, .. } => Expr::Const(row[column].clone()),
+                other => other,
+            })
+        };
+        let input = Box::new(Rel::Filter { input: rows.clone().into(), condition: test_for(&old) });
+        let groups = vec![Expr::Coalesce(vec![test_for(&new), Expr::FALSE])];
+        let fates = Rel::Aggregate { input, groups, aggregates: Vec::new() };
+        let fates = self.statement().query(&fates, &[], self.execution.tables).boxed().await?;
+        Ok((fates.len() == 1).then(|| fates[0] == [Value::Bool(true)]))
     }
 }

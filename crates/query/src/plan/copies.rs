@@ -100,7 +100,7 @@ fn find_choices<'a>(
     }
 }
 
-fn chooses_rows(rel: &Rel) -> bool {
+pub(super) fn chooses_rows(rel: &Rel) -> bool {
     match rel {
         _ if rel.fenced().is_some() => false,
         Rel::Limit { limit: None, offset: None | Some(Expr::Const(Value::Int(0))), .. } => false,

@@ -26,6 +26,7 @@ impl<'a> Side<'a> {
             columns: join.columns.iter().copied().filter_map(own).collect(),
             // A join may drop rows, so a sort below it must keep them all.
             rows: join.rows.filter(|_| !sorts(rel)),
+            fewest: join.fewest,
             order: join.order.clone(),
             stops_early: join.stops_early,
             probe: join.probe.clone(),
@@ -38,7 +39,7 @@ impl<'a> Side<'a> {
     /// What is wanted of it when the other side drives.
     fn driven(&self) -> Demand {
         let probe = self.keys.iter().map(bare_column).collect();
-        Demand { probe, order: Vec::new(), rows: None, ..self.demand.clone() }
+        Demand { probe, order: Vec::new(), rows: None, fewest: None, ..self.demand.clone() }
     }
 }
 

@@ -47,7 +47,8 @@ impl Planner<'_> {
             None => input.clone(),
         };
         // A sort above it takes every row.
-        demand.rows = demand.rows.filter(|_| held.is_empty() && demand.order.is_empty());
+        let rows = demand.rows.filter(|_| held.is_empty() && demand.order.is_empty());
+        demand.rows = rows.into_iter().chain(demand.fewest).min();
         let scans = Vec::from_iter(locks.iter().map(|lock| lock.scan));
         let plan = self.for_recheck(source, &scans, |planner, source, recheck| {
             planner.lock_widened(source, (locks.to_vec(), recheck), demand.reading(&held))

@@ -29,7 +29,7 @@ pub(crate) use bounds::{Bounds, fixed_value};
 pub use explain::scans_a_table;
 pub(crate) use explain::{explain, may_stop_among_ties};
 pub(crate) use lock::Lock;
-pub(crate) use recheck::{Recheck, Source};
+pub(crate) use recheck::{Link, Recheck, Source};
 pub(crate) use recursion::Recursion;
 pub(crate) use shared::{Shared, Sought};
 use tributary_schema::{
@@ -169,6 +169,8 @@ pub(crate) struct Apply {
     /// Whether the same arguments give the same answer.
     pub is_stable: bool,
     pub has_effect: bool,
+    /// Whether it locks rows, and so must not run for a row that may never be asked for.
+    pub locks: bool,
     pub combine: Combine,
     /// How many subqueries enclose it.
     pub depth: usize,
@@ -197,6 +199,8 @@ struct Demand {
     order: Vec<(usize, Direction)>,
     /// About how many rows will be taken.
     rows: Option<usize>,
+    /// If whoever takes the rows may stop, how many it takes at least. Further ones are locked one at a time.
+    fewest: Option<usize>,
     /// Whether only the first rows in that order will be taken, though it may not be known how many.
     stops_early: bool,
     /// A join will supply tuples, and only wants rows that equal one: this is the column that each
@@ -366,6 +370,8 @@ impl Planner<'_> {
             }
             Rel::Table { table, width } => return self.table(*table, *width, demand),
             Rel::Filter { input, condition } => {
+                // Its input is kept whole for the other outer rows.
+                demand.fewest.take_if(|_| is_correlated(condition));
                 return self.guarded(condition, |planner, rest| {
                     demand.filters.splice(..0, rest);
                     planner.plan(input, demand)
@@ -433,9 +439,9 @@ impl Planner<'_> {
         let nearest = outer_references(input).first().map(|(depth, _)| *depth);
         let levels_out = nearest.unwrap_or(self.depth);
         // Nothing volatile is run twice in one run of its own subquery. But no filter may spare a row
-        // its effects, as none does below a limit.
-        if levels_out == 0 {
-            return match input.calls(AmbientCall::has_effect) {
+        // its effects or its lock, as none does below a limit. To lock a row again does nothing.
+        if levels_out == 0 || input.locks_rows() && !input.is_volatile() {
+            return match input.calls(AmbientCall::has_effect) || input.locks_rows() {
                 true => self.limit(rel, input, &None, &None, demand),
                 false => self.fence(input, demand),
             };
@@ -559,7 +565,7 @@ impl Planner<'_> {
 
         let (wanted, on) = match &combine {
             Combine::Column(SubqueryKind::Exists) => {
-                (Demand { rows: Some(1), ..Demand::default() }, None)
+                (Demand { rows: Some(1), fewest: Some(1), ..Demand::default() }, None)
             }
             Combine::Column(SubqueryKind::Scalar) => (Demand::all(query), None),
             Combine::Lateral { on, .. } => {
@@ -571,6 +577,7 @@ impl Planner<'_> {
         let is_once = arguments.is_empty() && on.is_none();
         let is_volatile = !is_once && query.is_volatile();
         let has_effect = !stable && query.calls(AmbientCall::has_effect);
+        let locks = query.locks_rows();
         self.depth += 1;
         let query = self.plan(query, wanted)?;
         self.depth -= 1;
@@ -584,6 +591,7 @@ impl Planner<'_> {
             arguments,
             is_stable: stable || is_once,
             has_effect,
+            locks,
             combine,
             depth: self.depth,
         }));
@@ -668,7 +676,7 @@ impl Planner<'_> {
         let (keep, exact) = (demand.rows, std::mem::take(&mut demand.exact));
         let order = by.iter().map(|key| Some((bare_column(&key.expr)?, key.direction)));
         demand.order = order.collect::<Option<_>>().unwrap_or_default();
-        demand.stops_early = keep.is_some();
+        (demand.stops_early, demand.fewest) = (keep.is_some(), None);
         // Below, it only sizes the first page of an ordered read.
         demand.rows = keep.filter(|_| !demand.order.is_empty() && !sorts(input));
         let (demand, unsorted) = (demand.reading(rel.expressions()), input);
@@ -700,7 +708,9 @@ impl Planner<'_> {
         };
         let skipped = offset.as_ref().map_or(Some(0), count);
         let rows = limit.as_ref().and_then(count).and_then(|taken| taken.checked_add(skipped?));
-        let below = Demand { columns: demand.columns, rows, ..Demand::default() };
+        let own = rows.or(limit.as_ref().filter(|it| **it != Expr::NULL).map(|_| 1));
+        let fewest = own.into_iter().chain(demand.fewest).min();
+        let below = Demand { columns: demand.columns, rows, fewest, ..Demand::default() };
         let input = self.plan(input, below.reading(&held))?;
         let (limit, offset) = (limit.clone(), offset.clone());
         let mut plan = input.under(rel, |input| PlanNode::Limit { input, limit, offset });

@@ -3,15 +3,19 @@
 //! As in PostgreSQL, the same plan is then run over the new version, and over the *partners* that the old one
 //! was joined to: one row of each other item of the `FROM`. So each row carries its partners along.
 //!
-//! Invariant: a recheck reads no item of the `FROM` again, and so joins a changed row to no new partner.
+//! Invariant: a recheck reads again only [what PostgreSQL does](joins), and so joins a changed row to no other partner.
+
+mod joins;
 
 use std::collections::BTreeSet;
 
-use tributary_schema::{Rel, SubqueryKind, Widened, widen};
-use tributary_value::{Expr, Row, SqlResult, Value};
+pub(crate) use joins::Link;
+use tributary_schema::{Rel, Widened, widen};
+use tributary_value::{Expr, Row, SqlResult};
 
-use super::{Demand, Plan, PlanNode, Planner, equality};
-use crate::scalar::{conjuncts, is_correlated, outer_references, pick};
+use self::joins::{is_partner, links_of, unmatched_by};
+use super::{Demand, Plan, PlanNode, Planner};
+use crate::scalar::pick;
 
 /// Where a plan's rows have what a recheck needs.
 #[derive(Default)]
@@ -21,14 +25,12 @@ pub(crate) struct Recheck {
     /// The slot of each locked table's [`Source`].
     pub locked: Vec<usize>,
     pub partners: Vec<Partner>,
-    /// What an `IN` or `EXISTS` found its match by. PostgreSQL makes a join of those, so a row in which one
-    /// of these has changed has lost its partner.
-    pub links: Vec<Expr>,
+    pub links: Vec<Link>,
 }
 
 pub(crate) struct Partner {
     pub slot: usize,
-    /// The last is null only where an outer join found no row.
+    /// The last is null only where an outer join found no row. A `NOT EXISTS` has none.
     pub columns: Vec<usize>,
 }
 
@@ -46,7 +48,7 @@ pub(crate) struct Source {
 impl Recheck {
     /// The columns that rows must carry, given a `plan` that carries none.
     pub(super) fn columns(&self, plan: &Plan) -> BTreeSet<usize> {
-        let mut carried = BTreeSet::from_iter(self.links.iter().flat_map(Expr::columns));
+        let mut carried = BTreeSet::from_iter(self.links.iter().flat_map(|it| it.columns.clone()));
         for Partner { slot, columns } in &self.partners {
             let read = plan.sources().filter(|it| it.slot == *slot).flat_map(|it| &it.columns);
             carried.extend(read.map(|at| &columns[*at]).chain(columns.last()));
@@ -64,8 +66,8 @@ impl Recheck {
     }
 
     fn follow(&mut self, Widened { places, .. }: &Widened) {
-        self.places.iter_mut().for_each(|at| *at = places[*at]);
-        self.links.iter_mut().for_each(|link| *link = link.clone().map_columns(|at| places[at]));
+        let linked = self.links.iter_mut().flat_map(|link| &mut link.columns);
+        self.places.iter_mut().chain(linked).for_each(|at| *at = places[*at]);
     }
 
     /// Carries up the links of the filter that has `skipped` others with links before it, if there is one.
@@ -78,14 +80,13 @@ impl Recheck {
                 return matches!(rel, Rel::Limit { .. } | Rel::Lock { .. }).then(Vec::new);
             }
             found = links;
-            Some(found.iter().map(|link| Vec::from_iter(link.columns())).collect())
+            Some(found.iter().map(|link| link.columns.clone()).collect())
         });
         self.follow(&widened);
-        for (link, carried) in found.iter().zip(widened.keys) {
-            let columns = link.columns();
-            self.links.push(link.clone().map_columns(|at| carried[columns.range(..at).count()]));
-        }
-        !found.is_empty()
+        let has_found = !found.is_empty();
+        let carried = found.into_iter().zip(widened.keys);
+        self.links.extend(carried.map(|(link, columns)| Link { columns, ..link }));
+        has_found
     }
 }
 
@@ -115,12 +116,19 @@ impl Planner<'_> {
                     self.sources.insert(address(rel), slots[slots.len() - 1]);
                     Some(vec![(0..rel.width()).collect()])
                 }
-                _ => None,
+                _ => {
+                    for query in unmatched_by(rel) {
+                        let slot = self.new_slot();
+                        self.sources.insert(address(query), slot);
+                        recheck.partners.push(Partner { slot, columns: Vec::new() });
+                    }
+                    None
+                }
             }
         });
         recheck.follow(&widened);
         let partners = slots.into_iter().zip(widened.keys);
-        recheck.partners = partners.map(|(slot, columns)| Partner { slot, columns }).collect();
+        recheck.partners.extend(partners.map(|(slot, columns)| Partner { slot, columns }));
         let planned = plan(self, &rel, recheck);
         self.sources = enclosing;
         planned
@@ -150,54 +158,4 @@ fn address(rel: &Rel) -> usize {
 /// A subquery's own `FOR UPDATE` leaves a lock on its table.
 fn is_scan(rel: &Rel) -> bool {
     matches!(rel, Rel::Table { .. }) || matches!(rel, Rel::Lock { input, .. } if is_scan(input))
-}
-
-/// Whether a recheck takes the row of `rel` as it was. A plain lateral subquery is computed again.
-fn is_partner(rel: &Rel) -> bool {
-    match rel {
-        Rel::Filter { .. } | Rel::Join { .. } | Rel::Subquery { .. } => false,
-        Rel::Project { .. } => outer_references(rel).is_empty(),
-        Rel::Values { rows, .. } => rows.len() != 1,
-        _ => true,
-    }
-}
-
-/// See [`Recheck::links`].
-fn links_of(rel: &Rel) -> Vec<Expr> {
-    let Rel::Filter { input, condition } = rel else { return Vec::new() };
-    let (mut links, mut below) = (Vec::new(), &**input);
-    while let Rel::Subquery { input, .. } | Rel::Filter { input, .. } = below {
-        if let Rel::Subquery { kind: SubqueryKind::Exists, query, .. } = below
-            && conjuncts(condition).contains(&Expr::Column(input.width()))
-        {
-            links.extend(compared_by(query));
-        }
-        below = input;
-    }
-    links
-}
-
-/// The expressions over its outer row that `query` wants a match for, if the binder has marked it as a join.
-fn compared_by(query: &Rel) -> Vec<Expr> {
-    let terms = match query {
-        Rel::Limit { input, limit: Some(Expr::Const(Value::Int(1..))), offset: None } => {
-            return compared_by(input);
-        }
-        Rel::Project { input, columns } if columns.is_empty() => match &**input {
-            Rel::Filter { input, condition } if outer_references(input).is_empty() => {
-                conjuncts(condition)
-            }
-            _ => Vec::new(),
-        },
-        _ => Vec::new(),
-    };
-    let is_other = |it: &Expr| matches!(it, Expr::Column(_) | Expr::Outer { depth: 1.., .. });
-    let is_outer =
-        |it: &Expr| is_correlated(it) && !it.contains(&is_other) && it.is_deterministic();
-    let own = &mut |node| match node {
-        Expr::Outer { column, .. } => Expr::Column(column),
-        other => other,
-    };
-    let pairs = terms.iter().filter_map(|term| equality(term, is_outer, |it| !is_correlated(it)));
-    pairs.map(|(outer, _)| outer.transform(own)).collect()
 }

@@ -149,7 +149,7 @@ impl Binder<'_> {
 }
 
 pub(super) fn may_be_skipped() -> SqlError {
-    refusal("a subquery that changes a sequence or a setting, and may be skipped,")
+    refusal("a subquery that locks rows or changes a sequence or a setting, and may be skipped,")
 }
 
 /// For the rows of an `EXISTS`, whose select list and order PostgreSQL may drop.

@@ -96,8 +96,7 @@ impl Binder<'_> {
                 "LIMIT or OFFSET in a recursive query",
             ),
             (
-                !query.locking_clause.is_empty()
-                    || step.input.any(&|it| matches!(it, Rel::Lock { .. })),
+                !query.locking_clause.is_empty() || step.input.locks_rows(),
                 "FOR UPDATE in a recursive query",
             ),
             (first.width() == 0, "UNION of no columns"),

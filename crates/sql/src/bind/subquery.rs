@@ -196,7 +196,7 @@ impl Binder<'_> {
         let level = self.level();
         let known =
             level.appended.iter().position(|it| it.kind == new.kind && it.query == new.query);
-        if let Some(index) = known.filter(|_| !new.query.is_volatile()) {
+        if let Some(index) = known.filter(|_| !new.query.is_volatile() && !new.query.locks_rows()) {
             level.appended[index].is_shared = true;
             return Ok(Expr::Column(APPENDED + index));
         }
@@ -209,13 +209,22 @@ impl Binder<'_> {
     }
 
     /// For a `value` that is skipped if any of `stops` is true. Its subqueries are run before that is
-    /// known, so each one that would move a sequence or change a setting gets a limit of no rows then.
+    /// known, so each one that would move a sequence, change a setting or lock a row gets a limit of no rows then.
     pub(super) fn skip_effects(
         &mut self,
         value: &Expr,
         stops: impl Iterator<Item = Expr>,
     ) -> SqlResult<()> {
-        let skipped = self.effects_of(value);
+        let shows = |query: &Rel| query.calls(AmbientCall::has_effect) || query.locks_rows();
+        let skipped = self.subqueries_that(value, shows);
+        self.guard(skipped, stops)
+    }
+
+    fn guard(
+        &mut self,
+        skipped: BTreeSet<usize>,
+        stops: impl Iterator<Item = Expr>,
+    ) -> SqlResult<()> {
         if skipped.is_empty() {
             return Ok(());
         }
@@ -231,9 +240,14 @@ impl Binder<'_> {
                 continue;
             }
             let limit = Some(lift(self.repeat(&limit)?, 1));
-            let Appended { query, guards, .. } = &mut self.level().appended[at];
+            let Appended { kind, query, guards, .. } = &mut self.level().appended[at];
+            let mut input = Box::new(std::mem::replace(query, build::unit()));
+            // Two rows decide its answer, and all the outer rows that reach a limit share its evaluation.
+            if *guards == 0 && *kind == Some(SubqueryKind::Scalar) && !input.is_volatile() {
+                let limit = Some(Expr::Const(Value::Int(2)));
+                input = Box::new(Rel::Limit { input, limit, offset: None });
+            }
             *guards += 1;
-            let input = Box::new(std::mem::replace(query, build::unit()));
             *query = Rel::Limit { input, limit, offset: None };
         }
         Ok(())
@@ -252,12 +266,16 @@ impl Binder<'_> {
 
     /// The places of the subqueries that `value` needs, and that have an effect.
     pub(super) fn effects_of(&mut self, value: &Expr) -> BTreeSet<usize> {
+        self.subqueries_that(value, |query| query.calls(AmbientCall::has_effect))
+    }
+
+    fn subqueries_that(&mut self, value: &Expr, test: fn(&Rel) -> bool) -> BTreeSet<usize> {
         if self.levels.last().is_none_or(|level| level.appended.is_empty()) {
             return BTreeSet::new();
         }
         let mut found = self.subqueries_of(value);
         let appended = &self.level().appended;
-        found.retain(|at| appended[*at].query.calls(AmbientCall::has_effect));
+        found.retain(|at| test(&appended[*at].query));
         found
     }
 
@@ -380,7 +398,11 @@ impl Binder<'_> {
                     // PostgreSQL tests these in any order, so one that cannot be repeated may be last.
                     let stops =
                         |it: Expr| if it.is_volatile() { Expr::FALSE } else { is_not_true(it) };
-                    self.skip_later_effects(terms.iter(), stops)?;
+                    // For the same reason a subquery may lock its rows first, and so lead to the others.
+                    for (at, term) in terms.iter().enumerate() {
+                        let skipped = self.effects_of(term);
+                        self.guard(skipped, terms[..at].iter().cloned().map(stops))?;
+                    }
                     Ok(Expr::all(terms))
                 }
                 (BoolExprType::NotExpr, [Node { node: Some(N::SubLink(link)) }])
@@ -411,6 +433,7 @@ impl Binder<'_> {
     fn as_joined(&self, query: Rel) -> Rel {
         match query {
             Rel::Filter { .. } if self.rechecks => build::project(query, Vec::new()),
+            Rel::Sort { input, .. } if self.rechecks => self.as_joined(*input),
             Rel::Limit { input, limit: limit @ Some(Expr::Const(_)), offset: None } => {
                 Rel::Limit { input: Box::new(self.as_joined(*input)), limit, offset: None }
             }

@@ -102,7 +102,7 @@ impl Binder<'_> {
         } else {
             self.subquery_rows(query)?
         };
-        let rel = if rel.is_volatile() { Rel::once(rel) } else { rel };
+        let rel = if rel.is_volatile() || rel.locks_rows() { Rel::once(rel) } else { rel };
         Ok(State::Bound(Named { rel, scope: scope.aliased(Some(&alias)).at(cte.location)? }))
     }
 
@@ -134,7 +134,7 @@ impl Binder<'_> {
                 "recursive query \"{name}\" does not have the form non-recursive-term UNION [ALL] recursive-term"
             ),
         };
-        if named.rel.is_once() && *uses > 0 {
+        if *uses > 0 && named.rel.is_once() && named.rel.is_volatile() {
             return unsupported("a volatile function in a WITH query that is read more than once");
         }
         *uses += 1;
@@ -146,7 +146,7 @@ impl Binder<'_> {
             _ => *uses > 1,
         };
         self.charge(rel_size(&rel))?;
-        // Neither a recursion nor a volatile query lets a condition in anyway.
+        // Neither a recursion nor a query that is volatile or locks lets a condition in anyway.
         let needs_fence = is_materialized && matches!(rel, Rel::Project { .. });
         Ok(Named { rel: if needs_fence { Rel::fence(rel) } else { rel }, scope })
     }
