@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use tributary_epoch::Cluster;
 use tributary_query::{Engine, Isolation, Savepoint, Transaction};
-use tributary_schema::Catalog;
+use tributary_schema::{Catalog, TableId};
 use tributary_sql::{Modes, Parsed};
 use tributary_value::heap::{self, Claim};
 use tributary_value::{SqlError, SqlResult, SqlState, Value};
 
 use super::clock::SessionClock;
-use super::migration::Migration;
+use super::migration::{Mark, Migration};
 use super::settings::{self, Overrides, Settings};
 use crate::prepared::Prepared;
 
@@ -38,8 +38,7 @@ pub struct Block {
     failed: bool,
     kept_bytes: usize,
     pub settings_before: Overrides,
-    /// Each with the number of DDL statements before it.
-    savepoints: Vec<(String, (Savepoint, usize), Overrides, Claim)>,
+    savepoints: Vec<(String, (Savepoint, Mark), Overrides, Claim)>,
 }
 
 impl Block {
@@ -251,8 +250,8 @@ impl Blocks {
         let settings = settings.overrides();
         let claim = Claim::of(SAVEPOINT_BYTES + settings.bytes());
         heap::check_room(block.savepoints.len() * SAVEPOINT_BYTES + claim.bytes())?;
-        let steps = block.migration.as_ref().map_or(0, |migration| migration.savepoint());
-        let savepoint = (block.transaction.savepoint(), steps);
+        let mark = block.migration.as_ref().map(|it| it.savepoint()).unwrap_or_default();
+        let savepoint = (block.transaction.savepoint(), mark);
         block.savepoints.push((name.into(), savepoint, settings, claim));
         Ok(())
     }
@@ -267,16 +266,17 @@ impl Blocks {
         Ok(())
     }
 
-    pub fn roll_back_to(&mut self, name: &str, settings: &mut Settings) -> SqlResult<()> {
+    /// Returns the tables that only the undone DDL had a lease on.
+    pub fn roll_back_to(&mut self, name: &str, settings: &mut Settings) -> SqlResult<Vec<TableId>> {
         let block = explicit(&mut self.open, "ROLLBACK TO SAVEPOINT")?;
         let position = block.find(name)?;
         block.savepoints.truncate(position + 1);
-        let (_, (savepoint, steps), before, _) = &block.savepoints[position];
+        let (_, (savepoint, mark), before, _) = &block.savepoints[position];
         block.transaction.rollback_to(*savepoint);
-        block.migration.iter_mut().try_for_each(|migration| migration.roll_back_to(*steps))?;
+        let freed = block.migration.as_mut().map(|it| it.roll_back_to(*mark)).transpose()?;
         block.failed = false;
         settings.restore(before.clone());
-        Ok(())
+        Ok(freed.unwrap_or_default())
     }
 
     fn own_catalog(&self) -> Option<&Arc<Catalog>> {

@@ -17,6 +17,7 @@ use super::catalog::{epoch_for, is_outdated};
 use super::cursors::Cursors;
 use super::doubt::Doubt;
 use super::locks::{await_leases, lock_tables};
+use super::migrator::Migrator;
 use crate::Shared;
 use crate::codec::{Output, Tag};
 
@@ -176,8 +177,10 @@ impl Controller<'_> {
                 "RELEASE"
             }
             Control::RollbackTo(name) => {
-                self.blocks.roll_back_to(name, settings)?;
+                let freed = self.blocks.roll_back_to(name, settings)?;
                 self.cursors.roll_back_to(self.blocks.depth());
+                Box::pin(Migrator::new(self.shared, self.caller, self.blocks).give_back(&freed))
+                    .await;
                 "ROLLBACK"
             }
         };

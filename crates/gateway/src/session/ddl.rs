@@ -31,8 +31,8 @@ use super::migration::tables_newly_viewed;
 use super::migrator::Migrator;
 use super::set::apply_set_config;
 use super::swap::{
-    MAX_ATTEMPTS, PATIENCE, await_finished, await_published, await_published_or_warn, contended,
-    enforce_revocations, fence, leave_as_it_is, swap,
+    MAX_ATTEMPTS, PATIENCE, await_finished, await_published, await_published_or_warn,
+    check_sequences, contended, enforce_revocations, fence, leave_as_it_is, swap,
 };
 use crate::Shared;
 use crate::codec::{Output, Tag};
@@ -166,10 +166,13 @@ impl Definer<'_> {
                 if leave_as_it_is(self.caller, &current).await? {
                     return Ok(extra);
                 }
-            } else if swap(self.caller, &current, next).await? {
-                drop(turn);
-                enforce_revocations(self.caller, &current, self.out).await;
-                return Ok(extra);
+            } else {
+                check_sequences(self.caller, &current, &next).await?;
+                if swap(self.caller, &current, next).await? {
+                    drop(turn);
+                    enforce_revocations(self.caller, &current, self.out).await;
+                    return Ok(extra);
+                }
             }
         }
         Err(contended())

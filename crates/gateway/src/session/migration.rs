@@ -43,12 +43,21 @@ pub struct Migration {
     pub tenancy: Tenancy,
     /// What it is known to have been granted.
     pub lease: Lease,
+    /// What that locks, for savepoints to go back in.
+    pub locked_in_order: Vec<TableId>,
     steps: Vec<Alteration>,
     /// The cluster's catalog that `private` was made from.
     pub base: Arc<Catalog>,
     pub private: Arc<Catalog>,
     /// Whether `base` is to stay as it is, since the transaction reads at a snapshot.
     frozen: bool,
+}
+
+/// How far a migration has got.
+#[derive(Clone, Copy, Default)]
+pub struct Mark {
+    steps: usize,
+    locked: usize,
 }
 
 /// One statement of a migration, which can be applied again to another catalog.
@@ -187,8 +196,8 @@ impl Alteration {
 
 impl Migration {
     pub fn new(tenancy: Tenancy, base: Arc<Catalog>, frozen: bool) -> Migration {
-        let ((lease, steps), private) = (Default::default(), base.clone());
-        Migration { tenancy, lease, steps, private, base, frozen }
+        let ((lease, locked_in_order, steps), private) = (Default::default(), base.clone());
+        Migration { tenancy, lease, locked_in_order, steps, private, base, frozen }
     }
 
     /// Adds a statement, which has made `private` of the private catalog.
@@ -211,17 +220,19 @@ impl Migration {
         self.frozen = true;
     }
 
-    pub fn savepoint(&self) -> usize {
-        self.steps.len()
+    pub fn savepoint(&self) -> Mark {
+        Mark { steps: self.steps.len(), locked: self.locked_in_order.len() }
     }
 
-    /// Its lease stays as it is.
-    pub fn roll_back_to(&mut self, savepoint: usize) -> SqlResult<()> {
-        if savepoint < self.steps.len() {
-            self.steps.truncate(savepoint);
+    /// Returns what its lease no longer needs.
+    pub fn roll_back_to(&mut self, Mark { steps, locked }: Mark) -> SqlResult<Vec<TableId>> {
+        if steps < self.steps.len() {
+            self.steps.truncate(steps);
             self.adopt(self.replayed(&self.base)?);
         }
-        Ok(())
+        let freed = self.locked_in_order.split_off(locked);
+        freed.iter().for_each(|id| _ = self.lease.locked.remove(id));
+        Ok(freed)
     }
 
     fn replayed(&self, base: &Catalog) -> SqlResult<Catalog> {

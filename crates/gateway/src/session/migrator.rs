@@ -17,7 +17,9 @@ use super::catalog::outdated;
 use super::interrupts::check_deadline;
 use super::migration::{Alteration, CatalogEdit, Migration};
 use super::settings::NO_TIMEOUT;
-use super::swap::{MAX_ATTEMPTS, await_finished, await_shards, contended, fence, swap_unseen};
+use super::swap::{
+    MAX_ATTEMPTS, await_finished, await_shards, check_sequences, contended, fence, swap_unseen,
+};
 use crate::Shared;
 
 fn tables_read(rel: &Rel, tables: &mut BTreeSet<TableId>) {
@@ -82,6 +84,7 @@ impl<'a> Migrator<'a> {
             };
             let step = Alteration::new(replay.clone(), &old, &new);
             let (lease, ids) = (migration.lease_for(&step.tables, &new), step.ids.clone());
+            check_sequences(self.caller, &old, &new).await?;
             if self.take_lease(lease, ids.map(|ids| *ids.end())).await? {
                 let migration =
                     self.blocks.open.as_mut().and_then(|block| block.migration.as_mut());
@@ -173,8 +176,30 @@ impl<'a> Migrator<'a> {
         let migration = self.blocks.open.as_mut().and_then(|block| block.migration.as_mut());
         let migration = migration.expect("it was there above");
         (migration.lease, migration.base) = (lease, Arc::new(next));
+        migration.locked_in_order.extend(new);
         self.caller.locals.state.lease = Some(id);
         Ok(true)
+    }
+
+    /// After `ROLLBACK TO`, lets others have the `freed` tables, which its lease no longer lists. If that fails, they
+    /// have them when the transaction ends.
+    pub async fn give_back(&mut self, freed: &[TableId]) {
+        let Some(block) = self.blocks.open.as_ref().filter(|_| !freed.is_empty()) else { return };
+        let migration = block.migration.as_ref().expect("it has had a lease");
+        for _ in 0..MAX_ATTEMPTS {
+            let current = self.shared.cluster.catalog();
+            let mut next = Catalog::clone(&current);
+            // One that has been lost must stay so.
+            if next.leases.insert(migration.tenancy.id, Arc::new(migration.lease.clone())).is_none()
+            {
+                return;
+            }
+            match swap_unseen(self.caller, &current, next).await {
+                Ok(true) => return block.transaction.unlock_leases(freed),
+                Ok(false) => {}
+                Err(_) => return,
+            }
+        }
     }
 
     async fn lock_leases(&mut self, ids: &[TableId], catalog: &Catalog) -> SqlResult<()> {

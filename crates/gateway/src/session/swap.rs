@@ -72,6 +72,16 @@ pub async fn swap_unseen(caller: &mut Caller, current: &Catalog, next: Catalog) 
     Ok(true)
 }
 
+/// Fails if `new` gives a sequence an end that it has passed, which only its holder knows.
+pub async fn check_sequences(caller: &mut Caller, old: &Catalog, new: &Catalog) -> SqlResult<()> {
+    for id in tributary_sql::rebounded_sequences(old, new) {
+        let none = caller.interrupts.cancellable(caller.cluster.take_numbers(id, 0)).await?;
+        let none = none.map_err(|_| SqlError::refused("the sequencer cannot be reached"))?;
+        tributary_sql::check_drawn((old, new), id, none.left().start)?;
+    }
+    Ok(())
+}
+
 /// Waits until one of the unfinished statements of `catalog` has been confirmed or undone.
 pub async fn await_finished(caller: &mut Caller, catalog: &Catalog) -> SqlResult<()> {
     let owners: Vec<_> = catalog.unfinished.keys().copied().collect();

@@ -1,6 +1,6 @@
 //! What a statement leaves behind in sequences, settings and cursors, as it does in PostgreSQL.
 
-use crate::stage::tell;
+use crate::stage::{tell, tell_both};
 
 #[tokio::test(start_paused = true)]
 async fn no_number_comes_twice_after_a_setval() {
@@ -183,6 +183,20 @@ async fn a_constant_that_postgresql_always_works_out_fails_without_a_row() {
          a EXECUTE p => 22012
          a SELECT id FROM (SELECT id, 1 / 0 FROM t) unused WHERE EXISTS (SELECT 1 / 0 FROM t)
          a UPDATE t SET name = concat('too', 'long'), n = CASE WHEN false THEN 1 / 0 END",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sequence_takes_no_end_that_it_has_passed() {
+    tell_both(
+        "a CREATE SEQUENCE up; CREATE SEQUENCE down INCREMENT -1000
+         a SELECT max(nextval('up')), min(nextval('down')) FROM generate_series(1, 100) => 100|-99001
+         b ALTER SEQUENCE up MAXVALUE 99 => 22023
+         b ALTER SEQUENCE down AS smallint => 22023
+         b BEGIN; ALTER SEQUENCE down MINVALUE -50 => 22023
+         c ALTER SEQUENCE up MAXVALUE 101
+         c SELECT nextval('up') => 101",
     )
     .await;
 }

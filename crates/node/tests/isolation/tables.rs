@@ -261,3 +261,28 @@ async fn a_copy_that_has_waited_loads_the_table_that_has_the_name_by_then() {
         assert_eq!(holder.ok("SELECT * FROM entries").await, ["1|1"]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn ddl_that_is_rolled_back_to_a_savepoint_frees_its_table() {
+    tell_both(
+        "a BEGIN; ALTER TABLE entries ADD kept int; UPDATE accounts SET balance = 1 WHERE id = 1
+         a SAVEPOINT s; ALTER TABLE accounts ADD undone int
+         b UPDATE accounts SET balance = 2 WHERE id = 2 => waits
+         c INSERT INTO entries VALUES (1, 1) => waits
+         a ROLLBACK TO s
+         b …
+         c … => waits
+         b BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id = 2
+         a COMMIT
+         c …
+         b COMMIT; SELECT balance FROM accounts ORDER BY id => 1 3
+         a BEGIN; SAVEPOINT s; DROP TABLE accounts CASCADE; ROLLBACK TO s
+         b UPDATE accounts SET balance = 4 WHERE id = 2
+         a ALTER TABLE accounts ADD CHECK (balance < 4) => 23514
+         a ROLLBACK TO s; ALTER TABLE accounts ADD CHECK (balance < 5)
+         b UPDATE accounts SET balance = 5 WHERE id = 2 => waits
+         a COMMIT
+         b … => 23514",
+    )
+    .await;
+}

@@ -389,10 +389,13 @@ async fn a_migration_does_not_wait_for_a_sequence_that_it_has_locked_itself() {
     let (_network, nodes) = start(92).await;
     let [mut migrator, mut other] = sessions(&nodes);
     run(&mut other, "CREATE SEQUENCE s; CREATE SEQUENCE free").await;
-    run(&mut migrator, "BEGIN; SAVEPOINT p; ALTER SEQUENCE s RESTART 50; ROLLBACK TO p").await;
+    run(&mut migrator, "BEGIN; SAVEPOINT p; ALTER SEQUENCE s RESTART 50").await;
     assert_eq!(attempt(&mut other, "SELECT nextval('s')").await, REFUSED);
     assert_eq!(run(&mut other, "SELECT nextval('free')").await, "1");
+    assert_eq!(run(&mut migrator, "SELECT nextval('s')").await, "50");
+    run(&mut migrator, "ROLLBACK TO p").await;
     assert_eq!(run(&mut migrator, "SELECT nextval('s')").await, "1");
+    assert_eq!(run(&mut other, "SELECT nextval('s')").await, "2");
     run(&mut migrator, "SELECT setval('s', 7)").await;
     run(&mut migrator, "COMMIT").await;
     assert_eq!(run(&mut other, "SELECT nextval('s')").await, "8");

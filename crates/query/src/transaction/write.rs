@@ -4,6 +4,7 @@
 
 use tributary_epoch::Epoch;
 use tributary_schema::{TableId, TableMode};
+use tributary_shard::{LockMark, LockName};
 use tributary_value::{SqlError, SqlResult, SqlState, Value};
 
 use super::{Isolation, Transaction};
@@ -90,6 +91,12 @@ impl Transaction {
             ids.iter().flat_map(|id| context.catalog.tables.get(id)).filter(|it| !it.hidden);
         let tables = Vec::from_iter(tables.map(|it| (it.id, TableMode::RowExclusive)));
         self.lock_wholes((&tables, ids), context).await.map(drop)
+    }
+
+    /// Once its migration's lease no longer has `ids`.
+    pub fn unlock_leases(&self, ids: &[TableId]) {
+        let names = Vec::from_iter(ids.iter().copied().map(LockName::lease));
+        self.locks.iter().for_each(|it| drop(it.locker.release_some(LockMark::default(), &names)));
     }
 
     async fn lock_wholes(

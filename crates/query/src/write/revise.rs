@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tributary_schema::{Catalog, Table, TableId};
+use tributary_schema::{Catalog, LEASED, Table, TableId};
 use tributary_shard::{Op, Verb};
 use tributary_value::SqlResult;
 
@@ -71,7 +71,10 @@ impl Revisions {
         }
         ops.retain_mut(|op| {
             let Some(table) = catalog.tables.get(&op.table) else { return false };
-            op.revision = op.revision.max(table.revision);
+            // A guard may be from under DDL of the transaction's own that has been rolled back.
+            if op.revision != LEASED {
+                op.revision = table.revision;
+            }
             true
         });
         Ok(())

@@ -33,7 +33,7 @@ pub use self::follow_up::{
 pub use self::index::{build_indexes, withdraw_indexes};
 pub use self::lineage::reads_column;
 pub(crate) use self::names::{has_own_constraint, is_relation, table_with_index};
-pub use self::sequence::restart_sequence;
+pub use self::sequence::{check_drawn, rebounded_sequences, restart_sequence};
 use crate::Parsed;
 use crate::ast::{self, N, pg};
 use crate::bind::Literal;

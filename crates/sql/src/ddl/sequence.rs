@@ -28,6 +28,23 @@ pub fn restart_sequence(catalog: &Catalog, name: &str, restart: Restart) -> SqlR
     Ok(editor.finish())
 }
 
+/// The sequences that go on in `new` from where they are in `old`, within other bounds.
+pub fn rebounded_sequences(old: &Catalog, new: &Catalog) -> Vec<SequenceId> {
+    let range =
+        |catalog: &Catalog, id| catalog.sequences.get(&id).map(|it| catalog.sequence_range(it));
+    let changed = old.sequences.edits(&new.sequences).into_iter().map(|(id, _)| id);
+    changed.filter(|id| range(old, *id).zip(range(new, *id)).is_some_and(|(a, b)| a != b)).collect()
+}
+
+/// Fails if one of those has passed its new end, now that so many of its numbers have been `drawn`.
+pub fn check_drawn((old, new): (&Catalog, &Catalog), id: SequenceId, drawn: u64) -> SqlResult<()> {
+    let sequence = &old.sequences[&id];
+    let Some(last) = drawn.min(old.sequence_length(sequence)).checked_sub(1) else { return Ok(()) };
+    // The sum is within the old bounds.
+    let last = sequence.start.wrapping_add((last as i64).wrapping_mul(sequence.increment));
+    check_within("RESTART", last, &new.sequence_range(&new.sequences[&id]))
+}
+
 impl Editor {
     /// The sequence gets a new id, which voids its holder's numbers, and those that sessions have cached.
     fn restart(&mut self, old: &Sequence, restart: Restart) {
@@ -197,7 +214,7 @@ impl Editor {
 }
 
 /// PostgreSQL holds new bounds against the sequence's last value, which only its holder knows. It is at or
-/// past where it was last restarted. If it has passed its new end since, the next `nextval` says so.
+/// past where it was last restarted. [`check_drawn`] sees to the rest.
 fn check_goes_on(sequence: &Sequence, range: &RangeInclusive<i64>) -> SqlResult<()> {
     let from = sequence.value_set().unwrap_or(sequence.start);
     let is_short = if sequence.increment > 0 { from < *range.start() } else { from > *range.end() };
