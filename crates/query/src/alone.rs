@@ -6,6 +6,7 @@
 //!
 //! Invariant: a write is sent again only after a shard has said that it had no effect.
 
+mod blind;
 mod waiting;
 
 use std::sync::Arc;
@@ -16,12 +17,13 @@ use tributary_schema::{Catalog, TableMode};
 use tributary_shard::{Commit, Held, Op, WriteError, Written};
 use tributary_value::{Cause, SqlError, SqlResult, Value};
 
+use self::blind::Blind;
 use crate::ambient::{Ambience, Draws, Tape};
 use crate::cut::Cut;
 use crate::engine::{failed_op, is_outdated, serialization_failure};
 use crate::tables::{Later, Overlay, Stored};
 use crate::transaction::breaks_constraint;
-use crate::write::{Assurance, Draft, Size};
+use crate::write::{Assurance, Draft};
 use crate::{Affected, Context, Engine, Isolation, Outcome, PreparedWrite};
 
 /// Many upserts that all found no row lose to the first. The second time they find it, and then commute.
@@ -36,6 +38,13 @@ enum Tried {
 
 /// Statements, each with its parameters.
 type Batch = [(Arc<PreparedWrite>, Vec<Value>)];
+
+/// For a batch of one statement.
+fn only(
+    (Outcome { result, epoch, commit }, _): (Outcome<Vec<Affected>>, usize),
+) -> Outcome<Affected> {
+    Outcome { result: result.map(|mut all| all.remove(0)), epoch, commit }
+}
 
 impl Engine {
     /// Runs one statement as a transaction of its own.
@@ -61,13 +70,16 @@ impl Engine {
             Err(error) => return Outcome::at(epoch, Err(error)),
         };
         let tape = ambience.into_tape();
-        let Written { result, commit } = match self.try_alone(catalog, direct.take(), context).await
-        {
-            Ok(written) => written,
-            Err(held) => {
-                return Box::pin(self.write_held((write, params), held, tape, context)).await;
-            }
+        let Ok(Written { result, commit }) = self.try_alone(catalog, direct.take(), context).await
+        else {
+            let batch = [(write.clone(), params.to_vec())];
+            return only(Box::pin(self.write_held(&batch, tape, context)).await);
         };
+        if result.as_ref().err().and_then(failed_op).is_some_and(|op| direct.is_claim(op)) {
+            // Whoever has updated the row with that value is waited for, and no op has met its lock.
+            let start = (self.start_of(context), tape);
+            return Box::pin(self.write_one_locked((write, params), start, context)).await;
+        }
         let answer = |replies: Vec<_>| write.answer(direct.counted(&replies), params);
         Outcome { result: result.map_err(SqlError::from).and_then(answer), epoch, commit }
     }
@@ -189,54 +201,29 @@ impl Engine {
         batch: &Batch,
         context: &mut Context<'_>,
     ) -> (Outcome<Vec<Affected>>, usize) {
-        let (catalog, epoch, last) =
-            (context.catalog, context.epoch, batch.len().saturating_sub(1));
-        let drawn = context.session.drawn.clone();
-        let (mut ambience, mut ops, mut parts) = (self.ambience(context), Vec::new(), Vec::new());
-        let (mut size, mut hold, mut draws) = (Size::default(), None, Draws::default());
+        let (catalog, epoch, drawn) =
+            (context.catalog, context.epoch, context.session.drawn.clone());
+        let (mut ambience, mut blind, mut draws) =
+            (self.ambience(context), Blind::default(), Draws::default());
         batch.iter().filter_map(|(write, _)| write.draws()).for_each(|it| draws.add(it));
         if let Err(error) = Box::pin(ambience.provide(&draws, 1)).await {
             return (Outcome::at(epoch, Err(error)), 0);
         }
-        for (at, (write, params)) in batch.iter().enumerate() {
+        for (write, params) in batch {
             ambience.next_statement();
-            let mut direct =
-                match ambience.compute(|statement| write.direct(params, statement)).await {
-                    Ok(direct) => direct.expect("every statement of the batch is direct"),
-                    Err(error) => return (Outcome::at(epoch, Err(error)), at),
-                };
-            size = match size.plus(Size::of(&direct.ops)) {
-                Ok(size) => size,
-                Err(error) => return (Outcome::at(epoch, Err(error)), at),
-            };
-            let start = ops.len();
-            ops.append(&mut direct.ops);
-            parts.push((start..ops.len(), direct));
+            let direct = ambience.compute(|statement| write.direct(params, statement)).await;
+            if let Err(error) = direct.and_then(|it| blind.push(it.expect("it is blind"), self)) {
+                return (Outcome::at(epoch, Err(error)), blind.statements());
+            }
         }
         drop(ambience);
-        let Written { result, commit } = match self.holdings().resize(&mut hold, size.footprint()) {
-            Ok(()) => match Box::pin(self.try_batch(catalog, ops, context)).await {
-                Ok(written) => written,
-                Err(Held(_)) => {
-                    drop(hold);
-                    context.session.drawn = drawn;
-                    return Box::pin(self.write_afresh(batch, context)).await;
-                }
-            },
-            Err(why) => WriteError::Refused(why).into(),
-        };
-        let failed = result.as_ref().err().and_then(failed_op);
-        let at = failed.and_then(|op| parts.iter().position(|(ops, _)| ops.contains(&op)));
-        let answers = |replies: Vec<_>| {
-            let statements = batch.iter().zip(parts);
-            statements
-                .map(|((write, params), (ops, direct))| {
-                    write.answer(direct.counted(&replies[ops]), params)
-                })
-                .collect()
-        };
-        let result = result.map_err(SqlError::from).and_then(answers);
-        (Outcome { result, epoch, commit }, at.unwrap_or(last))
+        let ops = std::mem::take(&mut blind.ops);
+        if let Ok(written) = Box::pin(self.try_batch(catalog, ops, context)).await {
+            return blind.answer(batch, written, epoch);
+        }
+        drop(blind);
+        context.session.drawn = drawn;
+        Box::pin(self.write_held(batch, Tape::default(), context)).await
     }
 
     /// The newer the epoch that a write reads at, the less likely a conflict. This fails if there is a later

@@ -282,3 +282,21 @@ async fn a_unique_value_is_claimed_as_it_is_worked_out_after_the_wait() {
     )
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_insert_waits_for_whoever_has_updated_the_row_in_its_way() {
+    for begin in ["", "BEGIN;"] {
+        for row in ["(1, 0, 'y')", "(3, 0, 'x')"] {
+            for clause in ["", "ON CONFLICT DO NOTHING"] {
+                tell_both(&format!(
+                    "a UPDATE accounts SET email = 'x' WHERE id = 1
+                     a BEGIN; UPDATE accounts SET balance = 1 WHERE id = 1
+                     b {begin} INSERT INTO accounts VALUES {row} {clause} RETURNING balance => waits
+                     a DELETE FROM accounts WHERE id = 1; COMMIT
+                     b … => 0"
+                ))
+                .await;
+            }
+        }
+    }
+}

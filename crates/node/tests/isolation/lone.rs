@@ -121,15 +121,15 @@ async fn a_batch_that_fails_has_taken_its_advisory_lock_once() {
 }
 
 /// If each became a holder, it would keep out the next, for as long as they came.
-#[tokio::test(start_paused = true)]
-async fn increments_of_a_hot_row_are_quick_again_after_one_lock() {
+async fn is_quick_again_after_one_lock(write: &str) {
     let (_network, nodes) = wire::start(0).await;
     let mut holder = Connection::to(&nodes[0]).await;
     holder.ok(&format!("{}; {}", SETUP[0], SETUP[4])).await;
+    holder.ok("CREATE TABLE votes (id serial PRIMARY KEY)").await;
     let client = async |nth: usize| {
         let mut client = Connection::to(&nodes[nth % 3]).await;
         for _ in 0..50 {
-            client.ok(RAISE).await;
+            client.ok(write).await;
         }
     };
     let mut times = Vec::new();
@@ -145,4 +145,28 @@ async fn increments_of_a_hot_row_are_quick_again_after_one_lock() {
     }
     assert!(times[1] < 3 * times[0], "in simulated time, they took {times:?}");
     assert_eq!(holder.ok("SELECT balance FROM accounts WHERE id = 1").await, ["2501"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn increments_of_a_hot_row_are_quick_again_after_one_lock() {
+    is_quick_again_after_one_lock(RAISE).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn batches_on_a_hot_row_are_quick_again_after_one_lock() {
+    is_quick_again_after_one_lock(&format!("INSERT INTO votes DEFAULT VALUES; {RAISE}")).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_waited_for_a_migrations_row_goes_on_under_its_catalog() {
+    tell_both(&format!(
+        "a CREATE TABLE prices (id int PRIMARY KEY, amount int); INSERT INTO prices VALUES (1, 5)
+         a BEGIN; {RAISE}; ALTER TABLE prices ADD cents int; UPDATE prices SET cents = 100 * amount
+         a ALTER TABLE prices DROP amount; ALTER TABLE prices RENAME cents TO amount
+         b {RAISE}; INSERT INTO entries SELECT id, amount FROM prices => waits
+         a COMMIT
+         b …
+         b SELECT amount FROM entries => 500"
+    ))
+    .await;
 }

@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use tokio::time::Instant;
-use tributary_shard::{Held, LockError, Verb, Want, Written};
+use tributary_shard::{Held, LockError, Op, Verb, Want, Written};
 use tributary_value::{Expr, SqlError, SqlResult, Value};
 
-use super::Batch;
-use crate::ambient::Tape;
+use super::{Batch, Blind, only};
+use crate::ambient::{Ambience, Tape};
 use crate::locks::Locks;
 use crate::tables::Overlay;
 use crate::write::Assurance;
@@ -26,65 +26,85 @@ fn may_give_way(error: &SqlError, locks: &Locks, deadline: Instant) -> bool {
 }
 
 impl Engine {
-    /// For a statement that has read nothing, and whose ops have met a lock.
+    /// For statements that have read nothing, and whose ops have met a lock. The `tape` is the first one's.
     pub(super) async fn write_held(
         &self,
-        call @ (write, params): Call<'_>,
-        held: Held,
+        batch: &Batch,
         tape: Tape,
         context: &mut Context<'_>,
-    ) -> Outcome<Affected> {
+    ) -> (Outcome<Vec<Affected>>, usize) {
         let (locks, deadline) = (self.locks_of(context.session), context.deadline);
-        if write.commutes() && context.environment.isolation() == Isolation::ReadCommitted {
-            match self.write_commuting(call, held, context).await {
-                Ok(Some(Written { result, commit })) => {
-                    let answer = |replies: Vec<_>| write.answer(&replies, params);
-                    let result = result.map_err(SqlError::from).and_then(answer);
-                    return Outcome { result, epoch: context.epoch, commit };
-                }
+        let (now, drawn) = (self.start_of(context), context.session.drawn.clone());
+        if context.environment.isolation() == Isolation::ReadCommitted
+            && batch.iter().any(|(write, _)| write.commutes())
+            && batch.iter().all(|(write, _)| write.commutes() || write.only_inserts())
+        {
+            let mut blind = Blind::default();
+            match self.write_commuting(batch, &now, &mut blind, context).await {
+                Ok(Some(written)) => return blind.answer(batch, written, context.epoch),
                 Err(error) if !may_give_way(&error, &locks, deadline) => {
-                    return Outcome::at(context.epoch, Err(error));
+                    let at = blind.statements().min(batch.len() - 1);
+                    return (Outcome::at(context.epoch, Err(error)), at);
                 }
-                Ok(None) | Err(_) => {}
+                Ok(None) | Err(_) => context.session.drawn = drawn,
             }
         }
-        self.write_one_locked(call, (self.start_of(context), tape), context).await
+        self.write_locked(batch, (now, tape), context).await
     }
 
-    /// The transaction of a statement that [commutes](PreparedWrite::commutes). It finds its row, and waits for it.
-    /// Its shard then checks the row again and assigns, as the statement would. So such waiters need not keep each
-    /// other out. If they did, a hot row would never again be found free. `None` if it finds no row.
+    /// The transaction of statements that [commute](PreparedWrite::commutes) or insert. Each in turn finds its row,
+    /// and waits for it. The shards then check the rows again and assign, as the statements would. So such waiters need
+    /// not keep each other out. If they did, a hot row would never again be found free. `None` if one finds no row.
     async fn write_commuting(
         &self,
-        (write, params): Call<'_>,
-        Held(mut ops): Held,
+        batch: &Batch,
+        now: &Value,
+        blind: &mut Blind,
         context: &mut Context<'_>,
     ) -> SqlResult<Option<Written>> {
-        let (catalog, mut transaction) =
-            (context.catalog, self.begin(Isolation::ReadCommitted, false));
-        transaction.lock_tables(&write.table_locks(), context).await?;
-        context.epoch = self.newest_for(context)?;
-        if !write.inserts() {
+        let (catalog, locks) = (context.catalog, self.locks_of(context.session));
+        let mut transaction = self.begin(Isolation::ReadCommitted, false);
+        // Until a later statement has to wait, nobody could tell that it has only had their turn.
+        let (mut passing, mut mark) = (Vec::new(), locks.locker.mark());
+        for (write, params) in batch {
+            transaction.lock_tables(&write.table_locks(), context).await?;
+            context.epoch = self.newest_for(context)?;
             let (stored, none) = (self.stored(catalog, context.epoch), Overlay::default());
-            let (ambience, tables) = (self.ambience(context), ([&stored as _; 2], &none));
-            let draft = ambience.draft(write, params, tables, Assurance::FromReplies).await;
-            if !draft.is_ok_and(|it| it.counted.len() == 1) {
-                return Ok(None);
+            let ambience = Ambience::new(self, context, now.clone(), Tape::default());
+            if !write.inserts() {
+                let tables = ([&stored as _; 2], &none);
+                let draft = ambience.draft(write, params, tables, Assurance::FromReplies).await;
+                if !draft.is_ok_and(|it| it.counted.len() == 1) {
+                    return Ok(None);
+                }
+            } else if let Some(draws) = write.draws() {
+                ambience.provide(draws, 1).await?;
             }
-        }
-        let (locks, wants) = (self.locks_of(context.session), Want::of_ops(catalog, &ops));
-        loop {
-            locks.await_turn(&wants, context).await?;
+            let direct = ambience.compute(|statement| write.direct(params, statement)).await?;
+            drop(ambience);
+            let mut direct = direct.expect("it is blind");
+            let wants = Want::of_ops(catalog, &direct.ops);
+            if passing.is_empty() || !locks.try_turn(&wants, context).await? {
+                locks.hold(&std::mem::take(&mut passing), mark, context).await?;
+                mark = locks.locker.mark();
+                locks.await_turn(&wants, context).await?;
+            }
             // As in PostgreSQL, a new row with the key of one that was deleted meanwhile is not the statement's.
-            if let Verb::Update { filter, .. } = &mut ops[0].verb
+            if let [Op { verb: Verb::Update { filter, .. }, .. }] = &mut direct.ops[..]
                 && locks.locker.was_deleted(&wants[0].name, context.epoch, true)?
             {
-                *filter = Some(Expr::Const(Value::Bool(false)));
+                *filter = Some(Expr::FALSE);
             }
+            blind.push(direct, self)?;
+            passing.extend(wants);
+        }
+        let mut ops = std::mem::take(&mut blind.ops);
+        loop {
             match self.try_alone(catalog, ops, context).await {
                 Ok(written) => return Ok(Some(written)),
                 Err(Held(back)) => ops = back,
             }
+            locks.await_turn(&Want::of_ops(catalog, &ops), context).await?;
         }
     }
 
@@ -95,9 +115,7 @@ impl Engine {
         context: &mut Context<'_>,
     ) -> Outcome<Affected> {
         let batch = [(write.clone(), params.to_vec())];
-        let (Outcome { result, epoch, commit }, _) =
-            self.write_locked(&batch, start, context).await;
-        Outcome { result: result.map(|mut all| all.remove(0)), epoch, commit }
+        only(self.write_locked(&batch, start, context).await)
     }
 
     pub(super) async fn write_afresh(
@@ -149,7 +167,8 @@ impl Engine {
         context: &mut Context<'_>,
     ) -> SqlResult<Affected> {
         let has_waited = transaction.lock_tables(&write.table_locks(), context).await?;
-        if has_waited || tape.is_some() {
+        // The lock of an earlier statement's row may have brought an epoch with another catalog.
+        if has_waited || tape.is_some() || !write.is_blind() {
             context.epoch = self.newest_for(context)?;
         }
         let mut tape = tape.unwrap_or_default();

@@ -15,8 +15,8 @@ mod wait;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-pub(crate) use statement::{Changed, Locking, REMOVAL, Taken, overtaken};
-use tributary_shard::{LockMark, Locker, Released, Shards, Want};
+pub(crate) use statement::{Changed, Locking, REMOVAL, REWRITE, Taken, overtaken};
+use tributary_shard::{LockError, LockMark, Locker, Released, Shards, Want};
 use tributary_value::SqlResult;
 pub(crate) use wait::Wait;
 
@@ -55,11 +55,42 @@ impl Locks {
         wants: &[Want],
         context: &mut Context<'_>,
     ) -> SqlResult<()> {
+        self.wait_for(self.locker.queue(wants), context).await
+    }
+
+    /// The same, unless it would have to wait.
+    pub(crate) async fn try_turn(
+        &self,
+        wants: &[Want],
+        context: &mut Context<'_>,
+    ) -> SqlResult<bool> {
+        self.wait_for(self.locker.try_queue(wants), context).await
+    }
+
+    /// Trades the turns for `wants` that it has got since `mark` for those locks. Two who kept their turns
+    /// meanwhile would wait for each other.
+    pub(crate) async fn hold(
+        &self,
+        wants: &[Want],
+        mark: LockMark,
+        context: &mut Context<'_>,
+    ) -> SqlResult<()> {
+        drop(
+            self.locker.release_some(mark, &Vec::from_iter(wants.iter().map(|it| it.name.clone()))),
+        );
+        self.wait_for(self.locker.lock(wants), context).await.map(drop)
+    }
+
+    async fn wait_for<T>(
+        &self,
+        grant: impl Future<Output = Result<T, LockError>>,
+        context: &mut Context<'_>,
+    ) -> SqlResult<T> {
         let wait = Wait::new(context.environment, context.deadline);
         self.locker.forget_waits();
-        let queued = wait.until(&self.locker, self.locker.queue(wants)).await;
+        let granted = wait.until(&self.locker, grant).await;
         context.deadline = wait.deadline();
-        queued
+        granted
     }
 
     /// `pg_advisory_unlock_all`.

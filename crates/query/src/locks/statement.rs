@@ -17,13 +17,15 @@ use tributary_value::{Cause, Row, SqlError, SqlResult, SqlState, Value, key};
 use super::{Locks, Wait};
 use crate::cut::Cut;
 use crate::engine::serialization_failure;
-use crate::exec::fetch;
+use crate::exec::{fetch, timed_out};
 use crate::scalar::pick;
 use crate::tables::{Later, Overlaid, Overlay, Stored, encoded_key, table_of};
 use crate::{Context, Engine, Isolation};
 
 /// What it takes to give up a key. Whoever would insert it waits for the second.
 pub(crate) const REMOVAL: [Mode; 2] = [Mode::Update, Mode::Presence];
+/// The same for any other update, whose transaction may yet go on to delete the row.
+pub(crate) const REWRITE: [Mode; 2] = [Mode::NoKeyUpdate, Mode::Presence];
 
 /// A statement that a shard overtakes later than this was too slow for its epoch.
 const OVERTAKEN_PATIENCE: Duration = Duration::from_secs(2);
@@ -220,6 +222,18 @@ impl<'a> Locking<'a> {
         modes: &[Mode],
     ) -> SqlResult<bool> {
         self.take(&self.wants_of(rows, modes), false).await
+    }
+
+    /// Says whether it could lock them all.
+    pub async fn are_free(
+        &self,
+        rows: &[(&Arc<Table>, Vec<u8>)],
+        modes: &[Mode],
+    ) -> SqlResult<bool> {
+        let _turn = self.turn.lock().await;
+        let asked = self.wants_of(rows, modes);
+        let free = timeout_at(self.wait.deadline(), self.locks.locker.are_free(&asked)).await;
+        Ok(free.map_err(|_| timed_out())??)
     }
 
     fn wants_of(&self, rows: &[(&Arc<Table>, Vec<u8>)], modes: &[Mode]) -> Vec<Want> {

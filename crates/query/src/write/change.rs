@@ -16,7 +16,7 @@ use super::writer::{Arrival, Writer, equalities};
 use super::{Affected, RowWrite, Size, Target};
 use crate::bisect::bisected;
 use crate::exec::{Found, Statement, fetch};
-use crate::locks::{Locking, REMOVAL, overtaken};
+use crate::locks::{Locking, REMOVAL, REWRITE, overtaken};
 use crate::scalar::{conjoin, is_exactly, may_change, pick, row_size};
 use crate::tables::{Overlaid, encoded_key, guard};
 
@@ -146,7 +146,7 @@ impl<'a> Writer<'a> {
             let value = |row| expr.eval(row, &Scope::new(self.params));
             is_key && found.rows.iter().any(|row| value(row).as_ref() != Ok(&row[*column]))
         };
-        if set.iter().any(changes_a_key) { &REMOVAL } else { &[Mode::NoKeyUpdate] }
+        if set.iter().any(changes_a_key) { &REMOVAL } else { &REWRITE }
     }
 
     /// Locks the rows that were `found`, and rechecks each that another has changed meanwhile.

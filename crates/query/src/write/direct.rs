@@ -33,9 +33,13 @@ impl Ops {
         std::mem::take(&mut self.ops)
     }
 
+    pub fn is_claim(&self, op: usize) -> bool {
+        self.claims.binary_search(&op).is_ok()
+    }
+
     pub fn counted<'r, T>(&'r self, replies: &'r [T]) -> impl Iterator<Item = &'r T> {
         let replies = replies.iter().enumerate();
-        replies.filter(|(at, _)| self.claims.binary_search(at).is_err()).map(|(_, reply)| reply)
+        replies.filter(|(at, _)| !self.is_claim(*at)).map(|(_, reply)| reply)
     }
 }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use tributary_schema::{Arbiter, OnConflict, Rel, Strength, TableId, Upsert};
 use tributary_shard::{Expect, Mode, OnDuplicate, Op, Verb, check_constraints, check_proposed};
 use tributary_value::{
-    AmbientCall, Expr, Function, Row, Scope, SqlError, SqlResult, SqlState, Value,
+    AmbientCall, Expr, Function, Row, Scope, SqlError, SqlResult, SqlState, Value, key,
 };
 
 use super::change::{RowChange, narrowed};
@@ -33,7 +33,10 @@ impl<'a> Writer<'a> {
             Size::check(arrivals.len())?;
         }
         let Some(on_conflict) = on_conflict else {
-            self.prefetch_or_presume_free(&arrivals).await?;
+            match self.statement.locking() {
+                Some(locking) => Box::pin(self.await_claimants(locking, &arrivals)).await?,
+                None => self.prefetch_or_presume_free(&arrivals).await?,
+            }
             return self.admit(arrivals).await;
         };
         match self.statement.locking() {
@@ -46,6 +49,34 @@ impl<'a> Writer<'a> {
             None => self.prefetch(&arrivals).await?,
         }
         self.settle_conflicts(rows, on_conflict).await
+    }
+
+    /// [`Writer::prefetch`], after any open update of a row that has one of the arrivals' unique values.
+    async fn await_claimants(
+        &mut self,
+        locking: &Locking<'_>,
+        arrivals: &[Arrival<'a>],
+    ) -> SqlResult<()> {
+        let (table, mark) = (self.table(), locking.mark());
+        self.prefetch(arrivals).await?;
+        let claims = arrivals.iter().filter(|it| it.table.id != table.id);
+        let keys = claims.filter_map(|it| Some(&self.occupant(it)?[it.table.key.len()..]));
+        let claimants = Vec::from_iter(keys.map(|it| (table, key::encode(it))));
+        if claimants.is_empty() || locking.are_free(&claimants, &[Mode::Presence]).await? {
+            return Ok(());
+        }
+        locking.release_to(mark);
+        let mut runs = vec![&claimants[..]];
+        while let Some(run) = runs.pop() {
+            if run.len() == 1 {
+                locking.lock(run, &[Mode::Presence]).await?;
+                locking.release_to(mark);
+            } else if !locking.are_free(run, &[Mode::Presence]).await? {
+                runs.extend(run.chunks(run.len().div_ceil(2)));
+            }
+        }
+        arrivals.iter().for_each(|arrival| _ = self.known.remove(&arrival.key()));
+        self.prefetch(arrivals).await
     }
 
     /// `DO NOTHING`, for as many rows at a time as have free keys. It waits only for a single row's.
@@ -65,7 +96,7 @@ impl<'a> Writer<'a> {
                 runs.extend([run.split_off(run.len() / 2), run]);
                 continue;
             }
-            self.prefetch(&arrivals).await?;
+            self.await_claimants(locking, &arrivals).await?;
             self.settle_conflicts(run, on_conflict).await?;
             let mut unused =
                 BTreeSet::from_iter(keys.into_iter().map(|(table, key)| (table.id, key)));
@@ -123,7 +154,7 @@ impl<'a> Writer<'a> {
                     let old = rival.and_then(|(_, rival)| self.occupant(&rival).cloned());
                     self.upsert_in_place(row, old, on_conflict)?
                 }
-                (Some((found, _)), None) if !self.is_guarded() => self.pass_over(&row, found.table),
+                (Some((found, _)), None) if !self.is_guarded() => self.pass_over(row, found.table),
                 (Some((found, rival)), update) => {
                     self.draft.ops.extend(self.guards_reads().then_some(found));
                     let Some(update) = update else { continue };
@@ -141,11 +172,10 @@ impl<'a> Writer<'a> {
     }
 
     /// Leaves out `row`, whose key in `table` is taken. It holds no lock, and a mere guard would pass whoever
-    /// is giving that key up.
-    fn pass_over(&mut self, row: &Row, table: TableId) -> Option<Row> {
-        let Arrival { table, row } =
-            self.with_claims(row).into_iter().find(|it| it.table.id == table)?;
-        let op = Op::new(table, Verb::Insert { row, on_duplicate: OnDuplicate::Nothing });
+    /// is giving that key up. No op for a claim would meet whoever has updated its row.
+    fn pass_over(&mut self, row: Row, table: TableId) -> Option<Row> {
+        self.draft.needs_locks |= table != self.table().id;
+        let op = Op::new(self.table(), Verb::Insert { row, on_duplicate: OnDuplicate::Nothing });
         self.draft.ops.push(Op { expect: Some(Expect::Count(0)), ..op });
         None
     }

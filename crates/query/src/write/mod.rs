@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 pub use deferral::Schedule;
 pub(crate) use deferral::{Deferral, Deferrals};
+pub(crate) use direct::Ops;
 use direct::is_portable;
 pub(crate) use draft::{Assurance, Draft};
 pub(crate) use enforce::{Enforcer, Views};
@@ -409,6 +410,10 @@ impl PreparedWrite {
 
     pub(crate) fn inserts(&self) -> bool {
         matches!(&self.0, Kind::Rows(write) if matches!(write.action, Action::Insert { .. }))
+    }
+
+    pub(crate) fn only_inserts(&self) -> bool {
+        self.inserts() && self.assigned().next().is_none()
     }
 
     /// What it may assign to a row that exists.

@@ -184,6 +184,16 @@ impl Locker {
         self.take_in_order(wants.iter().map(Want::passing).collect()).await
     }
 
+    /// The same as far as it need not wait. Says whether that is all.
+    pub async fn try_queue(&self, wants: &[Want]) -> Result<bool, LockError> {
+        for batch in Vec::from_iter(wants.iter().map(Want::passing)).chunks(MAX_LOCKS_PER_STEP) {
+            if self.take_until_busy(batch, How::Try).await? < batch.len() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Takes all of them if they are free, and otherwise none.
     pub async fn try_lock(&self, wants: &[Want]) -> Result<Option<Epoch>, LockError> {
         let (mark, locks) = (self.mark(), Vec::from_iter(wants.iter().map(Want::held)));
@@ -270,7 +280,7 @@ impl Locker {
         self.0.book.lock().ledger.needs_proof()
     }
 
-    /// Releases all that the transaction has taken since `mark`, but for the locks of leases, which outlast savepoints.
+    /// Releases all that the transaction has taken since `mark`, but for the locks of leases, which end only after those.
     pub fn release_to(&self, mark: LockMark) -> Released {
         self.0.give_back(|ledger| ledger.take_back(mark, |name| !name.is_lease()))
     }
