@@ -36,16 +36,25 @@ pub(crate) async fn confirm_epochs(node: Arc<Node>) {
 /// Answers `questions` with what `ask` gets of some voter.
 pub(crate) async fn run<T: Clone, F: Future<Output = Option<T>>>(
     node: &Node,
-    Questions { waiting, is_wanted }: &Questions<T>,
+    questions: &Questions<T>,
     ask: impl Fn(Address) -> F,
+) {
+    share(questions, || node.is_cut_off(), || node.of_this_root(ask_any(node, &ask))).await
+}
+
+/// Answers `questions` with what `ask` gets at last, or fails them once that `is_hopeless`.
+pub(crate) async fn share<T: Clone, F: Future<Output = Option<T>>>(
+    Questions { waiting, is_wanted }: &Questions<T>,
+    is_hopeless: impl Fn() -> bool,
+    ask: impl Fn() -> F,
 ) {
     let mut callers = Vec::new();
     loop {
         callers.append(&mut waiting.lock());
-        callers.retain(|caller| !caller.is_closed() && !node.is_cut_off());
+        callers.retain(|caller| !caller.is_closed() && !is_hopeless());
         if callers.is_empty() {
             is_wanted.notified().await;
-        } else if let Some(answer) = node.of_this_root(ask_any(node, &ask)).await {
+        } else if let Some(answer) = ask().await {
             callers.drain(..).for_each(|caller| _ = caller.send(answer.clone()));
         }
     }

@@ -302,7 +302,7 @@ impl Node {
     }
 
     /// For the root. `news` is what the voters were last meant to be told.
-    fn settle(&self, core: &mut Core, news: Option<(u64, bool)>, now: Instant) {
+    fn settle(&self, core: &mut Core, news: Option<holders::News>, now: Instant) {
         let Core { relay, holders: Some(holders), .. } = core else { return };
         let arrived = self.timeline.read().arrival(holders.settle(now).next());
         let membership = self.membership.current.load();
@@ -314,7 +314,7 @@ impl Node {
             tracing::info!(node = node.0, "ending a lease, so that writes go on without the node");
             self.struck_off.increment();
         }
-        relay.settle(holders.settled(), now);
+        relay.settle(holders.agreed(), now);
         if Some(holders.news()) != news {
             self.roll_changed.notify_one();
         }

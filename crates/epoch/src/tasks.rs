@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use crate::confirm;
 use crate::grid::Grid;
-use crate::lease::{aside, floor, renewal, rolls};
+use crate::lease::{aside, floor, ground, renewal, rolls};
 use crate::node::Node;
 
 pub(crate) fn start(node: &Arc<Node>) {
     let host = &node.host;
     renewal::start(node);
     floor::start(node);
+    host.spawn(ground::answer_reads(node.clone()));
     host.spawn(aside::suspect_link(node.clone()));
     host.spawn(rolls::call_rolls(node.clone()));
     host.spawn(confirm::confirm_epochs(node.clone()));

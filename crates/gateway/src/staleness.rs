@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tributary_epoch::Cluster;
+use tributary_epoch::{Cluster, Unreachable};
 use tributary_schema::{BUILT_IN_ROLE, Catalog};
 use tributary_value::{SqlError, SqlResult};
 
@@ -25,13 +25,13 @@ pub(crate) async fn assure(cluster: &Cluster, allowed: Duration) -> SqlResult<()
     if cluster.staleness() < allowed {
         return Ok(());
     }
-    cluster.assure().await.map_err(|_| {
-        let hint = format!("Use another node, or let reads give older answers with {SETTING}.");
-        SqlError::refused(
-            "this node is cut off from the sequencer, and may lack acknowledged writes",
-        )
+    cluster.assure().await.map_err(cut_off)
+}
+
+pub(crate) fn cut_off(_: Unreachable) -> SqlError {
+    let hint = format!("Use another node, or let reads give older answers with {SETTING}.");
+    SqlError::refused("this node is cut off from the sequencer, and may lack acknowledged writes")
         .with_hint(hint)
-    })
 }
 
 impl Gateway {

@@ -1,10 +1,10 @@
 //! Holding back an answer whose last change other nodes may not show yet.
 //!
-//! Invariant: an answer is released only at the [common ground](tributary_epoch::Cluster::common_ground), or at the
-//! least epoch that its session can take.
+//! Invariant: an answer is taken back to the [common ground](tributary_epoch::Cluster::common_ground), or else as far as
+//! its session and this node can go. Its caller then has to [wait](tributary_epoch::Cluster::await_ground) for the rest.
 
 use bytes::BytesMut;
-use tributary_epoch::Epoch;
+use tributary_epoch::{Epoch, Unreachable};
 
 use crate::{At, Request, Served, Views};
 
@@ -16,12 +16,12 @@ impl Views {
         request: &Request<'_>,
         (served, seen): (Served, Epoch),
         (out, start): (&mut BytesMut, usize),
-    ) -> Served {
+    ) -> Result<Served, Unreachable> {
         let cluster = &self.0.cluster;
-        let ground = cluster.common_ground(served.since).await;
-        let at = ground.max(seen).max(request.cache.published);
+        let ground = cluster.common_ground(served.since).await?;
+        let at = ground.max(cluster.settled()).max(seen).max(request.cache.published);
         if at >= served.since {
-            return served;
+            return Ok(served);
         }
         let (request, mut rows) = (Request { at: At::Exactly(at), ..*request }, BytesMut::new());
         let earlier = async {
@@ -32,11 +32,11 @@ impl Views {
         };
         tokio::select! {
             biased;
-            () = cluster.wait_settled(served.since) => served,
+            () = cluster.wait_settled(served.since) => Ok(served),
             Ok(earlier) = earlier => {
                 out.truncate(start);
                 out.extend_from_slice(&rows);
-                earlier
+                Ok(earlier)
             }
         }
     }

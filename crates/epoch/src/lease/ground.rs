@@ -1,60 +1,98 @@
 //! What a read may show, so that no later read on any node shows less.
 //!
 //! Nodes cannot switch to an epoch at one instant. So an answer that has a change is held until that has settled.
-//! If settling is late, the root is asked how far it has come, and the read goes back to there.
+//! If the news is late, the read asks the voters how far settling has come, and goes back to there. It needs no root
+//! for that, since the root tells a majority of them before it tells anyone else.
 //!
-//! Invariant: while the root answers, the ground is an epoch that has settled, and is no earlier than any that
-//! had when it was asked for.
+//! Invariant: a majority of the voters know of every epoch that any node takes to have settled. So the ground is no
+//! earlier than any answer or acknowledgement that was released before it was asked for.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep_until, timeout};
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tributary_host::Address;
 
+use super::register::{Ground, Settled};
 use crate::node::Node;
-use crate::{Cluster, Epoch};
+use crate::{Cluster, Epoch, Unreachable, confirm};
 
-/// Settling usually takes a round trip. After this long, a node has probably failed or fallen behind.
+/// Settling usually takes a round trip or two. After this long, a node has probably failed or fallen behind.
 const LATE: Duration = Duration::from_millis(40);
-/// No read waits for an election, so a root that says nothing for this long is done without.
-const SILENT: Duration = Duration::from_millis(100);
 
 impl Cluster {
-    /// Whether this node knows that every node which may answer shows `epoch`. An atomic load.
+    /// Whether this node knows that every node which may answer shows `epoch`. Two atomic loads at most.
     #[inline]
     pub fn has_settled(&self, epoch: Epoch) -> bool {
-        epoch <= self.node().settled.get()
+        let node = self.node();
+        epoch <= node.settled.get() || epoch.0 <= node.lease.ground.load(Relaxed)
     }
 
-    /// The latest epoch, up to one that this node has, that a read which has begun may show.
-    pub async fn common_ground(&self, epoch: Epoch) -> Epoch {
-        let node = self.node();
-        let settled = node.settled.get();
-        if epoch <= settled || node.lease.silent_at.load(Relaxed) == settled.0 {
-            return epoch;
+    /// The latest epoch, up to one that this node has, that a read which has begun may show. It fails once the node
+    /// [is adrift](Self::is_adrift).
+    pub async fn common_ground(&self, epoch: Epoch) -> Result<Epoch, Unreachable> {
+        if self.has_settled(epoch) {
+            return Ok(epoch);
         }
+        let node = self.node();
         let ask = async {
-            let arrival = node.timeline.read().arrival(settled.next());
+            let arrival = node.timeline.read().arrival(node.settled.get().next());
             sleep_until(arrival.map_or(Instant::now(), |it| it + LATE + node.leeway())).await;
-            let (sender, floor) = oneshot::channel();
-            // It outlives a read that gives up, for the sake of those that follow.
-            node.host.spawn(ask_root(node.clone(), settled, sender));
-            floor.await.map_or(epoch, |floor| floor.max(node.floor()).min(epoch))
+            node.lease.ground_questions.next().await
         };
         tokio::select! {
             biased;
-            () = node.wait_settled(epoch) => epoch,
-            ground = ask => ground,
+            () = node.wait_settled(epoch) => Ok(epoch),
+            ground = ask => Ok(ground?.min(epoch)),
         }
+    }
+
+    /// For an answer that cannot go back: waits until the [common ground](Self::common_ground) has reached `epoch`.
+    pub async fn await_ground(&self, epoch: Epoch) -> Result<(), Unreachable> {
+        while self.common_ground(epoch).await? < epoch {
+            _ = timeout(LATE, self.wait_settled(epoch)).await;
+        }
+        Ok(())
     }
 }
 
-async fn ask_root(node: Arc<Node>, settled: Epoch, floor: oneshot::Sender<Epoch>) {
-    let patience = SILENT + (node.lease.length() - super::LEASE);
-    match timeout(patience, node.lease.questions.next()).await {
-        Ok(Ok((epoch, _))) => _ = floor.send(epoch),
-        _ => node.lease.silent_at.store(settled.0, Relaxed),
+/// Asks the voters on behalf of all the reads that are waiting here.
+pub(crate) async fn answer_reads(node: Arc<Node>) {
+    let ask = || async {
+        let ground = find(&node).await;
+        match ground {
+            Some(ground) => _ = node.lease.ground.fetch_max(ground.0, Relaxed),
+            None => sleep(LATE).await,
+        }
+        ground
+    };
+    confirm::share(&node.lease.ground_questions, || node.lease.is_adrift(), ask).await
+}
+
+async fn find(node: &Node) -> Option<Epoch> {
+    let (least, most) = tell_voters(node, node.settled.get()).await?;
+    // The root may have got no further than one voter, whom the next read does not ask.
+    if least < most {
+        tell_voters(node, most).await?;
     }
+    Some(most)
+}
+
+/// Returns the least and the most that some majority of them then know to have settled.
+async fn tell_voters(node: &Node, settled: Epoch) -> Option<(Epoch, Epoch)> {
+    let tell = |voter: Address| node.host.call(&voter, Settled(settled), 2 * node.lease.length());
+    let mut calls = FuturesUnordered::from_iter(node.voters().into_iter().map(tell));
+    let mut answers: Vec<Ground> = Vec::new();
+    while let Some(answer) = calls.next().await {
+        let Ok(Some(answer)) = answer else { continue };
+        let alike = answers.iter().chain([&answer]).filter(|it| it.voters == answer.voters);
+        let epochs = Vec::from_iter(alike.map(|it| it.settled));
+        if 2 * epochs.len() > answer.voters.len() {
+            return Some((*epochs.iter().min()?, *epochs.iter().max()?));
+        }
+        answers.push(answer);
+    }
+    None
 }

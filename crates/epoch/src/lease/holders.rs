@@ -61,7 +61,11 @@ struct Noted {
     until: Instant,
     /// The awaited whose leases are not running there.
     lapsed: NodeSet,
+    settled: Epoch,
 }
+
+/// See [`Holders::news`].
+pub(crate) type News = (u64, bool, Epoch);
 
 pub(crate) struct Holders {
     term: u64,
@@ -74,6 +78,8 @@ pub(crate) struct Holders {
     /// The newest that the tree has said some nodes show.
     reached: Epoch,
     settled: Epoch,
+    /// See [`Holders::agreed`].
+    agreed: Epoch,
     by_id: BTreeMap<NodeId, Holder>,
     notes: BTreeMap<Address, Noted>,
     /// When each node last outlasted a wait.
@@ -103,6 +109,7 @@ impl Holders {
             inherited,
             reached: settled,
             settled,
+            agreed: settled,
             by_id: live.chain([(STRANGERS, holder(Standing::StruckOff(number, None)))]).collect(),
             notes: BTreeMap::new(),
             outlasted: BTreeMap::new(),
@@ -120,13 +127,14 @@ impl Holders {
         self.settled.max(self.inherited)
     }
 
-    pub fn settled(&self) -> Epoch {
-        self.settled
+    /// The newest epoch that a majority of the voters know to have settled. Only that is made known.
+    pub fn agreed(&self) -> Epoch {
+        self.agreed
     }
 
     /// Changes whenever the voters have to be told at once.
-    pub fn news(&self) -> (u64, bool) {
-        (self.number, self.is_held_up())
+    pub fn news(&self) -> News {
+        (self.number, self.is_held_up(), self.settled)
     }
 
     fn is_held_up(&self) -> bool {
@@ -153,6 +161,7 @@ impl Holders {
             voters: self.voters.clone(),
             holders: self.on_roll().map(|(node, _)| node).collect(),
             floor: self.floor(),
+            settled: self.settled,
             awaited: awaited.map(|(node, _)| node).collect(),
             longest: if known < self.inherited { LONGEST } else { length::longest(membership) },
         }
@@ -190,7 +199,13 @@ impl Holders {
             lapsed.remove(node);
             self.by_id.entry(node).and_modify(|holder| holder.shown = holder.shown.max(shown));
         }
-        self.notes.insert(voter, Noted { number, until: now + note.left, lapsed });
+        let settled =
+            self.notes.get(&voter).map_or(roll.settled, |it| it.settled.max(roll.settled));
+        self.notes.insert(voter, Noted { number, until: now + note.left, lapsed, settled });
+        let mut known = Vec::from_iter(self.notes.values().map(|noted| noted.settled));
+        known.sort_unstable();
+        let of_most = known.into_iter().nth_back(self.voters.len() / 2);
+        self.agreed = self.agreed.max(of_most.unwrap_or_default());
     }
 
     /// Strikes off and returns those that are not worth a wait. The first epoch that has not settled `arrived` then.
@@ -262,6 +277,6 @@ impl Holders {
             Standing::StruckOff(_, end) => end,
             Standing::OnRoll => None,
         });
-        ends.fold(now + if self.is_held_up() { INQUIRY } else { HEARTBEAT }, Instant::min)
+        ends.fold(now + if self.agreed < self.reached { INQUIRY } else { HEARTBEAT }, Instant::min)
     }
 }

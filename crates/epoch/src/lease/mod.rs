@@ -11,6 +11,7 @@
 //! | [`length`] | each node | says for how long, by the tick and the network's delay |
 //! | [`Lease`] | each node | what a read checks |
 //! | [`floor`] | a node without one | asks the root what has settled |
+//! | [`ground`] | a node with a read that is held | asks the voters what has settled |
 //! | [`aside`] | a node that would hold writes up | asks to do without one |
 //!
 //! To settle an epoch without a node, the root has a majority note a roll that lacks it, and waits for as
@@ -23,7 +24,7 @@
 
 pub(crate) mod aside;
 pub(crate) mod floor;
-mod ground;
+pub(crate) mod ground;
 pub(crate) mod holders;
 pub(crate) mod length;
 pub(crate) mod register;
@@ -101,8 +102,9 @@ pub(crate) struct Lease {
     changed: Notify,
     should_ask: Notify,
     questions: Questions<Floor>,
-    /// What had settled when the root last left a read's question unanswered.
-    silent_at: AtomicU64,
+    ground_questions: Questions<Epoch>,
+    /// The latest answer to those.
+    ground: AtomicU64,
     asked: Counter,
 }
 
@@ -122,7 +124,8 @@ impl Lease {
             changed,
             should_ask,
             questions: Questions::new(),
-            silent_at: u64::MAX.into(),
+            ground_questions: Questions::new(),
+            ground: 0.into(),
             asked,
         }
     }

@@ -1,4 +1,5 @@
-//! The leases that one of the sequencer's voters has extended. They are kept only in memory.
+//! The leases that one of the sequencer's voters has extended, and what it knows to have settled. Both are kept only
+//! in memory.
 //!
 //! Invariant: a voter extends a lease only for a node that is on the latest roll that it has noted, and
 //! that shows all that settled while it was not. A [`Note`] covers every lease that the voter can have
@@ -29,6 +30,8 @@ pub(crate) struct Roll {
     pub holders: NodeSet,
     /// No later epoch has settled without any of the holders.
     pub floor: Epoch,
+    /// Every node that may answer shows this epoch. The root says so to nobody else until a majority has noted it.
+    pub settled: Epoch,
     /// The holders that an epoch is waiting for, of whom the root wants news.
     pub awaited: NodeSet,
     /// No lease may be longer, and none has been under this root or an earlier one.
@@ -77,7 +80,19 @@ pub(crate) struct Extension {
     pub stuck: Vec<Stuck>,
 }
 
+/// Tells a voter that an epoch has settled.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Settled(pub Epoch);
+
+/// A voter's part of the [ground](super::ground).
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ground {
+    pub voters: Vec<Address>,
+    pub settled: Epoch,
+}
+
 requests! {
+    Settled("epoch.settled", Lease) -> Option<Ground>;
     Roll("epoch.roll", Lease) -> Option<Note>;
     Extend("epoch.extend", Lease) -> Option<Extension>;
 }
@@ -97,6 +112,9 @@ pub(crate) struct Register {
     /// With when it first had one of these voters. It knows nothing of the leases from before then, which
     /// an earlier boot or other voters extended.
     roll: Option<(Roll, Instant)>,
+    /// The floor of that first roll. An earlier boot or other voters may have been told that this much had settled.
+    forgotten: Epoch,
+    settled: Epoch,
     entries: BTreeMap<NodeId, Entry>,
     /// Each node's latest plea and when it came, if that stands aside or names stuck replicas.
     troubled: BTreeMap<NodeId, (Plea, Instant)>,
@@ -104,7 +122,8 @@ pub(crate) struct Register {
 
 impl Register {
     pub fn new(host: Host) -> Register {
-        Register { host, roll: None, entries: BTreeMap::new(), troubled: BTreeMap::new() }
+        let (forgotten, settled, entries, troubled) = Default::default();
+        Register { host, roll: None, forgotten, settled, entries, troubled }
     }
 
     /// `replica` is this node's, of the sequencer. Until that has recovered its term, the voter cannot
@@ -122,7 +141,14 @@ impl Register {
         }
         // One that comes back onto the roll gets a new floor, so a lease that has run out leaves nothing to keep.
         self.entries.retain(|node, entry| roll.holders.contains(*node) || entry.until > Some(now));
-        let since = old.filter(|(old, _)| old.voters == roll.voters).map_or(now, |it| it.1);
+        let since = match old {
+            Some((old, since)) if old.voters == roll.voters => since,
+            _ => {
+                self.forgotten = roll.floor;
+                now
+            }
+        };
+        self.settled = self.settled.max(roll.settled);
         // One that has fallen silent is called down by then.
         self.troubled.retain(|_, (_, said)| now < *said + CUT_OFF);
         let aside = self.troubled.values().filter(|(plea, _)| plea.stands_aside);
@@ -158,6 +184,13 @@ impl Register {
     /// roll have a voter in common, as any two of Raft's do.
     fn current(&self, replica: &Status) -> Option<&Roll> {
         self.roll.as_ref().map(|(roll, _)| roll).filter(|roll| roll.voters == replica.voters)
+    }
+
+    /// Notes that `epoch` has settled. It says nothing while it may know less than it has once said.
+    pub fn ground(&mut self, epoch: Epoch, replica: &Status) -> Option<Ground> {
+        self.settled = self.settled.max(epoch);
+        let voters = self.current(replica)?.voters.clone();
+        (self.settled >= self.forgotten).then_some(Ground { voters, settled: self.settled })
     }
 
     pub fn extend(&mut self, pleas: &[Plea], replica: &Status, now: Instant) -> Option<Extension> {

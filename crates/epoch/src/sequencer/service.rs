@@ -26,7 +26,7 @@ use super::ledger::{Ledger, stored_frames};
 use super::local::Local;
 use super::policy::Policy;
 use super::rebuild::{absorb, skips_after_loss};
-use crate::lease::register::{Extend, Extension, Plea, Register, Roll};
+use crate::lease::register::{Extend, Extension, Plea, Register, Roll, Settled};
 use crate::relay::HEARTBEAT;
 use crate::relay::messages::{Attendance, Parcel};
 use crate::state::State;
@@ -223,6 +223,11 @@ impl Sequencer {
         host.on_request(move |_, roll: Roll, responder| {
             let note = |status| this.leases.lock().note(roll, &status, Instant::now());
             responder.reply(this.replica().map(|group| group.status()).and_then(note));
+        });
+        let this = sequencer.clone();
+        host.on_request(move |_, Settled(epoch), responder| {
+            let ground = |status| this.leases.lock().ground(epoch, &status);
+            responder.reply(this.replica().map(|group| group.status()).and_then(ground));
         });
         let this = sequencer.clone();
         host.on_request(move |_, Extend(pleas), responder| {

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use tributary_epoch::Cluster;
+use tributary_epoch::{Cluster, Epoch};
 use tributary_query::{Engine, Isolation, Savepoint, Transaction};
 use tributary_schema::{Catalog, TableId};
 use tributary_sql::{Modes, Parsed};
@@ -125,6 +125,18 @@ impl Blocks {
 
     pub fn transaction(&self) -> Option<&Transaction> {
         self.open.as_ref().map(|block| &block.transaction)
+    }
+
+    pub fn has_taken_snapshot(&self) -> bool {
+        self.transaction().is_some_and(|it| it.is_before(Epoch(u64::MAX)))
+    }
+
+    /// Whether the next query fixes the epoch for those that follow.
+    pub fn will_take_snapshot(&self, settings: &Settings) -> bool {
+        match self.transaction() {
+            Some(transaction) => transaction.has_snapshot() && !self.has_taken_snapshot(),
+            None => settings.isolation() != Isolation::ReadCommitted,
+        }
     }
 
     /// How far its transaction has got.

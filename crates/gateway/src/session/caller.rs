@@ -43,8 +43,6 @@ pub struct Caller {
     inquiry: Option<Box<Inquiry>>,
     /// The latest epoch at which this statement's cached answer is known to hold. The session may not rise so far.
     pub answered_at: Epoch,
-    /// Where the query that is running reads, in place of the epoch that this node shows.
-    pub ground: Option<Epoch>,
     /// The rows of a hit that was not answered at once, since their last change had not settled, and the version
     /// of its catalog.
     pub unsettled: Option<Box<(Served, BytesMut, u64)>>,
@@ -92,7 +90,6 @@ impl Caller {
             progress: Progress::default(),
             inquiry: None,
             answered_at: Epoch(0),
-            ground: None,
             unsettled: None,
             clock: SessionClock::default(),
             interrupts: Interrupts::new(deadline, settings.canceller.clone()),
@@ -120,9 +117,9 @@ impl Caller {
         self.clock.raise(time, &tributary_query::clock(&self.host));
     }
 
-    /// The epoch for a read that no cache serves. The session rises to it.
+    /// The epoch for what writes or locks, which may not have settled. The session rises to it.
     pub fn read_epoch(&mut self) -> Epoch {
-        self.progress.raise(self.ground.unwrap_or_else(|| self.cluster.shown()));
+        self.progress.raise(self.cluster.shown());
         self.progress.epoch()
     }
 

@@ -33,7 +33,7 @@ pub fn is_outdated(error: &SqlError) -> bool {
     error.is(Cause::CatalogChanged)
 }
 
-/// [`epoch_now`], once this node has caught up with the session and the catalog.
+/// [`epoch_now`] for what writes or locks, once this node has caught up with the session and the catalog.
 pub async fn epoch_for(
     caller: &mut Caller,
     blocks: &mut Blocks,
@@ -41,11 +41,28 @@ pub async fn epoch_for(
 ) -> SqlResult<Epoch> {
     caller.progress.raise(Epoch(catalog.since));
     caller.catch_up().await?;
+    caller.read_epoch();
+    epoch_now(caller, blocks, catalog)
+}
+
+/// The same for a plain query, whose answer may then be released at once.
+pub async fn epoch_for_query(
+    caller: &mut Caller,
+    blocks: &mut Blocks,
+    catalog: &Arc<Catalog>,
+    reads_tables: bool,
+) -> SqlResult<Epoch> {
+    caller.progress.raise(Epoch(catalog.since));
+    caller.catch_up().await?;
+    if blocks.will_take_snapshot(caller.settings()) || reads_tables && !blocks.has_taken_snapshot()
+    {
+        caller.find_ground().await?;
+    }
     epoch_now(caller, blocks, catalog)
 }
 
 /// The epoch at which a statement that is bound to `catalog` reads, unless its transaction has
-/// a snapshot already. The session rises to it.
+/// a snapshot already. It is the session's.
 pub fn epoch_now(
     caller: &mut Caller,
     blocks: &mut Blocks,
@@ -57,7 +74,7 @@ pub fn epoch_now(
     }
     // A node has each catalog before it has its epoch. So one that is still the newest after
     // the epoch was chosen had not been replaced by then.
-    let (epoch, cluster) = (caller.read_epoch(), &caller.cluster);
+    let (epoch, cluster) = (caller.idle_epoch(), &caller.cluster);
     if let Some(migration) = blocks.open.as_mut().and_then(|block| block.migration.as_mut())
         && migration.base_version() != cluster.catalog_version()
     {

@@ -90,10 +90,10 @@ impl Controller<'_> {
         await_leases(&self.shared.engine, self.caller, |_| transaction.tables().collect()).await?;
         self.caller.settings().check_login()?;
         let catalog = pinned.unwrap_or_else(|| self.shared.cluster.catalog());
-        let epoch = self.caller.read_epoch();
-        let mut context = self.caller.locals.context(&catalog, epoch);
         // A write that found its work done is acknowledged like any other: once that work shows everywhere.
         let has_run_write = transaction.has_run_write();
+        let epoch = if has_run_write { self.caller.read_epoch() } else { self.caller.idle_epoch() };
+        let mut context = self.caller.locals.context(&catalog, epoch);
         let doubt = Doubt::of_tables(transaction.tables());
         let outcome = transaction.commit(&mut context).await;
         self.caller.locals.deadline = context.deadline;
@@ -130,7 +130,7 @@ impl Controller<'_> {
         let block = self.blocks.begin_implicitly(self.caller.settings());
         let epoch = match block.transaction.owes_checks() {
             true => epoch_for(self.caller, self.blocks, catalog).await?,
-            false => self.caller.read_epoch(),
+            false => self.caller.idle_epoch(),
         };
         let block = self.blocks.begin_implicitly(self.caller.settings());
         let mut context = self.caller.locals.context(catalog, epoch);

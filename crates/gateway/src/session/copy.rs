@@ -18,7 +18,7 @@ use tributary_value::{Row, SqlError, SqlResult, SqlState, meter};
 
 use super::block::Blocks;
 use super::caller::Caller;
-use super::catalog::epoch_for;
+use super::catalog::{epoch_for, epoch_for_query};
 use super::control::COPY_PATIENCE;
 use super::ddl::Definer;
 use super::doubt::Doubt;
@@ -183,7 +183,7 @@ impl Copier<'_> {
 
     pub async fn start_export(&mut self, prepared: &Arc<Prepared>) -> SqlResult<Done> {
         self.blocks.start_query(self.caller.settings());
-        let epoch = epoch_for(self.caller, self.blocks, &prepared.catalog).await?;
+        let epoch = epoch_for_query(self.caller, self.blocks, &prepared.catalog, true).await?;
         Ok(Done::CopyOut(Export { prepared: prepared.clone(), epoch }))
     }
 
@@ -233,7 +233,7 @@ impl Copier<'_> {
 
     /// `LOCK TABLE … IN ACCESS SHARE MODE`, with which `pg_dump` asks that its tables stay readable.
     pub async fn hold_tables(&mut self, catalog: &Arc<Catalog>) -> SqlResult<Tag> {
-        let epoch = epoch_for(self.caller, self.blocks, catalog).await?;
+        let epoch = epoch_for_query(self.caller, self.blocks, catalog, false).await?;
         let (deadline, context) =
             (self.caller.locals.deadline, self.caller.locals.context(catalog, epoch));
         let Some(block) = &mut self.blocks.open else {

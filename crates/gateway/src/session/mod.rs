@@ -32,6 +32,7 @@ mod cursors;
 mod ddl;
 mod direct;
 mod doubt;
+mod ground;
 mod interrupts;
 mod locks;
 mod login;

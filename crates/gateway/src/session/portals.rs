@@ -9,7 +9,7 @@ use tributary_schema::{Query, TableId};
 use tributary_sql::Statement;
 use tributary_value::{Row, SqlError, SqlResult, key};
 
-use super::catalog::{epoch_for, is_outdated};
+use super::catalog::{epoch_for_query, is_outdated};
 use super::{Call, Session};
 use crate::codec::Tag;
 use crate::prepared::Prepared;
@@ -60,7 +60,7 @@ impl Session {
         loop {
             self.blocks.refresh_catalog();
             let catalog = self.blocks.catalog();
-            match epoch_for(&mut self.caller, &mut self.blocks, &catalog).await {
+            match epoch_for_query(&mut self.caller, &mut self.blocks, &catalog, true).await {
                 Err(error) if is_outdated(&error) && !self.caller.is_overdue() => {}
                 result => return result.map(drop),
             }

@@ -23,7 +23,7 @@ pub use self::unfillable::Unfillable;
 use super::Call;
 use super::block::Blocks;
 use super::caller::Caller;
-use super::catalog::{describes, epoch_for, epoch_now, outdated};
+use super::catalog::{describes, epoch_for, epoch_for_query, epoch_now, outdated};
 use super::ddl::Definer;
 use super::locks::lock_tables;
 use super::report::{Reports, reads_tables};
@@ -32,6 +32,7 @@ use crate::Shared;
 use crate::codec::{Output, Tag, Unsent};
 use crate::prepared::Prepared;
 use crate::sampler::Countdown;
+use crate::staleness::cut_off;
 
 /// A statement as a question to its cache.
 struct CachedRead<'a> {
@@ -113,7 +114,7 @@ impl Reader<'_> {
                 // may wait its turn, and would then raise the session beyond what it answered at.
                 let cluster = &self.shared.cluster;
                 let published = cluster.schema().published(&cache.sources)?;
-                if published > self.caller.read_epoch() {
+                if published > self.caller.idle_epoch() {
                     return None;
                 }
                 let now = epoch_now(self.caller, self.blocks, catalog).ok()?;
@@ -162,44 +163,22 @@ impl Reader<'_> {
         Some(served)
     }
 
-    /// Whether a later read on another node could show less than one at `epoch`, and the session minds.
-    #[inline]
-    fn is_ahead(&self, epoch: Epoch) -> bool {
-        !self.shared.cluster.has_settled(epoch) && self.caller.allowed_staleness().is_zero()
-    }
-
-    fn will_take_snapshot(&self) -> bool {
-        self.caller.settings().isolation() != Isolation::ReadCommitted && !self.has_snapshot()
-    }
-
-    fn has_snapshot(&self) -> bool {
-        self.blocks.transaction().is_some_and(|it| it.has_snapshot())
-    }
-
-    async fn find_ground(&mut self) -> SqlResult<()> {
-        let shown = self.shared.cluster.shown();
-        self.caller.ground = Some(match self.is_ahead(shown) {
-            true => {
-                let ground = Box::pin(self.shared.cluster.common_ground(shown));
-                self.caller.interrupts.guard(self.caller.locals.deadline, ground).await?
-            }
-            false => shown,
-        });
-        Ok(())
-    }
-
     /// Answers from this node's memory, if it can. The session must be at rest.
     pub fn hit(&mut self, call: Call) -> Option<Tag> {
         self.caller.unsettled = None;
-        if self.will_take_snapshot() && self.is_ahead(self.shared.cluster.newest()) {
-            return None;
+        if self.blocks.will_take_snapshot(self.caller.settings()) {
+            let shown = self.shared.cluster.shown();
+            if self.caller.is_ahead(self.shared.cluster.newest()) {
+                return None;
+            }
+            self.caller.progress.raise(shown);
         }
         let (cached, start) = (self.cached(call)?, self.out.0.len());
         if !self.blocks.is_current(call.prepared, self.caller.settings()) {
             return None;
         }
         let served = self.resident(&cached, call)?;
-        if self.is_ahead(served.since) && matches!(cached.at, At::Latest(_)) {
+        if self.caller.is_ahead(served.since) && matches!(cached.at, At::Latest(_)) {
             let version = call.prepared.catalog.version;
             self.caller.unsettled = Some(Box::new((served, self.out.0[start..].into(), version)));
             self.out.take_back(start);
@@ -241,18 +220,6 @@ impl Reader<'_> {
         locks: bool,
         try_hit: bool,
     ) -> SqlResult<u64> {
-        let rows = self.select_on_ground(call, query, locks, try_hit).await;
-        self.caller.ground = None;
-        rows
-    }
-
-    async fn select_on_ground(
-        &mut self,
-        call: Call<'_>,
-        query: &Query,
-        locks: bool,
-        try_hit: bool,
-    ) -> SqlResult<u64> {
         let version = call.prepared.catalog.version;
         let unsettled = self.caller.unsettled.take().filter(|hit| !try_hit && hit.2 == version);
         self.caller.progress.raise(Epoch(call.prepared.catalog.since));
@@ -269,16 +236,10 @@ impl Reader<'_> {
             );
         }
         self.caller.catch_up().await?;
-        if self.will_take_snapshot() {
-            self.find_ground().await?;
+        if self.blocks.will_take_snapshot(self.caller.settings()) {
+            self.caller.find_ground().await?;
         }
         let Some(cached) = self.cached(call) else {
-            if self.caller.ground.is_none() && !self.has_snapshot() && !may_wait(query, locks) {
-                match reads_tables(&query.rel) {
-                    true => self.find_ground().await?,
-                    false => self.caller.ground = Some(self.shared.cluster.settled()),
-                }
-            }
             return Ok(Box::pin(self.select_uncached(call, query, locks, None)).await?.len() as u64);
         };
         let length = self.out.0.len();
@@ -290,12 +251,16 @@ impl Reader<'_> {
             None if try_hit && let Some(served) = self.resident(&cached, call) => served,
             None => self.miss(call, (query, locks), &cached).await?,
         };
-        if self.is_ahead(served.since) && matches!(cached.at, At::Latest(_)) {
+        if self.caller.is_ahead(served.since) && matches!(cached.at, At::Latest(_)) {
             let (request, seen) = (cached.request(), self.caller.progress.epoch());
-            let held =
-                self.shared.views.settle(&request, (served, seen), (&mut self.out.0, length));
-            let held = self.caller.interrupts.guard(self.caller.locals.deadline, Box::pin(held));
-            served = held.await.inspect_err(|_| self.out.take_back(length))?;
+            let held = async {
+                let (caller, out) = (&mut *self.caller, (&mut self.out.0, length));
+                let earlier = pin!(self.shared.views.settle(&request, (served, seen), out));
+                let earlier = caller.interrupts.guard(caller.locals.deadline, earlier).await?;
+                let earlier = earlier.map_err(cut_off)?;
+                caller.await_ground(earlier.since).await.map(|()| earlier)
+            };
+            served = Box::pin(held).await.inspect_err(|_| self.out.take_back(length))?;
         }
         if !self.is_described(&cached, call, &served) {
             self.out.take_back(length);
@@ -435,9 +400,12 @@ impl Reader<'_> {
         }
         let mut reports = Reports { shared: self.shared, caller: self.caller };
         let query = &*reports.with_caches_listed(query, catalog).await?;
+        let reads_tables = reads_tables(&query.rel);
+        let reads_newest = may_wait && reads_tables;
         let epoch = match snapshot {
             Some(snapshot) => snapshot,
-            None => epoch_for(self.caller, self.blocks, catalog).await?,
+            None if reads_newest => epoch_for(self.caller, self.blocks, catalog).await?,
+            None => epoch_for_query(self.caller, self.blocks, catalog, reads_tables).await?,
         };
         let (deadline, started) = (self.caller.locals.deadline, Some(&self.blocks.started()));
         let mut context = Context { started, ..self.caller.locals.context(catalog, epoch) };
@@ -457,6 +425,7 @@ impl Reader<'_> {
         let rows = self.caller.interrupts.guard(limit, rows).await.flatten();
         let Context { epoch: reached, deadline, .. } = context;
         self.caller.follow_locks(reached, deadline);
+        let rows = if reads_newest { self.caller.hold(rows).await } else { rows };
         Ok((epoch, self.definer().conclude_query(query, params, rows).await?))
     }
 }

@@ -255,6 +255,7 @@ impl Writer<'_> {
         let affected = block.transaction.write(analysed(prepared), params, &mut context).await;
         let Context { epoch, deadline, .. } = context;
         self.caller.follow_locks(epoch, deadline);
+        let affected = self.caller.hold(affected).await;
         apply_set_config(self.caller, self.blocks, affected)
     }
 

@@ -748,6 +748,104 @@ async fn no_read_waits_out_the_lease_of_a_node_that_has_failed() {
         let readers = [(failing + 1) % 3, (failing + 2) % 3];
         let (back, longest) = tokio::join!(fail, read_in_turn(fleet, &readers, sql)).1;
         assert!(longest < LONGEST_HOLD, "{longest:?}");
-        assert!(back == 0 || past_root == 0);
+        assert_eq!(back, 0);
+    }
+}
+
+/// A write that two nodes show and that cannot settle for seconds, since the third keeps its lease and hears nothing
+/// else. Returns the root, the other node that shows it, and that third.
+async fn stage_with_unsettled_write() -> (Stage, [usize; 3]) {
+    let stage = stage(3).await;
+    let (fleet, root) = (&stage.fleet, root(&stage.fleet));
+    let membership = fleet.membership().unwrap();
+    let leaders = Vec::from_iter(membership.groups().map(|(_, it)| fleet.machine_of(it.leader?)));
+    let deaf = (0..3).find(|node| !leaders.contains(&Some(*node))).unwrap();
+    for node in (0..3).cycle().take(30) {
+        stage.on(node, CACHED).await;
+    }
+    fleet.network.spare(Some(Lane::Lease));
+    fleet.network.isolate(&fleet.address(deaf));
+    let mut writer = fleet.connect(root).unwrap();
+    for sql in ["SET synchronous_commit = local", WRITE] {
+        writer.execute(sql, &[]).await.unwrap();
+    }
+    sleep(10 * MS).await;
+    (stage, [root, 3 - root - deaf, deaf])
+}
+
+/// What the last of some statements reads.
+async fn last_score(fleet: &Fleet, node: usize, statements: &[&str]) -> i64 {
+    let (mut connection, mut rows) = (fleet.connect(node).unwrap(), Vec::new());
+    for sql in statements {
+        rows = connection.execute(sql, &[]).await.unwrap().rows;
+    }
+    rows[0][0].as_int().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_session_is_shown_what_the_next_read_of_its_pool_lacks() {
+    let cursor = format!("DECLARE c CURSOR FOR {UNCACHED}");
+    let stories: [&[&str]; _] = [
+        &["BEGIN", "SELECT 1", "COMMIT", CACHED],
+        &["SELECT pg_advisory_lock(1)", CACHED],
+        &["SELECT pg_advisory_lock(1)", UNCACHED],
+        &["SELECT score, pg_try_advisory_lock(1) FROM threads WHERE id = 1"],
+        &["BEGIN", "LOCK TABLE users", CACHED],
+        &["BEGIN", "SET CONSTRAINTS ALL IMMEDIATE", CACHED],
+        &["BEGIN", "INSERT INTO users VALUES (9, 'ann')", "ROLLBACK", CACHED],
+        &["BEGIN", "UPDATE threads SET author = 1 WHERE id = 1 RETURNING score"],
+        &["BEGIN ISOLATION LEVEL SERIALIZABLE", CACHED],
+        &["BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", "SELECT 1", UNCACHED],
+        &["BEGIN", &cursor, "FETCH c"],
+    ];
+    let mut went_back = Vec::new();
+    for story in stories {
+        let (stage, [root, ..]) = stage_with_unsettled_write().await;
+        let first = last_score(&stage.fleet, root, story).await;
+        if last_score(&stage.fleet, root, &[CACHED]).await < first {
+            went_back.push(story);
+        }
+    }
+    assert!(went_back.is_empty(), "{went_back:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_that_only_reads_does_not_make_later_hits_wait() {
+    for begin in ["BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"] {
+        let (stage, [root, ..]) = stage_with_unsettled_write().await;
+        let began = Instant::now();
+        let story = [begin, CACHED, UNCACHED, "COMMIT", CACHED];
+        assert_eq!(last_score(&stage.fleet, root, &story).await, 0, "{begin}");
+        assert!(began.elapsed() < LONGEST_HOLD, "{begin}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_neither_go_back_nor_wait_while_the_root_is_silent() {
+    for (sql, is_dead) in [(CACHED, false), (CACHED, true), (UNCACHED, false), (UNCACHED, true)] {
+        let (stage, [root, ahead, deaf]) = stage_with_unsettled_write().await;
+        let (fleet, began) = (&stage.fleet, Instant::now());
+        if is_dead {
+            fleet.kill(root)
+        } else {
+            fleet.network.isolate(&fleet.address(root))
+        }
+        let first = last_score(fleet, ahead, &[sql]).await;
+        assert!(last_score(fleet, deaf, &[CACHED]).await >= first, "{sql}, {is_dead}");
+        assert!(began.elapsed() < LONGEST_HOLD);
+    }
+}
+
+/// The root is lost as it acknowledges, so no other node hears from it that the write has settled.
+#[tokio::test(start_paused = true)]
+async fn a_read_does_not_go_back_past_a_write_that_only_the_root_knew_to_have_settled() {
+    for nodes in [3, 5] {
+        let stage = stage(nodes).await;
+        let (fleet, root) = (&stage.fleet, root(&stage.fleet));
+        let written = last_score(fleet, root, &[WRITE]).await;
+        fleet.network.isolate(&fleet.address(root));
+        for node in (0..nodes).filter(|node| *node != root) {
+            assert_eq!(last_score(fleet, node, &[CACHED]).await, written);
+        }
     }
 }

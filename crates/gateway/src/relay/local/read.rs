@@ -129,8 +129,12 @@ impl<C: Client> RelayedSession<'_, C> {
             // An earlier answer would not be known to hold for all the times that `now()` may be.
             let seen = if latest.is_some() { served.since } else { self.epoch.max(floor) };
             let seen = seen.max(shared.cluster.schema().epoch);
-            let held = shared.views.settle(&request, (served, seen), (&mut self.out.0, start));
-            served = Box::pin(timeout(LATE_PATIENCE, held)).await.ok().or_relay()?;
+            let held = async {
+                let out = (&mut self.out.0, start);
+                let served = shared.views.settle(&request, (served, seen), out).await.ok()?;
+                shared.cluster.await_ground(served.since).await.ok().map(|()| served)
+            };
+            served = Box::pin(timeout(LATE_PATIENCE, held)).await.ok().flatten().or_relay()?;
         }
         if !shared.cluster.describes(route.version, served.epoch) {
             return Err(Stop::Unvetted);

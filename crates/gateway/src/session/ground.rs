@@ -1,0 +1,57 @@
+//! Keeping a session's answers to what every node shows, so that the next connection of its pool does not go back.
+//!
+//! A plain query reads at the [common ground](tributary_epoch::Cluster::common_ground), which needs no wait for a
+//! failed node. Whatever writes or locks rows has to read them as they are, and so takes its session beyond that.
+//!
+//! Invariant: nothing that was read of a table is released before it has settled, unless the session has given that up.
+
+use tributary_epoch::Epoch;
+use tributary_value::SqlResult;
+
+use super::caller::Caller;
+use crate::staleness::cut_off;
+
+impl Caller {
+    /// Whether a later read on another node could show less than one at `epoch`, and the session minds.
+    #[inline]
+    pub fn is_ahead(&self, epoch: Epoch) -> bool {
+        !self.cluster.has_settled(epoch) && self.allowed_staleness().is_zero()
+    }
+
+    /// The epoch for a step that shows nothing of any table. The session rises to it.
+    pub fn idle_epoch(&mut self) -> Epoch {
+        self.progress.raise(self.cluster.settled());
+        self.progress.epoch()
+    }
+
+    /// Raises the session to where a plain query reads, and waits until it may show what is there.
+    pub async fn find_ground(&mut self) -> SqlResult<()> {
+        let mut ground = self.cluster.shown();
+        if self.is_ahead(ground) {
+            let found = Box::pin(self.cluster.common_ground(ground));
+            ground = self.interrupts.guard(self.locals.deadline, found).await?.map_err(cut_off)?;
+        }
+        self.progress.raise(ground);
+        let epoch = self.idle_epoch();
+        self.await_ground(epoch).await
+    }
+
+    /// Waits until what was read at `epoch` may be shown. A session whose commits do not wait for other nodes reads
+    /// them back without that too.
+    pub async fn await_ground(&mut self, epoch: Epoch) -> SqlResult<()> {
+        if !self.is_ahead(epoch) || !self.settings().waits_until_visible() {
+            return Ok(());
+        }
+        let reached = Box::pin(self.cluster.await_ground(epoch));
+        self.interrupts.guard(self.locals.deadline, reached).await?.map_err(cut_off)
+    }
+
+    /// Holds the result of a statement that has read at the session's epoch. An error of data or of a constraint
+    /// tells of the rows too.
+    pub async fn hold<T>(&mut self, result: SqlResult<T>) -> SqlResult<T> {
+        if result.as_ref().err().is_none_or(|error| error.state.0[0] == b'2') {
+            self.await_ground(self.progress.epoch()).await?;
+        }
+        result
+    }
+}
