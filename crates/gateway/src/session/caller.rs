@@ -11,7 +11,7 @@ use bytes::BytesMut;
 use tokio::time::Instant;
 use tributary_epoch::{Cluster, Epoch, Unreachable};
 use tributary_host::{Bug, Host};
-use tributary_query::{Context, Engine, Outcome, SessionState};
+use tributary_query::{Context, Engine, Outcome, Reach, SessionState};
 use tributary_schema::Catalog;
 use tributary_shard::{Commit, Shards, Suspects};
 use tributary_value::heap::Account;
@@ -41,6 +41,8 @@ pub struct Caller {
     pub progress: Progress,
     /// Into its writes whose outcomes are unknown, and those of the sessions whose tokens it has.
     inquiry: Option<Box<Inquiry>>,
+    /// The epoch that ended the last one. An earlier snapshot may lack writes that have shown since.
+    pub doubt_ended: Epoch,
     /// The latest epoch at which this statement's cached answer is known to hold. The session may not rise so far.
     pub answered_at: Epoch,
     /// The rows of a hit that was not answered at once, since their last change had not settled, and the version
@@ -89,6 +91,7 @@ impl Caller {
             shards,
             progress: Progress::default(),
             inquiry: None,
+            doubt_ended: Epoch(0),
             answered_at: Epoch(0),
             unsettled: None,
             clock: SessionClock::default(),
@@ -261,24 +264,45 @@ impl Caller {
     pub fn doubt(&mut self) -> Option<Doubt> {
         let inquiry = self.inquiry.as_ref()?;
         let Some(&epoch) = inquiry.end.peek() else { return Some(inquiry.doubt) };
-        self.progress.raise(epoch);
-        self.inquiry = None;
+        self.end_doubt(epoch);
         None
     }
 
-    /// Waits until nothing is in doubt, if what is `matters`.
-    pub async fn settle_doubt(&mut self, matters: impl FnOnce(&Doubt) -> bool) -> SqlResult<()> {
-        let (Some(doubt), Some(inquiry)) = (self.doubt().filter(matters), &self.inquiry) else {
+    fn end_doubt(&mut self, epoch: Epoch) {
+        self.progress.raise(epoch);
+        (self.inquiry, self.doubt_ended) = (None, epoch);
+    }
+
+    /// Before a statement that tells of the rows in its `reach`. One that `takes_snapshot` also waits for the sake of
+    /// those that follow, unless that would be in vain.
+    pub async fn settle_doubt_of(
+        &mut self,
+        takes_snapshot: bool,
+        reach: impl FnOnce() -> Reach,
+    ) -> SqlResult<()> {
+        if self.inquiry.is_none() {
             return Ok(());
+        }
+        let matters = |doubt: &Doubt, cluster: &Cluster| {
+            takes_snapshot && !doubt.is_stuck(cluster) || doubt.touches(&reach(), cluster)
         };
+        Box::pin(self.settle_doubt(matters)).await
+    }
+
+    /// Waits until nothing is in doubt, if what is `matters`.
+    pub async fn settle_doubt(
+        &mut self,
+        matters: impl FnOnce(&Doubt, &Cluster) -> bool,
+    ) -> SqlResult<()> {
+        let doubt = self.doubt().filter(|doubt| matters(doubt, &self.cluster));
+        let (Some(doubt), Some(inquiry)) = (doubt, &self.inquiry) else { return Ok(()) };
         let settled = match doubt.is_stuck(&self.cluster) {
             true => Err(SqlError::refused("a shard or the sequencer cannot be reached")),
             false => self.interrupts.guard(self.locals.deadline, inquiry.end.clone()).await,
         };
         let why =
             "The outcome of an earlier write is still unknown, and the answer may depend on it.";
-        self.progress.raise(settled.map_err(|error| error.with_detail(why))?);
-        self.inquiry = None;
+        self.end_doubt(settled.map_err(|error| error.with_detail(why))?);
         Ok(())
     }
 
@@ -293,7 +317,10 @@ impl Caller {
         if result.as_ref().is_err_and(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
             let shards = match commit {
                 Some(Commit::Logged { shard, .. }) => Suspects::of([shard.0]),
-                Some(Commit::Sequenced(_)) => Suspects::default(),
+                Some(Commit::Sequenced(epoch)) => {
+                    self.progress.raise(epoch);
+                    Suspects::default()
+                }
                 Some(Commit::InDoubt(shards)) => shards,
                 None => Suspects::ALL,
             };

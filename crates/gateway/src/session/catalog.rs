@@ -16,6 +16,7 @@ use tributary_value::{Cause, SqlError, SqlResult};
 
 use super::block::Blocks;
 use super::caller::Caller;
+use super::doubt::predates_doubt;
 
 /// A read that a shard has overtaken starts again after this long,
 pub const OVERTAKEN_PAUSE: Duration = Duration::from_millis(20);
@@ -71,6 +72,9 @@ pub fn epoch_now(
     if blocks.open.as_ref().is_some_and(|block| block.is_outrun) {
         let error = SqlError::refused("the token is later than the transaction's snapshot");
         return Err(error.with_hint("Set the token before the transaction's first query."));
+    }
+    if blocks.transaction().is_some_and(|it| it.is_before(caller.doubt_ended)) {
+        return Err(predates_doubt());
     }
     // A node has each catalog before it has its epoch. So one that is still the newest after
     // the epoch was chosen had not been replaced by then.

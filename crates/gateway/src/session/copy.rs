@@ -10,7 +10,7 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
-use tributary_query::{Context, CopyIn, CopyOut, Isolation, Outlet};
+use tributary_query::{Context, CopyIn, CopyOut, Isolation, Outlet, reach_of};
 use tributary_schema::{Catalog, CopyFormat, CopyFrom, CopyOptions, Field, TableId, TableMode};
 use tributary_sql::Statement;
 use tributary_value::heap::{Account, Claim};
@@ -182,6 +182,11 @@ impl Copier<'_> {
     }
 
     pub async fn start_export(&mut self, prepared: &Arc<Prepared>) -> SqlResult<Done> {
+        if let Statement::CopyTo { query, .. } = &prepared.statement {
+            let reach = || reach_of(&query.rel, &[], &prepared.catalog);
+            let takes_snapshot = self.blocks.will_take_snapshot(self.caller.settings());
+            self.caller.settle_doubt_of(takes_snapshot, reach).await?;
+        }
         self.blocks.start_query(self.caller.settings());
         let epoch = epoch_for_query(self.caller, self.blocks, &prepared.catalog, true).await?;
         Ok(Done::CopyOut(Export { prepared: prepared.clone(), epoch }))

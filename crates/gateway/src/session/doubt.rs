@@ -1,7 +1,7 @@
 //! What a session knows of its writes that ended with `40003`, and how their fate is settled.
 //!
 //! Its client is told to find out what happened. A read that lacked such a write would say that nothing did,
-//! so it waits until the write has either shown or never will. Reads of other tables go on meanwhile.
+//! so it waits until the write has either shown or never will. Reads of other tables and shards go on meanwhile.
 //!
 //! Invariant: at the epoch that ends an [`Inquiry`], each of its writes shows if it ever does.
 
@@ -12,11 +12,18 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use tributary_epoch::{Cluster, Epoch};
 use tributary_host::{AbortHandle, Host};
+use tributary_query::Reach;
 use tributary_schema::TableId;
 use tributary_shard::{Commit, Shards, Suspects};
+use tributary_value::SqlError;
 
 /// Between questions to a sequencer that is out of reach.
 const RETRY: Duration = Duration::from_millis(100);
+
+/// For a read whose epoch was fixed while a write was in doubt that no longer is.
+pub fn predates_doubt() -> SqlError {
+    SqlError::refused("the snapshot may lack an earlier write whose outcome was unknown")
+}
 
 /// Where writes of unknown outcome may be.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -57,6 +64,16 @@ impl Doubt {
             (doubt.to_string() == text).then_some((token, Some(doubt)))
         };
         token.find('_').and_then(read).unwrap_or((token, None))
+    }
+
+    /// Whether one of the writes may have changed any of these rows. Its shard may have split since.
+    pub fn touches(&self, reach: &Reach, cluster: &Cluster) -> bool {
+        let membership = cluster.membership();
+        let suspects = membership.shards().filter(|shard| self.shards.may_have(shard.id.0));
+        let is_suspect = |hash| suspects.clone().any(|shard| shard.first_hashes().contains(&hash));
+        reach
+            .iter()
+            .any(|(table, hash)| self.tables.may_have(table.0) && hash.is_none_or(is_suspect))
     }
 
     /// Whether it cannot be settled until a node returns or an operator acts.

@@ -56,6 +56,7 @@ impl Session {
 
     /// Moves on to the moment at which a query would read now, and takes any snapshot that it would.
     pub(crate) async fn advance(&mut self, locks: bool) -> SqlResult<()> {
+        self.caller.settle_doubt_of(true, Default::default).await?;
         self.reader().start_query(locks).await?;
         loop {
             self.blocks.refresh_catalog();

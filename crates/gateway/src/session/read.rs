@@ -12,7 +12,7 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_host::Bug;
-use tributary_query::{Context, Isolation};
+use tributary_query::{Context, Isolation, reach_of};
 use tributary_schema::{Cache, Catalog, Query, Rel};
 use tributary_shard::{ReadError, Work, Worth};
 use tributary_value::wire::Format;
@@ -25,6 +25,7 @@ use super::block::Blocks;
 use super::caller::Caller;
 use super::catalog::{describes, epoch_for, epoch_for_query, epoch_now, outdated};
 use super::ddl::Definer;
+use super::doubt::predates_doubt;
 use super::locks::lock_tables;
 use super::report::{Reports, reads_tables};
 use super::settings::NO_TIMEOUT;
@@ -163,6 +164,16 @@ impl Reader<'_> {
         Some(served)
     }
 
+    async fn settle_doubt(
+        &mut self,
+        rel: &Rel,
+        params: &[Value],
+        catalog: &Catalog,
+    ) -> SqlResult<()> {
+        let takes_snapshot = self.blocks.will_take_snapshot(self.caller.settings());
+        self.caller.settle_doubt_of(takes_snapshot, || reach_of(rel, params, catalog)).await
+    }
+
     /// Answers from this node's memory, if it can. The session must be at rest.
     pub fn hit(&mut self, call: Call) -> Option<Tag> {
         self.caller.unsettled = None;
@@ -235,6 +246,7 @@ impl Reader<'_> {
                 Box::pin(self.select_uncached(call, query, locks, epoch)).await?.len() as u64
             );
         }
+        self.settle_doubt(&query.rel, call.params, &call.prepared.catalog).await?;
         self.caller.catch_up().await?;
         if self.blocks.will_take_snapshot(self.caller.settings()) {
             self.caller.find_ground().await?;
@@ -389,6 +401,7 @@ impl Reader<'_> {
         catalog: &Arc<Catalog>,
         snapshot: Option<Epoch>,
     ) -> SqlResult<(Epoch, Vec<Row>)> {
+        self.settle_doubt(&query.rel, params, catalog).await?;
         self.start_query(locks).await?;
         if locks {
             Box::pin(lock_tables(self.caller, self.blocks, &query.rel.table_locks(), catalog))
@@ -403,6 +416,7 @@ impl Reader<'_> {
         let reads_tables = reads_tables(&query.rel);
         let reads_newest = may_wait && reads_tables;
         let epoch = match snapshot {
+            Some(snapshot) if snapshot < self.caller.doubt_ended => return Err(predates_doubt()),
             Some(snapshot) => snapshot,
             None if reads_newest => epoch_for(self.caller, self.blocks, catalog).await?,
             None => epoch_for_query(self.caller, self.blocks, catalog, reads_tables).await?,

@@ -5,17 +5,15 @@
 //!
 //! Invariant: no statement that depends on the catalog is described, bound or run, unless the node has been
 //! found current since its message came. Only a read may settle for its session's `max_staleness`. Nor does one
-//! run while it [depends on](depends_on) a write whose outcome is unknown.
+//! run while the outcome of its session's DDL is unknown.
 
 use std::time::Duration;
 
-use tributary_query::Isolation;
-use tributary_schema::{Action, Rel, TableId};
+use tributary_schema::Rel;
 use tributary_sql::{Parsed, Statement};
 use tributary_value::{AmbientCall, SqlResult};
 
 use super::caller::Caller;
-use super::doubt::Doubt;
 use super::settings::{AUTHORIZATION, NO_ROLE, ROLE};
 use crate::prepared::Prepared;
 
@@ -57,29 +55,6 @@ fn use_of(statement: &Statement) -> Use {
     }
 }
 
-/// Whether a client could take the answer for news of a write in `doubt`. At a level that `has_snapshot`, any
-/// query may fix the epoch for those that follow.
-fn depends_on(doubt: &Doubt, prepared: &Prepared, has_snapshot: bool) -> bool {
-    use Statement::*;
-    let is_general = has_snapshot || doubt.catalog > 0;
-    let has_any = |tables: Vec<TableId>| tables.iter().any(|id| doubt.tables.may_have(id.0));
-    match (&prepared.statement, &prepared.write) {
-        (Select { query, .. } | CopyTo { query, .. } | Declare { query, .. }, _) => {
-            is_general || has_any(query.rel.tables())
-        }
-        (Mutation(mutation), Some((write, _))) => {
-            let (Action::Insert { rows, .. }
-            | Action::Update { target: rows, .. }
-            | Action::Delete { target: rows }) = &mutation.action;
-            let written = write.tables(&prepared.catalog).into_iter().map(|table| table.id);
-            // A shard judges a blind write by its log, where it comes after the one in doubt.
-            is_general
-                || !write.is_blind() && (has_any(rows.tables()) || has_any(written.collect()))
-        }
-        (other, _) => is_general && use_of(other) != Use::Nothing,
-    }
-}
-
 impl Caller {
     /// Whether any statement may be judged at once. Ask before looking at the catalog.
     #[inline]
@@ -94,14 +69,16 @@ impl Caller {
             Use::Reads => self.assure(self.allowed_staleness()).await?,
             Use::Writes => self.assure(Duration::ZERO).await?,
         }
-        let has_snapshot = self.settings().isolation() != Isolation::ReadCommitted;
-        self.settle_doubt(|doubt| depends_on(doubt, prepared, has_snapshot)).await
+        use Statement::*;
+        let is_query = matches!(prepared.statement, Select { .. } | CopyTo { .. } | Declare { .. });
+        let uses_catalog = is_query || use_of(&prepared.statement) != Use::Nothing;
+        self.settle_doubt(|doubt, _| doubt.catalog > 0 && uses_catalog).await
     }
 
     /// The same for one that does not bind.
     pub async fn vouch_for_error(&mut self, parsed: Option<&Parsed>) -> SqlResult<()> {
         let is_query = parsed.is_some_and(Parsed::is_select);
         self.assure(if is_query { self.allowed_staleness() } else { Duration::ZERO }).await?;
-        self.settle_doubt(|doubt| doubt.catalog > 0).await
+        self.settle_doubt(|doubt, _| doubt.catalog > 0).await
     }
 }

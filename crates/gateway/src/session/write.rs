@@ -230,10 +230,9 @@ impl Writer<'_> {
     async fn buffer(&mut self, prepared: &Prepared, params: &[Value]) -> SqlResult<Affected> {
         self.caller.assure(Duration::ZERO).await?;
         // In a transaction even a blind write reads its row, and tells what it found.
-        let tables = || analysed(prepared).tables(&prepared.catalog);
-        self.caller
-            .settle_doubt(|doubt| tables().iter().any(|it| doubt.tables.may_have(it.id.0)))
-            .await?;
+        let reach = || analysed(prepared).reach(params, &prepared.catalog);
+        let takes_snapshot = self.blocks.will_take_snapshot(self.caller.settings());
+        self.caller.settle_doubt_of(takes_snapshot, reach).await?;
         let block = self.blocks.begin_implicitly(self.caller.settings());
         if analysed(prepared).searches() {
             block.transaction.confirm(self.caller.confirm(self.caller.locals.deadline).await?);
@@ -352,6 +351,13 @@ impl Writer<'_> {
     /// Returns the catalog that all of the writes are now bound to.
     async fn prepare_to_send(&mut self, deferred: &mut Deferred) -> SqlResult<Arc<Catalog>> {
         self.caller.assure(Duration::ZERO).await?;
+        for (gap, (write, params)) in deferred.gaps.iter().zip(&deferred.writes) {
+            // A shard judges a blind write by its log, where it comes after the one in doubt.
+            if !write.is_blind() {
+                let reach = || write.reach(params, &gap.prepared.catalog);
+                self.caller.settle_doubt_of(false, reach).await?;
+            }
+        }
         catch_up_to_bind(self.caller, self.blocks).await?;
         loop {
             let catalog = self.shared.cluster.catalog();

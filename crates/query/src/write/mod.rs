@@ -36,6 +36,7 @@ use tributary_value::{
 
 use crate::exec::Statement;
 use crate::plan::{self, fixed_value};
+use crate::reach::{Reach, given, reach_of};
 use crate::scalar::{conjuncts, pick, row_size};
 use crate::tables::{encoded_key, table_of};
 
@@ -340,6 +341,30 @@ impl PreparedWrite {
             }
             Kind::Truncate(tables) => tables.iter().flat_map(|id| catalog.tables.get(id)).collect(),
         }
+    }
+
+    /// What its outcome can depend on.
+    pub fn reach(&self, params: &[Value], catalog: &Catalog) -> Reach {
+        let whole = self.tables(catalog).into_iter().map(|table| (table.id, None));
+        let Kind::Rows(write) = &self.0 else { return whole.collect() };
+        let (target, mut reach) = (&write.target, reach_of(write.rows(), params, catalog));
+        let stays = |set: &[(usize, Expr)]| set.iter().all(|it| !target.is_keyed_by(it.0));
+        let upsert = write.on_conflict().and_then(|it| it.update.as_ref());
+        match &write.action {
+            Action::Delete { .. } => {}
+            Action::Update { set, .. } if stays(set) => {}
+            Action::Insert { rows: Rel::Values { rows, .. }, .. }
+                if target.claims.is_empty() && upsert.is_none_or(|it| stays(&it.set)) =>
+            {
+                let shard_key = |row: &[Expr]| given(&row[*target.table.key.first()?], params);
+                let hash =
+                    |row: &[Expr]| shard_key(row).as_ref().map(tributary_value::key::shard_hash);
+                reach.extend(rows.iter().map(|row| (target.table.id, hash(row))));
+            }
+            _ => _ = reach.insert((target.table.id, None)),
+        }
+        reach.extend(write.linked.iter().map(|table| (*table, None)));
+        reach
     }
 
     /// Whether its ops, with their guards, say all that it depends on. If not, it takes a
