@@ -17,7 +17,7 @@ use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::sequencer::command::{Answer, Census, Request, Stake};
 use crate::sequencer::ledger::REMEMBERED_SWAPS;
-use crate::sequencer::service::Reply;
+use crate::sequencer::service::{Reply, TICKET_LIFE};
 use crate::sequences::numbers::Lines;
 use crate::{
     CatalogError, ClusterTime, Epoch, FetchError, Frame, Gone, Horizon, Membership, Moment, NodeId,
@@ -290,6 +290,26 @@ impl Cluster {
             }
         };
         timeout(2 * ASK_PATIENCE, swap).await.unwrap_or(Err(CatalogError::OutcomeUnknown))
+    }
+
+    /// Waits until every swap of the catalog `expected` that has been given up by now shows here, or never will.
+    /// It changes nothing.
+    pub async fn outlast_swaps(&self, expected: u64) {
+        let expired = async {
+            sleep(TICKET_LIFE + HEARTBEAT).await;
+            // It is sure to be rejected, after any that the leader has already taken.
+            let last = Request::SwapCatalog { nonce: 0, expected: u64::MAX, delta: Arc::default() };
+            loop {
+                if let Ok(Answer::Rejected(epoch)) = self.ask(last.clone()).await {
+                    return self.wait_epoch(epoch).await;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.node().newest.until(|| (self.catalog_version() != expected).then_some(())) => {}
+            () = expired => {}
+        }
     }
 
     /// Has the epoch that commits `transaction` replace the catalog `current` with `next`, and the

@@ -39,6 +39,13 @@ const COPIES_BY_EACH: u32 = 8;
 /// Long enough for an election to end. After it, the next voter is asked.
 const ASK_TIMEOUT: Duration = Duration::from_millis(1500);
 
+/// For how long a [`Ticket`] is good. Its caller has given up by then.
+pub(crate) const TICKET_LIFE: Duration = ASK_TIMEOUT.saturating_mul(2);
+
+/// A leader's term, and a reading of its own clock. It takes a swap of the catalog only with one that it has lately
+/// given out, so what the network still holds of an abandoned swap cannot land much later.
+type Ticket = (u64, Duration);
+
 /// How long shards are waited for when nothing shows that the sequencer has lost an epoch.
 const SUSPICION_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -50,6 +57,7 @@ pub(crate) struct Ask {
     /// The node that asks, and the latest epochs that it knows of.
     from: Address,
     postmarks: Vec<Postmark>,
+    ticket: Option<Ticket>,
 }
 
 /// Comes only from a leader that has just committed the request, unless it says that nothing happened.
@@ -69,6 +77,8 @@ pub(crate) struct Reply {
     pub is_doubtful: bool,
     /// Some such write is known, and is held.
     pub holds_writes: bool,
+    /// If present, nothing has happened, and the request has to be repeated with this.
+    ticket: Option<Ticket>,
 }
 
 impl Message for Ask {
@@ -245,11 +255,18 @@ impl Sequencer {
     /// Tries each voter once.
     pub(crate) async fn ask(&self, voters: &[Address], request: &Request) -> Option<Reply> {
         for voter in voters {
-            let postmarks = self.witness.postmarks(self.node().as_deref());
-            let (request, from) = (request.clone(), self.host.address().clone());
-            let ask = Ask { request, forwarded: false, from, postmarks };
-            if let Ok(Some(reply)) = self.host.call(voter, ask, ASK_TIMEOUT).await {
-                return Some(reply);
+            let call = async |ticket| {
+                let postmarks = self.witness.postmarks(self.node().as_deref());
+                let (request, from) = (request.clone(), self.host.address().clone());
+                let ask = Ask { request, forwarded: false, from, postmarks, ticket };
+                self.host.call(voter, ask, ASK_TIMEOUT).await.ok().flatten()
+            };
+            let reply = match call(None).await {
+                Some(Reply { ticket: ticket @ Some(_), .. }) => call(ticket).await,
+                reply => reply,
+            };
+            if reply.as_ref().is_some_and(|it| it.ticket.is_none()) {
+                return reply;
             }
         }
         None
@@ -372,7 +389,17 @@ impl Sequencer {
             basis,
             is_doubtful: false,
             holds_writes: false,
+            ticket: None,
         }
+    }
+
+    /// A fresh ticket, if the request needs one and has none that is good.
+    fn lacking_ticket(&self, ask: &Ask) -> Option<Ticket> {
+        let Request::SwapCatalog { .. } = ask.request else { return None };
+        let (term, now) = (self.replica()?.status().term, self.host.boot_clock());
+        let is_good =
+            |(of, given): Ticket| of == term && (given..given + TICKET_LIFE).contains(&now);
+        (!ask.ticket.is_some_and(is_good)).then_some((term, now))
     }
 
     fn on_ask(&self, from: &Address, ask: Ask, responder: Responder<Ask>) {
@@ -384,6 +411,7 @@ impl Sequencer {
         if basis.is_some() && ask.request.joiner().is_some() {
             return responder.reply(Some(self.turn_away(Answer::Rebuilding, basis)));
         }
+        let ticket = self.lacking_ticket(&ask);
         if let Some(leader) = &mut *self.leader.lock() {
             if is_unnamed {
                 return responder.reply(Some(self.turn_away(Answer::Unnamed, None)));
@@ -395,6 +423,10 @@ impl Sequencer {
                 self.dissent.notify_one();
                 let is_outvoted = self.ruling.lock().outvoted.contains(&ask.from);
                 return responder.reply(is_outvoted.then(|| self.turn_away(Answer::Forked, None)));
+            }
+            if ticket.is_some() {
+                let refusal = self.turn_away(Answer::Rejected(Epoch(0)), None);
+                return responder.reply(Some(Reply { ticket, ..refusal }));
             }
             return match leader.take_request(ask.request, responder) {
                 Ok(()) => self.wake.notify_one(),
@@ -735,6 +767,7 @@ impl Sequencer {
                 basis,
                 is_doubtful,
                 holds_writes,
+                ticket: None,
             }));
         }
     }

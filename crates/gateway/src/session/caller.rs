@@ -116,8 +116,10 @@ impl Caller {
     }
 
     /// Takes in the time that a token carries.
-    pub fn raise_clock(&self, time: i64) {
-        self.clock.raise(time, &tributary_query::clock(&self.host));
+    pub fn raise_clock(&mut self, time: i64) {
+        if let Some(lead) = self.clock.raise(time, &tributary_query::clock(&self.host)) {
+            self.progress.put_off(Instant::now() + lead);
+        }
     }
 
     /// The epoch for what writes or locks, which may not have settled. The session rises to it.

@@ -119,7 +119,7 @@ fn is_undisturbed(old: &Catalog, new: &Catalog, rel: &Rel) -> bool {
 /// Waits until this node holds any catalog that the session may have seen.
 pub async fn catch_up_to_bind(caller: &mut Caller, blocks: &mut Blocks) -> SqlResult<()> {
     blocks.refresh_catalog();
-    if caller.progress.epoch() <= caller.cluster.newest() && !caller.progress.has_claim() {
+    if caller.progress.is_reached(&caller.cluster) {
         return Ok(());
     }
     caller.catch_up_with_itself().await

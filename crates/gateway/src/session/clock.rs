@@ -6,12 +6,14 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use tributary_value::Value;
 
 /// In microseconds. A clock that is set back further was broken, and `now()` should not stop for that long.
 const MOST_SETBACK: i64 = 5 * 60 * 1_000_000;
-/// Anybody can edit a token, and it may be set on a pooled connection. So it cannot put `now()` further ahead than this.
+/// Anybody can edit a token, and it may be set on a pooled connection. So a session waits for its node's clock to
+/// reach a token's time, and ignores one that is further ahead than this.
 const MOST_SKEW: i64 = 500_000;
 
 /// The latest `now()` that the client may have seen, or 0. Its clones are the same clock.
@@ -44,10 +46,12 @@ impl SessionClock {
         parts.unwrap_or((stamped, 0))
     }
 
-    /// Takes in the time of a token, which is set when this node's clock shows `wall`.
-    pub fn raise(&self, time: i64, wall: &Value) {
-        if Value::Timestamp(time.saturating_sub(MOST_SKEW)) <= *wall {
-            self.0.fetch_max(time, Relaxed);
-        }
+    /// Takes in the time of a token, which is set when this node's clock shows `wall`. Returns how long that clock
+    /// needs to get there, if the time counts and is ahead.
+    pub fn raise(&self, time: i64, wall: &Value) -> Option<Duration> {
+        let Value::Timestamp(wall) = wall else { return None };
+        let lead = Some(time.saturating_sub(*wall)).filter(|lead| *lead <= MOST_SKEW)?;
+        self.0.fetch_max(time, Relaxed);
+        (lead > 0).then(|| Duration::from_micros(lead as u64))
     }
 }

@@ -32,6 +32,8 @@ pub struct Doubt {
     pub tables: Suspects,
     /// The version of the catalog that one of them may have made, or may yet. Otherwise zero.
     pub catalog: u64,
+    /// The same for the session's own. No token carries it, since anyone can write one.
+    pub own_catalog: u64,
 }
 
 impl Doubt {
@@ -40,6 +42,7 @@ impl Doubt {
             shards: Suspects(self.shards.0 | other.shards.0),
             tables: Suspects(self.tables.0 | other.tables.0),
             catalog: self.catalog.max(other.catalog),
+            own_catalog: self.own_catalog.max(other.own_catalog),
         }
     }
 
@@ -50,7 +53,8 @@ impl Doubt {
 
     /// For a change of the catalog that has this version.
     pub fn of_catalog(version: u64) -> Doubt {
-        Doubt { tables: Suspects::ALL, catalog: version + 1, ..Doubt::default() }
+        let next = version + 1;
+        Doubt { tables: Suspects::ALL, catalog: next, own_catalog: next, ..Doubt::default() }
     }
 
     /// A token without the doubt that was written after it, and that doubt. One that is mangled stays, and so
@@ -60,7 +64,7 @@ impl Doubt {
             let (token, text) = token.split_at(at);
             let mut fields = text.split('_').skip(1).map(|it| u64::from_str_radix(it, 16).ok());
             let (shards, tables) = (Suspects(fields.next()??), Suspects(fields.next()??));
-            let doubt = Doubt { shards, tables, catalog: fields.next()?? };
+            let doubt = Doubt { shards, tables, catalog: fields.next()??, own_catalog: 0 };
             (doubt.to_string() == text).then_some((token, Some(doubt)))
         };
         token.find('_').and_then(read).unwrap_or((token, None))
@@ -88,9 +92,12 @@ impl Doubt {
         }
         // A request for that change may still be on its way. It fails once the version has moved.
         while let Some(current) =
-            Some(cluster.catalog()).filter(|it| it.version + 1 == self.catalog)
+            Some(cluster.catalog()).filter(|it| it.version + 1 == self.own_catalog)
         {
             _ = cluster.swap_catalog(current.version, (*current).clone()).await;
+        }
+        if let Some(expected) = self.catalog.checked_sub(1) {
+            cluster.outlast_swaps(expected).await;
         }
         shards.visible(Commit::InDoubt(self.shards)).await
     }
@@ -130,7 +137,7 @@ mod tests {
 
     #[test]
     fn a_token_carries_a_doubt_whole_or_is_spoilt() {
-        let doubt = Doubt { shards: Suspects::of([3, 70]), ..Doubt::of_catalog(9) };
+        let doubt = Doubt { shards: Suspects::of([3, 70]), own_catalog: 0, ..Doubt::of_catalog(9) };
         let token = format!("1-2-3{doubt}");
         assert_eq!(Doubt::split_off(&token), ("1-2-3", Some(doubt)));
         for other in ["1-2-3", &token[..token.len() - 1], &token.replace("_48", "_49")] {

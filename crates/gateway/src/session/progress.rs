@@ -3,6 +3,7 @@
 //! Invariant: whatever the client has been told is visible at `epoch`. Nothing is read until this
 //! node holds that.
 
+use tokio::time::{Instant, sleep_until};
 use tributary_epoch::{Cluster, Epoch, Token, TokenError};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
@@ -16,6 +17,8 @@ pub struct Progress {
     epoch: Epoch,
     /// The tokens that have raised `epoch`, and that this node cannot yet vouch for.
     claims: Vec<Token>,
+    /// When this node's clock reaches the time of those tokens, unless that has been waited for.
+    due: Option<Instant>,
 }
 
 impl Progress {
@@ -25,6 +28,10 @@ impl Progress {
 
     pub fn raise(&mut self, epoch: Epoch) {
         self.epoch = self.epoch.max(epoch);
+    }
+
+    pub fn put_off(&mut self, until: Instant) {
+        self.due = self.due.max(Some(until));
     }
 
     pub fn merge(&mut self, cluster: &Cluster, token: Token) {
@@ -51,7 +58,7 @@ impl Progress {
     }
 
     pub fn is_reached(&self, cluster: &Cluster) -> bool {
-        self.claims.is_empty() && self.epoch <= cluster.newest()
+        self.claims.is_empty() && self.due.is_none() && self.epoch <= cluster.newest()
     }
 
     /// Waits until this node has the epoch. Anyone can write a token, so one that is ahead may be for
@@ -63,6 +70,10 @@ impl Progress {
             self.claims.pop();
             self.epoch = redeemed.unwrap_or(Some(cluster.newest())).unwrap_or(self.epoch);
             redeemed.map_err(refuse)?;
+        }
+        if let Some(due) = self.due {
+            sleep_until(due).await;
+            self.due = None;
         }
         tokio::select! {
             biased;

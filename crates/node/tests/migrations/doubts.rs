@@ -110,3 +110,96 @@ async fn a_dead_nodes_write_does_not_land_on_one_that_was_acknowledged_since() {
         assert_eq!(run(&mut other, "SELECT DISTINCT name FROM u").await, "second", "{dead} {held}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_in_doubt_on_a_lost_shard_refuses_only_what_it_may_have_changed() {
+    let (network, nodes) = start_halves(110).await;
+    let mut admin = nodes[2].gateway.session();
+    run(&mut admin, "CREATE TABLE t (id int PRIMARY KEY, n int)").await;
+    run(&mut admin, "INSERT INTO t SELECT generate_series(10, 109), 0").await;
+    run(&mut admin, "CREATE CACHE one AS SELECT n FROM t WHERE id = $1").await;
+    run(&mut admin, "CREATE CACHE total AS SELECT sum(n) FROM t").await;
+    let (one, total) = (|id| format!("SELECT n FROM t WHERE id = {id}"), "SELECT sum(n) FROM t");
+    for id in (10..110).cycle().take(400) {
+        run(&mut admin, &format!("{}; {total}", one(id))).await;
+    }
+    split(&network, &nodes);
+    let mut writers = doubtful(&nodes[2], |id| format!("UPDATE t SET n = 1 WHERE id = {id}")).await;
+    let sound = (10..110).find(|id| writers.iter().all(|it| it.0 != *id)).unwrap();
+    let (lost, mut writer) = writers.pop().unwrap();
+    let mut heir = heir(&mut writer, &nodes[2]).await;
+    for session in [&mut writer, &mut heir] {
+        for sql in [
+            one(sound),
+            format!("SELECT max(n) FROM t WHERE id IN ({sound}, {sound})"),
+            format!("SELECT b.n FROM t a LEFT JOIN t b USING (id) WHERE a.id = {sound}"),
+            format!("SELECT (SELECT n FROM t WHERE id = a.id) FROM t a WHERE id = {sound}"),
+            format!("BEGIN; UPDATE t SET n = n WHERE id = {sound} RETURNING n"),
+            format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {}", one(sound)),
+        ] {
+            assert_eq!(attempt(session, &sql).await, Ok("1".into()), "{sql}");
+            run(session, "COMMIT").await;
+        }
+        for sql in [
+            one(lost),
+            total.into(),
+            format!("SELECT n FROM t WHERE id IN ({sound}, {lost})"),
+            format!("SELECT n FROM t WHERE id = {sound} OR id = {lost}"),
+            format!("SELECT b.n FROM t a JOIN t b ON b.id = {lost} WHERE a.id = {sound}"),
+            format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {}; {}", one(sound), one(lost)),
+        ] {
+            assert_eq!(attempt(session, &sql).await, REFUSED, "{sql}");
+            run(session, "ROLLBACK").await;
+        }
+    }
+    // A snapshot from before the write's fate was known cannot tell of it afterwards.
+    run(&mut writer, &format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {}", one(sound))).await;
+    network.heal();
+    insist(&mut heir, &one(lost)).await;
+    assert_eq!(attempt(&mut writer, &one(lost)).await, REFUSED);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_made_up_doubt_about_ddl_changes_no_catalog() {
+    let (_network, nodes) = start(113).await;
+    let [mut session] = sessions(&nodes);
+    sleep(Duration::from_secs(5)).await;
+    let (token, version) =
+        (run(&mut session, "SHOW tributary.token").await, nodes[0].cluster.catalog_version());
+    let (token, doubt) = (token.split('.').next().unwrap(), format!("_0_0_{:x}", version + 1));
+    let sum = doubt.bytes().fold(0, u8::wrapping_add);
+    run(&mut session, &format!("SET tributary.token = '{token}{doubt}_{sum:02x}'")).await;
+    run(&mut session, "SELECT count(*) FROM u").await;
+    assert_eq!(nodes[0].cluster.catalog_version(), version);
+}
+
+#[tokio::test(start_paused = true)]
+async fn ddl_that_was_found_missing_with_a_dead_nodes_token_never_appears() {
+    let mut doubts = 0;
+    for (held, after) in
+        [1000, 2500, 6000].into_iter().flat_map(|it| [0, 15, 35].map(|at| (it, at)))
+    {
+        let (network, mut nodes) = start(114).await;
+        nodes.sort_by_key(|node| node.cluster.relay_parent().is_none());
+        let mut writer = nodes[0].gateway.session();
+        run(&mut writer, "SET statement_timeout = 100").await;
+        network.set_conditions(Conditions {
+            delay: Duration::from_millis(10),
+            ..Conditions::default()
+        });
+        let hold = async {
+            sleep(Duration::from_millis(after)).await;
+            hold_packets(&network, &nodes, &nodes[0], held);
+        };
+        let (_, made) =
+            tokio::join!(biased; hold, attempt(&mut writer, "CREATE TABLE late (id int)"));
+        doubts += usize::from(made == UNKNOWN);
+        let mut heir = heir(&mut writer, &nodes[1]).await;
+        network.kill(nodes[0].host.address());
+        let question = "SELECT count(*) FROM pg_class WHERE relname = 'late'";
+        let found = run(&mut heir, question).await;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(run(&mut heir, question).await, found, "{held} {after}");
+    }
+    assert!(doubts > 0);
+}

@@ -91,7 +91,7 @@ async fn a_client_never_goes_back_although_clocks_differ_or_are_set_back() {
     assert!(ahead.execute(SESSION, &[]).await.unwrap().rows.is_empty());
     let token = ahead.execute("SHOW tributary.token", &[]).await.unwrap().rows.concat();
     assert_eq!(stage.on(1, &with(&token)).await, "");
-    assert_eq!(stage.on(1, SESSION).await, "7");
+    assert_eq!(stage.on(1, SESSION).await, "", "the token put now() ahead of its node's clock");
 }
 
 #[tokio::test(start_paused = true)]
