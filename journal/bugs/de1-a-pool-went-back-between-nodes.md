@@ -15,9 +15,7 @@
 
 **Not chosen.** Holding without asking would stall each changed key for the whole lease of any node that dies.
 
-**What is left.** If the root says nothing for 100 ms, the read is answered as before, and can be ahead of a later one. A survivor cannot tell a root that let the epoch settle, and then died, from one that is cut off
-and still shows the earlier epoch under its lease. The only sound answer is to wait for the election, which was judged worse than the bug. Rows that a write or a locking read returns in an open transaction are not held either.
-A test of this fix found that a commit or an advisory lock raises its session beyond the ground, so that it is shown what others are then not (fi1). It also saw one read go back at a load of over 60, with no fault.
+**What it left.** Reads still went back [beside a silent root](a-read-went-ahead-of-a-silent-root.md), and [after a commit or a lock](fi1-a-session-was-shown-what-its-pool-was-not.md). Both are fixed.
 
 **Cost.** In the simulator, with links of 1 to 2 ms, the longest read of a key that is written without pause took 8 to 16 ms. It took 44 ms when another node was cut off, and 140 ms when the root was. Before, a hit took no time.
 Its cost to throughput is measured only [with the other fixes](../checks.md#what-the-fixes-cost).

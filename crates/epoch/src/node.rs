@@ -720,6 +720,10 @@ impl Node {
 }
 
 impl Local for Node {
+    fn steady_clock(&self) -> (u64, ClusterTime) {
+        Node::steady_clock(self)
+    }
+
     fn id(&self) -> NodeId {
         self.id
     }

@@ -18,6 +18,9 @@ pub(crate) trait Local: Send + Sync {
     /// The sequencer's, as far as the node has heard.
     fn clock(&self) -> ClusterTime;
 
+    /// See [`Cluster::steady_now`](crate::Cluster::steady_now).
+    fn steady_clock(&self) -> (u64, ClusterTime);
+
     fn is_cut_off(&self) -> bool;
 
     /// This replica leads in that term, and has made that epoch.

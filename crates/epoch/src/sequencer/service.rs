@@ -42,9 +42,9 @@ const ASK_TIMEOUT: Duration = Duration::from_millis(1500);
 /// For how long a [`Ticket`] is good. Its caller has given up by then.
 pub(crate) const TICKET_LIFE: Duration = ASK_TIMEOUT.saturating_mul(2);
 
-/// A leader's term, and a reading of its own clock. It takes a swap of the catalog only with one that it has lately
-/// given out, so what the network still holds of an abandoned swap cannot land much later.
-type Ticket = (u64, Duration);
+/// A pulse's term, and a time that its clock has reached. A leader takes a swap of the catalog only with a recent
+/// one of its own, so what the network still holds of an abandoned swap cannot land much later.
+type Ticket = (u64, ClusterTime);
 
 /// How long shards are waited for when nothing shows that the sequencer has lost an epoch.
 const SUSPICION_PATIENCE: Duration = Duration::from_secs(10);
@@ -261,7 +261,7 @@ impl Sequencer {
                 let ask = Ask { request, forwarded: false, from, postmarks, ticket };
                 self.host.call(voter, ask, ASK_TIMEOUT).await.ok().flatten()
             };
-            let reply = match call(None).await {
+            let reply = match call(self.node().map(|node| node.steady_clock())).await {
                 Some(Reply { ticket: ticket @ Some(_), .. }) => call(ticket).await,
                 reply => reply,
             };
@@ -394,11 +394,10 @@ impl Sequencer {
     }
 
     /// A fresh ticket, if the request needs one and has none that is good.
-    fn lacking_ticket(&self, ask: &Ask) -> Option<Ticket> {
+    fn lacking_ticket(&self, ask: &Ask, now: ClusterTime) -> Option<Ticket> {
         let Request::SwapCatalog { .. } = ask.request else { return None };
-        let (term, now) = (self.replica()?.status().term, self.host.boot_clock());
-        let is_good =
-            |(of, given): Ticket| of == term && (given..given + TICKET_LIFE).contains(&now);
+        let term = self.ledger.lock().state().epoch.pulse_term(self.led_term.load(Relaxed));
+        let is_good = |(of, time): Ticket| of == term && now < time + TICKET_LIFE;
         (!ask.ticket.is_some_and(is_good)).then_some((term, now))
     }
 
@@ -411,7 +410,6 @@ impl Sequencer {
         if basis.is_some() && ask.request.joiner().is_some() {
             return responder.reply(Some(self.turn_away(Answer::Rebuilding, basis)));
         }
-        let ticket = self.lacking_ticket(&ask);
         if let Some(leader) = &mut *self.leader.lock() {
             if is_unnamed {
                 return responder.reply(Some(self.turn_away(Answer::Unnamed, None)));
@@ -424,7 +422,7 @@ impl Sequencer {
                 let is_outvoted = self.ruling.lock().outvoted.contains(&ask.from);
                 return responder.reply(is_outvoted.then(|| self.turn_away(Answer::Forked, None)));
             }
-            if ticket.is_some() {
+            if let ticket @ Some(_) = self.lacking_ticket(&ask, leader.clock(Instant::now())) {
                 let refusal = self.turn_away(Answer::Rejected(Epoch(0)), None);
                 return responder.reply(Some(Reply { ticket, ..refusal }));
             }

@@ -156,10 +156,13 @@ async fn an_extension_that_was_long_on_its_way_is_worth_nothing() {
         let stage = stage(3, bug).await;
         let (fleet, node) = (&stage.fleet, bystanders(&stage.fleet)[0]);
         let (own, others) = (fleet.address(node), [1, 2].map(|it| fleet.address((node + it) % 3)));
+        let late = Conditions { delay: 700 * MS, ..NETWORK };
+        others.iter().for_each(|other| fleet.network.set_link_conditions(other, &own, late));
+        let cut = sleep(200 * MS);
+        // An extension has to arrive before the first write does, since that one's readers wait for it to settle.
+        sleep(100 * MS).await;
         let fault = async {
-            let late = Conditions { delay: 700 * MS, ..NETWORK };
-            others.iter().for_each(|other| fleet.network.set_link_conditions(other, &own, late));
-            sleep(200 * MS).await;
+            cut.await;
             others.iter().for_each(|other| fleet.network.cut_one_way(&own, other));
         };
         misses(fleet, (root(fleet), node), fault).await
