@@ -15,4 +15,7 @@ A voter that has restarted says nothing until it knows as much as it can have fo
 **Tests.** In the simulator's `pools.rs`, `reads_neither_go_back_nor_wait_while_the_root_is_silent`, which failed before. `a_read_does_not_go_back_past_a_write_that_only_the_root_knew_to_have_settled` guards the other side.
 `no_read_waits_out_the_lease_of_a_node_that_has_failed` no longer excuses a failed root.
 
-**Cost.** Each write's reply waits one more round trip, with no disk in it. Each epoch that settles costs the root a call to each voter. The peers' protocol changes. Throughput was not measured.
+**Cost.** Each write's reply waits one more round trip, with no disk in it. Each epoch that settles costs the root a call to each voter. The peers' protocol changes. With links of 1 ms, a lone write takes 11 ms in the simulator, and took 9. Throughput was not measured.
+
+**Tests that changed.** Two in `ticks.rs` count a write's hops, and now count two more. An `UPDATE` in `loads.rs`, over links of 120 ms, now needs more than the default timeout.
+`an_extension_that_was_long_on_its_way_is_worth_nothing` stopped showing its planted bug, since the reader now waited. Its links now slow down before the first write.

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use tributary_host::Address;
+use tributary_host::{Address, Bug};
 
 use super::register::{Ground, Settled};
 use crate::node::Node;
@@ -61,7 +61,9 @@ impl Cluster {
 /// Asks the voters on behalf of all the reads that are waiting here.
 pub(crate) async fn answer_reads(node: Arc<Node>) {
     let ask = || async {
-        let ground = find(&node).await;
+        // The wait would hide this bug.
+        let planted = || node.host.has_bug(Bug::LeaseNeverRunsOut).then(|| node.shown());
+        let ground = find(&node).await.or_else(planted);
         match ground {
             Some(ground) => _ = node.lease.ground.fetch_max(ground.0, Relaxed),
             None => sleep(LATE).await,

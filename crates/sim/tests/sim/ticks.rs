@@ -61,7 +61,7 @@ fn p99(times: &[Duration]) -> Duration {
 #[tokio::test(start_paused = true)]
 async fn a_tick_takes_one_epoch_and_a_sync_on_each_node_and_each_voter() {
     for (nodes, voters, period, hops) in
-        [(3, 3, period(), 11), (12, 5, period(), 11), (66, 5, period() * 5 / 2, 17)]
+        [(3, 3, period(), 13), (12, 5, period(), 13), (66, 5, period() * 5 / 2, 19)]
     {
         let stage = stage(nodes, nodes * if nodes < 16 { 4 } else { 1 }, None).await;
         let (all, cluster) = (Vec::from_iter(0..nodes), stage.fleet.node(0).unwrap().cluster);
@@ -85,8 +85,8 @@ async fn a_lone_writer_waits_for_no_tick_even_just_after_a_crowd() {
     crowd(&stage, &[0, 1, 2], 2, 10_000).await;
     for voter in 0..200 {
         let time = vote(&stage, 1, 20_000 + voter, 0).await;
-        // To the leader, a round of Raft, the report, another round, the frame, done and settled.
-        assert!(voter < 50 || time <= 9 * MS, "vote {voter} took {time:?}");
+        // To the leader, a round of Raft, the report, another round, the frame, done, a roll and settled.
+        assert!(voter < 50 || time <= 11 * MS, "vote {voter} took {time:?}");
     }
 }
 
