@@ -3,6 +3,8 @@
 #[path = "sessions/bypasses.rs"]
 mod bypasses;
 mod common;
+#[path = "sessions/deadlines.rs"]
+mod deadlines;
 #[path = "sessions/hits.rs"]
 mod hits;
 #[path = "sessions/portals.rs"]
@@ -413,23 +415,10 @@ async fn so_does_a_copy_to_a_slow_client() {
 #[tokio::test(start_paused = true)]
 async fn a_copy_is_cancelled_between_two_of_its_messages() {
     let (_network, nodes) = start(11).await;
-    let open = || {
-        let ((client, server), gateway) = (tokio::io::duplex(1 << 16), nodes[2].gateway.clone());
-        nodes[2].host.spawn(async move { gateway.serve(server).await });
-        client
-    };
-    let (mut client, mut canceller, mut key) = (open(), open(), [0; 8]);
-    client.write_all(b"\0\0\0\x18\0\x03\0\0user\0tributary\0\0").await.unwrap();
-    while client.read_u8().await.unwrap() != b'K' {
-        let length = client.read_u32().await.unwrap() as usize;
-        client.read_exact(&mut vec![0; length - 4]).await.unwrap();
-    }
-    client.read_u32().await.unwrap();
-    client.read_exact(&mut key).await.unwrap();
+    let (mut client, key) = deadlines::connect_with_key(&nodes[2]).await;
     send(&mut client, b'Q', "COPY votes FROM STDIN\0").await;
     assert_eq!(receive(&mut client, b"GE").await.0, b'G');
-    canceller.write_all(&[&b"\0\0\0\x10\x04\xd2\x16\x2e"[..], &key].concat()).await.unwrap();
-    canceller.read_u8().await.unwrap_err();
+    deadlines::cancel(&nodes[2], key).await;
     send(&mut client, b'd', "1\t1\n").await;
     send(&mut client, b'c', "").await;
     let (_, reply) = receive(&mut client, b"CE").await;
@@ -691,8 +680,8 @@ async fn a_long_statement_times_out_while_its_parsing_or_binding_waits_for_a_cor
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_parsing_of_a_long_simple_query_times_out_unless_it_is_a_script() {
-    for (rest, expected) in [("", Some("40001")), (";\n", Some("40001")), ("; SELECT 1", None)] {
+async fn the_parsing_of_a_long_simple_query_times_out() {
+    for rest in ["", ";\n", " -- a;b", "; SELECT 1"] {
         let (network, nodes) = start(12).await;
         let (client, server) = tokio::io::duplex(1 << 16);
         let gateway = nodes[0].gateway.clone();
@@ -702,6 +691,6 @@ async fn the_parsing_of_a_long_simple_query_times_out_unless_it_is_a_script() {
         starve(&network);
         let sql = long_insert("2") + rest;
         let state = tokio::time::timeout(Duration::from_millis(1100), state_of(&mut client, &sql));
-        assert_eq!(state.await.ok().as_deref(), expected, "{rest}");
+        assert_eq!(state.await.as_deref(), Ok("40001"), "{rest}");
     }
 }

@@ -116,14 +116,17 @@ impl Engine {
         let (locks, tables) = (self.locks_of(context.session), write.tables(context.catalog));
         let want = |id| locks.locker.want_of_table(id, TableMode::RowExclusive);
         let wants = Vec::from_iter(tables.iter().filter_map(|table| want(table.id)));
-        matches!(timeout_at(context.deadline, locks.locker.are_free(&wants)).await, Ok(Ok(true)))
+        matches!(
+            timeout_at(context.deadline.at(), locks.locker.are_free(&wants)).await,
+            Ok(Ok(true))
+        )
     }
 
     /// Moves the context to an epoch that shows what a write has lost to, if that comes in time.
     async fn await_rival(&self, rival: Option<Commit>, context: &mut Context<'_>) {
         self.retries().increment();
         if let Some(rival) = rival
-            && let Ok(epoch) = timeout_at(context.deadline, self.shards().visible(rival)).await
+            && let Ok(epoch) = timeout_at(context.deadline.at(), self.shards().visible(rival)).await
         {
             context.epoch = context.epoch.max(epoch);
         }
@@ -243,10 +246,13 @@ impl Engine {
         ops: Vec<Op>,
         context: &mut Context<'_>,
     ) -> Result<Written, Held> {
-        if !self.locks_of(context.session).locker.holds_any()
-            && let Some(written) = self.convoys().send(catalog, &ops, context.deadline).await
-        {
-            return Ok(written);
+        if !self.locks_of(context.session).locker.holds_any() {
+            let shield = context.deadline.shield();
+            let written = self.convoys().send(catalog, &ops, context.deadline.at()).await;
+            shield.keep_for(written.as_ref());
+            if let Some(written) = written {
+                return Ok(written);
+            }
         }
         self.try_alone(catalog, ops, context).await
     }
@@ -262,6 +268,6 @@ impl Engine {
             return Ok(written);
         }
         let locks = self.locks_of(context.session);
-        locks.locker.write(catalog, ops, None, context.deadline).await
+        locks.write(catalog, ops, None, context.deadline).await
     }
 }

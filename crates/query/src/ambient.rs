@@ -20,7 +20,7 @@ use futures::FutureExt;
 use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout_at;
 use tributary_host::Host;
 use tributary_host::workers::aside_if_costly;
 use tributary_schema::{Catalog, LeaseId, Restart, SEQUENCE_PREFIX, SequenceId};
@@ -35,9 +35,9 @@ use self::piles::Pile;
 use self::sequences::{Drawn, Source};
 pub(crate) use self::sequences::{nth_value, sequence_of};
 use crate::budget::{Budget, STATEMENT_BYTES};
-use crate::exec::{Statement, timed_out};
+use crate::exec::Statement;
 use crate::locks::{Locking, Locks};
-use crate::{Context, Engine, Isolation, system};
+use crate::{Context, Deadline, Engine, Isolation, system};
 
 /// Later answers are not kept, and are drawn afresh if the statement is evaluated again.
 const MAX_TAPED: usize = 1 << 18;
@@ -71,11 +71,6 @@ pub trait Environment: Send + Sync {
     /// How long a statement may wait for a lock.
     fn lock_timeout(&self) -> Option<Duration> {
         None
-    }
-
-    /// Whether the statement's deadline is the client's own, and so holds for waits for locks too.
-    fn is_deadline_firm(&self) -> bool {
-        false
     }
 
     /// The session is about to call for an advisory lock, whose loss has to end it.
@@ -142,8 +137,7 @@ pub(crate) struct Ambience<'a> {
     /// See [`Ambience::shown_catalog`].
     shown: OnceLock<Box<Catalog>>,
     environment: &'a dyn Environment,
-    /// See [`Ambience::deadline`].
-    first_deadline: Instant,
+    deadline: &'a Deadline,
     locking: Option<&'a Locking<'a>>,
     /// Whether its transaction only reads, and holds the tables as they were whatever DDL has run since.
     is_dump: bool,
@@ -203,7 +197,7 @@ impl<'a> Ambience<'a> {
             catalog,
             shown: OnceLock::new(),
             environment,
-            first_deadline: deadline,
+            deadline,
             locking: None,
             is_dump: false,
             now,
@@ -217,11 +211,6 @@ impl<'a> Ambience<'a> {
 
     pub fn for_dump(self, is_dump: bool) -> Self {
         Self { is_dump, ..self }
-    }
-
-    /// Waits for locks put it off.
-    fn deadline(&self) -> Instant {
-        self.locking.map_or(self.first_deadline, |locking| locking.wait.deadline())
     }
 
     /// What the system relations and their functions describe: nothing that may yet be taken back.
@@ -249,7 +238,7 @@ impl<'a> Ambience<'a> {
         tape.tracks.values_mut().for_each(|track| track.played = 0);
         session.drawn = tape.before.get_or_insert_with(|| session.drawn.clone()).clone();
         let budget = Budget::new(STATEMENT_BYTES, Some(self.engine.budget()));
-        Statement::new(self.catalog, self, budget, Some(self.deadline()))
+        Statement::new(self.catalog, self, budget, Some(self.deadline))
     }
 
     /// Evaluates what cannot wait, again if a sequence runs dry.
@@ -276,10 +265,9 @@ impl<'a> Ambience<'a> {
             let counted = pin!(Account::default().over(watched));
             let mut evaluation = pin!(aside_if_costly(Duration::ZERO, counted));
             let result = loop {
-                match timeout_at(self.deadline(), &mut evaluation).await {
+                match timeout_at(self.deadline.at(), &mut evaluation).await {
                     Ok(result) => break result,
-                    Err(_) if Instant::now() >= self.deadline() => return Err(timed_out()),
-                    Err(_) => {}
+                    Err(_) => self.deadline.check()?,
                 }
             };
             let Some(want) = self.take_want() else { return result };
@@ -290,9 +278,8 @@ impl<'a> Ambience<'a> {
     /// Whether an evaluation that is taking long may go on. It has had no effect yet.
     fn watch(&self) -> SqlResult<()> {
         self.environment.check_is_wanted()?;
-        if Instant::now() >= self.deadline() {
-            return Err(timed_out());
-        }
+        self.deadline.note_progress();
+        self.deadline.check()?;
         if tributary_host::workers::is_one_too_many() {
             return Err(SqlError::refused("too many costly statements are running"));
         }
@@ -365,6 +352,7 @@ impl World for Ambience<'_> {
         let answer = tape.play(call, args, || self.draw(&mut state, call, args));
         state.tape = tape;
         if let (AmbientCall::Advisory(call), Err(_)) = (call, &answer) {
+            self.locking.inspect(|it| it.note_guessing(true));
             return state.put_off(call, args);
         }
         let answer = answer?;

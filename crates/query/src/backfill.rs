@@ -19,24 +19,20 @@ use crate::engine::{is_outdated, serialization_failure};
 use crate::exec::{fetch, fetch_selected};
 use crate::tables::{Overlaid, Overlay, Selection, Stored, Tables, encoded_key, guard};
 use crate::write::{Link, Target, check_key};
-use crate::{Context, Engine, Outcome};
+use crate::{Context, Deadline, Engine, Outcome};
 
 /// How many rows are claimed in one write, which locks them for an epoch or two.
 pub(crate) const BATCH_ROWS: usize = 512;
 /// How long one such write may take. Several elections fit in it.
 pub(crate) const BATCH_TIME: Duration = Duration::from_secs(30);
-/// DDL may have no timeout, and a year stands for that.
-const NO_DEADLINE: Duration = Duration::from_secs(365 * 24 * 3600);
 
 impl Engine {
     /// Whether `violations`, a filter on one table, finds a row. It reads ever newer epochs, from
-    /// the context's on, so it suits a constraint that already binds new writes. It has no deadline.
+    /// the context's on, so it suits a constraint that already binds new writes.
     pub async fn finds_any(&self, violations: &Query, context: &mut Context<'_>) -> Outcome<bool> {
-        let Context { catalog, epoch, environment, .. } = *context;
-        let (deadline, session) = (Instant::now() + NO_DEADLINE, &mut *context.session);
-        let mut context = Context { catalog, epoch, deadline, started: None, session, environment };
+        let Context { catalog, epoch, .. } = *context;
         let tables = Stored { drifting: true, ..self.stored(catalog, epoch) };
-        let ambience = Ambience::new(self, &mut context, clock(self.host()), Tape::default());
+        let ambience = Ambience::new(self, context, clock(self.host()), Tape::default());
         let rows = ambience.query(&violations.rel, &[], &tables).await;
         Outcome::at(self.cluster().newest(), rows.map(|rows| !rows.is_empty()))
     }
@@ -52,7 +48,7 @@ impl Engine {
         &self,
         overlay: &Overlay,
         (table, name): (TableId, &str),
-        &Context { catalog, epoch, .. }: &Context<'_>,
+        &Context { catalog, epoch, deadline, .. }: &Context<'_>,
     ) -> SqlResult<()> {
         let key = catalog.foreign_key(table, name);
         let key = key.ok_or_else(|| SqlError::refused("the constraint was dropped"))?;
@@ -73,6 +69,7 @@ impl Engine {
                 if let Some(at) = link.orphans_among(&rows, &tables, |_| ()).await?.first() {
                     return Err(link.orphaned(&rows[*at]));
                 }
+                deadline.note_progress();
             }
         }
         Ok(())
@@ -87,8 +84,11 @@ impl Engine {
         claims: TableId,
         context: &mut Context<'_>,
     ) -> Outcome<()> {
-        let Context { catalog, epoch, .. } = *context;
-        let result = async { Builder::new(self, catalog, table, claims)?.claim_all(epoch).await };
+        let Context { catalog, epoch, deadline, .. } = *context;
+        let result = async {
+            let builder = Builder::new(self, catalog, table, claims)?;
+            Builder { deadline: Some(deadline), ..builder }.claim_all(epoch).await
+        };
         let result = result.await;
         Outcome::at(self.cluster().newest(), result)
     }
@@ -124,6 +124,8 @@ struct Builder<'a> {
     /// Whether it follows a loss. A row is then passed over if another has its claim.
     is_mending: bool,
     duplicate: OnceLock<SqlError>,
+    /// That of the statement that it works for, if any.
+    deadline: Option<&'a Deadline>,
 }
 
 /// What is done for a batch of keys.
@@ -147,7 +149,16 @@ impl<'a> Builder<'a> {
         let (unique, claims) =
             found.ok_or_else(|| SqlError::refused("the constraint was dropped"))?;
         let (unique, claims, duplicate) = (unique.clone(), claims.clone(), OnceLock::new());
-        Ok(Builder { engine, catalog, target, unique, claims, is_mending: false, duplicate })
+        Ok(Builder {
+            engine,
+            catalog,
+            target,
+            unique,
+            claims,
+            is_mending: false,
+            duplicate,
+            deadline: None,
+        })
     }
 
     async fn claim_all(&self, epoch: Epoch) -> SqlResult<()> {
@@ -167,6 +178,7 @@ impl<'a> Builder<'a> {
             for rows in rows.chunks(BATCH_ROWS) {
                 let keys: Vec<_> = rows.iter().map(|row| encoded_key(table, row)).collect();
                 self.finish(chore, &keys, epoch).await?;
+                self.deadline.map(Deadline::note_progress);
             }
         }
         Ok(())

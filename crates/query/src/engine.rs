@@ -18,7 +18,7 @@ use crate::locks::Locks;
 use crate::orderings::Requested;
 use crate::tables::{Overlaid, Overlay, ReadCounters, Stored, Tables};
 use crate::write::{Assurance, Draft, Enforcer, Schedule, Size, Views};
-use crate::{Environment, Isolation, Outlet, PreparedWrite, SessionState, plan};
+use crate::{Deadline, Environment, Isolation, Outlet, PreparedWrite, SessionState, plan};
 
 /// One node's means of running statements. Clones are cheap.
 #[derive(Clone)]
@@ -45,8 +45,8 @@ pub struct Context<'a> {
     /// The epoch to read at, which this node must hold: the session's or the settled one. A lock
     /// raises it, and the session has to follow.
     pub epoch: Epoch,
-    /// The statement ends by then, if need be with `40001` or `40003`. A wait for a lock may put it off.
-    pub deadline: Instant,
+    /// The statement ends by then, if need be with `40001` or `40003`.
+    pub deadline: &'a Deadline,
     /// What `now()` is outside a [`Transaction`], if an earlier statement has fixed that.
     pub started: Option<&'a Value>,
     pub session: &'a mut SessionState,

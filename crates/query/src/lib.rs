@@ -19,6 +19,7 @@ mod budget;
 mod convoy;
 mod copy;
 mod cut;
+mod deadline;
 mod digest;
 mod engine;
 mod exec;
@@ -34,6 +35,7 @@ mod write;
 
 pub use ambient::{Environment, SessionState, clock};
 pub use copy::{CopyIn, CopyOut, Outlet};
+pub use deadline::{Deadline, Pause, Shield, timed_out};
 pub use engine::{Context, Engine, Outcome};
 pub use exec::aggregate;
 pub use locks::Locks;

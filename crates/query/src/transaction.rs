@@ -243,7 +243,7 @@ impl Transaction {
 
     /// After a statement that could take locks, however it ended.
     fn note_taken(&mut self, taken: Taken, context: &mut Context<'_>) {
-        (context.epoch, context.deadline) = (context.epoch.max(taken.epoch), taken.deadline);
+        context.epoch = context.epoch.max(taken.epoch);
         taken.tables.iter().for_each(|table| self.revisions.note_locked(table));
         self.locked.extend(taken.guards);
     }

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout, timeout_at};
 use tributary_epoch::{Cluster, Epoch, Unreachable};
 use tributary_host::{Bug, Host};
-use tributary_query::{Context, Engine, Outcome, Reach, SessionState};
+use tributary_query::{Context, Engine, Outcome, Reach, SessionState, timed_out};
 use tributary_schema::Catalog;
 use tributary_shard::{Commit, Shards, Suspects};
 use tributary_value::heap::Account;
@@ -20,7 +20,7 @@ use tributary_view::Served;
 
 use super::clock::SessionClock;
 use super::doubt::{Doubt, Inquiry};
-use super::interrupts::{Canceller, Interrupts, check_deadline};
+use super::interrupts::Canceller;
 use super::progress::{Progress, explain_wait};
 use super::settings::{NO_TIMEOUT, Settings};
 use crate::staleness;
@@ -50,9 +50,10 @@ pub struct Caller {
     pub unsettled: Option<Box<(Served, BytesMut, u64)>>,
     pub clock: SessionClock,
     pub locals: Locals,
-    pub interrupts: Interrupts,
+    /// The same as its settings'.
+    pub canceller: Arc<Canceller>,
     pub viewer: crate::queries::Viewer,
-    /// The rows of `tributary.queries`, for the statement that has this deadline. It starts again whenever the
+    /// The rows of `tributary.queries`, for the statement that began then. It starts again whenever the
     /// catalog changes, which may be more often than they can be made.
     pub queries: Option<(Instant, Vec<tributary_value::Row>)>,
 }
@@ -61,26 +62,25 @@ pub struct Caller {
 pub struct Locals {
     pub settings: Settings,
     pub state: SessionState,
-    /// When the current statement must end.
-    pub deadline: Instant,
 }
 
 impl Locals {
     pub fn context<'a>(&'a mut self, catalog: &'a Catalog, epoch: Epoch) -> Context<'a> {
         let (session, environment) = (&mut self.state, &self.settings);
-        Context { catalog, epoch, deadline: self.deadline, started: None, session, environment }
+        let deadline = &environment.canceller.deadline;
+        Context { catalog, epoch, deadline, started: None, session, environment }
     }
 
     /// Binds or plans, until the statement times out, is cancelled or takes too much memory.
     pub fn plan<T>(&self, work: impl FnOnce() -> SqlResult<T>) -> SqlResult<T> {
-        let watch = |_| self.settings.canceller.check().and(check_deadline(self.deadline));
+        let watch = |_| self.settings.canceller.check_may_work();
         planning::watched(&watch, work)
     }
 }
 
 impl Caller {
     pub fn new(host: Host, cluster: Cluster, shards: Shards, max_staleness: Duration) -> Caller {
-        let (deadline, settings) = (Instant::now(), Settings::default());
+        let settings = Settings::default();
         Caller {
             host,
             max_staleness,
@@ -95,14 +95,14 @@ impl Caller {
             answered_at: Epoch(0),
             unsettled: None,
             clock: SessionClock::default(),
-            interrupts: Interrupts::new(deadline, settings.canceller.clone()),
-            locals: Locals { settings, state: SessionState::default(), deadline },
+            canceller: settings.canceller.clone(),
+            locals: Locals { settings, state: SessionState::default() },
         }
     }
 
     /// For a session that runs a statement on behalf of another's client.
     pub fn share_canceller(&mut self, canceller: Arc<Canceller>) {
-        self.interrupts = Interrupts::new(self.locals.deadline, canceller.clone());
+        self.canceller = canceller.clone();
         self.locals.settings.canceller = canceller;
     }
 
@@ -128,16 +128,17 @@ impl Caller {
         self.progress.epoch()
     }
 
-    /// After a statement that may have waited for locks: with the epoch and the deadline that its context has now.
-    pub fn follow_locks(&mut self, epoch: Epoch, deadline: Instant) {
-        self.progress.raise(epoch);
-        self.locals.deadline = deadline;
+    /// Discards what a statement has noted for its end, since it may have been dropped before that.
+    pub fn forget_statement(&mut self) {
+        self.locals.state.take_restarts();
+        self.locals.settings.take_requested();
     }
 
     /// Before a reply which tells the client that it has given up locks.
     pub async fn flush_locks(&self) {
         if let Some(locks) = &self.locals.state.locks {
-            _ = tokio::time::timeout_at(self.locals.deadline, locks.flush()).await;
+            let _shield = self.canceller.deadline.shield();
+            _ = timeout_at(self.canceller.deadline.at(), locks.flush()).await;
         }
     }
 
@@ -155,35 +156,32 @@ impl Caller {
     /// The same for a statement that has `spent` some of it already.
     pub fn resume_clock(&mut self, spent: Duration) {
         let left = self.locals.settings.timeout().saturating_sub(spent);
-        (self.locals.deadline, self.interrupts.limit) = (Instant::now() + left, None);
+        self.canceller.deadline.start(left, self.settings().has_chosen_timeout());
     }
 
-    /// Begins DDL or a `COPY`, whose only limit is a timeout that the client has chosen.
-    pub fn begin_long_statement(&mut self) -> Instant {
-        let limit = match self.settings().has_chosen_timeout() {
-            true => self.locals.deadline,
-            false => Instant::now() + NO_TIMEOUT,
-        };
-        *self.interrupts.limit.get_or_insert(limit)
+    /// For what a statement has left to do after DDL or a `COPY`.
+    pub fn restore_clock(&mut self) {
+        self.allow(self.settings().timeout());
+        self.forget_assurance();
     }
 
-    /// Leaves only the limit, if there is one.
+    /// For DDL or a `COPY`: leaves only a timeout that the client has chosen.
     pub fn stop_clock(&mut self) {
         self.allow(NO_TIMEOUT);
     }
 
     /// Gives the next step so long, within the limit.
     pub fn allow(&mut self, patience: Duration) {
-        self.locals.deadline = self.interrupts.within_limit(Instant::now() + patience);
+        self.canceller.deadline.allow(patience);
     }
 
     pub fn time_spent(&self) -> Duration {
-        let left = self.locals.deadline - Instant::now();
+        let left = self.canceller.deadline.at() - Instant::now();
         self.locals.settings.timeout().saturating_sub(left)
     }
 
     pub fn is_overdue(&self) -> bool {
-        Instant::now() >= self.locals.deadline
+        self.canceller.deadline.has_passed()
     }
 
     /// Waits until this node holds all that the session has seen, and all that anyone had been told was
@@ -206,7 +204,7 @@ impl Caller {
             let is_leased = self.cluster.holds_lease();
             if !is_leased {
                 let assured = Box::pin(staleness::assure(&self.cluster, allowed));
-                self.interrupts.guard(self.locals.deadline, assured).await.flatten()?;
+                self.canceller.guard(assured).await.flatten()?;
             }
             self.assured = Some(if is_leased { Duration::ZERO } else { allowed });
         }
@@ -220,31 +218,33 @@ impl Caller {
             return Ok(());
         }
         let reached = Box::pin(self.progress.await_epoch(&self.cluster));
-        self.interrupts.guard(self.locals.deadline, reached).await.map_err(explain_wait)?
+        self.canceller.guard(reached).await.map_err(explain_wait)?
     }
 
     /// After `SET tributary.token`, so that a forged one fails that and not the next user of a pooled
     /// connection. If that cannot be told at once, the next statement finds out.
     pub async fn check_token(&mut self) -> SqlResult<()> {
-        let deadline = self.locals.deadline.min(Instant::now() + TOKEN_PATIENCE);
+        let deadline = self.canceller.deadline.at().min(Instant::now() + TOKEN_PATIENCE);
         let reached = Box::pin(self.progress.await_epoch(&self.cluster));
-        self.interrupts.time_limit(deadline, reached).await.unwrap_or(Ok(()))
+        timeout_at(deadline, reached).await.unwrap_or(Ok(()))
     }
 
     /// Raises the session past every write that any node has acknowledged as visible. This node cannot
     /// tell that by itself: it may have been cut off a moment ago.
-    pub async fn confirm(&mut self, deadline: Instant) -> SqlResult<Epoch> {
-        let deadline = self.interrupts.within_limit(deadline);
-        let confirmed = self.interrupts.guard(deadline, Box::pin(self.cluster.confirmed())).await?;
+    pub async fn confirm(&mut self) -> SqlResult<Epoch> {
+        let confirmed = self.canceller.guard(Box::pin(self.cluster.confirmed())).await?;
         self.rise_to(confirmed)
+    }
+
+    pub async fn confirm_within(&mut self, patience: Duration) -> SqlResult<Epoch> {
+        timeout(patience, self.confirm()).await.map_err(|_| timed_out())?
     }
 
     /// The same for a write that reveals nothing before it is [acknowledged](Self::acknowledge). That
     /// waits for the epoch to settle, which may take seconds, so this does not.
     pub async fn confirm_unsettled(&mut self) -> SqlResult<Epoch> {
-        let deadline = self.interrupts.within_limit(self.locals.deadline);
         let confirmed = Box::pin(self.cluster.confirmed_unsettled());
-        let confirmed = self.interrupts.guard(deadline, confirmed).await?;
+        let confirmed = self.canceller.guard(confirmed).await?;
         self.rise_to(confirmed)
     }
 
@@ -300,7 +300,7 @@ impl Caller {
         let (Some(doubt), Some(inquiry)) = (doubt, &self.inquiry) else { return Ok(()) };
         let settled = match doubt.is_stuck(&self.cluster) {
             true => Err(SqlError::refused("a shard or the sequencer cannot be reached")),
-            false => self.interrupts.guard(self.locals.deadline, inquiry.end.clone()).await,
+            false => self.canceller.guard(inquiry.end.clone()).await,
         };
         let why =
             "The outcome of an earlier write is still unknown, and the answer may depend on it.";
@@ -360,7 +360,7 @@ impl Caller {
             }
             epoch
         };
-        match (self.interrupts.time_limit(self.locals.deadline, settled).await, result) {
+        match (timeout_at(self.canceller.deadline.at(), settled).await.ok(), result) {
             (Some(epoch), result) => {
                 self.progress.raise(epoch);
                 result
@@ -375,28 +375,21 @@ impl Caller {
     }
 
     /// Waits while `is_locked` says that another's lease is in the way.
-    pub async fn await_unlocked(
-        &mut self,
-        deadline: Instant,
-        is_locked: impl Fn(&Catalog) -> bool,
-    ) -> SqlResult<()> {
+    pub async fn await_unlocked(&mut self, is_locked: impl Fn(&Catalog) -> bool) -> SqlResult<()> {
         let is_free = |catalog: &Catalog| catalog.leases.is_empty() || !is_locked(catalog);
         if is_free(&self.cluster.schema().catalog) {
             return Ok(());
         }
-        if self.interrupts.limit.is_some() {
-            self.interrupts.canceller().check_is_not_cancelled()?;
-        }
-        let deadline = self.interrupts.within_limit(deadline);
+        let _pause = self.canceller.deadline.pause();
         let mut schema = self.cluster.watch_schema();
         let patience = self.locals.settings.lock_timeout().unwrap_or(2 * NO_TIMEOUT);
         let freed = Box::pin(async {
-            let freed = tokio::time::timeout(patience, schema.wait_for(|it| is_free(&it.catalog)));
+            let freed = timeout(patience, schema.wait_for(|it| is_free(&it.catalog)));
             let message = "canceling statement due to lock timeout";
             freed.await.map(drop).map_err(|_| SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message))
         });
-        self.interrupts
-            .guard(deadline, freed)
+        self.canceller
+            .guard(freed)
             .await
             .flatten()
             .map_err(|error| error.with_detail("A table is locked by DDL that has not committed."))

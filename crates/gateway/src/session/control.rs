@@ -2,11 +2,12 @@
 //!
 //! Invariant: however a block ends, its cursors and its local settings end with it.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use tributary_query::{Context, Schedule, Transaction};
+use tributary_query::{Schedule, Transaction};
 use tributary_schema::{Catalog, TableId, TableMode};
 use tributary_sql::{Control, Modes};
 use tributary_value::{SqlError, SqlResult, SqlState};
@@ -54,17 +55,18 @@ impl Controller<'_> {
     pub async fn commit_open(&mut self) -> SqlResult<()> {
         let Some(block) = self.blocks.open.take() else { return Ok(()) };
         if block.is_for_copy && !self.caller.settings().has_chosen_timeout() {
-            let deadline = &mut self.caller.locals.deadline;
-            *deadline = (Instant::now() + COPY_PATIENCE).max(*deadline);
+            self.caller.allow(COPY_PATIENCE.max(self.caller.settings().timeout()));
         }
+        let canceller = self.caller.canceller.clone();
         let result = match block.migration {
             Some(migration) => {
                 let committing =
                     migration.commit(block.transaction, &self.shared.engine, self.caller, self.out);
-                Box::pin(committing).await
+                canceller.supervise(Box::pin(committing).as_mut()).await
             }
-            None => self.commit(block.transaction, block.pinned).await,
+            None => canceller.supervise(pin!(self.commit(block.transaction, block.pinned))).await,
         };
+        let result = result.flatten();
         self.caller.flush_locks().await;
         self.cursors.end_transaction(result.is_ok());
         match result {
@@ -96,7 +98,6 @@ impl Controller<'_> {
         let mut context = self.caller.locals.context(&catalog, epoch);
         let doubt = Doubt::of_tables(transaction.tables());
         let outcome = transaction.commit(&mut context).await;
-        self.caller.locals.deadline = context.deadline;
         let has_only_read = !has_run_write && outcome.commit.is_none();
         if has_only_read && outcome.result.is_ok() && outcome.epoch <= epoch {
             return Ok(());
@@ -135,8 +136,7 @@ impl Controller<'_> {
         let block = self.blocks.begin_implicitly(self.caller.settings());
         let mut context = self.caller.locals.context(catalog, epoch);
         let checked = block.transaction.set_constraints(Some(schedule), &mut context).await;
-        let Context { epoch, deadline, .. } = context;
-        self.caller.follow_locks(epoch, deadline);
+        self.caller.progress.raise(context.epoch);
         checked.map(|()| Tag::plain("SET CONSTRAINTS"))
     }
 
@@ -193,8 +193,7 @@ impl Controller<'_> {
     async fn confirm_snapshot(&mut self) -> SqlResult<()> {
         let block = self.blocks.open.as_mut().filter(|it| it.transaction.will_trust_snapshot());
         let Some(block) = block else { return Ok(()) };
-        let deadline = self.caller.locals.deadline.min(Instant::now() + SNAPSHOT_PATIENCE);
-        let confirmed = self.caller.confirm(deadline).await;
+        let confirmed = self.caller.confirm_within(SNAPSHOT_PATIENCE).await;
         block.is_unconfirmed = confirmed.is_err();
         match confirmed {
             Ok(epoch) => {

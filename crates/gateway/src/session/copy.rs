@@ -8,9 +8,8 @@ use std::time::Duration;
 
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
-use tokio::time::Instant;
 use tributary_epoch::Epoch;
-use tributary_query::{Context, CopyIn, CopyOut, Isolation, Outlet, reach_of};
+use tributary_query::{CopyIn, CopyOut, Isolation, Outlet, reach_of};
 use tributary_schema::{Catalog, CopyFormat, CopyFrom, CopyOptions, Field, TableId, TableMode};
 use tributary_sql::Statement;
 use tributary_value::heap::{Account, Claim};
@@ -22,7 +21,6 @@ use super::catalog::{epoch_for, epoch_for_query};
 use super::control::COPY_PATIENCE;
 use super::ddl::Definer;
 use super::doubt::Doubt;
-use super::interrupts::check_deadline;
 use super::locks::lock_tables;
 use super::set::apply_set_config;
 use super::settings::COPY_IN_BATCHES;
@@ -45,7 +43,6 @@ pub struct Copying {
     copy: CopyIn,
     catalog: Arc<Catalog>,
     table: TableId,
-    limit: Instant,
 }
 
 /// A `COPY … TO STDOUT` that is ready for [`Copier::copy_to`], which needs the connection.
@@ -81,8 +78,6 @@ impl Copier<'_> {
         }
         epoch_for(self.caller, self.blocks, catalog).await?;
         let mut started = self.shared.engine.copy_in(copy.clone(), catalog.clone())?;
-        let limit = self.caller.begin_long_statement();
-        started.end_by(limit);
         if is_first {
             started.note_first();
         }
@@ -91,7 +86,6 @@ impl Copier<'_> {
             copy: started,
             catalog: catalog.clone(),
             table: copy.table,
-            limit,
         })))
     }
 
@@ -104,14 +98,13 @@ impl Copier<'_> {
         let mut waiter = self.shared.engine.begin(Isolation::ReadCommitted, false);
         let mut context = self.caller.locals.context(catalog, self.caller.progress.epoch());
         let locked = waiter.lock_tables(&tables, &mut context).await;
-        let Context { epoch, deadline, .. } = context;
-        self.caller.follow_locks(epoch, deadline);
+        self.caller.progress.raise(context.epoch);
         locked.map(drop)
     }
 
     fn heed_interrupts(&self, copying: &mut Copying) {
-        let wanted = self.caller.interrupts.canceller().check_is_not_cancelled();
-        if let Err(error) = wanted.and(check_deadline(copying.limit)) {
+        self.caller.canceller.deadline.allow(COPY_PATIENCE);
+        if let Err(error) = self.caller.canceller.check_may_wait() {
             copying.copy.interrupt(error);
         }
     }
@@ -119,11 +112,10 @@ impl Copier<'_> {
     /// Before a message that may commit rows: fails the copy, and says false, unless this node is current. One in
     /// batches waits out a cut, since its client could only start the whole load again.
     async fn assure(&mut self, copying: &mut Copying) -> bool {
-        let deadline = copying.limit.min(Instant::now() + COPY_PATIENCE);
-        self.caller.locals.deadline = deadline;
+        self.caller.allow(COPY_PATIENCE);
         while let Err(error) = self.caller.assure(Duration::ZERO).await {
             let may_wait = !self.blocks.is_open() && error.state == SqlState::REFUSED;
-            let pause = self.caller.interrupts.guard(deadline, tokio::time::sleep(CUT_PAUSE));
+            let pause = self.caller.canceller.guard(tokio::time::sleep(CUT_PAUSE));
             if let Err(error) = if may_wait { pause.await } else { Err(error) } {
                 copying.copy.interrupt(error);
                 return false;
@@ -144,10 +136,10 @@ impl Copier<'_> {
         }
         let epoch = self.caller.read_epoch();
         let transaction = self.blocks.open.as_mut().map(|block| &mut block.transaction);
-        copying
-            .copy
-            .feed(data, transaction, &mut self.caller.locals.context(&copying.catalog, epoch))
-            .await
+        let (copy, canceller) = (&mut copying.copy, &self.caller.canceller);
+        let context = &mut self.caller.locals.context(&copying.catalog, epoch);
+        let fed = canceller.supervise(pin!(copy.feed(data, transaction, context))).await;
+        fed.map_err(|error| copy.interrupt(error)).unwrap_or(false)
     }
 
     /// `failure` is why the client gave up, if it did. It `is_last` if an implicit transaction ends with it.
@@ -164,11 +156,19 @@ impl Copier<'_> {
         let epoch = self.caller.read_epoch();
         let transaction = self.blocks.open.as_mut().map(|block| &mut block.transaction);
         let mut context = self.caller.locals.context(&copying.catalog, epoch);
-        let outcome = match failure {
-            None => copying.copy.finish(transaction, &mut context).await,
-            Some(reason) => copying.copy.fail(reason, &mut context).await,
+        let (mut copy, canceller) = (copying.copy, self.caller.canceller.clone());
+        let finished = match failure {
+            None => canceller.supervise(pin!(copy.finish(transaction, &mut context))).await,
+            Some(reason) => {
+                let message = format!("COPY from stdin failed: {reason}");
+                Err(SqlError::new(SqlState::QUERY_CANCELED, message))
+            }
         };
-        self.caller.start_clock();
+        finished.unwrap_or_else(|error| copy.interrupt(error));
+        let shield = canceller.deadline.shield();
+        let outcome = copy.conclude(&mut context).await;
+        let has_committed = outcome.commit.is_some();
+        self.caller.restore_clock();
         // An error says how many rows were loaded, which no error about waiting may replace.
         let failure = outcome.result.as_ref().err().cloned();
         self.caller.progress.raise(outcome.epoch);
@@ -177,6 +177,7 @@ impl Copier<'_> {
             .conclude(outcome, || Doubt::of_tables([copying.table]))
             .await
             .map_err(|error| failure.unwrap_or(error));
+        shield.keep_if(has_committed);
         // A default may have called `set_config`.
         Ok(Tag::counted("COPY", apply_set_config(self.caller, self.blocks, rows)?))
     }
@@ -207,10 +208,9 @@ impl Copier<'_> {
         if let Err(error) = meter::check_size(nulls).and_then(|()| room.resize(2 * nulls)) {
             return Ok(Err(error));
         }
-        let canceller = self.caller.interrupts.canceller().clone();
-        self.caller.locals.deadline = self.caller.begin_long_statement();
-        let (style, deadline) =
-            (self.caller.settings().style().clone(), self.caller.locals.deadline);
+        let canceller = self.caller.canceller.clone();
+        self.caller.stop_clock();
+        let style = self.caller.settings().style().clone();
         let (mut context, (outlet, rows)) =
             (self.caller.locals.context(&prepared.catalog, epoch), Outlet::new());
         let started = self.blocks.started();
@@ -222,7 +222,7 @@ impl Copier<'_> {
             }
         };
         // Cancelling stops the rows, and not a message that is half written.
-        let export = async { Ok(self.caller.interrupts.guard(deadline, export).await.flatten()) };
+        let export = async { Ok(self.caller.canceller.guard(export).await.flatten()) };
         self.out.start_copy(b'H', query.columns.len(), options.format == CopyFormat::Binary);
         let send =
             send_rows(rows, (&query.columns, options), style, self.out, (client, &canceller));
@@ -239,13 +239,12 @@ impl Copier<'_> {
     /// `LOCK TABLE … IN ACCESS SHARE MODE`, with which `pg_dump` asks that its tables stay readable.
     pub async fn hold_tables(&mut self, catalog: &Arc<Catalog>) -> SqlResult<Tag> {
         let epoch = epoch_for_query(self.caller, self.blocks, catalog, false).await?;
-        let (deadline, context) =
-            (self.caller.locals.deadline, self.caller.locals.context(catalog, epoch));
+        let context = self.caller.locals.context(catalog, epoch);
         let Some(block) = &mut self.blocks.open else {
             let message = "LOCK TABLE can only be used in transaction blocks";
             return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
         };
-        self.caller.interrupts.guard(deadline, block.transaction.hold_tables(&context)).await??;
+        block.transaction.hold_tables(&context).await?;
         Ok(Tag::plain("LOCK TABLE"))
     }
 }

@@ -12,10 +12,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use tokio::time::Instant;
-use tributary_query::{Context, Isolation, Transaction};
+use tributary_query::{Isolation, Transaction};
 use tributary_schema::{
     Cache, CacheId, Catalog, Delta, LeaseId, Query, Rel, Restart, SourceId, TableId, TableMode,
 };
@@ -25,7 +23,6 @@ use tributary_value::{AmbientCall, Expr, Scope, SqlError, SqlResult, SqlState, V
 
 use super::block::Blocks;
 use super::caller::Caller;
-use super::interrupts::check_deadline;
 use super::locks::await_leases;
 use super::migration::tables_newly_viewed;
 use super::migrator::Migrator;
@@ -37,9 +34,6 @@ use super::swap::{
 use crate::Shared;
 use crate::codec::{Output, Tag};
 use crate::prepared::Prepared;
-
-/// `EVICT CACHE` waits at least this long for a cluster that is out of reach, whatever the timeout.
-const EVICTION_PATIENCE: Duration = Duration::from_secs(5);
 
 fn no_such_cache(name: &str) -> SqlError {
     SqlError::new(SqlState::UNDEFINED_OBJECT, format!("cache \"{name}\" does not exist"))
@@ -98,15 +92,13 @@ impl Definer<'_> {
         &mut self,
         change: impl Fn(&Catalog) -> SqlResult<(Catalog, T)> + Send + Sync + 'static,
     ) -> SqlResult<T> {
-        self.caller.begin_long_statement();
         self.caller.stop_clock();
         let change = move |catalog: &Catalog| super::bounds::apply(catalog, &change);
         match self.blocks.open {
             Some(_) => self.migrator().alter(change).await,
             None => {
                 let canceller = self.caller.settings().canceller.clone();
-                let deadline = self.caller.locals.deadline;
-                let watch = |_| canceller.check().and(check_deadline(deadline));
+                let watch = |_| canceller.check_may_work();
                 let mut holder = self.shared.engine.begin(Isolation::ReadCommitted, false);
                 let change = |catalog: &Catalog| planning::watched(&watch, || change(catalog));
                 self.alter_under(Some(&mut holder), change).await
@@ -131,7 +123,7 @@ impl Definer<'_> {
         let (shared, own) = (self.shared, self.blocks.migration().map(|it| it.tenancy.id));
         let mut locked = Vec::new();
         for _ in 0..MAX_ATTEMPTS {
-            let turn = self.caller.interrupts.cancellable(shared.ddl_turn.lock()).await?;
+            let turn = self.caller.canceller.guard(shared.ddl_turn.lock()).await?;
             let current = shared.cluster.catalog();
             let (next, extra) = match change(&current) {
                 Err(error) if is_being_altered(&error) => {
@@ -151,16 +143,13 @@ impl Definer<'_> {
             };
             if is_leased(&current) {
                 drop(turn);
-                self.caller.begin_long_statement();
-                self.caller.stop_clock();
                 await_leases(&shared.engine, self.caller, |_| concerned).await?;
             } else if let Some(holder) = holder.as_mut().filter(|_| tables != locked) {
                 drop(turn);
                 let mut context =
                     self.caller.locals.context(&current, self.caller.progress.epoch());
                 holder.lock_tables(&tables, &mut context).await?;
-                let Context { epoch, deadline, .. } = context;
-                self.caller.follow_locks(epoch, deadline);
+                self.caller.progress.raise(context.epoch);
                 locked = tables;
             } else if delta.is_empty() {
                 if leave_as_it_is(self.caller, &current).await? {
@@ -181,7 +170,6 @@ impl Definer<'_> {
     /// It leaves a block open if it has needed one.
     pub async fn run_ddl(&mut self, ddl: &Ddl) -> SqlResult<Tag> {
         self.caller.settings().check_writable(ddl.tag())?;
-        self.caller.stop_clock();
         let ddl = ddl.at(self.blocks.started());
         let tag = Tag::plain(ddl.tag());
         if self.blocks.is_open() || ddl.needs_locks() || !self.define_alone(ddl.clone()).await? {
@@ -251,7 +239,8 @@ impl Definer<'_> {
     /// Checks a new constraint against the rows that came before it, and keeps or drops it.
     async fn follow_up(&mut self, follow_up: &FollowUp, owner: LeaseId) -> SqlResult<()> {
         let checked = self.run_tasks(&follow_up.tasks).await;
-        self.caller.interrupts.wind_up();
+        self.caller.stop_clock();
+        self.caller.canceller.wind_up();
         let conclude = if checked.is_ok() { FollowUp::confirm } else { FollowUp::undo };
         // Earlier epochs may break the constraint, or lack its claims.
         let since = self.caller.progress.epoch().0;
@@ -276,7 +265,7 @@ impl Definer<'_> {
             match task {
                 Task::Validate { violations, error } => {
                     let found = engine.finds_any(violations, context);
-                    let found = self.caller.interrupts.cancellable(found).await?;
+                    let found = self.caller.canceller.guard(found).await?;
                     self.caller.allow(PATIENCE);
                     if self.caller.acknowledge(found).await? {
                         return Err(error.clone());
@@ -284,13 +273,13 @@ impl Definer<'_> {
                 }
                 Task::FindParents { table, name } => {
                     let found = engine.find_parents((*table, name), context);
-                    let found = self.caller.interrupts.cancellable(found).await?;
+                    let found = self.caller.canceller.guard(found).await?;
                     self.caller.allow(PATIENCE);
                     self.caller.acknowledge(found).await?;
                 }
                 Task::BuildClaims { table, claims } => {
                     let built = engine.build_claims(*table, *claims, context);
-                    let built = self.caller.interrupts.cancellable(built).await?;
+                    let built = self.caller.canceller.guard(built).await?;
                     self.caller.allow(PATIENCE);
                     self.caller.acknowledge(built).await?;
                 }
@@ -330,7 +319,7 @@ impl Definer<'_> {
             return Ok(());
         };
         if error.state == SqlState::QUERY_CANCELED {
-            self.caller.interrupts.wind_up();
+            self.caller.canceller.wind_up();
             if self.alter_now(|catalog| Ok((withdraw(catalog)?, ()))).await.is_ok() {
                 return Err(error);
             }
@@ -355,8 +344,8 @@ impl Definer<'_> {
         }
         if !own.is_empty() {
             self.alter(restart(own)).await?;
+            self.caller.restore_clock();
         }
-        self.caller.start_clock();
         Ok(())
     }
 
@@ -401,7 +390,6 @@ impl Definer<'_> {
             self.out.notice(&format!("cache \"{}\" already exists, skipping", cache.name));
         }
         self.await_cache(cache, existed).await?;
-        self.caller.start_clock();
         Ok(Tag::plain("CREATE CACHE"))
     }
 
@@ -442,7 +430,6 @@ impl Definer<'_> {
         if !self.alter(remove).await? {
             self.out.notice(&format!("{}, skipping", no_such_cache(name).message));
         }
-        self.caller.start_clock();
         Ok(Tag::plain("DROP CACHE"))
     }
 
@@ -452,9 +439,6 @@ impl Definer<'_> {
         arguments: Option<&[Expr]>,
         catalog: &Catalog,
     ) -> SqlResult<Tag> {
-        let patience = self.caller.settings().timeout().max(EVICTION_PATIENCE);
-        let deadline = Instant::now() + patience.saturating_sub(self.caller.time_spent());
-        self.caller.stop_clock();
         let key = match arguments {
             Some(arguments) => {
                 let started = self.blocks.started();
@@ -462,14 +446,12 @@ impl Definer<'_> {
             }
             None => None,
         };
-        let evicted = self.shared.views.evict(cache, key.as_deref());
-        self.caller.interrupts.guard(deadline, evicted).await??;
-        self.caller.start_clock();
+        self.shared.views.evict(cache, key.as_deref()).await?;
         Ok(Tag::plain("EVICT CACHE"))
     }
 }
 
-/// An error undoes no `setval`, but these come before any. A refusal says that nothing has happened,
+/// An error undoes no `setval`, but these come before any. A refusal or a cancellation says that nothing has happened,
 /// and PostgreSQL evaluates constants while it plans. If a subquery has run early, the error may
 /// have come first, and a sequence must not be wound back on that doubt.
 fn precedes_effects(error: &SqlError, query: &Query, params: &[Value]) -> bool {
@@ -482,7 +464,7 @@ fn precedes_effects(error: &SqlError, query: &Query, params: &[Value]) -> bool {
     };
     let has_cause =
         || query.rel.any(&|rel| rel.expressions().iter().any(|it| it.contains(&is_cause)));
-    error.state == SqlState::REFUSED
+    matches!(error.state, SqlState::REFUSED | SqlState::QUERY_CANCELED)
         || sets_early(&query.rel, false)
         || Meter::new(STEPS).run(has_cause)
 }

@@ -22,7 +22,10 @@ pub async fn execute(session: &mut Session, sql: &str, params: &[Value]) -> SqlR
     session.caller.start_clock();
     session.caller.note_arrival();
     session.caller.answered_at = Default::default();
-    let columns = Box::pin(run_and_commit(session, sql, params)).await;
+    let canceller = session.canceller().clone();
+    let columns =
+        canceller.supervise(Box::pin(run_and_commit(session, sql, params)).as_mut()).await;
+    let columns = columns.flatten().map_err(|error| canceller.deadline.as_told(error));
     if let Err(error) = &columns {
         session.fail(error.clone()).await;
     }

@@ -29,7 +29,7 @@ impl Caller {
         let mut ground = self.cluster.shown();
         if self.is_ahead(ground) {
             let found = Box::pin(self.cluster.common_ground(ground));
-            ground = self.interrupts.guard(self.locals.deadline, found).await?.map_err(cut_off)?;
+            ground = self.canceller.guard(found).await?.map_err(cut_off)?;
         }
         self.progress.raise(ground);
         let epoch = self.idle_epoch();
@@ -43,7 +43,7 @@ impl Caller {
             return Ok(());
         }
         let reached = Box::pin(self.cluster.await_ground(epoch));
-        self.interrupts.guard(self.locals.deadline, reached).await?.map_err(cut_off)
+        self.canceller.guard(reached).await?.map_err(cut_off)
     }
 
     /// Holds the result of a statement that has read at the session's epoch. An error of data or of a constraint

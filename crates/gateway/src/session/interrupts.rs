@@ -1,43 +1,40 @@
-//! Ends a wait when its statement times out or is cancelled.
+//! Ends a statement when it times out or is cancelled.
 //!
-//! A session has one timer for life. Moving a timer later is one uncontended write, where making a
-//! new one for each forwarded read would take the runtime's timer lock twice.
+//! Every message is handled under [`Canceller::supervise`], which drops the work wherever it is waiting. So no
+//! step has to look for itself, unless it is [shielded](Deadline::shield).
+//!
+//! Invariant: where such calls are nested, the innermost ends first. So a step that has to tidy up can use one.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, Sleep};
+use tokio::time::{Instant, sleep_until};
 use tributary_host::workers::{HangUp, Presence};
-use tributary_query::Locks;
+use tributary_query::{Deadline, Locks};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 /// Work that never pauses keeps its connection from asking a client that has finished sending
 /// whether it is still there. After this long, it is taken to have gone.
 const UNASKED_PATIENCE: Duration = Duration::from_secs(2);
 
-/// Many times what a change of the catalog takes.
+/// How long a cancelled statement may take to undo its change of the catalog,
 const WINDING_UP: Duration = Duration::from_secs(1);
+/// and by how much any may pass its limit for that. It is several times what a healthy cluster takes.
+const GRACE: Duration = Duration::from_millis(100);
 
-pub struct Interrupts {
-    timer: Pin<Box<Sleep>>,
-    canceller: Arc<Canceller>,
-    /// When the DDL or `COPY` that is under way must end. Its steps have deadlines of their own.
-    pub limit: Option<Instant>,
-}
-
-/// How a statement learns that its client no longer wants it.
+/// How a statement learns that its client no longer wants it, or waits for it.
 #[derive(Default)]
 pub struct Canceller {
-    /// Wakes only a wait that is in progress, so a late cancellation cannot hit the next statement.
+    pub deadline: Deadline,
     waits: Notify,
-    /// For an evaluation, which does not wait. Each message from the client clears it.
+    /// Each message from the client clears it, so a late cancellation cannot hit the next statement.
     is_cancelled: AtomicBool,
     pub hang_up: OnceLock<HangUp>,
     /// Whether its client has finished sending, and has been found to be there all the same.
@@ -131,75 +128,72 @@ impl Canceller {
     pub fn check_is_not_cancelled(&self) -> SqlResult<()> {
         if self.is_cancelled.load(Relaxed) { Err(cancelled()) } else { Ok(()) }
     }
-}
 
-impl Interrupts {
-    pub fn new(now: Instant, canceller: Arc<Canceller>) -> Interrupts {
-        Interrupts { timer: Box::pin(tokio::time::sleep_until(now)), canceller, limit: None }
+    /// Fails if the statement has to end.
+    pub fn check_may_wait(&self) -> SqlResult<()> {
+        self.check_is_not_cancelled().and_then(|()| self.deadline.check())
     }
 
-    pub fn canceller(&self) -> &Arc<Canceller> {
-        &self.canceller
+    /// The same for work that does not wait, and calls this as it gets on.
+    pub fn check_may_work(&self) -> SqlResult<()> {
+        self.deadline.note_progress();
+        self.check().and_then(|()| self.deadline.check())
     }
 
-    /// For work that has no effect if it is dropped.
-    pub async fn guard<F: Future>(&mut self, deadline: Instant, work: F) -> SqlResult<F::Output> {
-        self.timer.as_mut().reset(deadline);
-        tokio::select! {
-            biased;
-            output = work => Ok(output),
-            () = &mut self.timer => Err(timed_out()),
-            () = self.canceller.waits.notified() => Err(cancelled()),
-        }
+    /// Runs `work`, and drops it if the statement has to end, unless that may be taking effect.
+    pub fn supervise<F: Future>(
+        &self,
+        work: Pin<&mut F>,
+    ) -> impl Future<Output = SqlResult<F::Output>> {
+        self.until(
+            work,
+            || if self.deadline.is_shielded() { Ok(()) } else { self.check_may_wait() },
+        )
     }
 
-    /// For work that is past the point at which it could be cancelled.
-    pub async fn time_limit<F: Future>(&mut self, deadline: Instant, work: F) -> Option<F::Output> {
-        self.timer.as_mut().reset(deadline);
-        tokio::select! {
-            biased;
-            output = work => Some(output),
-            () = &mut self.timer => None,
-        }
+    /// The same for work that has no effect if it is dropped, even under a shield.
+    pub async fn guard<F: Future>(&self, work: F) -> SqlResult<F::Output> {
+        self.until(pin!(work), || self.check_may_wait()).await
     }
 
-    /// For work that has no deadline but the limit. A statement with a limit has many steps, so
-    /// this also heeds a cancellation that came between two.
-    pub async fn cancellable<F: Future>(&mut self, work: F) -> SqlResult<F::Output> {
-        let Interrupts { timer, canceller, limit } = self;
-        let overdue = async {
-            let Some(limit) = *limit else { return std::future::pending().await };
-            canceller.check_is_not_cancelled()?;
-            timer.as_mut().reset(limit);
-            timer.await;
-            Err(timed_out())
-        };
-        tokio::select! {
-            biased;
-            output = work => Ok(output),
-            () = canceller.waits.notified() => Err(cancelled()),
-            error = overdue => error,
-        }
-    }
-
-    /// `deadline`, or the limit if that comes first.
-    pub fn within_limit(&self, deadline: Instant) -> Instant {
-        self.limit.map_or(deadline, |limit| limit.min(deadline))
+    async fn until<F: Future>(
+        &self,
+        mut work: Pin<&mut F>,
+        check: impl Fn() -> SqlResult<()>,
+    ) -> SqlResult<F::Output> {
+        let mut timer = pin!(sleep_until(self.deadline.at()));
+        let mut cancellation = pin!(self.waits.notified());
+        poll_fn(|context| {
+            let before = check();
+            if let Poll::Ready(output) = work.as_mut().poll(context) {
+                return Poll::Ready(Ok(output));
+            }
+            let (at, has_passed) = (self.deadline.at(), self.deadline.has_passed());
+            if at != timer.deadline() {
+                timer.as_mut().reset(at);
+            }
+            let has_rung = !has_passed && timer.as_mut().poll(context).is_ready();
+            while cancellation.as_mut().poll(context).is_ready() {
+                cancellation.set(self.waits.notified());
+            }
+            match check() {
+                // The work has had a turn since, in which any call inside it has ended.
+                Err(error) if before.as_ref() == Err(&error) => return Poll::Ready(Err(error)),
+                Ok(()) if !has_rung => {}
+                _ => context.waker().wake_by_ref(),
+            }
+            Poll::Pending
+        })
+        .await
     }
 
     /// Leaves a statement a moment to keep or undo what it has done, even if it has been interrupted.
-    pub fn wind_up(&mut self) {
-        self.canceller.clear();
-        self.limit = self.limit.map(|limit| limit.max(Instant::now() + WINDING_UP));
+    pub fn wind_up(&self) {
+        self.deadline.leave(GRACE);
+        if self.is_cancelled.swap(false, Relaxed) {
+            self.deadline.allow(WINDING_UP);
+        }
     }
-}
-
-pub fn check_deadline(deadline: Instant) -> SqlResult<()> {
-    if Instant::now() < deadline { Ok(()) } else { Err(timed_out()) }
-}
-
-pub fn timed_out() -> SqlError {
-    SqlError::refused("canceling statement due to statement timeout")
 }
 
 /// A client takes such a lock to be its own for as long as it is connected, so nothing less would tell it.

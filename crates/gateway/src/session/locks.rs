@@ -2,7 +2,7 @@
 //!
 //! Invariant: each such wait is in a shard's queue, and the session follows the epoch and the deadline that it ends with.
 
-use tributary_query::{Context, Engine};
+use tributary_query::Engine;
 use tributary_schema::{Catalog, TableId, TableMode};
 use tributary_value::SqlResult;
 
@@ -23,16 +23,13 @@ pub async fn lock_tables(
     while let newest = caller.cluster.catalog()
         && tables.iter().any(|(table, mode)| !mode.is_weak() && newest.is_being_altered(*table))
     {
-        caller.begin_long_statement();
         Box::pin(await_finished(caller, &newest)).await?;
-        caller.allow(caller.settings().timeout());
     }
     let (epoch, transaction) =
         (caller.read_epoch(), &mut blocks.begin_implicitly(caller.settings()).transaction);
     let (before, mut context) = (transaction.savepoint(), caller.locals.context(catalog, epoch));
     let locked = transaction.lock_tables(tables, &mut context).await;
-    let Context { epoch, deadline, .. } = context;
-    caller.follow_locks(epoch, deadline);
+    caller.progress.raise(context.epoch);
     locked?;
     blocks.refresh_catalog();
     let now = blocks.catalog();
@@ -58,7 +55,6 @@ pub async fn await_leases(
     let (tables, epoch) = (tables(&catalog), caller.progress.epoch());
     let mut context = caller.locals.context(&catalog, epoch);
     let ended = Box::pin(engine.await_leases(&tables, &mut context)).await;
-    let Context { epoch, deadline, .. } = context;
-    caller.follow_locks(epoch, deadline);
+    caller.progress.raise(context.epoch);
     ended
 }

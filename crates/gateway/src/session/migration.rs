@@ -335,7 +335,6 @@ impl Migration {
         caller: &mut Caller,
         out: &mut Output,
     ) -> SqlResult<()> {
-        caller.begin_long_statement();
         for _ in 0..MAX_ATTEMPTS {
             caller.allow(PATIENCE);
             caller.assure(Duration::ZERO).await?;
@@ -353,7 +352,6 @@ impl Migration {
             super::bounds::check_swap(current, &next)?;
             let mut context = caller.locals.context(&self.private, epoch);
             let outcome = transaction.commit_with((current, &next), &mut context).await;
-            caller.locals.deadline = context.deadline;
             let sources = next.sources.keys().filter(|id| !current.sources.contains_key(*id));
             let sources: Vec<_> = sources.copied().collect();
             let doubt = || Doubt::of_catalog(current.version);
@@ -369,9 +367,10 @@ impl Migration {
             };
             if committed {
                 transaction.unlock_since(None);
+                caller.stop_clock();
                 enforce_revocations(caller, current, out).await;
                 await_published_or_warn(caller, out, &sources).await;
-                caller.start_clock();
+                caller.restore_clock();
                 return Ok(());
             }
         }

@@ -5,8 +5,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tokio::time::Instant;
-use tributary_query::Context;
 use tributary_schema::{Action, Catalog, Lease, Mutation, Rel, Table, TableId};
 use tributary_sql::{Task, is_being_altered};
 use tributary_value::{SqlError, SqlResult, SqlState, planning};
@@ -14,9 +12,7 @@ use tributary_value::{SqlError, SqlResult, SqlState, planning};
 use super::block::Blocks;
 use super::caller::Caller;
 use super::catalog::outdated;
-use super::interrupts::check_deadline;
 use super::migration::{Alteration, CatalogEdit, Migration};
-use super::settings::NO_TIMEOUT;
 use super::swap::{
     MAX_ATTEMPTS, await_finished, await_shards, check_sequences, contended, fence, swap_unseen,
 };
@@ -65,7 +61,6 @@ impl<'a> Migrator<'a> {
         change: impl Fn(&Catalog) -> SqlResult<(Catalog, T)> + Send + Sync + 'static,
     ) -> SqlResult<T> {
         let (change, canceller) = (Arc::new(change), self.caller.settings().canceller.clone());
-        let deadline = self.caller.locals.deadline;
         let replay: CatalogEdit = {
             let change = change.clone();
             Arc::new(move |catalog| Ok(change(catalog)?.0))
@@ -74,7 +69,7 @@ impl<'a> Migrator<'a> {
             let migration = self.migrate()?;
             let last_id = migration.private.last_id.max(migration.base.last_id);
             let old = Catalog { last_id, ..Catalog::clone(&migration.private) };
-            let watch = |_| canceller.check().and(check_deadline(deadline));
+            let watch = |_| canceller.check_may_work();
             let (new, extra) = match planning::watched(&watch, || change(&old)) {
                 Err(error) if is_being_altered(&error) => {
                     await_finished(self.caller, &old).await?;
@@ -110,7 +105,6 @@ impl<'a> Migrator<'a> {
         if inputs.iter().all(|table| block.transaction.holds(*table)) {
             return Ok(());
         }
-        self.caller.begin_long_statement();
         self.caller.stop_clock();
         self.lease_tables(&inputs, catalog).await
     }
@@ -125,13 +119,13 @@ impl<'a> Migrator<'a> {
         for _ in 0..MAX_ATTEMPTS {
             let migration = self.migrate()?;
             if are_renamed(tables, catalog, &migration.private) {
-                self.caller.allow(self.caller.settings().timeout());
+                self.caller.restore_clock();
                 return Err(outdated());
             }
             let lease = migration.lease_for(tables, &migration.private);
             if self.take_lease(lease, None).await? {
                 self.hold_leased().await?;
-                self.caller.start_clock();
+                self.caller.restore_clock();
                 return Ok(());
             }
         }
@@ -159,7 +153,7 @@ impl<'a> Migrator<'a> {
         self.lock_leases(&new, &base).await?;
         if is_taken(&base) {
             // The last lessee no longer has its lock, so the catalog is about to follow.
-            self.caller.await_unlocked(Instant::now() + NO_TIMEOUT, is_taken).await?;
+            self.caller.await_unlocked(is_taken).await?;
             return Ok(false);
         }
         let mut next = Catalog { version: base.version + 1, ..Catalog::clone(&base) };
@@ -207,8 +201,7 @@ impl<'a> Migrator<'a> {
         let transaction = &mut block.expect("a block is open").transaction;
         let mut context = self.caller.locals.context(catalog, epoch);
         let locked = transaction.lock_leases(ids, &mut context).await;
-        let Context { epoch, deadline, .. } = context;
-        self.caller.follow_locks(epoch, deadline);
+        self.caller.progress.raise(context.epoch);
         locked
     }
 
@@ -226,7 +219,7 @@ impl<'a> Migrator<'a> {
         }
         let epoch = self.caller.read_epoch();
         let block = self.blocks.open.as_mut().expect("a block is open");
-        self.caller.interrupts.cancellable(block.transaction.hold(&new, &base, epoch)).await?
+        self.caller.canceller.guard(block.transaction.hold(&new, &base, epoch)).await?
     }
 
     /// Checks the constraints that the last step added, against the rows as the transaction sees them.
@@ -248,13 +241,13 @@ impl<'a> Migrator<'a> {
             match task {
                 Task::Validate { violations, error } => {
                     let found = transaction.finds_any(violations, &mut context);
-                    if self.caller.interrupts.cancellable(found).await?? {
+                    if self.caller.canceller.guard(found).await?? {
                         return Err(error.clone());
                     }
                 }
                 Task::FindParents { table, name } => {
                     let found = transaction.find_parents((*table, name), &context);
-                    self.caller.interrupts.cancellable(found).await??;
+                    self.caller.canceller.guard(found).await??;
                 }
                 Task::BuildClaims { table, claims } => {
                     if self.shared.cluster.catalog().tables.contains_key(claims) {
@@ -262,7 +255,7 @@ impl<'a> Migrator<'a> {
                         return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
                     }
                     let built = transaction.build_claims(*table, *claims, &context);
-                    self.caller.progress.raise(self.caller.interrupts.cancellable(built).await??);
+                    self.caller.progress.raise(self.caller.canceller.guard(built).await??);
                     self.caller.catch_up().await?;
                 }
             }

@@ -204,7 +204,7 @@ impl Session {
     }
 
     pub(crate) fn canceller(&self) -> &Arc<Canceller> {
-        self.caller.interrupts.canceller()
+        &self.caller.canceller
     }
 
     pub(crate) fn has_deferred(&self) -> bool {
@@ -398,7 +398,7 @@ impl Session {
         }
         self.blocks.open.iter_mut().try_for_each(|block| block.keep(call.prepared))?;
         if call.prepared.changes_catalog() {
-            self.caller.begin_long_statement();
+            self.caller.stop_clock();
         }
         let catalog = &call.prepared.catalog;
         let tag = match &call.prepared.statement {
@@ -475,6 +475,9 @@ impl Session {
             Statement::Close(name) => self.cursors.close(name.as_deref())?,
             Statement::Nothing { tag } => Tag::plain(tag),
         };
+        if call.prepared.changes_catalog() {
+            self.caller.restore_clock();
+        }
         Ok(Done::Complete(tag))
     }
 
@@ -492,7 +495,6 @@ impl Session {
             self.out.take_back(start);
             return Err(if is_overtaken { catalog::outdated() } else { error });
         }
-        self.caller.start_clock();
         Ok(tag)
     }
 
@@ -505,7 +507,8 @@ impl Session {
         self.caller.locals.settings.reset_all();
         self.caller.locals.settings.set(settings::ROLE, None, false)?;
         if let Some(locks) = std::mem::take(&mut self.caller.locals.state).locks {
-            self.caller.locals.state.locks.insert(locks).unlock_all().await;
+            self.caller.locals.state.locks.insert(locks).unlock_all();
+            self.caller.flush_locks().await;
         }
         self.cursors.close(None)?;
         self.named.clear();
@@ -515,7 +518,8 @@ impl Session {
 
     /// Reports an error, and fails the transaction that it happened in.
     pub(crate) async fn fail(&mut self, error: SqlError) {
-        let error = as_told(error, self.named.is_fresh);
+        let error = as_told(self.canceller().deadline.as_told(error), self.named.is_fresh);
+        self.caller.forget_statement();
         // Writes that came before are answered first, and one of them may fail instead.
         let error = self.writer().undefer().await.err().unwrap_or(error);
         self.controller().abort();

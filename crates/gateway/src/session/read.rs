@@ -28,7 +28,6 @@ use super::ddl::Definer;
 use super::doubt::predates_doubt;
 use super::locks::lock_tables;
 use super::report::{Reports, reads_tables};
-use super::settings::NO_TIMEOUT;
 use crate::Shared;
 use crate::codec::{Output, Tag, Unsent};
 use crate::prepared::Prepared;
@@ -268,7 +267,7 @@ impl Reader<'_> {
             let held = async {
                 let (caller, out) = (&mut *self.caller, (&mut self.out.0, length));
                 let earlier = pin!(self.shared.views.settle(&request, (served, seen), out));
-                let earlier = caller.interrupts.guard(caller.locals.deadline, earlier).await?;
+                let earlier = caller.canceller.guard(earlier).await?;
                 let earlier = earlier.map_err(cut_off)?;
                 caller.await_ground(earlier.since).await.map(|()| earlier)
             };
@@ -299,7 +298,7 @@ impl Reader<'_> {
                 self.shared.cluster.wait_epoch(served.epoch).await;
                 SqlResult::Ok(served)
             });
-            self.caller.interrupts.guard(self.caller.locals.deadline, read).await.flatten()
+            self.caller.canceller.guard(read).await.flatten()
         };
         self.shared.metrics.slow_reads.observe(started.elapsed());
         match served.inspect_err(|_| self.out.take_back(length)) {
@@ -375,7 +374,7 @@ impl Reader<'_> {
         if locks {
             // It looks for rows to write, and no commit can notice one that it missed.
             let block = self.blocks.begin_implicitly(self.caller.settings());
-            block.transaction.confirm(self.caller.confirm(self.caller.locals.deadline).await?);
+            block.transaction.confirm(self.caller.confirm().await?);
             block.is_unconfirmed = false;
         }
         Ok(())
@@ -421,7 +420,7 @@ impl Reader<'_> {
             None if reads_newest => epoch_for(self.caller, self.blocks, catalog).await?,
             None => epoch_for_query(self.caller, self.blocks, catalog, reads_tables).await?,
         };
-        let (deadline, started) = (self.caller.locals.deadline, Some(&self.blocks.started()));
+        let started = Some(&self.blocks.started());
         let mut context = Context { started, ..self.caller.locals.context(catalog, epoch) };
         let rows = async {
             match &mut self.blocks.open {
@@ -434,11 +433,8 @@ impl Reader<'_> {
                 None => self.shared.engine.select(query, params, &mut context).await,
             }
         };
-        // The engine keeps the time of a statement that waits for locks.
-        let limit = if may_wait { deadline + NO_TIMEOUT } else { deadline };
-        let rows = self.caller.interrupts.guard(limit, rows).await.flatten();
-        let Context { epoch: reached, deadline, .. } = context;
-        self.caller.follow_locks(reached, deadline);
+        let rows = self.caller.canceller.supervise(pin!(rows)).await.flatten();
+        self.caller.progress.raise(context.epoch);
         let rows = if reads_newest { self.caller.hold(rows).await } else { rows };
         Ok((epoch, self.definer().conclude_query(query, params, rows).await?))
     }

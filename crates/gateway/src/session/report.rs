@@ -196,8 +196,7 @@ impl Reports<'_> {
 
     async fn show_caches(&mut self, catalog: &Catalog) -> SqlResult<Vec<Row>> {
         let (cluster, views) = (&self.shared.cluster, &self.shared.views);
-        let stats =
-            self.caller.interrupts.guard(self.caller.locals.deadline, views.stats()).await?;
+        let stats = self.caller.canceller.guard(views.stats()).await?;
         let rows = catalog.caches.values().map(|cache| {
             let stats = stats.get(&cache.id);
             let [keys, bytes, hits, misses] = stats.map_or([0; 4], |stats| {
@@ -246,21 +245,21 @@ impl Reports<'_> {
     }
 
     async fn show_queries(&mut self, catalog: &Catalog) -> SqlResult<Vec<Row>> {
-        let Caller { interrupts, locals, viewer, queries: listed, .. } = &mut *self.caller;
+        let Caller { canceller, locals, viewer, queries: listed, .. } = &mut *self.caller;
         if let Some((_, rows)) =
-            listed.as_ref().filter(|(deadline, _)| *deadline == locals.deadline)
+            listed.as_ref().filter(|(began, _)| *began == canceller.deadline.began())
         {
             return Ok(rows.clone());
         }
         let gathering = queries::gather(self.shared, viewer);
-        let (usages, scratch) = interrupts.guard(locals.deadline, gathering).await?;
+        let (usages, scratch) = canceller.guard(gathering).await?;
         let mut reports = queries::report_queries(usages, catalog, scratch.as_ref());
         let mut rows = Vec::new();
         while let Some(report) = locals.plan(|| Ok(reports.next()))? {
             rows.push(query_row(report));
             tokio::task::yield_now().await;
         }
-        Ok(listed.insert((locals.deadline, rows)).1.clone())
+        Ok(listed.insert((canceller.deadline.began(), rows)).1.clone())
     }
 
     fn state_of(&self, cache: &Cache, catalog: &Catalog) -> &'static str {

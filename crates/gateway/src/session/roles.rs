@@ -22,7 +22,6 @@ pub async fn change_roles(mut definer: Definer<'_>, change: &RoleChange) -> SqlR
     }
     let tag = Tag::plain(change.tag);
     definer.alter(move |catalog| Ok((change.apply(catalog)?, ()))).await?;
-    definer.caller.start_clock();
     Ok(tag)
 }
 

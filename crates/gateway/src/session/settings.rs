@@ -588,10 +588,6 @@ impl Environment for Settings {
         self.isolation
     }
 
-    fn is_deadline_firm(&self) -> bool {
-        self.has_chosen_timeout()
-    }
-
     fn watch_advisory(&self, locks: &tributary_query::Locks) {
         self.canceller.advisory.get_or_init(|| locks.clone());
     }

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout_at};
 use tributary_sql::{Parsed, Statement, Template};
 use tributary_value::heap::{self, Claim};
 use tributary_value::share::Share;
@@ -18,8 +17,8 @@ use super::block::Blocks;
 use super::caller::{Caller, Locals};
 use super::catalog::catch_up_to_bind;
 use super::cursors::Cursors;
-use super::interrupts::{cancelled, check_deadline, timed_out};
-use super::settings::{self, NO_TIMEOUT};
+use super::interrupts::cancelled;
+use super::settings;
 use crate::Shared;
 use crate::codec::Tag;
 use crate::prepared::Prepared;
@@ -227,41 +226,34 @@ impl<'a> Binder<'a> {
         Ok(self.common().get(text, declared))
     }
 
-    /// For a simple query. That may be a script, each of whose statements has a timeout of its own.
+    /// As in PostgreSQL, all of a script is parsed within one timeout.
     pub async fn parse(&mut self, text: &str) -> SqlResult<Vec<Parsed>> {
-        let may_be_script = text.trim_ascii_end().trim_end_matches(';').contains(';');
-        let deadline =
-            if may_be_script { Instant::now() + NO_TIMEOUT } else { self.caller.locals.deadline };
-        self.parse_until(deadline, text).await
-    }
-
-    async fn parse_until(&mut self, deadline: Instant, text: &str) -> SqlResult<Vec<Parsed>> {
         if text.len() <= INLINE_PARSE_BYTES {
             return tributary_sql::parse_in_passing(text);
         }
         let text = text.to_owned();
         let parse = move || tributary_sql::parse(&text);
-        self.off_the_worker(&self.shared.parsing_turns, deadline, parse).await
+        self.off_the_worker(&self.shared.parsing_turns, parse).await
     }
 
-    /// Parses or binds a large statement, until `deadline` or until nobody waits for it.
+    /// Parses or binds a large statement, until nobody waits for it.
     async fn off_the_worker<T: Send + 'static>(
         &mut self,
         turns: &Arc<Semaphore>,
-        deadline: Instant,
         work: impl FnOnce() -> SqlResult<T> + Send + 'static,
     ) -> SqlResult<T> {
         let shared = &self.shared;
-        let turn = turns.clone().acquire_owned();
-        let turn = self.caller.interrupts.guard(self.caller.locals.deadline, turn).await?;
+        let (turn, canceller) =
+            (turns.clone().acquire_owned().await, self.caller.canceller.clone());
         let waiting = Arc::new(());
         let waiter = Arc::downgrade(&waiting);
-        let watch = move |_| waiter.upgrade().ok_or_else(cancelled).and(check_deadline(deadline));
+        let watch = move |_| {
+            waiter.upgrade().ok_or_else(cancelled).and_then(|_| canceller.check_may_work())
+        };
         let share = Share::current();
         let work = move || (share.run(|| planning::watched(&watch, work)), drop(turn)).0;
         // The work may be long in noticing: the parser cannot, and its thread may be short of a core.
-        let done = timeout_at(deadline, shared.host.blocking(work));
-        self.caller.interrupts.cancellable(done).await?.map_err(|_| timed_out())?
+        shared.host.blocking(work).await
     }
 
     pub async fn prepare(
@@ -272,7 +264,7 @@ impl<'a> Binder<'a> {
         if let Some(prepared) = self.known(text, declared).await? {
             return Ok(prepared);
         }
-        let mut statements = self.parse_until(self.caller.locals.deadline, text).await?;
+        let mut statements = self.parse(text).await?;
         if statements.len() > 1 {
             let message = "cannot insert multiple commands into a prepared statement";
             return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
@@ -378,9 +370,9 @@ impl<'a> Binder<'a> {
         let catalog = self.blocks.catalog();
         let prepared =
             if parsed.as_ref().is_some_and(|parsed| parsed.text().len() > INLINE_PARSE_BYTES) {
-                let (declared, deadline) = (declared.to_vec(), self.caller.locals.deadline);
+                let declared = declared.to_vec();
                 let bind = move || Prepared::bind(parsed, &declared, catalog, None);
-                self.off_the_worker(&self.shared.binding_turns, deadline, bind).await?
+                self.off_the_worker(&self.shared.binding_turns, bind).await?
             } else {
                 self.caller.locals.plan(|| Prepared::bind(parsed, declared, catalog, None))?
             };

@@ -3,15 +3,13 @@
 
 use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::time::timeout_at;
 use tributary_epoch::{CatalogError, Epoch};
 use tributary_schema::{Catalog, SourceId};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::caller::Caller;
 use super::doubt::Doubt;
-use super::interrupts::check_deadline;
-use super::settings::NO_TIMEOUT;
 use crate::codec::Output;
 
 /// Each lost race for the catalog means that another's DDL got through, so this is a busy minute's.
@@ -34,14 +32,16 @@ fn check_connected(caller: &Caller) -> SqlResult<()> {
 
 /// For DDL that found nothing to do in `current`. Says false if that was no longer the catalog.
 pub async fn leave_as_it_is(caller: &mut Caller, current: &Catalog) -> SqlResult<bool> {
-    caller.confirm(Instant::now() + PATIENCE).await?;
+    caller.confirm_within(PATIENCE).await?;
     Ok(caller.cluster.catalog_version() == current.version)
 }
 
 /// Says false if the catalog's version was no longer `current`'s.
 pub async fn swap(caller: &mut Caller, current: &Catalog, next: Catalog) -> SqlResult<bool> {
     let swapped = swap_unseen(caller, current, next).await;
-    if swapped.as_ref().is_err_and(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
+    let is_unknown = swapped.as_ref().is_err_and(|error| error.state == SqlState::OUTCOME_UNKNOWN);
+    caller.canceller.deadline.shield().keep_if(is_unknown || swapped == Ok(true));
+    if is_unknown {
         caller.add_doubt(Doubt::of_catalog(current.version));
     }
     swapped
@@ -53,16 +53,11 @@ pub async fn swap_unseen(caller: &mut Caller, current: &Catalog, next: Catalog) 
     // This goes by `current` or a later catalog, and with a later one the swap fails.
     caller.settings().check_login()?;
     super::bounds::check_swap(current, &next)?;
+    caller.canceller.check_may_wait()?;
+    let _shield = caller.canceller.deadline.shield();
     let swapped = caller.cluster.swap_catalog(current.version, next);
-    let swapped = match caller.interrupts.limit {
-        Some(limit) => {
-            check_deadline(limit)?;
-            let swapped = caller.interrupts.time_limit(limit, swapped).await;
-            swapped.unwrap_or(Err(CatalogError::OutcomeUnknown))
-        }
-        None => swapped.await,
-    };
-    match swapped {
+    let swapped = timeout_at(caller.canceller.deadline.at(), swapped).await;
+    match swapped.unwrap_or(Err(CatalogError::OutcomeUnknown)) {
         Ok(epoch) => caller.progress.raise(epoch),
         Err(CatalogError::Conflict) => return Ok(false),
         Err(error @ CatalogError::OutcomeUnknown) => {
@@ -75,7 +70,7 @@ pub async fn swap_unseen(caller: &mut Caller, current: &Catalog, next: Catalog) 
 /// Fails if `new` gives a sequence an end that it has passed, which only its holder knows.
 pub async fn check_sequences(caller: &mut Caller, old: &Catalog, new: &Catalog) -> SqlResult<()> {
     for id in tributary_sql::rebounded_sequences(old, new) {
-        let none = caller.interrupts.cancellable(caller.cluster.take_numbers(id, 0)).await?;
+        let none = caller.canceller.guard(caller.cluster.take_numbers(id, 0)).await?;
         let none = none.map_err(|_| SqlError::refused("the sequencer cannot be reached"))?;
         tributary_sql::check_drawn((old, new), id, none.left().start)?;
     }
@@ -87,14 +82,14 @@ pub async fn await_finished(caller: &mut Caller, catalog: &Catalog) -> SqlResult
     let owners: Vec<_> = catalog.unfinished.keys().copied().collect();
     // They wait for no lock themselves, so this cannot deadlock.
     let are_running = |now: &Catalog| owners.iter().all(|owner| now.leases.contains_key(owner));
-    caller.await_unlocked(Instant::now() + NO_TIMEOUT, are_running).await
+    caller.await_unlocked(are_running).await
 }
 
 /// Raises the session to an epoch that shows every write that knew nothing of `catalog`. A shard
 /// accepts those until it has logged that.
 pub async fn fence(caller: &mut Caller, catalog: &Catalog) -> SqlResult<()> {
     let fence = caller.shards.fence(catalog);
-    let fence = caller.interrupts.cancellable(tokio::time::timeout(PATIENCE, fence)).await?;
+    let fence = caller.canceller.guard(tokio::time::timeout(PATIENCE, fence)).await?;
     caller.progress.raise(fence.map_err(|_| out_of_reach())?);
     Ok(())
 }
@@ -107,7 +102,7 @@ pub async fn await_shards(caller: &mut Caller) -> SqlResult<()> {
             tokio::time::sleep(STOPPAGE_CHECK).await;
         }
     });
-    caller.interrupts.cancellable(there).await?.map_err(|_| out_of_reach())
+    caller.canceller.guard(there).await?.map_err(|_| out_of_reach())
 }
 
 fn out_of_reach() -> SqlError {
@@ -120,13 +115,13 @@ pub async fn enforce_revocations(caller: &mut Caller, old: &Catalog, out: &mut O
     if caller.cluster.revocations().last() <= old.version {
         return;
     }
-    let Caller { cluster, shards, progress, interrupts, .. } = caller;
+    let Caller { cluster, shards, progress, canceller, .. } = caller;
     let fenced = async {
         progress.raise(shards.fence_available(&cluster.catalog()).await);
         cluster.wait_settled(progress.epoch()).await;
     };
     // It is too late to fail.
-    if interrupts.guard(interrupts.within_limit(Instant::now() + PATIENCE), fenced).await.is_err() {
+    if !matches!(canceller.guard(tokio::time::timeout(PATIENCE, fenced)).await, Ok(Ok(()))) {
         let message = "writes from before the change may still be on their way to a shard";
         out.warning(SqlState::WARNING, message);
     }
@@ -135,8 +130,8 @@ pub async fn enforce_revocations(caller: &mut Caller, old: &Catalog, out: &mut O
 /// Waits until every node that is up has the change that the session has just committed.
 pub async fn await_everywhere(caller: &mut Caller, epoch: Epoch) -> SqlResult<()> {
     caller.progress.raise(epoch);
-    let deadline = caller.interrupts.within_limit(Instant::now() + PATIENCE);
-    let known = tokio::time::timeout_at(deadline, caller.cluster.wait_everywhere(epoch));
+    let deadline = caller.canceller.deadline.within_limit(PATIENCE);
+    let known = timeout_at(deadline, caller.cluster.wait_everywhere(epoch));
     let message = "the transaction has committed, but not every node has heard of it";
     known.await.map(drop).map_err(|_| SqlError::new(SqlState::OUTCOME_UNKNOWN, message))
 }
@@ -151,7 +146,7 @@ pub async fn await_published(
         return Ok(());
     }
     let published = caller.cluster.wait_published(sources);
-    let published = caller.interrupts.cancellable(published).await?;
+    let published = caller.canceller.guard(published).await?;
     // The statement has taken effect either way, so it must not say that it can be retried.
     match published {
         Ok(epoch) => caller.progress.raise(epoch),

@@ -8,8 +8,8 @@
 //! Invariant: while writes are deferred there is no transaction block, and no output is sent.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
-
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -187,11 +187,11 @@ impl Writer<'_> {
     /// Runs and answers the first `count` of `deferred` in an implicit transaction.
     async fn rehearse(&mut self, deferred: &Deferred, count: usize) -> SqlResult<()> {
         let mut results = Vec::new();
-        let mut outcome = Ok(());
+        let (mut outcome, canceller) = (Ok(()), self.caller.canceller.clone());
         for ((_, params), gap) in deferred.writes.iter().zip(&deferred.gaps).take(count) {
             // Its type is too deep for other crates to prove that it is `Send`.
             let buffered: BoxFuture<_> = Box::pin(self.buffer_deferred(&gap.prepared, params));
-            match buffered.await {
+            match canceller.supervise(pin!(buffered)).await.flatten() {
                 Ok(affected) => results.push(affected),
                 Err(error) => {
                     outcome = Err(as_told(error, gap.is_fresh));
@@ -235,7 +235,7 @@ impl Writer<'_> {
         self.caller.settle_doubt_of(takes_snapshot, reach).await?;
         let block = self.blocks.begin_implicitly(self.caller.settings());
         if analysed(prepared).searches() {
-            block.transaction.confirm(self.caller.confirm(self.caller.locals.deadline).await?);
+            block.transaction.confirm(self.caller.confirm().await?);
             block.is_unconfirmed = false;
         }
         let mut rebound = None;
@@ -252,8 +252,7 @@ impl Writer<'_> {
         let block = self.blocks.open.as_mut().expect("a block was just opened");
         let mut context = self.caller.locals.context(&prepared.catalog, epoch);
         let affected = block.transaction.write(analysed(prepared), params, &mut context).await;
-        let Context { epoch, deadline, .. } = context;
-        self.caller.follow_locks(epoch, deadline);
+        self.caller.progress.raise(context.epoch);
         let affected = self.caller.hold(affected).await;
         apply_set_config(self.caller, self.blocks, affected)
     }
@@ -277,7 +276,7 @@ impl Writer<'_> {
             let tables = analysed(call.prepared).table_locks();
             lock_tables(self.caller, self.blocks, &tables, &call.prepared.catalog).await?;
             Box::pin(self.definer().alter(restart(sequences.clone()))).await?;
-            self.caller.start_clock();
+            self.caller.restore_clock();
         }
         let affected = self.buffer(call.prepared, call.params).await?;
         let start = self.out.0.len();
@@ -289,7 +288,9 @@ impl Writer<'_> {
     pub async fn commit_deferred(&mut self) -> SqlResult<()> {
         let started = Instant::now();
         let mut deferred = std::mem::take(self.deferred);
-        let (result, culprit) = self.send_writes(&mut deferred).await;
+        let canceller = self.caller.canceller.clone();
+        let sent = canceller.supervise(pin!(self.send_writes(&mut deferred))).await;
+        let (result, culprit) = sent.unwrap_or_else(|error| (Err(error), 0));
         self.caller.flush_locks().await;
         self.shared.metrics.writes.observe(started.elapsed());
         match result {
@@ -321,7 +322,6 @@ impl Writer<'_> {
             let mut context = Context { started, ..self.caller.locals.context(&catalog, epoch) };
             let (outcome, culprit) =
                 self.shared.engine.write_batch(&deferred.writes, &mut context).await;
-            self.caller.locals.deadline = context.deadline;
             // A shard refuses a write that was planned before its table was altered.
             let refused =
                 outcome.result.as_ref().is_err_and(|error| error.state == SqlState::REFUSED);
@@ -330,7 +330,7 @@ impl Writer<'_> {
             }
             if !refused
                 || catalog.version == self.blocks.catalog_version()
-                || Instant::now() >= self.caller.locals.deadline
+                || self.caller.is_overdue()
             {
                 let doubt = || {
                     let tables = deferred.writes.iter().flat_map(|(it, _)| it.tables(&catalog));
@@ -344,8 +344,7 @@ impl Writer<'_> {
     async fn await_catalog_after(&mut self, version: u64) {
         let mut schema = self.shared.cluster.watch_schema();
         let changed = async { drop(schema.wait_for(|it| it.catalog.version > version).await) };
-        let deadline = self.caller.locals.deadline.min(Instant::now() + CATALOG_LAG);
-        self.caller.interrupts.time_limit(deadline, changed).await;
+        _ = tokio::time::timeout(CATALOG_LAG, changed).await;
     }
 
     /// Returns the catalog that all of the writes are now bound to.

@@ -74,7 +74,9 @@ pub async fn read_ahead(portals: &mut Portals, session: &mut Session) -> SqlResu
     loop {
         let held = portals.bytes_of_rows();
         let Some(portal) = portals.first_unread() else { return Ok(()) };
-        let mut outcome = run_early(portal, session).await.transpose();
+        let outcome = run_early(portal, session).await;
+        let mut outcome =
+            outcome.map_err(|it| session.canceller().deadline.as_told(it)).transpose();
         // These are not the query's own.
         if let Some(Err(error)) = &outcome
             && (error.is_panic()

@@ -7,6 +7,7 @@
 //! errors, like everything unusual, are dealt with in one place.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -216,26 +217,31 @@ impl Protocol {
     ) -> Result<(), Closed> {
         self.session.renew_login()?;
         self.session.check_not_following()?;
-        if !matches!(self.mode, Mode::CopyIn(_)) {
-            self.session.canceller().clear();
-        }
         let spent = std::mem::take(&mut self.spent);
         let spent =
             if matches!(tag, BIND | DESCRIBE | EXECUTE | SYNC) { spent } else { Duration::ZERO };
-        self.session.caller.resume_clock(spent);
+        let canceller = self.session.canceller().clone();
+        if !self.is_copying_in() {
+            canceller.clear();
+            self.session.caller.resume_clock(spent);
+        }
         if matches!(tag, QUERY | BIND | EXECUTE) {
             self.session.caller.note_arrival();
         }
         let result = match (&self.mode, tag) {
             (_, TERMINATE) => return Err(Closed::ByClient),
-            (Mode::CopyIn(_), _) => Box::pin(self.copy(tag, body, later)).await,
+            (Mode::CopyIn(_), _) => {
+                canceller.supervise(Box::pin(self.copy(tag, body, later)).as_mut()).await.flatten()
+            }
             (_, SYNC) => {
                 self.sync().await?;
                 Ok(())
             }
             (Mode::Skipping, _) => Ok(()),
             (Mode::CopyOut(_), _) => unreachable!("the copy comes before the next message"),
-            (Mode::Normal, _) => self.dispatch(tag, Body(body), later).await,
+            (Mode::Normal, _) => {
+                canceller.supervise(pin!(self.dispatch(tag, Body(body), later))).await.flatten()
+            }
         };
         if let Err(error) = result {
             self.fail(error).await?;
@@ -287,7 +293,8 @@ impl Protocol {
         let result = match copied {
             Ok(tag) => {
                 self.session.out.complete(tag);
-                self.run_script().await
+                let canceller = self.session.canceller().clone();
+                canceller.supervise(pin!(self.run_script())).await.flatten()
             }
             Err(error) => Err(error),
         };
@@ -353,7 +360,11 @@ impl Protocol {
         self.script = None;
         self.mode = Mode::Normal;
         let result = match self.keeps_unread() {
-            true => Box::pin(read_ahead(&mut self.portals, &mut self.session)).await,
+            true => {
+                let canceller = self.session.canceller().clone();
+                let mut reading = Box::pin(read_ahead(&mut self.portals, &mut self.session));
+                canceller.supervise(reading.as_mut()).await.flatten()
+            }
             false => self.session.commit_implicit().await,
         };
         if let Err(error) = result {

@@ -96,6 +96,18 @@ async fn a_query_takes_many_advisory_locks_and_only_those_that_it_reaches() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_write_locks_no_row_whose_advisory_lock_it_did_not_get() {
+    tell_both(
+        "a INSERT INTO entries SELECT generate_series(101, 150), 0
+         a BEGIN; SELECT FROM pg_advisory_xact_lock(149)
+         a SELECT FROM entries WHERE account = 149 FOR UPDATE
+         b DELETE FROM entries WHERE account > 100 AND pg_try_advisory_xact_lock(account)
+         b SELECT count(*), max(account) FROM entries WHERE account > 100 => 1|149",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_deadlock_across_a_broken_link_is_noticed() {
     let (network, nodes) = wire::start(0).await;
     let leader = nodes[0].cluster.membership().sequencer().leader;

@@ -388,7 +388,7 @@ async fn others_wait_for_a_sequence_that_a_migration_has_restarted() {
 async fn a_migration_does_not_wait_for_a_sequence_that_it_has_locked_itself() {
     let (_network, nodes) = start(92).await;
     let [mut migrator, mut other] = sessions(&nodes);
-    run(&mut other, "CREATE SEQUENCE s; CREATE SEQUENCE free").await;
+    run(&mut other, "CREATE SEQUENCE s; CREATE SEQUENCE free; SET statement_timeout = '5s'").await;
     run(&mut migrator, "BEGIN; SAVEPOINT p; ALTER SEQUENCE s RESTART 50").await;
     assert_eq!(attempt(&mut other, "SELECT nextval('s')").await, REFUSED);
     assert_eq!(run(&mut other, "SELECT nextval('free')").await, "1");

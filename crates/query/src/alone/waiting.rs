@@ -33,7 +33,7 @@ impl Engine {
         tape: Tape,
         context: &mut Context<'_>,
     ) -> (Outcome<Vec<Affected>>, usize) {
-        let (locks, deadline) = (self.locks_of(context.session), context.deadline);
+        let (locks, deadline) = (self.locks_of(context.session), context.deadline.at());
         let (now, drawn) = (self.start_of(context), context.session.drawn.clone());
         if context.environment.isolation() == Isolation::ReadCommitted
             && batch.iter().any(|(write, _)| write.commutes())
@@ -134,7 +134,7 @@ impl Engine {
         (now, mut tape): (Value, Tape),
         context: &mut Context<'_>,
     ) -> (Outcome<Vec<Affected>>, usize) {
-        let (drawn, first_deadline) = (context.session.drawn.clone(), context.deadline);
+        let (drawn, first_deadline) = (context.session.drawn.clone(), context.deadline.at());
         let locks = self.locks_of(context.session);
         'attempt: loop {
             let (mut transaction, mut answers) =

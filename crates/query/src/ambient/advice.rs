@@ -5,14 +5,12 @@
 //!
 //! Invariant: a call is made only if all guesses before it were right. Nothing else is done or drawn after a guess.
 
-use tributary_schema::Rel;
 use tributary_value::{Advisory, AmbientCall, Row, SqlError, SqlResult, Value};
 
 use super::{Ambience, State, Want};
 
 #[derive(Default)]
 pub(super) struct Guess {
-    is_allowed: bool,
     /// Whether the last call said false.
     is_no: bool,
     /// How many guesses in a row have been right. So many more are risked.
@@ -38,7 +36,7 @@ impl State<'_> {
         let Want::Advice(calls) = self.wanted.get_or_insert(Want::Advice(Vec::new())) else {
             return Err(unasked());
         };
-        let guesses = if self.guess.is_allowed { self.guess.streak } else { 0 };
+        let guesses = self.guess.streak;
         if calls.len() <= guesses {
             calls.push((call, key.to_vec()));
         }
@@ -47,17 +45,11 @@ impl State<'_> {
 }
 
 impl Ambience<'_> {
-    /// Lets the evaluation of `query` guess, unless it could go on to lock rows.
-    pub fn guessing_for(mut self, query: &Rel) -> Self {
-        self.state.get_mut().guess.is_allowed =
-            self.locking.is_some() && query.table_locks().is_empty();
-        self
-    }
-
     /// Makes `calls`, and puts their answers on the tape for the next evaluation.
     pub(super) async fn advise(&self, calls: Vec<(Advisory, Row)>) -> SqlResult<()> {
         let outside = || SqlError::unsupported("an advisory lock outside a query or a write");
         let locking = self.locking.ok_or_else(outside)?;
+        locking.note_guessing(false);
         self.state.lock().session.locks.iter().for_each(|it| self.environment.watch_advisory(it));
         for (nth, (call, key)) in calls.into_iter().enumerate() {
             if nth > 0 {

@@ -14,8 +14,8 @@ use tributary_value::{AmbientCall, Row, SqlError, SqlResult, SqlState, Value, pa
 
 use super::piles::{Draws, Pile};
 use super::{Ambience, SessionState, State, Want};
-use crate::exec::timed_out;
 use crate::locks::Wait;
+use crate::timed_out;
 
 /// A larger `CACHE` counts as this, so that no number of sessions can overflow a sequence's counter.
 const LARGEST_CACHE: u64 = 1 << 24;
@@ -281,20 +281,15 @@ impl Ambience<'_> {
     }
 
     async fn in_time<T>(&self, call: impl Future<Output = Result<T, Unreachable>>) -> SqlResult<T> {
-        let answer = timeout_at(self.deadline(), call).await.map_err(|_| timed_out())?;
+        let answer = timeout_at(self.deadline.at(), call).await.map_err(|_| timed_out())?;
         answer.map_err(|_| SqlError::refused("the sequencer cannot be reached"))
     }
 
     /// Waits for the migration that has locked the sequence of this name.
     pub(super) async fn await_release(&self, id: SequenceId, name: &str) -> SqlResult<()> {
-        let (cluster, own) = (self.engine.cluster(), Wait::new(self.environment, self.deadline()));
+        let (cluster, wait) = (self.engine.cluster(), Wait::new(self.environment, self.deadline));
         let locks = self.engine.locks_of(self.state.lock().session);
-        let ended = locks.await_lease(cluster, id.lock(), self.locking.map_or(&own, |it| &it.wait));
-        match self.locking {
-            Some(_) => ended.await?,
-            // Only a statement that takes locks has a deadline that can be put off.
-            None => timeout_at(self.deadline(), ended).await.map_err(|_| timed_out())??,
-        };
+        locks.await_lease(cluster, id.lock(), &wait).await?;
         cluster.catalog().sequence_named(name).map(drop).ok_or_else(dropped)
     }
 

@@ -37,10 +37,10 @@ impl CheckedLoader {
     ) -> Result<(), Fault> {
         let (rows, started) = (std::mem::take(&mut self.rows), Instant::now());
         self.bytes = 0;
+        context.deadline.allow(PATIENCE);
         loop {
             let epoch = self.epoch.max(context.epoch).max(engine.cluster().newest());
-            let (deadline, session) = (started + PATIENCE, &mut *context.session);
-            let context = &mut Context { epoch, deadline, session, ..*context };
+            let context = &mut Context { epoch, session: context.session, ..*context };
             match self.attempt((engine, copy), &rows, context).await {
                 Err(it)
                     if it.error.state == SqlState::REFUSED && started.elapsed() < INSISTENCE =>
@@ -62,16 +62,22 @@ impl CheckedLoader {
         let buffered = buffer(copy, rows, &mut transaction, context).await;
         self.epoch = context.epoch;
         buffered?;
+        let _shield = context.deadline.shield();
         let outcome = transaction.commit(context).await;
         self.loaded += if outcome.result.is_ok() { rows.len() as u64 } else { 0 };
-        Ok(self.await_visible(engine, outcome).await?)
+        Ok(self.await_visible(engine, outcome, context.deadline.within_limit(PATIENCE)).await?)
     }
 
     /// The next batch may hold the children of this one.
-    async fn await_visible(&mut self, engine: &Engine, outcome: Outcome<()>) -> SqlResult<()> {
+    async fn await_visible(
+        &mut self,
+        engine: &Engine,
+        outcome: Outcome<()>,
+        end: Instant,
+    ) -> SqlResult<()> {
         self.epoch = self.epoch.max(outcome.epoch);
         if let Some(commit) = outcome.commit.filter(|it| it.is_known()) {
-            let visible = timeout_at(Instant::now() + PATIENCE, engine.shards().visible(commit));
+            let visible = timeout_at(end, engine.shards().visible(commit));
             let unseen =
                 |_| SqlError::new(SqlState::OUTCOME_UNKNOWN, "the rows are not yet visible");
             self.epoch = self.epoch.max(visible.await.map_err(unseen)?);

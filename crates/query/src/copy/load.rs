@@ -26,7 +26,7 @@ use super::Fault;
 use crate::engine::failed_op;
 use crate::scalar::row_size;
 use crate::write::Target;
-use crate::{Context, Engine, Isolation};
+use crate::{Context, Deadline, Engine, Isolation};
 
 /// About 4,000 narrow rows. A shard applies nothing else while it applies a batch.
 pub(super) const BATCH_BYTES: usize = 256 << 10;
@@ -177,11 +177,12 @@ impl Loader {
         ops.iter_mut().for_each(|op| op.loading = self.sharded);
         // It ends with the load, whose client may leave and start again by way of another node.
         let (mut reply, written) = oneshot::channel();
+        let end = context.deadline.within_limit(PATIENCE);
         self.engine.host().spawn(async move {
             tokio::select! {
                 biased;
                 () = reply.closed() => {}
-                written = insist(&engine, &catalog, ops) => drop(reply.send(written)),
+                written = insist(&engine, &catalog, ops, end) => drop(reply.send(written)),
             }
         });
         self.in_flight.push_back((batch, written.map(Result::ok).boxed()));
@@ -196,6 +197,7 @@ impl Loader {
             let shown = async { cluster.wait_settled(shards.visible(commit).await).await };
             _ = timeout(LONGEST_PAUSE, shown).await;
         }
+        context.deadline.allow(PATIENCE);
         let is_slow = sent.is_some_and(|sent| sent.elapsed() > PROMPT);
         let window = if is_slow { self.window / 2 } else { self.window + BATCH_BYTES / 2 };
         self.window = window.clamp(BATCH_BYTES, BYTES_IN_FLIGHT);
@@ -208,6 +210,7 @@ impl Loader {
         context: Option<&mut Context<'_>>,
     ) -> Result<Option<Commit>, Fault> {
         let Some((batch, write)) = self.in_flight.pop_front() else { return Ok(None) };
+        let _shield = context.as_ref().map(|it| it.deadline).map(Deadline::shield);
         let unknown = Written { result: Err(WriteError::Unknown), commit: None };
         let Written { result, commit } = match (write.await.unwrap_or(Ok(unknown)), context) {
             (Ok(written), _) => written,
@@ -242,8 +245,8 @@ impl Loader {
     }
 
     /// An epoch, from `epoch` on, that shows every batch that has been answered.
-    pub async fn visible(&mut self, mut epoch: Epoch) -> SqlResult<Epoch> {
-        let deadline = Instant::now() + PATIENCE;
+    pub async fn visible(&mut self, mut epoch: Epoch, deadline: &Deadline) -> SqlResult<Epoch> {
+        let deadline = deadline.within_limit(PATIENCE);
         for commit in self.commits.clone() {
             let visible = timeout_at(deadline, self.engine.shards().visible(commit)).await;
             let unseen =
@@ -255,15 +258,19 @@ impl Loader {
 }
 
 /// Sends a batch, unless a lock is in the way.
-async fn insist(engine: &Engine, catalog: &Catalog, ops: Vec<Op>) -> Result<Written, Held> {
+async fn insist(
+    engine: &Engine,
+    catalog: &Catalog,
+    ops: Vec<Op>,
+    end: Instant,
+) -> Result<Written, Held> {
     if let Some(written) = engine.without_sending(&ops) {
         return Ok(written);
     }
     let started = Instant::now();
     loop {
-        let written =
-            engine.shards().write_while(catalog, ops.clone(), || true, started + PATIENCE).await?;
-        if !pause_to_repeat(&written, started).await {
+        let written = engine.shards().write_while(catalog, ops.clone(), || true, end).await?;
+        if Instant::now() >= end || !pause_to_repeat(&written, started).await {
             return Ok(written);
         }
     }
@@ -284,7 +291,7 @@ async fn wait_and_send(
                 Ok(_) => transaction.send((catalog, ops.clone()), None, context).await,
                 Err(error) => WriteError::Failed { op: ops.len(), error }.into(),
             };
-        if Instant::now() >= context.deadline || !pause_to_repeat(&written, started).await {
+        if context.deadline.has_passed() || !pause_to_repeat(&written, started).await {
             return written;
         }
     }

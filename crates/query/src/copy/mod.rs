@@ -16,7 +16,7 @@ use load::Loader;
 use lone::Lone;
 pub use out::{CopyOut, Outlet};
 use split::{Record, Splitter, malformed};
-use tokio::time::{Duration, Instant};
+use tokio::time::Duration;
 use tributary_schema::{Action, Catalog, CopyFormat, CopyFrom, Mutation, Rel};
 use tributary_shard::Commit;
 use tributary_value::heap::{Account, Claim};
@@ -35,7 +35,7 @@ const RUN_BYTES: usize = 8 << 20;
 /// How long the reads and sequences behind one such run may take.
 const RUN_TIME: Duration = Duration::from_secs(30);
 
-/// A `COPY … FROM STDIN` in progress. It ignores the context's deadline.
+/// A `COPY … FROM STDIN` in progress. It allows each of its steps some time, within the statement's limit.
 pub struct CopyIn {
     engine: Engine,
     copy: CopyFrom,
@@ -45,7 +45,6 @@ pub struct CopyIn {
     /// The numbers that each row's defaults take from sequences.
     draws: Draws,
     started: Value,
-    limit: Option<Instant>,
     splitter: Splitter,
     loader: Loader,
     /// It takes the rows instead, if they need parents.
@@ -84,7 +83,6 @@ impl Engine {
             verbatim: copy.row.iter().cloned().eq((0..copy.fields.len()).map(Expr::Column)),
             draws: Draws::of(&copy.row),
             started: clock(self.host()),
-            limit: None,
             splitter: Splitter::new(copy.options.clone()),
             checked: target.has_parents().then(CheckedLoader::default),
             loader: Loader::new(self.clone(), catalog.clone(), target),
@@ -101,11 +99,6 @@ impl Engine {
 }
 
 impl CopyIn {
-    /// No read, and no wait for a sequence, goes on past this. Batches that have been sent do.
-    pub fn end_by(&mut self, limit: Instant) {
-        self.limit = Some(limit);
-    }
-
     /// Says that nothing has come before it in its transaction.
     pub fn note_first(&mut self) {
         self.lone = self.checked.is_none().then(Lone::default);
@@ -121,11 +114,6 @@ impl CopyIn {
         self.fault.get_or_insert(error.into());
     }
 
-    fn next_deadline(&self) -> Instant {
-        let deadline = Instant::now() + RUN_TIME;
-        self.limit.map_or(deadline, |limit| limit.min(deadline))
-    }
-
     /// Keeps a `CopyData` message to be loaded with the next, which has arrived, if that saves a request to
     /// a sequence's holder. Some clients send one for each row. Otherwise it has to be [fed](Self::feed).
     pub fn gather(&mut self, data: &[u8]) -> bool {
@@ -136,8 +124,8 @@ impl CopyIn {
         is_worth_it
     }
 
-    /// Takes one `CopyData` message. An error is kept for [`CopyIn::finish`], and makes this return
-    /// false: call that at once then.
+    /// Takes one `CopyData` message. An error is kept for [`CopyIn::conclude`], and makes this return
+    /// false: finish at once then.
     pub async fn feed(
         &mut self,
         data: &[u8],
@@ -151,12 +139,12 @@ impl CopyIn {
         self.fault.is_none()
     }
 
-    /// After `CopyDone`: loads the rest, and counts the rows once all are visible at the epoch.
+    /// After `CopyDone`: loads the rest.
     pub async fn finish(
-        mut self,
+        &mut self,
         mut transaction: Option<&mut Transaction>,
         context: &mut Context<'_>,
-    ) -> Outcome<u64> {
+    ) {
         self.splitter.close();
         self.feed(&[], transaction.as_deref_mut(), context).await;
         // One of these rows may be at fault before a later line that does not parse.
@@ -169,7 +157,6 @@ impl CopyIn {
         if self.fault.is_none() {
             self.fault = self.end(transaction, context).await.err();
         }
-        self.conclude(context).await
     }
 
     /// Writes the rows that were kept back, or hands them to the transaction.
@@ -179,13 +166,13 @@ impl CopyIn {
         transaction: &mut Transaction,
         context: &mut Context<'_>,
     ) -> Result<(), Fault> {
-        context.deadline = self.next_deadline();
+        context.deadline.allow(RUN_TIME);
         if self.is_last && self.fault.is_none() {
             self.commit = lone.try_to_write(&self.engine, self.copy.table, context).await?;
         }
         for rows in lone.into_runs().take_while(|_| self.commit.is_none()) {
             context.epoch = context.epoch.max(self.engine.cluster().settled());
-            context.deadline = self.next_deadline();
+            context.deadline.allow(RUN_TIME);
             buffer(&self.copy, &rows, transaction, context).await?;
         }
         Ok(())
@@ -198,8 +185,7 @@ impl CopyIn {
     ) -> Result<(), Fault> {
         match (transaction, &mut self.checked) {
             (Some(transaction), _) => {
-                let deadline = context.deadline.max(Instant::now() + RUN_TIME);
-                context.deadline = self.limit.map_or(deadline, |limit| limit.min(deadline));
+                context.deadline.allow(RUN_TIME);
                 Ok(transaction.set_constraints(None, context).await?)
             }
             (None, Some(checked)) => checked.send((&self.engine, &self.copy), context).await,
@@ -212,18 +198,13 @@ impl CopyIn {
         self.loader.loaded() + self.checked.as_ref().map_or(0, |checked| checked.loaded)
     }
 
-    /// After `CopyFail`: waits for the batches in flight, and reports `reason` with their count.
-    pub async fn fail(mut self, reason: &str, context: &mut Context<'_>) -> Outcome<u64> {
-        let message = format!("COPY from stdin failed: {reason}");
-        self.interrupt(SqlError::new(SqlState::QUERY_CANCELED, message));
-        self.conclude(context).await
-    }
-
-    async fn conclude(mut self, context: &mut Context<'_>) -> Outcome<u64> {
+    /// Waits for the batches in flight, and counts the rows once all are visible at the epoch. Any other call may
+    /// be dropped, if the copy is then [interrupted](Self::interrupt).
+    pub async fn conclude(mut self, context: &mut Context<'_>) -> Outcome<u64> {
         let mut faults = Vec::from_iter(self.fault.take());
         self.loader.drain(&mut faults, context).await;
         let epoch = self.checked.as_ref().map_or(context.epoch, |it| it.epoch.max(context.epoch));
-        let visible = self.loader.visible(epoch).await;
+        let visible = self.loader.visible(epoch, context.deadline).await;
         let epoch = *visible.as_ref().unwrap_or(&epoch);
         faults.extend(visible.err().map(Fault::from));
         // An unknown outcome goes first, since the count is then only a lower bound.
@@ -267,9 +248,10 @@ impl CopyIn {
             self.claim.resize(self.splitter.bytes() + self.loader.bytes() + kept)?;
             let parse = || Meter::new(u64::MAX).watch(&|_| Ok(()), || self.parse());
             let (mut rows, more) = Account::default().run(parse)??;
-            let deadline = self.next_deadline();
+            context.deadline.note_progress();
+            context.deadline.allow(RUN_TIME);
             let session = &mut *context.session;
-            let Context { epoch, environment, .. } = *context;
+            let Context { epoch, deadline, environment, .. } = *context;
             let mut context =
                 Context { catalog: &catalog, epoch, deadline, started: None, session, environment };
             if !self.verbatim {

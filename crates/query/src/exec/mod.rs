@@ -33,13 +33,13 @@ pub(crate) use read::{fetch, fetch_selected};
 use rustc_hash::FxHashSet;
 pub(crate) use shortlist::Shortlists;
 pub(crate) use target::Found;
-use tokio::time::Instant;
 use tributary_schema::{Catalog, Rel};
 use tributary_value::{
     AmbientCall, Direction, Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Value, key,
     meter, row,
 };
 
+use crate::Deadline;
 use crate::ambient::{Draws, World};
 use crate::budget::Budget;
 use crate::copy::Outlet;
@@ -61,12 +61,8 @@ pub(crate) struct Statement<'a> {
     world: &'a dyn World,
     budget: Budget<'a>,
     /// Without one, it never yields either.
-    deadline: Option<Instant>,
+    deadline: Option<&'a Deadline>,
     work: AtomicUsize,
-}
-
-pub(crate) fn timed_out() -> SqlError {
-    SqlError::refused("canceling statement due to statement timeout")
 }
 
 impl<'a> Statement<'a> {
@@ -74,7 +70,7 @@ impl<'a> Statement<'a> {
         catalog: &'a Catalog,
         world: &'a dyn World,
         budget: Budget<'a>,
-        deadline: Option<Instant>,
+        deadline: Option<&'a Deadline>,
     ) -> Self {
         Self { catalog, world, budget, deadline, work: AtomicUsize::new(0) }
     }
@@ -194,14 +190,14 @@ impl<'a> Statement<'a> {
     pub async fn pace(&self, rows: usize) -> SqlResult<()> {
         let Some(deadline) = self.deadline else { return Ok(()) };
         meter::spend(ROW_STEPS * (rows as u64 + 1))?;
-        if self.work.fetch_add(rows + 1, Ordering::Relaxed) + rows >= TURN_ROWS
+        // Not all work is on the meter, such as what a store does for a page.
+        if deadline.note_progress()
+            || self.work.fetch_add(rows + 1, Ordering::Relaxed) + rows >= TURN_ROWS
             || meter::is_turn_over()
         {
             self.work.store(0, Ordering::Relaxed);
             tokio::task::yield_now().await;
-            if Instant::now() >= self.locking().map_or(deadline, |it| it.wait.deadline()) {
-                return Err(timed_out());
-            }
+            deadline.check()?;
         }
         Ok(())
     }

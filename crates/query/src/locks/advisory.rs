@@ -2,12 +2,14 @@
 //!
 //! Invariant: once one has been granted, its session reads all that the earlier holders committed.
 
+use tokio::time::timeout_at;
 use tributary_schema::Strength;
-use tributary_shard::{LockName, Want};
-use tributary_value::{Advisory, SqlResult, Value};
+use tributary_shard::{LockName, Released, Want};
+use tributary_value::{Advisory, SqlError, SqlResult, SqlState, Value};
 
 use super::Locking;
 use super::statement::mode;
+use crate::timed_out;
 
 impl Locking<'_> {
     /// Carries out `call` for the lock that `key` names.
@@ -29,14 +31,21 @@ impl Locking<'_> {
                 let Some(released) = locker.unlock_for_session(&want(is_shared)) else {
                     return Ok(Value::Bool(false));
                 };
-                released.await;
+                self.await_release(released).await?;
                 Ok(Value::Bool(true))
             }
             Advisory::UnlockAll => {
-                self.locks.unlock_all().await;
+                self.await_release(locker.unlock_all_for_session()).await?;
                 Ok(void)
             }
         }
+    }
+
+    /// Nothing takes a release back, so an error must not say that nothing has happened.
+    async fn await_release(&self, released: Released) -> SqlResult<()> {
+        let _shield = self.wait.deadline.shield();
+        let heard = timeout_at(self.wait.deadline.at(), released).await;
+        heard.map_err(|_| SqlError { state: SqlState::OUTCOME_UNKNOWN, ..timed_out() })
     }
 
     async fn take_for_session(&self, want: &Want, waits: bool) -> SqlResult<bool> {

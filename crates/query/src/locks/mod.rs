@@ -16,11 +16,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 pub(crate) use statement::{Changed, Locking, REMOVAL, REWRITE, Taken, overtaken};
-use tributary_shard::{LockError, LockMark, Locker, Released, Shards, Want};
+use tributary_schema::Catalog;
+use tributary_shard::{Held, LockError, LockMark, Locker, Op, Released, Shards, Want, Written};
 use tributary_value::SqlResult;
 pub(crate) use wait::Wait;
 
-use crate::Context;
+use crate::{Context, Deadline};
 
 /// The locks of one session. Clones are the same, and the last releases them all.
 #[derive(Clone)]
@@ -88,14 +89,26 @@ impl Locks {
     ) -> SqlResult<T> {
         let wait = Wait::new(context.environment, context.deadline);
         self.locker.forget_waits();
-        let granted = wait.until(&self.locker, grant).await;
-        context.deadline = wait.deadline();
-        granted
+        wait.until(&self.locker, grant).await
     }
 
-    /// `pg_advisory_unlock_all`.
-    pub async fn unlock_all(&self) {
-        self.locker.unlock_all_for_session().await;
+    /// [`Locker::write`], after which the statement cannot be dropped if it may have taken effect.
+    pub(crate) async fn write(
+        &self,
+        catalog: &Catalog,
+        ops: Vec<Op>,
+        replacement: Option<(&Catalog, &Catalog)>,
+        deadline: &Deadline,
+    ) -> Result<Written, Held> {
+        let shield = deadline.shield();
+        let written = self.locker.write(catalog, ops, replacement, deadline.at()).await;
+        shield.keep_for(written.as_ref().ok());
+        written
+    }
+
+    /// Gives up the advisory locks that outlast its transactions.
+    pub fn unlock_all(&self) {
+        self.unheard.lock().push(self.locker.unlock_all_for_session());
     }
 
     /// Waits until others can take what it has released. A client must not be answered before that,

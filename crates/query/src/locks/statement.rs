@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -17,10 +18,10 @@ use tributary_value::{Cause, Row, SqlError, SqlResult, SqlState, Value, key};
 use super::{Locks, Wait};
 use crate::cut::Cut;
 use crate::engine::serialization_failure;
-use crate::exec::{fetch, timed_out};
+use crate::exec::fetch;
 use crate::scalar::pick;
 use crate::tables::{Later, Overlaid, Overlay, Stored, encoded_key, table_of};
-use crate::{Context, Engine, Isolation};
+use crate::{Context, Engine, Isolation, timed_out};
 
 /// What it takes to give up a key. Whoever would insert it waits for the second.
 pub(crate) const REMOVAL: [Mode; 2] = [Mode::Update, Mode::Presence];
@@ -47,14 +48,14 @@ pub(crate) struct Locking<'a> {
     pub is_alone: bool,
     pub wait: Wait<'a>,
     /// Subqueries run side by side, and a locker makes one call at a time.
-    pub(super) turn: tokio::sync::Mutex<()>,
+    turn: tokio::sync::Mutex<()>,
+    is_guessing: AtomicBool,
     notes: Mutex<Notes>,
 }
 
 /// What a statement's locks leave to its transaction.
 pub(crate) struct Taken {
     pub epoch: Epoch,
-    pub deadline: Instant,
     /// Whether it should start again at that epoch, with the locks that it has. It has then only begun later.
     pub restarts: bool,
     /// Those in which it has selected rows with a lock, and the guards that the commit needs for those.
@@ -124,6 +125,7 @@ impl<'a> Locking<'a> {
             is_alone: false,
             wait: Wait::new(environment, deadline),
             turn: tokio::sync::Mutex::default(),
+            is_guessing: false.into(),
             notes: Mutex::default(),
         }
     }
@@ -151,7 +153,7 @@ impl<'a> Locking<'a> {
             tables.clear();
             Box::pin(self.move_on()).await;
         }
-        let (epoch, deadline) = (self.epoch(), self.wait.deadline());
+        let epoch = self.epoch();
         let may_restart = self.follows_changes() && epoch > self.found_at;
         let mut error = error.filter(|error| may_restart && error.is(Cause::Overtaken));
         if !self.engine.cluster().describes(self.catalog.version, epoch) {
@@ -161,7 +163,7 @@ impl<'a> Locking<'a> {
                 .for_each(|error| *error = altered().because(Cause::CatalogChanged));
         }
         let restarts = error.is_some();
-        Taken { epoch, deadline, restarts, tables: tables.into_values().collect(), guards }
+        Taken { epoch, restarts, tables: tables.into_values().collect(), guards }
     }
 
     /// For a statement whose epoch can no longer be read, as after a split. One that was merely too slow for
@@ -170,7 +172,8 @@ impl<'a> Locking<'a> {
         if self.follows_changes() && self.epoch() == self.found_at {
             let (cluster, end) = (self.engine.cluster(), self.began + OVERTAKEN_PATIENCE);
             let next = cluster.wait_epoch(Epoch(self.found_at.0 + 1));
-            if Instant::now() < end && timeout_at(end.min(self.wait.deadline()), next).await.is_ok()
+            if Instant::now() < end
+                && timeout_at(end.min(self.wait.deadline.at()), next).await.is_ok()
             {
                 self.later.raise(cluster.newest());
             }
@@ -189,13 +192,25 @@ impl<'a> Locking<'a> {
         self.overlay.held(table.id).is_none()
     }
 
+    /// While its evaluation rests on a guess about an advisory lock, it takes and gives up no other.
+    pub fn note_guessing(&self, is_guessing: bool) {
+        self.is_guessing.store(is_guessing, Relaxed);
+    }
+
+    pub(super) async fn turn(&self) -> SqlResult<tokio::sync::MutexGuard<'_, ()>> {
+        match self.is_guessing.load(Relaxed) {
+            true => Err(SqlError::refused("an advisory lock has yet to be asked for")),
+            false => Ok(self.turn.lock().await),
+        }
+    }
+
     /// Says whether it has what it has tried for, or else waited for.
     pub(super) async fn acquire(
         &self,
         trying: impl Future<Output = Result<Option<Epoch>, LockError>>,
         waiting: Option<impl Future<Output = Result<Epoch, LockError>>>,
     ) -> SqlResult<bool> {
-        let _turn = self.turn.lock().await;
+        let _turn = self.turn().await?;
         let tries = waiting.is_none() || self.wait.is_timed();
         let mut granted = if tries { trying.await? } else { None };
         if let (None, Some(waiting)) = (granted, waiting) {
@@ -230,9 +245,9 @@ impl<'a> Locking<'a> {
         rows: &[(&Arc<Table>, Vec<u8>)],
         modes: &[Mode],
     ) -> SqlResult<bool> {
-        let _turn = self.turn.lock().await;
+        let _turn = self.turn().await?;
         let asked = self.wants_of(rows, modes);
-        let free = timeout_at(self.wait.deadline(), self.locks.locker.are_free(&asked)).await;
+        let free = timeout_at(self.wait.deadline.at(), self.locks.locker.are_free(&asked)).await;
         Ok(free.map_err(|_| timed_out())??)
     }
 
@@ -302,7 +317,7 @@ impl<'a> Locking<'a> {
         strength: Strength,
         most: usize,
     ) -> SqlResult<Vec<usize>> {
-        let _turn = self.turn.lock().await;
+        let _turn = self.turn().await?;
         let is_new =
             |at: &usize| !self.notes.lock().skipped.contains(&(table.id, keys[*at].clone()));
         let offered: Vec<usize> = (0..keys.len()).filter(is_new).collect();
@@ -362,8 +377,9 @@ impl<'a> Locking<'a> {
     /// Gives up these rows, if it has locked them since `mark`.
     pub async fn release(&self, mark: LockMark, rows: impl Iterator<Item = (TableId, Vec<u8>)>) {
         let names: Vec<_> = rows.map(|(table, key)| LockName::encoded(table, &key)).collect();
-        if !names.is_empty() {
-            let _turn = self.turn.lock().await;
+        if !names.is_empty()
+            && let Ok(_turn) = self.turn().await
+        {
             self.locks.unheard.lock().push(self.locks.locker.release_some(mark, &names));
         }
     }
@@ -497,7 +513,7 @@ impl<'a> Locking<'a> {
     ) -> SqlResult<()> {
         let mut cut = Cut::new(self.engine.cluster(), self.found_at);
         let guards = keys.into_iter().map(|key| cut.forbid_move(table, decoded(key))).collect();
-        let written = self.engine.shards().write(self.catalog, guards, self.wait.deadline());
+        let written = self.engine.shards().write(self.catalog, guards, self.wait.deadline.at());
         Box::pin(written).await.result.map(drop).map_err(|_| overtaken())
     }
 }

@@ -12,8 +12,7 @@ use tributary_shard::{LockMark, LockName, Locker, Mode, Want};
 use tributary_value::SqlResult;
 
 use super::{Locking, Locks, Wait};
-use crate::exec::timed_out;
-use crate::{Context, Engine};
+use crate::{Context, Engine, timed_out};
 
 fn lease(table: TableId, mode: Mode) -> Want {
     Want { name: LockName::lease(table), mode }
@@ -64,7 +63,6 @@ impl Engine {
         while let Some(table) = tables.iter().find(|it| locks.is_leased_to_another(cluster, **it)) {
             let wait = Wait::new(context.environment, context.deadline);
             let ended = locks.await_lease(cluster, *table, &wait).await;
-            context.deadline = wait.deadline();
             context.epoch = context.epoch.max(ended?);
         }
         Ok(())
@@ -80,7 +78,7 @@ impl Locking<'_> {
         let new = open.filter_map(|it| Some((it, locker.want_of_table(it.0, it.1)?)));
         let (new, wants): (Vec<_>, Vec<_>) = new.unzip();
         if !new.iter().any(|(table, _)| self.is_leased(*table)) {
-            let tried = timeout_at(self.wait.deadline(), self.take(&wants, false)).await;
+            let tried = timeout_at(self.wait.deadline.at(), self.take(&wants, false)).await;
             if tried.map_err(|_| timed_out())?? {
                 return Ok(false);
             }
@@ -119,7 +117,7 @@ impl Locking<'_> {
 
     /// It does not keep the table while it waits for a lessee, who might yet ask for that.
     async fn await_table(&self, table: TableId, mode: TableMode) -> SqlResult<()> {
-        let (_turn, locker) = (self.turn.lock().await, &self.locks.locker);
+        let (_turn, locker) = (self.turn().await?, &self.locks.locker);
         loop {
             if !self.is_leased(table) {
                 let mark = self.mark();

@@ -22,7 +22,7 @@ impl Transaction {
         let written = match self.final_ops(catalog, context).await {
             Ok(ops) if ops.is_empty() => {
                 // A node that is cut off has not heard of a loss, so the locks' keepers are asked.
-                let asked = locks.locker.write(catalog, ops, None, context.deadline).await;
+                let asked = locks.locker.write(catalog, ops, None, context.deadline.at()).await;
                 let is_kept = asked.is_ok_and(|it| it.result.is_ok());
                 let kept = if is_kept { locks.locker.check() } else { Err(LockError::Lost) };
                 return Outcome::at(context.epoch, kept.map_err(SqlError::from));
@@ -48,7 +48,7 @@ impl Transaction {
         }
         let locks = self.locks(context);
         loop {
-            match locks.locker.write(catalog, ops, replacement, context.deadline).await {
+            match locks.write(catalog, ops, replacement, context.deadline).await {
                 Ok(written) => return written,
                 Err(Held(back)) => ops = back,
             }

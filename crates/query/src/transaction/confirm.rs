@@ -142,7 +142,7 @@ impl Transaction {
 
     async fn confirmed(&self, context: &Context<'_>) -> SqlResult<Epoch> {
         let confirmed = Box::pin(self.engine.cluster().confirmed());
-        let epoch = timeout_at(context.deadline, confirmed).await.ok().and_then(Result::ok);
+        let epoch = timeout_at(context.deadline.at(), confirmed).await.ok().and_then(Result::ok);
         epoch.ok_or_else(|| SqlError::refused("the sequencer cannot be reached"))
     }
 }

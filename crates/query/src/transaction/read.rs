@@ -161,8 +161,7 @@ impl Transaction {
         let ambience =
             Ambience::new(&self.engine, context, self.started.clone(), std::mem::take(tape))
                 .with_locking(locking.as_deref())
-                .for_dump(self.read_only && self.frozen.is_some())
-                .guessing_for(rel);
+                .for_dump(self.read_only && self.frozen.is_some());
         let mut rows = ambience.query_into(rel, params, &tables, outlet).await;
         *tape = ambience.into_tape();
         let Some(locking) = locking else { return (rows, None) };

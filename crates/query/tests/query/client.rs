@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_query::{
-    Context, CopyOut, Engine, Environment, Isolation, Outcome, PreparedWrite, Savepoint,
+    Context, CopyOut, Deadline, Engine, Environment, Isolation, Outcome, PreparedWrite, Savepoint,
     SessionState, Transaction,
 };
 use tributary_schema::{Catalog, Field};
@@ -80,6 +80,8 @@ impl Database {
     }
 }
 
+const TIMEOUT: Duration = Duration::from_secs(5);
+
 struct NoEnvironment;
 
 impl Environment for NoEnvironment {
@@ -95,8 +97,12 @@ impl Environment for NoEnvironment {
     }
 }
 
-fn context<'a>(catalog: &'a Catalog, epoch: Epoch, session: &'a mut SessionState) -> Context<'a> {
-    let deadline = Instant::now() + Duration::from_secs(5);
+fn context<'a>(
+    catalog: &'a Catalog,
+    epoch: Epoch,
+    (session, deadline): &'a mut (SessionState, Deadline),
+) -> Context<'a> {
+    deadline.start(TIMEOUT, false);
     Context { catalog, epoch, deadline, started: None, session, environment: &NoEnvironment }
 }
 
@@ -104,7 +110,7 @@ pub struct Client {
     engine: Engine,
     node: TestNode,
     epoch: Epoch,
-    session: SessionState,
+    session: (SessionState, Deadline),
     transaction: Option<Transaction>,
     savepoints: Vec<(String, Savepoint)>,
     /// How much longer than usual a write may take.
@@ -197,7 +203,7 @@ impl Client {
         catalog: &Catalog,
     ) -> SqlResult<tributary_query::Affected> {
         let mut context = context(catalog, self.epoch, &mut self.session);
-        context.deadline += self.leeway;
+        context.deadline.allow(TIMEOUT + self.leeway);
         if let Some(transaction) = &mut self.transaction {
             let affected = transaction.write(write, &[], &mut context).await;
             self.epoch = context.epoch;
@@ -216,7 +222,7 @@ impl Client {
         };
         let batch: Vec<_> = script.split(';').map(prepare).collect();
         let mut context = context(&catalog, self.epoch, &mut self.session);
-        context.deadline += self.leeway;
+        context.deadline.allow(TIMEOUT + self.leeway);
         let (outcome, at) = self.engine.write_batch(&batch, &mut context).await;
         match self.acknowledge(outcome).await {
             Ok(answers) => Ok(answers.iter().map(|affected| affected.count).collect()),
@@ -293,7 +299,8 @@ impl Client {
                 break;
             }
         }
-        let outcome = copy.finish(self.transaction.as_mut(), &mut context).await;
+        copy.finish(self.transaction.as_mut(), &mut context).await;
+        let outcome = copy.conclude(&mut context).await;
         self.acknowledge(outcome).await
     }
 

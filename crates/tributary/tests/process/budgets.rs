@@ -60,8 +60,32 @@ fn an_endless_statement_stops_on_its_timeout_or_when_its_client_leaves() {
     }
     drop(leavers);
     await_connections(&cluster, 1);
-    run(&mut client, "SET statement_timeout = 100");
-    assert!(client.query(ENDLESS).contains(&"E ERROR 40001".into()));
+    run(&mut client, "SET statement_timeout = 300");
+    for sql in [ENDLESS.into(), format!("UPDATE t SET s = ({ENDLESS})::text")] {
+        check_is_too_slow(&mut client, &sql);
+    }
+}
+
+/// Retries as the manual says, since a busy machine may hold up any one attempt.
+#[track_caller]
+pub fn check_is_too_slow(client: &mut Raw, sql: &str) {
+    let mut attempts = (0..20).map(|_| client.query(sql));
+    let last = attempts.find(|it| !it.contains(&"E ERROR 40001".into())).unwrap_or_default();
+    assert!(last.contains(&"E ERROR 57014".into()), "{sql:.80}: {last:?}");
+}
+
+#[test]
+fn a_write_takes_thousands_of_advisory_locks() {
+    let (_cluster, mut client) = node_with_rows();
+    run(&mut client, "INSERT INTO t SELECT 2, g, '' FROM generate_series(1, 5000) g");
+    run(&mut client, "SET statement_timeout = '2min'");
+    // Each evaluation is slow, so there must not be one for each lock.
+    let free = "k = 2 AND id <= (SELECT count(*) FROM generate_series(1, 200000)) \
+        AND pg_try_advisory_xact_lock(id)";
+    assert_eq!(
+        run(&mut client, &format!("UPDATE t SET s = 'x' WHERE {free}"))[0],
+        "C UPDATE 5000."
+    );
 }
 
 #[tokio::test]

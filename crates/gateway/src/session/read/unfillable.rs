@@ -38,8 +38,7 @@ impl Reader<'_> {
                 Role::Leader(flight) => flight,
                 Role::Passenger(passenger) => {
                     let waiting = passenger.wait(|(epoch, _)| *epoch >= floor);
-                    match self.caller.interrupts.guard(self.caller.locals.deadline, waiting).await?
-                    {
+                    match self.caller.canceller.guard(waiting).await? {
                         Some(answer) => break answer,
                         None => continue,
                     }
