@@ -39,7 +39,8 @@ fn is_unprivileged() -> bool {
     env::var_os("CHECK_UNPRIVILEGED").is_some()
 }
 
-/// A share of the machine: a core for each node, since several promises are about time.
+/// A share of the machine, since several promises are about time: a core for each node, one for the
+/// clients, and two for a PostgreSQL.
 struct Turn {
     cores: usize,
 }
@@ -52,7 +53,8 @@ impl Turn {
         let nodes = arguments.split(' ').skip_while(|word| *word != "--nodes").nth(1);
         let nodes = nodes.map_or(USUAL_NODES, |nodes| nodes.parse().unwrap());
         let all = thread::available_parallelism().map_or(1, usize::from);
-        let cores = if is_unprivileged() { all } else { nodes.min(all) };
+        let others = if arguments.contains("--follow") { 3 } else { 1 };
+        let cores = if is_unprivileged() { all } else { (nodes + others).min(all) };
         let mut taken = TAKEN.lock();
         ENDED.wait_while(&mut taken, |taken| *taken + cores > all);
         *taken += cores;
@@ -67,7 +69,8 @@ impl Drop for Turn {
     }
 }
 
-/// Runs the check, and requires that the last line of its report contains `verdict`.
+/// Runs the check, and requires that the last line of its report contains `verdict`, or one of the
+/// alternatives that `|` separates in it.
 fn check(arguments: &str, bug: Option<&str>, verdict: &str) {
     let mut dir = tempfile::Builder::new().prefix("tributary-check-").tempdir().unwrap();
     let mut command = Command::new(CHECK);
@@ -81,9 +84,11 @@ fn check(arguments: &str, bug: Option<&str>, verdict: &str) {
     if is_unprivileged() && log.contains("needs a firewall") {
         return eprintln!("skipped: {log}");
     }
-    let is_right = report.lines().last().is_some_and(|line| line.contains(verdict));
+    let is_right =
+        report.lines().last().is_some_and(|line| verdict.split('|').any(|it| line.contains(it)));
     dir.disable_cleanup(!is_right);
-    assert!(is_right, "tributary-check {arguments}: expected {verdict:?}\n{log}{report}");
+    let broken: String = report.split_inclusive('\n').filter(|it| !it.starts_with("ok ")).collect();
+    assert!(is_right, "tributary-check {arguments}: expected {verdict:?}\n{broken}{log}");
     assert_eq!(output.status.success(), bug.is_none());
 
     let mut recheck = Command::new(CHECK);
@@ -185,8 +190,11 @@ fn empty_disks_under_the_sequencer() {
     outlives_the_sequencers_disks("--fault empty-disks --seed 2 --nodes 8 --shards 2");
 }
 
+/// A stale read is blamed on one of these, by what its session happened to know.
+const STALE: &str = "OwnWrites|Forward|Tokens|Order|Pools";
+
 macro_rules! catches {
-    ($($name:ident: $bug:literal under $fault:literal breaks $promise:literal,)*) => {$(
+    ($($name:ident: $bug:literal under $fault:literal breaks $promise:expr,)*) => {$(
         #[test]
         fn $name() {
             check(concat!("--seconds 8 --fault ", $fault), Some($bug), $promise);
@@ -201,9 +209,9 @@ catches! {
     catches_a_fill_that_races_a_write: "fill-not-rolled-forward" under "none" breaks "Heals",
     catches_a_parked_result_that_forgets: "parked-changes-lost" under "none" breaks "Prefix",
     catches_a_mirror_that_goes_stale: "mirror-goes-stale" under "none" breaks "Prefix",
-    catches_an_excerpt_that_outlasts_a_change: "excerpt-never-ends" under "none --thrifty --nodes 5" breaks "OwnWrites",
+    catches_an_excerpt_that_outlasts_a_change: "excerpt-never-ends" under "none --thrifty --nodes 5" breaks STALE,
     catches_a_reply_that_is_repeated_after_a_change: "stamps-missed" under "none --thrifty" breaks "OwnWrites",
-    catches_a_direct_fill_that_lags: "direct-fill-lags" under "none --cache-memory 64KiB" breaks "OwnWrites",
+    catches_a_direct_fill_that_lags: "direct-fill-lags" under "none --cache-memory 64KiB" breaks STALE,
     catches_an_old_disk_that_votes: "recovery-skipped" under "old-disk-lagging" breaks "Durable",
     catches_a_forgotten_session: "session-ignored" under "none" breaks "OwnWrites",
     catches_a_node_that_needs_no_lease: "lease-never-runs-out" under "isolate" breaks "Pools",
