@@ -129,6 +129,7 @@ impl Follow {
 
     /// A catalog with every table upstream that `text` may name, whether it is followed or not.
     pub async fn scratch(&self, text: &str) -> SqlResult<Catalog> {
+        let _turn = self.0.scratching.lock().await;
         let survey = self.connect().await?.survey_for(text).await?;
         catalog::scratch(&self.0.cluster.catalog(), &survey)
     }

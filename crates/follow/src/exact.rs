@@ -310,16 +310,21 @@ impl<'a> Tracer<'a> {
                 let is_kept = made.is_text && Trace::of_type(*from).is_text;
                 Ok(Trace { collation: input.collation.filter(|_| is_kept), ..made })
             }
-            Expr::Coalesce(_) | Expr::Array(_) | Expr::Case { .. } => {
-                self.operands(expr.children())
+            Expr::Coalesce(_) | Expr::Array(_) => self.operands(expr.children()),
+            Expr::Case { arms, otherwise } => {
+                self.operands(arms.iter().map(|(condition, _)| condition))?;
+                self.operands(arms.iter().map(|(_, result)| result).chain([&**otherwise]))
             }
             Expr::Call(function, args) => self.call(*function, args),
         }
     }
 
     fn call(&mut self, function: Function, args: &[Expr]) -> Checked<Trace<'a>> {
-        use PatternOp::{Like, LikeEscape};
-        use TextOp::{Capitalize, Chr, Encode, Length, Lower, OctetLength, Position, Upper};
+        use PatternOp::{Like, LikeAnyCase, LikeEscape, Matches, MatchesAnyCase};
+        use TextOp::{
+            Ascii, Capitalize, Chr, Decode, Encode, Hash, Length, Lower, OctetLength, Position,
+            StartsWith, Upper,
+        };
         if matches!(function, Function::Greatest | Function::Least) {
             return self.ordered(args);
         }
@@ -346,7 +351,8 @@ impl<'a> Tracer<'a> {
                 Ok(Trace::default())
             }
             // These give no text, so no collation of their arguments reaches what is made of them.
-            Function::Text(TextOp::Ascii | TextOp::StartsWith)
+            Function::Text(Ascii | StartsWith | Hash | Decode)
+            | Function::Pattern(LikeAnyCase | Matches | MatchesAnyCase)
             | Function::Array(
                 ArrayOp::Length
                 | ArrayOp::Lower

@@ -76,6 +76,8 @@ struct Node {
     spools: PathBuf,
     /// With the fingerprint under which they were read.
     routines: tokio::sync::Mutex<(String, sparing::Routines)>,
+    /// Held by each [`Follow::scratch`], so that together they take one connection.
+    scratching: tokio::sync::Mutex<()>,
 }
 
 impl Follow {
@@ -83,8 +85,9 @@ impl Follow {
     /// wait for a copy go to files in the directory `spools`.
     pub fn start(host: Host, cluster: Cluster, shards: Shards, spools: PathBuf) -> Follow {
         let freshness = Freshness::new(host.clone(), cluster.clone());
-        let (desk, routines) = Default::default();
-        let node = Arc::new(Node { host, cluster, shards, freshness, desk, spools, routines });
+        let (desk, routines, scratching) = Default::default();
+        let node =
+            Arc::new(Node { host, cluster, shards, freshness, desk, spools, routines, scratching });
         follower::answer_peers(&node);
         node.freshness.answer_peers();
         admin::answer_operators(&node);

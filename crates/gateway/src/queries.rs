@@ -13,8 +13,8 @@ use crate::Shared;
 use crate::advice::{Adviser, Verdict};
 use crate::ledger::{self, AskUsage, Usage, Usages};
 
-/// The report is given without its reasons if PostgreSQL takes longer.
-const SURVEY_PATIENCE: Duration = Duration::from_millis(1500);
+/// A report or a plan is given without its reasons if PostgreSQL takes longer.
+pub(crate) const SURVEY_PATIENCE: Duration = Duration::from_millis(1500);
 /// For planning shapes. The lightest of hundreds get only the reason that the ledger has.
 const PLANNING: Duration = Duration::from_millis(1500);
 

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
+use tokio::time::timeout;
 use tributary_follow::Candidate;
 use tributary_value::wire::{Format, write_data_row};
 use tributary_value::{Type, Value};
@@ -14,6 +15,7 @@ use super::routes::Route;
 use super::scan::after_first_word;
 use super::{Client, RelayedSession};
 use crate::codec::Body;
+use crate::queries::SURVEY_PATIENCE;
 
 /// An `EXPLAIN` in a batch that is about to be relayed.
 pub struct Explained {
@@ -117,7 +119,9 @@ impl<C: Client> RelayedSession<'_, C> {
     }
 
     async fn why_uncached(&self, sql: &str) -> String {
-        let scratch = self.follow().scratch(sql).await;
+        let Ok(scratch) = timeout(SURVEY_PATIENCE, self.follow().scratch(sql)).await else {
+            return "no cache is in use for it".into();
+        };
         match scratch.and_then(|scratch| Ok((Candidate::of(sql, &scratch)?, scratch))) {
             Err(error) => format!("it cannot be cached: {}", error.message),
             Ok((Candidate { problem: Some(problem), .. }, _)) => problem,

@@ -194,6 +194,7 @@ async fn admit(
         address_checked: 0,
         last_sent_under: 0,
         requests: Inbound::default(),
+        unended: None,
         has_finished: false,
         talk: Conversation::new(&login.greeting),
         out: Output(login.greeting),
@@ -264,6 +265,8 @@ struct RelayedSession<'a, C> {
     client: C,
     keepalives: keepalives::Keepalives,
     requests: Inbound,
+    /// How much of them could run, but waits for the end of its batch.
+    unended: Option<usize>,
     /// Whether the client's input has ended before PostgreSQL had answered it.
     has_finished: bool,
     out: Output,
@@ -337,12 +340,13 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             if self.sparing.is_due() {
                 Box::pin(self.give_way()).await;
             }
-            let has_input = match self.lost {
+            let has_input = match (self.unended, self.lost) {
+                (Some(size), _) => Box::pin(self.exchange_unended(size)).await?,
                 _ if self.has_finished => Box::pin(self.exchange_last()).await?,
                 _ if self.is_listening() => Box::pin(self.exchange_news()).await?,
-                None if self.unread > SURELY_RECEIVED => Box::pin(self.exchange_much()).await?,
-                None => self.exchange().await?,
-                Some(lost) => Box::pin(self.exchange_alone(lost)).await?,
+                (_, Some(lost)) => Box::pin(self.exchange_alone(lost)).await?,
+                _ if self.unread > SURELY_RECEIVED => Box::pin(self.exchange_much()).await?,
+                _ => self.exchange().await?,
             };
             if !has_input {
                 Box::pin(self.lose_upstream()).await?;

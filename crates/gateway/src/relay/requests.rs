@@ -5,8 +5,9 @@
 use std::future::poll_fn;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
+use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tributary_value::{SqlError, SqlState};
 
 use super::buffers::{poll_drain, size_of_message};
@@ -17,9 +18,14 @@ use super::script::Script;
 use super::{BACKLOG_BYTES, Client, Ended, HELD_BYTES, RelayedSession, SURELY_RECEIVED};
 use crate::codec::{Body, messages};
 
+/// How long a statement waits for the end of its batch, without which no cache can answer it.
+const PAUSE: Duration = Duration::from_millis(50);
+
 /// What the client's input starts with.
 enum Next {
     Incomplete,
+    /// The start of a batch, with an `Execute` that ends here.
+    Unended(usize),
     /// A batch of this size, or the part of one that a `Flush` ends.
     Whole(usize),
     /// A message that can only be relayed.
@@ -28,6 +34,7 @@ enum Next {
 
 impl<C: Client> RelayedSession<'_, C> {
     pub(super) async fn take_requests(&mut self) -> Result<(), Ended> {
+        self.unended = None;
         if !self.requests.buffer.is_empty() {
             // The next batch may wait for a lock, whose holder waits for these replies.
             let (client, out) = (&mut self.client, &mut self.out.0);
@@ -58,6 +65,10 @@ impl<C: Client> RelayedSession<'_, C> {
             }
             match self.next_batch()? {
                 Next::Incomplete => break,
+                Next::Unended(size) => {
+                    self.unended = Some(size);
+                    break;
+                }
                 _ if self.must_wait_for_commit() => break,
                 Next::Whole(size) if may_answer => {
                     let batch = self.requests.buffer.split_to(size);
@@ -84,6 +95,16 @@ impl<C: Client> RelayedSession<'_, C> {
             tokio::task::coop::consume_budget().await;
         }
         Ok(())
+    }
+
+    /// PostgreSQL runs each `Execute` as it arrives, so a client need not send the rest of its batch
+    /// soon. A `Flush` after the first `size` bytes has them run, and changes nothing else.
+    pub(super) async fn exchange_unended(&mut self, size: usize) -> Result<bool, Ended> {
+        timeout(PAUSE, self.exchange()).await.unwrap_or_else(|_| {
+            let rest = self.requests.buffer.split_off(size);
+            self.requests.buffer.extend(b"H\0\0\0\x04".iter().chain(&rest));
+            Ok(true)
+        })
     }
 
     /// What is put off needs the connection for itself at the commit, so nothing is pipelined
@@ -122,6 +143,7 @@ impl<C: Client> RelayedSession<'_, C> {
 
     fn next_batch(&self) -> Result<Next, Ended> {
         let (buffer, mut at, mut is_bound) = (&self.requests.buffer, 0, false);
+        let mut so_far = Next::Incomplete;
         while let Some(size) = size_of_message(&buffer[at..])? {
             let (tag, end) = (buffer[at], at + size);
             if self.talk.is_mid_batch()
@@ -132,7 +154,10 @@ impl<C: Client> RelayedSession<'_, C> {
                 return Ok(Next::Foreign);
             }
             if end > buffer.len() {
-                return Ok(Next::Incomplete);
+                return Ok(so_far);
+            }
+            if tag == b'E' {
+                so_far = Next::Unended(end);
             }
             is_bound = tag == b'B' || (is_bound && tag != b'E');
             // The client does not wait at a `Flush` if it has begun to send what ends the batch or the portal.
@@ -146,7 +171,7 @@ impl<C: Client> RelayedSession<'_, C> {
             }
             at = end;
         }
-        Ok(if buffer.len() >= HELD_BYTES { Next::Foreign } else { Next::Incomplete })
+        Ok(if buffer.len() >= HELD_BYTES { Next::Foreign } else { so_far })
     }
 
     /// Returns how much of the batch it has dealt with.

@@ -17,7 +17,7 @@ use tributary_upstream::Message;
 use tributary_value::planning::{self, Limits};
 use tributary_value::resolve::postgres::{self, Kind};
 use tributary_value::wire::Format;
-use tributary_value::{Expr, Function, JsonOp, SqlError, SqlResult, Type, Value, Zone};
+use tributary_value::{Expr, SqlError, SqlResult, Type, Value, Zone};
 
 use super::local::SharedProofs;
 use super::scan::Traits;
@@ -199,13 +199,7 @@ impl Cached {
         let mut stored = followed.iter().flat_map(|it| &prepared.catalog.tables[&it.id].columns);
         let prints_intervals = stored.any(|column| is_interval(column.ty))
             || query.columns.iter().any(|field| is_interval(field.ty))
-            || mentions(query, &|expr| match expr {
-                Expr::Cast { from, .. }
-                | Expr::Call(Function::Print(from) | Function::Json(JsonOp::From(from)), _) => {
-                    is_interval(*from)
-                }
-                _ => false,
-            });
+            || prepared.spells_interval;
         let (tables, reads_dates) =
             (followed.iter().map(|it| it.relation.oid).collect(), reads_dates(query));
         let has_date_literal = mentions(query, &is_date_literal);

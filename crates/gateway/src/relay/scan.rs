@@ -31,6 +31,7 @@ pub struct Effects {
     pub alters_session: bool,
     /// It gives the transaction a snapshot or locks of its own.
     pub isolates: bool,
+    /// It may end a transaction, and so keep its writes or make public what it has read.
     pub commits: bool,
 }
 
@@ -482,7 +483,10 @@ impl<'a> Words<'a> {
             b"begin" | b"start" => of(self.opening(), Effects { isolates: self.isolates, ..none }),
             b"commit" if second.is("prepared") => Traits::UNKNOWN,
             b"commit" | b"end" => of(self.ending("COMMIT"), Effects { commits: true, ..none }),
-            b"rollback" | b"abort" => of(self.ending("ROLLBACK"), none),
+            b"rollback" | b"abort" => {
+                let commits = !(second.is("to") || third.is("to"));
+                of(self.ending("ROLLBACK"), Effects { commits, ..none })
+            }
             b"set" | b"reset" => of(Kind::Other, session),
             b"discard" if second.is("all") => {
                 Traits { frees: Frees::All, ..of(Kind::Other, session) }
@@ -500,8 +504,11 @@ impl<'a> Words<'a> {
             b"fetch" | b"move" => of(Kind::Other, Effects { reads: true, ..none }),
             b"lock" => of(Kind::Other, Effects { reads: true, isolates: true, ..none }),
             b"execute" | b"call" => of(Kind::Other, Effects { defines: false, ..Effects::ANY }),
-            b"show" | b"listen" | b"unlisten" | b"notify" | b"close" | b"savepoint"
-            | b"release" => of(Kind::Other, none),
+            // Earlier commits will not be notified, so every later read has to show them, as after a write.
+            b"listen" => of(Kind::Other, Effects { writes: true, ..none }),
+            b"show" | b"unlisten" | b"notify" | b"close" | b"savepoint" | b"release" => {
+                of(Kind::Other, none)
+            }
             _ => Traits::UNKNOWN,
         }
     }
@@ -630,6 +637,7 @@ mod tests {
             ("begin isolation level repeatable read", "Other i"),
             ("commit and chain", "Other c"),
             ("rollback to a", "Other "),
+            ("rollback and chain", "Other c"),
             ("set role x; select 1", "Other s"),
             ("revoke all on t from u", "Other rwdsic"),
             ("create table t (); create cache c as select 1", "Script rwdsic"),

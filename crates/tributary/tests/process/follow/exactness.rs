@@ -263,6 +263,8 @@ async fn what_cannot_be_exact_goes_upstream() {
         ("SELECT max(name) FROM t", "collation"),
         ("SELECT id FROM t WHERE name < 'b' ORDER BY id", "collation"),
         ("SELECT id FROM (SELECT id, name || '' AS n FROM t) s ORDER BY n LIMIT 2", "collation"),
+        ("SELECT CASE WHEN code ILIKE 'a%' THEN 'a' ELSE 'B' END FROM t ORDER BY 1", "collation"),
+        ("SELECT upper(CASE WHEN code ~ 'a' THEN 'é' END) FROM t WHERE id = 1", "case"),
         ("SELECT lower(name) FROM t WHERE id = 2", "case"),
         ("SELECT id FROM t WHERE name ILIKE 'é'", "case"),
         ("SELECT array_agg(s ORDER BY id) FROM t", "enum"),
@@ -513,4 +515,17 @@ async fn a_cache_whose_constant_pattern_is_lacking_is_not_said_to_serve() {
         run(&client, &format!("CREATE CACHE {name} AS {sql}")).await;
         pair.expect_relayed(&client, &sql, expected, reason).await;
     }
+}
+
+#[tokio::test]
+async fn a_constant_interval_is_printed_in_the_sessions_style() {
+    const READ: &str =
+        "SELECT coalesce(note, (interval '1 day 2 hours')::text) FROM t WHERE id = 1";
+    let pair = Pair::start(1).await;
+    let client = pair.through(0, "app").await;
+    run(&client, "CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t VALUES (1)").await;
+    run(&client, &format!("CREATE CACHE notes AS {READ}")).await;
+    pair.agree(&client, READ).await;
+    run(&client, "SET IntervalStyle = iso_8601").await;
+    pair.expect_relayed(&client, READ, "P1DT2H", "IntervalStyle").await;
 }

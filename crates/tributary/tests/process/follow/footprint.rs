@@ -6,6 +6,7 @@ use super::failover::Failover;
 use super::operations::{READ, TABLE, tool};
 use super::{Pair, answer, run, until};
 use crate::cluster::{connect, succeed};
+use crate::raw::{Raw, encode};
 
 #[tokio::test]
 async fn a_followed_database_can_be_frozen() {
@@ -186,4 +187,45 @@ async fn a_followed_database_can_be_dropped_through_a_node_by_its_owner_alone() 
     until("the drop", async || answer(&owner, "DROP DATABASE IF EXISTS app").await.is_empty())
         .await;
     assert_eq!(answer(&owner, senders).await, "");
+}
+
+#[tokio::test]
+async fn explanations_share_one_connection() {
+    const CLIENTS: usize = 24;
+    let pair = Pair::start(1).await;
+    let admin = pair.direct("postgres").await;
+    let clients = futures::future::join_all((0..CLIENTS).map(|_| pair.through(0, "app"))).await;
+    run(&clients[0], TABLE).await;
+    pair.expect_cached(&clients[0], READ, "0").await;
+    let explain = async |client| {
+        for _ in 0..3 {
+            run(client, "EXPLAIN SELECT max(n) FROM t").await;
+        }
+    };
+    let count = async {
+        let ours = "SELECT count(*) FROM pg_stat_activity WHERE usename = 'follower'";
+        loop {
+            let held: usize = answer(&admin, ours).await.parse().unwrap();
+            assert!(held < CLIENTS / 2, "{held} connections");
+        }
+    };
+    tokio::select! {
+        _ = futures::future::join_all(clients.iter().map(explain)) => {}
+        () = count => {}
+    }
+}
+
+#[tokio::test]
+async fn a_commit_in_a_pipeline_frees_its_locks_without_a_sync() {
+    let pair = Pair::start(1).await;
+    let (client, direct) = (pair.through(0, "app").await, pair.direct("app").await);
+    run(&client, TABLE).await;
+    let mut piper = Raw::start(pair.cluster.port(0), "app");
+    piper.query("BEGIN; UPDATE t SET n = n + 1");
+    piper.send(&encode("Run COMMIT"));
+    let write = "SET lock_timeout = '10s'; UPDATE t SET n = n + 1 RETURNING n";
+    assert_eq!(answer(&direct, write).await, "2");
+    piper.send(&encode("Sync"));
+    let tags = String::from_iter(piper.read_through("Z").iter().map(|reply| &reply[..1]));
+    assert_eq!(tags, "12CZ");
 }

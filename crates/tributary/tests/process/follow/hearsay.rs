@@ -42,3 +42,16 @@ async fn by_a_procedures_error() {
 async fn by_a_relayed_read() {
     assert_shown_to_all("UPDATE t SET n = 1", &["Query SELECT max(n) FROM t"], "Z").await;
 }
+
+#[tokio::test]
+async fn by_a_read_whose_transaction_gives_way_to_another() {
+    for end in ["ROLLBACK AND CHAIN", "ABORT; BEGIN"] {
+        let read = format!("Query BEGIN; SELECT max(n) FROM t; {end}");
+        assert_shown_to_all("UPDATE t SET n = 1", &[&read], "Z").await;
+    }
+}
+
+#[tokio::test]
+async fn by_not_being_notified_of_it() {
+    assert_shown_to_all("UPDATE t SET n = 1; NOTIFY jobs", &["Query LISTEN jobs"], "Z").await;
+}
