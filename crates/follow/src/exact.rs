@@ -113,7 +113,14 @@ pub fn admit(
         return Err("it returns an array of an enum".into());
     }
     let origins = row.iter().zip(&query.columns).map(|(trace, field)| {
-        let Some((table, attribute)) = trace.column else { return Ok(None) };
+        let Some((table, attribute)) = trace.column else {
+            let is_foreign = trace.has_domain && field.ty.element().is_some();
+            return if is_foreign {
+                Err("it returns an array of a domain".into())
+            } else {
+                Ok(None)
+            };
+        };
         let (holding, is_itself) = (Holding::of(attribute), field.ty == stored_type(attribute));
         if holding == Holding::Nothing || (holding == Holding::Printed && !is_itself) {
             return Err(refusal(attribute));
@@ -141,6 +148,8 @@ struct Trace<'a> {
     /// The column that it is, and its table's oid.
     column: Option<(u32, &'a Attribute)>,
     is_text: bool,
+    /// Whether PostgreSQL may give it, or its elements, the type of a domain.
+    has_domain: bool,
     /// The least faithful collation among the columns that it is made from.
     collation: Option<Collation>,
 }
@@ -158,7 +167,8 @@ impl Trace<'_> {
                 order: a.order && b.order,
                 case: a.case && b.case,
             });
-        Trace { column: None, is_text: self.is_text || other.is_text, collation }
+        let has_domain = self.has_domain || other.has_domain;
+        Trace { column: None, is_text: self.is_text || other.is_text, has_domain, collation }
     }
 
     /// Fails unless it is a value that can be computed with.
@@ -199,6 +209,7 @@ impl<'a> Tracer<'a> {
                 let trace = |attribute: &'a Attribute| Trace {
                     column: Some((followed.relation.oid, attribute)),
                     collation: attribute.collation,
+                    has_domain: attribute.declared != attribute.base,
                     ..Trace::of_type(stored_type(attribute))
                 };
                 Ok((0..*width)
@@ -369,7 +380,7 @@ impl<'a> Tracer<'a> {
             | Function::Inet(_)
             | Function::Text(Chr | Encode) => {
                 let collation = Some(self.upstream.collation);
-                Ok(trace.with(Trace { column: None, is_text: true, collation }))
+                Ok(trace.with(Trace { is_text: true, collation, ..Trace::default() }))
             }
             _ => Ok(Trace { is_text: true, ..trace }),
         }

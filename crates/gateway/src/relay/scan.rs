@@ -29,6 +29,8 @@ pub struct Effects {
     pub defines: bool,
     /// It may change what names mean, who the session is, or how values are printed.
     pub alters_session: bool,
+    /// It calls `set_config`.
+    pub configures: bool,
     /// It gives the transaction a snapshot or locks of its own.
     pub isolates: bool,
     /// It may end a transaction, and so keep its writes or make public what it has read.
@@ -41,6 +43,7 @@ impl Effects {
         writes: true,
         defines: true,
         alters_session: true,
+        configures: true,
         isolates: true,
         commits: true,
     };
@@ -52,6 +55,7 @@ impl BitOrAssign for Effects {
         self.writes |= other.writes;
         self.defines |= other.defines;
         self.alters_session |= other.alters_session;
+        self.configures |= other.configures;
         self.isolates |= other.isolates;
         self.commits |= other.commits;
     }
@@ -233,6 +237,7 @@ pub fn statements(mut tokens: Tokens) -> impl Iterator<Item = (std::ops::Range<u
             if words.count > 0 {
                 let (mut traits, text) = (words.traits(), &tokens.text[start..tokens.at]);
                 (traits.parsing, traits.may_copy) = (words.parsing(), words.first[0].is("copy"));
+                traits.effects.configures |= words.configures;
                 let is_freeing = |word: &[u8]| word.eq_ignore_ascii_case(b"deallocate");
                 if words.first[0].is("do") && text.windows(10).any(is_freeing) {
                     traits.frees = Frees::All;
@@ -371,6 +376,7 @@ struct Words<'a> {
     reads: bool,
     writes: bool,
     into: bool,
+    configures: bool,
     isolates: bool,
     calls_unknown: bool,
     has_params: bool,
@@ -436,6 +442,7 @@ impl<'a> Words<'a> {
         match word {
             b"insert" | b"update" | b"delete" | b"merge" => self.writes = true,
             b"into" => self.into = true,
+            b"set_config" => self.configures = true,
             b"share" | b"serializable" | b"repeatable" => self.isolates = true,
             b"execute" => self.calls_unknown = true,
             b"tributary_shard_of" => self.asks_tributary = true,
@@ -533,7 +540,7 @@ impl<'a> Words<'a> {
             defines: creates || self.writes && self.names_catalog,
             alters_session: self.calls_unknown || self.into,
             isolates: self.isolates,
-            commits: false,
+            ..Effects::default()
         }
     }
 
@@ -603,7 +610,7 @@ mod tests {
 
     fn summary(text: &str) -> String {
         let Traits { kind, effects, .. } = Traits::of(text.as_bytes());
-        let Effects { reads, writes, defines, alters_session, isolates, commits } = effects;
+        let Effects { reads, writes, defines, alters_session, isolates, commits, .. } = effects;
         let flags = [reads, writes, defines, alters_session, isolates, commits]
             .into_iter()
             .zip("rwdsic".chars());

@@ -109,7 +109,9 @@ impl Reader {
         if finished.is_inert {
             return;
         }
-        self.distrust(finished.effects.alters_session);
+        // What a transaction has set may end with it.
+        let effects = [finished.effects, finished.committed];
+        self.distrust(effects.iter().any(|it| it.alters_session || it.configures));
         let has_cache = finished.timed.as_ref().filter(|it| it.route.cached.is_some());
         self.detour = has_cache.map_or(Duration::ZERO, |it| self.detour + it.sent.elapsed());
         self.may_have_loaded |= finished.effects.defines;

@@ -529,3 +529,17 @@ async fn a_constant_interval_is_printed_in_the_sessions_style() {
     run(&client, "SET IntervalStyle = iso_8601").await;
     pair.expect_relayed(&client, READ, "P1DT2H", "IntervalStyle").await;
 }
+
+#[tokio::test]
+async fn an_array_of_a_column_that_becomes_a_domain_is_relayed() {
+    const LIST: &str = "SELECT array_agg(n) FROM t";
+    const ROW: &str = "SELECT n, n + 1 FROM t WHERE id = 1";
+    let pair = Pair::start(1).await;
+    let client = pair.through(0, "app").await;
+    run(&client, "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 5)").await;
+    run(&client, &format!("CREATE CACHE list AS {LIST}; CREATE CACHE one AS {ROW}")).await;
+    pair.agree(&client, LIST).await;
+    run(&client, "CREATE DOMAIN amount AS int; ALTER TABLE t ALTER n TYPE amount").await;
+    pair.agree(&client, ROW).await;
+    pair.expect_relayed(&client, LIST, "{5}", "domain").await;
+}

@@ -6,6 +6,11 @@ use crate::raw::{Raw, encode};
 
 /// The `write` is made straight in PostgreSQL. The teller is then sent the `lines`, and read up to a `tag`.
 async fn assert_shown_to_all(write: &str, lines: &[&str], tag: &str) {
+    assert_shown_after(&["LISTEN news"], write, lines, tag).await;
+}
+
+/// The same, for a teller that has run some `queries` first.
+async fn assert_shown_after(queries: &[&str], write: &str, lines: &[&str], tag: &str) {
     let pair = Pair::start(1).await;
     let (reader, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
     let procedure =
@@ -13,8 +18,8 @@ async fn assert_shown_to_all(write: &str, lines: &[&str], tag: &str) {
         COMMIT; ASSERT NOT fails; RAISE NOTICE 'saved'; PERFORM pg_sleep(2); END $$";
     run(&reader, &format!("{TABLE}; {procedure}")).await;
     let (mut teller, writer) = (Raw::start(pair.cluster.port(0), "app"), pair.direct("app").await);
-    teller.query("LISTEN news");
     pair.expect_cached(&reader, READ, "0").await;
+    queries.iter().for_each(|sql| drop(teller.query(sql)));
     // The follower's probe now waits, so no barrier passes.
     run(&admin, "BEGIN; LOCK pg_enum").await;
     run(&writer, write).await;
@@ -54,4 +59,11 @@ async fn by_a_read_whose_transaction_gives_way_to_another() {
 #[tokio::test]
 async fn by_not_being_notified_of_it() {
     assert_shown_to_all("UPDATE t SET n = 1; NOTIFY jobs", &["Query LISTEN jobs"], "Z").await;
+}
+
+#[tokio::test]
+async fn by_a_read_after_a_transaction_that_did_not_mind() {
+    let opt_out = "SELECT set_config('tributary.monotonic_reads', 'off', true)";
+    let (before, read) = (["BEGIN", opt_out, READ, "COMMIT"], ["Query SELECT max(n) FROM t"]);
+    assert_shown_after(&before, "UPDATE t SET n = 1", &read, "Z").await;
 }
