@@ -82,14 +82,18 @@ impl Steering<'_> {
         self.0.node().nudge(node);
     }
 
-    /// Asks that a node be emptied. `false` if the sequencer declines, and not if it is silent.
-    pub async fn drain(self, node: NodeId) -> bool {
-        !matches!(self.0.ask(Request::Drain(node)).await, Ok(Answer::Rejected(_)))
+    /// Asks that a node be emptied. Says whether the sequencer has agreed, unless it is silent.
+    pub async fn drain(self, node: NodeId) -> Option<bool> {
+        self.is_granted(Request::Drain(node)).await
     }
 
     /// The same, for calling that off.
-    pub async fn keep(self, node: NodeId) -> bool {
-        !matches!(self.0.ask(Request::Keep(node)).await, Ok(Answer::Rejected(_)))
+    pub async fn keep(self, node: NodeId) -> Option<bool> {
+        self.is_granted(Request::Keep(node)).await
+    }
+
+    async fn is_granted(self, request: Request) -> Option<bool> {
+        self.0.ask(request).await.ok().map(|answer| !matches!(answer, Answer::Rejected(_)))
     }
 
     /// Asks that this cache node, which has been forgotten, be a member again.
@@ -103,9 +107,9 @@ impl Steering<'_> {
         self.0.node().lease.is_leaving()
     }
 
-    /// As [`drain`](Self::drain), for halving a shard whose last hash is `end`.
+    /// Asks that a shard whose last hash is `end` be halved. `false` only if the sequencer declines.
     pub async fn split(self, shard: ShardId, end: u32) -> bool {
-        !matches!(self.0.ask(Request::Split { shard, end }).await, Ok(Answer::Rejected(_)))
+        self.is_granted(Request::Split { shard, end }).await != Some(false)
     }
 
     /// Asks the sequencer once, as [the notary](crate::withdrawals). `None` if that cannot say for now.

@@ -282,12 +282,13 @@ async fn begin_drain(cluster: &Cluster, node: NodeId) -> Verdict {
     // The drain of a running node does not count on one that is down.
     let is_live = |it: &Member| status.membership.is_live(it.id);
     let has_room = !is_live(member) || status.membership.can_spare(node, is_live);
-    Err(match has_room && cluster.steering().drain(node).await {
-        true => Unfinished::Waiting(NO_SEQUENCER.into()),
-        false => Unfinished::Refused(
-            "too few nodes would be left to hold the replicas; add one first".into(),
-        ),
-    })
+    let answer = if has_room { cluster.steering().drain(node).await } else { Some(false) };
+    concluded(
+        cluster,
+        answer,
+        "too few nodes would be left to hold the replicas; add one first".into(),
+    )
+    .await
 }
 
 async fn end_drain(cluster: &Cluster, node: NodeId) -> Verdict {
@@ -295,10 +296,17 @@ async fn end_drain(cluster: &Cluster, node: NodeId) -> Verdict {
     if status.membership.node(node).is_some_and(|it| !it.draining) {
         return Ok(status);
     }
-    Err(match cluster.steering().keep(node).await {
-        true => Unfinished::Waiting(NO_SEQUENCER.into()),
-        false => Unfinished::Refused(format!("node {} is not running in this cluster", node.0)),
-    })
+    let answer = cluster.steering().keep(node).await;
+    concluded(cluster, answer, format!("node {} is not running in this cluster", node.0)).await
+}
+
+/// A request that was granted is not made again, since another operator may have undone it on purpose.
+async fn concluded(cluster: &Cluster, is_granted: Option<bool>, refusal: String) -> Verdict {
+    match is_granted {
+        Some(true) => current_status(cluster).await,
+        Some(false) => Err(Unfinished::Refused(refusal)),
+        None => Err(Unfinished::Waiting(NO_SEQUENCER.into())),
+    }
 }
 
 /// Another node may just have begun a drain, or called it off.

@@ -242,6 +242,23 @@ async fn a_drain_is_called_off_so_that_its_node_can_replace_a_dead_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_drain_that_is_called_off_at_once_does_not_begin_again() {
+    let harness = Harness::up(1, 4, Config::default()).await;
+    let (operator, peer) = (&harness.operator, &address(2));
+    let is_draining = || harness.cluster(2).membership().node(NodeId(4)).unwrap().draining;
+    let call_off = async {
+        while !is_draining() {
+            sleep(millis(1)).await;
+        }
+        within(1000, cancel_drain(operator, peer, NodeId(4))).await.unwrap();
+    };
+    let (drained, ()) =
+        within(60_000, async { tokio::join!(drain(operator, peer, NodeId(4)), call_off) }).await;
+    assert!(drained.unwrap_err().0.contains("called off"));
+    assert!(!is_draining());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cache_node_does_not_tie_emptied_stores_to_its_cluster() {
     let mut harness = Harness::up(1, 3, Config::default()).await;
     harness.config.role = NodeRole::Cache;
