@@ -8,3 +8,8 @@
   This mends only the default. What an included table still suffers has its own files and scripts.
 - **Test:** `only_what_is_named_or_has_its_owners_cache_is_published`, and the following fixtures, whose `status` must list their tables.
 - **Cost:** a new cluster caches nothing until the operator names tables. An included table is served as before: a study reads one more field of the catalog.
+
+A table that was given to another owner stayed published for good (part of ke23), since it looked like one that an operator had added. The follower now remembers which it could have published, for as long as it runs
+(`a_table_is_unpublished_although_it_has_been_given_away`).
+
+The rest of ad20 and ke23 has no known fix. PostgreSQL itself refuses those statements, and no node sees them first. A publication of inserts alone streams no updates, and an event trigger needs a superuser and comes too late for `SET UNLOGGED`.

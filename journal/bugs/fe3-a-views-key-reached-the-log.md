@@ -11,3 +11,6 @@
 **Numbers** were still logged, as were dates and other values of a fixed size. `kept/src/secrets.sql` now lists what may be logged, in place of what may not.
 Whole numbers under 100 stay on that list, since flags and small limits are in many views, and none is a key. A view with any other number is no longer kept.
 The test is `no_number_of_a_view_or_a_policy_reaches_the_log`.
+
+**Beneath a view** (pg4, found by an outside test of clients), a policy may bind the view's owner and not the session's role, and was then overlooked. Once a query has met a view, all its tables' policies now count.
+The test is `no_string_of_a_policy_that_binds_a_views_owner_reaches_the_log`.

@@ -117,6 +117,12 @@ fn followed(upstream: &Upstream) -> Option<History> {
     History::of(&upstream.history).or(History::of(&upstream.lineage)).map(|it| it.0)
 }
 
+/// Whether the cluster's address leads to a primary, and not to one of an earlier timeline.
+pub async fn leads_onward(upstream: &Upstream) -> bool {
+    let is_earlier = |it: &Identity| followed(upstream).is_some_and(|now| now.is_after(it.history));
+    Identity::of(&upstream.server).await.is_ok_and(|it| it.is_primary && !is_earlier(&it))
+}
+
 fn address(server: &Server) -> String {
     format!("{}:{}", server.host, server.port)
 }

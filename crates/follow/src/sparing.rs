@@ -49,7 +49,7 @@ pub struct Migration {
 pub struct Obstacle {
     oid: u32,
     /// In SQL.
-    name: String,
+    pub name: String,
     /// Whether the session that found it may unpublish it.
     pub is_removable: bool,
     /// Whether the migration's session holds a lock that keeps any other from that.
@@ -171,7 +171,7 @@ impl Follow {
                     let Migration { sender, backend, can_borrow, .. } = migration;
                     let is_gone =
                         publication::drop_for(&mut connection, &slot, it.oid, sender).await?;
-                    if !is_gone && it.is_locked && *can_borrow {
+                    if !is_gone && *can_borrow {
                         let loan =
                             publication::lend(&mut connection, &slot, it.oid, *backend).await?;
                         left.push(Obstacle { loan: Some(loan), ..it });

@@ -50,6 +50,8 @@ pub struct Survey {
     pub published: BTreeMap<u32, String>,
     /// The latter, with the oids of their owners.
     pub unwritable: BTreeMap<u32, String>,
+    /// All others in the publication. An operator may have put them there.
+    pub foreign: BTreeMap<u32, String>,
     /// As in [`Upstream`].
     pub routines: BTreeSet<String>,
     /// Of the relations, watched and published ones too, that are partitions or children: what is above each, the nearest first.

@@ -39,7 +39,6 @@ const SETTINGS: &[(&str, &str)] = &[
     ("statement_timeout", "0"),
     ("lock_timeout", "0"),
     ("idle_in_transaction_session_timeout", "0"),
-    ("wal_sender_timeout", "20s"),
 ];
 /// Each with the release that brought it. An earlier one would refuse a login that names it.
 const LATER_TIMEOUTS: [(&str, u32); 2] =

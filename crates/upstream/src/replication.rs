@@ -17,6 +17,11 @@ use crate::{Connection, Lsn, Reader, put_message};
 
 /// Where a message of the stream says what kind of change it is.
 const KIND_AT: usize = 30;
+/// A sender that hears nothing holds up even a fast shutdown for this long. So the server's own time stands, unless
+/// it is longer than ours, or too short for reports that come twice a second.
+const LIMIT_SILENCE: &str =
+    "SELECT set_config(name, greatest(least(nullif(setting::int, 0), 20000), 2000)::text, false)
+    FROM pg_settings WHERE name = 'wal_sender_timeout'";
 
 pub struct Replication {
     connection: Connection,
@@ -109,6 +114,7 @@ impl Replication {
     /// that have called `pg_logical_emit_message`.
     pub async fn start(mut connection: Connection, name: &str, from: Lsn) -> SqlResult<Self> {
         let version = connection.version().await?;
+        connection.query(LIMIT_SILENCE).await?;
         let format =
             if version >= 140_000 { "'2', streaming 'on', messages 'true'" } else { "'1'" };
         let options = format!("publication_names '{name}', proto_version {format}");

@@ -11,22 +11,34 @@ use tributary_schema::Server;
 use tributary_upstream::Connection;
 use tributary_value::{SqlError, SqlResult, SqlState};
 
+use super::start::promptly;
 use crate::Node;
+use crate::failover::leads_onward;
 
-/// Between logins, which alone show a smart shutdown.
+/// Between logins, which alone show a smart shutdown or a moved address.
 const KNOCK: Duration = Duration::from_secs(10);
 /// Between looks at what a login may be waiting for.
 const LOOK: Duration = Duration::from_secs(1);
 
-/// Returns PostgreSQL's error once it is shutting down.
-pub async fn until_shutdown(node: &Node) -> SqlError {
+/// Returns why the follower must leave its server: that is shutting down, or its address has been moved.
+pub async fn until_unwanted(node: &Node) -> SqlError {
     loop {
         sleep(KNOCK).await;
-        if let Some(upstream) = &node.cluster.catalog().upstream
-            && let Err(error) = Connection::open(&upstream.server).await
-            && error.state == SqlState::CANNOT_CONNECT_NOW
-        {
-            return error;
+        // Until it has looked, the catalog tells of an earlier server.
+        let has_looked = node.desk.looked.lock().is_some();
+        let Some(upstream) = node.cluster.catalog().upstream.clone() else { continue };
+        let found =
+            async { promptly(Connection::open(&upstream.server).await?.incarnation()).await };
+        match found.await {
+            Err(error) if error.state == SqlState::CANNOT_CONNECT_NOW => return error,
+            Ok(other)
+                if has_looked
+                    && other != upstream.incarnation()
+                    && leads_onward(&upstream).await =>
+            {
+                return SqlError::refused("PostgreSQL's address now leads to another primary");
+            }
+            _ => {}
         }
     }
 }
@@ -47,7 +59,7 @@ pub async fn open_second(first: &mut Connection, server: &Server) -> SqlResult<C
     loop {
         match timeout(LOOK, &mut login).await {
             Ok(opened) => return opened,
-            Err(_) => super::start::promptly(check_database(first)).await?,
+            Err(_) => promptly(check_database(first)).await?,
         }
     }
 }

@@ -234,7 +234,7 @@ async fn keep_following(node: &Arc<Node>) {
     loop {
         let error = tokio::select! {
             Err(error) = async { start::start(node).await?.run().await } => error,
-            error = leaving::until_shutdown(node) => error,
+            error = leaving::until_unwanted(node) => error,
         };
         node.desk.forget_unwatched_end();
         *node.desk.looked.lock() = None;

@@ -5,7 +5,7 @@
 //!
 //! Invariant: the catalog has every change of definition that the cut of an applied transaction shows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -75,6 +75,8 @@ pub struct Follower {
     /// The catalog as it was last reconciled, unless that is due again.
     reconciled: Option<u64>,
     must_unpublish: bool,
+    /// As [`unpublish`] keeps them.
+    published: BTreeSet<u32>,
     last_probe: Option<Probe>,
     /// When the last round began, and the catalog that agrees with it.
     checked: (Instant, Arc<Catalog>),
@@ -112,6 +114,7 @@ impl Follower {
             slot: Slot::new(),
             reconciled: None,
             must_unpublish: false,
+            published: BTreeSet::new(),
             last_probe: None,
             checked: (now, catalog),
             probed: now,
@@ -349,8 +352,14 @@ impl Follower {
         let next = Arc::new(next);
         self.tables.adopt(&self.node, upstream_of(old)?, &next, probe)?;
         let slot = slot_name(self.node.cluster.id());
-        let left =
-            unpublish(&mut self.surveyor.connection, &slot, survey, upstream_of(&next)?).await;
+        let left = unpublish(
+            &mut self.surveyor.connection,
+            &slot,
+            survey,
+            upstream_of(&next)?,
+            &mut self.published,
+        )
+        .await;
         (self.must_unpublish, self.node.desk.report.lock().unwritable) =
             (left.has_any, left.unwritable);
         if left.unwritable > 0 {

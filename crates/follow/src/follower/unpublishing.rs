@@ -2,6 +2,7 @@
 //!
 //! Invariant: one whose updates PostgreSQL refuses for its being published is either freed, or counted for an alert.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tributary_schema::Upstream;
@@ -23,17 +24,22 @@ pub struct Leftovers {
     pub unwritable: usize,
 }
 
+/// `ours` are the tables that we could have published, as of the last survey. They stay so under a new owner.
 pub async fn unpublish(
     connection: &mut Connection,
     slot: &str,
     survey: &Survey,
     upstream: &Upstream,
+    ours: &mut BTreeSet<u32>,
 ) -> Leftovers {
+    ours.retain(|oid| survey.foreign.contains_key(oid));
+    ours.extend(survey.published.keys());
     let is_needed = |oid: u32| {
         upstream.watched.needs(oid) || upstream.tables.values().any(|it| it.relation.oid == oid)
     };
     let mut left = Leftovers::default();
-    for (oid, name) in survey.published.iter().filter(|(oid, _)| !is_needed(**oid)) {
+    let members = survey.published.iter().chain(&survey.foreign);
+    for (oid, name) in members.filter(|(oid, _)| ours.contains(oid) && !is_needed(**oid)) {
         let owner = survey.unwritable.get(oid);
         // If the connection is at fault, the next probe will say so.
         if promptly(free(connection, slot, (*oid, name), owner)).await != Ok(true) {

@@ -128,6 +128,10 @@ SELECT json_build_object(
         SELECT coalesce(json_object_agg(c.oid, c.oid::regclass::text), '{}')
         FROM members JOIN pg_class c ON c.oid = prrelid
         WHERE pg_has_role(relowner, 'USAGE') OR c.oid IN (SELECT oid FROM unwritable)),
+    'foreign', (
+        SELECT coalesce(json_object_agg(c.oid, c.oid::regclass::text), '{}')
+        FROM members JOIN pg_class c ON c.oid = prrelid
+        WHERE NOT pg_has_role(relowner, 'USAGE') AND c.oid NOT IN (SELECT oid FROM unwritable)),
     'unwritable', (SELECT coalesce(json_object_agg(oid, relowner::text), '{}') FROM unwritable),
     'routines', ARRAY(TABLE routines),
     'relations', coalesce(json_object_agg(relname, json_build_object(

@@ -305,6 +305,8 @@ pub struct Conversation {
     pub holds_reads: bool,
     /// Whether code of the database's own may have run, and freed a statement, since they were listed.
     pub may_have_freed: bool,
+    /// Whether a query has been described here since the last `Sync`. PostgreSQL's lock would keep that true.
+    pub must_keep_description: bool,
     statements: FxHashMap<Name, Statement>,
     statement_bytes: usize,
     withheld: Withheld,
@@ -585,6 +587,7 @@ impl Conversation {
         let (tag, mut body) = (message[0], Body(&message[5..]));
         let mut traits = Traits::default();
         self.has_flushed = tag == b'H';
+        self.must_keep_description &= !matches!(tag, b'Q' | b'S');
         match tag {
             _ if self.copying == Copying::Reading => {
                 if matches!(tag, b'c' | b'f') {
@@ -595,6 +598,10 @@ impl Conversation {
             }
             b'P' => {
                 let name = as_name(body.name().unwrap_or_default());
+                if is_whole && self.is_parsed_again(name, body.0) {
+                    self.parse_as_told();
+                    return traits.kind;
+                }
                 let statement = is_whole.then(|| Statement { agreed, ..Statement::new(body.0) });
                 if name.is_empty() {
                     self.forget(name);

@@ -107,6 +107,27 @@ impl Conversation {
         }
     }
 
+    /// Whether a `Parse` only repeats that of a statement whose description the client still goes by, as asyncpg's does.
+    pub fn is_parsed_again(&self, name: &[u8], definition: &[u8]) -> bool {
+        let is_same = |it: &Statement| it.agreed.is_some() && it.definition == definition;
+        self.must_keep_description
+            && !self.in_block
+            && self.is_idle()
+            && self.is_withheld(name)
+            && self.statements.get(name).is_some_and(is_same)
+    }
+
+    /// Sends the withheld statement in the place of such a `Parse`.
+    pub(super) fn parse_as_told(&mut self) {
+        let statement = self.statements.get(&b""[..]).cloned();
+        self.send_withheld_statement();
+        self.remove(b"");
+        self.has_parsed_unnamed = true;
+        if let Some(parse) = self.pending_parses().next_back() {
+            (parse.statement, parse.is_hidden) = (statement, false);
+        }
+    }
+
     /// Ahead of a `Describe` or an `Execute` of the unnamed portal, which has waited for its turn.
     pub(super) fn send_withheld_portal(&mut self, is_run: bool) {
         self.open_batch();

@@ -76,6 +76,9 @@ impl<C: Client> RelayedSession<'_, C> {
             }
         }
         require(!(self.has_open_portal(draft) && draft.last == b'H'))?;
+        // The transaction goes on, and only PostgreSQL can hold its `now()` still.
+        let is_unheld = draft.last == b'H' && !self.talk.in_upstream_block() && self.lost.is_none();
+        require(!(is_unheld && draft.time.is_some()))?;
         require(!draft.is_unproven && (draft.begin.is_none() || self.lost.is_some()))?;
         // Only now, so that a batch which is relayed anyway is not vetted first.
         self.trust_named_control(draft)
@@ -176,7 +179,10 @@ impl<C: Client> RelayedSession<'_, C> {
         let name = body.name().or_relay()?;
         let mut statement = Statement::new(body.0);
         require(self.talk.status() != b'E' && !draft.is_unproven)?;
-        if name.is_empty() {
+        if !draft.has_dropped_unnamed && self.talk.is_parsed_again(name, body.0) {
+            self.out.signal(Signal::ParseComplete);
+            return Ok(());
+        } else if name.is_empty() {
             draft.drop_unnamed();
         }
         match statement.traits.kind {
@@ -322,6 +328,11 @@ impl<C: Client> RelayedSession<'_, C> {
                             && self.talk.in_upstream_block()
                             && self.talk.locked.is_empty()),
                 )?;
+                draft.has_described |= self.statement_in(draft, name)?.traits.kind == Kind::Select;
+                // Its values may have no kept result. Only a lock would keep PostgreSQL's columns as they are told.
+                let will_hold =
+                    self.talk.in_upstream_block() || messages(rest).any(|it| it[0] == b'B');
+                require(will_hold || self.keepable(name, draft).is_none())?;
                 if let Some(kept) = self.kept_statement(name, None, 0, draft).await? {
                     self.out.0.extend_from_slice(&kept.description);
                     return Ok(());

@@ -217,6 +217,8 @@ struct Draft {
     begin: Option<Begin>,
     /// Whether it has parsed a query that PostgreSQL is not known to accept.
     is_unproven: bool,
+    /// Whether it has described a query, whose rows a later batch may ask for.
+    has_described: bool,
     reads: u64,
     /// Whether the unnamed portal has stopped at a limit. The rest of its rows are not kept.
     is_suspended: bool,
@@ -288,6 +290,7 @@ impl<C: Client> RelayedSession<'_, C> {
 
     fn conclude(&mut self, draft: Draft) -> Outcome {
         let (used, last) = (draft.used, draft.last);
+        self.talk.must_keep_description |= draft.has_described && last == b'H';
         if self.lost.is_some() {
             self.talk.set_status(if draft.begin.is_some() { b'T' } else { b'I' });
         }
@@ -339,6 +342,7 @@ impl<C: Client> RelayedSession<'_, C> {
     }
 
     fn end_answer(&mut self, has_failed: bool) {
+        self.talk.must_keep_description = false;
         if self.talk.status() == b'I' {
             self.reader.portal = None;
             self.talk.replace_portal(None);

@@ -24,6 +24,8 @@ use crate::relay::{Client, RelayedSession};
 
 /// For a table's lock. It is longer than the second after which PostgreSQL stops an autovacuum that is in the way.
 const PATIENCE: Duration = Duration::from_millis(1200);
+/// The same, once the session itself has waited for it.
+const SECOND_PATIENCE: Duration = Duration::from_millis(100);
 /// Of the texts that one session has held for it.
 const MAX_PREPARED: usize = 64;
 
@@ -191,8 +193,10 @@ impl<C: Client> RelayedSession<'_, C> {
             own.extend(found.extract_if(.., is_own));
         }
         if found.as_ref().is_none_or(|it| !it.is_empty()) {
+            let has_waited = self.await_locks(found.as_deref().unwrap_or_default()).await?;
+            let patience = if has_waited { SECOND_PATIENCE } else { PATIENCE };
             tokio::select! {
-                left = follow.give_way(migration, found, PATIENCE) => own.extend(left),
+                left = follow.give_way(migration, found, patience) => own.extend(left),
                 cancelled = self.canceller.next() => return Err(Stop::Cancelled(cancelled)),
             }
         }
@@ -201,6 +205,19 @@ impl<C: Client> RelayedSession<'_, C> {
             follow.take_back(migration).await;
         }
         removed
+    }
+
+    /// Has the session wait until its tables could be unpublished, so that its own timeouts apply and PostgreSQL
+    /// sees any deadlock. It keeps no lock. Returns whether it did.
+    async fn await_locks(&mut self, obstacles: &[Obstacle]) -> Attempt<bool> {
+        let names = Vec::from_iter(obstacles.iter().filter(|it| it.is_certain).map(|it| &*it.name));
+        if names.is_empty() {
+            return Ok(false);
+        }
+        let lock = format!("LOCK ONLY {} IN SHARE UPDATE EXCLUSIVE MODE", names.join(", ONLY "));
+        let opening = self.open_aside();
+        put_own_statement(&mut self.talk.to_send, lock.as_bytes());
+        Ok(self.close_aside(opening, &[0]).await?.is_ok())
     }
 
     async fn remove(&mut self, obstacles: &[Obstacle]) -> Attempt<()> {

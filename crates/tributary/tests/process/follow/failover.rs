@@ -252,3 +252,13 @@ async fn tables_are_copied_after_a_failover_only_if_the_standby_lacks_the_slot()
     expect_followed(&pair, "6").await;
     assert_eq!(pair.copies() == 0, keeps_slots);
 }
+
+#[tokio::test]
+async fn an_address_that_is_moved_is_followed_while_the_old_server_runs() {
+    let (mut pair, mut failover) = Failover::start(1).await;
+    failover.copy(&pair);
+    failover.other.resume();
+    run(&failover.promote(&mut pair).await, "UPDATE t SET n = 1").await;
+    failover.lead_to(&pair.postgres);
+    pair.expect_cached(&pair.through(0, "app").await, READ, "1").await;
+}

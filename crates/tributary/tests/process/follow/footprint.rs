@@ -1,5 +1,6 @@
 //! What the follower's own sessions and its slot leave in PostgreSQL, and whom they hold up.
 
+use rustix::process::Signal;
 use tributary_testkit::Postgres;
 
 use super::failover::Failover;
@@ -228,4 +229,18 @@ async fn a_commit_in_a_pipeline_frees_its_locks_without_a_sync() {
     piper.send(&encode("Sync"));
     let tags = String::from_iter(piper.read_through("Z").iter().map(|reply| &reply[..1]));
     assert_eq!(tags, "12CZ");
+}
+
+#[tokio::test]
+async fn the_servers_own_shorter_timeout_ends_a_paused_followers_stream() {
+    let pair = Pair::prepare(1, "").await;
+    let admin = pair.direct("postgres").await;
+    run(&admin, "ALTER DATABASE app SET wal_sender_timeout = '2s'").await;
+    succeed(pair.cluster.up_command().args(["--follow", &pair.upstream_url("follower")]));
+    run(&pair.through(0, "app").await, TABLE).await;
+    pair.cluster.signal(0, Signal::STOP);
+    let (paused, active) = (std::time::Instant::now(), "SELECT active FROM pg_replication_slots");
+    until("the sender to end", async || answer(&admin, active).await == "f").await;
+    pair.cluster.signal(0, Signal::CONT);
+    assert!(paused.elapsed().as_secs() < 18);
 }

@@ -387,3 +387,29 @@ async fn an_edit_of_a_cache_shares_the_fate_of_its_batch() {
         assert_eq!(answer(&client, "SHOW CACHES").await.contains("extra"), exists, "{lines:?}");
     }
 }
+
+#[tokio::test]
+async fn a_read_of_the_clock_at_a_flush_begins_its_transaction() {
+    let (pair, mut raw) = cached().await;
+    let timely = format!("{READ} AND now() > '2000-01-01 00:00Z'");
+    raw.query(&format!("CREATE CACHE timely AS {}", timely.replace("= 1", "= $1")));
+    pair.expect_cached(&pair.through(0, "app").await, &timely, "0").await;
+    talk(&mut raw, &[&format!("Run {timely}"), "Flush"], 0);
+    raw.read_through("C");
+    assert_eq!(answer(&pair.direct("app").await, "SELECT 1; LOCK t NOWAIT").await, "55P03");
+}
+
+#[tokio::test]
+async fn no_rows_of_a_new_type_follow_the_description_of_an_old_one() {
+    let (pair, mut raw) = cached().await;
+    let (migrator, parse) = (pair.through(0, "app").await, format!("Parse | {READ}"));
+    until("a cache to describe it", async || {
+        talk(&mut raw, &["Sync"], 1);
+        talk(&mut raw, &[&parse, "Describe S", "Flush"], 0);
+        raw.read_through("T");
+        answer(&migrator, "LOCK t NOWAIT; ALTER TABLE t ALTER n TYPE real").await.is_empty()
+    })
+    .await;
+    let replies = talk(&mut raw, &[&parse, "Bind", "Execute", "Sync"], 1);
+    assert!(replies.ends_with("E FATAL 0A000"), "{replies}");
+}

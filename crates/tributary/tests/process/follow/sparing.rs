@@ -5,7 +5,7 @@ use std::process::Command;
 use tokio_postgres::{Client, NoTls};
 use tributary_testkit::Postgres;
 
-use super::automatic::{PUBLISHED, read, table};
+use super::automatic::{PUBLISHED, follow_again, read, table};
 use super::kept::{expect_kept, unnative};
 use super::{Pair, answer, run, until};
 use crate::cluster::{connect, succeed};
@@ -265,4 +265,34 @@ async fn a_restored_copy_of_the_publication_gives_way_too() {
         run(&copy, statement).await;
     }
     assert_eq!(answer(&client, PLACE).await, place);
+}
+
+#[tokio::test]
+async fn a_migration_that_waits_for_its_table_is_not_idle() {
+    let (pair, client) = start().await;
+    let holder = pair.direct("app").await;
+    run(&holder, "BEGIN; ANALYZE t").await;
+    run(&client, "BEGIN").await;
+    let release = async {
+        let waiter =
+            "SELECT usename FROM pg_stat_activity JOIN pg_locks USING (pid) WHERE NOT granted";
+        let admin = pair.direct("postgres").await;
+        until("a wait", async || {
+            let waiter = answer(&admin, waiter).await;
+            assert_ne!(waiter, "follower", "the session's own timeouts would not see this wait");
+            waiter == "app"
+        })
+        .await;
+        run(&holder, "COMMIT").await;
+    };
+    tokio::join!(run(&client, "ALTER TABLE t SET UNLOGGED"), release);
+}
+
+#[tokio::test]
+async fn a_table_is_unpublished_although_it_has_been_given_away() {
+    let (pair, client) = start().await;
+    let gift = "CREATE ROLE other; ALTER TABLE t OWNER TO other";
+    run(&pair.through(0, "postgres").await, gift).await;
+    follow_again(&pair, "--auto-cache off");
+    until("both to leave", async || answer(&client, PUBLISHED).await.is_empty()).await;
 }

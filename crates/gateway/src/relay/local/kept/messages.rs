@@ -44,6 +44,21 @@ impl<C: Client> RelayedSession<'_, C> {
         .await
     }
 
+    /// A statement's route and definition, if its results may be kept.
+    pub(in crate::relay::local) fn keepable(
+        &mut self,
+        name: &[u8],
+        draft: &Draft,
+    ) -> Option<(Arc<Route>, Bytes)> {
+        let of = |it: &Statement| {
+            Some((it.route.as_ref().filter(|it| it.may_be_kept)?.clone(), it.definition.clone()))
+        };
+        match draft.parsed.iter().find(|it| *it.0 == *name) {
+            Some((_, statement)) => of(statement),
+            None => self.route_statement(name).and_then(|_| of(self.talk.statement(name)?)),
+        }
+    }
+
     /// For a statement's `Bind`, or without a `binding` for its `Describe`. `None` if it is of another kind.
     pub(in crate::relay::local) async fn kept_statement(
         &mut self,
@@ -52,26 +67,9 @@ impl<C: Client> RelayedSession<'_, C> {
         limit: u32,
         draft: &mut Draft,
     ) -> Attempt<Option<Arc<Kept>>> {
-        let drafted = draft.parsed.iter().find(|it| *it.0 == *name).map(|it| &it.1);
-        let prepared_as = drafted.is_none().then_some(name);
-        let ask = |statement: &Statement| {
-            let route = statement.route.as_ref().filter(|it| it.may_be_kept)?.clone();
-            Some(Question {
-                route,
-                definition: statement.definition.clone(),
-                binding,
-                limit,
-                prepared_as,
-            })
-        };
-        let question = match drafted {
-            Some(statement) => ask(statement),
-            None => self
-                .route_statement(name)
-                .filter(|it| it.may_be_kept)
-                .and_then(|_| ask(self.talk.statement(name)?)),
-        };
-        let Some(question) = question else { return Ok(None) };
+        let Some((route, definition)) = self.keepable(name, draft) else { return Ok(None) };
+        let prepared_as = draft.parsed.iter().all(|it| *it.0 != *name).then_some(name);
+        let question = Question { route, definition, binding, limit, prepared_as };
         require(binding.is_none_or(|it| !it.is_empty()))?;
         Box::pin(self.kept(&question, draft)).await.map(Some)
     }

@@ -1,5 +1,6 @@
 //! What a node runs to keep a result never fails or holds up a client, scans a table, or fills or leaks into the log.
 
+use super::super::automatic::report;
 use super::super::inclusion::expect_reason;
 use super::{answer, expect_kept, hits, run, unnative, until, with_blog};
 use crate::raw::{Raw, encode};
@@ -123,9 +124,52 @@ async fn no_number_of_a_view_or_a_policy_reaches_the_log() {
         until("a verdict", async || {
             run(&client, &sql).await;
             assert!(!pair.postgres.log().contains("122 122") && pair.cached_reads(0) == 0);
-            crate::follow::automatic::report(&client, "reason", name).await.contains("would log")
+            report(&client, "reason", name).await.contains("would log")
         })
         .await;
     }
     expect_kept(&pair, &client, "SELECT * FROM flagged", "a").await;
+}
+
+#[tokio::test]
+async fn no_string_of_a_policy_that_binds_a_views_owner_reaches_the_log() {
+    let (pair, client) = with_blog().await;
+    let setup = "CREATE ROLE partner; GRANT SELECT ON users TO partner; ALTER TABLE users ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY sealed ON users USING (name <> 'zzzz'); CREATE VIEW theirs AS SELECT id FROM users;
+        ALTER VIEW theirs OWNER TO partner; GRANT SELECT ON theirs TO app";
+    run(&pair.through(0, "postgres").await, setup).await;
+    until("a verdict", async || {
+        run(&client, "SELECT * FROM theirs").await;
+        assert!(!pair.postgres.log().contains("122 122"));
+        report(&client, "reason", "theirs").await.contains("would log")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_description_ahead_of_its_values_waits_for_a_migration() {
+    let (pair, client) = with_blog().await;
+    let (mut raw, admin) = (Raw::start(pair.cluster.port(0), "app"), pair.direct("app").await);
+    let send = |raw: &mut Raw, lines: &[&str]| {
+        raw.send(&Vec::from_iter(lines.iter().flat_map(|line| encode(line))))
+    };
+    run(&client, "CREATE SCHEMA s; CREATE TABLE s.t (id int PRIMARY KEY)").await;
+    let parse = "Parse | SELECT * FROM s.t WHERE id = $1";
+    for (end, last, column) in [("Flush", "T", "first"), ("Sync", "Z", "second")] {
+        let before = hits(&pair, 0);
+        until("kept results", async || {
+            send(&mut raw, &[parse, "Describe S", "Bind | | 1", "Execute", "Sync"]);
+            raw.read_through("Z");
+            hits(&pair, 0) > before + 3
+        })
+        .await;
+        run(&admin, &format!("BEGIN; ALTER TABLE s.t ADD {column} int")).await;
+        send(&mut raw, &[parse, "Describe S", end]);
+        let is_waiting = "SELECT bool_or(NOT granted) FROM pg_locks";
+        until("it to wait", async || answer(&admin, is_waiting).await == "t").await;
+        run(&admin, "COMMIT").await;
+        assert!(raw.read_through(last).concat().contains(column));
+        send(&mut raw, &["Bind | | 2", "Execute", "Sync"]);
+        assert_eq!(raw.read_through("Z"), ["2 ", "C SELECT 0.", "Z I"]);
+    }
 }
