@@ -11,7 +11,9 @@ Covers re3, re4 and re5.
 **Fix.** These now wait as that reply does: a notification, a notice or an error of a batch that may commit, a fill's result, and the end of a relayed transaction that has read.
 `tributary.monotonic_reads = off` skips the last two.
 
-**What is left.** Rows that reach the client while their transaction is open are not held, since that would prolong its locks at every statement. Until it ends, another connection can read an older value.
+**A second fix.** Rows that reached the client while their transaction was open were at first not held, so another connection could read an older value. Now the end of each statement's result is held, after a `Flush` too.
+That costs a barrier for each statement, during which its transaction keeps its locks. It was not timed. The first rows of a long result can still arrive before its end.
+`by_a_read_in_a_transaction_that_is_still_open` and `by_a_read_whose_batch_has_not_ended` failed before.
 
 **Test.** `crates/tributary/tests/process/follow/hearsay.rs`.
 

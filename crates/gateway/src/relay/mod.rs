@@ -594,6 +594,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         if let Some(committed) = self.talk.take_early_commit() {
             self.owe(committed);
         }
+        if self.talk.take_early_result() && self.reader.is_monotonic() {
+            self.owe_what_is_shown();
+        }
         Ok(())
     }
 
@@ -654,7 +657,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             self.seen = freshness.floor();
         }
         self.owe(committed);
-        if committed.reads && is_monotonic {
+        if effects.reads && is_monotonic {
             self.owe_what_is_shown();
         }
         if has_said_commit && !self.put_off.is_empty() {

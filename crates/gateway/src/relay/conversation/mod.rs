@@ -159,6 +159,8 @@ pub struct Batch {
     has_said_commit: bool,
     /// Whether a reply has acknowledged a commit, and nothing has been made to wait for it yet.
     has_early_commit: bool,
+    /// The same for one that has ended a statement's result.
+    has_early_result: bool,
     /// One for each `Describe` of a statement that has not been answered.
     describes: VecDeque<Describer>,
     /// Ours, between its parameters and its columns.
@@ -386,6 +388,12 @@ impl Conversation {
         let mut committed = self.block;
         committed |= Effects { writes: batch.effects.writes || batch.runs_code(), ..batch.effects };
         std::mem::take(&mut batch.has_early_commit).then_some(committed)
+    }
+
+    /// Whether such a batch has a result that may show others' commits.
+    pub fn take_early_result(&mut self) -> bool {
+        let Some(batch) = self.batches.front_mut() else { return false };
+        std::mem::take(&mut batch.has_early_result) && batch.effects.reads
     }
 
     /// For the body of a `ParameterStatus`.

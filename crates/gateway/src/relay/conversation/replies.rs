@@ -63,6 +63,7 @@ impl Conversation {
             batch.has_bound_name && (tag == b's' || (tag == b'C' && is_preparable()));
         batch.has_said_commit |= message == b"C\0\0\0\x0bCOMMIT\0";
         batch.has_early_commit |= tag == b'C' && COMMITTING.contains(&&message[5..]);
+        batch.has_early_result |= matches!(tag, b'C' | b's' | b'E');
         // A procedure may have committed before it speaks, and so may an earlier statement of a query.
         batch.has_early_commit |= matches!(tag, b'E' | b'N') && batch.effects.commits;
         match tag {
