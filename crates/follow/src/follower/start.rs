@@ -33,6 +33,7 @@ use super::slot::reopen;
 use super::stream::{Stream, Transaction};
 use super::{labels, leaving, superseded};
 use crate::failover::{History, says_it_is_primary};
+use crate::freshness::FOLLOWERS_AGE;
 use crate::survey::Surveyor;
 use crate::{Node, catalog, slot_name, upstream_mut, upstream_of};
 
@@ -145,7 +146,7 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
         matches!(it.state, SqlState::CONNECTION_FAILURE | SqlState::CANNOT_CONNECT_NOW)
     };
     node.desk.report.lock().log_end.take_if(|_| !opened.as_ref().is_err_and(is_down));
-    let mut connection = opened?;
+    let (mut connection, of_age) = (opened?, Instant::now() + FOLLOWERS_AGE);
     node.desk.report.lock().is_stranded = false;
     // A standby's timeline is that of a primary which has not been followed, and must not be taken for ours.
     if !promptly(says_it_is_primary(&mut connection)).await? {
@@ -231,6 +232,7 @@ pub async fn start(node: &Arc<Node>) -> SqlResult<Follower> {
         })
         .await?;
     }
+    tokio::time::sleep_until(of_age).await;
     tracing::info!(slot = name, from = %position.mark.lsn, "following PostgreSQL");
     node.desk.report.lock().trouble = None;
     Follower::new(node.clone(), surveyor, publication, stream, pending, position, epoch)

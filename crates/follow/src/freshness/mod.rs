@@ -6,11 +6,12 @@
 //! of a session that has asked for older answers.
 //!
 //! A commit's reply waits for a barrier that no node is left out of, or for every lease to end. That
-//! takes a second, unless the [`register`] shows that none is held. A node's own lag shows nothing,
-//! since it may be the only one that is late.
+//! takes a second, unless the [`register`] or a follower's [`absence`] shows that none is held. A node's own lag
+//! shows nothing, since it may be the only one that is late.
 //!
 //! Invariant: all that was committed upstream before `covered` is visible at `epoch`, which is settled.
 
+mod absence;
 mod floor;
 mod hearing;
 mod register;
@@ -29,6 +30,8 @@ use tributary_schema::Catalog;
 use tributary_upstream::Connection;
 use tributary_value::SqlState;
 
+use self::absence::Absence;
+pub(crate) use self::absence::FOLLOWERS_AGE;
 use self::floor::Announcements;
 pub use self::floor::{Floor, Reading};
 use self::register::Register;
@@ -82,6 +85,7 @@ struct Inner {
     /// In nanoseconds, a moving mean over those that somebody waited for.
     barrier_time: AtomicU64,
     announcements: Announcements,
+    absence: Absence,
     register: Register,
     is_left_behind: AtomicBool,
 }
@@ -93,6 +97,7 @@ impl Freshness {
             host,
             cluster,
             started: Instant::now(),
+            absence: Absence::default(),
             covered,
             caught_up,
             epoch,
@@ -202,7 +207,7 @@ impl Freshness {
     /// lease has ended, or because there is no cache.
     pub async fn await_everywhere(&self, need: Need) {
         let cacheless = async {
-            while self.may_hide_commits() {
+            while self.may_hide_commits() && !self.0.absence.has_outlasted_leases(self.now()) {
                 sleep(RETRY).await;
             }
         };
@@ -295,7 +300,7 @@ impl Freshness {
                 }
             }
         };
-        tokio::join!(renew, self.gauge_lag(), self.fetch_announcements());
+        tokio::join!(renew, self.gauge_lag(), self.fetch_announcements(), self.watch_for_absence());
     }
 
     async fn gauge_lag(&self) {

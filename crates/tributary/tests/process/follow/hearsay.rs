@@ -1,7 +1,9 @@
 //! Once one connection has been told of a commit, in any way, the caches show it to all.
 
+use std::time::{Duration, Instant};
+
 use super::operations::{READ, TABLE};
-use super::{Pair, answer, run};
+use super::{Pair, answer, run, until};
 use crate::raw::{Raw, encode};
 
 /// The `write` is made straight in PostgreSQL. The teller is then sent the `lines`, and read up to a `tag`.
@@ -66,4 +68,37 @@ async fn by_a_read_after_a_transaction_that_did_not_mind() {
     let opt_out = "SELECT set_config('tributary.monotonic_reads', 'off', true)";
     let (before, read) = (["BEGIN", opt_out, READ, "COMMIT"], ["Query SELECT max(n) FROM t"]);
     assert_shown_after(&before, "UPDATE t SET n = 1", &read, "Z").await;
+}
+
+#[tokio::test]
+async fn by_a_read_in_a_transaction_that_is_still_open() {
+    assert_shown_to_all("UPDATE t SET n = 1", &["Query BEGIN; SELECT max(n) FROM t"], "Z").await;
+}
+
+#[tokio::test]
+async fn by_a_read_whose_batch_has_not_ended() {
+    assert_shown_to_all("UPDATE t SET n = 1", &["Run SELECT max(n) FROM t", "Flush"], "C").await;
+}
+
+#[tokio::test]
+async fn a_node_without_a_majority_holds_no_read_for_caches_that_nobody_can_have() {
+    let pair = Pair::start(3).await;
+    let client = pair.through(0, "app").await;
+    run(&client, TABLE).await;
+    pair.expect_cached(&client, READ, "0").await;
+    (1..3).for_each(|node| pair.cluster.kill(node));
+    until("no lease is held", async || {
+        pair.cluster.metric(0, "tributary_follow_lag_seconds") > 3.0
+    })
+    .await;
+    // A read that is held takes a whole second.
+    until("a read is not held", async || {
+        let sent = Instant::now();
+        assert_eq!(answer(&client, READ).await, "0");
+        sent.elapsed() < Duration::from_millis(900)
+    })
+    .await;
+    run(&client, "UPDATE t SET n = 1").await;
+    pair.cluster.up();
+    pair.expect_cached(&client, READ, "1").await;
 }

@@ -1,0 +1,96 @@
+//! How a node that is cut off learns from PostgreSQL that nobody follows, so that it waits out no leases.
+//!
+//! It cannot ask the [register](super::register), nor tell dead nodes from a majority that goes on without it. But each
+//! lease comes of a follower's snapshot, which takes a connection, and PostgreSQL lists those. A follower takes none
+//! until its connection has [aged](FOLLOWERS_AGE), so a look that finds no old one also holds for a moment to come.
+//!
+//! Invariant: no follower takes a snapshot within the stretch of an [`Absence`]. A lease from before it ends
+//! a second into it, and one from after it shows all that was committed by its end.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use tributary_upstream::Connection;
+
+use super::{Freshness, LEASE, LocalTime, RENEWAL};
+
+/// How old a follower's connection is at its first snapshot, at least.
+pub(crate) const FOLLOWERS_AGE: Duration = Duration::from_millis(300);
+/// Younger connections are not counted, since health checks open some for a moment.
+const COUNTED_AGE: Duration = Duration::from_millis(50);
+/// For how long a look holds: less than the difference of those two.
+const FORESIGHT: Duration = Duration::from_millis(230);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(40);
+
+#[derive(Default)]
+pub struct Absence(Mutex<Range<LocalTime>>);
+
+impl Absence {
+    /// For a look that was `asked` then, and has `now` found no follower.
+    fn extend(&self, asked: LocalTime, now: LocalTime) {
+        let mut stretch = self.0.lock();
+        *stretch = if now < stretch.end { stretch.start } else { now }..asked.plus(FORESIGHT);
+    }
+
+    /// Whether any lease that counts from `now` on shows what has been committed so far.
+    pub fn has_outlasted_leases(&self, now: LocalTime) -> bool {
+        let stretch = self.0.lock();
+        (stretch.start.plus(LEASE)..stretch.end).contains(&now)
+    }
+}
+
+impl Freshness {
+    /// It never ends.
+    pub(super) async fn watch_for_absence(&self) {
+        loop {
+            sleep(RENEWAL).await;
+            if self.0.cluster.is_cut_off() && self.look_for_followers().await.is_none() {
+                sleep(LEASE).await;
+            }
+        }
+    }
+
+    /// For as long as this node is cut off, or until PostgreSQL fails to answer.
+    async fn look_for_followers(&self) -> Option<()> {
+        let upstream = self.0.cluster.catalog().upstream.clone()?;
+        let mut connection = timeout(LEASE, Connection::open(&upstream.server)).await.ok()?.ok()?;
+        let mut ask = async |sql: &str| timeout(LEASE, connection.query(sql)).await.ok()?.ok();
+        ask("SET application_name = 'tributary lookout'").await?;
+        let followers = format!(
+            "SELECT FROM pg_stat_activity WHERE application_name = 'tributary' AND datname = current_database()
+             AND (backend_start < now() - interval '{} ms') IS NOT FALSE",
+            COUNTED_AGE.as_millis()
+        );
+        while self.0.cluster.is_cut_off() {
+            let asked = self.now();
+            if ask(&followers).await?.is_empty() {
+                self.0.absence.extend(asked, self.now());
+                sleep(BETWEEN_LOOKS).await;
+            } else {
+                sleep(RENEWAL).await;
+            }
+        }
+        Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_second_of_looks_without_a_gap_outlasts_the_leases() {
+        let at = |millis| LocalTime::default().plus(Duration::from_millis(millis));
+        let absence = Absence::default();
+        for asked in (100..1500).step_by(100) {
+            absence.extend(at(asked), at(asked + 1));
+            assert_eq!(absence.has_outlasted_leases(at(asked + 2)), asked >= 1100);
+        }
+        assert!(!absence.has_outlasted_leases(at(1700)));
+        // A follower may have come and gone before this answer.
+        absence.extend(at(1500), at(1700));
+        assert!(!absence.has_outlasted_leases(at(1701)));
+    }
+}
