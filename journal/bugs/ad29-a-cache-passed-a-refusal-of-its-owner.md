@@ -4,7 +4,7 @@
 - **How it showed:** Tributary's role lacked `pg_read_all_settings`, a preloaded library refused the owner its own table, and a cache gave the rows.
 - **Cause:** only other roles had a cache confirmed by PostgreSQL.
 - **Fix:** every role does (`relay/local/trial.rs`). The owner is usually the app, so three things keep its hits: sessions with the same roles and settings share a proof,
-  an empty answer proves empty answers, and in a pipeline, whose rows cannot be compared, success is the proof.
+  an empty answer proves empty answers, and in a pipeline or under a limit of rows, where they cannot be compared, success is the proof.
 - **Test:** `while_libraries_cannot_be_seen_postgresql_confirms_a_cache_for_its_owner_too`. A lock stands in for the library, which only the script had.
 - **Cost:** without the grant, one relayed read for each cached query, node and version of the catalog.
 - **Still open:** such a library sees no later read, so it cannot audit those, mask single keys, or refuse a `WATCH`. The script now shows that.

@@ -18,7 +18,7 @@ use tributary_sql::Threat;
 use tributary_upstream::{Connection, Rows, literal};
 use tributary_value::SqlResult;
 
-use crate::follower::{free_slot, outlast_transactions};
+use crate::follower::{free_slot, outlast_clients};
 use crate::publication::{self, LOCKED};
 use crate::{Follow, slot_name, upstream_mut, upstream_of};
 
@@ -244,7 +244,7 @@ impl Follow {
                 Ok(next)
             };
             if let Ok(mut connection) = Connection::open(&upstream.server).await
-                && outlast_transactions(&mut connection).await.is_ok()
+                && outlast_clients(&mut connection).await.is_ok()
             {
                 let is_over =
                     "backend NOT IN (SELECT pid::text FROM pg_locks WHERE pid IS NOT NULL)";

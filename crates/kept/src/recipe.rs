@@ -40,6 +40,8 @@ pub struct Recipe {
     pub relations: Vec<u32>,
     /// Whether some are beneath others, so that the query's values decide which it locks.
     pub has_partitions: bool,
+    /// Whether a constant or a parameter is of a type that is not built in, such as an enum.
+    pub may_be_given_labels: bool,
     /// The application's own that the query reads, whose values are part of a result's key.
     pub settings: Vec<String>,
     /// Whether the role that it was studied for may run it. Parsing asks for no right.
@@ -137,6 +139,7 @@ impl<'t> Study<'t> {
             scouts_tables: !draft.tables.is_empty() || !scans.boundaries.is_empty(),
             relations: facts.relations.keys().copied().collect(),
             has_partitions: facts.relations.values().any(|it| it.family.len() > 1),
+            may_be_given_labels: census.given_types.iter().any(|oid| *oid >= 16384),
             settings: census.settings.iter().cloned().collect(),
             is_permitted: facts.is_permitted,
             is_keyed: !facts.relations.values().any(|it| it.is_keyless()),

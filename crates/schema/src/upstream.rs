@@ -65,6 +65,11 @@ impl Upstream {
     pub fn incarnation(&self) -> &str {
         self.fingerprint.split('/').next().unwrap_or_default()
     }
+
+    /// It changes with the labels of any enum.
+    pub fn stamp_of_labels(&self) -> &str {
+        self.fingerprint.rsplit('/').next().unwrap_or_default()
+    }
 }
 
 /// What the cluster may do unasked.

@@ -43,7 +43,7 @@ use tributary_schema::Catalog;
 use tributary_upstream::Connection;
 use tributary_value::{SqlError, SqlState};
 
-pub(crate) use self::publishing::outlast_transactions;
+pub(crate) use self::publishing::outlast_clients;
 pub(crate) use self::start::{drop_slot, free_slot};
 use crate::freshness::LEASE;
 use crate::messages::{AskMerges, AskReport, Barrier, Glance, Listen, Report, Savings};

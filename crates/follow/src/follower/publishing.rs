@@ -45,6 +45,20 @@ pub async fn outlast_transactions(connection: &mut Connection) -> SqlResult<()> 
     let running = "SELECT backend_xid::text FROM pg_stat_activity
             WHERE datname = current_database() AND backend_xid IS NOT NULL
         UNION ALL SELECT transaction::text FROM pg_prepared_xacts WHERE database = current_database()";
+    outlast(connection, running).await
+}
+
+/// The same, and also for those of clients that have only read so far.
+pub async fn outlast_clients(connection: &mut Connection) -> SqlResult<()> {
+    let running = "SELECT virtualxid FROM pg_locks JOIN pg_stat_activity USING (pid)
+        WHERE datname = current_database() AND virtualxid = virtualtransaction
+            AND usename IS NOT NULL AND NOT starts_with(application_name, 'tributary')";
+    outlast(connection, running).await?;
+    outlast_transactions(connection).await
+}
+
+/// Waits until a query gives none of the rows that it does now.
+async fn outlast(connection: &mut Connection, running: &str) -> SqlResult<()> {
     let (mut older, mut pause) = (connection.query(running).await?, POLL);
     while !older.is_empty() {
         sleep(pause).await;

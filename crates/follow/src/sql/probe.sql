@@ -17,7 +17,6 @@ INCARNATION || '/' || md5(concat_ws('|',
     (SELECT concat(count(*), '.', sum(hashoidextended(oid, relnamespace::int8) # hashname(relname))) FROM pg_class
      WHERE relname = ANY($1) AND relpersistence <> 't'),
     (SELECT concat(count(*), '.', sum(hashtextextended(xmin::text, 0))) FROM pg_namespace WHERE nspname NOT LIKE 'pg\_%'),
-    (SELECT concat(count(*), '.', sum(hashtextextended(xmin::text, 0))) FROM pg_enum),
     (SELECT sum(hashtextextended(xmin::text, 0)) FROM pg_type WHERE NOT pg_is_other_temp_schema(typnamespace)
      AND typname = ANY(ARRAY(SELECT typname FROM pg_type WHERE oid = ANY(ARRAY(SELECT enumtypid FROM pg_enum))))),
     (SELECT concat(count(*), '.', sum(hashtextextended(xmin::text, 0))) FROM pg_publication_rel),
@@ -27,3 +26,4 @@ INCARNATION || '/' || md5(concat_ws('|',
     WATCHED,
     CODE,
     MEANINGS))
+    || '/' || (SELECT concat(count(*), '.', sum(hashtextextended(xmin::text, 0))) FROM pg_enum)

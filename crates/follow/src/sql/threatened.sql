@@ -2,7 +2,9 @@
 WITH RECURSIVE
 threats (peril, schema, name, part) AS (VALUES THREATS),
 named (peril, part, is_certain, object) AS (
-    SELECT peril, part, schema <> '', CASE peril
+    -- Another session cannot resolve a bare name, unless only one relation has it.
+    SELECT peril, part, schema <> '' OR pg_backend_pid() <> BACKEND
+            AND NOT EXISTS (SELECT FROM pg_class WHERE relname = c.relname AND oid <> c.oid), CASE peril
         WHEN 'LosesConstraint' THEN (SELECT conindid FROM pg_constraint
             WHERE conrelid = c.oid AND conname = part::name AND contype IN ('p', 'u'))
         ELSE c.oid END

@@ -76,9 +76,8 @@ fn search(text: &[u8], depth: usize, is_perilous: bool, found: &mut Threats) -> 
             Token::Value if has_code && depth < 3 => {
                 let mut code = contents(&text[start..tokens.at]);
                 // What is joined to it could be the rest of a name, so it must not parse.
-                code.extend(
-                    (Tokens::clone(&tokens).next() == Some(Token::Mark(b'|'))).then_some(b'%'),
-                );
+                let next = Tokens::clone(&tokens).next();
+                code.extend(matches!(next, Some(Token::Mark(b'|' | b','))).then_some(b'%'));
                 called.extend(search(&code, depth + 1, is_perilous, found));
             }
             Token::Mark(b';') => {
@@ -115,8 +114,22 @@ fn contents(string: &[u8]) -> Vec<u8> {
     let between = |quote| string.strip_suffix(quote)?.split_once(quote).map(|it| it.1);
     match string.strip_suffix('$').and_then(|it| it.rfind('$')) {
         Some(tag) => between(&string[tag..]).unwrap_or_default().into(),
-        None => between("'").unwrap_or_default().replace("''", "'").into(),
+        None => {
+            let inner = between("'").unwrap_or_default().replace("''", "'");
+            let has_escapes = string.split('\'').next().is_some_and(|it| it.ends_with(['e', 'E']));
+            if has_escapes { unescaped(inner.as_bytes()) } else { inner.into() }
+        }
     }
+}
+
+/// Only as far as code needs: all white space is alike, and no letter is given by its number.
+fn unescaped(text: &[u8]) -> Vec<u8> {
+    let mut bytes = text.iter().copied();
+    let next = || match bytes.next()? {
+        b'\\' => bytes.next().map(|it| if b"fnrt".contains(&it) { b'\n' } else { it }),
+        byte => Some(byte),
+    };
+    std::iter::from_fn(next).collect()
 }
 
 #[cfg(test)]

@@ -124,6 +124,7 @@ impl<C: Client> RelayedSession<'_, C> {
             return Ok(());
         }
         let catalog = cluster.catalog();
+        catalog.upstream.iter().for_each(|it| self.talk.note_labels(it.stamp_of_labels()));
         let now = catalog.upstream.as_ref().map(|upstream| &upstream.server);
         // Whether its commits wait for the caches was settled by the database that was followed at its login.
         if now.is_none_or(|now| now.is_at(self.server) && now.database == self.server.database) {

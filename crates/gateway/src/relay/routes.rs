@@ -68,6 +68,8 @@ pub struct Cached {
     pub reads_dates: bool,
     /// PostgreSQL reads such a literal when a statement is prepared, under the settings of that time.
     pub has_date_literal: bool,
+    /// Whether a string in it could be an enum's label, which is read then too.
+    pub has_enums: bool,
     /// Whether `backslash_quote` could make it an error.
     pub escapes_quote: bool,
     /// Those whose rules could change its answer.
@@ -205,7 +207,9 @@ impl Cached {
         let has_date_literal = mentions(query, &is_date_literal);
         let zones = zones(&prepared).ok_or("it names a time zone that Tributary lacks")?;
         let named_enums = named_enums(text, &prepared.catalog);
+        let mut columns = followed.iter().flat_map(|it| &it.relation.attributes);
         Ok(Cached {
+            has_enums: !named_enums.is_empty() || columns.any(|it| it.labels.is_some()),
             goes_by_key: !tributary_query::scans_a_table(&query.rel, &prepared.catalog),
             prepared,
             admitted,

@@ -61,6 +61,8 @@ pub struct Statement {
     pub agreed: Option<Arc<Route>>,
     /// Whether the time zone or the order of dates has changed since it was prepared.
     pub predates_settings: bool,
+    /// Whether it has a string, and enums' labels have changed since. PostgreSQL keeps the value that it meant then.
+    pub predates_labels: bool,
     pub keeping: Keeping,
     /// For one of Tributary's: whether a `DEALLOCATE` was sent, which may have failed.
     pub may_be_freed: bool,
@@ -91,6 +93,7 @@ impl Statement {
             route: None,
             agreed: None,
             predates_settings: false,
+            predates_labels: false,
             keeping: Keeping::Unknown,
             may_be_freed: false,
             told: None,
@@ -311,6 +314,7 @@ pub struct Conversation {
     pub must_keep_description: bool,
     statements: FxHashMap<Name, Statement>,
     statement_bytes: usize,
+    stamp_of_labels: String,
     withheld: Withheld,
     /// How many of the next replies are to what had been withheld.
     hidden_replies: usize,
@@ -409,6 +413,19 @@ impl Conversation {
                 self.has_other_encoding = !matches!(value, b"UTF8" | b"UNICODE");
             }
             _ => {}
+        }
+    }
+
+    /// For each catalog that the session is served under.
+    pub fn note_labels(&mut self, stamp: &str) {
+        if self.stamp_of_labels != stamp {
+            self.stamp_of_labels = stamp.into();
+            let mark = |it: &mut Statement| {
+                let opens = |it: &[u8]| it[0] == b'\'' || it[0] == b'$' && !it[1].is_ascii_digit();
+                it.predates_labels = it.text().is_some_and(|text| text.windows(2).any(opens));
+            };
+            self.statements.values_mut().for_each(mark);
+            self.pending_parses().flat_map(|it| &mut it.statement).for_each(mark);
         }
     }
 

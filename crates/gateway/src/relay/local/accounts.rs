@@ -59,7 +59,8 @@ impl<C: Client> RelayedSession<'_, C> {
         let (arguments, asked) = (hash_of_arguments(batch), self.reader.sighted.take());
         let is_alone = || count(b"BQ") == 1 && count(b"EQ") == 1 && count(b"SQ") == 1;
         let trial = self.reader.trial.take();
-        let trial = trial.and_then(|it| if is_alone() { Some(it) } else { it.among_others() });
+        let is_limited = || messages(batch).any(|it| it[0] == b'E' && !it.ends_with(&[0; 4]));
+        let trial = trial.and_then(|it| it.in_batch(is_alone(), is_limited()));
         (count(b"EQ") > 0).then(|| Timed {
             route,
             sent: Instant::now(),

@@ -241,9 +241,11 @@ impl<C: Client> RelayedSession<'_, C> {
         if drafted.is_none()
             && let Some(route) = self.route_statement(name)
         {
-            let has_date_literal = self.permit(&route)?.has_date_literal;
-            let is_outdated = self.talk.statement(name).is_some_and(|it| it.predates_settings);
-            require(self.is_agreed(name, &route) && !(has_date_literal && is_outdated))?;
+            let Cached { has_date_literal, has_enums, .. } = *self.permit(&route)?;
+            let is_outdated = self.talk.statement(name).is_some_and(|it| {
+                has_date_literal && it.predates_settings || has_enums && it.predates_labels
+            });
+            require(self.is_agreed(name, &route) && !is_outdated)?;
             return Ok(Action::Read(route));
         }
         let statement = self.statement_in(draft, name)?.clone();

@@ -201,6 +201,7 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         let Ok(answer) = answer else { return Ok(false) };
         self.talk.hear_late_witness(&answer);
+        self.talk.note_labels(upstream.stamp_of_labels());
         if lists_statements {
             let held = vet::statements(&answer);
             self.talk.keep_only(|name| held.contains(name));

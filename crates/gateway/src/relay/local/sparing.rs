@@ -257,12 +257,13 @@ impl<C: Client> RelayedSession<'_, C> {
         Ok(())
     }
 
-    /// In a transaction, a query of ours would keep the batch from choosing another level.
+    /// In a transaction, a query of ours would keep the batch from choosing another level, and its rollback would undo ours.
     fn may_run_ours(&self, batch: &[u8]) -> bool {
-        let may_choose = || has_word(batch, "isolation") || has_word(batch, "transaction ");
+        let may_clash =
+            || ["isolation", "transaction ", "rollback"].iter().any(|it| has_word(batch, it));
         self.lost.is_none()
             && self.talk.status() != b'E'
-            && !(self.talk.in_upstream_block() && may_choose())
+            && !(self.talk.in_upstream_block() && may_clash())
     }
 
     /// Above `READ COMMITTED`, a question could also fix the transaction's snapshot ahead of a `LOCK`.

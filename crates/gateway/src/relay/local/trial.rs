@@ -46,9 +46,12 @@ impl Trial {
         self.unmatched = self.unmatched.map(|sum| sum.wrapping_sub(hash(row)));
     }
 
-    /// What is left of it in a batch whose other statements may add to its rows.
-    pub fn among_others(self) -> Option<Trial> {
-        self.is_owners.then_some(Trial { unmatched: None, ..self })
+    /// What is left of it in its batch. Other statements may add to its rows, and a limit may cut them short.
+    pub fn in_batch(self, is_alone: bool, is_limited: bool) -> Option<Trial> {
+        match self.is_owners && (is_limited || !is_alone) {
+            true => Some(Trial { unmatched: None, ..self }),
+            false => is_alone.then_some(self),
+        }
     }
 }
 

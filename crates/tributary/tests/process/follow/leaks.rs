@@ -5,7 +5,9 @@ use tokio_postgres::Client;
 use super::automatic::earn_cache;
 use super::kept::{expect_kept, unnative, with_blog};
 use super::operations::{READ, TABLE};
+use super::ownership::talk;
 use super::{Pair, answer, run, until};
+use crate::raw::Raw;
 
 const MEMBERS: &str = "SELECT oid, prrelid::regclass FROM pg_publication_rel ORDER BY 1";
 
@@ -129,6 +131,20 @@ async fn while_libraries_cannot_be_seen_postgresql_confirms_a_cache_for_its_owne
     until("a hit for a connection's only read", async || {
         assert_eq!(answer(&pair.through(0, "app").await, READ).await, "0");
         pair.cached_reads(0) > before
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_owner_that_fetches_only_the_first_row_has_its_cache_confirmed() {
+    let (pair, client) = with_blog().await;
+    run(&pair.direct("postgres").await, "REVOKE pg_read_all_settings FROM follower").await;
+    let sql = "SELECT name FROM users ORDER BY id";
+    run(&client, &format!("CREATE CACHE c AS {sql}")).await;
+    let mut raw = Raw::start(pair.cluster.port(0), "app");
+    until("a hit", async || {
+        talk(&mut raw, &[&format!("Parse | {sql}"), "Bind", "Execute | 1", "Sync"], 1);
+        pair.cached_reads(0) > 0
     })
     .await;
 }

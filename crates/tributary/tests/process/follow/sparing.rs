@@ -5,7 +5,7 @@ use std::process::Command;
 use tokio_postgres::{Client, NoTls};
 use tributary_testkit::Postgres;
 
-use super::automatic::{PUBLISHED, follow_again, read, table};
+use super::automatic::{PUBLISHED, earn_cache, follow_again, read, table};
 use super::kept::{expect_kept, unnative};
 use super::{Pair, answer, run, until};
 use crate::cluster::{connect, succeed};
@@ -295,4 +295,34 @@ async fn a_table_is_unpublished_although_it_has_been_given_away() {
     run(&pair.through(0, "postgres").await, gift).await;
     follow_again(&pair, "--auto-cache off");
     until("both to leave", async || answer(&client, PUBLISHED).await.is_empty()).await;
+}
+
+#[tokio::test]
+async fn a_migration_is_spared_in_more_unusual_forms() {
+    let pair = Pair::start_automatic(1).await;
+    let (client, holder) = (pair.through(0, "app").await, pair.direct("app").await);
+    let mut outcomes = Vec::new();
+    for (name, held, before, migration) in [
+        ("a", "", "", r"DO E'BEGIN\nALTER TABLE a SET UNLOGGED;\nEND'"),
+        ("b", "", "", "DO $$ BEGIN EXECUTE concat('ALTER TABLE b DROP CONSTRAINT b_', 'pkey'); DELETE FROM b; END $$"),
+        ("c", "", "BEGIN; LOCK c; SAVEPOINT s", "ROLLBACK TO s; ALTER TABLE c SET UNLOGGED"),
+        ("d", "BEGIN; ANALYZE d", "BEGIN ISOLATION LEVEL REPEATABLE READ",
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE query = 'BEGIN; ANALYZE d';
+             ALTER TABLE d SET UNLOGGED"),
+    ] {
+        run(&client, &table(name)).await;
+        publish(&pair, &client, name).await;
+        run(&holder, held).await;
+        run(&client, before).await;
+        outcomes.push(client.batch_execute(migration).await.is_ok());
+        run(&client, "ROLLBACK").await;
+    }
+    assert_eq!(outcomes, [true; 4]);
+}
+
+#[tokio::test]
+async fn a_migration_is_spared_however_long_it_reads_first() {
+    let (_pair, client) = start().await;
+    earn_cache(&client, &read("t"), "0").await;
+    run(&client, "SELECT FROM t WHERE pg_sleep(8) IS NULL; ALTER TABLE t SET UNLOGGED").await;
 }

@@ -112,3 +112,28 @@ async fn new_labels_that_trade_names_after_a_write_keep_their_rows() {
     pair.cluster.up();
     pair.expect_cached(&pair.through(0, "app").await, ROWS, "1|old|d").await;
 }
+
+#[tokio::test]
+async fn a_prepared_statement_keeps_the_value_that_its_label_had() {
+    let pair = Pair::start_automatic(1).await;
+    let (client, direct) = (pair.through(0, "app").await, pair.direct("app").await);
+    let setup =
+        "CREATE TYPE plan AS ENUM ('pro', 'free'); CREATE TABLE t (id int PRIMARY KEY, v plan);
+        INSERT INTO t VALUES (1, 'pro'), (2, 'free')";
+    let native = "SELECT id FROM t WHERE v = 'pro'";
+    run(&client, &format!("{setup}; CREATE CACHE c AS {native}")).await;
+    let swap = [("pro", "x"), ("free", "pro"), ("x", "free")]
+        .map(|(from, to)| format!("ALTER TYPE plan RENAME VALUE '{from}' TO '{to}';"));
+    for sql in [native, "SELECT id, rank() OVER () FROM t WHERE v = 'pro'"] {
+        pair.agree(&client, sql).await;
+        let prepared = client.prepare(sql).await.unwrap();
+        run(&client, &swap.concat()).await;
+        pair.expect_cached(&client, sql, &answer(&direct, sql).await).await;
+        // PostgreSQL parses it again only if a table's definition happens to change, so only it can answer.
+        let before = pair.cached_reads(0);
+        for _ in 0..30 {
+            client.query_one(&prepared, &[]).await.unwrap();
+        }
+        assert_eq!(pair.cached_reads(0), before, "{sql}");
+    }
+}

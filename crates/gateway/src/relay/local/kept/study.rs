@@ -139,6 +139,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let (is_withheld, number) = (self.talk.is_withheld(name), query.shape.number);
         let statement = self.talk.statement(name).or_relay()?;
         require(!statement.predates_settings)?;
+        require(!(statement.predates_labels && query.recipe.may_be_given_labels))?;
         match statement.keeping {
             Keeping::Agreed(known) if known == number => return Ok(()),
             known => require(!is_withheld && known != Keeping::Disagreed(number))?,
