@@ -111,7 +111,10 @@ impl<C: Client> RelayedSession<'_, C> {
     /// behind a batch that may be that commit. The messages of a `COPY` are not held up.
     fn must_wait_for_commit(&self) -> bool {
         !(self.put_off.is_empty() || self.talk.is_idle() || self.talk.is_mid_batch())
-            && matches!(self.requests.buffer.first(), Some(b'B'..=b'F' | b'P' | b'Q'))
+            && match self.requests.buffer.first() {
+                Some(b'S' | b'X') => !self.talk.is_copying(),
+                tag => matches!(tag, Some(b'B'..=b'F' | b'P' | b'Q')),
+            }
     }
 
     /// Ends a session whose server is no longer the one that is followed. Nobody else would see its writes,

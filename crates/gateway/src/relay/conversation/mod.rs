@@ -390,6 +390,7 @@ impl Conversation {
     pub fn take_early_commit(&mut self) -> Option<Effects> {
         let batch = self.batches.front_mut()?;
         let mut committed = self.block;
+        committed.writes |= self.is_unwitnessed;
         committed |= Effects { writes: batch.effects.writes || batch.runs_code(), ..batch.effects };
         std::mem::take(&mut batch.has_early_commit).then_some(committed)
     }

@@ -43,6 +43,8 @@ pub struct Sparing {
     pub is_cleared: bool,
     /// Whether PostgreSQL has refused it a write, for a published table's lack of a key.
     was_refused: bool,
+    /// Whether its last migration went by while it could run nothing of ours.
+    may_have_missed: bool,
 }
 
 impl Sparing {
@@ -124,6 +126,7 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// `None` if nothing could have to be spared for it.
     async fn migration(&mut self, text: &[u8]) -> Option<Migration> {
+        let has_missed = std::mem::take(&mut self.sparing.may_have_missed);
         let drops = self.put_off.iter().filter(|(edit, ..)| edit.sql.is_none());
         let dropped = Vec::from_iter(drops.map(|(edit, ..)| edit.name.clone()));
         let upstream = self.shared().cluster.catalog().upstream.clone()?;
@@ -140,6 +143,10 @@ impl<C: Client> RelayedSession<'_, C> {
         let mut threats = std::mem::take(&mut self.sparing.earlier.all);
         let may_last = self.talk.in_upstream_block() || has_word(text, "begin");
         threats.retain(|it| it.peril != Peril::Locked || may_last);
+        threats.extend(
+            (has_missed && self.talk.status() == b'T').then(|| Threat::general(Peril::KeyLost)),
+        );
+        self.sparing.may_have_missed = threats.iter().any(|it| it.peril != Peril::Locked);
         let (sender, backend) = (self.user.clone(), self.sparing.backend);
         (!threats.is_empty()).then_some(Migration {
             threats,
@@ -153,7 +160,7 @@ impl<C: Client> RelayedSession<'_, C> {
     /// For a batch that is about to be relayed, while PostgreSQL is idle.
     pub(super) async fn clear_way(&mut self, batch: &[u8]) -> Attempt<()> {
         let text = self.suspects_in(batch);
-        if !text.is_empty() {
+        if !text.is_empty() || self.sparing.may_have_missed {
             Box::pin(self.spare(&text, batch)).await?;
         }
         self.sparing.is_cleared = true;
@@ -166,6 +173,7 @@ impl<C: Client> RelayedSession<'_, C> {
         let is_asked = self.may_be_asked(batch).await?;
         // Without a `LOCK`, the statements would take their snapshot as soon as ours does.
         migration.can_borrow = is_asked || self.may_run_ours(batch) && !has_word(batch, "lock");
+        self.sparing.may_have_missed &= !migration.can_borrow;
         migration.threats.retain(|it| it.peril != Peril::Locked || !migration.can_borrow);
         if is_asked {
             self.sparing.earlier = Threats::default();
@@ -259,11 +267,9 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// In a transaction, a query of ours would keep the batch from choosing another level, and its rollback would undo ours.
     fn may_run_ours(&self, batch: &[u8]) -> bool {
-        let may_clash =
-            || ["isolation", "transaction ", "rollback"].iter().any(|it| has_word(batch, it));
         self.lost.is_none()
             && self.talk.status() != b'E'
-            && !(self.talk.in_upstream_block() && may_clash())
+            && !(self.talk.in_upstream_block() && controls_transaction(batch))
     }
 
     /// Above `READ COMMITTED`, a question could also fix the transaction's snapshot ahead of a `LOCK`.
@@ -336,6 +342,18 @@ impl<C: Client> RelayedSession<'_, C> {
             self.follow().vacate(&self.login_name).await;
         }
     }
+}
+
+/// Whether a statement of the batch may choose its transaction's level, or roll back.
+fn controls_transaction(batch: &[u8]) -> bool {
+    let text_of = |message: &[u8]| {
+        let names = b"QP".iter().position(|tag| *tag == message[0])?;
+        Some(message[5..].split(|byte| *byte == 0).nth(names)?.to_vec())
+    };
+    let words = ["isolation", "rollback", "transaction", "transaction_isolation"];
+    let has_one =
+        |text: Vec<u8>| Tokens::new(&text, false).any(|it| words.iter().any(|word| it.is(word)));
+    messages(batch).filter_map(text_of).any(has_one)
 }
 
 fn drops_database(text: &[u8], database: &str) -> bool {

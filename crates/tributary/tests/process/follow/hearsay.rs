@@ -102,3 +102,21 @@ async fn a_node_without_a_majority_holds_no_read_for_caches_that_nobody_can_have
     pair.cluster.up();
     pair.expect_cached(&client, READ, "1").await;
 }
+
+#[tokio::test]
+async fn by_the_flushed_commit_of_a_view_that_wrote() {
+    let view =
+        "CREATE FUNCTION bumped() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = 1 RETURNING n';
+        CREATE VIEW v AS SELECT bumped()";
+    let pair = Pair::start(1).await;
+    let (reader, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    run(&reader, &format!("{TABLE}; {view}")).await;
+    let mut writer = Raw::start(pair.cluster.port(0), "app");
+    writer.query("BEGIN");
+    writer.query("SELECT * FROM v");
+    pair.expect_cached(&reader, READ, "0").await;
+    run(&admin, "BEGIN; LOCK pg_enum").await;
+    writer.send(&["Run COMMIT", "Flush"].map(encode).concat());
+    writer.read_through("C");
+    assert_eq!(answer(&reader, READ).await, "1");
+}

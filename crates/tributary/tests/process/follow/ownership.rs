@@ -413,3 +413,14 @@ async fn no_rows_of_a_new_type_follow_the_description_of_an_old_one() {
     let replies = talk(&mut raw, &[&parse, "Bind", "Execute", "Sync"], 1);
     assert!(replies.ends_with("E FATAL 0A000"), "{replies}");
 }
+
+#[tokio::test]
+async fn nothing_overtakes_the_commit_of_a_batch_that_edits_a_cache() {
+    let (pair, mut raw) = cached().await;
+    let write = "Run UPDATE t SET n = n + 1";
+    talk(&mut raw, &["Run CREATE CACHE extra AS SELECT count(*) FROM t", write, "Sync", "Sync"], 2);
+    let batch = ["Run DROP CACHE extra", write, "Sync"].map(encode).concat();
+    raw.send(&[&batch[..], b"X\0\0\0\x04"].concat());
+    raw.read_through("Z");
+    assert_eq!(answer(&pair.direct("app").await, READ).await, "2");
+}

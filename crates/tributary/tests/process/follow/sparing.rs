@@ -7,9 +7,10 @@ use tributary_testkit::Postgres;
 
 use super::automatic::{PUBLISHED, earn_cache, follow_again, read, table};
 use super::kept::{expect_kept, unnative};
+use super::ownership::talk;
 use super::{Pair, answer, run, until};
 use crate::cluster::{connect, succeed};
-use crate::raw::{Raw, encode};
+use crate::raw::{Raw, encode, message};
 
 /// It changes if the table `bystander` is ever unpublished.
 const PLACE: &str = "SELECT oid FROM pg_publication_rel WHERE prrelid = 'bystander'::regclass";
@@ -325,4 +326,21 @@ async fn a_migration_is_spared_however_long_it_reads_first() {
     let (_pair, client) = start().await;
     earn_cache(&client, &read("t"), "0").await;
     run(&client, "SELECT FROM t WHERE pg_sleep(8) IS NULL; ALTER TABLE t SET UNLOGGED").await;
+}
+
+#[tokio::test]
+async fn the_owner_of_one_table_can_take_its_key_after_a_comment_or_a_flush() {
+    let (pair, _) = start().await;
+    guest_with(&pair, &["a", "b"]).await;
+    let mut raw = Raw::open(pair.cluster.port(0));
+    raw.send(&message(0, b"\0\x03\0\0user\0guest\0database\0app\0\0")[1..]);
+    raw.read_through("Z");
+    for lines in [
+        &["Query BEGIN; ALTER TABLE a ADD m int; ALTER TABLE b ADD m int"][..],
+        &["Query /* one transaction only */ ALTER TABLE a SET UNLOGGED"],
+        &["Run UPDATE b SET n = 1", "Flush", "Run ALTER TABLE b DROP CONSTRAINT b_pkey", "Sync"],
+        &["Query UPDATE b SET n = 2"],
+    ] {
+        assert!(talk(&mut raw, lines, 1).ends_with("Z T"), "{lines:?}");
+    }
 }
