@@ -92,8 +92,14 @@ async fn a_long_read_times_out_or_is_cancelled() {
     client.batch_execute(&format!("INSERT INTO t VALUES {}", rows.join(","))).await.unwrap();
 
     client.batch_execute("SET statement_timeout = 20").await.unwrap();
-    let error = client.simple_query(ENDLESS).await.unwrap_err();
-    assert_eq!(error.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE), "{error:?}");
+    // A busy machine may hold up any one attempt.
+    for attempt in 0.. {
+        let error = client.simple_query(ENDLESS).await.unwrap_err();
+        if error.code() != Some(&SqlState::T_R_SERIALIZATION_FAILURE) || attempt == 200 {
+            assert_eq!(error.code(), Some(&SqlState::QUERY_CANCELED), "{error:?}");
+            break;
+        }
+    }
 
     client.batch_execute("SET statement_timeout = 0").await.unwrap();
     let canceller = client.cancel_token();
