@@ -1,4 +1,4 @@
-//! Calls by way of a third node, so that a large cluster does not connect every pair.
+//! Calls by way of a third node, so that a large cluster does not connect every pair, or round a broken link.
 //!
 //! A call is *casual* if there is no link for it yet, and few like it have been made lately. A pair
 //! that talks often gets a link of its own, and so does one whose go-between has failed it. The
@@ -11,13 +11,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::select_ok;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::link::{Kind, Link, Packet, encode};
-use crate::{Address, CallError, Host, Lane};
+use crate::{Address, CallError, Host, Lane, Request};
 
 /// This many calls within the window earn a link.
 const FREQUENT: u32 = 16;
@@ -25,6 +26,9 @@ const FREQUENT: u32 = 16;
 const MOST_FAILURES: u32 = 8;
 /// Calls to a peer are counted over this long, to tell one that is worth a link of its own.
 const WINDOW: Duration = Duration::from_secs(2);
+/// A call that may go any way is made by so many others too, once the direct one has had its head start.
+const DETOURS: usize = 2;
+const HEAD_START: Duration = Duration::from_millis(100);
 
 type Router = Box<dyn Fn(&Address) -> Option<Address> + Send + Sync>;
 
@@ -91,6 +95,28 @@ impl Host {
         router: impl Fn(&Address) -> Option<Address> + Send + Sync + 'static,
     ) {
         _ = self.0.peers.casual.router.set(Box::new(router));
+    }
+
+    /// Calls a node whose link to this one may be broken, by way of some of `others` if need be. Each way
+    /// is a request of its own, so it has to be harmless to repeat.
+    pub async fn call_any_way<R: Request + Clone>(
+        &self,
+        to: &Address,
+        others: &[&Address],
+        request: R,
+        timeout: Duration,
+    ) -> Result<R::Response, CallError> {
+        let thirds = others.iter().filter(|it| ![to, self.address()].contains(it)).take(DETOURS);
+        let mut calls = Vec::new();
+        for via in [None].into_iter().chain(thirds.map(Some)) {
+            let request = request.clone();
+            calls.push(Box::pin(async move {
+                let Some(via) = via else { return self.call(to, request, timeout).await };
+                sleep(HEAD_START).await;
+                self.call_via(via, to, request, timeout).await
+            }));
+        }
+        select_ok(calls).await.map(|(response, _)| response)
     }
 
     /// Acts on a packet of the kind `Onward`.

@@ -377,7 +377,7 @@ impl Host {
         Call(answer.map_or(Waiting::NotDelivered, |answer| Waiting::Remote(answer, None)))
     }
 
-    fn call_via<R: Request>(
+    pub(crate) fn call_via<R: Request>(
         &self,
         via: &Address,
         to: &Address,
