@@ -694,3 +694,27 @@ async fn the_parsing_of_a_long_simple_query_times_out() {
         assert_eq!(state.await.as_deref(), Ok("40001"), "{rest}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_statement_whose_preparing_was_refused_can_be_prepared_again() {
+    let (network, nodes) = start(13).await;
+    let mut client = connect(&nodes[2]).await;
+    for (name, sql) in [("sweep", "DELETE FROM votes"), ("count", UNCACHED_COUNT)] {
+        let mut prepare = async || {
+            send(&mut client, b'P', &format!("{name}\0{sql}\0\0\0")).await;
+            send(&mut client, b'D', &format!("S{name}\0")).await;
+            send(&mut client, b'S', "").await;
+            let (kind, reply) = receive(&mut client, b"tE").await;
+            receive(&mut client, b"Z").await;
+            if kind == b'E' { Err(reply) } else { Ok(()) }
+        };
+        network.isolate(nodes[2].host.address());
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let first = prepare().await;
+        network.heal();
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        if first.is_err() {
+            assert_eq!(prepare().await, Ok(()), "{sql}");
+        }
+    }
+}

@@ -9,7 +9,7 @@
 
 use tributary_query::Savepoint;
 use tributary_sql::Statement;
-use tributary_value::{AmbientCall, Cause, SqlResult, SqlState, Zone};
+use tributary_value::{AmbientCall, SqlResult, SqlState, Zone};
 
 use super::portal::{MAX_HELD_BYTES, Portal, Portals, Stage};
 use super::rows::{Rows, refuse_after_write};
@@ -141,10 +141,6 @@ pub async fn catch_up(portal: &Portal, ahead: Ahead, session: &mut Session) -> S
     {
         return Err(refuse_after_write());
     }
-    match read(portal, session, Some(moment)).await {
-        // A later mark could be rolled back while the portal lives on.
-        Ok(rows) => Ok(rows.since(mark)),
-        Err(error) if error.is(Cause::Overtaken) => Err(Moment::passed()),
-        Err(error) => Err(error),
-    }
+    // A later mark could be rolled back while the portal lives on.
+    Ok(read(portal, session, Some(moment)).await?.since(mark))
 }

@@ -24,7 +24,7 @@ use super::rows::Rows;
 use crate::Session;
 use crate::codec::{Body, Signal, Tag, message_size, violation};
 use crate::prepared::Prepared;
-use crate::session::{Call, Copying, Done, Export, catch_up_to_bind};
+use crate::session::{Call, Copying, Done, Export, Name, catch_up_to_bind};
 
 pub(super) const BIND: u8 = b'B';
 const CLOSE: u8 = b'C';
@@ -52,6 +52,9 @@ pub struct Protocol {
     spent: Duration,
     /// Whether the request under way has already [missed](Outcome::Missed).
     has_missed: bool,
+    /// The statement that it has parsed last. Describing that is not refused, since its client would take it
+    /// that the name is still free.
+    parsed: Option<Name>,
     /// Whether the client may have been sent half a message, so that it can be told nothing else.
     pub is_sending: bool,
 }
@@ -103,6 +106,7 @@ impl Protocol {
             finished_reply: false,
             spent: Duration::ZERO,
             has_missed: false,
+            parsed: None,
             is_sending: false,
         }
     }
@@ -331,8 +335,11 @@ impl Protocol {
                 self.bind(body)
             }
             DESCRIBE => {
-                if let [b'S', name @ ..] = body.0 {
-                    self.session.binder().vouch_for_named(Body(name).name()?).await?;
+                if let [b'S', name @ ..] = body.0
+                    && let name = Body(name).name()?
+                    && self.parsed.as_deref() != Some(name)
+                {
+                    self.session.binder().vouch_for_named(name).await?;
                 }
                 self.describe(body)
             }
@@ -383,7 +390,7 @@ impl Protocol {
 
     fn say_ready(&mut self) {
         self.session.ready();
-        self.session.named.is_fresh = false;
+        (self.session.named.is_fresh, self.parsed) = (false, None);
         (self.finished_reply, self.spent, self.has_missed) = (true, Duration::ZERO, false);
     }
 
@@ -471,6 +478,7 @@ impl Protocol {
         body.end().ok()?;
         let prepared = self.session.binder().common().get(text, &declared)?;
         self.session.binder().name(name, prepared).ok()?;
+        self.parsed = Some(name.into());
         self.session.out.signal(Signal::ParseComplete);
         Some(())
     }
@@ -486,6 +494,7 @@ impl Protocol {
         }
         let prepared = self.session.binder().prepare(text, &declared).await?;
         self.session.binder().name(name, prepared)?;
+        self.parsed = Some(name.into());
         self.session.out.signal(Signal::ParseComplete);
         Ok(())
     }

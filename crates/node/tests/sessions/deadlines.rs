@@ -1,6 +1,7 @@
 //! Every statement ends at its timeout or its cancellation, whatever it is waiting for.
 
 use tokio::time::{Instant, sleep, timeout};
+use tributary_host::memory::Conditions;
 
 use super::*;
 
@@ -75,12 +76,13 @@ async fn setting_a_sequence_ends_at_its_timeout() {
 
 #[tokio::test(start_paused = true)]
 async fn trying_for_a_lock_ends_at_its_timeout() {
-    for key in 1..=4 {
+    for call in ["try_advisory_lock(1)", "try_advisory_lock(2)", "advisory_lock(1)"] {
         let (network, nodes) = start_with_schema().await;
         let mut session = nodes[2].gateway.session();
         run(&mut session, "SET statement_timeout = 500").await;
+        run(&mut session, "SET lock_timeout = 9000").await;
         network.isolate(nodes[2].host.address());
-        let sql = format!("SELECT pg_try_advisory_lock({key})");
+        let sql = format!("SELECT pg_{call}");
         let state = timeout(SECOND / 2 + SLACK, failure(&mut session, &sql)).await;
         assert_eq!(state, Ok(SqlState::REFUSED), "{sql}");
     }
@@ -158,5 +160,36 @@ async fn the_default_timeout_spares_a_wait_for_a_restarted_sequence() {
             run(&mut migrator, "COMMIT").await
         };
         assert_eq!(tokio::join!(run(&mut patient, sql), commit).0, Value::Int(1000), "{sql}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancellation_goes_round_a_broken_link_and_ends_only_one_statement() {
+    let (network, nodes) = start_with_schema().await;
+    let leader = nodes[0].cluster.membership().sequencer().leader;
+    let (middle, ends): (Vec<_>, Vec<_>) =
+        nodes.iter().partition(|it| Some(it.cluster.node_id()) == leader);
+    let ((mut client, key), mut holder) =
+        (connect_with_key(ends[0]).await, middle[0].gateway.session());
+    let [near, far] = [0, 1].map(|end| [ends[end].host.address().clone()]);
+    for is_broken in [false, true] {
+        let slow = Conditions { delay: SLACK, ..Conditions::default() };
+        match is_broken {
+            true => network.partition(&far, &near),
+            false => network.set_link_conditions(&far[0], &near[0], slow),
+        }
+        sleep(5 * SECOND).await;
+        run(&mut holder, "BEGIN").await;
+        run(&mut holder, "SELECT FROM t WHERE id = 1 FOR UPDATE").await;
+        let others = async {
+            sleep(SECOND).await;
+            cancel(ends[1], key).await;
+            sleep(3 * SECOND).await;
+            run(&mut holder, "COMMIT").await;
+        };
+        let update = "UPDATE t SET n = n + 1 WHERE id = 1";
+        let twice =
+            async { [state_of(&mut client, update).await, state_of(&mut client, update).await] };
+        assert_eq!(tokio::join!(twice, others).0, ["57014", ""], "{is_broken}");
     }
 }

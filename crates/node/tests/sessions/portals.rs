@@ -201,7 +201,7 @@ async fn a_locking_portal_is_refused_if_a_row_has_moved_to_another_key() {
     begin_with(&mut client, &[LOCKING]).await;
     let change = "UPDATE jobs SET id = 7 WHERE id = 3; INSERT INTO jobs VALUES (0, 0)";
     assert_eq!(state_of(&mut other, change).await, "");
-    assert_eq!(fetch(&mut client, "0", 0).await, "0A000");
+    assert_eq!(fetch(&mut client, "0", 0).await, "40001");
 }
 
 #[tokio::test(start_paused = true)]
@@ -211,8 +211,8 @@ async fn a_portal_whose_moment_has_passed_keeps_its_rows_or_is_refused() {
     assert_eq!(state_of(&mut client, JOBS).await, "");
     for (query, outcome) in [
         ("SELECT n, current_setting('timezone') FROM jobs ORDER BY n", "1 2 3"),
-        ("SELECT n, nextval('s') FROM jobs ORDER BY n", "0A000"),
-        (LOCKING, "0A000"),
+        ("SELECT n, nextval('s') FROM jobs ORDER BY n", "40001"),
+        (LOCKING, "40001"),
     ] {
         assert_eq!(state_of(&mut client, FRESH_JOBS).await, "");
         begin_with(&mut client, &[query]).await;

@@ -11,6 +11,7 @@ use tributary_sql::Statement as Bound;
 use tributary_value::{AmbientCall, Row, SqlResult, Value, key};
 
 use super::{BATCH_ROWS, Statement};
+use crate::Deadline;
 use crate::ambient::World;
 use crate::budget::{Budget, STATEMENT_BYTES};
 use crate::plan::IndexOrder;
@@ -119,4 +120,15 @@ async fn a_choice_among_ties_is_the_same_for_the_whole_statement() {
         }
     }
     assert!(wrong.is_empty(), "{} are wrong: {wrong:?}", wrong.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_statement_looks_at_the_time_after_a_slow_page_however_few_its_rows() {
+    let (catalog, tables, deadline) = (Catalog::default(), Fickle::default(), Deadline::default());
+    let (budget, timeout) = (Budget::new(STATEMENT_BYTES, None), std::time::Duration::from_secs(1));
+    deadline.start(timeout, true);
+    let statement = Statement::new(&catalog, &tables, budget, Some(&deadline));
+    assert_eq!(statement.pace(1).await, Ok(()));
+    tokio::time::advance(timeout).await;
+    assert_eq!(statement.pace(1).await, Err(crate::timed_out()));
 }
