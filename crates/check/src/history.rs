@@ -333,10 +333,6 @@ impl Recorder {
         self.record(Event::Stuck { at: self.now(), waiting_for });
     }
 
-    pub fn look<T>(&self, at: impl FnOnce(&[Event]) -> T) -> T {
-        at(&self.events.lock())
-    }
-
     pub fn take(&self) -> Vec<Event> {
         std::mem::take(&mut self.events.lock())
     }

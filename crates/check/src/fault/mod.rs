@@ -30,12 +30,9 @@ use crate::cluster::{Cluster, Knob, Status, network, output};
 use crate::history::{Effect, Event, Fault, Micros, Span, seconds};
 use crate::load::{Connection, Load};
 use crate::model::traps::Trap;
-use crate::verify;
 
 /// How long the cluster gets to heal, or to move replicas.
 const HEALING: Duration = Duration::from_secs(120);
-/// How long a run may go on past its time, on a machine so slow that it has done too little to tell.
-const OVERTIME: Duration = Duration::from_secs(20);
 const BETWEEN_FAULTS: Duration = Duration::from_millis(2500);
 const LONG_MILLIS: u64 = 7000;
 const MOST_NODES: usize = 12;
@@ -229,8 +226,7 @@ impl<'a> Saboteur<'a> {
                 self.inflict(kind).await?;
             }
             self.recover().await?;
-            let now = Instant::now();
-            if now >= end && (now >= end + OVERTIME || self.load.recorder.look(verify::is_enough)) {
+            if Instant::now() >= end {
                 self.end_health();
                 self.cluster.revive()?;
                 ensure!(!self.cluster.has_crashed, "nodes to stay up");

@@ -60,8 +60,7 @@ async fn a_large_write_for_other_keys_is_not_even_pulled() {
     let pulls = stage.total(PULLS);
     for write in [
         "INSERT INTO votes SELECT n, 0 FROM generate_series(1000, 7000) n",
-        // It takes over twenty round trips.
-        "SET statement_timeout = '6s'; UPDATE votes SET thread = thread + 10000 WHERE thread >= 1000",
+        "UPDATE votes SET thread = thread + 10000 WHERE thread >= 1000",
         "DELETE FROM votes WHERE thread >= 1000",
     ] {
         expect_kept(&stage, write, |_| "1").await;

@@ -111,7 +111,7 @@ fn binding_obeys_the_timeout_and_gives_up_its_turn_with_its_client() {
     await_connections(&cluster, 1);
     run(&mut client, &format!("SELECT {} IN ({})", 1, times(20_000, "2")));
     run(&mut client, "SET statement_timeout = 100");
-    assert!(matches!(&*error(&mut client, &slow), "40001" | "57014"));
+    assert_eq!(error(&mut client, &slow), "40001");
 }
 
 #[test]
