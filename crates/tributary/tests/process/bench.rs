@@ -5,10 +5,10 @@ use std::net::TcpStream;
 use std::process::{Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
-use rustix::thread::{CpuSet, sched_getaffinity};
 use serde_json::Value;
 
 use crate::cluster::{Cluster, Ports, succeed, tributary};
+use crate::cores::Cores;
 
 const SMALL: &str = "--scale 0.0001 --seed 1 --connections 24 --generator-cores 2";
 const SHORT: &str = "--rate 4000 --warmup 0 --duration 3 --json";
@@ -22,21 +22,13 @@ fn hosts(cluster: &Cluster) -> String {
     format!("--hosts 127.0.0.1:{},127.0.0.1:{}", cluster.port(0), cluster.port(1))
 }
 
-/// Every benchmark pins itself to the first cores that it may use, so those that run side by side
-/// crowd the same few, however idle the rest. This flag gives one the last `count`.
-pub fn spare_cores(count: usize) -> String {
-    let allowed = sched_getaffinity(None).unwrap();
-    let last = (0..CpuSet::MAX_CPU).filter(|cpu| allowed.is_set(*cpu)).rev().take(count);
-    format!("--cpus {}", last.map(|cpu| cpu.to_string()).collect::<Vec<_>>().join(","))
-}
-
 /// PostgreSQL vouches for the model, which in turn vouches for Tributary.
 #[test]
 fn the_model_agrees_with_postgresql_and_with_tributary_on_every_key() {
     for target in ["postgres", "tributary"] {
-        let ports = Ports::claim();
-        let bench = format!("bench --target {target} --base-port {} {SMALL} {SHORT}", ports.base);
-        let report = report(&mut tributary(&bench));
+        let (cores, ports) = (Cores::for_nodes(3), Ports::claim());
+        let flags = format!("--base-port {} {cores} {SMALL} {SHORT}", ports.base);
+        let report = report(&mut tributary(&format!("bench --target {target} {flags}")));
         assert_eq!(report["void"], false);
         assert!(report["write_ack"]["count"].as_u64() > Some(0));
         assert!(report["checks"]["results_afterwards"].as_u64() > Some(5000 + 5000 + 1200));
@@ -46,10 +38,11 @@ fn the_model_agrees_with_postgresql_and_with_tributary_on_every_key() {
 
 #[test]
 fn every_app_gets_the_answers_that_postgresql_gives() {
-    let ports = Ports::claim();
+    let (cores, ports) = (Cores::for_nodes(3), Ports::claim());
     let flags = "--scale 0.01 --seed 1 --connections 12 --generator-cores 2 --replay 300 \
         --samples 3 --warmup 0 --duration 1 --rate 300 --sleeping-generator --json";
-    let report = report(&mut tributary(&format!("bench apps --base-port {} {flags}", ports.base)));
+    let bench = format!("bench apps --base-port {} {cores} {flags}", ports.base);
+    let report = report(&mut tributary(&bench));
     let apps = report.as_array().unwrap();
     assert_eq!(apps.len(), 3);
     for app in apps {
@@ -61,9 +54,10 @@ fn every_app_gets_the_answers_that_postgresql_gives() {
 
 #[test]
 fn answers_are_right_when_they_come_from_the_disk() {
+    let cores = Cores::for_nodes(3);
     let (ports, dir) = (Ports::claim(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
     let flags = format!("--base-port {} --dir {} {SMALL}", ports.base, dir.path().display());
-    let report = report(&mut tributary(&format!("bench --on-disk {flags} {SHORT}")));
+    let report = report(&mut tributary(&format!("bench --on-disk {cores} {flags} {SHORT}")));
     assert_eq!(report["void"], false);
     // The load is about 50 MB, so this says that it is not in the write buffers.
     assert!(report["setup"]["stored_bytes"].as_u64() > Some(20 << 20));
@@ -72,8 +66,8 @@ fn answers_are_right_when_they_come_from_the_disk() {
 
 #[tokio::test]
 async fn a_change_behind_the_models_back_voids_the_run() {
-    let cluster = Cluster::start(2);
-    let mut bench = tributary(&format!("bench {} {SMALL} {SHORT}", hosts(&cluster)));
+    let (cores, cluster) = (Cores::for_generator(), Cluster::start(2));
+    let mut bench = tributary(&format!("bench {} {cores} {SMALL} {SHORT}", hosts(&cluster)));
     let bench = bench.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
     // The first table exists long before the check begins.
     let client = cluster.connect(0).await;
@@ -94,10 +88,10 @@ async fn a_change_behind_the_models_back_voids_the_run() {
 
 #[tokio::test]
 async fn machines_share_the_loading_and_the_traffic() {
-    let cluster = Cluster::start(2);
+    let (cores, cluster) = (Cores::for_generator(), Cluster::start(2));
+    let flags = format!("{} {cores} {SMALL}", hosts(&cluster));
     for command in ["load".into(), format!("--skip-load {SHORT}")] {
-        let part =
-            |i| tributary(&format!("bench {command} {} {SMALL} --part {i}/2", hosts(&cluster)));
+        let part = |i| tributary(&format!("bench {command} {flags} --part {i}/2"));
         std::thread::scope(|scope| {
             scope.spawn(|| succeed(&mut part(1)));
             scope.spawn(|| succeed(&mut part(2)));
@@ -109,8 +103,8 @@ async fn machines_share_the_loading_and_the_traffic() {
 
 #[tokio::test]
 async fn a_node_that_crashes_under_load_costs_no_write_and_no_answer() {
-    let cluster = Cluster::start(3);
-    let flags = format!("--rate 8000 --warmup 1 --duration 6 --json {}", spare_cores(2));
+    let (cores, cluster) = (Cores::for_generator(), Cluster::start(3));
+    let flags = format!("--rate 8000 --warmup 1 --duration 6 --json {cores}");
     let mut bench = tributary(&format!("bench {} {SMALL} {flags}", hosts(&cluster)));
     let mut bench = bench.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut progress = BufReader::new(bench.stderr.take().unwrap()).lines();
@@ -137,8 +131,8 @@ async fn a_node_that_crashes_under_load_costs_no_write_and_no_answer() {
 /// A frozen process closes no connection, like a machine that has lost power.
 #[test]
 fn a_node_that_goes_silent_for_good_does_not_hang_the_benchmark() {
-    let cluster = Cluster::start(3);
-    let mut bench = tributary(&format!("bench {} {SMALL} {SHORT}", hosts(&cluster)));
+    let (cores, cluster) = (Cores::for_generator(), Cluster::start(3));
+    let mut bench = tributary(&format!("bench {} {cores} {SMALL} {SHORT}", hosts(&cluster)));
     let mut bench = bench.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut progress = BufReader::new(bench.stderr.take().unwrap()).lines();
     assert!(progress.any(|line| line.unwrap().starts_with("warmed up")));
@@ -165,13 +159,17 @@ fn an_interrupted_demo_leaves_nothing_running() {
 
 /// Runs a scenario, which fails on any wrong answer. The `exact` bars do not depend on speed.
 fn play(scenario: &str, exact: &[&str]) {
-    play_with(SMALL, scenario, exact);
+    play_with(Cores::for_nodes(3), SMALL, scenario, exact);
 }
 
-fn play_with(setup: &str, scenario: &str, exact: &[&str]) {
+fn play_on_five_nodes(scenario: &str, exact: &[&str]) {
+    play_with(Cores::for_nodes(5), SMALL, scenario, exact);
+}
+
+fn play_with(cores: Cores, setup: &str, scenario: &str, exact: &[&str]) {
     let (ports, out) = (Ports::claim(), tempfile::tempdir().unwrap());
     let flags = format!("--base-port {} {setup} --out {}", ports.base, out.path().display());
-    let output = succeed(&mut tributary(&format!("bench {scenario} {flags}")));
+    let output = succeed(&mut tributary(&format!("bench {scenario} {cores} {flags}")));
     assert!(output.len() <= 1500, "{output}");
     for bar in exact {
         assert!(output.contains(&format!("met: {bar}")), "{output}");
@@ -191,7 +189,10 @@ fn fills_that_race_writes_do_not_drift() {
 #[test]
 fn a_crash_and_a_lost_shard_give_no_wrong_answer() {
     play("crash --peak 2000 --warmup 1 --duration 3", &[]);
-    play("lost-shard --peak 2000 --warmup 1 --duration 4", &["writes accepted without a majority"]);
+    play_on_five_nodes(
+        "lost-shard --peak 2000 --warmup 1 --duration 4",
+        &["writes accepted without a majority"],
+    );
 }
 
 #[test]
@@ -232,13 +233,13 @@ fn a_dead_nodes_replicas_are_rebuilt_and_given_back_under_load() {
         "reads of resident keys refused",
     ];
     let scenario = "rebuild --rebuild-after 2 --shards 10 --patience 240";
-    play(&format!("{scenario} --peak 2000 --warmup 1 --view-memory 256MiB"), &exact);
+    play_on_five_nodes(&format!("{scenario} --peak 2000 --warmup 1 --view-memory 256MiB"), &exact);
 }
 
 #[test]
 fn a_second_failure_is_reported_and_loses_no_write() {
     let exact = ["writes accepted without a majority", "stopped shards"];
-    play("reseat --disk old --peak 2000 --warmup 1", &exact);
+    play_on_five_nodes("reseat --disk old --peak 2000 --warmup 1", &exact);
 }
 
 #[test]
@@ -259,7 +260,7 @@ fn a_flood_gets_no_resident_key_refused() {
     let setup = SMALL.replace("--connections 24", "--connections 400");
     let setup = format!("{setup} --nodes 1 --cores-per-node 1 --view-memory 256MiB");
     let scenario = "overload --peak 2000 --flood 20 --warmup 1 --duration 4";
-    play_with(&setup, scenario, &["reads of resident keys refused"]);
+    play_with(Cores::for_nodes(1), &setup, scenario, &["reads of resident keys refused"]);
 }
 
 #[test]
@@ -269,9 +270,7 @@ fn results_of_ten_times_the_budget_are_served_within_it() {
 
 #[test]
 fn a_miss_on_a_large_count_is_one_lookup() {
-    // A node that waits for a crowded core has its lookups repeated elsewhere.
-    let scenario = format!("miss-cost --votes 20000 --misses 10 {}", spare_cores(8));
-    play(&scenario, &["key lookups for each miss"]);
+    play("miss-cost --votes 20000 --misses 10", &["key lookups for each miss"]);
 }
 
 #[tokio::test]

@@ -7,6 +7,7 @@ use std::process::{Child, Command, Output, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 use tokio_postgres::{Client, NoTls};
 
 /// Ports that no other test uses while this lives. They are below those that the kernel hands out.
@@ -17,14 +18,21 @@ pub struct Ports {
 
 impl Ports {
     pub fn claim() -> Ports {
-        let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
         let block = |start: u16| {
-            let claim = bind(start)?;
-            (start + 1..start + 20).try_for_each(|port| bind(port).map(drop))?;
+            let claim = TcpListener::bind(("127.0.0.1", start)).ok()?;
+            (start + 1..start + 20).try_for_each(|port| try_port(port).ok())?;
             Some(Ports { base: start + 1, _claim: Some(claim) })
         };
         (29_000..30_000).step_by(20).find_map(block).expect("a free block of ports")
     }
+}
+
+/// It does not listen: a process that another thread is just starting holds a copy of the socket for
+/// a moment, and a listener would keep the port from the test that claimed it.
+fn try_port(port: u16) -> std::io::Result<()> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(([127, 0, 0, 1], port).into())
 }
 
 /// `TEST_SERVER` names another build to test, such as a release one.

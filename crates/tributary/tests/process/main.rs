@@ -6,6 +6,7 @@ mod budgets;
 mod cache_nodes;
 mod cluster;
 mod commands;
+mod cores;
 mod departures;
 mod destinations;
 mod directories;

@@ -10,8 +10,8 @@ use serde_json::Value;
 use tokio_postgres::{Client, SimpleQueryMessage};
 use tributary_testkit::Postgres;
 
-use crate::bench::spare_cores;
 use crate::cluster::{Cluster, connect, succeed, tributary};
+use crate::cores::Cores;
 
 const SCHEMA: &str = include_str!("../../../bench/quillhouse.sql");
 const NODES: usize = 5;
@@ -70,8 +70,9 @@ async fn the_five_caches_agree_with_postgresql_under_writes_and_eviction() {
         (0..NODES).map(address).collect::<Vec<_>>().join(",")
     };
     let bench = format!("bench --hosts {} --http {} {LOAD}", addresses(0), addresses(2));
-    let bench = format!("{bench} {}", spare_cores(2));
-    let printed = succeed(&mut tributary(&bench));
+    let cores = Cores::for_generator();
+    let printed = succeed(&mut tributary(&format!("{bench} {cores}")));
+    drop(cores);
     let report: Value = serde_json::from_str(printed.lines().nth_back(1).unwrap()).unwrap();
     assert!(report["write_ack"]["count"].as_u64() > Some(100), "{printed}");
     assert!(report["evictions_per_second"].as_f64() > Some(0.0), "{printed}");
