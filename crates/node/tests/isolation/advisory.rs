@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 
-use crate::stage::tell_both;
+use crate::stage::{tell, tell_both};
 use crate::wire::{self, Connection};
 
 const TRY: &str = "SELECT pg_try_advisory_xact_lock(1), pg_try_advisory_xact_lock_shared(1)";
@@ -128,4 +128,21 @@ async fn a_session_that_loses_its_lock_is_ended_in_the_middle_of_a_statement_too
             () = granted => panic!("two have the lock during {second}"),
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_statement_that_gives_way_in_a_cascade_keeps_its_advisory_lock() {
+    tell(
+        "a CREATE TABLE steps (id int PRIMARY KEY, account int REFERENCES accounts ON DELETE CASCADE)
+         a INSERT INTO steps VALUES (1, 1), (2, 1), (3, 1)
+         c BEGIN; SELECT FROM steps WHERE id = 2 FOR UPDATE
+         b BEGIN; SELECT FROM steps WHERE id = 3 FOR UPDATE
+         a BEGIN; DELETE FROM accounts WHERE id < 2 AND pg_try_advisory_xact_lock(id) RETURNING id => waits
+         b SELECT FROM steps WHERE id = 1 FOR UPDATE; COMMIT => waits
+         c COMMIT
+         b …
+         a … => 1
+         c SELECT pg_try_advisory_xact_lock(1) => f",
+    )
+    .await;
 }

@@ -138,7 +138,7 @@ impl Transaction {
         };
         let draft = loop {
             match self.draft_at(work, tape, epoch, context).await {
-                (Err(error), _) if gives_way(&error) => locker.release_to(mark).await,
+                (Err(error), _) if gives_way(&error) => locker.give_way_to(mark).await,
                 (_, Some(later)) => epoch = later,
                 (draft, None) => break draft,
             }

@@ -285,6 +285,12 @@ impl Locker {
         self.0.give_back(|ledger| ledger.take_back(mark, |name| !name.is_lease()))
     }
 
+    /// The same for a statement that starts again. It keeps its advisory locks, since it does not call for those twice.
+    pub fn give_way_to(&self, mark: LockMark) -> Released {
+        let is_meant = |name: &LockName| !name.is_lease() && name.space() != Space::Advisory;
+        self.0.give_back(|ledger| ledger.take_back(mark, is_meant))
+    }
+
     /// Releases what it has taken of these `names` since `mark`.
     pub fn release_some(&self, mark: LockMark, names: &[LockName]) -> Released {
         let names = BTreeSet::from_iter(names);
