@@ -29,7 +29,7 @@ use self::confirm::Confirmation;
 use crate::ambient::clock;
 use crate::budget::Hold;
 use crate::locks::{Locks, Taken};
-use crate::tables::{Edit, Evidence, Frozen, Overlay};
+use crate::tables::{Edit, Evidence, Frozen, Lasting, Overlay};
 use crate::write::{Draft, Revisions, Size};
 use crate::{Context, Engine};
 
@@ -72,6 +72,8 @@ pub struct Transaction {
     confirmation: Confirmation,
     /// Every table at the snapshot, once it has been asked to last.
     frozen: Option<Arc<Frozen>>,
+    /// The same for plain queries, which have not asked.
+    lasting: Option<Arc<Lasting>>,
     steps: Vec<Step>,
     hold: Option<Hold>,
     /// The edits of all the steps.
@@ -125,6 +127,7 @@ impl Engine {
             snapshot: None,
             confirmation: Confirmation::None,
             frozen: None,
+            lasting: None,
             steps: Vec::new(),
             hold: None,
             overlay: Overlay::default(),
@@ -226,7 +229,11 @@ impl Transaction {
     /// The epoch for a statement to read at, when the session is at `now`.
     fn epoch(&mut self, now: Epoch) -> Epoch {
         self.queried = true;
-        if self.has_snapshot() { *self.snapshot.get_or_insert(now) } else { now }
+        if self.has_snapshot() && self.snapshot.is_none() {
+            self.snapshot = Some(now);
+            self.lasting = (!self.is_alone).then(|| Lasting::new(&self.engine, now));
+        }
+        self.snapshot.unwrap_or(now)
     }
 
     fn check_writable(&self, command: &str) -> SqlResult<()> {

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tributary_epoch::Cluster;
 use tributary_host::{Counter, Host, MetricName};
 use tributary_schema::{CacheId, Catalog, SourceId};
+use tributary_value::SqlState;
 
 use crate::oversized::TooLarge;
 use crate::published::{CacheHandle, Published};
@@ -34,6 +35,8 @@ pub struct CacheStats {
     pub upkeep: Duration,
     /// Of a key that was read lately.
     pub too_large: Option<TooLarge>,
+    /// The code of an error that lately made a read do without it. The message might show a row.
+    pub bypassed_for: Option<SqlState>,
 }
 
 pub struct Caches {
@@ -94,7 +97,8 @@ impl Caches {
             let (saved, upkeep) =
                 (fill.mul_f64(hits as f64), cache.plans().map(|it| it.upkeep.spent()).sum());
             let too_large = cache.plans().filter_map(|it| it.oversized.latest()).max();
-            (*id, CacheStats { keys, bytes, hits, misses, saved, upkeep, too_large })
+            let bypassed_for = cache.latest_bypass();
+            (*id, CacheStats { keys, bytes, hits, misses, saved, upkeep, too_large, bypassed_for })
         });
         stats.collect()
     }

@@ -27,7 +27,7 @@ const MOST_KEYS: usize = 256;
 const MOST_BYTES: usize = 1 << 20;
 
 /// For so long after such a key's pause, its cache says that it has one.
-const REPORTED_FOR: Duration = Duration::from_secs(60);
+pub const REPORTED_FOR: Duration = Duration::from_secs(60);
 
 /// Why a key does not become resident.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -6,17 +6,19 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
+use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
+use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_host::Counter;
 use tributary_schema::{Cache, Clock, Operator, Plan, Query, Scan, Sliding, SourceId, SourceKind};
-use tributary_value::{Expr, Type, Value};
+use tributary_value::{Expr, SqlError, SqlState, Type, Value};
 
 use crate::costs::{FillCost, Upkeep, Wagers};
 use crate::dataflow;
 use crate::dataflow::shared::{Sharing, Subplans};
 use crate::key::Key;
-use crate::oversized::Oversized;
+use crate::oversized::{Oversized, REPORTED_FOR};
 use crate::thrift::Debt;
 
 /// How many keys of a cache are remembered as too wide. One that is forgotten costs a read to find out again.
@@ -42,6 +44,8 @@ pub struct Published {
     pub(crate) wagers: Wagers,
     pub(crate) debt: Debt,
     pub(crate) oversized: Oversized,
+    /// Why a read last had to do without it, and when.
+    bypass: Mutex<Option<(SqlState, Instant)>>,
     pub(crate) hits: Counter,
     pub(crate) misses: Counter,
     pub(crate) fills: Counter,
@@ -67,6 +71,7 @@ impl Published {
             wagers: Wagers::default(),
             debt: Debt::default(),
             oversized: Oversized::default(),
+            bypass: Mutex::default(),
             hits: Counter::default(),
             misses: Counter::default(),
             fills: Counter::default(),
@@ -78,6 +83,15 @@ impl Published {
         };
         cache.slider = Slider::of(&cache);
         cache
+    }
+
+    /// Notes that a read got `error` from it, and then an answer without it.
+    pub fn note_bypass(&self, error: SqlError) {
+        *self.bypass.lock() = Some((error.state, Instant::now()));
+    }
+
+    pub(crate) fn latest_bypass(&self) -> Option<SqlState> {
+        self.bypass.lock().filter(|it| it.1.elapsed() < REPORTED_FOR).map(|it| it.0)
     }
 
     pub(crate) fn sharing<'a>(&'a self, subplans: &'a Subplans, epoch: Epoch) -> Sharing<'a> {

@@ -66,7 +66,7 @@ pub struct Formats {
 }
 
 impl Formats {
-    /// `None` if the columns past the 63rd differ, in which case no cache can serve the statement.
+    /// `None` if the columns past the 63rd differ.
     pub fn of(is_binary: impl IntoIterator<Item = bool>) -> Option<Self> {
         let mut bits = 0;
         for (column, is_binary) in is_binary.into_iter().enumerate() {
@@ -79,7 +79,7 @@ impl Formats {
         Some(Self { binary: bits, has_ranks: false })
     }
 
-    pub(crate) fn of_column(self, column: usize) -> Format {
+    pub fn of_column(self, column: usize) -> Format {
         if self.binary >> column.min(63) & 1 == 1 { Format::Binary } else { Format::Text }
     }
 }

@@ -51,6 +51,7 @@ pub async fn gather(host: &Host, cluster: &Cluster) -> BTreeMap<CacheId, CacheSt
         total.saved += stats.saved;
         total.upkeep += stats.upkeep;
         total.too_large = total.too_large.max(stats.too_large);
+        total.bypassed_for = total.bypassed_for.or(stats.bypassed_for);
     }
     totals
 }

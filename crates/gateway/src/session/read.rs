@@ -15,7 +15,6 @@ use tributary_host::Bug;
 use tributary_query::{Context, Isolation, reach_of};
 use tributary_schema::{Cache, Catalog, Query, Rel};
 use tributary_shard::{ReadError, Work, Worth};
-use tributary_value::wire::Format;
 use tributary_value::{AmbientCall, Row, Scope, SqlError, SqlResult, SqlState, Value};
 use tributary_view::{At, CacheHandle, Formats, Request, Served};
 
@@ -28,11 +27,11 @@ use super::ddl::Definer;
 use super::doubt::predates_doubt;
 use super::locks::lock_tables;
 use super::report::{Reports, reads_tables};
-use crate::Shared;
 use crate::codec::{Output, Tag, Unsent};
 use crate::prepared::Prepared;
 use crate::sampler::Countdown;
 use crate::staleness::cut_off;
+use crate::{Shared, formats};
 
 /// A statement as a question to its cache.
 struct CachedRead<'a> {
@@ -88,7 +87,7 @@ impl Reader<'_> {
                 Cow::Owned(values.collect::<Option<_>>()?)
             }
         };
-        let formats = Formats::of(call.formats.iter().map(|format| *format == Format::Binary))?;
+        let formats = formats::of_cache(call.formats);
         let at = self.time_of_read(&matched.cache, &args, &call.prepared.catalog)?;
         let args = match &matched.cache.clock {
             clock if clock.readings.is_empty() => args,
@@ -194,6 +193,7 @@ impl Reader<'_> {
             self.out.take_back(start);
             return None;
         }
+        formats::finish(self.out, start, call.prepared, call.formats).ok()?;
         call.finish_rows(start, self.caller.settings(), self.out, self.unsent).ok()?;
         Some(Tag::counted("SELECT", self.served(served)))
     }
@@ -279,6 +279,7 @@ impl Reader<'_> {
             return epoch_now(self.caller, self.blocks, &call.prepared.catalog)
                 .and(Err(outdated()));
         }
+        formats::finish(self.out, length, call.prepared, call.formats)?;
         call.finish_rows(length, self.caller.settings(), self.out, self.unsent)?;
         Ok(self.served(served))
     }
@@ -303,9 +304,11 @@ impl Reader<'_> {
         self.shared.metrics.slow_reads.observe(started.elapsed());
         match served.inspect_err(|_| self.out.take_back(length)) {
             // Making a cache must not turn an answer into an error.
-            Err(error)
-                if may_be_the_plans_own(error.state) || self.lacks_source(cached, &error) =>
-            {
+            Err(error) if may_be_the_plans_own(error.state) => {
+                let served = Box::pin(self.select_unfillable(call, query, locks, cached)).await;
+                served.inspect(|_| cached.cache.note_bypass(error))
+            }
+            Err(error) if self.lacks_source(cached, &error) => {
                 Box::pin(self.select_unfillable(call, query, locks, cached)).await
             }
             served => served,
@@ -313,9 +316,10 @@ impl Reader<'_> {
     }
 
     /// Whether the fill may have been refused because a source of its cache is being mended or refilled, or
-    /// because the cache has gone. Without a snapshot, the statement starts again for that.
+    /// because the cache or its past has gone. Without a snapshot, the statement starts again for that.
     fn lacks_source(&self, cached: &CachedRead, error: &SqlError) -> bool {
-        let is_gone = matches!(cached.at, At::Exactly(_)) && *error == ReadError::Gone.into();
+        let is_gone = matches!(cached.at, At::Exactly(_))
+            && [ReadError::Gone.into(), ReadError::TooOld.into()].contains(error);
         if is_gone || *error == ReadError::Untold.into() {
             return true;
         }

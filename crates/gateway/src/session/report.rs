@@ -8,7 +8,7 @@ use std::time::Duration;
 use tributary_plan::Excess;
 use tributary_schema::{Cache, Catalog, Field, Query, Rel, SystemRelation, Wanted};
 use tributary_sql::Statement;
-use tributary_value::{Expr, Row, SqlError, SqlResult, Type, Value};
+use tributary_value::{Expr, Row, SqlError, SqlResult, SqlState, Type, Value};
 use tributary_view::TooLarge;
 
 use super::caller::Caller;
@@ -75,6 +75,17 @@ fn why_oversized(too_large: TooLarge, cache: &Cache, catalog: &Catalog) -> Strin
         Some(Excess::Everything(table)) => format!("{what}: it reads every row of {table}."),
         Some(Excess::Matches(table)) => format!("{what}: it reads all its rows of {table}."),
         None => format!("{what}."),
+    }
+}
+
+fn why_bypassed(state: SqlState) -> String {
+    match state {
+        SqlState::PROGRAM_LIMIT_EXCEEDED => {
+            "A key's columns take too long to compute, so it is read uncached.".into()
+        }
+        _ => format!(
+            "A key fails with {state} in a row that its query does not reach, so it is read uncached."
+        ),
     }
 }
 
@@ -203,12 +214,13 @@ impl Reports<'_> {
                 [stats.keys as i64, stats.bytes as i64, stats.hits as i64, stats.misses as i64]
             });
             let wanted = catalog.upstream.as_ref().and_then(|it| it.caches.get(&cache.name));
-            let too_large = stats.and_then(|stats| stats.too_large);
+            let oversized = stats
+                .and_then(|it| Some(("oversized", why_oversized(it.too_large?, cache, catalog))));
+            let bypassed = || Some(("bypassed", why_bypassed(stats?.bypassed_for?)));
+            let (state, why) = oversized.or_else(bypassed).unzip();
             vec![
                 Value::text(&cache.name),
-                Value::text(
-                    too_large.map_or_else(|| self.state_of(cache, catalog), |_| "oversized"),
-                ),
+                Value::text(state.unwrap_or_else(|| self.state_of(cache, catalog))),
                 Value::Int(keys),
                 Value::Int(bytes),
                 Value::Int(hits),
@@ -218,7 +230,7 @@ impl Reports<'_> {
                 wanted.map_or(Value::text(&cache.sql), |it| text_of(it, &self.caller.viewer)),
                 millis(stats.map(|stats| stats.saved).unwrap_or_default()),
                 millis(stats.map(|stats| stats.upkeep).unwrap_or_default()),
-                too_large.map(|it| why_oversized(it, cache, catalog)).into(),
+                why.into(),
             ]
         });
         Ok(rows.collect())

@@ -24,6 +24,7 @@ mod needless;
 mod orderings;
 mod reached;
 mod rechecks;
+mod reports;
 mod reshaped;
 mod stage;
 mod stories;

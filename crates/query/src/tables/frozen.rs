@@ -3,17 +3,19 @@
 //! That involves every node, so it is put off until the first scan. The replicas let go when this is
 //! dropped, or a lease after this node has died.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{OnceCell, oneshot};
 use tributary_epoch::Epoch;
-use tributary_schema::{Table, TableId};
+use tributary_schema::{Catalog, TableId};
 use tributary_shard::{Purpose, Snapshot};
 use tributary_value::{AmbientCall, SqlError, SqlResult, key, row};
 
-use super::Batches;
+use super::stored::passing;
+use super::{Batches, Selection};
 use crate::{Engine, Environment};
 
 pub(crate) struct Frozen {
@@ -42,6 +44,16 @@ impl Frozen {
         Self { engine: engine.clone(), epoch, tables, purpose, lease: OnceCell::new() }
     }
 
+    /// For a transaction that may go on reading for long, and has not asked for it.
+    pub fn for_transaction(engine: &Engine, epoch: Epoch, catalog: &Catalog) -> Self {
+        let (tables, purpose) = (catalog.tables.keys().copied().collect(), Purpose::Transaction);
+        Self { engine: engine.clone(), epoch, tables, purpose, lease: OnceCell::new() }
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.lease.initialized()
+    }
+
     pub fn has(&self, table: TableId) -> bool {
         self.tables.contains(&table)
     }
@@ -67,18 +79,30 @@ impl Frozen {
         Ok(Renewal { snapshot, _keeper })
     }
 
-    /// Every row of `table`, cut to `width`.
-    pub fn scan(&self, table: Arc<Table>, width: usize) -> Batches<'_> {
-        let id = table.id;
-        let pages = stream::once(self.snapshot())
-            .map_ok(move |snapshot| snapshot.rows(vec![id]).map_err(SqlError::refused))
-            .try_flatten();
+    /// The selected rows, or only those whose encoded keys start with one of `keys`.
+    pub fn scan(&self, selection: Selection, keys: Option<BTreeSet<Bytes>>) -> Batches<'_> {
+        let Selection { table, width, filter, .. } = selection;
+        let (id, filter) = (table.id, Arc::new(filter));
+        let pages = async move {
+            let snapshot = self.snapshot().await?;
+            let pages =
+                keys.map_or_else(|| snapshot.rows(vec![id]), |it| snapshot.rows_under(id, it));
+            SqlResult::Ok(pages.map_err(SqlError::refused))
+        };
         let decode = move |stored: &Bytes| {
             let mut row = row::decode(stored)?;
             row.extend(table.columns.iter().skip(row.len()).map(|column| column.missing.clone()));
             row.truncate(width);
             Ok(row)
         };
-        pages.map(move |page| page?.1.iter().map(&decode).collect()).boxed()
+        let pass = move |rows| {
+            let filter = filter.clone();
+            async move { passing(rows, Option::as_ref(&filter)).await }
+        };
+        let pages = stream::once(pages).try_flatten();
+        pages
+            .map(move |page| page?.1.iter().map(&decode).collect::<SqlResult<_>>())
+            .and_then(pass)
+            .boxed()
     }
 }

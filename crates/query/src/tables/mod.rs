@@ -4,6 +4,7 @@
 //! from that so that a commit can check it, and [`Overlaid`] lays a transaction's writes on top.
 
 mod frozen;
+mod lasting;
 mod layer;
 mod memory;
 mod narrowed;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 pub(crate) use frozen::Frozen;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
+pub(crate) use lasting::{Lasting, Outlasted};
 pub use memory::MemoryTables;
 pub(crate) use overlay::{Edit, Overlaid, Overlay};
 use rustc_hash::FxHashSet;

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use tokio::time::timeout;
 use tributary_epoch::Epoch;
 use tributary_host::{Counter, Metrics};
@@ -87,6 +87,14 @@ impl Stored<'_> {
         self.drifting || self.frozen.is_some()
     }
 
+    pub(super) fn check_is_not_being_mended(&self, table: &Table) -> SqlResult<()> {
+        if self.catalog.is_being_mended(table.id) {
+            Err(SqlError::refused(BEING_MENDED))
+        } else {
+            Ok(())
+        }
+    }
+
     fn count(&self, windows: &[Window]) {
         self.engine
             .read_counters()
@@ -156,7 +164,7 @@ impl Selection {
     }
 }
 
-async fn passing(rows: Vec<Row>, filter: Option<&Expr>) -> SqlResult<Vec<Row>> {
+pub(super) async fn passing(rows: Vec<Row>, filter: Option<&Expr>) -> SqlResult<Vec<Row>> {
     let Some(filter) = filter else { return Ok(rows) };
     let mut passed = Vec::new();
     for row in rows {
@@ -186,7 +194,7 @@ fn exposed<F: Future>(mut call: Pin<&mut F>) -> impl Future<Output = F::Output> 
     poll_fn(move |context| panics::expose(|| call.as_mut().poll(context)))
 }
 
-fn exposed_stream(mut batches: Batches<'_>) -> Batches<'_> {
+pub(super) fn exposed_stream(mut batches: Batches<'_>) -> Batches<'_> {
     stream::poll_fn(move |context| panics::expose(|| batches.poll_next_unpin(context))).boxed()
 }
 
@@ -194,14 +202,7 @@ impl Tables for Stored<'_> {
     fn scan(&self, mut selection: Selection) -> Batches<'_> {
         self.engine.read_counters().scans.increment();
         if let Some(frozen) = self.frozen.filter(|frozen| frozen.has(selection.table.id)) {
-            let filter = Arc::new(selection.take_filter());
-            let pass = move |rows| {
-                let filter = filter.clone();
-                async move { passing(rows, Option::as_ref(&filter)).await }
-            };
-            return exposed_stream(
-                frozen.scan(selection.table, selection.width).and_then(pass).boxed(),
-            );
+            return exposed_stream(frozen.scan(selection, None));
         }
         let kept = if selection.is_fit_to_send() { None } else { selection.take_filter() };
         let state = (
@@ -235,9 +236,7 @@ impl Tables for Stored<'_> {
         ranges: &'a [KeyRange],
     ) -> Pages<'a> {
         let pages = async move {
-            if self.catalog.is_being_mended(selection.table.id) {
-                return Err(SqlError::refused(BEING_MENDED));
-            }
+            self.check_is_not_being_mended(&selection.table)?;
             let ask = async |selection: &Selection| {
                 let definition = selection.definition(order);
                 exposed(pin!(self.lookup_table(&definition, ranges)))

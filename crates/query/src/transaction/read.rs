@@ -14,13 +14,22 @@ use super::{Isolation, Transaction};
 use crate::ambient::{Ambience, Tape};
 use crate::locks::{Locking, Locks};
 use crate::plan::may_stop_among_ties;
-use crate::tables::{Frozen, Overlaid, Stored, Tables, Witness};
+use crate::tables::{Frozen, Outlasted, Overlaid, Stored, Tables, Witness};
 use crate::{Context, Outlet};
 
 /// How many cached reads a transaction remembers, and the largest key. Others go to the tables.
 const MAX_CACHED_READS: usize = 256;
 /// With the above, this bounds what is remembered to 16 MiB.
 const MAX_CACHED_KEY_BYTES: usize = 64 << 10;
+
+/// How a query reads the stored tables.
+#[derive(Clone, Copy)]
+enum Way<'a> {
+    Plain,
+    Export(&'a Outlet, &'a Frozen),
+    /// The shards have forgotten its snapshot.
+    Outlasted(&'a Frozen),
+}
 
 impl Transaction {
     /// Whether a plain `SELECT` may be answered by a cache instead of by [`Transaction::select`].
@@ -84,9 +93,16 @@ impl Transaction {
         }
         let (mut epoch, mut tape, rel) = (self.epoch(context.epoch), Tape::default(), &query.rel);
         let held = (locks || rel.calls(AmbientCall::is_advisory)).then(|| self.locks(context));
+        let lasting = self.lasting.clone().filter(|_| !locks);
+        let mut way = Way::Plain;
         let rows = loop {
-            match self.query((rel, params), (&mut tape, epoch), held.as_ref(), None, context).await
-            {
+            match self.query((rel, params), (&mut tape, epoch), held.as_ref(), way, context).await {
+                (Err(error), _)
+                    if let (Way::Plain, Some(lasting)) = (way, &lasting)
+                        && error == ReadError::TooOld.into() =>
+                {
+                    way = Way::Outlasted(lasting.freeze());
+                }
                 (_, Some(_)) if is_pinned => return Err(ReadError::TooOld.into()),
                 (_, Some(later)) => epoch = later,
                 (rows, None) => break rows?,
@@ -112,7 +128,7 @@ impl Transaction {
                 Arc::new(Frozen::new(&self.engine, epoch, query.rel.tables(), context.environment))
             }
         };
-        let (tape, export) = (&mut Tape::default(), Some((&outlet, &*frozen)));
+        let (tape, export) = (&mut Tape::default(), Way::Export(&outlet, &frozen));
         self.query((&query.rel, &[]), (tape, epoch), None, export, context).await.0.map(drop)
     }
 
@@ -133,7 +149,8 @@ impl Transaction {
         let tables = context.catalog.tables.values().filter(|table| !table.hidden);
         let tables = tables.map(|table| table.id);
         let all = || Frozen::new(&self.engine, epoch, tables.collect(), context.environment).into();
-        self.frozen.get_or_insert_with(all).clone()
+        let held = self.lasting.as_ref().and_then(|it| it.held());
+        self.frozen.get_or_insert_with(|| held.unwrap_or_else(all)).clone()
     }
 
     /// Also returns the epoch at which to start again, if it should.
@@ -142,18 +159,26 @@ impl Transaction {
         (rel, params): (&Rel, &[Value]),
         (tape, epoch): (&mut Tape, Epoch),
         locks: Option<&Locks>,
-        export: Option<(&Outlet, &Frozen)>,
+        way: Way<'_>,
         context: &mut Context<'_>,
     ) -> (SqlResult<Vec<Row>>, Option<Epoch>) {
         if let Err(error) = self.revisions.check_overlay(&self.overlay, context.catalog) {
             return (Err(error), None);
         }
-        let (outlet, frozen) = export.unzip();
-        let frozen = frozen.or(self.frozen.as_deref());
-        let stored = Stored { frozen, ..self.engine.stored(context.catalog, epoch) };
+        let (outlet, frozen) = match way {
+            Way::Export(outlet, frozen) => (Some(outlet), Some(frozen)),
+            _ => (None, self.frozen.as_deref()),
+        };
+        let at = |epoch| self.engine.stored(context.catalog, epoch);
+        let stored: &dyn Tables = match way {
+            Way::Outlasted(frozen) => {
+                &Outlasted { frozen, newest: at(self.engine.cluster().newest()) }
+            }
+            _ => &Stored { frozen, ..at(epoch) },
+        };
         let is_witnessed = self.has_snapshot() && (!self.read_only || !self.steps.is_empty());
-        let witness = Witness::new(&stored, self.checks_searches(), &mut self.read);
-        let base: &dyn Tables = if is_witnessed { &witness } else { &stored };
+        let witness = Witness::new(stored, self.checks_searches(), &mut self.read);
+        let base: &dyn Tables = if is_witnessed { &witness } else { stored };
         let tables = Overlaid::new(base, &self.overlay);
         let own = (&self.overlay, self.isolation);
         let locking =

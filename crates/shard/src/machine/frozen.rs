@@ -10,12 +10,13 @@ use std::ops::{Bound, ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tributary_epoch::Moment;
+use tributary_epoch::{Moment, Position};
 use tributary_schema::TableId;
 use tributary_store::{self as store, Order};
+use tributary_value::key;
 
 use super::layout::{BucketId, just_after};
-use super::reader::{Answer, Reader, check_whole};
+use super::reader::{Answer, Reader, Shared, check_whole};
 use super::undo::Images;
 use crate::{Page, ReadFailure};
 
@@ -28,13 +29,36 @@ pub struct Frozen {
     corrections: Images,
 }
 
+/// A replica's store as it was just before a split. With undo, that gives the moments at which it was whole.
+pub(super) struct Undivided {
+    pub positions: RangeInclusive<Position>,
+    hashes: RangeInclusive<u32>,
+    snapshot: Arc<dyn store::Reader>,
+}
+
+impl Shared {
+    /// Before a split takes effect. It is kept for as long as the undo of those positions.
+    pub(super) fn keep_undivided(&self) {
+        let status = self.status.load();
+        let positions = status.extent.since..=status.applied;
+        let (hashes, snapshot) = (self.layout.hashes(), self.store.snapshot());
+        self.undivided.lock().push(Undivided { positions, hashes, snapshot });
+    }
+}
+
 impl Reader {
     /// `tables` are those of the catalog at the moment's epoch.
     pub fn freeze(&self, moment: &Moment, tables: &[TableId]) -> Answer<Frozen> {
         self.serve(moment.position, |status| {
-            check_whole(moment, status)?;
             self.check_sound(moment, status)?;
-            let snapshot = self.0.store.snapshot();
+            let (hashes, snapshot) = match check_whole(moment, status) {
+                Ok(()) => (self.0.layout.hashes(), self.0.store.snapshot()),
+                Err(failure) => {
+                    let undivided = self.0.undivided.lock();
+                    let then = undivided.iter().find(|it| it.positions.contains(&moment.position));
+                    then.map(|it| (it.hashes.clone(), it.snapshot.clone())).ok_or(failure)?
+                }
+            };
             let mut corrections = Images::new();
             let prepares = self.prepares(&moment.committed)?;
             let prepares = || prepares.iter().flat_map(|record| &record.prepared);
@@ -49,7 +73,7 @@ impl Reader {
                 );
             }
             corrections.extend(prepares().flat_map(|it| it.rows.iter().cloned()));
-            Ok(Frozen { hashes: self.0.layout.hashes(), snapshot, wiped, corrections })
+            Ok(Frozen { hashes, snapshot, wiped, corrections })
         })
     }
 }
@@ -60,28 +84,49 @@ impl Frozen {
         &self.hashes
     }
 
-    /// About `bytes` of a table's rows as they are stored, from where the last page said.
-    pub fn page(&self, table: TableId, from: Option<&[u8]>, bytes: usize) -> store::Result<Page> {
-        let first = BucketId::new(table.0, *self.hashes.start()).key(&[], &[]);
-        let start = from.unwrap_or_default().max(&first);
-        let end = BucketId(BucketId::new(table.0, *self.hashes.end()).0 + 1).key(&[], &[]);
-        if *start >= end[..] {
-            return Ok(Page { rows: Vec::new(), next: None });
+    /// About `bytes` of a table's rows as they are stored, from where the last page said. If there are `keys`, only
+    /// the rows whose encoded keys start with one of those.
+    pub fn page(
+        &self,
+        (table, keys): (TableId, &[Bytes]),
+        from: Option<&[u8]>,
+        bytes: usize,
+    ) -> store::Result<Page> {
+        let of_key = |key: &Bytes| {
+            store::KeyRange::prefix(
+                &BucketId::new(table.0, key::shard_hash_encoded(key)).key(key, &[]),
+            )
+        };
+        let mut ranges =
+            Vec::from_iter(keys.iter().map(of_key).map(|it| (it.start.to_vec(), it.end.to_vec())));
+        ranges.sort_unstable();
+        if keys.is_empty() {
+            let end = BucketId(BucketId::new(table.0, *self.hashes.end()).0 + 1);
+            ranges.push((
+                BucketId::new(table.0, *self.hashes.start()).key(&[], &[]),
+                end.key(&[], &[]),
+            ));
         }
         let (mut rows, mut read, mut next) = (Images::new(), 0, None);
-        let stored_end = if self.wiped.contains(&table) { start } else { &end };
-        self.snapshot.scan(start, stored_end, Order::Forward, &mut |key, row| {
-            rows.insert(Bytes::copy_from_slice(key), Some(Bytes::copy_from_slice(row)));
-            read += key.len() + row.len();
-            if read < bytes {
-                return ControlFlow::Continue(());
+        for (first, end) in &ranges {
+            let start = from.unwrap_or_default().max(first);
+            if *start >= end[..] || next.is_some() {
+                continue;
             }
-            next = Some(Bytes::from(just_after(key)));
-            ControlFlow::Break(())
-        })?;
-        let covered = (Bound::Included(start), Bound::Excluded(next.as_deref().unwrap_or(&end)));
-        let corrections = self.corrections.range::<[u8], _>(covered);
-        rows.extend(corrections.map(|(key, row)| (key.clone(), row.clone())));
+            let stored_end = if self.wiped.contains(&table) { start } else { end };
+            self.snapshot.scan(start, stored_end, Order::Forward, &mut |key, row| {
+                rows.insert(Bytes::copy_from_slice(key), Some(Bytes::copy_from_slice(row)));
+                read += key.len() + row.len();
+                if read < bytes {
+                    return ControlFlow::Continue(());
+                }
+                next = Some(Bytes::from(just_after(key)));
+                ControlFlow::Break(())
+            })?;
+            let covered = (Bound::Included(start), Bound::Excluded(next.as_deref().unwrap_or(end)));
+            let corrections = self.corrections.range::<[u8], _>(covered);
+            rows.extend(corrections.map(|(key, row)| (key.clone(), row.clone())));
+        }
         Ok(Page { rows: rows.into_values().flatten().collect(), next })
     }
 }

@@ -175,6 +175,7 @@ impl Machine for ShardMachine {
         // No entry after `visible` wrote anything that a moment shows, and the cut need not ever
         // reach those entries.
         shared.undo.reset(self.state.status.visible);
+        shared.undivided.lock().clear();
         shared.index_undo.reset(Position(applied.index));
         shared.tail.reset(self.state.status.visible);
         shared.log_floor.store(self.state.status.log_floor.0, Ordering::SeqCst);

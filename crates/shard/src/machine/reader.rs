@@ -20,6 +20,7 @@ use tributary_schema::{
 use tributary_store::{self as store, Order, Store};
 use tributary_value::{SqlError, SqlState, key};
 
+use super::frozen::Undivided;
 use super::layout::{Layout, Private, decode};
 use super::log::{Record, Tail, Untold};
 use super::lookup::{AsOf, Sheet};
@@ -50,6 +51,7 @@ pub(super) struct Shared {
     pub status: ArcSwap<Status>,
     pub undo: Undo,
     pub index_undo: Undo,
+    pub undivided: Mutex<Vec<Undivided>>,
     pub tail: Tail,
     /// Moves before the store loses the records through it.
     pub log_floor: AtomicU64,
@@ -74,6 +76,7 @@ impl Shared {
             status: ArcSwap::default(),
             undo: Undo::new(UNDO_BYTES),
             index_undo: Undo::new(INDEX_UNDO_BYTES),
+            undivided: Mutex::default(),
             tail: Tail::default(),
             log_floor: AtomicU64::new(0),
             recovering: AtomicBool::new(false),
@@ -433,6 +436,7 @@ impl Reader {
     /// now and then, with the shard's place in the cut of a few seconds ago.
     pub fn release_undo(&self, position: Position) {
         self.0.undo.release(position);
+        self.0.undivided.lock().retain(|it| *it.positions.end() >= position);
         self.0.tail.release(position);
     }
 

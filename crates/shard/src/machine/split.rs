@@ -88,6 +88,7 @@ impl Applier<'_> {
         let waits =
             status.awaits_halves() || earlier::splits_between_builds() && status.is_backfilling();
         if ordered && status.pending.is_empty() && !waits && !voters.is_empty() {
+            self.shared.keep_undivided();
             self.restart_scattered_builds();
             let [lower, upper] = layouts(&self.shared.layout, split);
             if has_child {

@@ -54,12 +54,12 @@ fn count(holds: &BTreeMap<u64, Freezing>, is_counted: impl Fn(Purpose) -> bool) 
 pub(crate) fn serve(host: Host, cluster: Cluster, service: Arc<Service>) {
     let (holds, reads) = (Arc::default(), Semaphore::new(READS).into());
     let freezer = Freezer { host, cluster, service, holds, reads };
-    for (are_exports, name, help) in [
+    for (are_clients, name, help) in [
         (false, "tributary_backups", "Backups for which this node holds snapshots."),
         (true, "tributary_exports", "Clients for which this node holds snapshots."),
     ] {
         let holds = freezer.holds.clone();
-        let held = move || count(&holds.lock(), |it| it.is_export() == are_exports) as f64;
+        let held = move || count(&holds.lock(), |it| (it != Purpose::Backup) == are_clients) as f64;
         freezer.host.metrics().gauge_fn(name, help, held);
     }
     freezer.answer(Freezer::freeze);
@@ -152,11 +152,11 @@ impl Freezer {
         self.holds.lock().remove(&id);
     }
 
-    async fn read(self, Read { id, shard, table, from }: Read) -> Reply<Page> {
+    async fn read(self, Read { id, shard, table, keys, from }: Read) -> Reply<Page> {
         let _turn = self.reads.acquire().await;
         let replica = self.holds.lock().get(&id).and_then(|it| it.replicas.get(&shard).cloned());
         let replica = replica.ok_or(Failure::NotHeld)?;
-        let page = move || replica.page(table, from.as_deref(), PAGE_BYTES);
+        let page = move || replica.page((table, &keys), from.as_deref(), PAGE_BYTES);
         self.host.blocking(page).await.map_err(|error| Failure::Other(error.to_string()))
     }
 }

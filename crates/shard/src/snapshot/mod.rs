@@ -1,4 +1,4 @@
-//! Whole tables at one epoch, for as long as it takes to read them: for backups and `COPY … TO`.
+//! Whole tables at one epoch, for as long as it takes to read them: for backups, `COPY … TO` and long transactions.
 //!
 //! An ordinary read can go back only a few seconds. So a [`Snapshot`] has every replica freeze the
 //! tables, and then reads each shard from any of its own. They all freeze the same rows in the same
@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep};
 use tributary_epoch::{Epoch, Membership, NodeId, NodeState, ShardId};
 use tributary_host::{Address, Host, Request, requests};
 use tributary_schema::TableId;
+use tributary_value::key;
 
 pub(crate) use self::freezer::serve;
 use self::freezer::{CATCH_UP, LEASE};
@@ -35,7 +36,10 @@ const RETRY: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Enough to keep several nodes reading, and a bound on what is held here.
 const PAGES_IN_FLIGHT: usize = 8;
+/// A request for a page repeats its keys.
+const KEYS_AT_ONCE: usize = 256;
 
+type Pages<'a> = BoxStream<'a, Result<(TableId, Vec<Bytes>), String>>;
 type Reply<T> = Result<T, Failure>;
 
 /// Why a node did not do what a snapshot asked of it.
@@ -55,6 +59,7 @@ pub enum Purpose {
     Backup,
     /// With a hash of the role's name.
     Export(u32),
+    Transaction,
 }
 
 impl Purpose {
@@ -63,6 +68,7 @@ impl Purpose {
         match self {
             Purpose::Backup => (4, "backups"),
             Purpose::Export(_) => (64, "exports of this role"),
+            Purpose::Transaction => (32, "long transactions"),
         }
     }
 
@@ -92,6 +98,8 @@ struct Read {
     id: u64,
     shard: ShardId,
     table: TableId,
+    /// See [`Frozen::page`](crate::Frozen::page).
+    keys: Vec<Bytes>,
     from: Option<Bytes>,
 }
 
@@ -119,12 +127,14 @@ pub struct Snapshot {
     asked: BTreeSet<Address>,
     /// For every shard, the nodes that did.
     holders: BTreeMap<ShardId, Vec<Address>>,
+    /// The shards of its epoch, by their first hashes.
+    shards: BTreeMap<u32, ShardId>,
     /// Those whose last read failed. They are asked last, so that a silent one is waited for only once.
     failing: Mutex<BTreeSet<Address>>,
 }
 
 impl Snapshot {
-    /// Freezes `tables` at a recent epoch of a cluster. An election, a split or a `DROP TABLE` can
+    /// Freezes `tables` at a recent epoch of a cluster. An election or a `DROP TABLE` can
     /// make this fail, and then a newer epoch may do.
     pub async fn take(
         host: &Host,
@@ -141,24 +151,28 @@ impl Snapshot {
         let calls = asked.iter().map(|node| ask(host, node, request.clone(), 2 * CATCH_UP));
         let answers = join_all(calls.collect::<Vec<_>>()).await;
 
-        let mut holders: BTreeMap<_, _> = membership.shards().map(|it| (it.id, vec![])).collect();
+        let mut offered = BTreeMap::<_, Vec<Address>>::new();
         let mut complaint = "they are down or behind, or the epoch is too old".to_owned();
         for (node, answer) in asked.iter().zip(answers) {
             let frozen = answer.map_err(|why| complaint = format!("{node}: {why}"));
             for (shard, hashes) in frozen.unwrap_or_default() {
-                // The shards of one membership cover every hash once, so these must be just those.
-                if membership.shard(shard).is_some_and(|info| info.hashes == hashes) {
-                    holders.entry(shard).or_default().push(node.clone());
-                }
+                offered.entry((hashes.into_inner(), shard)).or_default().push(node.clone());
+            }
+        }
+        // Shards may have split since the epoch. Those that are read must cover every hash once.
+        let (mut holders, mut shards, mut uncovered) = (BTreeMap::new(), BTreeMap::new(), Some(0));
+        for (((first, last), shard), nodes) in offered {
+            if uncovered == Some(first) {
+                holders.insert(shard, nodes);
+                shards.insert(first, shard);
+                uncovered = last.checked_add(1);
             }
         }
         let (id, failing) = (request.id, Mutex::default());
-        let snapshot = Self { host: host.clone(), id, purpose, asked, holders, failing };
-        let Some((shard, _)) = snapshot.holders.iter().find(|(_, nodes)| nodes.is_empty()) else {
-            return Ok(snapshot);
-        };
+        let snapshot = Self { host: host.clone(), id, purpose, asked, holders, shards, failing };
+        let Some(hash) = uncovered else { return Ok(snapshot) };
         snapshot.release().await;
-        Err(format!("no replica of shard {} can be read: {complaint}", shard.0))
+        Err(format!("no replica of shard {} can be read: {complaint}", membership.shard_of(hash).0))
     }
 
     /// Whether a shard was frozen on one node alone, although another of its replicas is up.
@@ -187,15 +201,41 @@ impl Snapshot {
     }
 
     /// Pages of rows as they are stored, in no useful order. Only a few are read ahead.
-    pub fn rows(
-        &self,
-        tables: Vec<TableId>,
-    ) -> BoxStream<'_, Result<(TableId, Vec<Bytes>), String>> {
+    pub fn rows(&self, tables: Vec<TableId>) -> Pages<'_> {
         let shards: Vec<ShardId> = self.holders.keys().copied().collect();
         let id = self.id;
         let parts = tables.into_iter().flat_map(move |table| {
-            shards.clone().into_iter().map(move |shard| Read { id, shard, table, from: None })
+            shards.clone().into_iter().map(move |shard| Read {
+                id,
+                shard,
+                table,
+                keys: Vec::new(),
+                from: None,
+            })
         });
+        self.pages(parts)
+    }
+
+    /// The same for the rows of `table` whose encoded keys start with one of `keys`, of which none is empty.
+    pub fn rows_under(&self, table: TableId, keys: BTreeSet<Bytes>) -> Pages<'_> {
+        let mut by_shard = BTreeMap::<ShardId, Vec<Bytes>>::new();
+        for key in keys {
+            let owner = self.shards.range(..=key::shard_hash_encoded(&key)).next_back();
+            by_shard.entry(*owner.expect("every hash has a shard").1).or_default().push(key);
+        }
+        let parts = by_shard.iter().flat_map(|(&shard, keys)| {
+            keys.chunks(KEYS_AT_ONCE).map(move |keys| Read {
+                id: self.id,
+                shard,
+                table,
+                keys: keys.into(),
+                from: None,
+            })
+        });
+        self.pages(Vec::from_iter(parts).into_iter())
+    }
+
+    fn pages(&self, parts: impl Iterator<Item = Read> + Send + 'static) -> Pages<'_> {
         let pages = stream::try_unfold(
             (parts, FuturesUnordered::new()),
             move |(mut parts, mut pages)| async move {
@@ -232,7 +272,7 @@ impl Snapshot {
             };
             failures += 1;
             lost.extend(matches!(page, Err(Failure::NotHeld)).then_some(holder));
-            let is_patient = !self.purpose.is_export() && began.elapsed() < LEASE;
+            let is_patient = self.purpose == Purpose::Backup && began.elapsed() < LEASE;
             let has_hope = is_patient || failures < READ_ROUNDS * holders.len();
             match page {
                 Ok(page) => return Ok((read, replica, page)),
@@ -259,8 +299,8 @@ mod tests {
     fn backup(host: Host, holders: &[&Host]) -> Snapshot {
         let holders =
             [(ShardId(0), holders.iter().map(|it| it.address().clone()).collect())].into();
-        let (asked, failing) = Default::default();
-        Snapshot { host, id: 1, purpose: Purpose::Backup, asked, holders, failing }
+        let (asked, shards, failing) = Default::default();
+        Snapshot { host, id: 1, purpose: Purpose::Backup, asked, holders, shards, failing }
     }
 
     #[tokio::test(start_paused = true)]

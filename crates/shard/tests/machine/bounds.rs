@@ -220,7 +220,7 @@ fn a_prepared_truncation_shows_only_where_it_has_committed() {
             Err(ReadFailure::Untold)
         );
         let frozen = replica.reader.freeze(&committed, &[votes.id]).unwrap();
-        assert_eq!(frozen.page(votes.id, None, MIB).unwrap().rows.len(), 1);
+        assert_eq!(frozen.page((votes.id, &[]), None, MIB).unwrap().rows.len(), 1);
 
         replica.commit(Command::Resolve(vec![Unresolved { transaction: id, prepare, outcome }]));
         let now = moment(replica.last());

@@ -55,7 +55,9 @@ impl Reader<'_> {
             break answer;
         };
         let rows = rows?;
-        self.out.rows(&rows, &query.columns, call.formats)?;
+        let formats =
+            Vec::from_iter((0..query.columns.len()).map(|at| cached.formats.of_column(at)));
+        self.out.rows(&rows, &query.columns, &formats)?;
         Ok(Served { epoch, since: epoch, rows: rows.len() as u64 })
     }
 }
