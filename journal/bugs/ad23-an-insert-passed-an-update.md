@@ -14,3 +14,7 @@
 **Cost.** A contended `UPDATE` in a transaction makes two more calls to the leader, one of them while it has the row. A lone insert of a unique value that is taken is run again as a transaction. Not timed.
 
 **Left.** A batch of plain inserts that meets no lock still gets `23505` at once for a unique value, and nobody waits for an update that a foreign key's action made.
+
+**Still open.** A statement that waited for a row whose key changed starts again, and so also acts on rows committed meanwhile. The script stays for that story.
+The shards know only that a key was vacated. We began to have the mover's node remember the new key for waiters to ask, but that was not finished or tested.
+To fail every such statement would break those that are right today.

@@ -13,3 +13,4 @@
 **Cost.** A deadlock through a row with very many holders is found later if many others search too.
 
 **Left.** In one run of st1's script on a busy machine, other reads and writes stood still for at most 0.3 s and no lock was lost. But 574 of the 3,000 waiters got `40001`, for too many costly statements. We have not traced that, so the script stays.
+A test build on three cores also failed 2,727 of the 3,000 holders' commits, most for want of their locks in time. One lead, from reading: `Ambience::watch` refuses a statement on a relieved thread however little it has computed.
