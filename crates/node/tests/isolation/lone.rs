@@ -170,3 +170,30 @@ async fn a_batch_that_waited_for_a_migrations_row_goes_on_under_its_catalog() {
     ))
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_waits_does_not_hold_a_row_that_it_passed_over() {
+    tell_both(&format!(
+        "a BEGIN; {RAISE}
+         b INSERT INTO entries VALUES (1, 1)
+         b INSERT INTO entries VALUES (1, 1) ON CONFLICT DO NOTHING; {RAISE} => waits
+         a DELETE FROM entries; COMMIT
+         b …"
+    ))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_keeps_the_row_that_it_waited_for_while_it_waits_for_the_next() {
+    tell_both(&format!(
+        "a BEGIN; UPDATE accounts SET balance = 0 WHERE id = 2; SAVEPOINT s; {RAISE}
+         b {RAISE}; UPDATE accounts SET balance = 1 WHERE id = 2 => waits
+         c BEGIN; UPDATE accounts SET balance = 2 * balance WHERE id = 1 RETURNING balance => waits
+         a ROLLBACK TO s
+         c … => waits
+         a COMMIT
+         b …
+         c … => 202"
+    ))
+    .await;
+}

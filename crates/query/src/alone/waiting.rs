@@ -65,7 +65,7 @@ impl Engine {
         let (catalog, locks) = (context.catalog, self.locks_of(context.session));
         let mut transaction = self.begin(Isolation::ReadCommitted, false);
         // Until a later statement has to wait, nobody could tell that it has only had their turn.
-        let (mut passing, mut mark) = (Vec::new(), locks.locker.mark());
+        let mut passing = Vec::new();
         for (write, params) in batch {
             transaction.lock_tables(&write.table_locks(), context).await?;
             context.epoch = self.newest_for(context)?;
@@ -85,8 +85,7 @@ impl Engine {
             let mut direct = direct.expect("it is blind");
             let wants = Want::of_ops(catalog, &direct.ops);
             if passing.is_empty() || !locks.try_turn(&wants, context).await? {
-                locks.hold(&std::mem::take(&mut passing), mark, context).await?;
-                mark = locks.locker.mark();
+                locks.hold(&std::mem::take(&mut passing), context).await?;
                 locks.await_turn(&wants, context).await?;
             }
             // As in PostgreSQL, a new row with the key of one that was deleted meanwhile is not the statement's.

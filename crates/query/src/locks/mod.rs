@@ -68,17 +68,8 @@ impl Locks {
         self.wait_for(self.locker.try_queue(wants), context).await
     }
 
-    /// Trades the turns for `wants` that it has got since `mark` for those locks. Two who kept their turns
-    /// meanwhile would wait for each other.
-    pub(crate) async fn hold(
-        &self,
-        wants: &[Want],
-        mark: LockMark,
-        context: &mut Context<'_>,
-    ) -> SqlResult<()> {
-        drop(
-            self.locker.release_some(mark, &Vec::from_iter(wants.iter().map(|it| it.name.clone()))),
-        );
+    /// Takes the locks whose turns it has. It keeps its place ahead of those who wait for them.
+    pub(crate) async fn hold(&self, wants: &[Want], context: &mut Context<'_>) -> SqlResult<()> {
         self.wait_for(self.locker.lock(wants), context).await.map(drop)
     }
 

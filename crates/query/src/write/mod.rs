@@ -437,8 +437,9 @@ impl PreparedWrite {
         matches!(&self.0, Kind::Rows(write) if matches!(write.action, Action::Insert { .. }))
     }
 
+    /// Whether it inserts each of its rows, or else fails.
     pub(crate) fn only_inserts(&self) -> bool {
-        self.inserts() && self.assigned().next().is_none()
+        self.inserts() && matches!(&self.0, Kind::Rows(it) if it.on_conflict().is_none())
     }
 
     /// What it may assign to a row that exists.
