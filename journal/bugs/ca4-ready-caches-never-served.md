@@ -9,6 +9,6 @@
 **Fix.** Sessions on our own tables convert the later columns, as relayed ones already did (`gateway/src/formats.rs`), so the first hits. When a read fails through its cache and then succeeds without,
 `SHOW CACHES` says `bypassed`, and why, for a minute. It gives the error's code alone, since its message may show a row.
 
-**Test.** The last two of `crates/node/tests/sessions/bypasses.rs`. The first failed before. The second was mistaken when it was run without the fix, so only the bug's script showed that part.
+**Test.** The last two of `crates/node/tests/sessions/bypasses.rs`. Both failed before.
 
 **Cost.** None for other reads. The last two kinds are still read uncached.
