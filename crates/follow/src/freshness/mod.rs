@@ -38,7 +38,7 @@ use self::register::Register;
 use crate::messages::{AskMerges, Barrier, Merges, Need};
 
 /// The most that a cached answer may lag PostgreSQL. It is the second that is promised.
-pub(crate) const LEASE: Duration = Duration::from_secs(1);
+pub const LEASE: Duration = Duration::from_secs(1);
 /// Several renewals fit in a lease, so that one may be lost.
 const RENEWAL: Duration = Duration::from_millis(200);
 /// A read would rather go upstream than wait longer for a barrier.

@@ -208,6 +208,7 @@ async fn admit(
         epoch: Epoch::default(),
         script: Script::default(),
         owed: None,
+        held: None,
         spill: None,
         put_off: Vec::new(),
         last_put_off: 0,
@@ -233,6 +234,10 @@ struct Ended;
 
 fn loss() -> SqlError {
     SqlError::new(SqlState::CONNECTION_FAILURE, "the connection to PostgreSQL was lost")
+}
+
+fn statement_timed_out() -> SqlError {
+    SqlError::new(SqlState::QUERY_CANCELED, "canceling statement due to statement timeout")
 }
 
 fn astray() -> SqlError {
@@ -287,6 +292,8 @@ struct RelayedSession<'a, C> {
     script: Script,
     /// What every node has to show first, if the output acknowledges a commit.
     owed: Option<Need>,
+    /// If that is only for the sake of one query's result.
+    held: Option<local::HeldResult>,
     /// Held while PostgreSQL answers a read that a cache should have.
     spill: Option<Spill<'a>>,
     put_off: caches::PutOff,
@@ -324,7 +331,10 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         Box::pin(self.identify()).await?;
         loop {
             self.check_address()?;
-            let taken = self.take_replies();
+            let mut taken = self.take_replies();
+            if let Some(held) = self.held.take().filter(|_| taken.is_ok() && self.owed.is_some()) {
+                taken = Box::pin(self.await_owed_in_time(held)).await;
+            }
             self.await_owed().await;
             taken?;
             if let Some(has_failed) = self.committing.take() {
@@ -541,11 +551,12 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     }
 
     fn take_replies(&mut self) -> Result<(), Ended> {
+        let mut start_of_reply = None;
         while self.committing.is_none()
             && self.replies.pass_on(&mut self.out.0)
             && let Some(message) = self.replies.take()?
         {
-            let tag = message[0];
+            let (tag, start) = (message[0], *start_of_reply.get_or_insert(self.out.0.len()));
             if tag == b'E'
                 && (self.talk.is_idle() || self.talk.is_rechecking())
                 && self.replies.passing == 0
@@ -558,6 +569,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 b'A' => {
                     self.seen = self.freshness().floor();
                     self.owe_what_is_shown();
+                    self.held = None;
                 }
                 b'S' => {
                     self.reader.distrust(false);
@@ -573,7 +585,12 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             match self.talk.receive(&message) {
                 Reply::Show => self.show(&message, query),
                 Reply::Hide => self.replies.is_dropping = true,
-                Reply::Ready(finished) => self.finish(finished),
+                Reply::Ready(finished) => {
+                    let held = self.lone_result(&finished);
+                    self.finish(finished);
+                    self.held = held.map(|it| it.at(start..self.out.0.len()));
+                    start_of_reply = None;
+                }
                 Reply::Rechecked(answer) => self.take_recheck(answer),
                 Reply::Fatal(error) => {
                     self.out.fatal(&error);
@@ -656,8 +673,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         if effects.writes || committed.writes || (effects.reads && is_monotonic) {
             self.seen = freshness.floor();
         }
-        self.owe(committed);
-        if effects.reads && is_monotonic {
+        self.owe(if finished.is_void { Effects::default() } else { committed });
+        if effects.reads && is_monotonic && !finished.is_void {
             self.owe_what_is_shown();
         }
         if has_said_commit && !self.put_off.is_empty() {

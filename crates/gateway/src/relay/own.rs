@@ -218,10 +218,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         }
         match session.execute(&own.text, params).await {
             Err(_) if timeout.is_some_and(|it| !it.is_zero() && began.elapsed() >= it) => {
-                Err(SqlError::new(
-                    SqlState::QUERY_CANCELED,
-                    "canceling statement due to statement timeout",
-                ))
+                Err(super::statement_timed_out())
             }
             answer => Ok(answer?.rows),
         }

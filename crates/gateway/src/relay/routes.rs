@@ -142,6 +142,22 @@ impl Route {
         )
     }
 
+    /// The tables that it reads, if a cache could answer it. That proves that it runs no code of the database's own.
+    pub fn plain_tables(&self, catalog: Arc<Catalog>) -> Option<Vec<u32>> {
+        if let Some(cached) = &self.cached {
+            return Some(cached.tables.clone());
+        }
+        let mut body = Body(&self.definition);
+        let text = body.text().ok()?;
+        let [parsed] = <[Parsed; 1]>::try_from(tributary_sql::parse(text).ok()?).ok()?;
+        let declared = declared_types(body, &catalog).ok()?;
+        let bind = || Prepared::bind(Some(parsed), &declared, catalog.clone(), self.zone.as_ref());
+        let prepared = planning::within(LIMITS, bind).ok()?;
+        let Statement::Select { query, .. } = &prepared.statement else { return None };
+        let tables = tables_of(&query.rel, &catalog);
+        Some(Cached::new(text, &declared, prepared, &tables).ok()?.tables)
+    }
+
     pub fn account(&self, shared: &Shared) -> &Account {
         self.account.get_or_init(|| shared.ledger.account(&self.shape))
     }

@@ -114,7 +114,8 @@ pub struct Vetted {
     pub zone: Option<Zone>,
     /// Whether a cached read has to show all that an earlier read upstream did.
     pub is_monotonic: bool,
-    pub has_timeout: bool,
+    /// Its `statement_timeout`. Zero is none.
+    pub timeout: Duration,
     /// As the session has set it. PostgreSQL takes any text for it, and one that is no time counts as zero.
     pub max_staleness: Duration,
     /// Why a library that the session has loaded keeps caches from answering.
@@ -268,7 +269,7 @@ impl Vetted {
             is_monotonic: !matches!(get(MONOTONIC), "off" | "false"),
             max_staleness: staleness::parse(get(staleness::SETTING)).unwrap_or_default(),
             hook,
-            has_timeout: get(TIMEOUT) != "0",
+            timeout: staleness::parse(get(TIMEOUT)).unwrap_or_default(),
             unfit: unfit.map(|name| format!("the session's {name} is '{}'", get(name))).or(astray),
             has_plain_intervals: get("IntervalStyle") == "postgres",
             has_plain_dates: get("DateStyle") == "ISO, MDY",

@@ -21,6 +21,7 @@ mod withheld;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -164,6 +165,8 @@ pub struct Batch {
     has_early_commit: bool,
     /// The same for one that has ended a statement's result.
     has_early_result: bool,
+    /// Whether it has had any reply that could show a commit. A statement's cancellation shows none.
+    has_told: bool,
     /// One for each `Describe` of a statement that has not been answered.
     describes: VecDeque<Describer>,
     /// Ours, between its parameters and its columns.
@@ -260,6 +263,10 @@ impl Batch {
 pub struct Timed {
     pub route: Arc<Route>,
     pub sent: Instant,
+    /// For the caches, before that.
+    pub waited: Duration,
+    /// Whether its batch runs no other statement.
+    pub is_alone: bool,
     /// A hash of its batch, which tells it from the same query with other arguments.
     pub arguments: u64,
     /// As in its [key](tributary_kept::Key), if its result might be kept.
@@ -286,6 +293,9 @@ pub struct Finished {
     pub is_witness_refused: bool,
     /// Whether it cannot have changed the session, as with a pool's `SELECT 1`.
     pub is_inert: bool,
+    /// Whether it was cancelled or timed out, before it had shown or committed anything.
+    pub is_void: bool,
+    pub is_only_queries: bool,
     pub timed: Option<Timed>,
 }
 

@@ -63,7 +63,10 @@ impl Conversation {
             batch.has_bound_name && (tag == b's' || (tag == b'C' && is_preparable()));
         batch.has_said_commit |= message == b"C\0\0\0\x0bCOMMIT\0";
         batch.has_early_commit |= tag == b'C' && COMMITTING.contains(&&message[5..]);
-        batch.has_early_result |= matches!(tag, b'C' | b's' | b'E');
+        let is_cancellation = || message[5..].split(|byte| *byte == 0).any(|it| it == b"C57014");
+        batch.has_told |=
+            matches!(tag, b'C' | b'D' | b'N' | b'd' | b's') || tag == b'E' && !is_cancellation();
+        batch.has_early_result |= batch.has_told && matches!(tag, b'C' | b's' | b'E');
         // A procedure may have committed before it speaks, and so may an earlier statement of a query.
         batch.has_early_commit |= matches!(tag, b'E' | b'N') && batch.effects.commits;
         match tag {
@@ -120,6 +123,9 @@ impl Conversation {
             && self.batches.iter().all(|it| !it.is_translated));
         self.block_has_run &= status != b'I';
         let runs_code = batch.runs_code() || batch.effects.writes;
+        let is_void =
+            batch.has_failed && !(batch.has_told || batch.effects.commits || batch.effects.defines);
+        let is_only_queries = !batch.has_more_than_queries;
         let Batch { effects, has_failed, has_said_commit, agreements, timed, .. } = batch;
         for (name, route) in agreements.into_iter().filter(|_| !has_failed) {
             if let Some(statement) =
@@ -155,6 +161,8 @@ impl Conversation {
             has_said_commit,
             is_witness_refused,
             is_inert,
+            is_void,
+            is_only_queries,
             timed,
         }
     }

@@ -28,6 +28,20 @@ fn hash_of_arguments(batch: &[u8]) -> u64 {
     hasher.finish()
 }
 
+/// Whether it parses and binds no statement but one.
+fn names_one_statement(batch: &[u8]) -> bool {
+    let mut names = messages(batch).filter_map(|message| {
+        let mut body = Body(&message[5..]);
+        match message[0] {
+            b'P' => body.name().ok(),
+            b'B' => body.name().and(body.name()).ok(),
+            _ => None,
+        }
+    });
+    let first = names.next();
+    names.all(|name| Some(name) == first)
+}
+
 impl<C: Client> RelayedSession<'_, C> {
     /// Asks which role has logged in, before the client can run anything.
     pub(in crate::relay) async fn identify(&mut self) -> Result<(), Ended> {
@@ -57,13 +71,15 @@ impl<C: Client> RelayedSession<'_, C> {
             self.reader.undescribed = Some(route.clone());
         }
         let (arguments, asked) = (hash_of_arguments(batch), self.reader.sighted.take());
-        let is_alone = || count(b"BQ") == 1 && count(b"EQ") == 1 && count(b"SQ") == 1;
+        let is_alone = count(b"BQ") == 1 && count(b"EQ") == 1 && count(b"SQ") == 1;
         let trial = self.reader.trial.take();
         let is_limited = || messages(batch).any(|it| it[0] == b'E' && !it.ends_with(&[0; 4]));
-        let trial = trial.and_then(|it| it.in_batch(is_alone(), is_limited()));
+        let trial = trial.and_then(|it| it.in_batch(is_alone, is_limited()));
         (count(b"EQ") > 0).then(|| Timed {
             route,
             sent: Instant::now(),
+            waited: self.reader.waiting_since.take().map(|it| it.elapsed()).unwrap_or_default(),
+            is_alone: is_alone && names_one_statement(batch),
             arguments,
             asked,
             trial,

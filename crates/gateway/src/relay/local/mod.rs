@@ -14,6 +14,7 @@ mod clock;
 mod glimpsing;
 mod kept;
 mod messages;
+mod overdue;
 mod read;
 mod readiness;
 mod recheck;
@@ -33,6 +34,7 @@ use tributary_value::{SqlError, Value, Zone};
 
 use self::block::Begin;
 use self::messages::Portal;
+pub use self::overdue::HeldResult;
 use self::readiness::Efforts;
 pub use self::sparing::Sparing;
 pub use self::trial::{SharedProofs, Trial};
@@ -72,6 +74,8 @@ pub struct Reader {
     /// When PostgreSQL last answered the session, and whether that was for the sake of this batch.
     heard: Option<Instant>,
     has_knocked: bool,
+    /// When the read at hand began to wait for anything of ours.
+    waiting_since: Option<Instant>,
     /// The last query that was found to have no cache.
     missed: Option<Arc<Route>>,
     /// A hash of that with its values, if its result might be kept.
@@ -126,7 +130,7 @@ impl Reader {
     }
 
     fn may_have_timeout(&self) -> bool {
-        self.is_altered || self.vetted.as_ref().is_none_or(|vetted| vetted.has_timeout)
+        self.is_altered || self.vetted.as_ref().is_none_or(|vetted| !vetted.timeout.is_zero())
     }
 
     pub fn close_portal(&mut self) {
@@ -243,7 +247,7 @@ impl<C: Client> RelayedSession<'_, C> {
     pub(super) async fn answer(&mut self, batch: &[u8]) -> Result<Outcome, Ended> {
         (self.reader.missed, self.reader.sighted, self.reader.trial) = (None, None, None);
         self.reader.decoded.clear();
-        self.reader.has_knocked = false;
+        (self.reader.has_knocked, self.reader.waiting_since) = (false, None);
         self.canceller.clear();
         if self.is_for_replication {
             return Ok(Outcome::Unanswered);

@@ -7,13 +7,14 @@ use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tributary_epoch::Epoch;
 use tributary_follow::Reading;
 use tributary_value::wire::Format;
 use tributary_value::{Scope, SqlResult, SqlState, Value};
 use tributary_view::{At, Request};
 
+use super::readiness::TIMED_PATIENCE;
 use super::{Attempt, Draft, OrRelay, Stop, require};
 use crate::formats;
 use crate::relay::routes::{Cached, Route};
@@ -95,6 +96,7 @@ impl<C: Client> RelayedSession<'_, C> {
             None => {
                 self.out.take_back(start);
                 let (started, allows_lag) = (Instant::now(), self.allows_lag());
+                let until = self.end_of_miss(started);
                 let miss = async {
                     shared.cluster.wait_epoch(at).await;
                     let served =
@@ -112,7 +114,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 let served = Box::pin(async {
                     tokio::select! {
                         biased;
-                        served = timeout(MISS_PATIENCE, miss) => served.ok(),
+                        served = timeout_at(until, miss) => served.ok(),
                         () = lease_lost => None,
                     }
                 });
@@ -126,6 +128,7 @@ impl<C: Client> RelayedSession<'_, C> {
             }
         };
         if !shared.cluster.has_settled(served.since) && self.staleness().is_zero() {
+            self.reader.waiting_since.get_or_insert_with(Instant::now);
             // An earlier answer would not be known to hold for all the times that `now()` may be.
             let seen = if latest.is_some() { served.since } else { self.epoch.max(floor) };
             let seen = seen.max(shared.cluster.schema().epoch);
@@ -148,6 +151,16 @@ impl<C: Client> RelayedSession<'_, C> {
         self.out.localize(start, prepared.fields(), formats, &style).or_relay()?;
         self.confirm(route, matched.cache.id, start)?;
         route.account(shared).note_cached_hit(&self.user, matched.cache.id);
+        self.reader.waiting_since = None;
         Ok(served.rows)
+    }
+
+    /// When a miss that has just `started` is left to PostgreSQL, which needs a share of any timeout.
+    fn end_of_miss(&mut self, started: Instant) -> Instant {
+        let since = *self.reader.waiting_since.get_or_insert(started);
+        match self.reader.vetted.as_ref().map(|it| it.timeout).filter(|it| !it.is_zero()) {
+            Some(timeout) => (started + MISS_PATIENCE).min(since + TIMED_PATIENCE.max(timeout / 2)),
+            None => started + MISS_PATIENCE,
+        }
     }
 }

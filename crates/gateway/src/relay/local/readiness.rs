@@ -20,9 +20,9 @@ use crate::relay::{Client, Ended, RelayedSession};
 /// After this long it goes whether there is room or not. Caches that have been behind for so long
 /// are not waiting for PostgreSQL to be spared.
 const SPILL_PATIENCE: Duration = Duration::from_secs(10);
-/// The same in a transaction, which may hold locks, or under a `statement_timeout`, which does not
-/// count this wait.
-const TIMED_PATIENCE: Duration = Duration::from_millis(500);
+/// The same in a transaction, which may hold locks, or under a `statement_timeout`, for which PostgreSQL
+/// does not count this wait.
+pub(super) const TIMED_PATIENCE: Duration = Duration::from_millis(500);
 /// How often a batch starts again because the catalog has changed under it.
 const ATTEMPTS: usize = 3;
 
@@ -148,6 +148,7 @@ impl<C: Client> RelayedSession<'_, C> {
         patience: Duration,
         since: Instant,
     ) -> Attempt<T> {
+        let since = since.min(*self.reader.waiting_since.get_or_insert(since));
         let (freshness, spillway) = (self.freshness(), &self.shared().relaying.spillway);
         let mut limit = SPILL_PATIENCE.saturating_sub(freshness.lag());
         if self.talk.status() != b'I' || self.reader.may_have_timeout() {
@@ -171,7 +172,7 @@ impl<C: Client> RelayedSession<'_, C> {
     }
 
     /// Returns whether the session could be vetted.
-    async fn vet(&mut self) -> Result<bool, Ended> {
+    pub(super) async fn vet(&mut self) -> Result<bool, Ended> {
         let catalog = self.shared().cluster.catalog();
         let upstream = catalog.upstream.as_ref().filter(|it| Some(it.position) == self.following);
         let rebuffs = &self.shared().relaying.keeper.rebuffs;

@@ -39,6 +39,7 @@ mod statements;
 mod stream;
 mod switches;
 mod tampered;
+mod timeouts;
 mod transitions;
 mod waits;
 
