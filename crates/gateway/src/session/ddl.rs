@@ -239,6 +239,8 @@ impl Definer<'_> {
     /// Checks a new constraint against the rows that came before it, and keeps or drops it.
     async fn follow_up(&mut self, follow_up: &FollowUp, owner: LeaseId) -> SqlResult<()> {
         let checked = self.run_tasks(&follow_up.tasks).await;
+        // Winding up puts the deadline off.
+        let checked = checked.map_err(|error| self.caller.canceller.deadline.as_told(error));
         self.caller.stop_clock();
         self.caller.canceller.wind_up();
         let conclude = if checked.is_ok() { FollowUp::confirm } else { FollowUp::undo };

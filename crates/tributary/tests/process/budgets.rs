@@ -64,13 +64,15 @@ fn an_endless_statement_stops_on_its_timeout_or_when_its_client_leaves() {
     for sql in [ENDLESS.into(), format!("UPDATE t SET s = ({ENDLESS})::text")] {
         check_is_too_slow(&mut client, &sql);
     }
+    check_is_too_slow(&mut client, "ALTER TABLE t ADD CHECK (md5(repeat(s, 20000)) <> '')");
 }
 
 /// Retries as the manual says, since a busy machine may hold up any one attempt.
 #[track_caller]
 pub fn check_is_too_slow(client: &mut Raw, sql: &str) {
     let mut attempts = (0..20).map(|_| client.query(sql));
-    let last = attempts.find(|it| !it.contains(&"E ERROR 40001".into())).unwrap_or_default();
+    let last =
+        attempts.find(|it| !it.iter().any(|it| it.starts_with("E ERROR 4000"))).unwrap_or_default();
     assert!(last.contains(&"E ERROR 57014".into()), "{sql:.80}: {last:?}");
 }
 
