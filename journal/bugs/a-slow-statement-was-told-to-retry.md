@@ -6,7 +6,7 @@
 
 **Cause.** Every timeout had that code.
 
-**Fix.** Evaluation, binding, `COPY` and the checks of constraints note their progress. Each note counts the time since the last as work, up to 50 ms. A statement that times out with over half of its time so counted gets `57014`.
+**Fix.** Evaluation, binding, `COPY` and the checks of constraints note their progress. Each note counts the time since the last as work, up to 50 ms. A statement that times out with over half of its time so counted gets `57014`. That counted waits too, and [was replaced](a-fault-was-told-as-a-slow-statement.md).
 
 Judging by where the timer finds the statement was not chosen: a node that is paused during an evaluation would say `57014`. Nor was CPU time, which misses what replicas do and cannot be simulated.
 

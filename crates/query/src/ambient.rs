@@ -263,7 +263,8 @@ impl<'a> Ambience<'a> {
             let watched =
                 pin!(Meter::new(u64::MAX).supervise(|_| self.watch(), contained(attempt)));
             let counted = pin!(Account::default().over(watched));
-            let mut evaluation = pin!(aside_if_costly(Duration::ZERO, counted));
+            let timed = pin!(self.deadline.time_turns(counted));
+            let mut evaluation = pin!(aside_if_costly(Duration::ZERO, timed));
             let result = loop {
                 match timeout_at(self.deadline.at(), &mut evaluation).await {
                     Ok(result) => break result,
@@ -278,7 +279,7 @@ impl<'a> Ambience<'a> {
     /// Whether an evaluation that is taking long may go on. It has had no effect yet.
     fn watch(&self) -> SqlResult<()> {
         self.environment.check_is_wanted()?;
-        self.deadline.note_progress();
+        self.deadline.end_turn(false);
         self.deadline.check()?;
         if tributary_host::workers::is_one_too_many() {
             return Err(SqlError::refused("too many costly statements are running"));

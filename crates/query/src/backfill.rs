@@ -19,7 +19,7 @@ use crate::engine::{is_outdated, serialization_failure};
 use crate::exec::{fetch, fetch_selected};
 use crate::tables::{Overlaid, Overlay, Selection, Stored, Tables, encoded_key, guard};
 use crate::write::{Link, Target, check_key};
-use crate::{Context, Deadline, Engine, Outcome};
+use crate::{Context, Engine, Outcome};
 
 /// How many rows are claimed in one write, which locks them for an epoch or two.
 pub(crate) const BATCH_ROWS: usize = 512;
@@ -48,7 +48,7 @@ impl Engine {
         &self,
         overlay: &Overlay,
         (table, name): (TableId, &str),
-        &Context { catalog, epoch, deadline, .. }: &Context<'_>,
+        &Context { catalog, epoch, .. }: &Context<'_>,
     ) -> SqlResult<()> {
         let key = catalog.foreign_key(table, name);
         let key = key.ok_or_else(|| SqlError::refused("the constraint was dropped"))?;
@@ -69,7 +69,6 @@ impl Engine {
                 if let Some(at) = link.orphans_among(&rows, &tables, |_| ()).await?.first() {
                     return Err(link.orphaned(&rows[*at]));
                 }
-                deadline.note_progress();
             }
         }
         Ok(())
@@ -84,11 +83,8 @@ impl Engine {
         claims: TableId,
         context: &mut Context<'_>,
     ) -> Outcome<()> {
-        let Context { catalog, epoch, deadline, .. } = *context;
-        let result = async {
-            let builder = Builder::new(self, catalog, table, claims)?;
-            Builder { deadline: Some(deadline), ..builder }.claim_all(epoch).await
-        };
+        let Context { catalog, epoch, .. } = *context;
+        let result = async { Builder::new(self, catalog, table, claims)?.claim_all(epoch).await };
         let result = result.await;
         Outcome::at(self.cluster().newest(), result)
     }
@@ -124,8 +120,6 @@ struct Builder<'a> {
     /// Whether it follows a loss. A row is then passed over if another has its claim.
     is_mending: bool,
     duplicate: OnceLock<SqlError>,
-    /// That of the statement that it works for, if any.
-    deadline: Option<&'a Deadline>,
 }
 
 /// What is done for a batch of keys.
@@ -149,16 +143,7 @@ impl<'a> Builder<'a> {
         let (unique, claims) =
             found.ok_or_else(|| SqlError::refused("the constraint was dropped"))?;
         let (unique, claims, duplicate) = (unique.clone(), claims.clone(), OnceLock::new());
-        Ok(Builder {
-            engine,
-            catalog,
-            target,
-            unique,
-            claims,
-            is_mending: false,
-            duplicate,
-            deadline: None,
-        })
+        Ok(Builder { engine, catalog, target, unique, claims, is_mending: false, duplicate })
     }
 
     async fn claim_all(&self, epoch: Epoch) -> SqlResult<()> {
@@ -178,7 +163,6 @@ impl<'a> Builder<'a> {
             for rows in rows.chunks(BATCH_ROWS) {
                 let keys: Vec<_> = rows.iter().map(|row| encoded_key(table, row)).collect();
                 self.finish(chore, &keys, epoch).await?;
-                self.deadline.map(Deadline::note_progress);
             }
         }
         Ok(())

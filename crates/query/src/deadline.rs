@@ -3,18 +3,20 @@
 //! A timeout that the client has chosen is the *limit*, which no step puts off. The default timeout is there
 //! for a cluster in trouble. So it stands still behind other lockers, and DDL and `COPY` allow each step its own time.
 //!
+//! A statement is *too slow* only if most of its timeout went to *turns*: counted amounts of its own work, each timed
+//! without its waits. The longest turn is left out, since its process may have been paused in that.
+//!
 //! Invariant: a statement may be dropped at any wait, unless it is [shielded](Deadline::shield). Whatever waits
 //! under a shield ends by the deadline itself.
 
+use std::future::poll_fn;
+use std::pin::Pin;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tributary_shard::{WriteError, Written};
 use tributary_value::{SqlError, SqlResult, SqlState};
-
-/// Work reports its progress more often than this. For the rest of a longer gap, something else held it up.
-const LONGEST_STRIDE: Duration = Duration::from_millis(50);
 
 /// When a statement has to end.
 pub struct Deadline(Mutex<Clock>);
@@ -25,11 +27,32 @@ struct Clock {
     limit: Option<Instant>,
     stopped: Duration,
     stopped_since: Option<Instant>,
-    /// Of the time since it `began`, this much is known to have gone to its own work.
-    worked: Duration,
     began: Instant,
-    progressed: Instant,
+    turns: Turns,
     is_shielded: bool,
+}
+
+/// What the turns since it began have taken.
+#[derive(Default)]
+struct Turns {
+    longest: Duration,
+    others: Duration,
+    /// Of the one under way, apart from the time since it is `running`.
+    unfinished: Duration,
+    running: Option<Instant>,
+    /// Whether the work is about to let others run, with nothing to wait for.
+    gives_way: bool,
+}
+
+impl Turns {
+    fn add(&mut self, turn: Duration) {
+        self.others += turn.min(self.longest);
+        self.longest = turn.max(self.longest);
+    }
+
+    fn stop(&mut self) {
+        self.unfinished += self.running.take().map_or(Duration::ZERO, |since| since.elapsed());
+    }
 }
 
 impl Clock {
@@ -40,9 +63,8 @@ impl Clock {
             limit: is_chosen.then_some(now + timeout),
             stopped: Duration::ZERO,
             stopped_since: None,
-            worked: Duration::ZERO,
             began: now,
-            progressed: now,
+            turns: Turns::default(),
             is_shielded: false,
         }
     }
@@ -56,10 +78,8 @@ impl Clock {
     }
 
     fn is_spent_on_work(&self, now: Instant) -> bool {
-        match self.limit {
-            Some(limit) => now >= limit && 2 * self.worked > now - self.began,
-            None => now >= self.at(now) && 2 * self.worked > now - (self.began + self.stopped),
-        }
+        let allowed = self.limit.unwrap_or(self.end) - self.began;
+        now >= self.limit.unwrap_or(self.at(now)) && 2 * self.turns.others > allowed
     }
 }
 
@@ -107,7 +127,7 @@ impl Deadline {
         let (clock, now) = (&mut *self.0.lock(), Instant::now());
         (clock.end, clock.stopped) = (now + patience, Duration::ZERO);
         if clock.limit.is_none() {
-            (clock.began, clock.progressed, clock.worked) = (now, now, Duration::ZERO);
+            (clock.began, clock.turns) = (now, Turns::default());
         }
     }
 
@@ -133,12 +153,38 @@ impl Deadline {
         self.0.lock().is_shielded
     }
 
-    /// Notes that the statement has got on with its own work, and says whether that step took long.
-    pub fn note_progress(&self) -> bool {
-        let (clock, now) = (&mut *self.0.lock(), Instant::now());
-        let stride = now - std::mem::replace(&mut clock.progressed, now);
-        clock.worked += stride.min(LONGEST_STRIDE);
-        stride > LONGEST_STRIDE
+    /// Notes a turn of work that cannot wait, and so times itself.
+    pub fn note_turn(&self, took: Duration) {
+        self.0.lock().turns.add(took);
+    }
+
+    /// Times the turns of `work`, which has to [end](Self::end_turn) them.
+    pub(crate) async fn time_turns<F: Future>(&self, mut work: Pin<&mut F>) -> F::Output {
+        self.0.lock().turns.running = None;
+        poll_fn(|context| {
+            self.0.lock().turns.running.get_or_insert_with(Instant::now);
+            let poll = work.as_mut().poll(context);
+            let turns = &mut self.0.lock().turns;
+            if !std::mem::take(&mut turns.gives_way) || poll.is_ready() {
+                turns.stop();
+            }
+            poll
+        })
+        .await
+    }
+
+    /// The work has got through another turn. If it now `gives_way` to other tasks, that is no wait.
+    pub(crate) fn end_turn(&self, gives_way: bool) {
+        let (turns, now) = (&mut self.0.lock().turns, Instant::now());
+        let Some(since) = &mut turns.running else { return };
+        let took = std::mem::take(&mut turns.unfinished) + (now - std::mem::replace(since, now));
+        turns.add(took);
+        turns.gives_way |= gives_way;
+    }
+
+    /// For how long the work has neither waited nor ended a turn.
+    pub(crate) fn running_for(&self) -> Duration {
+        self.0.lock().turns.running.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// What to tell the client of a statement that failed with `error`. One whose time went mostly to its own
@@ -200,4 +246,48 @@ impl Drop for Shield<'_> {
 /// The error of a statement whose deadline has passed. See [`Deadline::as_told`].
 pub fn timed_out() -> SqlError {
     SqlError::refused("canceling statement due to statement timeout")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use tokio::time::{advance, sleep};
+
+    use super::*;
+
+    const TURN: Duration = Duration::from_millis(10);
+
+    async fn state_after(work: impl AsyncFn(&Deadline)) -> SqlState {
+        let deadline = Deadline::default();
+        deadline.start(10 * TURN, true);
+        let work = async {
+            while !deadline.has_passed() {
+                work(&deadline).await;
+            }
+        };
+        deadline.time_turns(pin!(work)).await;
+        deadline.as_told(timed_out()).state
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_wait_counts_as_work() {
+        let waiting = async |deadline: &Deadline| {
+            sleep(TURN).await;
+            deadline.end_turn(false);
+        };
+        assert_eq!(state_after(waiting).await, SqlState::REFUSED);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn many_turns_are_work_but_one_may_be_a_pause() {
+        for (turn, state) in [(TURN, SqlState::QUERY_CANCELED), (9 * TURN, SqlState::REFUSED)] {
+            let working = async |deadline: &Deadline| {
+                let turn = if deadline.began().elapsed().is_zero() { turn } else { TURN };
+                deadline.end_turn(true);
+                advance(turn).await;
+            };
+            assert_eq!(state_after(working).await, state);
+        }
+    }
 }

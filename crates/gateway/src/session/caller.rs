@@ -15,7 +15,7 @@ use tributary_query::{Context, Engine, Outcome, Reach, SessionState, timed_out};
 use tributary_schema::Catalog;
 use tributary_shard::{Commit, Shards, Suspects};
 use tributary_value::heap::Account;
-use tributary_value::{Expr, SqlError, SqlResult, SqlState, Value, planning};
+use tributary_value::{Expr, SqlError, SqlResult, SqlState, Value};
 use tributary_view::Served;
 
 use super::clock::SessionClock;
@@ -73,8 +73,7 @@ impl Locals {
 
     /// Binds or plans, until the statement times out, is cancelled or takes too much memory.
     pub fn plan<T>(&self, work: impl FnOnce() -> SqlResult<T>) -> SqlResult<T> {
-        let watch = |_| self.settings.canceller.check_may_work();
-        planning::watched(&watch, work)
+        self.settings.canceller.plan(work)
     }
 }
 

@@ -19,7 +19,7 @@ use tributary_schema::{
 };
 use tributary_sql::{Applied, Ddl, FollowUp, Notice, Statement, Task, is_being_altered};
 use tributary_value::meter::Meter;
-use tributary_value::{AmbientCall, Expr, Scope, SqlError, SqlResult, SqlState, Value, planning};
+use tributary_value::{AmbientCall, Expr, Scope, SqlError, SqlResult, SqlState, Value};
 
 use super::block::Blocks;
 use super::caller::Caller;
@@ -98,9 +98,8 @@ impl Definer<'_> {
             Some(_) => self.migrator().alter(change).await,
             None => {
                 let canceller = self.caller.settings().canceller.clone();
-                let watch = |_| canceller.check_may_work();
                 let mut holder = self.shared.engine.begin(Isolation::ReadCommitted, false);
-                let change = |catalog: &Catalog| planning::watched(&watch, || change(catalog));
+                let change = |catalog: &Catalog| canceller.plan(|| change(catalog));
                 self.alter_under(Some(&mut holder), change).await
             }
         }

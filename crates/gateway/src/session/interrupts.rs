@@ -5,6 +5,7 @@
 //!
 //! Invariant: where such calls are nested, the innermost ends first. So a step that has to tidy up can use one.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::OnceLock;
@@ -18,7 +19,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 use tributary_host::workers::{HangUp, Presence};
 use tributary_query::{Deadline, Locks};
-use tributary_value::{SqlError, SqlResult, SqlState};
+use tributary_value::{SqlError, SqlResult, SqlState, planning};
 
 /// Work that never pauses keeps its connection from asking a client that has finished sending
 /// whether it is still there. After this long, it is taken to have gone.
@@ -134,10 +135,25 @@ impl Canceller {
         self.check_is_not_cancelled().and_then(|()| self.deadline.check())
     }
 
-    /// The same for work that does not wait, and calls this as it gets on.
-    pub fn check_may_work(&self) -> SqlResult<()> {
-        self.deadline.note_progress();
-        self.check().and_then(|()| self.deadline.check())
+    /// Binds or plans, until the statement has to end or `is_wanted` no more.
+    pub fn plan_while<T>(
+        &self,
+        is_wanted: impl Fn() -> bool,
+        work: impl FnOnce() -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        let began = Cell::new(Instant::now());
+        let watch = |_| {
+            if !is_wanted() {
+                return Err(cancelled());
+            }
+            self.deadline.note_turn(began.replace(Instant::now()).elapsed());
+            self.check().and_then(|()| self.deadline.check())
+        };
+        planning::watched(&watch, work)
+    }
+
+    pub fn plan<T>(&self, work: impl FnOnce() -> SqlResult<T>) -> SqlResult<T> {
+        self.plan_while(|| true, work)
     }
 
     /// Runs `work`, and drops it if the statement has to end, unless that may be taking effect.

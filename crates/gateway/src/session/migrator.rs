@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tributary_schema::{Action, Catalog, Lease, Mutation, Rel, Table, TableId};
 use tributary_sql::{Task, is_being_altered};
-use tributary_value::{SqlError, SqlResult, SqlState, planning};
+use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::block::Blocks;
 use super::caller::Caller;
@@ -69,8 +69,7 @@ impl<'a> Migrator<'a> {
             let migration = self.migrate()?;
             let last_id = migration.private.last_id.max(migration.base.last_id);
             let old = Catalog { last_id, ..Catalog::clone(&migration.private) };
-            let watch = |_| canceller.check_may_work();
-            let (new, extra) = match planning::watched(&watch, || change(&old)) {
+            let (new, extra) = match canceller.plan(|| change(&old)) {
                 Err(error) if is_being_altered(&error) => {
                     await_finished(self.caller, &old).await?;
                     continue;

@@ -11,13 +11,12 @@ use tokio::sync::Semaphore;
 use tributary_sql::{Parsed, Statement, Template};
 use tributary_value::heap::{self, Claim};
 use tributary_value::share::Share;
-use tributary_value::{SqlError, SqlResult, SqlState, Type, Value, Zone, planning};
+use tributary_value::{SqlError, SqlResult, SqlState, Type, Value, Zone};
 
 use super::block::Blocks;
 use super::caller::{Caller, Locals};
 use super::catalog::catch_up_to_bind;
 use super::cursors::Cursors;
-use super::interrupts::cancelled;
 use super::settings;
 use crate::Shared;
 use crate::codec::Tag;
@@ -247,11 +246,9 @@ impl<'a> Binder<'a> {
             (turns.clone().acquire_owned().await, self.caller.canceller.clone());
         let waiting = Arc::new(());
         let waiter = Arc::downgrade(&waiting);
-        let watch = move |_| {
-            waiter.upgrade().ok_or_else(cancelled).and_then(|_| canceller.check_may_work())
-        };
+        let is_wanted = move || waiter.strong_count() > 0;
         let share = Share::current();
-        let work = move || (share.run(|| planning::watched(&watch, work)), drop(turn)).0;
+        let work = move || (share.run(|| canceller.plan_while(is_wanted, work)), drop(turn)).0;
         // The work may be long in noticing: the parser cannot, and its thread may be short of a core.
         shared.host.blocking(work).await
     }

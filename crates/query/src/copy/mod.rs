@@ -248,7 +248,6 @@ impl CopyIn {
             self.claim.resize(self.splitter.bytes() + self.loader.bytes() + kept)?;
             let parse = || Meter::new(u64::MAX).watch(&|_| Ok(()), || self.parse());
             let (mut rows, more) = Account::default().run(parse)??;
-            context.deadline.note_progress();
             context.deadline.allow(RUN_TIME);
             let session = &mut *context.session;
             let Context { epoch, deadline, environment, .. } = *context;

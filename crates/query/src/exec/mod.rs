@@ -26,6 +26,7 @@ mod walk;
 mod window;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 pub use aggregate::aggregate;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -52,6 +53,8 @@ use crate::tables::{Batches, Tables};
 const BATCH_ROWS: usize = 1024;
 /// How many rows a statement handles before it lets other tasks run.
 const TURN_ROWS: usize = 2048;
+/// Or after this long: not all work is counted, such as what a store does for a page.
+const LONGEST_RUN: Duration = Duration::from_millis(50);
 /// What handling a row costs, besides its expressions.
 const ROW_STEPS: u64 = 100;
 
@@ -190,12 +193,13 @@ impl<'a> Statement<'a> {
     pub async fn pace(&self, rows: usize) -> SqlResult<()> {
         let Some(deadline) = self.deadline else { return Ok(()) };
         meter::spend(ROW_STEPS * (rows as u64 + 1))?;
-        // Not all work is on the meter, such as what a store does for a page.
-        if deadline.note_progress()
-            || self.work.fetch_add(rows + 1, Ordering::Relaxed) + rows >= TURN_ROWS
-            || meter::is_turn_over()
-        {
+        let is_turn_over = self.work.fetch_add(rows + 1, Ordering::Relaxed) + rows >= TURN_ROWS
+            || meter::is_turn_over();
+        if is_turn_over {
             self.work.store(0, Ordering::Relaxed);
+            deadline.end_turn(true);
+        }
+        if is_turn_over || deadline.running_for() > LONGEST_RUN {
             tokio::task::yield_now().await;
             deadline.check()?;
         }

@@ -166,7 +166,6 @@ impl Transaction {
             if self.snapshot.is_none() {
                 for rows in rows.chunks(BATCH_ROWS) {
                     epoch = epoch.max(self.store_claims(&target.table, claims, rows).await?);
-                    context.deadline.note_progress();
                 }
                 continue;
             }

@@ -64,7 +64,9 @@ fn an_endless_statement_stops_on_its_timeout_or_when_its_client_leaves() {
     for sql in [ENDLESS.into(), format!("UPDATE t SET s = ({ENDLESS})::text")] {
         check_is_too_slow(&mut client, &sql);
     }
-    check_is_too_slow(&mut client, "ALTER TABLE t ADD CHECK (md5(repeat(s, 20000)) <> '')");
+    run(&mut client, "SET statement_timeout = 2000");
+    let slow = ["md5(repeat(s, 1000))"; 30].join(" || ");
+    check_is_too_slow(&mut client, &format!("ALTER TABLE t ADD CHECK ({slow} <> '')"));
 }
 
 /// Retries as the manual says, since a busy machine may hold up any one attempt.

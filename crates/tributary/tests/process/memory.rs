@@ -111,6 +111,7 @@ fn binding_obeys_the_timeout_and_gives_up_its_turn_with_its_client() {
     await_connections(&cluster, 1);
     run(&mut client, &format!("SELECT {} IN ({})", 1, times(20_000, "2")));
     run(&mut client, "SET statement_timeout = 100");
+    // The time runs out while its 11 MB are parsed, which never counts as a turn of work.
     assert_eq!(error(&mut client, &slow), "40001");
 }
 
