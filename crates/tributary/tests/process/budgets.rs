@@ -60,11 +60,11 @@ fn an_endless_statement_stops_on_its_timeout_or_when_its_client_leaves() {
     }
     drop(leavers);
     await_connections(&cluster, 1);
-    run(&mut client, "SET statement_timeout = 300");
+    // One row is one turn of work, and even a busy machine must get through several.
+    run(&mut client, "SET statement_timeout = 2000");
     for sql in [ENDLESS.into(), format!("UPDATE t SET s = ({ENDLESS})::text")] {
         check_is_too_slow(&mut client, &sql);
     }
-    run(&mut client, "SET statement_timeout = 2000");
     let slow = ["md5(repeat(s, 1000))"; 30].join(" || ");
     check_is_too_slow(&mut client, &format!("ALTER TABLE t ADD CHECK ({slow} <> '')"));
 }
