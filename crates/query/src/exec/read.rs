@@ -6,6 +6,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use tributary_schema::{Ordering, SourceId, Table};
 use tributary_shard::KeyRange;
@@ -19,6 +20,8 @@ use crate::tables::{Batches, KeyOrder, Page, Selection, Tables};
 
 /// How many ranges one request names, and about how many rows it may bring back.
 const REQUEST_RANGES: usize = 512;
+/// For keys that are all known beforehand, so that no request depends on another's answer.
+const REQUESTS_AT_ONCE: usize = 2;
 /// Enough to spread a call's cost, and few enough not to hold a replica's thread for long.
 pub(super) const REQUEST_ROWS: usize = 4096;
 
@@ -38,10 +41,12 @@ pub(crate) async fn fetch_selected(
     keys: &[Vec<u8>],
 ) -> SqlResult<Vec<Option<Row>>> {
     let (table, mut rows) = (&selection.table, Vec::with_capacity(keys.len()));
-    for keys in keys.chunks(REQUEST_RANGES) {
+    for keys in keys.chunks(REQUESTS_AT_ONCE * REQUEST_RANGES) {
         let ranges: Vec<_> = keys.iter().map(|key| KeyRange::all(key.clone().into())).collect();
-        let pages = tables.lookup(selection, KeyOrder::whole(table), &ranges).await?;
-        rows.extend(pages.into_iter().map(|mut page| page.rows.pop()));
+        let ask = |ranges| tables.lookup(selection, KeyOrder::whole(table), ranges);
+        let requests = Vec::from_iter(ranges.chunks(REQUEST_RANGES).map(ask));
+        let pages = try_join_all(requests).await?.into_iter().flatten();
+        rows.extend(pages.map(|mut page| page.rows.pop()));
     }
     Ok(rows)
 }
