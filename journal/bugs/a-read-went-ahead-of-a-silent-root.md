@@ -19,3 +19,5 @@ A voter that has restarted says nothing until it knows as much as it can have fo
 
 **Tests that changed.** Two in `ticks.rs` count a write's hops, and now count two more. An `UPDATE` in `loads.rs`, over links of 120 ms, now needs more than the default timeout.
 `an_extension_that_was_long_on_its_way_is_worth_nothing` stopped showing its planted bug, since the reader now waited. Its links now slow down before the first write.
+
+**What it broke.** With that round trip, the `UPDATE` of `a_large_write_for_other_keys_is_not_even_pulled` passed its timeout. Twelve of its round trips looked up its new keys, 512 at a time. `query/src/exec/read.rs` now sends two such requests at once.

@@ -18,3 +18,6 @@
 The last line of `a_client_never_goes_back_although_clocks_differ_or_are_set_back` had required a session to be ahead of its node's clock. It now requires the opposite, and failed before.
 
 **Cost.** A swap takes one more round trip if its node does not know the leader's time. A token's doubt about DDL takes 3 s to end if its session has gone. A token from a node whose clock is ahead waits out the difference, up to half a second.
+
+**What it broke.** The fuzzer of caches with the clock sets `now()` to the microsecond with a token, and failed. A statement that had waited for its node's clock took `now()` afterwards, up to a millisecond late.
+It now takes it from before the wait, as PostgreSQL would. The fuzzer also counted on a node's clock staying 400 ms behind the token, which was the bug. It now sets the clocks back after each step, with the same queries, times and answers.

@@ -81,6 +81,8 @@ pub struct Blocks {
     has_queried: bool,
     /// What its `now()` is, once it has evaluated something without a block.
     started: Option<Value>,
+    /// What this node's clock showed before it had to wait for a token's time.
+    arrived: Option<Value>,
     /// The settings before the implicit transaction changed one, for which it needs none either.
     settings_before: Option<Overrides>,
 }
@@ -94,13 +96,14 @@ impl Blocks {
             open: None,
             has_queried: false,
             started: None,
+            arrived: None,
             settings_before: None,
         }
     }
 
     /// Ends an implicit transaction that has had no block, and returns the settings from before it.
     pub fn end_blockless(&mut self) -> Option<Overrides> {
-        (self.has_queried, self.started) = (false, None);
+        (self.has_queried, self.started, self.arrived) = (false, None, None);
         self.settings_before.take()
     }
 
@@ -108,7 +111,18 @@ impl Blocks {
     pub fn started(&mut self) -> Value {
         match &self.open {
             Some(block) => block.transaction.started(),
-            None => self.started.get_or_insert_with(|| self.clock.read(self.engine.now())).clone(),
+            None => {
+                let Blocks { started, arrived, clock, engine, .. } = self;
+                let read = || clock.read(arrived.take().unwrap_or_else(|| engine.now()));
+                started.get_or_insert_with(read).clone()
+            }
+        }
+    }
+
+    /// Before a wait for this node's clock. As in PostgreSQL, `now()` is from before a transaction's waits.
+    pub fn note_arrival(&mut self) {
+        if self.open.is_none() && self.started.is_none() {
+            self.arrived.get_or_insert_with(|| self.engine.now());
         }
     }
 
@@ -186,13 +200,14 @@ impl Blocks {
 
     /// The open block, or a new implicit one.
     pub fn begin_implicitly(&mut self, settings: &Settings) -> &mut Block {
+        let started = self.open.is_none().then(|| self.started());
+        self.started = None;
         self.open.get_or_insert_with(|| {
             let mut transaction = self.engine.begin(settings.isolation(), settings.is_read_only());
             if std::mem::take(&mut self.has_queried) {
                 transaction.note_query();
             }
-            let started = self.started.take();
-            transaction.backdate(started.or_else(|| Some(self.clock.read(transaction.started()))));
+            transaction.backdate(started);
             Box::new(Block {
                 transaction,
                 pinned: None,

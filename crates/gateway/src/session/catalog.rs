@@ -122,5 +122,8 @@ pub async fn catch_up_to_bind(caller: &mut Caller, blocks: &mut Blocks) -> SqlRe
     if caller.progress.is_reached(&caller.cluster) {
         return Ok(());
     }
+    if caller.progress.is_put_off() {
+        blocks.note_arrival();
+    }
     caller.catch_up_with_itself().await
 }

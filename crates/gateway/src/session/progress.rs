@@ -34,6 +34,10 @@ impl Progress {
         self.due = self.due.max(Some(until));
     }
 
+    pub fn is_put_off(&self) -> bool {
+        self.due.is_some()
+    }
+
     pub fn merge(&mut self, cluster: &Cluster, token: Token) {
         self.raise(token.epoch);
         if !cluster.vouches_for(token) {

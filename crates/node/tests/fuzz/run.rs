@@ -124,6 +124,8 @@ pub struct Cluster {
     /// The node that made the last change, and the nodes that have been given its token.
     writer: usize,
     informed: BTreeSet<usize>,
+    /// Of the last step that has had one.
+    time: Option<i64>,
 }
 
 impl Cluster {
@@ -154,7 +156,7 @@ impl Cluster {
             hosts.push(host);
             clients.push(Client::start(near, "tributary").await.unwrap());
         }
-        Cluster { network, hosts, clients, writer: 0, informed: BTreeSet::new() }
+        Cluster { network, hosts, clients, writer: 0, informed: BTreeSet::new(), time: None }
     }
 
     pub fn shut_down(self) {
@@ -245,18 +247,28 @@ impl Cluster {
         if let Some([now, _]) = step.now {
             self.set_time(step.node, now).await?;
         }
-        self.clients[step.node].run(step).await
+        let reply = self.clients[step.node].run(step).await;
+        // The step has waited for its node's clock, which would take the next one's session past that time.
+        self.leave_clocks_behind();
+        reply
+    }
+
+    fn leave_clocks_behind(&self) {
+        let Some(unix_micros) = self.time else { return };
+        for host in &self.hosts {
+            self.network.set_clock_offset(host.address(), 0);
+            let unset = host.wall_clock().duration_since(UNIX_EPOCH).unwrap().as_millis() as i64;
+            self.network.set_clock_offset(host.address(), unix_micros / 1000 - unset - 400);
+        }
     }
 
     /// A statement takes time, so the node's clock is left a little behind, and a token brings the very microsecond.
     async fn set_time(&mut self, node: usize, unix_micros: i64) -> io::Result<()> {
-        let host = &self.hosts[node];
-        self.network.set_clock_offset(host.address(), 0);
-        let unset = host.wall_clock().duration_since(UNIX_EPOCH).unwrap().as_millis() as i64;
-        self.network.set_clock_offset(host.address(), unix_micros / 1000 - unset - 400);
         let Value::Timestamp(time) = Value::from_unix_micros(unix_micros) else { unreachable!() };
         let token = self.clients[node].simple("SHOW tributary.token").await?.text(0, 0);
         let token = token.split('.').next().unwrap();
+        self.time = Some(unix_micros);
+        self.leave_clocks_behind();
         self.clients[node]
             .simple(&format!("SET tributary.token = '{token}.{time:x}'"))
             .await
