@@ -10,6 +10,6 @@
 
 **Test.** `writes_go_on_beside_a_node_whose_read_of_its_store_hangs`, in the process tests. In the script that found it, writes now pause for 1.1 s.
 
-**What is left.** An applier that hangs in a *write* of the store, while the log syncs, is not noticed.
+**The rest.** A hung *write* of the store was [fixed later](a-hung-write-of-a-store-was-not-noticed.md).
 
 **Cost.** Two uncontended additions for each read that goes to the disk anyway.

@@ -265,7 +265,7 @@ impl Driver {
         let is_hung = self.node.hangs.lock().tick();
         if !self.node.hung.swap(is_hung, Relaxed) && is_hung {
             tracing::warn!(
-                "a read of this node's disk does not end, so it hands over what it leads"
+                "a read or write of this node's disk does not end, so it hands over what it leads"
             );
         }
     }

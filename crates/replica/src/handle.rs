@@ -260,7 +260,7 @@ impl Replicas {
         self.node.is_hampered()
     }
 
-    /// Whether some groups apply nothing, since a read of the disk does not end.
+    /// Whether some groups apply nothing, since a read or write of the disk does not end.
     pub fn is_hung(&self) -> bool {
         self.node.hung.load(std::sync::atomic::Ordering::Relaxed)
     }

@@ -38,9 +38,18 @@ thread_local! {
     static WAITS: OnceCell<Waits> = const { OnceCell::new() };
 }
 
-/// Shows other threads whether one is waiting for the disk. It counts each start and each end of a wait.
+/// What a thread can wait for.
+#[derive(Clone, Copy)]
+pub enum Wait {
+    /// One read of the disk.
+    Read,
+    /// One write of a store, which takes long only if the disk has to make room for it.
+    Write,
+}
+
+/// Shows other threads whether one is waiting for the disk. It counts each start and each end of a [`Wait`].
 #[derive(Clone, Default)]
-pub struct Waits(Arc<AtomicU64>);
+pub struct Waits(Arc<[AtomicU64; 2]>);
 
 impl Waits {
     /// Those that the calling thread makes from now on.
@@ -48,14 +57,15 @@ impl Waits {
         WAITS.with(|waits| waits.get_or_init(Waits::default).clone())
     }
 
-    /// A number for the wait that is under way, if one is.
-    pub fn current(&self) -> Option<u64> {
-        Some(self.0.load(Relaxed)).filter(|count| count % 2 == 1)
+    /// A number for the wait of this kind that is under way, if one is.
+    pub fn current(&self, kind: Wait) -> Option<u64> {
+        Some(self.0[kind as usize].load(Relaxed)).filter(|count| count % 2 == 1)
     }
 }
 
-fn waiting<T>(wait: impl FnOnce() -> T) -> T {
-    let count = || _ = WAITS.try_with(|waits| waits.get().map(|it| it.0.fetch_add(1, Relaxed)));
+pub(crate) fn waiting<T>(kind: Wait, wait: impl FnOnce() -> T) -> T {
+    let add = |waits: &Waits| waits.0[kind as usize].fetch_add(1, Relaxed);
+    let count = || _ = WAITS.try_with(|waits| waits.get().map(add));
     count();
     let result = wait();
     count();
@@ -135,7 +145,7 @@ mod system {
     use std::io;
     use std::os::fd::BorrowedFd;
 
-    use super::{MODE, Mode, need_disk, waiting};
+    use super::{MODE, Mode, Wait, need_disk, waiting};
 
     /// # Safety
     ///
@@ -155,7 +165,7 @@ mod system {
         }
         let cannot_tell = io::Error::last_os_error().raw_os_error() == Some(libc::EOPNOTSUPP);
         if read < 0 && cannot_tell && (may_wait || is_in_memory(file)) || need_disk().is_ok() {
-            return waiting(plainly);
+            return waiting(Wait::Read, plainly);
         }
         // SAFETY: it is this thread's `errno`.
         unsafe { *libc::__errno_location() = libc::EAGAIN };

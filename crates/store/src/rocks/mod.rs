@@ -42,7 +42,7 @@ use self::reclaim::Deleted;
 use self::upkeep::Housekeeper;
 use crate::block::Entry;
 use crate::corruption::Inspection;
-use crate::waiting::{lock_to_read, unless_refused};
+use crate::waiting::{Wait, lock_to_read, unless_refused, waiting};
 use crate::{
     Batch, Cursor, Error, KeyRange, Order, Packer, Pairs, ParcelId, Reader, Result, Store, Visitor,
 };
@@ -373,7 +373,7 @@ impl Store for RocksStore {
             layers.bulk = (layers.bulk + weight).min(shared.bulk_bytes() * 3);
             if shared.is_bulk(&layers) {
                 drop(layers);
-                return shared.write_in_bulk(batch, weight);
+                return waiting(Wait::Write, || shared.write_in_bulk(batch, weight));
             }
         }
         layers.active.absorb(batch);
@@ -382,7 +382,7 @@ impl Store for RocksStore {
         shared.deleted.add(&batch.ranges);
         if buffered >= limit * 3 / 2 {
             shared.hurry.set(true);
-            return shared.save();
+            return waiting(Wait::Write, || shared.save());
         } else if buffered >= limit {
             self.wake_saver();
         }
