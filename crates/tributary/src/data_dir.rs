@@ -100,7 +100,14 @@ impl DataDir {
             let is_alone = voters.as_ref().is_some_and(|it| *it == [self.peer.clone()]);
             has_peers.set(has_peers.get() && !is_alone);
             let is_spent = is_flag_spent(&store, accepts_loss)?;
-            let log = self.open_log(&store, voters, has_peers.get() || accepts_loss && !is_spent);
+            let may_fall_short = has_peers.get() || accepts_loss && !is_spent;
+            let open_log = || self.open_log(&store, voters.clone(), may_fall_short);
+            let log = match open_log() {
+                Err(Error::Corrupt(reason)) if may_fall_short && !has_peers.get() => {
+                    self.salvage_log(&reason).and_then(|()| open_log())
+                }
+                log => log,
+            };
             if is_spent && log.is_err() {
                 tracing::warn!("{LEFT_OVER}");
             }
@@ -178,6 +185,19 @@ impl DataDir {
             return Err(unpaired("the log and the store are from different times"));
         }
         Ok(if is_missing { log.replacing_a_lost_one() } else { log })
+    }
+
+    /// For the only copy of a log, whose loss is accepted. What cannot be used of it is set aside.
+    fn salvage_log(&self, reason: &str) -> Result<(), Error> {
+        let log = self.path.join(LOG);
+        if DiskLog::salvage(&log)? {
+            return Ok(());
+        }
+        let mut names = (1..).map(|number| self.path.join(format!("{ASIDE}{LOG}-{number}")));
+        let kept = names.find(|it| !it.exists()).expect("some number is free");
+        tracing::error!(reason, kept = %kept.display(), "the log is lost; going on from the store");
+        let moved = move_part(&log, &kept).and_then(|()| durable::sync(&self.path));
+        moved.map_err(|error| Error::Io(error.to_string()))
     }
 
     /// Whether it still keeps what it had set aside.

@@ -16,10 +16,11 @@ use raft_engine::internals::LogQueue;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize, RecoveryMode};
 use tributary_store::{Error, Result, corruption, durable};
 
-use super::files::{Files, InUse, Seal, has_any, start_of};
+use super::files::{Files, InUse, Seal, cut_at_damage, has_any, start_of};
 use super::mark::{Mark, Position};
 use super::{Log, LogWrite, Writing};
 use crate::GroupId;
+use crate::storage::LogState;
 
 const STATE_KEY: &[u8] = b"state";
 /// No group has this id, so it can hold what is true of the whole log.
@@ -111,6 +112,24 @@ impl DiskLog {
         };
         log.verify()?;
         Ok(log)
+    }
+
+    /// Cuts a log that is corrupt back to its first damage, so that it has only [fallen short](Log::fell_short).
+    /// Returns whether that has left a log. It has not if the groups of that time need entries that have since been discarded.
+    pub fn salvage(dir: &Path) -> Result<bool> {
+        let read_first_entries = |log: DiskLog| {
+            log.groups().into_iter().try_for_each(|group| {
+                let Some(last) = log.last_index(group) else { return Ok(()) };
+                let first = last.min(LogState::read(&log, group)?.base.index + 1);
+                log.read(group, first..first + 1, 0).map(drop)
+            })
+        };
+        unless_gone(fs::remove_file(dir.join(corruption::NOTE)))?;
+        cut_at_damage(dir)?;
+        match Self::open_with(dir, true).and_then(read_first_entries) {
+            Err(Error::Corrupt(_)) => Ok(false),
+            read => read.map(|()| true),
+        }
     }
 
     /// For a new log, in the place of one that has gone with all its writes.

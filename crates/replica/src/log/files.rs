@@ -25,12 +25,13 @@ use serde::{Deserialize, Serialize};
 use tributary_store::{Error, Result, durable};
 
 use super::disk::io;
-use super::mark::Position;
+use super::mark::{Mark, Position};
 use crate::format;
 
 const APPEND: &str = "raftlog";
 const REWRITE: &str = "rewrite";
 const NOTE: &str = "synced";
+const WAY_ON: &str = "(--accept-data-loss goes on without the writes from there on)";
 /// The engine's magic, its version 2, and no alignment.
 const FILE_HEADER: &[u8] =
     b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\0";
@@ -126,6 +127,38 @@ impl Files {
         }
         Ok(())
     }
+}
+
+/// Gives up the append queue from its first damage or missing file on, however much that is sound follows.
+///
+/// The damage goes last, so after a crash this is done again.
+pub fn cut_at_damage(dir: &Path) -> Result<()> {
+    let Some(newest) = LogFile::newest(dir, APPEND)? else { return Ok(()) };
+    let (note, mark) = (read_note(dir)?, Mark::open(dir)?);
+    let file = |number| LogFile { path: dir.join(format!("{number:016}.{APPEND}")), number };
+    let is_present = |number: &u64| file(*number).path.exists();
+    let noted = note.and_then(|note| note.in_use).map(|[(first, _), _]| first);
+    let first = noted.or_else(|| (1..=newest.number).rev().take_while(is_present).last());
+    let Some(mut last) = first.filter(is_present).map(file) else { return Ok(()) };
+    let (bytes, end) = loop {
+        let bytes = last.read_from(0)?;
+        let end = last.sound_bytes(&bytes, 0);
+        if end < bytes.len().max(1) || !is_present(&(last.number + 1)) {
+            break (bytes, end);
+        }
+        last = file(last.number + 1);
+    };
+    if let Some(note) = note {
+        Files { dir: dir.into(), note, end: Position::default() }.allow_deletions()?;
+    }
+    for later in (last.number + 1..=newest.number).rev().filter(is_present).map(file) {
+        fs::rename(&later.path, later.aside(0)).map_err(io)?;
+    }
+    durable::sync(dir).map_err(io)?;
+    // The log falls short of this until its next batch, which records the loss.
+    mark.set(Position { file: last.number, bytes: u64::MAX }).and_then(|()| mark.sync())?;
+    last.give_up(end, &bytes[end..], true)?;
+    last.cut(end, bytes.len())
 }
 
 /// The engine makes its first file when it is opened, and never deletes its newest.
@@ -281,13 +314,16 @@ impl LogFile {
         let file = self.path.display();
         if !is_allowed {
             return Err(Error::Corrupt(format!(
-                "{file} is damaged or cut short at byte {end}, which had been synced \
-                 (--accept-data-loss goes on without the writes from there on)"
+                "{file} is damaged or cut short at byte {end}, which had been synced {WAY_ON}"
             )));
         }
         tracing::error!(%file, end, "the log has lost its last writes, and counts as an old one");
-        let aside = self.path.with_file_name(format!("damaged-{}-{end}", self.number));
-        if rest.is_empty() { Ok(()) } else { durable::replace(&aside, rest).map_err(io) }
+        if rest.is_empty() { Ok(()) } else { durable::replace(&self.aside(end), rest).map_err(io) }
+    }
+
+    /// Where its bytes from `start` on are kept, once they are given up.
+    fn aside(&self, start: usize) -> PathBuf {
+        self.path.with_file_name(format!("damaged-{}-{start}", self.number))
     }
 
     fn mend_synced_to(&self, synced: usize) -> Result<()> {
@@ -298,7 +334,7 @@ impl LogFile {
 
     fn damaged(&self, at: usize) -> Error {
         Error::Corrupt(format!(
-            "{} is damaged at byte {at}, which had been synced",
+            "{} is damaged at byte {at}, which had been synced {WAY_ON}",
             self.path.display()
         ))
     }

@@ -248,6 +248,35 @@ async fn damage_at_the_end_of_an_older_file_and_a_missing_file_are_corruption() 
 }
 
 #[tokio::test]
+async fn a_log_is_salvaged_up_to_its_damage_in_whichever_file() {
+    for damaged in 1..4 {
+        let dir = tempfile::tempdir().unwrap();
+        let log = DiskLog::open(dir.path()).unwrap();
+        for (index, bytes) in [(1, 100), (2, 32 << 20), (3, 100), (4, 100)] {
+            let write = holding(QUIET, index, vec![index as u8; bytes]);
+            log.write(vec![LogWrite { state: None, ..write }]).await.unwrap();
+        }
+        log.reclaim().unwrap();
+        drop(log);
+        let path = files(dir.path(), "raftlog").remove(usize::from(damaged > 2));
+        let mut bytes = std::fs::read(&path).unwrap();
+        let at = bytes.windows(100).position(|it| it == [damaged; 100]).unwrap();
+        bytes[at + 50] ^= 4;
+        std::fs::write(&path, bytes).unwrap();
+        assert!(matches!(DiskLog::open_with(dir.path(), true), Err(Error::Corrupt(_))));
+
+        assert_eq!(DiskLog::salvage(dir.path()), Ok(true));
+        assert!(quiet_entries(dir.path()).is_err(), "the loss has yet to be recorded");
+        let log = DiskLog::open_with(dir.path(), true).unwrap();
+        assert!(log.fell_short());
+        assert_eq!(log.last_index(QUIET).unwrap_or(0), u64::from(damaged) - 1);
+        log.write(vec![holding(QUIET, damaged.into(), vec![9])]).await.unwrap();
+        drop(log);
+        assert_eq!(quiet_entries(dir.path()), Ok(damaged.into()));
+    }
+}
+
+#[tokio::test]
 async fn only_the_files_that_are_in_use_are_missed() {
     let dir = tempfile::tempdir().unwrap();
     let log = DiskLog::open(dir.path()).unwrap();

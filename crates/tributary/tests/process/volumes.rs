@@ -8,6 +8,7 @@ use crate::cluster::{Cluster, succeed, tributary};
 use crate::directories::{Running, status_of, until};
 
 /// Loaded into a node. It lists what is synced, and while a file `hang` exists, appliers' reads do not end.
+/// Nor do the syncs of the store's tables, while `stall` does.
 const SHIM: &str = r#"
 #define _GNU_SOURCE
 #include <errno.h>
@@ -33,6 +34,7 @@ int fdatasync(int fd) {
     char link[64], path[4096] = {0};
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
     if (readlink(link, path, sizeof path - 1) > 0) dprintf(2, "%s\n", path);
+    while (strstr(path, ".sst") && !access("stall", F_OK)) usleep(10000);
     return syscall(SYS_fdatasync, fd);
 }
 "#;
@@ -70,14 +72,14 @@ fn start(cluster: &Cluster, command: &mut Command) -> Option<Running> {
     node.0.try_wait().unwrap().is_none().then_some(node)
 }
 
-fn start_with_shim(cluster: &Cluster) -> Running {
+fn start_with_shim(cluster: &Cluster, flags: &str) -> Running {
     fs::write(cluster.dir().join("shim.c"), SHIM).unwrap();
     succeed(
         Command::new("cc")
             .args(["-shared", "-fPIC", "shim.c", "-oshim.so"])
             .current_dir(cluster.dir()),
     );
-    start(cluster, first_node(cluster, "").env("LD_PRELOAD", cluster.dir().join("shim.so")))
+    start(cluster, first_node(cluster, flags).env("LD_PRELOAD", cluster.dir().join("shim.so")))
         .unwrap()
 }
 
@@ -145,7 +147,7 @@ async fn a_flag_that_was_left_on_a_lone_node_accepts_no_later_loss() {
 #[tokio::test]
 async fn a_lone_node_syncs_where_its_log_ends_after_each_sync_of_the_log() {
     let cluster = stopped_with_rows(1).await;
-    let _node = start_with_shim(&cluster);
+    let _node = start_with_shim(&cluster, "");
     let (client, before) = (cluster.connect(0).await, said(&cluster).len());
     for id in 1..=20 {
         client.batch_execute(&format!("DELETE FROM t WHERE id = {id}")).await.unwrap();
@@ -169,20 +171,66 @@ async fn a_damaged_store_stays_on_its_own_volume_and_so_does_the_next() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn writes_go_on_beside_a_node_whose_read_of_its_store_hangs() {
+    write_beside_a_hang("hang", "", "UPDATE t SET pad = pad || 'x' WHERE id % 10 = 0").await;
+}
+
+/// A few of these fill the store's buffer, and the applier then has to wait until that is saved.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn writes_go_on_beside_a_node_whose_write_of_its_store_hangs() {
+    let write = "UPDATE t SET pad = repeat(random()::text, 200) WHERE id % 10 = 0";
+    write_beside_a_hang("stall", "--storage-cache 1MiB", write).await;
+}
+
+async fn write_beside_a_hang(file: &str, flags: &str, write: &str) {
     let cluster = stopped_with_rows(3).await;
     let _others = [1, 2].map(|node| Running(cluster.start_node(node)));
-    let _node = start_with_shim(&cluster);
+    let _node = start_with_shim(&cluster, flags);
     until("all are up", || (0..3).all(|node| is_ok(&cluster, node, "/upz")));
-    let (client, hang) = (cluster.connect(1).await, cluster.dir().join("hang"));
+    let (client, hang) = (cluster.connect(1).await, cluster.dir().join(file));
     fs::write(&hang, "").unwrap();
-    let write_to_every_shard = async {
-        while is_ok(&cluster, 0, "/upz")
-            | client.batch_execute("UPDATE t SET pad = pad || 'x' WHERE id % 10 = 0").await.is_err()
-        {
-        }
-    };
+    let write_to_every_shard =
+        async { while is_ok(&cluster, 0, "/upz") | client.batch_execute(write).await.is_err() {} };
     tokio::time::timeout(std::time::Duration::from_secs(60), write_to_every_shard).await.unwrap();
     until("it says why", || said(&cluster).contains("does not end"));
     fs::remove_file(hang).unwrap();
     until("it is up again", || is_ok(&cluster, 0, "/upz"));
+}
+
+/// Kills a lone node after ten more rows. Returns how many of those it has, once the loss that `harm` does to its log is accepted.
+async fn rows_kept_after(harm: fn(&Path)) -> i64 {
+    let cluster = stopped_with_rows(1).await;
+    cluster.up();
+    let client = cluster.connect(0).await;
+    for id in 1..=10 {
+        client.batch_execute(&format!("INSERT INTO t VALUES (-{id}, 'row {id}.')")).await.unwrap();
+    }
+    cluster.kill(0);
+    harm(&part(&cluster, 0, "raft/0000000000000001.raftlog"));
+    assert!(start(&cluster, &mut first_node(&cluster, "")).is_none(), "nobody accepted a loss");
+    let kept = {
+        let node = start(&cluster, &mut first_node(&cluster, "--accept-data-loss"));
+        assert!(node.is_some(), "{}", said(&cluster));
+        cluster.connect(0).await.batch_execute("DELETE FROM t WHERE id > 0").await.unwrap();
+        rows(&cluster).await
+    };
+    let _node = start(&cluster, &mut first_node(&cluster, "")).expect("it needs the flag once");
+    assert_eq!(rows(&cluster).await, kept);
+    kept
+}
+
+#[tokio::test]
+async fn a_lone_node_that_accepts_damage_in_the_middle_of_its_log_keeps_what_came_before() {
+    let flip_a_bit = |file: &Path| {
+        let mut bytes = fs::read(file).unwrap();
+        let at = bytes.windows(6).position(|it| it == b"row 7.").unwrap();
+        bytes[at] ^= 1;
+        fs::write(file, bytes).unwrap();
+    };
+    assert!(rows_kept_after(flip_a_bit).await >= 6);
+}
+
+#[tokio::test]
+async fn a_lone_node_that_accepts_the_loss_of_its_logs_first_file_goes_on_from_its_store() {
+    assert!(rows_kept_after(|file| fs::remove_file(file).unwrap()).await <= 10);
 }
