@@ -10,6 +10,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tributary_epoch::steering::Placer;
 use tributary_epoch::{Amendment, Load, Membership, NodeId, ShardId};
+use tributary_host::Host;
 
 use crate::growth::Growth;
 use crate::moves::Moves;
@@ -34,9 +35,9 @@ pub(crate) struct Balancer {
 }
 
 impl Balancer {
-    pub fn new(&Config { rebuild_after, splitting, .. }: &Config) -> Balancer {
+    pub fn new(host: Host, &Config { rebuild_after, splitting, .. }: &Config) -> Balancer {
         let (growth, next_weighing) = (Growth::default(), Instant::now());
-        let (shown_down, moves) = (BTreeMap::new(), Moves::new(rebuild_after));
+        let (shown_down, moves) = (BTreeMap::new(), Moves::new(host, rebuild_after));
         Balancer {
             rebuild_after,
             splitting,
@@ -66,7 +67,7 @@ impl Placer for Balancer {
         let lost: BTreeSet<_> = lost.map(|(node, _)| *node).collect();
         if now >= self.next_weighing {
             (self.next_weighing, self.planned) = (now + WEIGH_INTERVAL, None);
-            self.moves.watch(membership, now);
+            self.moves.watch(membership, &lost, now);
             if let Some(split) =
                 self.splitting.and_then(|it| self.growth.next_split(membership, it))
             {
@@ -79,7 +80,7 @@ impl Placer for Balancer {
         }
         let mut amendments = placement::plan(
             membership,
-            [&lost, &self.moves.shunned()],
+            [&lost, &self.moves.shunned(), &self.moves.estranged()],
             &self.growth.weights(membership),
         );
         self.planned = amendments.is_empty().then(|| (membership.clone(), lost));

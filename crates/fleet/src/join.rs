@@ -51,6 +51,7 @@ pub(crate) struct Boot {
 
 /// The fleet's answers to the sequencer.
 struct Rules {
+    host: Host,
     registry: Arc<Registry>,
     config: Config,
 }
@@ -73,7 +74,7 @@ impl Policy for Rules {
     }
 
     fn placer(&self) -> Box<dyn Placer> {
-        Box::new(Balancer::new(&self.config))
+        Box::new(Balancer::new(self.host.clone(), &self.config))
     }
 }
 
@@ -89,7 +90,8 @@ impl Fleet {
             host.stay_unranked();
         }
         let registry = Registry::start(host.clone(), store.clone(), &config, replicas.clone())?;
-        let rules = Rules { registry: registry.clone(), config: config.clone() };
+        let rules =
+            Rules { host: host.clone(), registry: registry.clone(), config: config.clone() };
         let entrance =
             Entrance::start(host.clone(), store, replicas.clone(), rules, config.epochs.clone());
         let boot = Arc::new(Boot {

@@ -1,4 +1,5 @@
-//! Finds the links that are broken between the replicas of a group, for an operator who wants to stop a node.
+//! Finds the links that are broken between the replicas of a group, for an operator who wants to stop a node,
+//! and for the placement, whose moves they hold up.
 //!
 //! Two replicas that cannot reach each other both look well while a third leads them.
 //!
@@ -6,6 +7,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -31,7 +33,7 @@ impl Request for FindBroken {
 }
 
 /// Asks a node which of those that it shares a group with answer it.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct TryLinks;
 
 tributary_host::requests! {
@@ -67,12 +69,36 @@ fn view_of(boot: &Boot) -> Option<(Host, Arc<Membership>)> {
     Some((boot.host.clone(), Arc::clone(&boot.entrance.cluster()?.membership())))
 }
 
-/// The other nodes that are up, and share a group with `node`.
+/// The other nodes that run, and share a group with `node`, or are to.
 fn mates(membership: &Membership, node: NodeId) -> Vec<&Member> {
-    let groups = membership.groups().filter(|(_, group)| group.replicas.contains(&node));
+    let groups = membership.groups().filter(|(_, group)| group.involves(node));
     let mates = BTreeSet::from_iter(groups.flat_map(|(_, group)| &group.replicas));
     let mates = mates.into_iter().filter_map(|id| membership.node(*id));
-    mates.filter(|it| it.id != node && it.state == NodeState::Up).collect()
+    mates.filter(|it| it.id != node && membership.is_live(it.id)).collect()
+}
+
+/// `None` if the node gives no answer, even by way of others.
+pub(crate) async fn ask_any_way<R: Request + Clone>(
+    host: &Host,
+    membership: &Membership,
+    node: NodeId,
+    request: R,
+    timeout: Duration,
+) -> Option<R::Response> {
+    let live =
+        Vec::from_iter(membership.live_nodes().iter().filter_map(|id| membership.address(*id)));
+    host.call_any_way(membership.address(node)?, &live, request, timeout).await.ok()
+}
+
+/// Those of its mates that a node says that it cannot reach.
+pub(crate) async fn unreached_by(
+    host: &Host,
+    membership: &Membership,
+    node: NodeId,
+) -> Vec<NodeId> {
+    let reached = ask_any_way(host, membership, node, TryLinks, 2 * TIMEOUT).await;
+    let mates = mates(membership, node).into_iter().map(|mate| mate.id);
+    mates.filter(|mate| reached.as_ref().is_some_and(|it| !it.contains(mate))).collect()
 }
 
 async fn find_broken(host: &Host, membership: &Membership) -> BTreeSet<(NodeId, NodeId)> {

@@ -99,14 +99,14 @@ pub(crate) fn found(
     amendments
 }
 
-/// The next steps towards a healthy, even placement. `lost` nodes have been down for too long, and `shunned`
-/// ones have lately failed to take a replica.
+/// The next steps towards a healthy, even placement. `lost` nodes have been down for too long, `shunned`
+/// ones have lately failed to take a replica, and `estranged` ones are the ends of broken links.
 pub(crate) fn plan(
     membership: &Membership,
-    [lost, shunned]: [&BTreeSet<NodeId>; 2],
+    [lost, shunned, estranged]: [&BTreeSet<NodeId>; 3],
     weights: &Weights,
 ) -> Vec<Amendment> {
-    let mut planner = Planner::new(membership, [lost, shunned], weights);
+    let mut planner = Planner::new(membership, [lost, shunned, estranged], weights);
     let mut groups: Vec<_> = membership.groups().map(|(group, it)| (group, it.clone())).collect();
     groups.sort_by_key(|(group, _)| (*group != Group::Sequencer, Reverse(weigh(weights, *group))));
     for step in [Planner::repair, Planner::balance, Planner::choose_leader] {
@@ -141,6 +141,7 @@ struct Planner<'a> {
     membership: &'a Membership,
     lost: &'a BTreeSet<NodeId>,
     shunned: &'a BTreeSet<NodeId>,
+    estranged: &'a BTreeSet<NodeId>,
     weights: &'a Weights,
     /// The weight of the shard replicas, and of the leaders, that are wanted on each node.
     load: BTreeMap<NodeId, usize>,
@@ -157,7 +158,7 @@ struct Planner<'a> {
 impl<'a> Planner<'a> {
     fn new(
         membership: &'a Membership,
-        [lost, shunned]: [&'a BTreeSet<NodeId>; 2],
+        [lost, shunned, estranged]: [&'a BTreeSet<NodeId>; 3],
         weights: &'a Weights,
     ) -> Planner<'a> {
         let mut load: BTreeMap<_, _> =
@@ -191,6 +192,7 @@ impl<'a> Planner<'a> {
             membership,
             lost,
             shunned,
+            estranged,
             weights,
             load,
             leading,
@@ -360,12 +362,17 @@ impl<'a> Planner<'a> {
 
     fn choose_leader(&mut self, group: Group, it: &mut Replication) {
         let is_slow = |node: NodeId| self.membership.is_slow(node);
-        let fit = |node: &NodeId| it.wanted.contains(node) && !self.is_leaving(*node);
+        // Only its leader can bring a replica up to date.
+        let is_split = self.estranged.iter().filter(|node| it.involves(**node)).count() > 1;
+        let holds_up = |node: NodeId| is_split && self.estranged.contains(&node);
+        let fit =
+            |node: &NodeId| it.wanted.contains(node) && !self.is_leaving(*node) && !holds_up(*node);
         let candidates = it.replicas.iter().copied().filter(|node| fit(node) && self.is_up(*node));
         let best = candidates.filter(|node| !is_slow(*node)).min_by_key(|node| self.leading[node]);
         if group == Group::Sequencer {
-            // Any voter will do, so it is only ever asked to get away from a slow one.
-            it.wanted_leader = best.filter(|_| it.leader.is_some_and(is_slow));
+            // Any voter will do, so it is only ever asked to get away from one that is in the way.
+            it.wanted_leader =
+                best.filter(|_| it.leader.is_some_and(|node| is_slow(node) || holds_up(node)));
             return;
         }
         let Some(best) = best else { return };

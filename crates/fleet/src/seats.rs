@@ -15,12 +15,13 @@ use tributary_epoch::{Group, Membership, NodeId, Replication};
 use tributary_host::{Address, Host, Lane, Message, Request};
 
 use crate::join::Boot;
+use crate::links::ask_any_way;
 
 /// A running node answers from memory.
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Asks a node which of its replicas are rid of this one.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct RidOf(NodeId);
 
 impl Message for RidOf {
@@ -55,10 +56,10 @@ fn rid_of(boot: &Boot, node: NodeId) -> Vec<Group> {
 pub(crate) async fn are_rid_of(host: &Host, membership: &Membership, node: NodeId) -> bool {
     let others =
         membership.nodes_with_disks().filter(|it| it.id != node && membership.is_live(it.id));
-    let ask = |id, address| async move {
-        (id, host.call(address, RidOf(node), TIMEOUT).await.unwrap_or_default())
+    let ask = |id| async move {
+        (id, ask_any_way(host, membership, id, RidOf(node), TIMEOUT).await.unwrap_or_default())
     };
-    let answers = BTreeMap::from_iter(join_all(others.map(|it| ask(it.id, &it.address))).await);
+    let answers = BTreeMap::from_iter(join_all(others.map(|it| ask(it.id))).await);
     membership.groups().all(|(group, it)| {
         let is_rid = |id: &&NodeId| answers.get(id).is_some_and(|groups| groups.contains(&group));
         2 * it.replicas.iter().filter(is_rid).count() > it.replicas.len()

@@ -28,7 +28,7 @@ fn converge(membership: &mut Membership, lost: &BTreeSet<NodeId>) {
 
 fn converge_by(membership: &mut Membership, lost: &BTreeSet<NodeId>, weights: &Weights) {
     for _ in 0..10_000 {
-        let amendments = plan(membership, [lost, &BTreeSet::new()], weights);
+        let amendments = plan(membership, [lost, &BTreeSet::new(), &BTreeSet::new()], weights);
         if amendments.is_empty() && membership.groups().all(|(_, it)| !it.is_moving()) {
             return;
         }
@@ -68,8 +68,8 @@ fn a_move_that_is_called_off_counts_against_the_node_that_keeps_the_replica() {
     membership.amend(&Amendment::Replication(Group::Shard(ShardId(1)), moving.clone()));
     let lost = BTreeSet::from([lost]);
     let weights = Weights::new();
-    let shunned = BTreeSet::new();
-    let mut planner = Planner::new(&membership, [&lost, &shunned], &weights);
+    let none = BTreeSet::new();
+    let mut planner = Planner::new(&membership, [&lost, &none, &none], &weights);
     planner.repair(Group::Shard(ShardId(1)), &mut moving);
     assert_eq!(Vec::from_iter(planner.load.into_values()), [UNIT, UNIT, UNIT, 0]);
 }
@@ -85,8 +85,11 @@ fn a_node_is_not_retired_while_a_group_that_may_have_seated_it_is_recovering() {
     for (state, is_kept) in [(NodeState::Recovering, true), (NodeState::Up, false)] {
         (1..=2).for_each(|id| membership.amend(&Amendment::State(NodeId(id), state)));
         for _ in 0..2 {
-            let amendments =
-                plan(&membership, [&BTreeSet::from([newcomer]), &BTreeSet::new()], &Weights::new());
+            let amendments = plan(
+                &membership,
+                [&BTreeSet::from([newcomer]), &BTreeSet::new(), &BTreeSet::new()],
+                &Weights::new(),
+            );
             amendments.iter().for_each(|amendment| membership.amend(amendment));
         }
         assert_eq!(membership.node(newcomer).is_some(), is_kept, "{state:?}");
@@ -99,7 +102,7 @@ fn a_node_is_not_retired_while_a_split_may_have_seated_it() {
     let gone = Member { state: NodeState::Down, draining: true, ..member(4, 1) };
     membership.amend(&Amendment::Member(gone));
     let retires = |it: &Membership| {
-        let amendments = plan(it, [&BTreeSet::new(); 2], &Weights::new());
+        let amendments = plan(it, [&BTreeSet::new(); 3], &Weights::new());
         amendments.iter().any(|it| matches!(it, Amendment::Retire(_)))
     };
     assert!(retires(&membership));
@@ -186,13 +189,13 @@ proptest! {
 fn a_move_to_a_node_that_is_then_lost_goes_elsewhere() {
     let mut membership = founded(3, 1, 12);
     (4..=5).for_each(|id| membership.amend(&Amendment::Member(member(id, 1))));
-    plan(&membership, [&BTreeSet::new(), &BTreeSet::new()], &Weights::new())
+    plan(&membership, [&BTreeSet::new(); 3], &Weights::new())
         .iter()
         .for_each(|amendment| membership.amend(amendment));
     assert!(membership.groups().any(|(_, it)| it.involves(NodeId(4))));
     membership.amend(&Amendment::State(NodeId(4), NodeState::Down));
     let lost = BTreeSet::from([NodeId(4)]);
-    plan(&membership, [&lost, &BTreeSet::new()], &Weights::new())
+    plan(&membership, [&lost, &BTreeSet::new(), &BTreeSet::new()], &Weights::new())
         .iter()
         .for_each(|amendment| membership.amend(amendment));
     assert!(membership.groups().all(|(_, it)| !it.involves(NodeId(4))));
@@ -293,10 +296,7 @@ fn a_hot_key_that_moves_on_every_few_reports_moves_no_replica() {
     for turn in 0..120 {
         let hot = ShardId(1 + mix(turn / 3) as u32 % 40);
         report(&mut growth, &membership, |id| load(if id == hot { 12_000 } else { 1500 }));
-        assert_eq!(
-            plan(&membership, [&BTreeSet::new(), &BTreeSet::new()], &growth.weights(&membership)),
-            []
-        );
+        assert_eq!(plan(&membership, [&BTreeSet::new(); 3], &growth.weights(&membership)), []);
     }
 }
 
@@ -325,7 +325,7 @@ fn replan(change: impl FnOnce(&mut Membership), lost: &[u32], shunned: &[u32]) -
     moving.wanted = [1, 2, 4].map(NodeId).into();
     membership.amend(&Amendment::Replication(Group::Shard(ShardId(1)), moving));
     change(&mut membership);
-    let sets = [lost, shunned].map(|ids| BTreeSet::from_iter(ids.iter().copied().map(NodeId)));
+    let sets = [lost, shunned, &[]].map(|ids| BTreeSet::from_iter(ids.iter().copied().map(NodeId)));
     for _ in 0..2 {
         let amendments = plan(&membership, sets.each_ref(), &Weights::new());
         amendments.iter().for_each(|amendment| membership.amend(amendment));
@@ -357,7 +357,7 @@ fn a_shunned_node_takes_a_repair_that_no_other_can() {
     let mut membership = founded(3, 1, 1);
     membership.amend(&Amendment::Member(member(4, 1)));
     membership.amend(&Amendment::Member(Member { state: NodeState::Down, ..member(3, 1) }));
-    let sets = [3, 4].map(|id| BTreeSet::from([NodeId(id)]));
+    let sets = [Some(3), Some(4), None].map(|id| BTreeSet::from_iter(id.map(NodeId)));
     let amendments = plan(&membership, sets.each_ref(), &Weights::new());
     amendments.iter().for_each(|amendment| membership.amend(amendment));
     assert!(membership.sequencer().involves(NodeId(4)));

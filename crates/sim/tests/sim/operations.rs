@@ -229,6 +229,8 @@ async fn a_node_that_lost_its_disk_during_a_move_is_up_only_once_it_has_that_rep
     let leader = membership.address(moving.leader.unwrap()).unwrap().clone();
     fleet.empty_disk(newcomer);
     fleet.network.partition(&[leader], &[fleet.address(newcomer)]);
+    // If it found a link that works, the shard would be led from there, and it would get the replica.
+    fleet.nodes().iter().for_each(|node| node.host.screen(|_, name| name != "epoch.verified"));
     fleet.boot(newcomer);
     sleep(Duration::from_secs(10)).await;
     assert!(fleet.node(newcomer).is_some() && !fleet.is_up(newcomer));
