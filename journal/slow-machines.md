@@ -84,6 +84,7 @@ The first design left behind the nodes below a failed relay too. They are now [w
 
 At most one node in eight is called slow, and none in a cluster of fewer than five. It takes about three seconds to be noticed,
 and 30 quiet ones to be forgiven. A slow *link* at the sequencer's leader is not noticed, since all of its children look alike.
+Slow links have [since been found](bugs/ad24-one-slow-link-delayed-every-write.md) there too, and among three or four nodes.
 
 ## What each kind of slowness costs
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crate::confirm;
 use crate::grid::Grid;
-use crate::lease::{aside, floor, ground, renewal, rolls};
+use crate::lease::{aside, distance, floor, ground, renewal, rolls};
 use crate::node::Node;
 
 pub(crate) fn start(node: &Arc<Node>) {
@@ -15,6 +15,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     floor::start(node);
     host.spawn(ground::answer_reads(node.clone()));
     host.spawn(aside::suspect_link(node.clone()));
+    distance::serve(node);
     host.spawn(rolls::call_rolls(node.clone()));
     host.spawn(confirm::confirm_epochs(node.clone()));
     node.sequencer.attach(node.clone());

@@ -1,5 +1,5 @@
 //! How a node *stands aside*, so that no write waits for it: because it is about to stop, or keeps being
-//! stopped, or has a narrow link.
+//! stopped, or has a narrow or [slow](super::distance) link.
 //!
 //! It says so in its pleas, which no other traffic holds up, and the voters tell the root. The sequencer then
 //! calls it slow, so that it relays nothing, owns no keys and is struck off the roll. It goes on reporting epochs
@@ -27,7 +27,9 @@ const STRIKES: u32 = 3;
 const MOST_NODES: usize = 16;
 
 pub(super) fn is_wanted(node: &Node) -> bool {
-    node.lease.is_leaving() || node.sequencer.replicas.is_hampered()
+    node.lease.is_leaving()
+        || node.lease.is_far.load(Relaxed)
+        || node.sequencer.replicas.is_hampered()
 }
 
 /// See [`Cluster::stand_aside`](crate::Cluster::stand_aside).
@@ -61,6 +63,9 @@ pub(crate) async fn suspect_link(node: Arc<Node>) {
         strikes = if is_slow { STRIKES.min(strikes + 1) } else { strikes.saturating_sub(1) };
         let membership = node.membership.current.load_full();
         let live = membership.live_nodes();
+        if is_slow && live.len() <= MOST_NODES {
+            super::distance::suspect(&node);
+        }
         if strikes == STRIKES && live.len() <= MOST_NODES {
             let (before, after) = live.split_at(live.partition_point(|it| *it < node.id));
             let others = after.iter().chain(before).filter(|it| **it != node.id);

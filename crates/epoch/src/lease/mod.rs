@@ -23,6 +23,7 @@
 //! shows every epoch that has settled. Nothing but that freshness rests on a clock.
 
 pub(crate) mod aside;
+pub(crate) mod distance;
 pub(crate) mod floor;
 pub(crate) mod ground;
 pub(crate) mod holders;
@@ -97,6 +98,9 @@ pub(crate) struct Lease {
     /// For how long it has run with neither. A pause does not count, since it says nothing of the others.
     adrift: Time,
     is_leaving: AtomicBool,
+    /// See [`distance`].
+    is_far: AtomicBool,
+    is_timing_links: AtomicBool,
     /// See [`register::Extension::present`].
     present: ArcSwap<NodeSet>,
     changed: Notify,
@@ -120,6 +124,8 @@ impl Lease {
             assured,
             adrift,
             is_leaving: false.into(),
+            is_far: false.into(),
+            is_timing_links: false.into(),
             present: ArcSwap::default(),
             changed,
             should_ask,

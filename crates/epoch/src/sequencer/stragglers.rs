@@ -13,7 +13,7 @@ use crate::relay::messages::NodeSet;
 use crate::{Amendment, Membership, NodeId};
 
 /// With fewer, a node's peers are no standard for a complaint.
-const FEWEST_NODES: usize = 5;
+pub(crate) const FEWEST_TO_COMPLAIN: usize = 5;
 /// Complaints make at most one node in this many slow, or two, so that the rest can take over its work.
 const NODES_FOR_EACH: usize = 8;
 /// A node may be quick again only because it was relieved, and each change moves leaders.
@@ -100,7 +100,7 @@ impl Stragglers {
         if !volunteers.is_empty() && 2 * (slow + volunteers.len()) < live {
             return volunteers;
         }
-        let most = if live < FEWEST_NODES { 0 } else { (live / NODES_FOR_EACH).max(2) };
+        let most = if live < FEWEST_TO_COMPLAIN { 0 } else { (live / NODES_FOR_EACH).max(2) };
         self.complaints.keys().copied().filter(is_new).take(most.saturating_sub(slow)).collect()
     }
 }
