@@ -264,7 +264,8 @@ impl Slot {
         if bytes == 0 {
             return Ok(());
         }
-        self.write_with_record(batch)?;
+        // A disk that fails is no fault of the entry's.
+        self.write_with_record(batch).inspect_err(|_| _ = self.replay.end())?;
         for (entry, commands) in skipped {
             // First, since whatever is fatal about the entry may be so to its scribe too.
             self.node.store.flush()?;

@@ -72,6 +72,24 @@ fn an_entry_that_is_fatal_twice_is_named_and_can_be_skipped() {
     });
 }
 
+#[test]
+fn no_entry_is_blamed_for_a_full_disk() {
+    simulate(async {
+        let disk = Disk::empty();
+        let (_network, group) = start(&disk, Vec::new()).await;
+        group.propose(&false).await.unwrap();
+
+        let disk = disk.image();
+        let fill_the_disk = async {
+            sleep(SECOND / 1000).await;
+            disk.store.set_fault(Some(Error::Io("no space left".into())));
+        };
+        let ((network, _), ()) = tokio::join!(start(&disk, Vec::new()), fill_the_disk);
+        assert_eq!(network.failures().len(), 1);
+        assert_eq!(disk.log.applying(GROUP), Ok(None));
+    });
+}
+
 /// Three replicas, of which the first so many are told to skip the entry.
 fn open_three(disks: &[Disk], skip: Option<(EntryName, usize)>) -> (Network, Vec<Group<Fragile>>) {
     let (network, addresses) = (Network::new(1), ["a:1", "b:1", "c:1"].map(Address::new));
