@@ -3,6 +3,8 @@
 //! Without the privileges to make a network namespace these fail. With `CHECK_UNPRIVILEGED=1` they
 //! run one at a time instead, and those that need a firewall are skipped.
 
+mod recoveries;
+
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
@@ -70,8 +72,8 @@ impl Drop for Turn {
 }
 
 /// Runs the check, and requires that the last line of its report contains `verdict`, or one of the
-/// alternatives that `|` separates in it.
-fn check(arguments: &str, bug: Option<&str>, verdict: &str) {
+/// alternatives that `|` separates in it. Returns the report.
+fn check(arguments: &str, bug: Option<&str>, verdict: &str) -> String {
     let mut dir = tempfile::Builder::new().prefix("tributary-check-").tempdir().unwrap();
     let mut command = Command::new(CHECK);
     command.args(arguments.split(' '));
@@ -82,7 +84,8 @@ fn check(arguments: &str, bug: Option<&str>, verdict: &str) {
     let output = command.output().unwrap();
     let [report, log] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
     if is_unprivileged() && log.contains("needs a firewall") {
-        return eprintln!("skipped: {log}");
+        eprintln!("skipped: {log}");
+        return String::new();
     }
     let is_right =
         report.lines().last().is_some_and(|line| verdict.split('|').any(|it| line.contains(it)));
@@ -94,6 +97,7 @@ fn check(arguments: &str, bug: Option<&str>, verdict: &str) {
     let mut recheck = Command::new(CHECK);
     recheck.arg("--recheck").arg(dir.path().join("history.jsonl"));
     assert_eq!(recheck.output().unwrap().stdout, output.stdout);
+    report.into()
 }
 
 /// The seed sets the first aim: the sequencer's leader, a shard's leader, a commit, a backfill.
@@ -221,19 +225,4 @@ catches! {
     catches_blocked_hits: "hit-waits-for-eviction" under "none" breaks "Resident",
     catches_a_holder_with_no_lease: "holder-ignores-lease" under "isolate" breaks "Sequences",
     catches_a_minority_that_acknowledges: "minority-accepts-writes" under "isolate" breaks "Minority",
-}
-
-/// Each needs a race to go its way, so they run for long, and only when asked for.
-#[test]
-#[ignore = "it takes ten minutes"]
-fn recoveries_keep_every_promise_unless_a_bug_is_planted() {
-    for (fault, bug, promise) in [
-        ("late-witnesses --nodes 8 --shards 2", "witnesses-not-awaited", "Heals"),
-        ("false-resume", "histories-merge", "Errors"),
-        ("dying-successor --nodes 6 --shards 1", "dead-voter-unseated-last", "Heals"),
-    ] {
-        let arguments = format!("--seconds 60 --seed 0 --fault {fault}");
-        check(&arguments, None, "every promise was kept");
-        check(&arguments, Some(bug), promise);
-    }
 }

@@ -137,14 +137,17 @@ pub struct Group {
 }
 
 impl Group {
+    pub fn wanted(&self) -> &[usize] {
+        self.wanted.as_deref().unwrap_or_default()
+    }
+
     pub fn survives(&self, losing: &[usize]) -> bool {
         2 * self.replicas.iter().filter(|node| losing.contains(node)).count() < self.replicas.len()
     }
 
     /// The same, counting also the nodes that are to get one of its replicas.
     pub fn survives_while_moving(&self, losing: &[usize]) -> bool {
-        let wanted = self.wanted.as_deref().unwrap_or_default();
-        let holds = |node: &&usize| self.replicas.contains(node) || wanted.contains(node);
+        let holds = |node: &&usize| self.replicas.contains(node) || self.wanted().contains(node);
         2 * losing.iter().filter(holds).count() < self.replicas.len()
     }
 }
@@ -264,6 +267,10 @@ impl Cluster {
 
     pub fn members(&self) -> Vec<usize> {
         self.nodes.keys().copied().collect()
+    }
+
+    pub fn running(&self) -> Vec<usize> {
+        self.members().into_iter().filter(|it| self.nodes[it].process.is_some()).collect()
     }
 
     pub fn node(&mut self, number: usize) -> &mut Node {

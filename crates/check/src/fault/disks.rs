@@ -17,7 +17,7 @@ use crate::cluster::{Group, Status, network, output};
 use crate::history::Effect;
 
 /// What a node logs when the cluster has stopped and needs an operator.
-const STOPPED: &str = "see \"Two histories\" in the runbook";
+pub(super) const STOPPED: &str = "see \"Two histories\" in the runbook";
 
 impl Saboteur<'_> {
     pub(super) async fn swap_disks(
@@ -31,10 +31,6 @@ impl Saboteur<'_> {
             status.sequencer.replicas.iter().partition(|voter| nodes.contains(voter));
         eprintln!("            nodes {nodes:?}, with voters {harmed:?} and not {spared:?}");
         let (start, stops) = (self.now(), self.cluster.count_logged(STOPPED)?);
-        if kind == Kind::LateWitnesses && harmed.len() > spared.len() {
-            // Or they would hear of the lost epochs by way of other nodes, and be witnesses themselves.
-            self.cluster.kill(&spared).await?;
-        }
         let are_old = kind != Kind::EmptyDisks;
         if are_old {
             self.copy_disks(&nodes).await?;
@@ -46,10 +42,6 @@ impl Saboteur<'_> {
             }
             sleep(Duration::from_secs(4)).await;
         }
-        if kind == Kind::LateWitnesses {
-            self.run_sql(nodes[0], &format!("CREATE OR REPLACE VIEW made_at_{start} AS SELECT 1"))
-                .await?;
-        }
         self.cluster.kill(&nodes).await?;
         for node in self.still_a_minority(&nodes).await? {
             let data = &self.cluster.node(node).data;
@@ -57,9 +49,6 @@ impl Saboteur<'_> {
         }
         if are_old {
             network::drop_packets(&[], 0).await?;
-        }
-        if kind == Kind::LateWitnesses {
-            self.start_only(&status.sequencer.replicas, &format!("made_at_{start}")).await?;
         }
         self.cluster.revive()?;
         self.record(&nodes, self.load.recorder.since(start), Effect::Other, true);
@@ -101,7 +90,7 @@ impl Saboteur<'_> {
     }
 
     /// Of many such sets, one with the most voters of the sequencer, and if possible the node aimed at.
-    fn minority_of_each_shard(&mut self, aimed: usize, status: &Status) -> Vec<usize> {
+    pub(super) fn minority_of_each_shard(&mut self, aimed: usize, status: &Status) -> Vec<usize> {
         let voters = &status.sequencer.replicas;
         let mut members = self.cluster.members();
         let draw = |_| {
@@ -117,9 +106,9 @@ impl Saboteur<'_> {
 
     /// Replicas move by themselves, and may have moved to these nodes since they were chosen. Those
     /// that would then make a majority, by any survivor's account, keep their disks.
-    async fn still_a_minority(&self, dead: &[usize]) -> Result<Vec<usize>> {
+    pub(super) async fn still_a_minority(&self, dead: &[usize]) -> Result<Vec<usize>> {
         let mut shards = Vec::new();
-        for witness in self.cluster.members().into_iter().filter(|node| !dead.contains(node)) {
+        for witness in self.cluster.running() {
             shards.extend(self.cluster.status(witness).await?.shards);
         }
         let nodes = most_that_can_fail(dead, &shards);

@@ -122,7 +122,7 @@ pub enum Kind {
     Autoscale,
     /// As old-disks, in a power cut after which the sequencer's voters start first
     LateWitnesses,
-    /// Put all nodes but one back to before a DROP TABLE, run `tributary resume`, and start that one
+    /// Put all nodes but one back to before a DROP TABLE, run `tributary resume`, and start that one; needs 4 nodes, or over 5
     FalseResume,
     /// Drain a dead node, and kill -9 another just as that gets its vote in a shard; needs 6 nodes
     DyingSuccessor,
@@ -136,7 +136,7 @@ impl Kind {
     pub fn least_nodes(self) -> u8 {
         match self {
             Self::None | Self::Mixed | Self::RestartAll | Self::Clock | Self::SlowDisk => 1,
-            Self::StayDown => 4,
+            Self::StayDown | Self::FalseResume => 4,
             Self::Minority | Self::LostShard | Self::CrashBesideDead => 5,
             Self::DyingSuccessor => 6,
             _ => 3,
@@ -152,7 +152,6 @@ impl Kind {
                 Self::CleanStopLagging,
                 Self::Resume,
                 Self::OldDisks,
-                Self::LateWitnesses,
             ]
             .contains(&self)
     }
@@ -324,11 +323,10 @@ impl<'a> Saboteur<'a> {
             Kind::OldDiskLagging | Kind::EmptyDiskLagging | Kind::CleanStopLagging => {
                 self.forget(kind, node, &status).await
             }
-            Kind::FalseResume => self.resume_falsely(node).await,
+            Kind::FalseResume => self.resume_falsely(&status).await,
             Kind::DyingSuccessor => self.kill_successor(&status).await,
-            Kind::OldDisks | Kind::EmptyDisks | Kind::LateWitnesses => {
-                self.swap_disks(kind, node, &status).await
-            }
+            Kind::LateWitnesses => self.start_voters_first(node, &status).await,
+            Kind::OldDisks | Kind::EmptyDisks => self.swap_disks(kind, node, &status).await,
             Kind::StayDown => self.stay_down(node).await,
             Kind::LostShard => self.lose_shard(&status).await,
             Kind::Storm => self.storm().await,
