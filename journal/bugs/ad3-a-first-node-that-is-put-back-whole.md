@@ -20,7 +20,8 @@ the growth, so no way of growing can change it. Booted, it equals a cluster of o
 - Growth retires the first node's name. Clients still have its address. An operator who can take that away can do so today, with `drain`.
 
 A file system that rolls back while it stays mounted, as ZFS does, also passes for unbroken. So may a remount before Linux 6.8, and an original that was moved aside while its copy ran.
-A copy that was made under an earlier release has no stamp, and so equals an honest upgrade (fj4).
+A copy that was made under an earlier release has no stamp, and so equals an honest upgrade (fj4). We weighed taking a file that was born after it was last written for a copy. That misses a plain `cp`,
+and stops every lone node that is upgraded by moving its directory to a new machine, which earlier releases allowed unattended. Both have the provenance `Unknown`, as an image has, so one test stands for them.
 The expected failure is `a_first_node_that_is_put_back_with_its_old_join_does_not_run_by_itself`.
 
 **Cost.** A lone node whose directory was copied, or moved to another file system, needs one `resume`, unless `cluster up` starts it. So does a growth in which the first node reboots, or gets a new container,

@@ -21,4 +21,13 @@ At first such a node got no replica at all for a while. A test of that fix (fd5)
 The simulator's *recoveries* found di11 again at their first run. A node that was drained within two seconds of its death did not yet count as dead, so its shard went through four voters. A leader now takes no step
 while it cannot tell. Two deaths within the same few tenths of a second of a move still stop the shard until one of the two returns.
 
+**Why that is open.** Between a move's two steps a group has four voters, so it stops if both the leaver and the newcomer die. Nothing is lost. We weighed three ways, and built none:
+
+- Unseating the leaver first leaves two voters for as long, and then *one* death stops the group.
+- The two that stay could finish the step alone. They cannot tell that from a partition in which they are half of four, unless commits need two of four and elections three. An entry would then be on two disks of which one may be old, and the
+  three that elect need not have it.
+- A joint change survives this pair, but stops if a stayer dies with either of them. It also breaks the rule that successive memberships differ in one node, on which recovery rests.
+
+A group of three stops at any two deaths in any case. The expected failure is `a_group_outlives_both_ends_of_a_move`, in `replica`.
+
 **Cost.** A replica that takes over four times `--rebuild-after` to copy (20 s to 10 minutes) is begun again elsewhere. That is unmeasured, and at most triples its time.

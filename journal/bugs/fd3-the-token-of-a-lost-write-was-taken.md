@@ -11,3 +11,7 @@
 **Test.** `the_token_of_a_write_that_a_shard_has_lost_is_refused`, in the simulator's `flags.rs`. Two stories that carried a token past an accepted loss now drop it.
 
 **Cost.** Earlier tokens are refused even if their writes survived, since nothing says in which epoch the first lost entry was. Otherwise it is one look at an empty map for each token.
+
+**Why that is open.** A token names an epoch, and a loss begins at a place in a shard's log. Only that epoch's frame says which places it covered, and frames are not kept. The best log's last entry gives no bound: a leader that was cut off
+goes on appending in later epochs. A token would have to carry a place for each shard, or the sequencer keep every frame for as long as tokens live, which is for ever. Taking a token on a guess would bring this bug back, and a
+client that gets `22023` only has to drop it. The expected failure is `the_token_of_a_write_that_outlived_a_loss_is_taken`.

@@ -19,6 +19,7 @@ Each argument has two runs in which the running nodes hold the same bits and hea
 
 **The rest of K4.** A is paused at the moment of the snapshot, C is cut off, and B stops. A and C then meet, and must go on, or no pause beside a dead node could heal. In the other run, A and B acknowledge a write before A is put back.
 Only B could tell. Counting also misses a process that has run for longer since it was put back than it did in its lost run. Random numbers would not help, since their generator is put back too.
+The expected failure, `a_process_that_is_put_back_waits_for_the_only_peer_that_heard_its_future`, plays both runs from one seed.
 
 **K9: every directory is put back at once.** That equals a power cut at the earlier time. Only a client knows better, and [its token is refused](ad5-a-token-of-a-lost-history-was-taken.md).
 A lone node now [notices copied files](ad3-a-first-node-that-is-put-back-whole.md), but the writes are on no disk.

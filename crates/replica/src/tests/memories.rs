@@ -38,6 +38,32 @@ fn a_process_stops_at_the_first_word_of_a_peer_that_has_heard_its_future() {
     }
 }
 
+/// An open bug, in docs/known-issues.md. A seed replays exactly, so a second run that is stopped at the snapshot
+/// has the very process that would be put back, beside a third that has heard nothing since.
+#[test]
+#[should_panic(expected = "it went on without the write")]
+fn a_process_that_is_put_back_waits_for_the_only_peer_that_heard_its_future() {
+    let until_the_snapshot = async || {
+        let cluster = Cluster::settled(1, 3).await;
+        let roles @ [_, _, absent] = cluster.roles();
+        cluster.network.isolate(cluster.address(absent));
+        (cluster, roles)
+    };
+    let acknowledged = simulate(async {
+        let (cluster, [put_back, ..]) = until_the_snapshot().await;
+        cluster.propose(put_back, 0).await.unwrap().unwrap();
+        cluster.stored(put_back, 0)
+    });
+    simulate(async {
+        let (mut cluster, [_, witness, _]) = until_the_snapshot().await;
+        cluster.crash(witness);
+        cluster.network.heal();
+        sleep(10 * SECOND).await;
+        let has_it = |leader| cluster.stored(leader, 0) == acknowledged;
+        assert!(cluster.leader(0).is_none_or(has_it), "it went on without the write");
+    });
+}
+
 #[test]
 fn a_reign_that_an_earlier_release_did_not_note_is_found_in_the_log() {
     simulate(async {

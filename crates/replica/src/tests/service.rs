@@ -319,3 +319,20 @@ fn a_follower_in_a_later_term_rejoins_although_its_first_answers_are_lost() {
             .await;
     });
 }
+
+/// An open bug, in docs/known-issues.md. Between the two steps of a move, a majority is three of four.
+#[test]
+#[should_panic(expected = "the two that stay have stopped")]
+fn a_group_outlives_both_ends_of_a_move() {
+    simulate(async {
+        let mut cluster = Cluster::new(1, 3, 1, 1);
+        (0..4).for_each(|node| cluster.start(node));
+        cluster.settle().await;
+        let [leader, stayer, leaver] = cluster.roles();
+        let mut status = cluster.running(leader).groups[0].watch();
+        cluster.steer(&[leader, stayer, 3], None);
+        drop(status.wait_for(|it| it.voters.len() == 4).await.unwrap());
+        [leaver, 3].into_iter().for_each(|node| cluster.crash(node));
+        assert!(cluster.write_within(0, 10 * SECOND).await, "the two that stay have stopped");
+    });
+}

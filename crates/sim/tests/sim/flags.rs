@@ -109,6 +109,24 @@ async fn the_token_of_a_write_that_a_shard_has_lost_is_refused() {
     assert_eq!(stage.on(1, &read(stage.run(&write(2)).await)).await, "2");
 }
 
+/// An open bug, in docs/known-issues.md. Nothing that is left says in which epoch the lost entries began.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "its token is refused")]
+async fn the_token_of_a_write_that_outlived_a_loss_is_taken() {
+    let mut stage = Stage::with(Layout { nodes: 5, shards: 1, ..Layout::default() }).await;
+    let holders = holders(&stage, ShardId(1));
+    let token = stage.run("INSERT INTO users VALUES (1, 'kept'); SHOW tributary.token").await;
+    sleep(SECOND).await;
+    stage.fleet.kill(holders[0]);
+    sleep(3 * SECOND).await;
+    stage.on(holders[1], "INSERT INTO users VALUES (2, 'lost')").await;
+    holders[1..].iter().for_each(|node| stage.fleet.empty_disk(*node));
+    restart_all(&mut stage, true).await;
+    stage.expect("SELECT name FROM users", "kept").await;
+    let read = format!("SET tributary.token = '{token}'; SELECT name FROM users");
+    assert_eq!(stage.try_on(0, &read).await.expect("its token is refused"), "kept");
+}
+
 /// Only the first node keeps its process, and so the flag. If it still accepted a loss, sequences would skip for that.
 #[tokio::test(start_paused = true)]
 async fn a_flag_that_is_spent_no_longer_holds_on_a_node_that_runs_on() {

@@ -147,6 +147,28 @@ async fn a_node_alone_notices_an_older_log_that_has_all_that_its_store_has() {
     assert!(cluster.connect(0).await.query("SELECT id FROM t", &[]).await.unwrap().is_empty());
 }
 
+/// An open bug, in docs/known-issues.md. The same files are left by a power cut just before the insert.
+#[tokio::test]
+#[should_panic(expected = "it started without its last writes")]
+async fn a_node_alone_notices_an_older_log_beside_a_store_that_has_no_mark_of_it() {
+    let cluster = Cluster::start(1);
+    let [data, old] = ["node1", "old"].map(|name| cluster.dir().join(name));
+    cluster.connect(0).await.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").await.unwrap();
+    cluster.down();
+    succeed(Command::new("cp").arg("-a").arg(&data).arg(&old));
+    cluster.up();
+    cluster.connect(0).await.batch_execute("INSERT INTO t VALUES (1)").await.unwrap();
+    cluster.kill(0);
+
+    // The log is put back, and the store had saved nothing since. Earlier releases left no mark there.
+    for part in ["raft", "store"] {
+        fs::remove_dir_all(data.join(part)).unwrap();
+        fs::rename(old.join(part), data.join(part)).unwrap();
+    }
+    fs::remove_file(data.join("store/log-end")).unwrap();
+    expect_refusal(&cluster, "from different times");
+}
+
 #[tokio::test]
 async fn a_machine_that_was_replaced_stops_when_it_comes_back() {
     let (cluster, ports) = (Cluster::start(3), Ports::claim());
