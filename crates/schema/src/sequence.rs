@@ -94,7 +94,7 @@ impl Sequence {
     }
 
     /// How many values it can give from its `start` on, if it is of this type.
-    fn length_as(&self, ty: Type) -> u64 {
+    pub fn length_as(&self, ty: Type) -> u64 {
         let range = self.range_as(ty);
         if self.resumption == Resumption::Spent || !range.contains(&self.start) {
             return 0;

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use tributary_replica::Postmark;
 use tributary_schema::{Catalog, Delta, LEASED, Sequence, SourceId};
+use tributary_value::Type;
 
 use super::command::{CLOCK_LEASE, Rebuilt, Request};
 use crate::history::Lineage;
@@ -128,9 +129,12 @@ pub(super) fn skips_after_loss(state: &State) -> Vec<Request> {
     let skips = catalog.sequences.iter().map(|(id, sequence)| {
         let drawn = state.drawn.get(id).copied().unwrap_or_default();
         let left = catalog.usable_length(sequence).saturating_sub(drawn);
-        // Whatever its own type, its numbers may go into an `integer`.
-        let room = (i32::MAX as u64).saturating_sub(drawn).max(drawn).min(left);
-        Request::Allocate { sequence: *id, count: room / LOST_SHARE }
+        // Whatever its own type, its numbers may go into an `integer`, unless they are at or past the end of that.
+        let room = match sequence.length_as(Type::Int4).saturating_sub(drawn) {
+            0 => i32::MAX as u64,
+            integers => integers.max(LOST_SHARE * SPARE_NUMBERS.1),
+        };
+        Request::Allocate { sequence: *id, count: room.max(drawn).min(left) / LOST_SHARE }
     });
     skips.collect()
 }

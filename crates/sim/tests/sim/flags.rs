@@ -68,6 +68,27 @@ async fn no_number_is_given_again_after_an_accepted_loss() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn numbers_that_fitted_an_integer_still_do_after_an_accepted_loss() {
+    for (options, ty) in [
+        ("INCREMENT 50", "int"),
+        ("INCREMENT -50", "int"),
+        ("START 2000000000", "int"),
+        ("START 2147483640", "bigint"),
+        ("START 5000000000", "bigint"),
+    ] {
+        let mut stage = stage().await;
+        stage.run(&format!("CREATE SEQUENCE q {options}")).await;
+        sleep(SECOND).await;
+        let draw =
+            |count| format!("SELECT max(abs(nextval('q')::{ty})) FROM generate_series(1, {count})");
+        let given: u64 = run_past_the_first(&stage, &draw(10_000)).await.parse().unwrap();
+        (1..3).for_each(|node| stage.fleet.empty_disk(node));
+        restart_all(&mut stage, true).await;
+        assert!(stage.run(&draw(1)).await.parse::<u64>().unwrap() > given, "{options}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_flag_is_spent_although_a_node_stays_down() {
     let mut stage = Stage::with(Layout { nodes: 8, shards: 1, ..Layout::default() }).await;
     let [first, second, third] = holders(&stage, ShardId(1))[..] else { panic!("it has three") };
