@@ -49,6 +49,11 @@ impl Manifest {
     pub fn caches(&self) -> usize {
         self.definitions.cache_count()
     }
+
+    /// A sentence for each cache that this version cannot make.
+    pub fn omissions(&self) -> Vec<String> {
+        self.definitions.catalog().1
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -218,7 +223,7 @@ impl<R: Read> Reader<R> {
 /// Reads a whole backup, and fails unless every byte of it is as it was written, and makes sense.
 pub fn check(input: impl Read) -> Result<(Manifest, Totals)> {
     let mut reader = Reader::open(input)?;
-    trusting(|| reader.manifest.definitions.catalog())?;
+    trusting(|| Ok(reader.manifest.definitions.catalog()))?;
     while reader.next()?.is_some() {}
     Ok((reader.manifest, reader.totals))
 }
@@ -263,6 +268,41 @@ mod tests {
         assert!(!is_whole(|_, table| table.key = vec![2], 1, &good));
         assert!(!is_whole(|_, table| table.key.clear(), 1, &good));
         assert!(!is_whole(|_, table| table.columns[1].missing = Value::Bool(true), 1, &good));
+    }
+
+    /// The first was accepted by an earlier release, and still has an exact plan. The second has none.
+    #[test]
+    fn no_cache_that_would_now_be_refused_costs_the_backup() {
+        let mut manifest = manifest(|_, _| {});
+        let mut catalog = manifest.definitions.tables();
+        let bind = |sql, catalog: &Catalog| match tributary_sql::bind(
+            &tributary_sql::parse(sql).unwrap()[0],
+            catalog,
+            &[],
+        ) {
+            Ok(tributary_sql::Statement::Select { query, .. }) => query,
+            _ => panic!("{sql}"),
+        };
+        for (name, sql) in [
+            (
+                "exact",
+                "SELECT b.id FROM t a LEFT JOIN t b ON b.n = a.n AND to_timestamp(b.n) > now()",
+            ),
+            ("none", "SELECT relname FROM pg_class"),
+        ] {
+            let create =
+                |sql| tributary_plan::create_cache(&catalog, name, "", bind(sql, &catalog));
+            assert!(create(sql).is_err());
+            catalog = create("SELECT id FROM t").unwrap();
+            let (id, query) = (catalog.cache_named(name).unwrap().id, bind(sql, &catalog));
+            Arc::make_mut(catalog.caches.get_mut(&id).unwrap()).query = query;
+        }
+        manifest.definitions = Definitions::of(&catalog, &Default::default());
+        let mut bytes = Vec::new();
+        Writer::start(&mut bytes, &manifest).unwrap().finish().unwrap();
+        let (catalog, omissions) = check(&bytes[..]).unwrap().0.definitions.catalog();
+        assert!(catalog.cache_named("exact").unwrap().clock.sliding.is_none());
+        assert!(matches!(&omissions[..], [only] if only.contains("the cache none")));
     }
 
     /// A backup of two equally long records of rows, and where each of those starts.

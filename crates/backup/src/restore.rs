@@ -65,7 +65,7 @@ pub async fn restore<R: Read>(
         );
         let loaded = target.load(&mut reader, manifest.id, |done| progress(done, totals));
         loaded.await.context(UNFINISHED)?;
-        let finished = manifest.definitions.catalog()?.with_restoring(building);
+        let finished = manifest.definitions.catalog().0.with_restoring(building);
         let is_staged = |it: &Catalog| it.restoring == Some(Restoring::Loading(manifest.id));
         target.install(is_staged, finished, manifest.definitions.drawn()).await?;
     }
@@ -125,9 +125,9 @@ impl<'a> Target<'a> {
 
     async fn stage(&self, found: &Catalog, manifest: &Manifest) -> Result<()> {
         let (staged, loading) = (staged(manifest), Some(Restoring::Loading(manifest.id)));
-        // An id is never used twice in a cluster, and the backup's tables come with theirs.
+        // An id is never used twice in a cluster, and the backup's tables come with theirs. Only a view takes none.
         ensure!(
-            found.last_id == 0 || found.restoring == loading,
+            found.last_id == 0 && found.views.is_empty() || found.restoring == loading,
             "a backup can only be restored into a new cluster, in which nothing has been created"
         );
         let is_found = |it: &Catalog| it.version == found.version;

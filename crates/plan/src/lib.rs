@@ -59,11 +59,24 @@ pub fn create_cache(catalog: &Catalog, name: &str, sql: &str, query: Query) -> S
         let message = format!("cache \"{name}\" already exists");
         return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
     }
-    planning::within(LIMITS, || add_cache(catalog, name, sql, query))
+    planning::within(LIMITS, || add_cache(catalog, name, sql, query, clock::Translated::of))
 }
 
-fn add_cache(catalog: &Catalog, name: &str, sql: &str, query: Query) -> SqlResult<Catalog> {
-    let translated = clock::Translated::of(catalog, &query)?;
+/// The same for a cache that some release has accepted. It is kept as [`mend_sliding`] would keep it.
+pub fn restore_cache(catalog: &Catalog, name: &str, sql: &str, query: Query) -> SqlResult<Catalog> {
+    planning::within(LIMITS, || {
+        add_cache(catalog, name, sql, query, clock::Translated::sliding_or_not)
+    })
+}
+
+fn add_cache(
+    catalog: &Catalog,
+    name: &str,
+    sql: &str,
+    query: Query,
+    translate: fn(&Catalog, &Query) -> SqlResult<clock::Translated>,
+) -> SqlResult<Catalog> {
+    let translated = translate(catalog, &query)?;
     let mut catalog = catalog.clone();
     if catalog.caches.is_empty() {
         catalog.doubts.plans = false;

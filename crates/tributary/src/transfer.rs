@@ -64,6 +64,7 @@ pub struct Check {
 impl Check {
     pub fn run(self) -> Result<()> {
         let (manifest, totals) = tributary_backup::check(BufReader::new(open(&self.file)?))?;
+        manifest.omissions().iter().for_each(|omission| eprintln!("{omission}"));
         println!("{} is whole: {}", self.file.display(), describe(&manifest, totals));
         Ok(())
     }
@@ -96,6 +97,7 @@ impl Restore {
         if !has_loaded && totals.rows > 0 {
             eprintln!("an earlier run loaded the rows; what has been written since is not undone");
         }
+        manifest.omissions().iter().for_each(|omission| eprintln!("{omission}"));
         println!("restored {}", describe(&manifest, totals));
         Ok(())
     }

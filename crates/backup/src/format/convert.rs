@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
 use tributary_schema::{self as schema, Catalog, SequenceId, TableId};
 use tributary_value::Direction;
 
@@ -44,8 +43,9 @@ impl Definitions {
         catalog
     }
 
-    /// The whole catalog, with indexes and caches as this version makes them.
-    pub fn catalog(&self) -> Result<Catalog> {
+    /// The whole catalog, with indexes and caches as this version makes them. Also returns why it lacks a cache, for each
+    /// that this version cannot make. None is worth the rows.
+    pub fn catalog(&self) -> (Catalog, Vec<String>) {
         let mut catalog = self.tables();
         for view in self.views.iter().cloned().map(View::restored) {
             catalog.views.insert(view.name.clone(), Arc::new(view));
@@ -58,11 +58,19 @@ impl Definitions {
         }
         self.notes.clone().restore(&mut catalog);
         let mut catalog = tributary_sql::build_indexes(&catalog);
+        let mut left_out = Vec::new();
         for Cache { name, sql, query } in &self.caches {
-            catalog = tributary_plan::create_cache(&catalog, name, sql, query.clone())
-                .with_context(|| format!("cannot plan the cache {name}"))?;
+            match tributary_plan::restore_cache(&catalog, name, sql, query.clone()) {
+                Ok(with_it) => catalog = with_it,
+                Err(error) => {
+                    left_out.push(format!("a restore leaves out the cache {name}: {error}"))
+                }
+            }
         }
-        Ok(if self.notes.are_claims_in_doubt { catalog.with_claims_in_doubt() } else { catalog })
+        (
+            if self.notes.are_claims_in_doubt { catalog.with_claims_in_doubt() } else { catalog },
+            left_out,
+        )
     }
 
     pub fn drawn(&self) -> BTreeMap<SequenceId, u64> {

@@ -43,6 +43,18 @@ struct Spanned {
 
 impl Translated {
     pub fn of(catalog: &Catalog, query: &Query) -> SqlResult<Self> {
+        let (exact, spanned) = Self::parts(catalog, query)?;
+        Ok(Self { spanned: spanned?, ..exact })
+    }
+
+    /// If `now()` cannot slide, each time is a key of its own.
+    pub fn sliding_or_not(catalog: &Catalog, query: &Query) -> SqlResult<Self> {
+        let (exact, spanned) = Self::parts(catalog, query)?;
+        Ok(Self { spanned: spanned.unwrap_or(None), ..exact })
+    }
+
+    /// The query without sliding, and apart from that how it slides, or why it cannot.
+    fn parts(catalog: &Catalog, query: &Query) -> SqlResult<(Self, SqlResult<Option<Spanned>>)> {
         let (mut rel, mut readings, params) = (query.rel.clone(), Vec::new(), query.params.len());
         rel.drop_fences();
         rel.each_expression_mut(0, &mut |expr, _| take_readings(expr, params, &mut readings));
@@ -54,19 +66,19 @@ impl Translated {
         };
         let running: Vars = (params..arguments).filter(|at| runs(&readings[at - params])).collect();
         let pinned = read_outside_bounds(&rel);
-        if !running.is_disjoint(&pinned) {
-            return Err(inexact("it is not just compared with a row's value by <, <=, > or >="));
-        }
         let passed = &typed(&[Type::Timestamp, Type::Timestamptz]) - &pinned;
         let span = |moving: &Vars| match moving.is_empty() {
             true => Ok(None),
             false => Spanned::of(catalog, &rel, (params, arguments), moving).map(Some),
         };
         // A parameter that cannot slide is part of the key, like any other.
-        let spanned = span(&(&running | &passed)).or_else(|_| span(&running))?;
+        let spanned = match running.is_disjoint(&pinned) {
+            true => span(&(&running | &passed)).or_else(|_| span(&running)),
+            false => Err(inexact("it is not just compared with a row's value by <, <=, > or >=")),
+        };
         let mut times = typed(&[Type::Timestamp, Type::Timestamptz, Type::Date]);
         times.extend(params..arguments);
-        Ok(Self { exact, arguments, times, readings, spanned })
+        Ok((Self { exact, arguments, times, readings, spanned: None }, spanned))
     }
 
     /// Whether it lets the same arguments move as `sliding` does.

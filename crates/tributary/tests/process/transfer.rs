@@ -158,6 +158,17 @@ async fn a_long_backup_under_transfers_restores_on_another_number_of_nodes() {
     assert_eq!(refusal(&after, &insert("'d@x', 1, NULL")).await, SqlState::NOT_NULL_VIOLATION);
 }
 
+#[tokio::test]
+async fn a_restore_does_not_take_a_cluster_that_has_only_a_view_for_a_new_one() {
+    let (old, new) = (Cluster::start(1), Cluster::start(1));
+    let (file, client) = (old.dir().join("backup"), new.connect(0).await);
+    succeed(through(&old, "backup").arg(&file));
+    rows(&client, "CREATE VIEW rates AS SELECT 19").await;
+    let output = through(&new, "restore").arg(&file).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("a new cluster"), "{output:?}");
+    assert_eq!(rows(&client, "TABLE rates").await, ["19"]);
+}
+
 const IMPORTED: [&str; 8] =
     ["kinds", "\"Odd Name\"", "orders", "events", "keyless", "empty", "big_orders", "a_later_view"];
 
