@@ -73,10 +73,10 @@ async fn writes_wait_out_the_whole_of_a_long_lease() {
 
 #[tokio::test(start_paused = true)]
 async fn a_voter_that_restarts_allows_for_the_longest() {
-    let story = async |bug| {
+    let restart_after = async |bug, millis: u32| {
         let stage = congested(20, bug).await;
         let easing = async {
-            sleep(2000 * MS).await;
+            sleep(millis * MS).await;
             stage.fleet.network.set_conditions(NETWORK);
             sleep(200 * MS).await;
         };
@@ -85,6 +85,13 @@ async fn a_voter_that_restarts_allows_for_the_longest() {
         let block = (17..20).map(|id| fleet.address(fleet.machine_of(NodeId(id)).unwrap()));
         fleet.network.partition(&[fleet.address(outsider(fleet))], &Vec::from_iter(block));
         voter_restarts(&stage, easing).await
+    };
+    let story = async |bug| {
+        let mut missed = 0;
+        for offset in [0, 20, 40, 60, 80, 100] {
+            missed += restart_after(bug, 2000 + offset).await;
+        }
+        missed
     };
     assert_needs(Bug::LongLeaseTakenForShort, story).await;
 }
