@@ -26,9 +26,9 @@ use crate::sequencer::stragglers::FEWEST_TO_COMPLAIN;
 const FAR: Duration = Duration::from_millis(20);
 /// How many times as long as theirs it must take.
 const FARTHER: u32 = 8;
-/// So many round trips in a row must all be far. A busy machine's are not.
-const TRIPS: usize = 5;
-const PAUSE: Duration = Duration::from_millis(200);
+/// So many round trips in a row must all be far, while all of another node's are near. On a busy machine, each node has both kinds.
+const TRIPS: usize = 10;
+const PAUSE: Duration = Duration::from_millis(50);
 /// A ping that takes longer may have been lost, and shows nothing.
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -86,24 +86,28 @@ async fn is_far(node: &Node) -> bool {
         let is_as_far =
             |it: &&&Member| it.id != peer.id && (it.zone != peer.zone || it.zone == me.zone);
         let standard = Vec::from_iter(others.iter().filter(is_as_far).map(|it| it.address.clone()));
-        trials.push(async move { is_far_from(&node.host, &peer.address, &standard).await });
+        trials.push(async move { is_far_from(node, &peer.address, &standard).await });
     }
     !trials.is_empty() && !join_all(trials).await.contains(&false)
 }
 
-/// Whether every round trip to `peer` takes long, and far longer than one from the nearest of `others`.
-async fn is_far_from(host: &Host, peer: &Address, others: &[Address]) -> bool {
-    let (mut own, mut theirs) = (PATIENCE, PATIENCE);
+/// Whether every round trip to `peer` takes long, and far longer than every one from one of `others`. Once the node
+/// is far, a single quick one of theirs will do, so that their stalls do not bring it back.
+async fn is_far_from(node: &Node, peer: &Address, others: &[Address]) -> bool {
+    let (host, mut own, mut theirs) = (&node.host, PATIENCE, vec![Vec::new(); others.len()]);
     for _ in 0..TRIPS {
         own = own.min(time_ping(host, peer).await.unwrap_or_default());
         if own < FAR {
             return false;
         }
         let calls = others.iter().map(|it| host.call(it, TimePing(peer.clone()), PATIENCE));
-        theirs = join_all(calls).await.into_iter().flatten().flatten().fold(theirs, Ord::min);
+        for (trips, trip) in theirs.iter_mut().zip(join_all(calls).await) {
+            trips.push(trip.ok().flatten().unwrap_or(PATIENCE));
+        }
         sleep(PAUSE).await;
     }
-    own > FARTHER * theirs
+    let enough = if node.lease.is_far.load(Relaxed) { 1 } else { TRIPS };
+    theirs.iter().any(|trips| trips.iter().filter(|it| own > FARTHER * **it).count() >= enough)
 }
 
 async fn time_ping(host: &Host, peer: &Address) -> Option<Duration> {

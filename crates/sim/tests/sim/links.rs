@@ -107,3 +107,25 @@ async fn the_only_node_of_a_distant_zone_is_not_called_slow() {
     time_writes(&stage, 0).await;
     assert_eq!(stage.fleet.membership().unwrap().slow_nodes().len(), 0);
 }
+
+/// On a busy machine, each message either passes at once or waits for a core.
+#[tokio::test(start_paused = true)]
+async fn no_node_is_called_slow_while_all_links_stall_by_chance() {
+    let stage = Stage::with(Layout::default()).await;
+    let host = stage.fleet.node(0).unwrap().host.clone();
+    let stall = async {
+        loop {
+            for link in pairs(3) {
+                delay_links(&stage, &[link], u32::from(!host.random().is_multiple_of(3)) * 15 * MS);
+            }
+            sleep(40 * MS).await;
+            assert_eq!(stage.fleet.membership().unwrap().slow_nodes().len(), 0);
+        }
+    };
+    let write = async {
+        for _ in 0..4 {
+            time_writes(&stage, 0).await;
+        }
+    };
+    tokio::select! { () = stall => {}, () = write => {} }
+}
