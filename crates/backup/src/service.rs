@@ -9,7 +9,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 use tributary_epoch::{Census, Cluster, ShardId};
 use tributary_host::{Host, Request};
-use tributary_schema::Restoring;
+use tributary_schema::{Catalog, Restoring};
 use tributary_shard::{OnDuplicate, Op, Shards, Verb};
 use tributary_value::key;
 
@@ -108,6 +108,8 @@ impl Service {
                 self.cluster.skip_numbers(sequence, count).await.map_err(explain)?;
             }
         }
+        // The loads are in the census's epoch, but may not have settled, and a read would go back to before them.
+        let catalog = Catalog { since: census.epoch.0, ..catalog };
         self.cluster.swap_catalog(expected, catalog).await.map(drop).map_err(explain)
     }
 

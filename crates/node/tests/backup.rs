@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::time::{Instant, sleep, timeout};
 use tributary_backup::{restore, take};
-use tributary_epoch::ShardId;
+use tributary_epoch::{NodeRole, ShardId};
 use tributary_fleet::Init;
 use tributary_host::Host;
 use tributary_host::memory::{Conditions, Network};
@@ -63,8 +63,17 @@ impl Write for File<'_> {
 type Disk = (Arc<MemoryStore>, Arc<MemoryLog>);
 
 fn boot(network: &Network, node: usize, disk: &Disk) -> impl Future<Output = Node> + use<> {
+    boot_as(NodeRole::Store, network, node, disk)
+}
+
+fn boot_as(
+    role: NodeRole,
+    network: &Network,
+    node: usize,
+    disk: &Disk,
+) -> impl Future<Output = Node> + use<> {
     let (host, mut config) = (network.start(format!("n{node}:1")), Config::default());
-    config.cluster.join = vec!["n0:1".into()];
+    (config.cluster.role, config.cluster.join) = (role, vec!["n0:1".into()]);
     let starting = host.run(Node::start(host.clone(), disk.0.clone(), disk.1.clone(), config));
     async { starting.await.unwrap().unwrap() }
 }
@@ -361,6 +370,37 @@ async fn an_interrupted_restore_shows_nothing_and_only_the_same_backup_completes
     other.restore(&first, || {}).await.unwrap();
     other.audit().await;
     assert!(other.restore(&first, || {}).await.unwrap_err().contains("new cluster"));
+}
+
+/// Until its lease has run out, the loads do not settle, and reads go back to before them.
+#[tokio::test(start_paused = true)]
+async fn a_restore_shows_no_table_without_its_rows_beside_a_node_that_has_just_died() {
+    let file = World::bank(80).await.backup(None).await.unwrap();
+    let world = World::start(81, 3, 4).await;
+    let cache = boot_as(NodeRole::Cache, &world.network, 3, &Disk::default()).await;
+    sleep(Duration::from_secs(2)).await;
+    world.network.set_conditions(Conditions::default());
+    for node in &world.nodes {
+        let (network, doomed) = (world.network.clone(), cache.host.address().clone());
+        node.host.screen(move |_, name| {
+            if name == "backup.load" {
+                network.isolate(&doomed);
+            }
+            true
+        });
+    }
+    let first_count = async {
+        loop {
+            let mut session = world.nodes[1].gateway.session();
+            match session.execute("SELECT count(*) FROM accounts", &[]).await {
+                Ok(answer) => return answer.rows[0][0].clone(),
+                Err(error) => assert_eq!(error.state, SqlState::UNDEFINED_TABLE),
+            }
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let (restored, count) = tokio::join!(world.restore(&file, || {}), first_count);
+    assert_eq!((restored, count), (Ok(()), Value::Int(ACCOUNTS as i64)));
 }
 
 #[tokio::test(start_paused = true)]
