@@ -64,7 +64,7 @@ pub async fn ask<R, T>(host: &Host, node: &Address, request: R, patience: Durati
 where
     R: Request<Response = Reply<T>>,
 {
-    explain(node, host.call(node, request, patience).await)
+    explain(node, host.call_while_flowing(node, request, patience).await)
 }
 
 /// A command's first question. `init` returns a moment before the nodes take any.

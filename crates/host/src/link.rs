@@ -106,6 +106,8 @@ struct State {
     boot: Option<u64>,
     closed: bool,
     used: bool,
+    /// See [`Link::progress`].
+    progress: u64,
 }
 
 impl State {
@@ -257,9 +259,15 @@ impl Link {
         self.state.lock().boot.is_none_or(|it| it == boot)
     }
 
-    /// Something has arrived, so the other end is using the link.
+    /// Something has arrived, or a part of a long write has left, so the other end is using the link.
     pub fn note_use(&self) {
-        self.state.lock().used = true;
+        let mut state = self.state.lock();
+        (state.used, state.progress) = (true, state.progress + 1);
+    }
+
+    /// A number that changes with each [use](Link::note_use).
+    pub fn progress(&self) -> u64 {
+        self.state.lock().progress
     }
 
     /// Whether the link has had nothing to do since this was last asked.

@@ -377,6 +377,30 @@ impl Host {
         Call(answer.map_or(Waiting::NotDelivered, |answer| Waiting::Remote(answer, None)))
     }
 
+    /// For a request or an answer that may be large. It times out only once its link has stood still for `silence`.
+    pub async fn call_while_flowing<R: Request>(
+        &self,
+        to: &Address,
+        request: R,
+        silence: Duration,
+    ) -> Result<R::Response, CallError> {
+        const LOOKS: u32 = 5;
+        const LONGEST: Duration = Duration::from_secs(3600);
+        let (lane, mut call) = (request.lane(), self.call(to, request, LONGEST));
+        let link = self.open_link(to, lane);
+        let progress = || link.as_ref().map(|it| it.progress());
+        let mut still = 0;
+        while still < LOOKS {
+            let before = progress();
+            match tokio::time::timeout(silence / LOOKS, &mut call).await {
+                Ok(answer) => return answer,
+                Err(_) => still = if progress() == before { still + 1 } else { 0 },
+            }
+        }
+        call.note_failure();
+        Err(CallError::TimedOut)
+    }
+
     pub(crate) fn call_via<R: Request>(
         &self,
         via: &Address,
@@ -471,6 +495,16 @@ enum Waiting<R: Request> {
     Remote(oneshot::Receiver<Answer>, Option<Box<(Host, Address, Lane)>>),
 }
 
+impl<R: Request> Call<R> {
+    fn note_failure(&mut self) {
+        if let Waiting::Remote(_, onward) = &mut self.0
+            && let Some((host, to, lane)) = onward.take().map(|it| *it)
+        {
+            host.0.peers.casual.failed(to, lane);
+        }
+    }
+}
+
 impl<R: Request> Future for Call<R> {
     type Output = Result<R::Response, CallError>;
 
@@ -481,11 +515,10 @@ impl<R: Request> Future for Call<R> {
                 Ok(answer) => answer.map_err(|_| CallError::Lost),
                 Err(_) => Err(CallError::TimedOut),
             },
-            Waiting::Remote(answer, onward) => {
+            Waiting::Remote(answer, _) => {
                 let answer = ready!(Pin::new(answer).poll(context)).unwrap_or(Err(CallError::Lost));
-                if let Some(onward) = onward.take().filter(|_| answer.is_err()) {
-                    let (host, to, lane) = *onward;
-                    host.0.peers.casual.failed(to, lane);
+                if answer.is_err() {
+                    self.note_failure();
                 }
                 answer.and_then(|body| shared_bytes::decode(body).map_err(|_| CallError::Lost))
             }

@@ -68,6 +68,8 @@ const IDLE_PERIOD: Duration = Duration::from_secs(30);
 const LEAST_READ_BYTES: usize = 2 << 10;
 /// At this size a read's system call costs little beside copying its bytes.
 const MOST_READ_BYTES: usize = 64 << 10;
+/// A longer write is made in parts, so that its progress shows.
+const MOST_WRITE_BYTES: usize = 256 << 10;
 /// A write buffer is freed if it is larger than this, or than the traffic before needed.
 const KEPT_WRITE_BYTES: usize = 128 << 10;
 
@@ -634,7 +636,12 @@ async fn write_frames(
             frame(&mut packet, Kind::Tidings, 0, 0, |out| encode(&tidings, out));
             writer.write_all(&packet).await?;
         }
-        writer.write_all(&buffer).await?;
+        for (number, part) in buffer.chunks(MOST_WRITE_BYTES).enumerate() {
+            writer.write_all(part).await?;
+            if number > 0 {
+                link.note_use();
+            }
+        }
         writer.flush().await?;
         sent.add(buffer.len() as u64);
         writes.increment();

@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use tributary_host::memory::{Conditions, Network};
 use tributary_host::{Address, CallError, Host, Lane, Message, MetricName, Ousted, Request, tcp};
 
+const SECOND: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -174,6 +175,36 @@ async fn one_connection_carries_the_calls_of_both_its_ends() {
         assert!(a.metrics().render().contains("tributary_peer_dials_total 0"));
         assert!(b.metrics().render().contains("tributary_peer_dials_total 1"));
     }
+}
+
+/// The peer takes a request that no socket's buffer holds at 3 MB/s for five seconds, and then neither takes nor says more.
+#[tokio::test]
+async fn a_long_call_times_out_only_once_its_bytes_have_stopped_flowing() {
+    let bind = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (outer, inner) = (bind().await, bind().await);
+    let [name, behind] = [&outer, &inner].map(|it| it.local_addr().unwrap().to_string());
+    let (peer, caller) = (tcp::serve(inner, Address::new(name)).unwrap(), tcp::client(None));
+    let request = Echo(vec![7; 48 << 20].into());
+    let mut call = std::pin::pin!(caller.call_while_flowing(peer.address(), request, 3 * SECOND));
+    let trickle = async {
+        let (mut near, _) = outer.accept().await.unwrap();
+        let (mut far, mut bytes) = (TcpStream::connect(behind).await.unwrap(), vec![0; 150_000]);
+        for (from, to) in [(0, 1), (1, 0)] {
+            let ends = [&mut near, &mut far];
+            let hello = ends[from].read(&mut bytes).await.unwrap();
+            ends[to].write_all(&bytes[..hello]).await.unwrap();
+        }
+        for _ in 0..100 {
+            near.read_exact(&mut bytes).await.unwrap();
+            tokio::time::sleep(SECOND / 20).await;
+        }
+        near
+    };
+    let _open = tokio::select! {
+        answer = &mut call => panic!("it gave up with {:?}", answer.err()),
+        open = trickle => open,
+    };
+    assert!(tokio::time::timeout(PATIENCE, call).await.unwrap().is_err());
 }
 
 #[tokio::test]

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use tributary_epoch::{Epoch, Membership, NodeId, NodeState, ShardId};
-use tributary_host::{Address, Host, Request, requests};
+use tributary_host::{Address, CallError, Host, requests};
 use tributary_schema::TableId;
 use tributary_value::key;
 
@@ -110,11 +110,7 @@ requests! {
     Read("snapshot.read", Bulk) -> Reply<Page>;
 }
 
-async fn ask<R, T>(host: &Host, node: &Address, request: R, patience: Duration) -> Reply<T>
-where
-    R: Request<Response = Reply<T>>,
-{
-    let reply = host.call(node, request, patience).await;
+fn flatten<T>(reply: Result<Reply<T>, CallError>) -> Reply<T> {
     reply.map_err(|error| Failure::Other(error.to_string())).flatten()
 }
 
@@ -148,13 +144,13 @@ impl Snapshot {
         let asked: BTreeSet<_> =
             live.filter_map(|node| membership.address(*node)).cloned().collect();
         let request = Freeze { id: host.random(), purpose, cluster, epoch, tables };
-        let calls = asked.iter().map(|node| ask(host, node, request.clone(), 2 * CATCH_UP));
+        let calls = asked.iter().map(|node| host.call(node, request.clone(), 2 * CATCH_UP));
         let answers = join_all(calls.collect::<Vec<_>>()).await;
 
         let mut offered = BTreeMap::<_, Vec<Address>>::new();
         let mut complaint = "they are down or behind, or the epoch is too old".to_owned();
         for (node, answer) in asked.iter().zip(answers) {
-            let frozen = answer.map_err(|why| complaint = format!("{node}: {why}"));
+            let frozen = flatten(answer).map_err(|why| complaint = format!("{node}: {why}"));
             for (shard, hashes) in frozen.unwrap_or_default() {
                 offered.entry((hashes.into_inner(), shard)).or_default().push(node.clone());
             }
@@ -265,7 +261,8 @@ impl Snapshot {
         loop {
             let replica = order[failures % order.len()];
             let holder = &holders[replica];
-            let page = ask(&self.host, holder, read.clone(), CALL_TIMEOUT).await;
+            let page =
+                flatten(self.host.call_while_flowing(holder, read.clone(), CALL_TIMEOUT).await);
             match page {
                 Ok(_) => self.failing.lock().remove(holder),
                 Err(_) => self.failing.lock().insert(holder.clone()),
@@ -291,7 +288,10 @@ impl Snapshot {
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
     use tributary_host::memory::Network;
+    use tributary_host::tcp;
 
     use super::*;
 
@@ -316,6 +316,35 @@ mod tests {
             assert!(snapshot.rows(vec![TableId(table)]).next().await.unwrap().is_ok());
         }
         assert!(began.elapsed() < 2 * CALL_TIMEOUT, "{:?}", began.elapsed());
+    }
+
+    /// Only the first request is answered, and that takes six seconds or more to cross the link.
+    #[tokio::test]
+    async fn a_page_is_waited_for_as_long_as_it_keeps_arriving() {
+        let bind = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (outer, inner) = (bind().await, bind().await);
+        let [name, behind] = [&outer, &inner].map(|it| it.local_addr().unwrap().to_string());
+        let node = tcp::serve(inner, Address::new(name)).unwrap();
+        tokio::spawn(async move {
+            let (mut caller, _) = outer.accept().await?;
+            let mut holder = TcpStream::connect(behind).await?;
+            let (mut up, mut down) = ([0; 1024], [0; 100]);
+            loop {
+                tokio::select! {
+                    read = caller.read(&mut up) => holder.write_all(&up[..read?]).await?,
+                    read = holder.read(&mut down) => caller.write_all(&down[..read?]).await?,
+                    else => return std::io::Result::Ok(()),
+                }
+                sleep(Duration::from_millis(100)).await;
+            }
+        });
+        let rows = vec![Bytes::from(vec![7; 6000])];
+        let page = Mutex::new(Some(Page { rows: rows.clone(), next: None }));
+        node.on_request(move |_, _: Read, responder| {
+            responder.reply(page.lock().take().ok_or(Failure::NotHeld))
+        });
+        let snapshot = backup(tcp::client(None), &[&node]);
+        assert_eq!(snapshot.rows(vec![TableId(1)]).next().await, Some(Ok((TableId(1), rows))));
     }
 
     /// A call fails at once, and not by its timeout, where the network says that there is no route.
