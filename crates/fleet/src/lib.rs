@@ -54,5 +54,6 @@ pub use config::{Config, Provenance, Splitting};
 pub use hosting::{Opening, ShardHost};
 pub use join::{Fleet, Joining};
 pub use links::status_with_links;
+pub use placement::is_replicated;
 pub use resume::Inquiry;
 pub use salvage::has_survived;

@@ -27,6 +27,17 @@ pub(crate) fn sequencer_size(nodes: usize, factor: usize) -> usize {
     if most > 2 { (most - 1) | 1 } else { most }
 }
 
+/// Whether every group has as many replicas as those of the `nodes` that are staying can give it.
+pub fn is_replicated(membership: &Membership, nodes: &[NodeId]) -> bool {
+    let factor = membership.replication_factor();
+    membership.groups().all(|(group, it)| {
+        let members = nodes.iter().filter_map(|id| membership.node(*id));
+        let nodes = members.filter(|node| node.may_hold(group) && !node.draining).count();
+        let size = if group == Group::Sequencer { sequencer_size(nodes, factor) } else { factor };
+        it.replicas.len() >= size.min(nodes)
+    })
+}
+
 /// Orders nodes so that neighbours are in different zones.
 fn interleave_zones(members: &[Member]) -> Vec<&Member> {
     let mut seen = BTreeMap::<&str, usize>::new();

@@ -1,7 +1,7 @@
 //! The directory that `tributary certs` makes.
 //!
 //! Invariant: a secret is never readable by others, even for a moment, and a complete pair of files
-//! is never replaced. So running it again only makes what has been removed, and for the same hosts.
+//! is never replaced, unless to [add hosts](add_hosts). So running it again only makes what has been removed, and for the same hosts.
 //! No certificate is written that the authority beside it would not vouch for.
 
 use std::collections::BTreeSet;
@@ -57,18 +57,27 @@ pub fn make(dir: &Path, hosts: &[String]) -> Result<Vec<String>> {
         _ = parent.sync_all();
     }
     maker.authority()?;
-    if read(dir, HOSTS).ok() != Some(hosts.join("\n")) {
-        maker.write(HOSTS, &hosts.join("\n"))?;
-    }
-    let mut node = params("Tributary node", hosts, LEAF_DAYS)?;
-    node.extended_key_usages = vec![ServerAuth, ClientAuth];
-    maker.leaf("node", node)?;
+    maker.note_hosts(&hosts)?;
+    maker.leaf("node", node_params(hosts)?)?;
     let mut admin = params(ADMIN_NAME, Vec::new(), LEAF_DAYS)?;
     admin.extended_key_usages = vec![ClientAuth];
     maker.leaf("admin", admin)?;
     maker.password(ADMIN_PASSWORD, ADMIN_VERIFIER)?;
     maker.password(METRICS_PASSWORD, METRICS_VERIFIER)?;
     Ok(maker.made)
+}
+
+/// Has `node.crt` name these `hosts` too. Its key stays, so that only one file has to change.
+pub fn add_hosts(dir: &Path, hosts: &[String]) -> Result<()> {
+    let (mut maker, named) = (Maker { dir, made: Vec::new() }, hosts_of(&dir.join("node.crt"))?);
+    if hosts.iter().all(|host| named.contains(host)) {
+        return Ok(());
+    }
+    let hosts = with_own_names(named.iter().chain(hosts))?;
+    let key = KeyPair::from_pem(&read(dir, "node.key")?)?;
+    let certificate = maker.issue("node", node_params(hosts.clone())?, &key)?;
+    maker.note_hosts(&hosts)?;
+    maker.write("node.crt", &certificate)
 }
 
 /// Whether `text` is a host's name or an IP address, and nothing more.
@@ -124,6 +133,12 @@ fn params(common_name: &str, names: Vec<String>, days: u32) -> Result<Certificat
     Ok(params)
 }
 
+fn node_params(hosts: Vec<String>) -> Result<CertificateParams> {
+    let mut params = params("Tributary node", hosts, LEAF_DAYS)?;
+    params.extended_key_usages = vec![ServerAuth, ClientAuth];
+    Ok(params)
+}
+
 fn authority_params() -> Result<CertificateParams> {
     let mut params = params("Tributary CA", Vec::new(), CA_DAYS)?;
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
@@ -174,6 +189,15 @@ impl Maker<'_> {
         }
     }
 
+    fn note_hosts(&mut self, hosts: &[String]) -> Result<()> {
+        let text = hosts.join("\n");
+        if read(self.dir, HOSTS).is_ok_and(|it| it == text) {
+            Ok(())
+        } else {
+            self.write(HOSTS, &text)
+        }
+    }
+
     fn write(&mut self, name: &str, text: &str) -> Result<()> {
         let (path, draft) = (self.dir.join(name), self.dir.join("draft"));
         let mode = if name.ends_with(".crt") { 0o644 } else { 0o600 };
@@ -214,17 +238,22 @@ impl Maker<'_> {
         if self.has_pair(who) {
             return Ok(());
         }
-        let issuer = Issuer::new(authority_params()?, KeyPair::from_pem(&read(self.dir, CA_KEY)?)?);
         let key = new_key()?;
-        let certificate = params.signed_by(&key, &issuer)?;
+        let certificate = self.issue(who, params, &key)?;
+        self.write(&format!("{who}.key"), &key.serialize_pem())?;
+        self.write(&format!("{who}.crt"), &certificate)
+    }
+
+    fn issue(&self, who: &str, params: CertificateParams, key: &KeyPair) -> Result<String> {
+        let issuer = Issuer::new(authority_params()?, KeyPair::from_pem(&read(self.dir, CA_KEY)?)?);
+        let certificate = params.signed_by(key, &issuer)?;
         tls::check_issuer(&self.dir.join(CA_CERTIFICATE), certificate.der()).with_context(|| {
             format!(
                 "cannot make a {who}.crt that fits {CA_CERTIFICATE}; if that authority is your own, \
                  have it issue one"
             )
         })?;
-        self.write(&format!("{who}.key"), &key.serialize_pem())?;
-        self.write(&format!("{who}.crt"), &certificate.pem())
+        Ok(certificate.pem())
     }
 
     fn password(&mut self, password: &str, verifier: &str) -> Result<()> {

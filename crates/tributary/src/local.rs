@@ -7,7 +7,6 @@
 //! was copied or moved from. No node is stopped before all has been checked that can be, and a
 //! node's flags go on record only once the cluster has served with them.
 
-use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::iter::repeat_n;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -23,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
+use tributary_epoch::NodeId;
 use tributary_fleet::Provenance;
 use tributary_security::certs;
 use tributary_store::durable;
@@ -37,6 +37,7 @@ const DEFAULT_NODES: usize = 3;
 const DEFAULT_BASE_PORT: u16 = 7400;
 const POLL: Duration = Duration::from_millis(20);
 const START_PATIENCE: Duration = Duration::from_secs(300);
+const HINT_AFTER: Duration = Duration::from_secs(5);
 const STOP_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
@@ -182,9 +183,12 @@ impl Up {
         if was_alone {
             stop(&old).await?;
         }
+        let ips = Vec::from_iter(manifest.nodes.iter().map(|node| node.sql.ip().to_string()));
         if let Some(certs_dir) = missing_certs {
-            let ips: BTreeSet<_> = manifest.nodes.iter().map(|node| node.sql.ip()).collect();
-            certs::make(certs_dir, &Vec::from_iter(ips.iter().map(ToString::to_string)))?;
+            certs::make(certs_dir, &ips)?;
+        } else if let Some(Err(error)) = certs_dir.as_ref().map(|it| certs::add_hosts(it, &ips)) {
+            // The authority may be the user's own, and clients need not check the address.
+            eprintln!("cannot make node.crt name every node's address: {error:#}");
         }
         let stopped = |node: &&mut LocalNode| !data_dir::is_in_use(&node.data_dir);
         let mut started = Started(Vec::new());
@@ -201,16 +205,19 @@ impl Up {
             }
         }
         manifest.write(dir)?;
+        let at =
+            Peer { peer: manifest.nodes[0].peer.to_string().into(), certs_dir: certs_dir.clone() };
         let login = match &upstream {
             Some(server) => {
-                let peer = manifest.nodes[0].peer.to_string().into();
-                let at = Peer { peer, certs_dir: certs_dir.clone() };
                 follow::start(&at, server.clone(), &self.following).await?;
                 format!("-U {} {}", server.user, server.database)
             }
             None => "-U tributary".into(),
         };
         started.0.clear();
+        if (1..manifest.nodes.len()).contains(&old.len()) {
+            await_replicas(&at, &manifest.nodes).await?;
+        }
         let scheme = if certs_dir.is_some() { "https" } else { "http" };
         if let Some(certs_dir) = certs_dir {
             let [ca, password] =
@@ -362,6 +369,26 @@ impl Up {
             node.id = tributary_fleet::status(&host, &node.peer.to_string().into()).await?.node.0;
         }
         Ok(())
+    }
+}
+
+/// Returns once every group has as many replicas as it will get, so that no one node is needed. That takes as
+/// long as the data is large, and the nodes run on if it fails.
+async fn await_replicas(at: &Peer, nodes: &[LocalNode]) -> Result<()> {
+    let (host, mut hint) = (at.host().await?, Some(Instant::now() + HINT_AFTER));
+    let ids = Vec::from_iter(nodes.iter().map(|node| NodeId(node.id)));
+    loop {
+        let membership = tributary_fleet::status(&host, &at.peer).await?.membership;
+        if tributary_fleet::is_replicated(&membership, &ids) {
+            return Ok(());
+        }
+        if let Some(node) = nodes.iter().find(|it| !data_dir::is_in_use(&it.data_dir)) {
+            bail!("node {} stopped before every shard had all its replicas", node.id);
+        }
+        if hint.take_if(|time| *time < Instant::now()).is_some() {
+            eprintln!("the cluster is serving; waiting until every shard has all its replicas");
+        }
+        sleep(POLL).await;
     }
 }
 

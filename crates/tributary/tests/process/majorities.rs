@@ -196,3 +196,16 @@ async fn a_cluster_of_one_refuses_a_node_that_it_does_not_name_and_says_what_to_
     cluster.grow(3);
     assert_eq!(write_and_count(&cluster, 2, 1).await, 40);
 }
+
+#[tokio::test]
+async fn a_cluster_that_has_just_grown_from_one_node_to_three_outlives_the_first() {
+    let mut cluster = with_table(1).await;
+    assert_eq!(write_and_count(&cluster, 0, 0).await, 20);
+    cluster.grow(3);
+    cluster.kill(0);
+    let is_whole = async || {
+        let Ok(client) = connect(&cluster.url(1)).await else { return false };
+        client.query("SELECT * FROM t", &[]).await.is_ok_and(|rows| rows.len() == 20)
+    };
+    eventually(is_whole).await;
+}
