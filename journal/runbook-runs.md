@@ -1,5 +1,24 @@
 # Running the runbook, and the history check's recoveries
 
+## Lost nodes, majorities and histories
+
+A script made each failure on real processes, with a table of 40 rows, and then took the steps as written. Each case ran once, on a debug build. No step had to change.
+
+| procedure | failure | outcome |
+| --- | --- | --- |
+| A lost node | It came back with its disk, an old one and none. Then it was replaced and drained. | Every row, and three replicas |
+| A node is missing | Two of three restarted. | `resume` went on, with every row |
+| Two disks are gone | They alone had 20 more rows. | It waited for the flag, and had the first 40. `COPY` took them to a new cluster |
+| Most voters are gone | Three of five, among eight nodes. | Started empty, they joined. Every row |
+| The sequencer's disks are old | The same three, from before a `CREATE TABLE`. | Both tables, whole |
+| `has put them in raft/set-aside` | A leader had writes that it could not commit. | The file named them, and the metric fell when it was removed |
+| `went on without this node` | A false `resume`. | The node stopped, and rejoined empty. A copy of its directory showed the 20 lost rows |
+| `epochs that the sequencer has gone on without` | The same, past a `CREATE VIEW`. | The node was kept out, and rejoined empty |
+| A second history | The first node was put back, and took a row. | It stopped. The cluster had all its rows, and the old directory that one |
+
+These were not reached on processes: a sequencer that is rebuilt, since a voter with a current log was always left; `is of another history than`; a cluster that has to choose between two catalogs, or has none;
+and `--skip-entry`, since we know of no entry that kills a node.
+
 ## A full disk
 
 Each node had a `tmpfs` of 100 MB, and rows of 200 kB were written until one stopped. We started it twice while it was still full, as a supervisor would, and then followed the steps. Each case ran once, on a debug build.

@@ -1,6 +1,6 @@
 # `cluster up` returned before the shards were replicated
 
-**Who found it.** It was on the list of leads that were left from the tests of the operator's tools.
+**Who found it.** It was a lead that was left over from earlier tests.
 
 **How it showed.** A cluster was grown from one node to three, and its first node was killed as soon as the command had returned. Shards were unreadable until that node came back, since it had their only copy.
 
