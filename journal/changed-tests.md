@@ -103,5 +103,5 @@ Tests of the later fixes read these changes, and did not run them:
 | `always_parked` in `parking.rs` | It turns off the catching up in spare time. | As strict. |
 | the history check's claimants, scribes and upserters | They set their timeout of 5 s, where they used the default. The limit is the same. | One waited 7.6 s for a migration's lock while the sequencer was down. Since tx15 the default does not bind that wait. A review found that the old form demanded that bug, and named the other two clients. |
 | `a_node_that_lost_its_disk_during_a_move_…` | Its node is also kept from finding a link that works. | It asserts the same. The old one rested on nb8. |
-| `recoveries_keep_every_promise_unless_a_bug_is_planted` | It is six tests, whose stories [wait for conditions](runbook-runs.md), and four are no longer ignored. | Stricter. It had never been seen to pass. |
+| `recoveries_keep_every_promise_unless_a_bug_is_planted` | It is six tests, whose stories [wait for conditions](runbook-runs.md). They are still ignored. | Stricter. It had never been seen to pass. |
 | `a_voter_that_restarts_allows_for_the_longest` | The voter restarts at six moments, where it did at one. | Stricter without its planted bug. With it, unrelated edits decided whether that one moment showed it. |

@@ -60,4 +60,5 @@ Its three stories had waited for times, and had never been seen to catch their p
 - **`dying-successor`** slowed the two replicas that stay. The successor would then have acknowledged the next step before it was killed, so its death changed nothing. One of the two now holds the repair up until the successor is known,
   and it is the successor whose syncs are slowed. This one still has a window, of 3 s, in which to see the vote and kill.
 
-`check/tests/recoveries` runs each with and without its bug, and requires the very complaint. The two runs of `dying-successor` take about a minute each, and only when asked for.
+`check/tests/recoveries` runs each with and without its bug, and requires the very complaint. They run only when asked for. With twelve runnable threads for each core, three of the four that we tried failed:
+two did too little and answered late, and `false-resume` missed its planted bug. The simulator catches the same three bugs in every run.
