@@ -157,7 +157,15 @@ impl Follow {
             position: None,
             ..error
         })?;
-        if candidate.problem.is_none() && described.is_ok_and(|it| it != candidate.columns) {
+        let differs = |theirs: Vec<(String, u32)>| match candidate.problem.as_deref() {
+            None => theirs != candidate.columns,
+            Some(exact::ARRAY_OF_DOMAIN) => {
+                let mut pairs = candidate.query.columns.iter().zip(theirs);
+                pairs.any(|(ours, theirs)| ours.ty.element().is_some() && ours.ty.oid() != theirs.1)
+            }
+            Some(_) => false,
+        };
+        if described.is_ok_and(differs) {
             return Err(SqlError::unsupported(
                 "a query whose columns PostgreSQL types differently",
             ));

@@ -44,6 +44,9 @@ pub const BINDING: Limits = Limits { nodes: 1 << 24, bytes: 64 << 20 };
 /// Why a query has to be sent upstream.
 type Checked<T> = Result<T, String>;
 
+/// Such a reason. It is also given where a domain may have been cast away.
+pub const ARRAY_OF_DOMAIN: &str = "it returns an array of a domain";
+
 /// Operators that a query can use without writing them, as by `IN`, `BETWEEN`, `USING` or `LIKE`.
 const IMPLIED: &[&str] = &["=", "<>", "<", "<=", ">", ">=", "~~", "!~~", "~~*", "!~~*", "~", "!~"];
 
@@ -115,11 +118,7 @@ pub fn admit(
     let origins = row.iter().zip(&query.columns).map(|(trace, field)| {
         let Some((table, attribute)) = trace.column else {
             let is_foreign = trace.has_domain && field.ty.element().is_some();
-            return if is_foreign {
-                Err("it returns an array of a domain".into())
-            } else {
-                Ok(None)
-            };
+            return if is_foreign { Err(ARRAY_OF_DOMAIN.into()) } else { Ok(None) };
         };
         let (holding, is_itself) = (Holding::of(attribute), field.ty == stored_type(attribute));
         if holding == Holding::Nothing || (holding == Holding::Printed && !is_itself) {
@@ -148,7 +147,9 @@ struct Trace<'a> {
     /// The column that it is, and its table's oid.
     column: Option<(u32, &'a Attribute)>,
     is_text: bool,
-    /// Whether PostgreSQL may give it, or its elements, the type of a domain.
+    /// Whether PostgreSQL may give it the type of a domain.
+    is_domain: bool,
+    /// The same for its elements.
     has_domain: bool,
     /// The least faithful collation among the columns that it is made from.
     collation: Option<Collation>,
@@ -167,8 +168,23 @@ impl Trace<'_> {
                 order: a.order && b.order,
                 case: a.case && b.case,
             });
-        let has_domain = self.has_domain || other.has_domain;
-        Trace { column: None, is_text: self.is_text || other.is_text, has_domain, collation }
+        Trace {
+            column: None,
+            is_text: self.is_text || other.is_text,
+            is_domain: self.is_domain || other.is_domain,
+            has_domain: self.has_domain || other.has_domain,
+            collation,
+        }
+    }
+
+    /// An array of such values.
+    fn gathered(self) -> Self {
+        Trace { is_domain: false, has_domain: self.is_domain || self.has_domain, ..self }
+    }
+
+    /// An element of such an array.
+    fn element(self) -> Self {
+        Trace { is_domain: self.has_domain, has_domain: false, ..self }
     }
 
     /// Fails unless it is a value that can be computed with.
@@ -209,7 +225,7 @@ impl<'a> Tracer<'a> {
                 let trace = |attribute: &'a Attribute| Trace {
                     column: Some((followed.relation.oid, attribute)),
                     collation: attribute.collation,
-                    has_domain: attribute.declared != attribute.base,
+                    is_domain: attribute.declared != attribute.base,
                     ..Trace::of_type(stored_type(attribute))
                 };
                 Ok((0..*width)
@@ -247,7 +263,7 @@ impl<'a> Tracer<'a> {
             Rel::Values { rows, width } => {
                 (0..*width).map(|at| self.operands(rows.iter().map(|row| &row[at]))).collect()
             }
-            Rel::Unnest { array } => Ok(vec![self.operands([array])?]),
+            Rel::Unnest { array } => Ok(vec![self.operands([array])?.element()]),
             Rel::Lock { .. } => Ok(inputs.concat()),
             Rel::Filter { .. } | Rel::Join { .. } | Rel::DistinctOn { .. } | Rel::Limit { .. } => {
                 self.operands(rel.expressions())?;
@@ -261,7 +277,7 @@ impl<'a> Tracer<'a> {
         self.operands(&aggregate.filter)?;
         aggregate.order.iter().try_for_each(|key| self.ordered([&key.expr]).map(drop))?;
         let argument = [&aggregate.argument];
-        match aggregate.function {
+        let trace = match aggregate.function {
             Count | Sum | Avg | BoolAnd | BoolOr => {
                 self.operands(argument).map(|_| Trace::default())
             }
@@ -269,7 +285,19 @@ impl<'a> Tracer<'a> {
             // PostgreSQL sorts to find the distinct values, and a list shows it.
             _ if aggregate.distinct => self.ordered(argument),
             _ => self.operands(argument),
-        }
+        }?;
+        Ok(match aggregate.function {
+            AggregateFunction::Array => trace.gathered(),
+            Min | Max | AggregateFunction::String { .. } => Trace { is_domain: false, ..trace },
+            _ => trace,
+        })
+    }
+
+    /// One of these. Beside a constant, a domain gives way to its base.
+    fn either<'e>(&mut self, exprs: impl Iterator<Item = &'e Expr> + Clone) -> Checked<Trace<'a>> {
+        let has_constant = exprs.clone().any(|it| it.as_const().is_some() && *it != Expr::NULL);
+        let trace = self.operands(exprs)?;
+        Ok(Trace { is_domain: trace.is_domain && !has_constant, ..trace })
     }
 
     fn operands<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) -> Checked<Trace<'a>> {
@@ -321,10 +349,11 @@ impl<'a> Tracer<'a> {
                 let is_kept = made.is_text && Trace::of_type(*from).is_text;
                 Ok(Trace { collation: input.collation.filter(|_| is_kept), ..made })
             }
-            Expr::Coalesce(_) | Expr::Array(_) => self.operands(expr.children()),
+            Expr::Coalesce(choices) => self.either(choices.iter()),
+            Expr::Array(_) => self.operands(expr.children()).map(Trace::gathered),
             Expr::Case { arms, otherwise } => {
                 self.operands(arms.iter().map(|(condition, _)| condition))?;
-                self.operands(arms.iter().map(|(_, result)| result).chain([&**otherwise]))
+                self.either(arms.iter().map(|(_, result)| result).chain([&**otherwise]))
             }
             Expr::Call(function, args) => self.call(*function, args),
         }
@@ -341,6 +370,15 @@ impl<'a> Tracer<'a> {
         }
         check_pattern(function, args)?;
         let trace = self.operands(args)?;
+        // Only a function that takes any type can give back a domain.
+        let trace = match function {
+            Function::Subscript => trace.element(),
+            Function::NullIf
+            | Function::Array(ArrayOp::Concat | ArrayOp::Append | ArrayOp::Remove) => {
+                Trace { is_domain: false, ..trace }
+            }
+            _ => Trace { is_domain: false, has_domain: false, ..trace },
+        };
         match function {
             Function::Pattern(Like) => Ok(Trace::default()),
             Function::Pattern(LikeEscape) | Function::NullIf | Function::Subscript => Ok(trace),

@@ -167,6 +167,18 @@ impl<C: Client> RelayedSession<'_, C> {
         Ok(())
     }
 
+    /// Commits a transaction of ours that would fail the `rest` of its batch. PostgreSQL must be idle, and so
+    /// has run nothing of the client's in it.
+    pub(super) async fn commit_ahead_of(&mut self, rest: &[u8]) -> Result<(), Ended> {
+        let is_enclosed = self.script.is_implicit() && self.script.is_empty();
+        if !(is_enclosed && self.traits_in(rest).next().is_some_and(|it| it.wants_commit)) {
+            return Ok(());
+        }
+        self.ask_upstream("COMMIT").await.map_err(|_| Ended)?;
+        self.script.end_enclosure();
+        self.make_put_off().await
+    }
+
     /// For a transaction that has just committed.
     pub(super) async fn make_put_off(&mut self) -> Result<(), Ended> {
         let doubt = match self.forget_undone().await {

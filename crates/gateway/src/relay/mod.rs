@@ -270,8 +270,8 @@ struct RelayedSession<'a, C> {
     client: C,
     keepalives: keepalives::Keepalives,
     requests: Inbound,
-    /// How much of them could run, but waits for the end of its batch.
-    unended: Option<usize>,
+    /// How much of them could run, but waits for the end of its batch, and until when it will.
+    unended: Option<(usize, Instant)>,
     /// Whether the client's input has ended before PostgreSQL had answered it.
     has_finished: bool,
     out: Output,
@@ -351,7 +351,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 Box::pin(self.give_way()).await;
             }
             let has_input = match (self.unended, self.lost) {
-                (Some(size), _) => Box::pin(self.exchange_unended(size)).await?,
+                (Some(unended), _) => Box::pin(self.exchange_unended(unended)).await?,
                 _ if self.has_finished => Box::pin(self.exchange_last()).await?,
                 _ if self.is_listening() => Box::pin(self.exchange_news()).await?,
                 (_, Some(lost)) => Box::pin(self.exchange_alone(lost)).await?,

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 use tributary_value::{SqlError, SqlState};
 
 use super::buffers::{poll_drain, size_of_message};
@@ -34,7 +34,7 @@ enum Next {
 
 impl<C: Client> RelayedSession<'_, C> {
     pub(super) async fn take_requests(&mut self) -> Result<(), Ended> {
-        self.unended = None;
+        let mut until = self.unended.take().map(|it| it.1);
         if !self.requests.buffer.is_empty() {
             // The next batch may wait for a lock, whose holder waits for these replies.
             let (client, out) = (&mut self.client, &mut self.out.0);
@@ -66,7 +66,7 @@ impl<C: Client> RelayedSession<'_, C> {
             match self.next_batch()? {
                 Next::Incomplete => break,
                 Next::Unended(size) => {
-                    self.unended = Some(size);
+                    self.unended = Some((size, until.unwrap_or_else(|| Instant::now() + PAUSE)));
                     break;
                 }
                 _ if self.must_wait_for_commit() => break,
@@ -92,6 +92,7 @@ impl<C: Client> RelayedSession<'_, C> {
                     self.forward(&message, self.requests.passing == 0)?;
                 }
             }
+            until = None;
             tokio::task::coop::consume_budget().await;
         }
         Ok(())
@@ -99,12 +100,19 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// PostgreSQL runs each `Execute` as it arrives, so a client need not send the rest of its batch
     /// soon. A `Flush` after the first `size` bytes has them run, and changes nothing else.
-    pub(super) async fn exchange_unended(&mut self, size: usize) -> Result<bool, Ended> {
-        timeout(PAUSE, self.exchange()).await.unwrap_or_else(|_| {
+    pub(super) async fn exchange_unended(
+        &mut self,
+        (size, until): (usize, Instant),
+    ) -> Result<bool, Ended> {
+        if Instant::now() >= until {
             let rest = self.requests.buffer.split_off(size);
             self.requests.buffer.extend(b"H\0\0\0\x04".iter().chain(&rest));
-            Ok(true)
-        })
+            return Ok(true);
+        }
+        if self.is_listening() {
+            self.tell_due_news().await?;
+        }
+        timeout_at(until, self.exchange()).await.unwrap_or(Ok(true))
     }
 
     /// What is put off needs the connection for itself at the commit, so nothing is pipelined
@@ -180,6 +188,9 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// Returns how much of the batch it has dealt with.
     async fn answer_or_forward(&mut self, batch: &[u8]) -> Result<usize, Ended> {
+        if !self.put_off.is_empty() {
+            Box::pin(self.commit_ahead_of(batch)).await?;
+        }
         match self.answer(batch).await? {
             Outcome::Answered(used) => return Ok(used),
             Outcome::Unbegun(until) => {

@@ -11,7 +11,7 @@ use bytes::{BufMut, Bytes};
 use parking_lot::RwLock;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tributary_follow::{Admitted, tables_of};
-use tributary_schema::{Catalog, Field, Query};
+use tributary_schema::{Aggregate, AggregateFunction, Catalog, Field, Query, Rel};
 use tributary_sql::{Parsed, Statement};
 use tributary_upstream::Message;
 use tributary_value::planning::{self, Limits};
@@ -74,6 +74,8 @@ pub struct Cached {
     pub escapes_quote: bool,
     /// Those whose rules could change its answer.
     pub zones: Vec<Zone>,
+    /// Whether two plans may rightly give it different rows.
+    pub has_open_rows: bool,
     pub proofs: SharedProofs,
 }
 
@@ -227,6 +229,7 @@ impl Cached {
         Ok(Cached {
             has_enums: !named_enums.is_empty() || columns.any(|it| it.labels.is_some()),
             goes_by_key: !tributary_query::scans_a_table(&query.rel, &prepared.catalog),
+            has_open_rows: has_open_rows(query),
             prepared,
             admitted,
             tables,
@@ -289,6 +292,22 @@ fn zones(prepared: &Prepared) -> Option<Vec<Zone>> {
     zones.extend(prepared.zone.clone().filter(|_| is_local));
     zones.retain(Zone::has_rules);
     Some(zones)
+}
+
+/// A plan chooses among ties, orders lists and rounds sums of floats. Equal numbers can also be printed differently.
+fn has_open_rows(query: &Query) -> bool {
+    use AggregateFunction::{Avg, BoolAnd, BoolOr, Count, Max, Min, Sum};
+    let is_fixed = |it: &Aggregate| match it.function {
+        Count | BoolAnd | BoolOr => true,
+        Min | Max => it.argument_type != Type::Numeric,
+        Sum | Avg => !matches!(it.argument_type, Type::Float4 | Type::Float8),
+        _ => false,
+    };
+    query.rel.any(&|rel| match rel {
+        Rel::Limit { .. } | Rel::DistinctOn { .. } => true,
+        Rel::Aggregate { aggregates, .. } => !aggregates.iter().all(is_fixed),
+        _ => false,
+    })
 }
 
 fn mentions(query: &Query, test: &impl Fn(&Expr) -> bool) -> bool {

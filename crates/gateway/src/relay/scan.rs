@@ -129,6 +129,8 @@ pub struct Traits {
     pub parsing: Parsing,
     /// Whether it may be a `COPY`, and so ask the client for data.
     pub may_copy: bool,
+    /// Whether it fails inside a transaction, or needs the caches that one has put off.
+    pub wants_commit: bool,
 }
 
 impl Traits {
@@ -141,6 +143,7 @@ impl Traits {
         is_ambiguous: false,
         parsing: Parsing::MayWrite,
         may_copy: true,
+        wants_commit: false,
     };
 
     pub fn of(text: &[u8]) -> Traits {
@@ -238,6 +241,7 @@ pub fn statements(mut tokens: Tokens) -> impl Iterator<Item = (std::ops::Range<u
                 let (mut traits, text) = (words.traits(), &tokens.text[start..tokens.at]);
                 (traits.parsing, traits.may_copy) = (words.parsing(), words.first[0].is("copy"));
                 traits.effects.configures |= words.configures;
+                traits.wants_commit = words.wants_commit();
                 let is_freeing = |word: &[u8]| word.eq_ignore_ascii_case(b"deallocate");
                 if words.first[0].is("do") && text.windows(10).any(is_freeing) {
                     traits.frees = Frees::All;
@@ -382,6 +386,7 @@ struct Words<'a> {
     has_params: bool,
     has_strings: bool,
     asks_tributary: bool,
+    is_concurrent: bool,
     /// A superuser can change definitions by writing to one.
     names_catalog: bool,
     /// It could tell the extended protocol from a simple query, by its portal or by its statement's start.
@@ -442,6 +447,7 @@ impl<'a> Words<'a> {
         match word {
             b"insert" | b"update" | b"delete" | b"merge" => self.writes = true,
             b"into" => self.into = true,
+            b"concurrently" => self.is_concurrent = true,
             b"set_config" => self.configures = true,
             b"share" | b"serializable" | b"repeatable" => self.isolates = true,
             b"execute" => self.calls_unknown = true,
@@ -517,6 +523,18 @@ impl<'a> Words<'a> {
                 of(Kind::Other, none)
             }
             _ => Traits::UNKNOWN,
+        }
+    }
+
+    fn wants_commit(&self) -> bool {
+        let ([first, second, ..], mut buffer) = (self.first, [0; LONGEST_WORD]);
+        match first.lower(&mut buffer) {
+            b"cluster" | b"discard" | b"evict" | b"reindex" | b"vacuum" | b"watch" => true,
+            b"alter" | b"create" | b"drop" => {
+                let kinds = ["database", "subscription", "system", "tablespace"];
+                self.is_concurrent || kinds.iter().any(|it| second.is(it))
+            }
+            _ => false,
         }
     }
 

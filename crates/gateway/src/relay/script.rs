@@ -120,6 +120,11 @@ impl Script {
         self.is_implicit = true;
     }
 
+    /// For a `COMMIT` of ours that ends that transaction sooner.
+    pub fn end_enclosure(&mut self) {
+        self.is_implicit = false;
+    }
+
     /// For a batch whose `BEGIN` is sent ahead. The rest of it stays in the client's input.
     pub fn opening() -> Script {
         Script { running: Some(Piece::Opening), ..Script::default() }

@@ -320,6 +320,7 @@ impl Binder<'_> {
             order.push(SortKey { expr: key.expr, direction: direction(by)? });
         }
         let distinct = call.agg_distinct;
+        let argument = self.listed(argument, argument_type, &function, call);
         Ok((
             Aggregate { function, argument, argument_type, distinct, filter, order },
             result,

@@ -3,7 +3,7 @@
 //! Invariant: any other binding takes no notes, and is not changed or slowed by them.
 
 use pg_query::protobuf::a_const::Val;
-use tributary_schema::Catalog;
+use tributary_schema::{AggregateFunction, Catalog};
 use tributary_value::resolve::Coercion;
 use tributary_value::{Expr, SqlResult, Type, Zone, panics, planning};
 
@@ -79,6 +79,22 @@ impl Binder<'_> {
             };
         }
         expr
+    }
+
+    /// For the `argument` of an aggregate. A list's type shows even a cast that changes nothing, if that is of a domain.
+    pub(super) fn listed(
+        &self,
+        argument: Expr,
+        ty: Type,
+        function: &AggregateFunction,
+        call: &pg::FuncCall,
+    ) -> Expr {
+        let is_cast = call.args.first().is_some_and(|it| matches!(it.node, Some(N::TypeCast(_))));
+        if self.notes.is_some() && is_cast && *function == AggregateFunction::Array {
+            let input = argument.into();
+            return Expr::Cast { input, from: ty, to: ty, modifier: -1, explicit: true };
+        }
+        argument
     }
 
     /// For a value that PostgreSQL computes from a column, though that changes nothing.

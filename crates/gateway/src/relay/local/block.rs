@@ -17,7 +17,7 @@ use crate::codec::{Body, messages};
 use crate::relay::asking::is_interruption;
 use crate::relay::conversation::{put_own_plan, put_own_statement};
 use crate::relay::routes::Route;
-use crate::relay::scan::{Kind, Traits};
+use crate::relay::scan::Traits;
 use crate::relay::{Client, Ended, RelayedSession};
 
 /// A syntax error, which says in PostgreSQL's log why it was sent.
@@ -36,15 +36,15 @@ pub(super) struct Begin {
 }
 
 impl<C: Client> RelayedSession<'_, C> {
-    pub(super) fn may_end_block(&mut self, rest: &[u8]) -> bool {
-        messages(rest).any(|message| {
+    /// Of each statement that these messages parse or bind.
+    pub(in crate::relay) fn traits_in(&mut self, batch: &[u8]) -> impl Iterator<Item = Traits> {
+        messages(batch).filter_map(|message| {
             let mut body = Body(&message[5..]);
-            let kind = match (message[0], body.name().and(body.name())) {
-                (b'P', Ok(text)) => Some(Traits::of(text).kind),
-                (b'B', Ok(name)) => self.talk.statement(name).map(|it| it.traits.kind),
+            match (message[0], body.name().and(body.name())) {
+                (b'P', Ok(text)) => Some(Traits::of(text)),
+                (b'B', Ok(name)) => self.talk.statement(name).map(|it| it.traits.clone()),
                 _ => None,
-            };
-            matches!(kind, Some(Kind::End(_)))
+            }
         })
     }
 

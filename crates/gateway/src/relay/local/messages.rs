@@ -76,6 +76,10 @@ impl<C: Client> RelayedSession<'_, C> {
             }
         }
         require(!(self.has_open_portal(draft) && draft.last == b'H'))?;
+        if draft.last == b'H' {
+            // Relayed in mid-batch, a `BEGIN` would leave all that follows to PostgreSQL.
+            self.begin_upstream(draft)?;
+        }
         // The transaction goes on, and only PostgreSQL can hold its `now()` still.
         let is_unheld = draft.last == b'H' && !self.talk.in_upstream_block() && self.lost.is_none();
         require(!(is_unheld && draft.time.is_some()))?;
@@ -396,9 +400,12 @@ impl<C: Client> RelayedSession<'_, C> {
                 return self.unsent.cover(self.out.0.len()).or_relay();
             }
             Action::Begin(tag, text) => {
-                require(draft.begin.is_none() && self.has_caches())?;
-                draft.begin =
-                    Some(Begin { text, until: draft.used, may_end: self.may_end_block(rest) });
+                let may_answer_more = self.has_caches()
+                    || rest.starts_with(b"H")
+                    || self.traits_in(rest).any(|it| it.kind == Kind::Own);
+                require(draft.begin.is_none() && may_answer_more)?;
+                let may_end = self.traits_in(rest).any(|it| matches!(it.kind, Kind::End(_)));
+                draft.begin = Some(Begin { text, until: draft.used, may_end });
                 Tag::plain(tag)
             }
             Action::End(tag) => draft.begin.take().map(|_| Tag::plain(tag)).or_relay()?,

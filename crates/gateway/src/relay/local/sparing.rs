@@ -174,7 +174,6 @@ impl<C: Client> RelayedSession<'_, C> {
         // Without a `LOCK`, the statements would take their snapshot as soon as ours does.
         migration.can_borrow = is_asked || self.may_run_ours(batch) && !has_word(batch, "lock");
         self.sparing.may_have_missed &= !migration.can_borrow;
-        migration.threats.retain(|it| it.peril != Peril::Locked || !migration.can_borrow);
         if is_asked {
             self.sparing.earlier = Threats::default();
             let may_stray = self.calls_a_routine(text)

@@ -5,6 +5,7 @@
 //!
 //! The tables' owner is usually the app, whose every connection may be short and every read in a pipeline. So its
 //! sessions share what one with the same state was given, and where rows cannot be compared, a success will do.
+//! Where a query leaves its rows open, their number will. With no PostgreSQL to ask, the owner needs no proof.
 
 use std::collections::HashSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -30,20 +31,22 @@ pub struct SharedProofs(Mutex<HashSet<(SessionState, Proof)>>);
 pub struct Trial {
     proof: Proof,
     is_owners: bool,
+    /// Whether rows are only counted.
+    is_loose: bool,
     /// The sum of the hashes of the cache's rows, less those that PostgreSQL has sent. Ties may differ in order.
     unmatched: Option<u64>,
 }
 
-fn hash(row: &[u8]) -> u64 {
+fn hash(row: &[u8], is_loose: bool) -> u64 {
     let mut hasher = DefaultHasher::new();
-    row.hash(&mut hasher);
+    (!is_loose).then_some(row).hash(&mut hasher);
     hasher.finish()
 }
 
 impl Trial {
     /// For a `DataRow` of PostgreSQL's.
     pub fn hear(&mut self, row: &[u8]) {
-        self.unmatched = self.unmatched.map(|sum| sum.wrapping_sub(hash(row)));
+        self.unmatched = self.unmatched.map(|sum| sum.wrapping_sub(hash(row, self.is_loose)));
     }
 
     /// What is left of it in its batch. Other statements may add to its rows, and a limit may cut them short.
@@ -63,6 +66,7 @@ impl<C: Client> RelayedSession<'_, C> {
         cache: CacheId,
         start: usize,
     ) -> Attempt<()> {
+        let is_out_of_reach = !self.staleness_of_vetting().is_zero();
         let (vetted, cached) = self.reader.vetted.as_mut().zip(route.cached.as_ref()).or_relay()?;
         let proof = Proof { cache, has_rows: start < self.out.0.len() };
         if vetted.doubts(cached, cache).is_none() || vetted.confirmed.contains(&proof) {
@@ -75,9 +79,14 @@ impl<C: Client> RelayedSession<'_, C> {
             vetted.confirmed.insert(shared);
             return Ok(());
         }
-        let unmatched = Some(messages(&self.out.0[start..]).map(hash).fold(0, u64::wrapping_add));
-        self.reader.trial =
-            (proof.has_rows || is_owners).then_some(Trial { proof, is_owners, unmatched });
+        if is_owners && is_out_of_reach {
+            return Ok(());
+        }
+        let is_loose = is_owners && cached.has_open_rows;
+        let hashes = messages(&self.out.0[start..]).map(|row| hash(row, is_loose));
+        let unmatched = Some(hashes.fold(0, u64::wrapping_add));
+        let trial = Trial { proof, is_owners, is_loose, unmatched };
+        self.reader.trial = (proof.has_rows || is_owners).then_some(trial);
         self.reader.missed = Some(route.clone());
         Err(Stop::RelayedSession)
     }

@@ -55,9 +55,15 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// As [`Self::exchange`], for a session that is listening. It first appends the notifications that are due.
     pub(in crate::relay) async fn exchange_news(&mut self) -> Result<bool, Ended> {
+        self.tell_due_news().await?;
         let left = LONGEST_LAG.saturating_sub(self.freshness().lag());
+        tokio::time::timeout(left, self.exchange()).await.unwrap_or(Ok(true))
+    }
+
+    /// It ends a session whose news can no longer be told.
+    pub(in crate::relay) async fn tell_due_news(&mut self) -> Result<(), Ended> {
         if self.watching.is_due() && self.has_room_for_news()
-            || left.is_zero()
+            || self.freshness().lag() >= LONGEST_LAG
             || self.lost.is_some()
         {
             let error = match self.tell_news().await {
@@ -73,7 +79,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 return Err(Ended);
             }
         }
-        tokio::time::timeout(left, self.exchange()).await.unwrap_or(Ok(true))
+        Ok(())
     }
 
     /// A client that does not read leaves its news in its mailbox, where it is merged.

@@ -543,3 +543,33 @@ async fn an_array_of_a_column_that_becomes_a_domain_is_relayed() {
     pair.agree(&client, ROW).await;
     pair.expect_relayed(&client, LIST, "{5}", "domain").await;
 }
+
+#[tokio::test]
+async fn a_plain_array_that_is_made_of_a_domain_is_cached() {
+    let pair = Pair::start(1).await;
+    let (client, direct) = (pair.through(0, "app").await, pair.direct("app").await);
+    let setup = "CREATE DOMAIN address AS text; CREATE DOMAIN amount AS int; CREATE DOMAIN labels AS text[];
+        CREATE TABLE t (id int PRIMARY KEY, email address, n amount, tags labels);
+        INSERT INTO t VALUES (1, 'a@b', 5, NULL)";
+    run(&client, setup).await;
+    let plain = [
+        "array_agg(email::text)",
+        "array_agg(n::bigint)",
+        "array_agg(email || '!')",
+        "array_agg(coalesce(n, 0))",
+        "string_to_array(email, '@')",
+        "coalesce(tags, '{}')",
+    ];
+    for (at, array) in plain.iter().enumerate() {
+        run(&client, &format!("CREATE CACHE c{at} AS SELECT {array} FROM t")).await;
+        pair.agree(&client, &format!("SELECT {array} FROM t")).await;
+    }
+    for array in ["array_agg(email)", "ARRAY[n]", "coalesce(array_agg(n), '{}')"] {
+        let ty = answer(&direct, &format!("SELECT pg_typeof({array}) FROM t")).await;
+        assert!(ty == "address[]" || ty == "amount[]", "{array}: {ty}");
+        let create = format!("CREATE CACHE other AS SELECT {array} FROM t");
+        assert_eq!(answer(&client, &create).await, "0A000", "{array}");
+    }
+    // It has the shape of a cache, and another type.
+    pair.expect_relayed(&client, "SELECT array_agg(email) FROM t", "{a@b}", "domain").await;
+}

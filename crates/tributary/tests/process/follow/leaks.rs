@@ -148,3 +148,27 @@ async fn an_owner_that_fetches_only_the_first_row_has_its_cache_confirmed() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn an_owner_has_a_cache_confirmed_whose_rows_depend_on_the_plan() {
+    let pair = Pair::start(1).await;
+    let client = pair.through(0, "app").await;
+    run(&pair.direct("postgres").await, "REVOKE pg_read_all_settings FROM follower").await;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, stars int, price float8);
+        INSERT INTO t SELECT g, g % 5, g * 0.37 FROM generate_series(1, 2000) g ORDER BY md5(g::text)";
+    run(&client, setup).await;
+    let queries = [
+        "SELECT id FROM t ORDER BY stars DESC LIMIT 10",
+        "SELECT stars, avg(price) FROM t GROUP BY stars",
+        "SELECT stars, array_agg(id) FROM t GROUP BY stars",
+    ];
+    for (at, sql) in queries.iter().enumerate() {
+        run(&client, &format!("CREATE CACHE c{at} AS {sql}")).await;
+        let before = pair.cached_reads(0);
+        until(sql, async || {
+            run(&client, sql).await;
+            pair.cached_reads(0) > before
+        })
+        .await;
+    }
+}

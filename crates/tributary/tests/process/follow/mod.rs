@@ -28,6 +28,7 @@ mod outage;
 mod ownership;
 mod parts;
 mod pgbouncer;
+mod pipelines;
 mod pooling;
 mod relay;
 mod releases;

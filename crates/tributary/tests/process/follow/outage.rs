@@ -153,3 +153,15 @@ async fn the_last_node_commits_to_a_standby_that_was_promoted_without_the_rest()
     assert_eq!(answer(&writer, "UPDATE t SET n = 1 RETURNING n").await, "1");
     assert_eq!(answer(&writer, READ).await, "1");
 }
+
+#[tokio::test]
+async fn an_owner_that_allows_old_answers_needs_no_word_from_a_lost_postgresql() {
+    let pair = Pair::start_tolerant(1).await;
+    let (client, count) = (pair.through(0, "app").await, "SELECT count(*) FROM t");
+    run(&pair.direct("postgres").await, "REVOKE pg_read_all_settings FROM follower").await;
+    run(&client, &format!("{TABLE}; CREATE CACHE total AS {count}")).await;
+    let reader = reader(&pair, "app", "1h").await;
+    pair.postgres.stop();
+    sleep(LAPSE).await;
+    assert_eq!(answer(&reader, count).await, "1");
+}

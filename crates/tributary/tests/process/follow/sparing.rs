@@ -229,14 +229,28 @@ async fn the_owner_of_one_table_can_take_its_key_however_it_was_locked() {
 }
 
 #[tokio::test]
-async fn the_owner_of_one_table_adds_a_column_without_its_being_unpublished() {
-    let (pair, client) = start().await;
-    let (guest, place) = (guest_with(&pair, &["a"]).await, PLACE.replace("bystander", "a"));
-    let before = answer(&client, &place).await;
-    for statement in ["BEGIN", "ALTER TABLE a ADD note text", "COMMIT"] {
-        run(&guest, statement).await;
+async fn the_owners_of_single_tables_can_migrate_at_once() {
+    let (pair, _) = start().await;
+    let first = guest_with(&pair, &["a", "b"]).await;
+    let second = pair.through(0, "guest").await;
+    run(&second, "SET lock_timeout = '10s'").await;
+    for (guest, name) in [(&first, "a"), (&second, "b")] {
+        run(guest, "BEGIN").await;
+        run(guest, &format!("ALTER TABLE {name} ADD m int")).await;
+        run(guest, &format!("ALTER TABLE {name} DROP CONSTRAINT {name}_pkey")).await;
+        run(guest, &format!("UPDATE {name} SET m = id")).await;
     }
-    assert_eq!(answer(&client, &place).await, before);
+}
+
+#[tokio::test]
+async fn the_owner_of_one_table_can_unlog_it_in_mid_batch() {
+    let (pair, _) = start().await;
+    guest_with(&pair, &["a"]).await;
+    let mut raw = Raw::start(pair.cluster.port(0), "guest\0database\0app");
+    raw.query("BEGIN");
+    raw.query("ALTER TABLE a ADD m int");
+    let lines = ["Run UPDATE a SET n = 1", "Flush", "Run ALTER TABLE a SET UNLOGGED", "Sync"];
+    assert!(talk(&mut raw, &lines, 1).ends_with("Z T"));
 }
 
 #[tokio::test]
