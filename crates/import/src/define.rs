@@ -280,12 +280,12 @@ impl Definer<'_> {
         progress: impl Fn(Progress),
     ) -> Result<()> {
         let all = Vec::from_iter(definitions);
-        let refused = match self.show_at_once((tables, sequences), &all).await? {
+        let refused = match self.show_at_once((tables, sequences), &all, &progress).await? {
             Some(refused) => refused,
             None => {
                 progress(Progress::InParts);
                 let (views, others): (Vec<_>, Vec<_>) = all.iter().partition(|it| it.is_view);
-                let left = match self.show_at_once((tables, sequences), &others).await? {
+                let left = match self.show_at_once((tables, sequences), &others, &progress).await? {
                     Some(refused) => refused.into_iter().map(|(it, _)| it).chain(views).collect(),
                     None => self.unstage(tables, sequences).await.map(|()| all)?,
                 };
@@ -303,6 +303,7 @@ impl Definer<'_> {
         &self,
         (tables, sequences): (&[Table], &[&Sequence]),
         definitions: &[&'d Definition],
+        progress: impl Fn(Progress),
     ) -> Result<Option<Refused<'d>>> {
         let transaction = async || {
             self.target.batch_execute("BEGIN ISOLATION LEVEL READ COMMITTED").await?;
@@ -310,7 +311,7 @@ impl Definer<'_> {
                 self.unstage(tables, sequences).await?;
                 self.add(definitions.to_vec(), refusal_in_transaction).await
             };
-            let refused = refused.await;
+            let refused = refused.await.inspect(|_| progress(Progress::Committing));
             let end = if refused.is_ok() { "COMMIT" } else { "ROLLBACK" };
             match (self.target.batch_execute(end).await, refused?) {
                 (Err(error), _) if error.code() == Some(&SqlState::PROGRAM_LIMIT_EXCEEDED) => {

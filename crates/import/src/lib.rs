@@ -40,6 +40,8 @@ pub enum Progress {
     Copying { rows: u64, estimated_rows: u64 },
     /// The definitions are more than one transaction may have.
     InParts,
+    /// The tables are about to appear, and an interruption would no longer drop them.
+    Committing,
 }
 
 #[derive(Debug, Default)]

@@ -160,9 +160,10 @@ impl Import {
                     .context("cannot connect to --into")?,
             });
         }
-        let ticker = Ticker::new();
+        let (ticker, is_committing) = (Ticker::new(), Cell::new(false));
         let progress = |progress| {
             match progress {
+            Progress::Committing => is_committing.set(true),
             Progress::InParts => ticker.say(
                 "the schema is too large to appear at once; if this is interrupted, drop what has appeared",
             ),
@@ -176,6 +177,10 @@ impl Import {
         let (once, twice) = (interruptions(1)?, interruptions(2)?);
         let once = async {
             once.await;
+            if is_committing.get() {
+                ticker.say("the tables are appearing, so this goes on; interrupt again to leave without the list of what was left out");
+                return std::future::pending().await;
+            }
             ticker.say("dropping what was made; interrupt again to leave that to the next import");
         };
         let report = tokio::select! {

@@ -1,5 +1,6 @@
 //! An import keeps the meaning of one snapshot or says what it changed, and shows all or nothing.
 
+use std::io::{BufRead, BufReader};
 use std::process::{Child, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -199,6 +200,20 @@ async fn an_interrupted_import_shows_nothing_and_can_be_run_again() {
     ] {
         ends.agree(sql).await;
     }
+}
+
+#[tokio::test]
+async fn an_import_that_is_interrupted_once_it_has_sent_its_commit_still_lists_its_omissions() {
+    let ends =
+        Ends::with("CREATE TABLE t (id int); CREATE RULE soft AS ON DELETE TO t DO NOTHING").await;
+    let gate = Gate::before("COMMIT\0", ends.cluster.port(0)).await;
+    let (mut import, held) = (start(ends.postgres.port(), gate.port), gate.reached().await);
+    kill_process(Pid::from_child(&import), Signal::INT).unwrap();
+    let mut said = BufReader::new(import.stderr.take().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().contains("interrupt again")));
+    held.release();
+    assert!(outcome(import).await.unwrap().contains("rule soft of t"));
+    ends.agree("TABLE t").await;
 }
 
 #[tokio::test]
