@@ -37,6 +37,8 @@ const MAX_CONNECTIONS: usize = 256;
 /// For a handshake, and for each request to arrive.
 pub const PATIENCE: Duration = Duration::from_secs(10);
 
+/// Why a node is not ready, if all is well with the cluster itself.
+pub const NO_POSTGRES: &str = "cannot reach PostgreSQL\n";
 /// They tell nothing, and anyone may ask.
 pub const PROBES: [&str; 3] = ["/healthz", "/readyz", "/upz"];
 pub const METRICS: &str = "/metrics";
@@ -133,7 +135,7 @@ async fn ready(State(process): State<Arc<Process>>) -> impl IntoResponse {
             (StatusCode::SERVICE_UNAVAILABLE, "cut off from the sequencer\n")
         }
         Some(node) if !node.gateway.follow().freshness().can_serve().await => {
-            (StatusCode::SERVICE_UNAVAILABLE, "cannot reach PostgreSQL\n")
+            (StatusCode::SERVICE_UNAVAILABLE, NO_POSTGRES)
         }
         Some(_) => (StatusCode::OK, "ready\n"),
         None => (StatusCode::SERVICE_UNAVAILABLE, "waiting to join a cluster\n"),

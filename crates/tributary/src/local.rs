@@ -17,6 +17,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -28,6 +29,7 @@ use tributary_security::certs;
 use tributary_store::durable;
 
 use crate::admin::{Layout, Peer};
+use crate::http::NO_POSTGRES;
 use crate::size::Size;
 use crate::{data_dir, follow, provenance};
 
@@ -215,8 +217,14 @@ impl Up {
             None => "-U tributary".into(),
         };
         started.0.clear();
-        if (1..manifest.nodes.len()).contains(&old.len()) {
-            await_replicas(&at, &manifest.nodes).await?;
+        let rest = async {
+            await_postgres(&manifest.nodes).await?;
+            let has_grown = (1..manifest.nodes.len()).contains(&old.len());
+            if has_grown { await_replicas(&at, &manifest.nodes).await } else { Ok(()) }
+        };
+        tokio::select! {
+            done = rest => done?,
+            _ = tokio::signal::ctrl_c() => bail!("interrupted; the nodes run on"),
         }
         let scheme = if certs_dir.is_some() { "https" } else { "http" };
         if let Some(certs_dir) = certs_dir {
@@ -346,7 +354,7 @@ impl Up {
         was_alone: bool,
     ) -> Result<()> {
         for node in &manifest.nodes {
-            node.await_ok("/healthz").await;
+            node.await_answer("/healthz", is_ok).await;
         }
         let peer = Peer { peer: manifest.nodes[0].peer.to_string().into(), certs_dir };
         let nodes = manifest.nodes.iter().filter(|node| !node.is_cache).count();
@@ -365,11 +373,26 @@ impl Up {
         }
         layout.init(&peer, nodes, |_| {}).await?;
         for node in &mut manifest.nodes {
-            node.await_ok("/readyz").await;
+            // PostgreSQL may have moved, and the cluster has yet to be told.
+            node.await_answer("/readyz", |it| is_ok(it) || it.contains(NO_POSTGRES)).await;
             node.id = tributary_fleet::status(&host, &node.peer.to_string().into()).await?.node.0;
         }
         Ok(())
     }
+}
+
+fn is_ok(response: &str) -> bool {
+    response.split(' ').nth(1) == Some("200")
+}
+
+/// Nothing else keeps the nodes from being ready by now. They run on if it fails, so that they can be given a new address.
+async fn await_postgres(nodes: &[LocalNode]) -> Result<()> {
+    let ready = || join_all(nodes.iter().map(|node| node.await_answer("/readyz", is_ok)));
+    if timeout(HINT_AFTER, ready()).await.is_err() {
+        eprintln!("waiting for the nodes to reach PostgreSQL; if it has moved, give --follow");
+        timeout(START_PATIENCE, ready()).await.context("the nodes cannot reach PostgreSQL")?;
+    }
+    Ok(())
 }
 
 /// Returns once every group has as many replicas as it will get, so that no one node is needed. That takes as
@@ -496,14 +519,14 @@ impl LocalNode {
         Ok(child)
     }
 
-    async fn await_ok(&self, path: &str) {
+    async fn await_answer(&self, path: &str, will_do: fn(&str) -> bool) {
         let get = async || {
             let mut stream = TcpStream::connect(self.http).await?;
             stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await?;
             let mut response = String::new();
             stream.read_to_string(&mut response).await.map(|_| response)
         };
-        while !get().await.is_ok_and(|response| response.split(' ').nth(1) == Some("200")) {
+        while !get().await.is_ok_and(|response| will_do(&response)) {
             sleep(POLL).await;
         }
     }

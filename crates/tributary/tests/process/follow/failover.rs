@@ -88,6 +88,16 @@ pub async fn expect_followed(pair: &Pair, now: &str) {
 }
 
 #[tokio::test]
+async fn cluster_up_takes_a_new_address_although_the_old_one_is_dead() {
+    let (pair, failover) = Failover::start(3).await;
+    pair.cluster.down();
+    failover.other.stop();
+    failover.lead_to(&failover.other);
+    succeed(pair.cluster.up_command().args(["--follow", &pair.upstream_url("follower")]));
+    expect_followed(&pair, "0").await;
+}
+
+#[tokio::test]
 async fn caches_forget_the_commits_that_a_promoted_standby_lacks() {
     let (mut pair, mut failover) = Failover::start(3).await;
     failover.copy(&pair);
