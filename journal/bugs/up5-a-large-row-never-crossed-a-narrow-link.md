@@ -11,5 +11,6 @@
 **Considered.** A timeout that doubles. The replies that were given up are still sent, so each attempt would wait behind all the earlier ones.
 
 **Test.** `a_page_is_waited_for_as_long_as_it_keeps_arriving`, in `shard`, and `a_long_call_times_out_only_once_its_bytes_have_stopped_flowing`, in `host`.
+On processes, a restore of one row of 30 MiB at 10 Mbit/s failed after 61 s before, and now takes 27 s.
 
 **Cost.** A replica that sends other pages, but never this one, is given up only after those. Writes to a peer are made in parts of 256 KiB.
