@@ -8,4 +8,5 @@
 - **Not chosen:** applying commits singly shows states that PostgreSQL never had ([x21](x21-caches-ordered-commits-otherwise.md)). Telling all watchers of each merge would tell them constantly under load.
 - **Test:** `commits_that_cancel_out_around_a_relayed_read_are_told`.
 - **Cost:** each relayed query is routed once more, unmeasured. Beside writes, a relayed read may bring a needless notification, and a node that has such reads calls every other up to four times a second.
-- **What is left:** a read by SQL's `EXECUTE`, a cursor or a function is not recognised. A node that fails just after the read tells nobody.
+- **Since:** a cursor's query counts too, and so does a statement that SQL prepares or executes (`relay/indirect.rs`). The arguments of the latter are not read, so all its cache's watchers are told. The same test has these forms.
+- **What is left:** a query inside a function is never seen. A node that fails just after the read tells nobody.

@@ -18,6 +18,7 @@ mod conversation;
 mod encoding;
 mod explain;
 mod glimpses;
+mod indirect;
 mod keepalives;
 mod lifting;
 mod literals;
@@ -217,6 +218,7 @@ async fn admit(
         footnote: None,
         watching: Watching::default(),
         transaction_sent: Instant::now(),
+        preparations: Default::default(),
         last_words: None,
         lost: None,
         is_unflushed: [false; 2],
@@ -310,6 +312,7 @@ struct RelayedSession<'a, C> {
     watching: Watching,
     /// No snapshot that the session has in PostgreSQL is older.
     transaction_sent: Instant,
+    preparations: local::Preparations,
     next_sample: Countdown,
     canceller: Arc<Canceller>,
 }

@@ -201,7 +201,10 @@ async fn commits_that_cancel_out_around_a_relayed_read_are_told() {
     let reader = pair.through(0, "app").await;
     run(&reader, &SCHEMA[..3].join(";")).await;
     let prepared = reader.prepare(&SCORE.replace('7', "$1")).await.unwrap();
-    for form in ["simple", "prepared", "among others"] {
+    let in_sql = format!("PREPARE Score (int) AS {}", SCORE.replace('7', "$1"));
+    run(&reader, &in_sql).await;
+    let cursor = format!("DECLARE c NO SCROLL CURSOR FOR {SCORE}");
+    for form in ["simple", "prepared", "among others", "executed", "cursor", "bound cursor"] {
         listening(&url, async |listener| {
             listener.run("WATCH CACHE score (7)").await?;
             run(&reader, "BEGIN ISOLATION LEVEL REPEATABLE READ").await;
@@ -214,6 +217,12 @@ async fn commits_that_cancel_out_around_a_relayed_read_are_told() {
                 "simple" => answer(&reader, SCORE).await,
                 "prepared" => {
                     reader.query_one(&prepared, &[&7]).await.unwrap().get::<_, i64>(0).to_string()
+                }
+                "executed" => answer(&reader, "EXECUTE score (7)").await,
+                "cursor" => answer(&reader, &format!("{cursor}; FETCH c")).await,
+                "bound cursor" => {
+                    reader.execute(&cursor.replace('7', "$1"), &[&7]).await.unwrap();
+                    answer(&reader, "FETCH c").await
                 }
                 _ => answer(&reader, &format!("SET LOCAL jit = off; {SCORE}")).await,
             };

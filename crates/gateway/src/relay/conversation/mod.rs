@@ -39,6 +39,7 @@ pub use self::withheld::SpentPortal;
 use self::withheld::Withheld;
 use super::completion::Simple;
 use super::glimpses::Glimpses;
+use super::indirect::Indirect;
 use super::routes::Route;
 use super::scan::{Effects, Frees, Kind, Parsing, Traits, as_name, has_ascii_trails};
 use crate::codec::{Body, messages};
@@ -53,7 +54,7 @@ const NO_ID: &[u8] = b"D\0\0\0\x0a\0\x01\xff\xff\xff\xff";
 
 #[derive(Clone)]
 pub struct Statement {
-    /// The body of its `Parse`, from after the name. Empty if a cache could not serve it.
+    /// The body of its `Parse`, from after the name. Empty if it can have nothing to do with a cache.
     pub definition: Bytes,
     pub traits: Traits,
     /// The last way in which it was understood here.
@@ -86,7 +87,8 @@ impl Statement {
         // A parameter may be of a domain, whose check can do anything.
         traits.effects.reads =
             traits.effects.reads || traits.kind == Kind::Select && body.declared_types().is_err();
-        let is_needed = !matches!(traits.kind, Kind::Other | Kind::Script);
+        let is_needed = !matches!(traits.kind, Kind::Other | Kind::Script)
+            || Body(definition).name().is_ok_and(|text| Indirect::of(text).is_some());
         let definition = if is_needed { Bytes::copy_from_slice(definition) } else { Bytes::new() };
         Statement {
             definition,
@@ -498,10 +500,9 @@ impl Conversation {
         self.statements.get_mut(as_name(name))
     }
 
-    /// The definition of a query, though its `Parse` may be unanswered.
-    pub fn query_named(&mut self, name: &[u8]) -> Option<Bytes> {
-        let query =
-            |it: &Statement| (it.traits.kind == Kind::Select).then(|| it.definition.clone());
+    /// The kind and definition of a statement, though its `Parse` may be unanswered.
+    pub fn definition_named(&mut self, name: &[u8]) -> Option<(Kind, Bytes)> {
+        let query = |it: &Statement| Some((it.traits.kind, it.definition.clone()));
         match self.statements.get(as_name(name)) {
             Some(statement) => query(statement),
             None => query(

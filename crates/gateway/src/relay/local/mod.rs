@@ -33,6 +33,7 @@ use tokio::time::Instant;
 use tributary_value::{SqlError, Value, Zone};
 
 use self::block::Begin;
+pub use self::glimpsing::Preparations;
 use self::messages::Portal;
 pub use self::overdue::HeldResult;
 use self::readiness::Efforts;
