@@ -142,6 +142,7 @@ impl Gateway {
         };
         let follow =
             Follow::start(host.clone(), cluster.clone(), shards.clone(), config.spools.clone());
+        session::SessionClock::serve(&host);
         host.spawn(session::renew_older_plans(cluster.clone()));
         let shared = Arc::new(Shared {
             engine: Engine::new(host.clone(), cluster.clone(), shards.clone()),

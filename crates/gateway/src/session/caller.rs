@@ -116,8 +116,8 @@ impl Caller {
 
     /// Takes in the time that a token carries.
     pub fn raise_clock(&mut self, time: i64) {
-        if let Some(lead) = self.clock.raise(time, &tributary_query::clock(&self.host)) {
-            self.progress.put_off(Instant::now() + lead);
+        if let Some(delay) = self.clock.raise(time, &self.host, &self.cluster) {
+            self.progress.put_off(delay);
         }
     }
 

@@ -67,6 +67,7 @@ use tributary_value::{Cause, Expr, SqlError, SqlResult, SqlState, Value};
 use self::block::Blocks;
 use self::caller::Caller;
 pub(crate) use self::catalog::catch_up_to_bind;
+pub use self::clock::SessionClock;
 use self::control::Controller;
 use self::copy::Copier;
 pub(crate) use self::copy::{Copying, Export};

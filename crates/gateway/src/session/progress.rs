@@ -3,10 +3,12 @@
 //! Invariant: whatever the client has been told is visible at `epoch`. Nothing is read until this
 //! node holds that.
 
+use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::time::{Instant, sleep_until};
 use tributary_epoch::{Cluster, Epoch, Token, TokenError};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
+use super::clock::Delay;
 use super::settings::TOKEN;
 
 /// Further ones are merged into one.
@@ -19,6 +21,8 @@ pub struct Progress {
     claims: Vec<Token>,
     /// When this node's clock reaches the time of those tokens, unless that has been waited for.
     due: Option<Instant>,
+    /// Of the other nodes, on times that are far ahead of it.
+    verdicts: Vec<oneshot::Receiver<()>>,
 }
 
 impl Progress {
@@ -30,8 +34,14 @@ impl Progress {
         self.epoch = self.epoch.max(epoch);
     }
 
-    pub fn put_off(&mut self, until: Instant) {
-        self.due = self.due.max(Some(until));
+    pub fn put_off(&mut self, delay: Delay) {
+        match delay {
+            Delay::For(lead) => self.due = self.due.max(Some(Instant::now() + lead)),
+            Delay::Until(verdict) => {
+                self.verdicts.retain_mut(|it| it.try_recv() == Err(TryRecvError::Empty));
+                self.verdicts.push(verdict);
+            }
+        }
     }
 
     pub fn is_put_off(&self) -> bool {
@@ -62,7 +72,10 @@ impl Progress {
     }
 
     pub fn is_reached(&self, cluster: &Cluster) -> bool {
-        self.claims.is_empty() && self.due.is_none() && self.epoch <= cluster.newest()
+        self.claims.is_empty()
+            && self.due.is_none()
+            && self.verdicts.is_empty()
+            && self.epoch <= cluster.newest()
     }
 
     /// Waits until this node has the epoch. Anyone can write a token, so one that is ahead may be for
@@ -74,6 +87,10 @@ impl Progress {
             self.claims.pop();
             self.epoch = redeemed.unwrap_or(Some(cluster.newest())).unwrap_or(self.epoch);
             redeemed.map_err(refuse)?;
+        }
+        while let Some(verdict) = self.verdicts.last_mut() {
+            _ = verdict.await;
+            self.verdicts.pop();
         }
         if let Some(due) = self.due {
             sleep_until(due).await;

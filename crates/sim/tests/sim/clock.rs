@@ -82,7 +82,7 @@ async fn a_client_never_goes_back_although_clocks_differ_or_are_set_back() {
     let with = |token: &[Value]| {
         format!("SET tributary.token = '{}'; {SESSION}", token[0].as_str().unwrap())
     };
-    // Minutes ahead, it cannot be told from one that was edited.
+    // Minutes ahead of every clock, it cannot be told from one that was edited.
     assert_eq!(stage.on(1, &with(&token)).await, "7");
 
     stage.run("UPDATE sessions SET expires = now() + interval '0.4 s'").await;
@@ -92,6 +92,22 @@ async fn a_client_never_goes_back_although_clocks_differ_or_are_set_back() {
     let token = ahead.execute("SHOW tributary.token", &[]).await.unwrap().rows.concat();
     assert_eq!(stage.on(1, &with(&token)).await, "");
     assert_eq!(stage.on(1, SESSION).await, "", "the token put now() ahead of its node's clock");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_token_carries_the_time_of_a_node_whose_clock_is_far_ahead() {
+    let stage = with_a_session().await;
+    stage.fleet.network.set_clock_offset(&stage.fleet.address(0), 180_000);
+    let mut ahead = stage.session(0).await.unwrap();
+    assert!(ahead.execute(SESSION, &[]).await.unwrap().rows.is_empty());
+    let token = ahead.execute("SHOW tributary.token", &[]).await.unwrap().rows.concat();
+    let with = |token: &str| format!("SET tributary.token = '{token}'; {SESSION}");
+    let token = token[0].as_str().unwrap();
+    assert_eq!(stage.on(1, &with(token)).await, "");
+
+    let (rest, time) = token.rsplit_once('.').unwrap();
+    let later = i64::from_str_radix(time, 16).unwrap() + 60_000_000;
+    assert_eq!(stage.on(1, &with(&format!("{rest}.{later:x}"))).await, "7", "it was edited");
 }
 
 #[tokio::test(start_paused = true)]
