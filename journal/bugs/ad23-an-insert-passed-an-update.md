@@ -15,6 +15,4 @@
 
 **Left.** A batch of plain inserts that meets no lock still gets `23505` at once for a unique value, and nobody waits for an update that a foreign key's action made.
 
-**Still open.** A statement that waited for a row whose key changed starts again, and so also acts on rows committed meanwhile. The script stays for that story.
-The shards know only that a key was vacated. We began to have the mover's node remember the new key for waiters to ask, but that was not finished or tested.
-To fail every such statement would break those that are right today.
+The same review found that [a waiter saw later rows](ad23-a-waiter-acted-on-later-rows.md).

@@ -12,7 +12,7 @@ If a later statement has to wait, the batch first locks its earlier rows in earn
 **Test.** `batches_on_a_hot_row_are_quick_again_after_one_lock`, in `crates/node/tests/isolation/lone.rs`. Before, the lock made 1,200 batches take 21.5 s of simulated time in place of 6.0.
 
 **A test of this fix found two bugs in it.** A batch held a row that its `DO NOTHING` had passed over, and so deadlocked (fk2). It also gave up its turn to take the lock, and lost the row to a later waiter (fk3).
-It now keeps its turn. If two do so for one row, one starts again as a transaction after the search for deadlocks. The last two tests of `lone.rs` show these.
+It now keeps its turn. Each has a test in `lone.rs`, which failed before.
 
 **Left.** Batches that delete or have a `DO NOTHING`, or whose update finds no row, still wait as transactions.
-A later *lone* update by key gets its turn together with a batch, and so still passes one that goes on to wait for another row. PostgreSQL makes it wait.
+It also let [a later write pass a batch](a-later-write-passed-a-waiting-batch.md).

@@ -12,24 +12,30 @@ use tributary_shard::{Disturbance, Expect, Op, Since, Verb};
 use tributary_value::{Row, Value, key};
 
 /// Where one epoch is in the shards' logs.
-pub(crate) struct Cut<'a> {
-    cluster: &'a Cluster,
+#[derive(Clone)]
+pub(crate) struct Cut {
+    cluster: Cluster,
     membership: Arc<Membership>,
     epoch: Epoch,
     known: BTreeMap<ShardId, Since>,
 }
 
-impl<'a> Cut<'a> {
-    pub fn new(cluster: &'a Cluster, epoch: Epoch) -> Self {
+impl Cut {
+    pub fn new(cluster: &Cluster, epoch: Epoch) -> Self {
         let membership = Arc::clone(&cluster.membership());
-        Self { cluster, membership, epoch, known: BTreeMap::new() }
+        Self { cluster: cluster.clone(), membership, epoch, known: BTreeMap::new() }
     }
 
     /// With every shard's place worked out at once, since a search may outlast this node's memory of the epoch.
-    pub fn of_all(cluster: &'a Cluster, epoch: Epoch) -> Self {
+    pub fn of_all(cluster: &Cluster, epoch: Epoch) -> Self {
         let mut cut = Self::new(cluster, epoch);
         cut.membership.clone().shards().for_each(|shard| _ = cut.of_shard(shard.id));
         cut
+    }
+
+    /// Works out the place of the shard that has `hash`, since a wait may outlast this node's memory of the epoch.
+    pub fn remember(&mut self, hash: u32) {
+        self.of_shard(self.membership.shard_of(hash));
     }
 
     /// If the shard is younger than the epoch, or this node has forgotten the epoch, it is the start

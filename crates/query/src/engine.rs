@@ -14,7 +14,7 @@ use crate::budget::{Budget, Holdings, NODE_BYTES};
 use crate::convoy::Convoys;
 use crate::digest::Digester;
 use crate::exec::Shortlists;
-use crate::locks::Locks;
+use crate::locks::{Locks, Moves};
 use crate::orderings::Requested;
 use crate::tables::{Overlaid, Overlay, ReadCounters, Stored, Tables};
 use crate::write::{Assurance, Draft, Enforcer, Schedule, Size, Views};
@@ -31,6 +31,7 @@ struct EngineParts {
     budget: Budget<'static>,
     holdings: Holdings,
     convoys: Convoys,
+    moves: Arc<Moves>,
     shortlists: Shortlists,
     requested: Requested,
     read_counters: ReadCounters,
@@ -99,6 +100,7 @@ impl Engine {
         let budget = Budget::new(NODE_BYTES, None);
         Self(Arc::new(EngineParts {
             convoys: Convoys::new(host.clone(), cluster.clone(), shards.clone()),
+            moves: Moves::serve(host.clone(), cluster.clone(), shards.clone()),
             read_counters: ReadCounters::new(host.metrics()),
             requested: Requested::default(),
             host,
@@ -191,7 +193,7 @@ impl Engine {
     }
 
     pub(crate) fn locks_of(&self, session: &mut SessionState) -> Locks {
-        session.locks.get_or_insert_with(|| Locks::new(self.shards())).clone()
+        session.locks.get_or_insert_with(|| Locks::new(self.shards(), self.0.moves.clone())).clone()
     }
 
     pub(crate) fn ambience<'a>(&'a self, context: &'a mut Context<'_>) -> Ambience<'a> {

@@ -155,6 +155,7 @@ async fn increments_of_a_hot_row_are_quick_again_after_one_lock() {
 #[tokio::test(start_paused = true)]
 async fn batches_on_a_hot_row_are_quick_again_after_one_lock() {
     is_quick_again_after_one_lock(&format!("INSERT INTO votes DEFAULT VALUES; {RAISE}")).await;
+    is_quick_again_after_one_lock(&format!("{RAISE}; INSERT INTO votes DEFAULT VALUES")).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -196,4 +197,35 @@ async fn a_batch_keeps_the_row_that_it_waited_for_while_it_waits_for_the_next() 
          c … => 202"
     ))
     .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_later_write_passes_a_batch_that_got_its_row_and_waits_again() {
+    const DOUBLE: &str = "UPDATE accounts SET balance = 2 * balance WHERE id = 1";
+    const ENTER: &str = "INSERT INTO entries VALUES (1, 1)";
+    for (lock, next) in [
+        (
+            "UPDATE accounts SET balance = 0 WHERE id = 2",
+            "UPDATE accounts SET balance = 1 WHERE id = 2",
+        ),
+        ("LOCK TABLE entries", ENTER),
+    ] {
+        let batch = format!("{DOUBLE}; INSERT INTO accounts VALUES (3)");
+        for (later, comes_first) in [(DOUBLE, true), (&batch, true), (DOUBLE, false)] {
+            let mut steps = [format!("c {later} => waits"), "a ROLLBACK TO s\nb … => waits".into()];
+            steps.rotate_left(usize::from(!comes_first));
+            tell_both(&format!(
+                "a BEGIN; {lock}; SAVEPOINT s; {RAISE}
+                 b {RAISE}; {next} => waits
+                 {}
+                 c … => waits
+                 a COMMIT
+                 b …
+                 c …
+                 c SELECT balance FROM accounts WHERE id = 1 => 202",
+                steps.join("\n")
+            ))
+            .await;
+        }
+    }
 }

@@ -20,6 +20,7 @@ mod locks;
 mod lone;
 mod losses;
 mod meetings;
+mod moves;
 mod needless;
 mod orderings;
 mod reached;

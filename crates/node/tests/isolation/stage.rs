@@ -2,7 +2,7 @@
 //!
 //! Each line is a client (`a` to `c`), a statement, and after `=>` its rows, its SQLSTATE, or `waits`. In
 //! place of a statement, `…` is the one that was waiting, and `hangs up` ends the connection. `|` continues
-//! a pipeline.
+//! a pipeline. Rows after `~` are sorted, and may come in any order.
 
 use std::sync::{LazyLock, Mutex, PoisonError};
 use std::time::Duration;
@@ -121,7 +121,12 @@ impl Stage {
                 Some(_) if expected == "40P01" => sql.insert_str(0, "SET deadlock_timeout = 1; "),
                 Some(_) => {}
             }
-            let answer = self.step(name, &sql, expected == WAITS).await;
+            let mut answer = self.step(name, &sql, expected == WAITS).await;
+            if expected.starts_with('~') {
+                let mut rows = Vec::from_iter(answer.split(' '));
+                rows.sort_unstable();
+                answer = format!("~{}", rows.join(" "));
+            }
             assert_eq!(answer, expected, "on {place}: {line} in\n{story}");
         }
     }

@@ -192,16 +192,19 @@ async fn a_locking_portal_follows_a_changed_row() {
     }
 }
 
-/// A statement would start again to find the row, and so see the new one too.
 #[tokio::test(start_paused = true)]
-async fn a_locking_portal_is_refused_if_a_row_has_moved_to_another_key() {
+async fn a_locking_portal_follows_a_row_to_another_key_and_sees_no_later_one() {
     let (_network, nodes) = start(11).await;
     let (mut client, mut other) = (connect(&nodes[0]).await, connect(&nodes[1]).await);
     assert_eq!(state_of(&mut client, &format!("{JOBS}; {FRESH_JOBS}")).await, "");
     begin_with(&mut client, &[LOCKING]).await;
     let change = "UPDATE jobs SET id = 7 WHERE id = 3; INSERT INTO jobs VALUES (0, 0)";
     assert_eq!(state_of(&mut other, change).await, "");
-    assert_eq!(fetch(&mut client, "0", 0).await, "40001");
+    assert_eq!(fetch(&mut client, "0", 0).await, "1 2 3");
+    assert_eq!(
+        state_of(&mut other, "SELECT FROM jobs WHERE id = 7 FOR SHARE NOWAIT").await,
+        "55P03"
+    );
 }
 
 #[tokio::test(start_paused = true)]

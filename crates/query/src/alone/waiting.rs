@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 use tributary_shard::{Held, LockError, Op, Verb, Want, Written};
-use tributary_value::{Expr, SqlError, SqlResult, Value};
+use tributary_value::{Expr, SqlError, SqlResult, Value, key};
 
 use super::{Batch, Blind, only};
 use crate::ambient::{Ambience, Tape};
@@ -66,7 +66,10 @@ impl Engine {
         let mut transaction = self.begin(Isolation::ReadCommitted, false);
         // Until a later statement has to wait, nobody could tell that it has only had their turn.
         let mut passing = Vec::new();
-        for (write, params) in batch {
+        for (nth, (write, params)) in (1..).zip(batch) {
+            if !passing.is_empty() && self.may_wait_for_tables(write, context).await {
+                locks.hold(&std::mem::take(&mut passing), context).await?;
+            }
             transaction.lock_tables(&write.table_locks(), context).await?;
             context.epoch = self.newest_for(context)?;
             let (stored, none) = (self.stored(catalog, context.epoch), Overlay::default());
@@ -86,17 +89,18 @@ impl Engine {
             let wants = Want::of_ops(catalog, &direct.ops);
             if passing.is_empty() || !locks.try_turn(&wants, context).await? {
                 locks.hold(&std::mem::take(&mut passing), context).await?;
-                locks.await_turn(&wants, context).await?;
+                locks.line_up(&wants, nth == batch.len(), context).await?;
             }
-            // As in PostgreSQL, a new row with the key of one that was deleted meanwhile is not the statement's.
-            if let [Op { verb: Verb::Update { filter, .. }, .. }] = &mut direct.ops[..]
-                && locks.locker.was_deleted(&wants[0].name, context.epoch, true)?
+            // As in PostgreSQL, a new row with the key of one that has gone meanwhile is not the statement's.
+            if let [Op { table, verb: Verb::Update { key, filter, .. }, .. }] = &mut direct.ops[..]
+                && locks.has_gone(*table, &key::encode(&*key), context.epoch).await?
             {
                 *filter = Some(Expr::FALSE);
             }
             blind.push(direct, self)?;
             passing.extend(wants);
         }
+        locks.locker.give_up_leads();
         let mut ops = std::mem::take(&mut blind.ops);
         loop {
             match self.try_alone(catalog, ops, context).await {
@@ -105,6 +109,11 @@ impl Engine {
             }
             locks.await_turn(&Want::of_ops(catalog, &ops), context).await?;
         }
+    }
+
+    async fn may_wait_for_tables(&self, write: &PreparedWrite, context: &mut Context<'_>) -> bool {
+        let is_leased = |(table, _): &(_, _)| self.cluster().catalog().lessee(*table).is_some();
+        write.table_locks().iter().any(is_leased) || !self.are_tables_free(write, context).await
     }
 
     pub(super) async fn write_one_locked(

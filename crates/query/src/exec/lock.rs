@@ -5,14 +5,15 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
 use tributary_schema::{RowLock, Table, WhenLocked};
+use tributary_shard::LockMark;
 use tributary_value::{Row, SqlResult, Value, key};
 
 use super::recheck::Stale;
 use super::{Cursor, Operator, batches, fetch};
-use crate::locks::{Changed, Locking};
+use crate::locks::{Changed, Grip, Locking};
 use crate::plan::{Access, Lock, Path, Plan, PlanNode};
 use crate::scalar::pick;
 use crate::tables::{Batches, table_of};
@@ -109,21 +110,23 @@ impl Cursor for Locked<'_, '_> {
         }
         let mark = self.locking.mark();
         let rows = self.take().await?;
-        let mut changes = Vec::new();
+        let (mut keys, mut changes, mut saw_move) = (Vec::new(), Vec::new(), false);
         for lock in &self.plan.locks {
-            let keys: Vec<_> = rows.iter().filter_map(|row| key_of(lock, row)).collect();
-            changes.push(self.locking.changes_at(self.table(lock)?, &keys, lock.strength).await?);
+            let (table, own) = (
+                self.table(lock)?,
+                Vec::from_iter(rows.iter().filter_map(|row| key_of(lock, row))),
+            );
+            changes.push(self.locking.changes_at(table, &own, lock.strength).await?);
+            saw_move |= self.locking.saw_move(table, &own, false);
+            keys.push(own);
         }
-        let taken = rows.len();
-        let kept = self.renew(rows, &changes).await?;
-        let has_lost_any = kept.len() < taken;
-        for (lock, changed) in self.plan.locks.iter().zip(changes).filter(|_| has_lost_any) {
-            // A row that is skipped for having moved might as well still be locked.
-            if lock.when_locked != WhenLocked::Skip {
-                self.locking.check_not_moved(self.table(lock)?, changed.keys()).await?;
-            }
-            let gone = changed.into_iter().filter(|(_, row)| row.is_none());
-            self.locking.release(mark, gone.map(|(key, _)| (lock.table, key))).await;
+        let may_differ = saw_move || !changes.iter().all(Changed::is_empty);
+        let (taken, found) = (rows.len(), if may_differ { rows.clone() } else { Vec::new() });
+        let mut kept = self.renew(rows, &changes).await?;
+        if (saw_move || kept.len() < taken)
+            && self.follow(&keys, &mut changes, mark).boxed().await?
+        {
+            kept = self.renew(found, &changes).await?;
         }
         self.given += kept.len();
         Ok(Some(kept))
@@ -133,6 +136,31 @@ impl Cursor for Locked<'_, '_> {
 impl<'e> Locked<'_, 'e> {
     fn table(&self, lock: &RowLock) -> SqlResult<&'e Arc<Table>> {
         table_of(self.operator.statement().catalog, lock.table)
+    }
+
+    /// Follows the rows with each lock's `keys`, and frees those that have gone. Says whether any has moved.
+    async fn follow(
+        &mut self,
+        keys: &[Vec<Vec<u8>>],
+        changes: &mut [Changed],
+        mark: LockMark,
+    ) -> SqlResult<bool> {
+        let (Lock { locks, .. }, locking, mut has_moved) = (self.plan, self.locking, false);
+        for ((lock, keys), changed) in locks.iter().zip(keys).zip(changes) {
+            // One side of a join must not give up a key that the other has followed its row to.
+            let mark = if has_moved { locking.mark() } else { mark };
+            if lock.when_locked == WhenLocked::Skip {
+                // A row that is skipped for having moved might as well still be locked.
+                let gone = changed.iter().filter(|(_, row)| row.is_none());
+                let gone = Vec::from_iter(gone.map(|(key, _)| (lock.table, key.clone())));
+                locking.release(mark, gone.into_iter()).await;
+            } else {
+                let (table, grip) =
+                    (self.table(lock)?, Grip::Select(lock.strength, lock.when_locked));
+                has_moved |= locking.follow(table, (keys, changed), (grip, mark)).await?;
+            }
+        }
+        Ok(has_moved)
     }
 
     /// Locks as many of the waiting rows as are still wanted, and returns those.
@@ -221,7 +249,8 @@ impl<'e> Locked<'_, 'e> {
         let (positions, mut stale): (Vec<_>, Vec<_>) = stale.into_iter().unzip();
         if !stale.is_empty() {
             self.add_unchanged(&mut stale).await?;
-            let remade = self.operator.recheck((input, recheck), &locks[0].key, &stale);
+            let keys = [&locks[0].key[..], &self.table(&locks[0])?.key];
+            let remade = self.operator.recheck((input, recheck), keys, &stale);
             fates.extend(positions.into_iter().zip(Box::pin(remade).await?));
         }
         let renewed = rows

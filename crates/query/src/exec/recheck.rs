@@ -43,11 +43,12 @@ impl<'a> Operator<'a, '_> {
         !given.is_empty() && plan.sources().any(|source| given.contains_key(&source.slot))
     }
 
-    /// What has become of each of the `stale` rows. They have the first locked table's key in `key`.
+    /// What has become of each of the `stale` rows. They have the first locked table's key in `key`, and its
+    /// versions in `stored_key`.
     pub(super) async fn recheck(
         self,
         (plan, recheck): (&'a Plan, &Recheck),
-        key: &[usize],
+        [key, stored_key]: [&[usize]; 2],
         stale: &[Stale<'_>],
     ) -> SqlResult<Vec<Option<Row>>> {
         // Rows that differ only in that table cannot be mixed up, so one run makes them all.
@@ -79,10 +80,12 @@ impl<'a> Operator<'a, '_> {
                 )
             });
             for ((_, members), made) in runs.iter().zip(try_join_all(Vec::from_iter(made)).await?) {
-                let encoded = |row: &[Value]| key::encode(&pick(row, key));
-                let made = BTreeMap::from_iter(made.into_iter().map(|row| (encoded(&row), row)));
+                let encoded = |row: &[Value], key| key::encode(&pick(row, key));
+                let made =
+                    BTreeMap::from_iter(made.into_iter().map(|row| (encoded(&row, key), row)));
                 for &at in members {
-                    if let Some(row) = made.get(&encoded(stale[at].row))
+                    let now = stale[at].versions[0].as_ref().map(|it| encoded(it, stored_key));
+                    if let Some(row) = made.get(&now.unwrap_or_else(|| encoded(stale[at].row, key)))
                         && self.keeps_matches(&recheck.links, [stale[at].row, row]).await?
                     {
                         remade[at] = Some(row.clone());

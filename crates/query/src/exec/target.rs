@@ -44,7 +44,7 @@ impl Found<'_> {
         let (stale, scope) =
             (Vec::from_iter(stale.filter(|it| it.versions[0].is_some())), Scope::default());
         let plan = (&execution.plan, &execution.recheck);
-        let remade = execution.operator(&scope).recheck(plan, &table.key, &stale).await?;
+        let remade = execution.operator(&scope).recheck(plan, [&table.key[..]; 2], &stale).await?;
         rows.extend(remade.into_iter().flatten());
         Ok(())
     }

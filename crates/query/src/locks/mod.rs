@@ -8,16 +8,24 @@
 //! refused if it has lost a lock.
 
 mod advisory;
+mod follow;
+mod moves;
 mod statement;
 mod tables;
 mod wait;
 
 use std::sync::Arc;
 
+pub(crate) use follow::Grip;
+use moves::Move;
+pub(crate) use moves::Moves;
 use parking_lot::Mutex;
 pub(crate) use statement::{Changed, Locking, REMOVAL, REWRITE, Taken, overtaken};
-use tributary_schema::Catalog;
-use tributary_shard::{Held, LockError, LockMark, Locker, Op, Released, Shards, Want, Written};
+use tributary_epoch::Epoch;
+use tributary_schema::{Catalog, TableId};
+use tributary_shard::{
+    Held, LockError, LockMark, LockName, Locker, Op, Released, Shards, Want, Written,
+};
 use tributary_value::SqlResult;
 pub(crate) use wait::Wait;
 
@@ -27,6 +35,7 @@ use crate::{Context, Deadline};
 #[derive(Clone)]
 pub struct Locks {
     pub(crate) locker: Locker,
+    moves: Arc<Moves>,
     /// The releases that their leaders may not have heard of.
     unheard: Arc<Mutex<Vec<Released>>>,
 }
@@ -38,8 +47,8 @@ impl std::fmt::Debug for Locks {
 }
 
 impl Locks {
-    pub(crate) fn new(shards: &Shards) -> Self {
-        Self { locker: shards.locker(), unheard: Arc::default() }
+    pub(crate) fn new(shards: &Shards, moves: Arc<Moves>) -> Self {
+        Self { locker: shards.locker(), moves, unheard: Arc::default() }
     }
 
     /// Gives up those that its transaction has taken since `mark`, or else all.
@@ -59,6 +68,16 @@ impl Locks {
         self.wait_for(self.locker.queue(wants), context).await
     }
 
+    /// The same for a statement of a batch. See [`Locker::line_up`].
+    pub(crate) async fn line_up(
+        &self,
+        wants: &[Want],
+        is_last: bool,
+        context: &mut Context<'_>,
+    ) -> SqlResult<()> {
+        self.wait_for(self.locker.line_up(wants, is_last), context).await
+    }
+
     /// The same, unless it would have to wait.
     pub(crate) async fn try_turn(
         &self,
@@ -71,6 +90,27 @@ impl Locks {
     /// Takes the locks whose turns it has. It keeps its place ahead of those who wait for them.
     pub(crate) async fn hold(&self, wants: &[Want], context: &mut Context<'_>) -> SqlResult<()> {
         self.wait_for(self.locker.lock(wants), context).await.map(drop)
+    }
+
+    /// Whether the row that it has waited for since `epoch` is known to have gone, whatever has its `key` now.
+    pub(crate) async fn has_gone(
+        &self,
+        table: TableId,
+        key: &[u8],
+        epoch: Epoch,
+    ) -> SqlResult<bool> {
+        let row = LockName::encoded(table, key);
+        if self.locker.was_deleted(&row, epoch, true)? {
+            return Ok(true);
+        } else if !self.locker.was_vacated(&row, epoch, true) {
+            return Ok(false);
+        }
+        let moves = Box::pin(self.moves.gather(table, epoch)).await.unwrap_or_default();
+        let step = |at: (Epoch, Vec<u8>), (shown, it): (Epoch, Move)| match at {
+            (since, key) if shown > since && it.from == key => Some((shown, it.to?)),
+            at => Some(at),
+        };
+        Ok(moves.into_iter().try_fold((epoch, key.to_vec()), step).is_none_or(|it| it.1 != key))
     }
 
     async fn wait_for<T>(
@@ -92,7 +132,11 @@ impl Locks {
         deadline: &Deadline,
     ) -> Result<Written, Held> {
         let shield = deadline.shield();
+        let moves = Move::all_of(&ops, catalog);
         let written = self.locker.write(catalog, ops, replacement, deadline.at()).await;
+        if let Ok(written) = &written {
+            self.moves.record(moves, written);
+        }
         shield.keep_for(written.as_ref().ok());
         written
     }

@@ -46,6 +46,8 @@ pub(crate) struct Locking<'a> {
     pub(super) later: Later,
     /// Whether its client has been told nothing yet, so that it may as well begin later.
     pub is_alone: bool,
+    /// Of `found_at`, for the shards at which it has asked for locks.
+    pub(super) cut: Mutex<Cut>,
     pub wait: Wait<'a>,
     /// Subqueries run side by side, and a locker makes one call at a time.
     turn: tokio::sync::Mutex<()>,
@@ -123,6 +125,7 @@ impl<'a> Locking<'a> {
             began: Instant::now(),
             later: Later::default(),
             is_alone: false,
+            cut: Cut::new(engine.cluster(), found_at).into(),
             wait: Wait::new(environment, deadline),
             turn: tokio::sync::Mutex::default(),
             is_guessing: false.into(),
@@ -221,6 +224,10 @@ impl<'a> Locking<'a> {
 
     pub(super) async fn take(&self, wants: &[Want], waits: bool) -> SqlResult<bool> {
         let locker = &self.locks.locker;
+        wants
+            .iter()
+            .filter_map(|it| it.name.shard_hash())
+            .for_each(|it| self.cut.lock().remember(it));
         let acquired = self.acquire(locker.try_lock(wants), waits.then(|| locker.lock(wants)));
         Ok(wants.is_empty() || Box::pin(acquired).await?)
     }
@@ -503,21 +510,8 @@ impl<'a> Locking<'a> {
             .then_some(changed)
             .ok_or_else(serialization_failure)
     }
-
-    /// Has the statement [start again](Taken::restarts) if a row that it found under one of `keys`
-    /// may live on under another. PostgreSQL follows it there, and the rows cannot show that.
-    pub async fn check_not_moved<'k>(
-        &self,
-        table: &Table,
-        keys: impl IntoIterator<Item = &'k Vec<u8>>,
-    ) -> SqlResult<()> {
-        let mut cut = Cut::new(self.engine.cluster(), self.found_at);
-        let guards = keys.into_iter().map(|key| cut.forbid_move(table, decoded(key))).collect();
-        let written = self.engine.shards().write(self.catalog, guards, self.wait.deadline.at());
-        Box::pin(written).await.result.map(drop).map_err(|_| overtaken())
-    }
 }
 
-fn decoded(key: &[u8]) -> Row {
+pub(super) fn decoded(key: &[u8]) -> Row {
     key::decode(key).expect("the statement encoded it")
 }

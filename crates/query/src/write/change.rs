@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use tributary_schema::{Rel, Strength, Table};
 use tributary_shard::{Expect, Mode, Op, Verb, check_constraints};
 use tributary_value::{Expr, Row, Scope, SqlResult, Value, key, meter, row};
@@ -16,7 +17,7 @@ use super::writer::{Arrival, Writer, equalities};
 use super::{Affected, RowWrite, Size, Target};
 use crate::bisect::bisected;
 use crate::exec::{Found, Statement, fetch};
-use crate::locks::{Locking, REMOVAL, REWRITE, overtaken};
+use crate::locks::{Grip, Locking, REMOVAL, REWRITE, overtaken};
 use crate::scalar::{conjoin, is_exactly, may_change, pick, row_size};
 use crate::tables::{Overlaid, encoded_key, guard};
 
@@ -165,21 +166,29 @@ impl<'a> Writer<'a> {
         let mut changed =
             locking.changes_to(table, rows, (Strength::Update, locking.found_at)).await?;
         // Only a search has a confirmed epoch. Any other may lack a deletion from before the statement began.
-        let deleted =
-            locking.deleted(table, keys.iter().map(|it| &it.1), self.write.key.is_some())?;
-        self.draft.saw_deletion = !deleted.is_empty();
+        let (keys, is_by_key) =
+            (Vec::from_iter(keys.into_iter().map(|it| it.1)), self.write.key.is_some());
+        let deleted = locking.deleted(table, &keys, is_by_key)?;
+        let saw_move = locking.saw_move(table, &keys, is_by_key);
+        self.draft.saw_deletion = saw_move || !deleted.is_empty();
         changed.extend(deleted);
-        if changed.is_empty() {
-            return Ok(());
-        } else if locking.is_alone && self.write.filter.is_none() && !self.draft.saw_deletion {
-            // Then its subqueries and joins see the change as well.
+        let is_rewritten = !changed.is_empty() && !self.draft.saw_deletion;
+        if is_rewritten && locking.is_alone && self.write.reads_its_table_again() {
+            // Then its subqueries and joins see the change as well, and so `SET n = (SELECT n + 1 …)` loses nothing.
             return Err(overtaken());
-        } else if self.write.key.is_none() {
-            locking.check_not_moved(table, changed.keys()).await?;
+        } else if saw_move || !is_by_key && !changed.is_empty() {
+            locking
+                .follow(table, (&keys, &mut changed), (Grip::Write(modes), mark))
+                .boxed()
+                .await?;
+        } else {
+            let gone = changed.iter().filter(|(_, row)| row.is_none());
+            let gone = Vec::from_iter(gone.map(|(key, _)| (table.id, key.clone())));
+            locking.release(mark, gone.into_iter()).await;
         }
-        found.recheck(table, &changed).await?;
-        let gone = changed.into_iter().filter(|(_, row)| row.is_none());
-        locking.release(mark, gone.map(|(key, _)| (table.id, key))).await;
+        if !changed.is_empty() {
+            found.recheck(table, &changed).await?;
+        }
         Ok(())
     }
 

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use tributary_epoch::{Epoch, Position};
 
 use super::name::{LockName, Space};
+use crate::Disturbance;
 use crate::machine::Locks;
 
 /// Rows share this many notes, by shard hash.
@@ -23,12 +24,14 @@ const REPLIES: usize = 1024;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Serial(u64);
 
+type ShownFrom = (Position, Epoch);
+
 /// What the leader knows of its writes' outcomes.
 pub(crate) struct Outlook<'a> {
     /// The prepares whose outcomes it has yet to learn.
     pub undecided: Vec<(Position, &'a Locks)>,
-    /// From where the last deletion of a row shows, if it is certain of one.
-    pub last_deletion: &'a dyn Fn(&LockName) -> Option<(Position, Epoch)>,
+    /// From where the last removal or move of a row shows, if it is certain of one.
+    pub last_deletion: &'a dyn Fn(&LockName, Disturbance) -> Option<ShownFrom>,
 }
 
 /// What a grant waits for.

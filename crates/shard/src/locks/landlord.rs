@@ -24,7 +24,7 @@ use super::wire::{
     Answer, Ask, Blockage, Deletion, Exchange, Heard, LINGER, LockerId, Pass, Question, Reign,
     Release, Stamp, Step,
 };
-use crate::protocol::{Bar, Op};
+use crate::protocol::{Bar, Disturbance, Op};
 
 const TICK: Duration = Duration::from_millis(50);
 
@@ -108,15 +108,17 @@ struct Grant {
 
 impl Grant {
     fn deletions(&self, outlook: &Outlook) -> Vec<Deletion> {
-        let deletion = |row: &LockName| {
-            let last = (outlook.last_deletion)(row);
-            let (position, epoch) = last.or(self.is_in_doubt.then(Default::default))?;
+        let deletion = |(row, by): (&LockName, Disturbance)| {
+            let last = (outlook.last_deletion)(row, by);
+            let may_have_been = self.is_in_doubt && by == Disturbance::Removal;
+            let (position, epoch) = last.or(may_have_been.then(Default::default))?;
             let was_awaited = self.awaited_from.is_some_and(|it| position > it.0 || epoch > it.1);
             let is_in_doubt = last.is_none();
             let was_awaited = was_awaited || self.is_in_doubt;
-            Some(Deletion { row: row.clone(), position, epoch, was_awaited, is_in_doubt })
+            Some(Deletion { row: row.clone(), by, position, epoch, was_awaited, is_in_doubt })
         };
-        self.rows.iter().filter_map(deletion).collect()
+        let ways = |row| [(row, Disturbance::Removal), (row, Disturbance::Move)];
+        self.rows.iter().flat_map(ways).filter_map(deletion).collect()
     }
 }
 

@@ -18,6 +18,8 @@ pub enum Mode {
     Update,
     /// The right to decide whether the row exists. It conflicts only with itself.
     Presence,
+    /// Goes with the turn of a batch that may yet have to lock the row. It conflicts only with itself.
+    Lead,
     Table(TableMode),
 }
 
@@ -71,12 +73,13 @@ pub(crate) struct Lock {
 }
 
 impl Mode {
-    pub(super) const ALL: [Mode; 10] = [
+    pub(super) const ALL: [Mode; 11] = [
         Mode::KeyShare,
         Mode::Share,
         Mode::NoKeyUpdate,
         Mode::Update,
         Mode::Presence,
+        Mode::Lead,
         Mode::Table(TableMode::RowShare),
         Mode::Table(TableMode::RowExclusive),
         Mode::Table(TableMode::Share),
@@ -91,6 +94,7 @@ impl Mode {
             Mode::NoKeyUpdate => 4,
             Mode::Update => 8,
             Mode::Presence => 16,
+            Mode::Lead => 1 << 15,
             Mode::Table(mode) => 32 << mode as u16,
         }
     }
@@ -104,7 +108,7 @@ impl Mode {
             Share => bits(&[NoKeyUpdate, Update]),
             NoKeyUpdate => bits(&[Share, NoKeyUpdate, Update]),
             Update => bits(&[KeyShare, Share, NoKeyUpdate, Update]),
-            Presence => bits(&[Presence]),
+            Presence | Lead => bits(&[self]),
             Table(RowShare) => table(&[Exclusive]),
             Table(RowExclusive) => table(&[Whole, ShareRowExclusive, Exclusive]),
             Table(Whole) => table(&[RowExclusive, ShareRowExclusive, Exclusive]),
@@ -138,7 +142,7 @@ impl Modes {
     }
 
     pub fn is_passing(self) -> bool {
-        self.held == 0
+        self.held & !Mode::Lead.bit() == 0
     }
 
     pub fn with(self, other: Self) -> Self {

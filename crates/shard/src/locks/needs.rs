@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use tributary_schema::{Catalog, TableMode};
 
 use super::name::{Lock, LockName, Mode, Want};
-use crate::protocol::{Expect, OnDuplicate, Op, Verb};
+use crate::protocol::{Disturbance, Expect, OnDuplicate, Op, Verb};
 
 /// The rows that `op` is for, and the modes that it needs of them. `None` if it cannot run.
 pub(super) fn needs(op: &Op, catalog: &Catalog) -> Option<(LockName, &'static [Mode])> {
@@ -40,7 +40,7 @@ pub(super) fn needs_of_table(op: &Op, rows: &LockName, modes: &[Mode]) -> Option
     Some(Want { name, mode: Mode::Table(mode) }.passing())
 }
 
-/// The rows that `ops` delete and then insert again, of those that `matter`.
+/// The rows that `ops` delete or vacate and then insert again, of those that `matter`.
 pub(super) fn supplanted(
     ops: &[Op],
     catalog: &Catalog,
@@ -49,7 +49,7 @@ pub(super) fn supplanted(
     let (mut deleted, mut rows) = (BTreeSet::new(), Vec::new());
     for op in ops {
         if !matches!(op.verb, Verb::Insert { .. } | Verb::Swap { old: None, .. }) {
-            deleted.extend(LockName::deleted_by(op).filter(&matter));
+            deleted.extend(LockName::emptied_by(op).map(|it| it.0).filter(&matter));
         } else if !deleted.is_empty() {
             rows.extend(needs(op, catalog).and_then(|(name, _)| deleted.take(&name)));
         }
@@ -58,11 +58,14 @@ pub(super) fn supplanted(
 }
 
 impl LockName {
-    /// The row that `op` cannot fail to delete, unless its whole write fails.
-    pub(crate) fn deleted_by(op: &Op) -> Option<Self> {
+    /// The row that `op` cannot fail to delete or to move away, unless its whole write fails.
+    pub(crate) fn emptied_by(op: &Op) -> Option<(Self, Disturbance)> {
         match (&op.verb, &op.expect) {
             (Verb::Swap { key, old: Some(_), new: None }, _)
-            | (Verb::Delete { key, .. }, Some(Expect::Count(1))) => Some(Self::row(op.table, key)),
+            | (Verb::Delete { key, .. }, Some(Expect::Count(1))) => {
+                Some((Self::row(op.table, key), Disturbance::Removal))
+            }
+            (Verb::Vacate { key, .. }, _) => Some((Self::row(op.table, key), Disturbance::Move)),
             _ => None,
         }
     }

@@ -176,7 +176,7 @@ impl Stage {
         self.landlord.step(self.now, input);
         let outlook = Outlook {
             undecided: self.undecided.iter().map(|it| (it.0, &it.1)).collect(),
-            last_deletion: &|_| None,
+            last_deletion: &|_, _| None,
         };
         for output in self.landlord.take_outputs(&outlook) {
             match output {

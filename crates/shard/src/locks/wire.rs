@@ -139,10 +139,11 @@ pub(crate) enum Answer {
     Done,
 }
 
-/// The last time that a granted row was deleted. Its values cannot show that, if its key was inserted again.
+/// The last time that a granted row was deleted, or moved away. Its values cannot show that, if its key was inserted again.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Deletion {
     pub row: LockName,
+    pub by: crate::Disturbance,
     /// It shows at any epoch from `epoch` on that covers `position`.
     pub position: Position,
     pub epoch: Epoch,

@@ -112,7 +112,7 @@ impl<'a> Locking<'a> {
         let pending = status.pending.iter().filter(|(prepare, _)| !resolving.contains(prepare));
         let outlook = Outlook {
             undecided: pending.map(|(at, it)| (*at, &it.locks)).collect(),
-            last_deletion: &|row| rewrites.last_deletion(row),
+            last_deletion: &|row, by| rewrites.last_deletion(row, by),
         };
         let mut command = None;
         for output in self.landlord.take_outputs(&outlook) {

@@ -81,16 +81,16 @@ fn prefix_of<'a>(op: &'a Op, catalog: &Catalog) -> Option<SmallVec<[&'a Value; 4
 }
 
 /// The rows that `op` may disturb, and the most that it may do to them. A row that it cannot
-/// fail to delete is there a second time, for [`Rewrites::last_deletion`].
+/// fail to delete or move is there a second time, for [`Rewrites::last_deletion`].
 fn rewritten_by(op: &Op, catalog: &Catalog) -> impl Iterator<Item = RowRange> + use<> {
     let disturbed = || Some((op.table, op.disturbance(true)?, hash(prefix_of(op, catalog)?)));
-    let deleted = LockName::deleted_by(op).and_then(|row| deletion_of(&row));
+    let deleted = LockName::emptied_by(op).and_then(|(row, by)| deletion_of(&row, by));
     disturbed().into_iter().chain(deleted)
 }
 
-fn deletion_of(row: &LockName) -> Option<RowRange> {
+fn deletion_of(row: &LockName, by: Disturbance) -> Option<RowRange> {
     let Space::Table(table) = row.space() else { return None };
-    Some((table, Disturbance::Removal, FxBuildHasher.hash_one(row)))
+    Some((table, by, FxBuildHasher.hash_one(row)))
 }
 
 impl Rewrites {
@@ -166,9 +166,9 @@ impl Rewrites {
         }
     }
 
-    /// From where the last deletion of a row shows, if this leader is certain of one.
-    pub fn last_deletion(&self, row: &LockName) -> Option<(Position, Epoch)> {
-        let rows = deletion_of(row)?;
+    /// From where the last removal or move of a row shows, if this leader is certain of one.
+    pub fn last_deletion(&self, row: &LockName, by: Disturbance) -> Option<(Position, Epoch)> {
+        let rows = deletion_of(row, by)?;
         let shown = self.young.get(&rows).or(self.old.get(&rows))?;
         Some((shown.position, shown.epoch))
     }

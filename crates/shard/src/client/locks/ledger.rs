@@ -92,6 +92,17 @@ impl Ledger {
         dropped
     }
 
+    /// Takes `modes` out of the transaction's locks, each of which must have others too. Returns what has gone.
+    pub fn weaken(&mut self, modes: Modes) -> Vec<Lock> {
+        let mut dropped = Vec::new();
+        for (_, lock) in self.taken.iter_mut().filter(|(_, lock)| lock.modes.meet(modes)) {
+            lock.modes = lock.modes.without(modes);
+            self.transaction.entry(lock.name.clone()).and_modify(|it| *it = it.without(modes));
+            dropped.push(Lock { name: lock.name.clone(), modes });
+        }
+        dropped
+    }
+
     pub fn add_for_session(&mut self, lock: Lock) {
         *self.session.entry(lock).or_default() += 1;
     }

@@ -24,12 +24,12 @@ use super::deadlock;
 use super::ledger::{Ledger, LockMark};
 use super::tenancies::{Awaited, Party, Tenancies};
 use super::tenancy::Tenancy;
-use crate::Op;
 use crate::client::route::Leaders;
 use crate::client::write::{Claims, Held, LOST, Replacement, Writer};
 use crate::client::{LockError, WriteError, Written};
 use crate::locks::wire::{Answer, Deletion, MAX_LOCKS_PER_STEP, Question};
-use crate::locks::{Lock, LockName, Space, Want};
+use crate::locks::{Lock, LockName, Mode, Modes, Space, Want};
+use crate::{Disturbance, Op};
 
 /// The most names that one locker may hold: twice the rows of the largest write.
 const MAX_LOCKS: usize = 500_000;
@@ -55,6 +55,8 @@ struct Inner {
     book: Mutex<Book>,
 }
 
+type Deletions = BTreeMap<(LockName, Disturbance), (ShardId, Deletion)>;
+
 #[derive(Default)]
 struct Book {
     ledger: Ledger,
@@ -62,9 +64,9 @@ struct Book {
     epoch: Epoch,
     uncovered: BTreeMap<ShardId, Position>,
     /// Of the rows that the transaction has been granted.
-    deletions: BTreeMap<LockName, (ShardId, Deletion)>,
+    deletions: Deletions,
     /// Those that came while its present statement waited.
-    awaited_deletions: BTreeMap<LockName, (ShardId, Deletion)>,
+    awaited_deletions: Deletions,
     /// Whether a write under its present locks may yet be committed.
     is_in_doubt: bool,
     /// Whether the transaction's writes prove its weak locks of tables too. They do once one has been kept out.
@@ -184,7 +186,22 @@ impl Locker {
         self.take_in_order(wants.iter().map(Want::passing).collect()).await
     }
 
-    /// The same as far as it need not wait. Says whether that is all.
+    /// The same for a statement of a batch. Unless that `is_last`, later waiters for the rows that it updates do not
+    /// get their turns with it, but once it [gives up its leads](Self::give_up_leads). Until then it can lock the rows first.
+    pub async fn line_up(&self, wants: &[Want], is_last: bool) -> Result<(), LockError> {
+        let lead = if is_last { Modes::passing(&[Mode::Lead]) } else { Modes::held(Mode::Lead) };
+        let lock = |want: &Want| match (want.passing(), want.mode) {
+            (Lock { name, modes }, Mode::NoKeyUpdate) => Lock { name, modes: modes.with(lead) },
+            (lock, _) => lock,
+        };
+        self.take_in_order(wants.iter().map(lock).collect()).await
+    }
+
+    pub fn give_up_leads(&self) {
+        drop(self.0.give_back(|ledger| ledger.weaken(Modes::held(Mode::Lead))));
+    }
+
+    /// [`Locker::queue`] as far as it need not wait. Says whether that is all.
     pub async fn try_queue(&self, wants: &[Want]) -> Result<bool, LockError> {
         for batch in Vec::from_iter(wants.iter().map(Want::passing)).chunks(MAX_LOCKS_PER_STEP) {
             if self.take_until_busy(batch, How::Try).await? < batch.len() {
@@ -242,6 +259,20 @@ impl Locker {
     pub fn was_deleted(
         &self,
         row: &LockName,
+        epoch: Epoch,
+        only_awaited: bool,
+    ) -> Result<bool, LockError> {
+        self.was_emptied(&(row.clone(), Disturbance::Removal), epoch, only_awaited)
+    }
+
+    /// The same for a row that was given another key.
+    pub fn was_vacated(&self, row: &LockName, epoch: Epoch, only_awaited: bool) -> bool {
+        matches!(self.was_emptied(&(row.clone(), Disturbance::Move), epoch, only_awaited), Ok(true))
+    }
+
+    fn was_emptied(
+        &self,
+        row: &(LockName, Disturbance),
         epoch: Epoch,
         only_awaited: bool,
     ) -> Result<bool, LockError> {
@@ -568,9 +599,9 @@ impl Locker {
                 book.epoch = book.epoch.max(epoch);
                 for it in deletions {
                     if it.was_awaited {
-                        book.awaited_deletions.insert(it.row.clone(), (shard, it));
+                        book.awaited_deletions.insert((it.row.clone(), it.by), (shard, it));
                     } else {
-                        book.deletions.insert(it.row.clone(), (shard, it));
+                        book.deletions.insert((it.row.clone(), it.by), (shard, it));
                     }
                 }
                 if position > book.uncovered.get(&shard).copied().unwrap_or_default() {
