@@ -305,7 +305,8 @@ struct RelayedSession<'a, C> {
     committing: Option<bool>,
     /// For the plan that PostgreSQL is about to send.
     footnote: Option<Footnote>,
-    /// An error that PostgreSQL sent unasked, as it does before it closes a connection.
+    /// An error that PostgreSQL sent unasked, as it does before it closes a connection. Empty if the client
+    /// has been shown it as a reply.
     last_words: Option<Bytes>,
     /// When the connection upstream was lost. Only a session that allows old answers outlives that.
     lost: Option<LocalTime>,
@@ -579,6 +580,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                     self.watching.watches().inspect(|watches| watches.review());
                 }
                 b'C' if message[5..] == *b"DISCARD ALL\0" => self.watching = Default::default(),
+                b'E' if is_fatal(&message) && self.replies.passing == 0 => {
+                    self.last_words = Some(Bytes::new())
+                }
                 b'E' => self.sparing.note_error(&message),
                 b'Z' => self.hand_in_glimpses(),
                 b'T' => self.note_description(&message[5..]),

@@ -52,6 +52,7 @@ const KEYING: [&str; 12] = [
 ];
 const ZONE: &str = "TimeZone";
 const TIMEOUT: &str = "statement_timeout";
+const IDLE: &str = "idle_session_timeout";
 const QUOTE: &str = "backslash_quote";
 const MONOTONIC: &str = "tributary.monotonic_reads";
 const SERVER: &str = "server";
@@ -116,6 +117,8 @@ pub struct Vetted {
     pub is_monotonic: bool,
     /// Its `statement_timeout`. Zero is none.
     pub timeout: Duration,
+    /// The same for its `idle_session_timeout`.
+    pub idle_timeout: Duration,
     /// As the session has set it. PostgreSQL takes any text for it, and one that is no time counts as zero.
     pub max_staleness: Duration,
     /// Why a library that the session has loaded keeps caches from answering.
@@ -139,8 +142,14 @@ pub struct Vetted {
 }
 
 fn settings() -> impl Iterator<Item = (&'static str, String)> {
-    let names =
-        REQUIRED.iter().map(|it| it.0).chain([ZONE, TIMEOUT, QUOTE, MONOTONIC, staleness::SETTING]);
+    let names = REQUIRED.iter().map(|it| it.0).chain([
+        ZONE,
+        TIMEOUT,
+        IDLE,
+        QUOTE,
+        MONOTONIC,
+        staleness::SETTING,
+    ]);
     names.map(|name| (name, setting(name)))
 }
 
@@ -270,6 +279,7 @@ impl Vetted {
             max_staleness: staleness::parse(get(staleness::SETTING)).unwrap_or_default(),
             hook,
             timeout: staleness::parse(get(TIMEOUT)).unwrap_or_default(),
+            idle_timeout: staleness::parse(get(IDLE)).unwrap_or_default(),
             unfit: unfit.map(|name| format!("the session's {name} is '{}'", get(name))).or(astray),
             has_plain_intervals: get("IntervalStyle") == "postgres",
             has_plain_dates: get("DateStyle") == "ISO, MDY",

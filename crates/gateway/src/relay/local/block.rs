@@ -24,6 +24,8 @@ use crate::relay::{Client, Ended, RelayedSession};
 const FAIL: &str = "failed while Tributary held the statement";
 /// PostgreSQL counts a transaction as idle while it is answered here, but for no more than this.
 const UNHEARD: Duration = Duration::from_millis(10);
+/// Outside one, it is for no more than one part in so many of the session's timeout. Long ones then cost no hit anything.
+const IDLE_SHARE: u32 = 100;
 
 /// A `BEGIN` that PostgreSQL has not been sent.
 #[derive(Default)]
@@ -71,12 +73,21 @@ impl<C: Client> RelayedSession<'_, C> {
         if draft.begin.as_ref().is_some_and(|begin| !begin.may_end) {
             self.begin_upstream(draft)?;
         }
-        if !self.talk.in_upstream_block() || self.lost.is_some() {
+        if self.lost.is_some() {
             return Ok(false);
+        } else if !self.talk.in_upstream_block() {
+            let timeout = self.reader.vetted.as_ref().map(|it| it.idle_timeout);
+            let timeout = timeout.filter(|it| !it.is_zero());
+            return timeout.map_or(Ok(false), |it| self.be_heard(UNHEARD.max(it / IDLE_SHARE)));
         } else if !relations.iter().all(|oid| self.talk.locked.contains(oid)) {
             return self.look_for_loss().map(|()| true);
         }
-        let is_heard = self.reader.heard.is_some_and(|it| it.elapsed() < UNHEARD);
+        self.be_heard(UNHEARD)
+    }
+
+    /// For a read that needs no lock. It stops unless PostgreSQL has heard from the session `within` that time.
+    fn be_heard(&self, within: Duration) -> Attempt<bool> {
+        let is_heard = self.reader.heard.is_some_and(|it| it.elapsed() < within);
         if is_heard || self.reader.has_knocked { Ok(false) } else { Err(Stop::Unheard) }
     }
 

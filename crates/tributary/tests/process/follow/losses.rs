@@ -4,6 +4,7 @@ use tokio_postgres::Client;
 
 use super::operations::{READ, TABLE};
 use super::{Pair, answer, run, until};
+use crate::raw::{Raw, encode};
 
 /// The `write` goes through the last node, and is never answered, since `sever` ends its connection.
 async fn assert_found(pair: &Pair, write: &str, sever: impl AsyncFn(&Client)) {
@@ -47,4 +48,17 @@ async fn when_its_node_was_killed() {
         until("the reader's node to notice", async || breaks() > before).await;
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_session_that_is_ended_in_mid_statement_gets_only_postgresqls_error() {
+    let pair = Pair::start(1).await;
+    let (admin, mut raw) = (pair.direct("postgres").await, Raw::start(pair.cluster.port(0), "app"));
+    raw.send(&encode("Query SELECT pg_sleep(100)"));
+    let end = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+        WHERE wait_event = 'PgSleep' AND usename = 'app'";
+    until("the statement to start", async || answer(&admin, end).await == "t").await;
+    let mut replies = raw.read_through("Z");
+    replies.retain(|reply| reply.starts_with('E'));
+    assert_eq!(replies, ["E FATAL 57P01"]);
 }

@@ -94,3 +94,19 @@ async fn postgresqls_own_timeout_is_not_held() {
         .await;
     }
 }
+
+#[tokio::test]
+async fn a_session_that_reads_caches_is_not_idle() {
+    let (pair, client) = start().await;
+    let (admin, pid) =
+        (pair.direct("postgres").await, answer(&client, "SELECT pg_backend_pid()").await);
+    run(&client, "SET idle_session_timeout = '20s'").await;
+    let idle_since = format!("SELECT state_change FROM pg_stat_activity WHERE pid = {pid}");
+    for _ in 0..4 {
+        pair.expect_cached(&client, READ, "0").await;
+        let before = answer(&admin, &idle_since).await;
+        sleep(Duration::from_millis(250)).await;
+        assert_eq!(answer(&client, READ).await, "0");
+        assert_ne!(answer(&admin, &idle_since).await, before);
+    }
+}
