@@ -126,6 +126,14 @@ pub async fn log_in(
     }
 }
 
+/// For a login that has failed. A client that lists several hosts tries its next only after `57P03`.
+pub fn send_on(error: SqlError) -> SqlError {
+    match error.state {
+        SqlState::CONNECTION_FAILURE => SqlError { state: SqlState::CANNOT_CONNECT_NOW, ..error },
+        _ => error,
+    }
+}
+
 fn trusted() -> SqlError {
     let message = "PostgreSQL asked for no password, and a secure node lets nobody in without one";
     SqlError::new(SqlState::INVALID_AUTHORIZATION, message)

@@ -172,7 +172,8 @@ async fn admit(
         let (to, is_secure) = ((server, &shared.relaying.proven), shared.secrets.is_some());
         let login = Box::pin(login::log_in(&mut client, to, (code, &startup), is_secure));
         let slow = |_| SqlError::new(SqlState::CONNECTION_FAILURE, "logging in took too long");
-        let login = timeout(LOGIN_PATIENCE, login).await.map_err(slow)??;
+        let login = timeout(LOGIN_PATIENCE, login).await.map_err(slow).flatten();
+        let login = login.map_err(login::send_on)?;
         let seat = shared.connections.admit(login.key << 1, &login.user, canceller.clone()).await?;
         Ok((login, seat))
     };

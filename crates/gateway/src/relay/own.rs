@@ -111,10 +111,14 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             return Ok(own(Command::EvictCache { name: name.into() }, None));
         }
         if let Some(name) = parsed.as_ref().and_then(|parsed| parsed.as_watch())
-            && let Some(problem) = upstream.caches.get(name).and_then(|it| it.problem.as_ref())
+            && let Some(wanted) = upstream.caches.get(name)
         {
-            let error = SqlError::unsupported("a watch of a cache whose queries are relayed");
-            return Err(error.with_detail(format!("It is out of use: {problem}.")).into());
+            if let Some(problem) = &wanted.problem {
+                let error = SqlError::unsupported("a watch of a cache whose queries are relayed");
+                return Err(error.with_detail(format!("It is out of use: {problem}.")).into());
+            } else if catalog.cache_named(name).is_none() {
+                return Err(SqlError::refused(format!("cache \"{name}\" is being built")).into());
+            }
         }
         let is_watch = parsed.as_ref().is_some_and(|parsed| parsed.is_watch());
         let zone = if is_watch { self.zone_for_watch()? } else { None };

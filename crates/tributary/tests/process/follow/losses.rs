@@ -4,7 +4,7 @@ use tokio_postgres::Client;
 
 use super::operations::{READ, TABLE};
 use super::{Pair, answer, run, until};
-use crate::raw::{Raw, encode};
+use crate::raw::{Raw, encode, message};
 
 /// The `write` goes through the last node, and is never answered, since `sever` ends its connection.
 async fn assert_found(pair: &Pair, write: &str, sever: impl AsyncFn(&Client)) {
@@ -61,4 +61,13 @@ async fn a_session_that_is_ended_in_mid_statement_gets_only_postgresqls_error() 
     let mut replies = raw.read_through("Z");
     replies.retain(|reply| reply.starts_with('E'));
     assert_eq!(replies, ["E FATAL 57P01"]);
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_reach_postgresql_sends_a_login_on() {
+    let pair = Pair::start(1).await;
+    pair.postgres.stop();
+    let mut raw = Raw::open(pair.cluster.port(0));
+    raw.send(&message(0, b"\0\x03\0\0user\0app\0\0")[1..]);
+    assert_eq!(raw.read_through("Z"), ["E FATAL 57P03"]);
 }

@@ -228,6 +228,19 @@ async fn the_owner_of_one_table_can_take_its_key_however_it_was_locked() {
     assert_eq!(answer(&client, left).await, "");
 }
 
+/// An open bug, fh10. Its fix failed the migrations of the next two tests.
+#[tokio::test]
+#[should_panic(expected = "it was unpublished")]
+async fn the_owner_of_one_table_adds_a_column_without_its_being_unpublished() {
+    let (pair, client) = start().await;
+    let (guest, place) = (guest_with(&pair, &["a"]).await, PLACE.replace("bystander", "a"));
+    let before = answer(&client, &place).await;
+    for statement in ["BEGIN", "ALTER TABLE a ADD note text", "COMMIT"] {
+        run(&guest, statement).await;
+    }
+    assert_eq!(answer(&client, &place).await, before, "it was unpublished");
+}
+
 #[tokio::test]
 async fn the_owners_of_single_tables_can_migrate_at_once() {
     let (pair, _) = start().await;

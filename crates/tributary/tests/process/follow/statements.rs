@@ -48,3 +48,21 @@ async fn a_simple_query_starts_with_its_transaction_in_a_view_too() {
     run(&client, "CREATE VIEW v AS SELECT now() = statement_timestamp()").await;
     assert_eq!(answer(&client, "SELECT * FROM v").await, "t");
 }
+
+#[tokio::test]
+async fn a_watch_of_a_cache_whose_table_is_being_copied_can_be_tried_again() {
+    let pair = Pair::start(1).await;
+    let (client, writer) = (pair.through(0, "app").await, pair.direct("app").await);
+    run(&writer, "CREATE TABLE t (id int PRIMARY KEY, n int)").await;
+    // The copy waits for this.
+    run(&writer, "BEGIN; INSERT INTO t VALUES (1, 0)").await;
+    let creator = pair.through(0, "app").await;
+    let watch = async {
+        until("the cache", async || answer(&client, "SHOW CACHES").await.contains("building"))
+            .await;
+        assert_eq!(answer(&client, "WATCH CACHE c (1)").await, "40001");
+        run(&writer, "COMMIT").await;
+    };
+    tokio::join!(run(&creator, "CREATE CACHE c AS SELECT n FROM t WHERE id = $1"), watch);
+    run(&client, "WATCH CACHE c (1)").await;
+}
