@@ -95,6 +95,7 @@ pub struct SessionState {
     pub locks: Option<Locks>,
     /// How many calls it has made about advisory locks that outlast its transactions.
     pub lasting_calls: u64,
+    untold: advice::Untold,
     /// What its client has yet to be told.
     pub warnings: Vec<String>,
 }

@@ -143,6 +143,7 @@ impl Caller {
 
     /// Starts the `statement_timeout` of whatever runs next.
     pub fn start_clock(&mut self) {
+        self.locals.state.keep_advice();
         self.resume_clock(Duration::ZERO);
         self.forget_assurance();
     }

@@ -520,6 +520,7 @@ impl Session {
     /// Reports an error, and fails the transaction that it happened in.
     pub(crate) async fn fail(&mut self, error: SqlError) {
         let error = as_told(self.canceller().deadline.as_told(error), self.named.is_fresh);
+        let error = self.caller.locals.state.take_back_advice(error);
         self.caller.forget_statement();
         // Writes that came before are answered first, and one of them may fail instead.
         let error = self.writer().undefer().await.err().unwrap_or(error);

@@ -229,6 +229,10 @@ impl Protocol {
             canceller.clear();
             self.session.caller.resume_clock(spent);
         }
+        // Only an implicit commit still belongs to the statement before it.
+        if !matches!(tag, SYNC | CLOSE) {
+            self.session.caller.locals.state.keep_advice();
+        }
         if matches!(tag, QUERY | BIND | EXECUTE) {
             self.session.caller.note_arrival();
         }
@@ -368,6 +372,7 @@ impl Protocol {
         self.mode = Mode::Normal;
         let result = match self.keeps_unread() {
             true => {
+                self.session.caller.locals.state.keep_advice();
                 let canceller = self.session.canceller().clone();
                 let mut reading = Box::pin(read_ahead(&mut self.portals, &mut self.session));
                 canceller.supervise(reading.as_mut()).await.flatten()
@@ -389,6 +394,7 @@ impl Protocol {
     }
 
     fn say_ready(&mut self) {
+        self.session.caller.locals.state.keep_advice();
         self.session.ready();
         (self.session.named.is_fresh, self.parsed) = (false, None);
         (self.finished_reply, self.spent, self.has_missed) = (true, Duration::ZERO, false);
@@ -433,6 +439,9 @@ impl Protocol {
                 self.session.expect_more().await?;
             }
             self.run_simple(&prepared, &[]).await?;
+            if self.script.as_ref().is_some_and(|it| !it.is_empty()) {
+                self.session.caller.locals.state.keep_advice();
+            }
             tokio::task::coop::consume_budget().await;
         }
         Ok(())

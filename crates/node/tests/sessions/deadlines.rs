@@ -193,3 +193,78 @@ async fn a_cancellation_goes_round_a_broken_link_and_ends_only_one_statement() {
         assert_eq!(tokio::join!(twice, others).0, ["57014", ""], "{is_broken}");
     }
 }
+
+/// A timeout, a cancellation or the client's departure falls at each step of taking a free lock.
+#[tokio::test(start_paused = true)]
+async fn an_interrupted_call_keeps_no_advisory_lock() {
+    let (network, nodes) = start_with_schema().await;
+    let slow = Conditions { delay: Duration::from_millis(4), ..Conditions::default() };
+    for (from, to) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        network.set_link_conditions(nodes[from].host.address(), nodes[to].host.address(), slow);
+    }
+    let (mut keys, mut prober) = (1.., nodes[0].gateway.session());
+    for sql in [
+        "SELECT pg_advisory_lock($)",
+        "SELECT pg_try_advisory_lock_shared($)",
+        "SELECT pg_advisory_lock_shared($), pg_try_advisory_lock(-$)",
+        "BEGIN; SAVEPOINT s; SELECT pg_advisory_xact_lock($), pg_try_advisory_xact_lock(-$)",
+        "UPDATE t SET n = n + 1 WHERE id = 1 AND pg_try_advisory_lock($)",
+    ] {
+        for how in ["timeout", "cancellation", "departure"] {
+            let mut failures = 0;
+            for (millis, lock) in (1..90).step_by(4).zip(&mut keys) {
+                let (mut client, key) = connect_with_key(&nodes[2]).await;
+                let (sql, moment) =
+                    (sql.replace('$', &lock.to_string()), Duration::from_millis(millis));
+                let state = match how {
+                    "timeout" => {
+                        state_of(&mut client, &format!("SET statement_timeout = {millis}")).await;
+                        state_of(&mut client, &sql).await
+                    }
+                    "cancellation" => {
+                        let cancelling = async {
+                            sleep(moment).await;
+                            cancel(&nodes[2], key).await;
+                        };
+                        tokio::join!(state_of(&mut client, &sql), cancelling).0
+                    }
+                    _ => {
+                        _ = timeout(moment, state_of(&mut client, &sql)).await;
+                        drop(client);
+                        "gone".into()
+                    }
+                };
+                sleep(SECOND / 4).await;
+                if matches!(&*state, "40001" | "57014" | "gone") {
+                    failures += 1;
+                    let probe = format!("SELECT pg_try_advisory_xact_lock({lock})");
+                    let is_free = run(&mut prober, &probe).await;
+                    assert_eq!(is_free, Value::Bool(true), "{sql}: {how} at {millis} ms, {state}");
+                }
+            }
+            assert!(failures > 0, "{sql}: {how}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timeout_takes_back_only_its_own_statements_advisory_locks() {
+    let (_network, nodes) = start_with_schema().await;
+    let (mut client, mut other) = (connect(&nodes[2]).await, nodes[0].gateway.session());
+    run(&mut other, "SELECT pg_advisory_lock(0)").await;
+    let first = "SET statement_timeout = 500; SELECT pg_advisory_lock(1), pg_advisory_lock(4)";
+    assert_eq!(state_of(&mut client, first).await, "");
+    let second = "SELECT pg_advisory_lock(2); \
+                  SELECT pg_advisory_lock(1), pg_advisory_lock(3), pg_advisory_lock(0)";
+    assert_eq!(state_of(&mut client, second).await, "40001");
+    // A release cannot be taken back.
+    let third = "SELECT pg_advisory_unlock(4), pg_advisory_lock(0)";
+    assert_eq!(state_of(&mut client, third).await, "40003");
+    sleep(SECOND).await;
+    for (lock, is_free) in [(1, false), (2, false), (3, true), (4, true)] {
+        let probe = format!("SELECT pg_try_advisory_xact_lock({lock})");
+        assert_eq!(run(&mut other, &probe).await, Value::Bool(is_free), "{lock}");
+    }
+    assert_eq!(state_of(&mut client, "SELECT pg_advisory_unlock(1)").await, "");
+    assert_eq!(run(&mut other, "SELECT pg_try_advisory_lock(1)").await, Value::Bool(true));
+}

@@ -5,9 +5,9 @@
 //!
 //! Invariant: a call is made only if all guesses before it were right. Nothing else is done or drawn after a guess.
 
-use tributary_value::{Advisory, AmbientCall, Row, SqlError, SqlResult, Value};
+use tributary_value::{Advisory, AmbientCall, Row, SqlError, SqlResult, SqlState, Value};
 
-use super::{Ambience, State, Want};
+use super::{Ambience, SessionState, State, Want};
 
 #[derive(Default)]
 pub(super) struct Guess {
@@ -22,6 +22,54 @@ impl Guess {
         match call {
             Advisory::Lock { waits: true, .. } | Advisory::UnlockAll => Value::text(""),
             _ => Value::Bool(!self.is_no),
+        }
+    }
+}
+
+/// What the latest statement has done to its session's locks, while it may yet fail.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Untold {
+    /// The key of each that it has taken, and whether that is shared.
+    taken: Vec<(Row, bool)>,
+    has_released: bool,
+}
+
+impl Untold {
+    fn note(&mut self, call: Advisory, key: &[Value], answer: &Value) {
+        match call {
+            _ if *answer == Value::Bool(false) => {}
+            Advisory::Lock { for_session: false, .. } => {}
+            Advisory::Lock { is_shared, .. } => self.taken.push((key.to_vec(), is_shared)),
+            Advisory::Unlock { is_shared } => {
+                match self.taken.iter().rposition(|it| it.0 == key && it.1 == is_shared) {
+                    Some(at) => drop(self.taken.remove(at)),
+                    None => self.has_released = true,
+                }
+            }
+            // It is harmless to do this again.
+            Advisory::UnlockAll => self.taken.clear(),
+        }
+    }
+}
+
+impl SessionState {
+    /// The client may now rely on what the latest statement did to its advisory locks.
+    pub fn keep_advice(&mut self) {
+        self.untold = Untold::default();
+    }
+
+    /// After the latest statement, or its implicit commit, has failed with `error`. If that says that nothing
+    /// happened, its advisory locks are given back. A release cannot be undone, and makes the outcome unknown.
+    pub fn take_back_advice(&mut self, error: SqlError) -> SqlError {
+        let Untold { taken, has_released } = std::mem::take(&mut self.untold);
+        if let (SqlState::REFUSED | SqlState::QUERY_CANCELED, Some(locks)) =
+            (error.state, &self.locks)
+        {
+            taken.iter().for_each(|(key, is_shared)| locks.give_back(key, *is_shared));
+        }
+        match has_released && error.state == SqlState::REFUSED {
+            true => SqlError { state: SqlState::OUTCOME_UNKNOWN, ..error },
+            false => error,
         }
     }
 }
@@ -57,6 +105,7 @@ impl Ambience<'_> {
             }
             let answer = locking.advise(call, &key).await?;
             let State { session, tape, guess, .. } = &mut *self.state.lock();
+            session.untold.note(call, &key, &answer);
             session.lasting_calls +=
                 u64::from(!matches!(call, Advisory::Lock { for_session: false, .. }));
             if let (Advisory::Unlock { is_shared }, Value::Bool(false)) = (call, &answer) {

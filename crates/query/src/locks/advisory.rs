@@ -7,18 +7,27 @@ use tributary_schema::Strength;
 use tributary_shard::{LockName, Released, Want};
 use tributary_value::{Advisory, SqlError, SqlResult, SqlState, Value};
 
-use super::Locking;
 use super::statement::mode;
+use super::{Locking, Locks};
 use crate::timed_out;
+
+fn want(key: &[Value], is_shared: bool) -> Want {
+    let strength = if is_shared { Strength::Share } else { Strength::Update };
+    Want { name: LockName::advisory(key), mode: mode(strength) }
+}
+
+impl Locks {
+    /// Undoes one grant to the session.
+    pub(crate) fn give_back(&self, key: &[Value], is_shared: bool) {
+        self.unheard.lock().extend(self.locker.unlock_for_session(&want(key, is_shared)));
+    }
+}
 
 impl Locking<'_> {
     /// Carries out `call` for the lock that `key` names.
     pub async fn advise(&self, call: Advisory, key: &[Value]) -> SqlResult<Value> {
         let (locker, void) = (&self.locks.locker, Value::text(""));
-        let want = |is_shared| {
-            let strength = if is_shared { Strength::Share } else { Strength::Update };
-            Want { name: LockName::advisory(key), mode: mode(strength) }
-        };
+        let want = |is_shared| want(key, is_shared);
         match call {
             Advisory::Lock { is_shared, for_session, waits } => {
                 let is_granted = match for_session {

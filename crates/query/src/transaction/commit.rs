@@ -20,6 +20,10 @@ impl Transaction {
         // The context has the catalog of the snapshot, if there is one.
         let catalog = &self.engine.cluster().catalog();
         let written = match self.final_ops(catalog, context).await {
+            // Its session's own locks need no asking, since the session ends before it loses one.
+            Ok(ops) if ops.is_empty() && !locks.locker.holds_any_for_transaction() => {
+                return Outcome::at(context.epoch, locks.locker.check().map_err(SqlError::from));
+            }
             Ok(ops) if ops.is_empty() => {
                 // A node that is cut off has not heard of a loss, so the locks' keepers are asked.
                 let asked = locks.locker.write(catalog, ops, None, context.deadline.at()).await;

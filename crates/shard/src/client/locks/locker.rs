@@ -302,6 +302,10 @@ impl Locker {
         self.0.book.lock().ledger.len() > 0
     }
 
+    pub fn holds_any_for_transaction(&self) -> bool {
+        self.0.book.lock().ledger.has_transaction()
+    }
+
     pub fn holds(&self, want: &Want) -> bool {
         self.0.book.lock().ledger.covers(&want.held())
     }
