@@ -6,7 +6,7 @@
 
 **Cause.** It was bound and run again, and nothing takes back a session's locks.
 
-**Fix.** The session counts such calls, and never repeats a statement that has made one. It gets `40001`, and keeps its locks as after any error.
+**Fix.** The session counts such calls, and never repeats a statement that has made one. It gets `40001`, and [gives its locks back](fk1-a-failed-advisory-lock-stays-held.md).
 
 **Test.** `a_query_whose_table_is_swapped_has_taken_each_advisory_lock_once`, in `crates/node/tests/isolation/needless.rs`.
 

@@ -299,7 +299,7 @@ impl Session {
         }
     }
 
-    /// A statement that has added to these is never run again, since nothing takes them back.
+    /// A statement that has added to these is never run again, since only its failure takes them back.
     fn lasting_calls(&self) -> u64 {
         self.caller.locals.state.lasting_calls
     }

@@ -75,7 +75,7 @@ async fn a_query_whose_table_is_swapped_has_taken_each_advisory_lock_once() {
          c DROP TABLE entries; CREATE TABLE entries (account int PRIMARY KEY); INSERT INTO entries VALUES (1), (2)
          a SELECT pg_advisory_unlock(2) => t
          b … => 40001
-         b SELECT pg_advisory_unlock(1), pg_advisory_unlock(2) => t|t
+         b SELECT pg_advisory_unlock(1), pg_advisory_unlock(2) => f|f
          a SELECT pg_try_advisory_lock(1), pg_try_advisory_lock(2) => t|t",
     )
     .await;
