@@ -128,7 +128,11 @@ async fn a_statement_looks_at_the_time_after_a_slow_page_however_few_its_rows() 
     let (budget, timeout) = (Budget::new(STATEMENT_BYTES, None), std::time::Duration::from_secs(1));
     deadline.start(timeout, true);
     let statement = Statement::new(&catalog, &tables, budget, Some(&deadline));
-    assert_eq!(statement.pace(1).await, Ok(()));
-    tokio::time::advance(timeout).await;
-    assert_eq!(statement.pace(1).await, Err(crate::timed_out()));
+    let reading = async {
+        assert_eq!(statement.pace(1).await, Ok(()));
+        // Its first poll moves the clock, so the page takes that long without a wait.
+        _ = futures::FutureExt::now_or_never(tokio::time::advance(timeout));
+        assert_eq!(statement.pace(1).await, Err(crate::timed_out()));
+    };
+    deadline.time_turns(std::pin::pin!(reading)).await;
 }

@@ -60,9 +60,16 @@ fn an_endless_statement_stops_on_its_timeout_or_when_its_client_leaves() {
     }
     drop(leavers);
     await_connections(&cluster, 1);
+    let endless = [ENDLESS.into(), format!("UPDATE t SET s = ({ENDLESS})::text")];
+    run(&mut client, "SET statement_timeout = 100");
+    for sql in &endless {
+        let replies = client.query(sql);
+        let is_timeout = |it: &String| matches!(&**it, "E ERROR 40001" | "E ERROR 57014");
+        assert!(replies.iter().any(is_timeout), "{sql}: {replies:?}");
+    }
     // One row is one turn of work, and even a busy machine must get through several.
     run(&mut client, "SET statement_timeout = 2000");
-    for sql in [ENDLESS.into(), format!("UPDATE t SET s = ({ENDLESS})::text")] {
+    for sql in endless {
         check_is_too_slow(&mut client, &sql);
     }
     let slow = ["md5(repeat(s, 1000))"; 30].join(" || ");
@@ -73,8 +80,7 @@ fn an_endless_statement_stops_on_its_timeout_or_when_its_client_leaves() {
 #[track_caller]
 pub fn check_is_too_slow(client: &mut Raw, sql: &str) {
     let mut attempts = (0..20).map(|_| client.query(sql));
-    let last =
-        attempts.find(|it| !it.iter().any(|it| it.starts_with("E ERROR 4000"))).unwrap_or_default();
+    let last = attempts.find(|it| !it.contains(&"E ERROR 40001".into())).unwrap_or_default();
     assert!(last.contains(&"E ERROR 57014".into()), "{sql:.80}: {last:?}");
 }
 
