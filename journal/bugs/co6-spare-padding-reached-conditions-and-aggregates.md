@@ -11,7 +11,7 @@ columns wrote no tail for its reader. The parts of a group were an array of arra
 **Fix.** `plan/src/clock/padding.rs` lets spare padding through only where the form of the expression proves it harmless. Any other such cache gets `0A000`, and needs `NOT EXISTS`, a `FILTER` or a `clock_tick`.
 A sliding plan always has a hidden column. A row decodes with arrays two deep.
 When a node starts, it plans again each stored cache whose sliding is not proved (`gateway/src/session/replan.rs`, tested by `crates/node/tests/sessions/slides.rs`). One that would now be refused
-stays, and is right, but misses at every read. The old plan can still answer until that change of the catalog has been made.
+stays, and is right, but misses at every read. [qc3](qc3-older-plans-were-trusted.md) holds its reads back until then.
 
 **Test.** `crates/node/tests/fuzz/alike/clocks.sql`, and the seeded fuzzer `crates/node/tests/fuzz/nested.rs`, which nests joins, filters, subqueries and aggregates against the uncached query.
 Its 600 queries gave 71 wrong reads before the fix. Afterwards 12,000 others (`FUZZ_SEED=100 FUZZ_QUERIES=12000`), of which 3,470 slid, gave none.

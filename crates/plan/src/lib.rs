@@ -62,7 +62,7 @@ pub fn create_cache(catalog: &Catalog, name: &str, sql: &str, query: Query) -> S
     planning::within(LIMITS, || add_cache(catalog, name, sql, query, clock::Translated::of))
 }
 
-/// The same for a cache that some release has accepted. It is kept as [`mend_sliding`] would keep it.
+/// The same for a cache that some release has accepted. If it may no longer slide, each time is a key of its own.
 pub fn restore_cache(catalog: &Catalog, name: &str, sql: &str, query: Query) -> SqlResult<Catalog> {
     planning::within(LIMITS, || {
         add_cache(catalog, name, sql, query, clock::Translated::sliding_or_not)
@@ -79,7 +79,7 @@ fn add_cache(
     let translated = translate(catalog, &query)?;
     let mut catalog = catalog.clone();
     if catalog.caches.is_empty() {
-        catalog.doubts.plans = false;
+        catalog.doubts.planned_by = tributary_schema::PLANNER;
     }
     let mut sources = access::Sources::new(&mut catalog);
     let (plan, clock) = translated.lower(&mut sources);
@@ -94,29 +94,10 @@ fn add_cache(
 pub fn plan_again(catalog: &Catalog, cache: &Cache) -> SqlResult<Option<Catalog>> {
     let mut without = catalog.clone();
     without.caches.remove(&cache.id);
-    let mut next = create_cache(&without, &cache.name, &cache.sql, cache.query.clone())?;
+    let mut next = restore_cache(&without, &cache.name, &cache.sql, cache.query.clone())?;
     next.drop_unused_sources();
     let differs = |new: &Cache| new.plan != cache.plan || new.clock != cache.clock;
     Ok(next.cache_named(&cache.name).is_some_and(|new| differs(new)).then_some(next))
-}
-
-/// The catalog with `cache` mended, if an earlier release let it slide in a way that is not proved right. One that
-/// would now be refused keeps only its first plan, in which each time is a key of its own.
-pub fn mend_sliding(catalog: &Catalog, cache: &Cache) -> Option<Catalog> {
-    let sliding = cache.clock.sliding.as_deref()?;
-    let shown = if sliding.finish.outputs.is_empty() { cache.query.columns.len() } else { 0 };
-    match planning::within(LIMITS, || clock::Translated::of(catalog, &cache.query)) {
-        Ok(now) if now.slides_like(sliding) && sliding.plan.outputs.len() > shown => None,
-        Ok(_) => plan_again(catalog, cache).ok()?,
-        Err(_) => {
-            let mut next = catalog.clone();
-            let mut exact = Cache { id: CacheId(next.next_id()), ..cache.clone() };
-            exact.clock.sliding = None;
-            next.caches.remove(&cache.id);
-            next.caches.insert(exact.id, Arc::new(exact));
-            Some(next)
-        }
-    }
 }
 
 /// The catalog without a cache, and without the sources that only it read.

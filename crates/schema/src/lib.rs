@@ -51,7 +51,7 @@ pub use delta::{Definitions, Delta};
 pub use foreign::{ForeignKey, Reaction, Reference, Rules, Timing};
 pub use lease::{LEASED, Lease, LeaseId};
 pub use lock::*;
-pub use loss::{BEING_MENDED, Doubts, NotedLoss, Occasion, Upgrade};
+pub use loss::{BEING_MENDED, Doubts, NotedLoss, Occasion, PLANNER, Upgrade};
 pub use map::Map;
 pub use motion::{passes_fences, tells_equals_apart};
 pub use mutation::*;

@@ -13,6 +13,9 @@ use crate::{Catalog, Constraint, SourceId, TableId};
 pub const BEING_MENDED: &str =
     "a unique constraint is being checked again after a loss or an upgrade";
 
+/// Rises whenever plans that an earlier release stored may be wrong.
+pub const PLANNER: u32 = 1;
+
 /// That the catalog has allowed for a shard's loss.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NotedLoss {
@@ -30,8 +33,8 @@ pub struct Doubts {
     pub claims: Option<Occasion>,
     /// Whether several rows may have one value of a `UNIQUE` that is not validated.
     pub duplicates: bool,
-    /// Whether each cache has to be planned again before it is read.
-    pub plans: bool,
+    /// The [`PLANNER`] that every cache has been through, or 0. Under any other, each is planned again before it is read.
+    pub planned_by: u32,
     pub upgrade: Upgrade,
 }
 
@@ -98,7 +101,7 @@ impl Catalog {
             self.unvalidated.extend(uniques);
             // A plan may rely on a `UNIQUE`.
             self.doubts =
-                Doubts { claims: Some(occasion), duplicates: true, plans: true, ..self.doubts };
+                Doubts { claims: Some(occasion), duplicates: true, planned_by: 0, ..self.doubts };
         }
     }
 
@@ -115,6 +118,6 @@ impl Catalog {
 
     /// Whether some cache may have a plan that is wrong. None is then read until they are checked.
     pub fn has_older_plans(&self) -> bool {
-        self.doubts.plans && !self.caches.is_empty()
+        self.doubts.planned_by != PLANNER && !self.caches.is_empty()
     }
 }

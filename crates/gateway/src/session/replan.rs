@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use tributary_epoch::Cluster;
-use tributary_schema::Catalog;
+use tributary_schema::{Catalog, PLANNER};
 use tributary_sql::is_being_altered;
 use tributary_value::SqlResult;
 
@@ -17,21 +17,14 @@ use super::bounds;
 const RETRY: Duration = Duration::from_millis(20);
 
 pub async fn renew_older_plans(cluster: Cluster) {
-    let (mut schema, mut vetted) = (cluster.watch_schema(), None);
+    let mut schema = cluster.watch_schema();
     loop {
         let catalog = cluster.catalog();
-        // Ids only rise, so each cache is looked at once.
-        for cache in catalog.caches.values().filter(|it| it.clock.sliding.is_some()) {
-            while Some(cache.id) > vetted && !renew(&cluster, &cache.name, mended).await {
-                tokio::time::sleep(RETRY).await;
-            }
-            vetted = vetted.max(Some(cache.id));
-        }
         // A plan that is made while claims are in doubt would do without them for good.
         if catalog.has_older_plans() && catalog.doubts.claims.is_none() {
             // By name, since a cache whose sources start afresh gets another id.
             for name in catalog.caches.values().map(|cache| &cache.name) {
-                while !renew(&cluster, name, planned_again).await {
+                while !renew(&cluster, name).await {
                     tokio::time::sleep(RETRY).await;
                 }
                 tokio::task::yield_now().await;
@@ -48,14 +41,11 @@ pub async fn renew_older_plans(cluster: Cluster) {
 }
 
 /// Says false if it has to be tried again.
-async fn renew(
-    cluster: &Cluster,
-    name: &str,
-    plan: fn(&Catalog, &str) -> SqlResult<Option<Catalog>>,
-) -> bool {
+async fn renew(cluster: &Cluster, name: &str) -> bool {
     let current = cluster.catalog();
     let change = |catalog: &Catalog| {
-        Ok(plan(catalog, name)?.map_or_else(|| (catalog.clone(), false), |next| (next, true)))
+        Ok(planned_again(catalog, name)?
+            .map_or_else(|| (catalog.clone(), false), |next| (next, true)))
     };
     match bounds::apply(&current, change) {
         Ok((next, true)) => cluster.swap_catalog(current.version, next).await.is_ok(),
@@ -73,10 +63,6 @@ fn planned_again(catalog: &Catalog, name: &str) -> SqlResult<Option<Catalog>> {
     cache.map_or(Ok(None), |cache| tributary_plan::plan_again(catalog, cache))
 }
 
-fn mended(catalog: &Catalog, name: &str) -> SqlResult<Option<Catalog>> {
-    Ok(catalog.cache_named(name).and_then(|cache| tributary_plan::mend_sliding(catalog, cache)))
-}
-
 /// Unless a constraint has fallen into doubt since `first`, on which the first plans may rely. That was a
 /// change of the schema, so all are then planned once more.
 async fn vouch(cluster: &Cluster, first: &Catalog) -> bool {
@@ -85,6 +71,6 @@ async fn vouch(cluster: &Cluster, first: &Catalog) -> bool {
         return true;
     }
     let mut next = Catalog::clone(&current);
-    next.doubts.plans = false;
+    next.doubts.planned_by = PLANNER;
     !current.has_older_plans() || cluster.swap_catalog(current.version, next).await.is_ok()
 }

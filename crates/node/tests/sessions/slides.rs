@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tributary_schema::{Cache, CacheId, Catalog};
+use tributary_schema::{Cache, CacheId, Catalog, Doubts};
 
 use super::*;
 
@@ -39,10 +39,13 @@ async fn a_stored_plan_that_slides_without_proof_is_mended() {
         older.caches.remove(&cache.id);
         older.caches.insert(id, Arc::new(Cache { id, ..cache }));
     }
+    older.doubts = Doubts::default();
     cluster.swap_catalog(older.version, older).await.unwrap();
-    tokio::time::sleep(Duration::from_secs(5)).await;
-    assert_eq!(run(session, &free).await, Value::Int(1));
-    assert_eq!(run(session, UNREAD).await, Value::Int(1));
+    for wait in [0, 5] {
+        tokio::time::sleep(Duration::from_secs(wait)).await;
+        assert_eq!(run(session, &free).await, Value::Int(1));
+        assert_eq!(run(session, UNREAD).await, Value::Int(1));
+    }
     let catalog = cluster.catalog();
     let slides =
         ["padded", "tailless"].map(|it| catalog.cache_named(it).unwrap().clock.sliding.is_some());

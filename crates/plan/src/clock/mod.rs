@@ -81,11 +81,6 @@ impl Translated {
         Ok((Self { exact, arguments, times, readings, spanned: None }, spanned))
     }
 
-    /// Whether it lets the same arguments move as `sliding` does.
-    pub fn slides_like(&self, sliding: &Sliding) -> bool {
-        self.spanned.as_ref().is_some_and(|it| it.moving.iter().eq(&sliding.moving))
-    }
-
     pub fn lower(self, sources: &mut Sources) -> (Plan, Clock) {
         let Self { exact, arguments, mut times, readings, spanned } = self;
         let plan = lower(sources, exact, arguments, &times);

@@ -273,7 +273,7 @@ async fn a_cache_with_an_older_versions_plan_is_planned_again() {
     let top = older.cache_named("top").unwrap().id;
     Arc::make_mut(older.caches.get_mut(&top).unwrap()).plan.ranking.offset =
         Some(tributary_value::Expr::Const(tributary_value::Value::Int(1)));
-    older.doubts.plans = true;
+    older.doubts.planned_by = 0;
     cluster.swap_catalog(older.version, older).await.unwrap();
 
     for _ in 0..20 {

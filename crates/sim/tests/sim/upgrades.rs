@@ -37,7 +37,7 @@ async fn tamper(stage: &Stage, change: impl FnOnce(&mut Table)) {
     let mut next = Catalog::clone(&catalog(stage));
     let id = next.table_named("people").unwrap().id;
     change(Arc::make_mut(&mut next.tables[&id]));
-    next.doubts = Doubts { plans: true, upgrade: Upgrade::Due, ..Doubts::default() };
+    next.doubts = Doubts { upgrade: Upgrade::Due, ..Doubts::default() };
     stage.fleet.node(0).unwrap().cluster.swap_catalog(next.version, next).await.unwrap();
 }
 

@@ -13,9 +13,6 @@ use tributary_value::Type;
 use crate::convert::by_name;
 use crate::v8;
 
-/// The note without a name has this if `bbb366f` planned every cache.
-const PLANNER: &str = "2";
-
 #[derive(Clone, Copy)]
 pub(super) struct Notes<'a>(pub &'a v8::Catalog);
 
@@ -46,9 +43,8 @@ impl<'a> Notes<'a> {
             None if has_tables && self.0.upstream.is_none() => Upgrade::Due,
             None => Upgrade::Needless,
         };
-        let (duplicates, plans) =
-            (self.get("\0duplicates").is_some(), self.get("") != Some(PLANNER));
-        Ok(Doubts { claims, duplicates, plans, upgrade })
+        let duplicates = self.get("\0duplicates").is_some();
+        Ok(Doubts { claims, duplicates, planned_by: 0, upgrade })
     }
 
     pub fn losses(self) -> Result<Map<u32, NotedLoss>> {

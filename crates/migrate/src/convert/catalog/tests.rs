@@ -275,7 +275,7 @@ fn each_note_gets_its_field() {
         earlier("CREATE TABLE t (a int, b int, PRIMARY KEY (b, a)); CREATE SEQUENCE s START 8");
     assert_eq!(
         catalog(&old).unwrap().doubts,
-        Doubts { plans: true, upgrade: Upgrade::Due, ..Doubts::default() }
+        Doubts { upgrade: Upgrade::Due, ..Doubts::default() }
     );
     let notes = [
         ("", "2"),
@@ -291,7 +291,7 @@ fn each_note_gets_its_field() {
     old.texts.constraints.insert((1, "t_pkey".into()), "1".into());
     let new = catalog(&old).unwrap();
     let (claims, upgrade) = (Some(Occasion::Loss(17)), Upgrade::Begun(4));
-    assert_eq!(new.doubts, Doubts { claims, duplicates: true, plans: false, upgrade });
+    assert_eq!(new.doubts, Doubts { claims, duplicates: true, planned_by: 0, upgrade });
     assert_eq!(new.losses, [(3, NotedLoss { through: 50, since: 60 })].into());
     assert_eq!(new.restoring, Some(Restoring::Building(9)));
     assert_eq!(new.written_key(&new.tables[&TableId(1)]), Some(vec![0, 1]));
