@@ -6,7 +6,7 @@
 
 **Fix.** The wait goes by the age of the first epoch that the node lacks (`epoch/src/relay/laggards.rs`). That may reach four seconds. A node that is further behind holds up nobody.
 
-**Test.** `crates/sim/tests/sim/pools.rs`: `writes_go_on_without_a_node_whose_link_is_too_narrow_for_them`.
+**Test.** `crates/sim/tests/sim/paces.rs`: `writes_go_on_without_a_node_whose_link_is_too_narrow_for_them`.
 
 **Cost.** The reads of a node that is left behind wait for it to catch up, or get `40001`, until it counts as cut off. Under such load it soon does, with or without this fix, and then answers from the past.
 
@@ -23,7 +23,7 @@ The test is `writes_wait_for_a_node_that_takes_seconds_over_every_batch`.
 **Fix.** A write that is its own transaction tells its client nothing before the second wait, which covers the first. So it searches as soon as its node has the epoch (`Caller::confirm_unsettled`).
 A statement in a transaction still waits, but only once, and `COMMIT` has a timeout of its own.
 
-**Test.** `pools.rs`: `a_write_that_searches_gets_through_while_each_epoch_is_held_for_seconds`. `a_write_that_changes_nothing_tells_of_no_epoch_before_all_nodes_show_it` checks that an error or a count of 0 waits too.
+**Test.** `pools.rs` and `paces.rs`: `a_write_that_searches_gets_through_while_each_epoch_is_held_for_seconds`. `a_write_that_changes_nothing_tells_of_no_epoch_before_all_nodes_show_it` checks that an error or a count of 0 waits too.
 
 **Cost.** If such a write is refused, its session is at an epoch that may not have settled, as after a `local` write.
 
@@ -44,7 +44,7 @@ narrow one. And one small echo between the followers can pass as a burst, so the
 A review found a fourth mistake. In a cluster so large that [seldom-used calls go by a third node](../../crates/host/src/onward.rs), echoes did too, and measured that node's link. They now go directly
 (`a_sounding_is_never_casual`, in `crates/host/tests/peers.rs`).
 
-**Test.** `pools.rs`: `writes_go_on_without_a_leader_whose_link_is_too_narrow_for_them`. `narrows.rs` has either kind of leader, a link that widens, a narrow node that alone can lead, a narrow follower, and a network that is narrow everywhere.
+**Test.** `paces.rs`: `writes_go_on_without_a_leader_whose_link_is_too_narrow_for_them`. `narrows.rs` has either kind of leader, a link that widens, a narrow node that alone can lead, a narrow follower, and a network that is narrow everywhere.
 In the simulator the node makes way after about three seconds, and only writes of the first two fail.
 
 Three processes were also run for 45 s, with 1 Mbit/s out of the sequencer's leader. There were 52 elections and 800 writes before, and 4 and 1,189 after (one run of each, the second in a debug build).

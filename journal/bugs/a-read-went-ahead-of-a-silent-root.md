@@ -12,7 +12,7 @@ A voter that has restarted says nothing until it knows as much as it can have fo
 
 **Not chosen.** Waiting for the election would hold hits for half a second. Asking every node takes messages by the square of their number.
 
-**Tests.** In the simulator's `pools.rs`, `reads_neither_go_back_nor_wait_while_the_root_is_silent`, which failed before. `a_read_does_not_go_back_past_a_write_that_only_the_root_knew_to_have_settled` guards the other side.
+**Tests.** In the simulator's `forward.rs`, `reads_neither_go_back_nor_wait_while_the_root_is_silent`, which failed before. `a_read_does_not_go_back_past_a_write_that_only_the_root_knew_to_have_settled` guards the other side.
 `no_read_waits_out_the_lease_of_a_node_that_has_failed` no longer excuses a failed root.
 
 **Cost.** Each write's reply waits one more round trip, with no disk in it. Each epoch that settles costs the root a call to each voter. The peers' protocol changes. With links of 1 ms, a lone write takes 11 ms in the simulator, and took 9. Throughput was not measured.

@@ -11,7 +11,7 @@ was no longer waited for, so it could fall further. And a connection kept its th
 A node that stays late, is 300 ms behind and is not marked slow sets the pace at which epochs settle, and `local` commits then wait to settle too (`epoch/src/relay/laggards.rs`).
 A pipeline gives way after every 16 statements (`gateway/src/wire/mod.rs`).
 
-**Test.** `crates/sim/tests/sim/pools.rs`: `writes_wait_for_a_node_that_falls_ever_further_behind`, `a_long_pipeline_of_hits_lets_other_connections_have_turns`.
+**Test.** `crates/sim/tests/sim/pools.rs` and `paces.rs`: `writes_wait_for_a_node_that_falls_ever_further_behind`, `a_long_pipeline_of_hits_lets_other_connections_have_turns`.
 
 **A first version did little.** It left lags of 1.2, 3.4 and 2.6 s (200 and 400 ordinary writers, 400 `local`), and its test used the only one of seven workloads that got under 1 s.
 It learnt of a lag a whole lag late, and forgot it once the node had caught up. The writers that it had held were then let go together, and came back together. Now the root goes by

@@ -1,5 +1,6 @@
 //! A node's handle on the cluster: everything that the layers above may ask of it.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -17,7 +18,7 @@ use crate::node::Node;
 use crate::relay::HEARTBEAT;
 use crate::sequencer::command::{Answer, Census, Request, Stake};
 use crate::sequencer::ledger::REMEMBERED_SWAPS;
-use crate::sequencer::service::{Reply, TICKET_LIFE};
+use crate::sequencer::service::{Reply, TICKET_LIFE, Ticket};
 use crate::sequences::numbers::Lines;
 use crate::{
     CatalogError, ClusterTime, Epoch, FetchError, Frame, Gone, Horizon, Membership, Moment, NodeId,
@@ -292,11 +293,23 @@ impl Cluster {
         timeout(2 * ASK_PATIENCE, swap).await.unwrap_or(Err(CatalogError::OutcomeUnknown))
     }
 
-    /// Waits until every swap of the catalog `expected` that has been given up by now shows here, or never will.
-    /// It changes nothing.
-    pub async fn outlast_swaps(&self, expected: u64) {
+    /// No swap of the catalog that this node has sent has a later one.
+    pub fn last_ticket(&self) -> Ticket {
+        self.steady_now().max(*self.node().sequencer.last_ticket.lock())
+    }
+
+    /// Waits until every swap of the catalog `expected` that has been given up by now, and has no later ticket than
+    /// this, shows here or never will. It changes nothing.
+    pub async fn outlast_swaps(&self, expected: u64, (term, time): Ticket) {
         let expired = async {
-            sleep(TICKET_LIFE + HEARTBEAT).await;
+            let (heard, now) = self.steady_now();
+            let life = TICKET_LIFE + HEARTBEAT;
+            let age = match heard.cmp(&term) {
+                Ordering::Less => Duration::ZERO,
+                Ordering::Equal => Duration::from_millis(now.0.saturating_sub(time.0)),
+                Ordering::Greater => life,
+            };
+            sleep(life.saturating_sub(age)).await;
             // It is sure to be rejected, after any that the leader has already taken.
             let last = Request::SwapCatalog { nonce: 0, expected: u64::MAX, delta: Arc::default() };
             loop {

@@ -74,6 +74,7 @@ pub use report::*;
 pub use reporter::Reporter;
 pub use revocations::Revocations;
 pub use sequencer::command::Census;
+pub use sequencer::service::Ticket;
 pub use sequencer::stored;
 pub use sequences::Numbers;
 pub use state::{Schema, SourceState};

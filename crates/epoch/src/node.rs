@@ -22,6 +22,7 @@ use tributary_host::workers::wake_at;
 use tributary_host::{Address, Bug, Counter, Histogram, Host, Responder};
 use tributary_replica::Postmark;
 
+use crate::lease::catalogs::Replaced;
 use crate::lease::holders::{self, Holders};
 use crate::lease::register::{Note, Roll};
 use crate::lease::{HowFar, Lease};
@@ -165,6 +166,7 @@ pub(crate) struct Node {
     pub schema: Shared<Schema>,
     pub catalog_version: AtomicU64,
     pub revocations: Revocations,
+    pub replaced: Replaced,
     /// The transactions that this node began and that no epoch has decided.
     pub undecided: Mutex<FxHashMap<TransactionId, oneshot::Sender<Outcome>>>,
     pub gap_found: Notify,
@@ -227,6 +229,7 @@ impl Node {
             schema: Shared::new(&state.schema),
             catalog_version: AtomicU64::new(state.schema.catalog.version),
             revocations: Revocations::default(),
+            replaced: Replaced::default(),
             timeline: RwLock::new(Timeline::new(state)),
             undecided: Mutex::default(),
             gap_found: Notify::new(),
@@ -289,6 +292,7 @@ impl Node {
         let settled = pulse.settled.min(self.newest.get());
         if settled > self.settled.get() {
             self.settled.raise(settled);
+            self.replaced.forget_through(self.settled.get());
             self.time_settling(&mut core.timed, now);
         }
         self.everywhere.raise(pulse.everywhere);
@@ -586,6 +590,7 @@ impl Node {
         let state = timeline.state();
         let old = self.schema.current.load();
         self.revocations.note(&old.catalog, &state.schema.catalog, &state.membership);
+        self.replaced.note(&old, &state.schema);
         let changed = (self.membership.set(&state.membership), self.schema.set(&state.schema));
         self.catalog_version.store(state.schema.catalog.version, Ordering::Release);
         self.newest.raise(state.epoch);

@@ -23,6 +23,7 @@
 //! shows every epoch that has settled. Nothing but that freshness rests on a clock.
 
 pub(crate) mod aside;
+pub(crate) mod catalogs;
 pub(crate) mod distance;
 pub(crate) mod floor;
 pub(crate) mod ground;

@@ -44,7 +44,7 @@ pub(crate) const TICKET_LIFE: Duration = ASK_TIMEOUT.saturating_mul(2);
 
 /// A pulse's term, and a time that its clock has reached. A leader takes a swap of the catalog only with a recent
 /// one of its own, so what the network still holds of an abandoned swap cannot land much later.
-type Ticket = (u64, ClusterTime);
+pub type Ticket = (u64, ClusterTime);
 
 /// How long shards are waited for when nothing shows that the sequencer has lost an epoch.
 const SUSPICION_PATIENCE: Duration = Duration::from_secs(10);
@@ -168,6 +168,8 @@ pub struct Sequencer {
     leader: Mutex<Option<Leader<Responder<Ask>>>>,
     wake: Notify,
     pub(crate) witness: Witness,
+    /// The latest that this node has sent.
+    pub(crate) last_ticket: Mutex<Ticket>,
     leases: Mutex<Register>,
     /// The index of the replica's last entry that the ledger has.
     applied: Arc<AtomicU64>,
@@ -197,6 +199,7 @@ impl Sequencer {
             host: host.clone(),
             store,
             witness: Witness::new(replicas.clone()),
+            last_ticket: Mutex::default(),
             leases: Mutex::new(Register::new(host.clone())),
             applied: Arc::default(),
             vetted: Arc::default(),
@@ -255,7 +258,11 @@ impl Sequencer {
     /// Tries each voter once.
     pub(crate) async fn ask(&self, voters: &[Address], request: &Request) -> Option<Reply> {
         for voter in voters {
-            let call = async |ticket| {
+            let call = async |ticket: Option<Ticket>| {
+                if let Some(ticket) = ticket {
+                    let mut last = self.last_ticket.lock();
+                    *last = ticket.max(*last);
+                }
                 let postmarks = self.witness.postmarks(self.node().as_deref());
                 let (request, from) = (request.clone(), self.host.address().clone());
                 let ask = Ask { request, forwarded: false, from, postmarks, ticket };

@@ -109,7 +109,7 @@ pub fn describes(cluster: &Cluster, catalog: &Catalog, rel: &Rel, epoch: Epoch) 
 /// Whether `rel` has meant the same from `old` to `new`, so that unrelated DDL starves no slow fill.
 /// A table whose revision is the same has had the same name and columns all along.
 #[cold]
-fn is_undisturbed(old: &Catalog, new: &Catalog, rel: &Rel) -> bool {
+pub fn is_undisturbed(old: &Catalog, new: &Catalog, rel: &Rel) -> bool {
     let revision = |catalog: &Catalog, id| catalog.tables.get(id).map(|table| table.revision);
     rel.tables().iter().all(|id| revision(old, id) == revision(new, id))
         && old.views.edits(&new.views).is_empty()

@@ -129,7 +129,8 @@ impl Controller<'_> {
         catalog: &Arc<Catalog>,
     ) -> SqlResult<Tag> {
         let block = self.blocks.begin_implicitly(self.caller.settings());
-        let epoch = match block.transaction.owes_checks() {
+        let reads = block.transaction.owes_checks();
+        let epoch = match reads {
             true => epoch_for(self.caller, self.blocks, catalog).await?,
             false => self.caller.idle_epoch(),
         };
@@ -137,6 +138,7 @@ impl Controller<'_> {
         let mut context = self.caller.locals.context(catalog, epoch);
         let checked = block.transaction.set_constraints(Some(schedule), &mut context).await;
         self.caller.progress.raise(context.epoch);
+        let checked = if reads { self.caller.hold(checked).await } else { checked };
         checked.map(|()| Tag::plain("SET CONSTRAINTS"))
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-use tributary_epoch::{Cluster, Epoch};
+use tributary_epoch::{Cluster, ClusterTime, Epoch, Ticket};
 use tributary_host::{AbortHandle, Host};
 use tributary_query::Reach;
 use tributary_schema::TableId;
@@ -34,6 +34,8 @@ pub struct Doubt {
     pub catalog: u64,
     /// The same for the session's own. No token carries it, since anyone can write one.
     pub own_catalog: u64,
+    /// No such change was sent with a later one.
+    pub ticket: Ticket,
 }
 
 impl Doubt {
@@ -43,6 +45,7 @@ impl Doubt {
             tables: Suspects(self.tables.0 | other.tables.0),
             catalog: self.catalog.max(other.catalog),
             own_catalog: self.own_catalog.max(other.own_catalog),
+            ticket: self.ticket.max(other.ticket),
         }
     }
 
@@ -51,10 +54,16 @@ impl Doubt {
         Doubt { tables: Suspects::of(tables.into_iter().map(|id| id.0)), ..Doubt::default() }
     }
 
-    /// For a change of the catalog that has this version.
-    pub fn of_catalog(version: u64) -> Doubt {
+    /// For a change of the catalog that has this version, once it has been given up.
+    pub fn of_catalog(version: u64, ticket: Ticket) -> Doubt {
         let next = version + 1;
-        Doubt { tables: Suspects::ALL, catalog: next, own_catalog: next, ..Doubt::default() }
+        Doubt {
+            tables: Suspects::ALL,
+            catalog: next,
+            own_catalog: next,
+            ticket,
+            ..Doubt::default()
+        }
     }
 
     /// A token without the doubt that was written after it, and that doubt. One that is mangled stays, and so
@@ -64,7 +73,9 @@ impl Doubt {
             let (token, text) = token.split_at(at);
             let mut fields = text.split('_').skip(1).map(|it| u64::from_str_radix(it, 16).ok());
             let (shards, tables) = (Suspects(fields.next()??), Suspects(fields.next()??));
-            let doubt = Doubt { shards, tables, catalog: fields.next()??, own_catalog: 0 };
+            let catalog = fields.next()??;
+            let ticket = (fields.next()??, ClusterTime(fields.next()??));
+            let doubt = Doubt { shards, tables, catalog, own_catalog: 0, ticket };
             (doubt.to_string() == text).then_some((token, Some(doubt)))
         };
         token.find('_').and_then(read).unwrap_or((token, None))
@@ -97,7 +108,7 @@ impl Doubt {
             _ = cluster.swap_catalog(current.version, (*current).clone()).await;
         }
         if let Some(expected) = self.catalog.checked_sub(1) {
-            cluster.outlast_swaps(expected).await;
+            cluster.outlast_swaps(expected, self.ticket).await;
         }
         shards.visible(Commit::InDoubt(self.shards)).await
     }
@@ -106,7 +117,8 @@ impl Doubt {
 /// As it stands in a token. The last field catches mangling.
 impl fmt::Display for Doubt {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let text = format!("_{:x}_{:x}_{:x}", self.shards.0, self.tables.0, self.catalog);
+        let Doubt { shards, tables, catalog, ticket: (term, time), .. } = self;
+        let text = format!("_{:x}_{:x}_{catalog:x}_{term:x}_{:x}", shards.0, tables.0, time.0);
         write!(formatter, "{text}_{:02x}", text.bytes().fold(0, u8::wrapping_add))
     }
 }
@@ -137,7 +149,8 @@ mod tests {
 
     #[test]
     fn a_token_carries_a_doubt_whole_or_is_spoilt() {
-        let doubt = Doubt { shards: Suspects::of([3, 70]), own_catalog: 0, ..Doubt::of_catalog(9) };
+        let ddl = Doubt::of_catalog(9, (2, ClusterTime(500)));
+        let doubt = Doubt { shards: Suspects::of([3, 70]), own_catalog: 0, ..ddl };
         let token = format!("1-2-3{doubt}");
         assert_eq!(Doubt::split_off(&token), ("1-2-3", Some(doubt)));
         for other in ["1-2-3", &token[..token.len() - 1], &token.replace("_48", "_49")] {

@@ -3,13 +3,24 @@
 //! A plain query reads at the [common ground](tributary_epoch::Cluster::common_ground), which needs no wait for a
 //! failed node. Whatever writes or locks rows has to read them as they are, and so takes its session beyond that.
 //!
-//! Invariant: nothing that was read of a table is released before it has settled, unless the session has given that up.
+//! Invariant: nothing that was read of a table or of the catalog is released before it has settled, unless the session
+//! has given that up.
 
 use tributary_epoch::Epoch;
-use tributary_value::SqlResult;
+use tributary_schema::Rel;
+use tributary_sql::Statement;
+use tributary_value::{AmbientCall, SqlError, SqlResult, SqlState};
 
 use super::caller::Caller;
+use super::catalog::is_undisturbed;
+use crate::prepared::Prepared;
 use crate::staleness::cut_off;
+
+fn reads_catalog(rel: &Rel) -> bool {
+    // An operator needs the cluster's own tables most when nothing settles.
+    rel.any(&|it| matches!(it, Rel::System { name, .. } if !name.starts_with("tributary.")))
+        || rel.calls(|call| matches!(call, AmbientCall::Catalog(_)))
+}
 
 impl Caller {
     /// Whether a later read on another node could show less than one at `epoch`, and the session minds.
@@ -53,5 +64,37 @@ impl Caller {
             self.await_ground(self.progress.epoch()).await?;
         }
         result
+    }
+
+    /// Whether a query may mean something else on a node that has yet to hear of some DDL, and the session minds.
+    #[inline]
+    pub fn is_bound_ahead(&self, prepared: &Prepared) -> bool {
+        self.is_ahead(self.cluster.catalog_epoch()) && self.differs_elsewhere(prepared)
+    }
+
+    #[cold]
+    fn differs_elsewhere(&self, prepared: &Prepared) -> bool {
+        use Statement::*;
+        let (Select { query, .. } | CopyTo { query, .. } | Declare { query, .. }) =
+            &prepared.statement
+        else {
+            return false;
+        };
+        let (own, rel) = (&prepared.catalog, &query.rel);
+        let common = self.cluster.common_catalog().filter(|it| it.version < own.version);
+        common.is_some_and(|it| reads_catalog(rel) || !is_undisturbed(&it, own, rel))
+    }
+
+    /// Waits until what rests on this node's catalog may be shown.
+    pub async fn await_common_catalog(&mut self) -> SqlResult<()> {
+        self.await_ground(self.cluster.catalog_epoch()).await
+    }
+
+    /// Holds an error that tells of names, types or rights.
+    pub async fn hold_error(&mut self, error: SqlError) -> SqlError {
+        if !error.state.0.starts_with(b"42") || error.state == SqlState::SYNTAX_ERROR {
+            return error;
+        }
+        self.await_common_catalog().await.err().unwrap_or(error)
     }
 }

@@ -354,7 +354,8 @@ impl Migration {
             let outcome = transaction.commit_with((current, &next), &mut context).await;
             let sources = next.sources.keys().filter(|id| !current.sources.contains_key(*id));
             let sources: Vec<_> = sources.copied().collect();
-            let doubt = || Doubt::of_catalog(current.version);
+            let cluster = caller.cluster.clone();
+            let doubt = || Doubt::of_catalog(current.version, cluster.last_ticket());
             let committed = match caller.conclude(outcome, doubt).await? {
                 Amended::Committed(epoch) => {
                     await_everywhere(caller, epoch).await.map(|()| true)?

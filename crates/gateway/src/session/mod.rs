@@ -313,6 +313,10 @@ impl Session {
         self.blocks.refresh_catalog();
         let rebound = self.binder().rebound(call.prepared)?;
         let call = Call { prepared: rebound.as_ref().unwrap_or(call.prepared), ..call };
+        if self.caller.is_bound_ahead(call.prepared) && !self.reader().needs_no_lease(call.prepared)
+        {
+            self.caller.await_common_catalog().await?;
+        }
         if let Some(error) = &call.prepared.certain_error {
             return Err(SqlError::clone(error));
         }
@@ -519,6 +523,7 @@ impl Session {
 
     /// Reports an error, and fails the transaction that it happened in.
     pub(crate) async fn fail(&mut self, error: SqlError) {
+        let error = self.caller.hold_error(error).await;
         let error = as_told(self.canceller().deadline.as_told(error), self.named.is_fresh);
         let error = self.caller.locals.state.take_back_advice(error);
         self.caller.forget_statement();

@@ -15,6 +15,7 @@ use tributary_host::Bug;
 use tributary_query::{Context, Isolation, reach_of};
 use tributary_schema::{Cache, Catalog, Query, Rel};
 use tributary_shard::{ReadError, Work, Worth};
+use tributary_sql::Statement;
 use tributary_value::{AmbientCall, Row, Scope, SqlError, SqlResult, SqlState, Value};
 use tributary_view::{At, CacheHandle, Formats, Request, Served};
 
@@ -183,7 +184,9 @@ impl Reader<'_> {
             self.caller.progress.raise(shown);
         }
         let (cached, start) = (self.cached(call)?, self.out.0.len());
-        if !self.blocks.is_current(call.prepared, self.caller.settings()) {
+        if !self.blocks.is_current(call.prepared, self.caller.settings())
+            || self.caller.is_bound_ahead(call.prepared)
+        {
             return None;
         }
         let served = self.resident(&cached, call)?;
@@ -200,7 +203,8 @@ impl Reader<'_> {
 
     /// Whether a query asks at most what this node knows of the cluster, which an operator needs most when it is
     /// cut off. Not if it is in a transaction or begins one, since it may then fix the snapshot for others.
-    fn needs_no_lease(&self, prepared: &Prepared, query: &Query, locks: bool) -> bool {
+    pub fn needs_no_lease(&self, prepared: &Prepared) -> bool {
+        let Statement::Select { query, locks, .. } = &prepared.statement else { return false };
         let is_stored = |rel: &Rel| match rel {
             Rel::Table { .. } => true,
             Rel::System { name, .. } => !matches!(&**name, "tributary.nodes" | "tributary.shards"),
@@ -208,7 +212,7 @@ impl Reader<'_> {
         };
         let is_alone = self.blocks.open.is_none()
             && self.caller.settings().isolation() == Isolation::ReadCommitted
-            && !may_wait(query, locks);
+            && !may_wait(query, *locks);
         let is_shared = |call| {
             use AmbientCall::*;
             matches!(call, Catalog(_) | NextVal | SetVal | CurrVal | LastVal)
@@ -237,7 +241,7 @@ impl Reader<'_> {
         let is_planted =
             || self.shared.host.has_bug(Bug::HolderIgnoresLease) && query.rel.calls(draws);
         if !self.shared.cluster.holds_lease()
-            && (self.needs_no_lease(call.prepared, query, locks) || is_planted())
+            && (self.needs_no_lease(call.prepared) || is_planted())
         {
             self.caller.catch_up_with_itself().await?;
             let epoch = Some(epoch_now(self.caller, self.blocks, &call.prepared.catalog)?);

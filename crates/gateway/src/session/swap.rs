@@ -42,7 +42,7 @@ pub async fn swap(caller: &mut Caller, current: &Catalog, next: Catalog) -> SqlR
     let is_unknown = swapped.as_ref().is_err_and(|error| error.state == SqlState::OUTCOME_UNKNOWN);
     caller.canceller.deadline.shield().keep_if(is_unknown || swapped == Ok(true));
     if is_unknown {
-        caller.add_doubt(Doubt::of_catalog(current.version));
+        caller.add_doubt(Doubt::of_catalog(current.version, caller.cluster.last_ticket()));
     }
     swapped
 }

@@ -166,7 +166,8 @@ async fn a_made_up_doubt_about_ddl_changes_no_catalog() {
     sleep(Duration::from_secs(5)).await;
     let (token, version) =
         (run(&mut session, "SHOW tributary.token").await, nodes[0].cluster.catalog_version());
-    let (token, doubt) = (token.split('.').next().unwrap(), format!("_0_0_{:x}", version + 1));
+    let (token, doubt) =
+        (token.split('.').next().unwrap(), format!("_0_0_{:x}_ffff_0", version + 1));
     let sum = doubt.bytes().fold(0, u8::wrapping_add);
     run(&mut session, &format!("SET tributary.token = '{token}{doubt}_{sum:02x}'")).await;
     run(&mut session, "SELECT count(*) FROM u").await;
@@ -202,4 +203,28 @@ async fn ddl_that_was_found_missing_with_a_dead_nodes_token_never_appears() {
         assert_eq!(run(&mut heir, question).await, found, "{held} {after}");
     }
     assert!(doubts > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_doubt_about_ddl_holds_up_no_session_that_is_given_its_token() {
+    let (network, mut nodes) = start(115).await;
+    nodes.sort_by_key(|node| node.cluster.relay_parent().is_none());
+    sleep(Duration::from_secs(5)).await;
+    let (mut writer, version) = (nodes[0].gateway.session(), nodes[1].cluster.catalog_version());
+    run(&mut writer, "SET statement_timeout = 100").await;
+    nodes[1..]
+        .iter()
+        .for_each(|to| network.cut_one_way(nodes[0].host.address(), to.host.address()));
+    assert_eq!(attempt(&mut writer, "CREATE VIEW v AS SELECT 1").await, UNKNOWN);
+    let token = run(&mut writer, "SHOW tributary.token").await;
+    drop(writer);
+    network.heal();
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(nodes[1].cluster.catalog_version(), version);
+    for node in &nodes {
+        let mut heir = node.gateway.session();
+        run(&mut heir, &format!("SET statement_timeout = 500; SET tributary.token = '{token}'"))
+            .await;
+        assert_eq!(attempt(&mut heir, &count(0)).await, Ok("0".into()));
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tributary_host::Bug;
 use tributary_value::{SqlState, Value};
 
@@ -90,7 +90,10 @@ async fn a_client_never_goes_back_although_clocks_differ_or_are_set_back() {
     let mut ahead = stage.session(0).await.unwrap();
     assert!(ahead.execute(SESSION, &[]).await.unwrap().rows.is_empty());
     let token = ahead.execute("SHOW tributary.token", &[]).await.unwrap().rows.concat();
+    assert_eq!(stage.on(1, SESSION).await, "7");
+    let began = Instant::now();
     assert_eq!(stage.on(1, &with(&token)).await, "");
+    assert!(began.elapsed() < Duration::from_millis(500));
     assert_eq!(stage.on(1, SESSION).await, "", "the token put now() ahead of its node's clock");
 }
 

@@ -38,7 +38,7 @@ async fn reader(fleet: &Fleet, node: usize) -> Connection {
 }
 
 /// Nodes that lead nothing, so that writes wait for them only on account of their leases.
-fn bystanders(fleet: &Fleet) -> Vec<usize> {
+pub fn bystanders(fleet: &Fleet) -> Vec<usize> {
     let membership = fleet.membership().unwrap();
     let leaders = Vec::from_iter(membership.groups().map(|(_, it)| fleet.machine_of(it.leader?)));
     fleet.members().into_iter().filter(|node| !leaders.contains(&Some(*node))).collect()
@@ -152,22 +152,28 @@ async fn a_node_that_wakes_answers_with_what_it_slept_through() {
 
 #[tokio::test(start_paused = true)]
 async fn an_extension_that_was_long_on_its_way_is_worth_nothing() {
-    let story = async |bug| {
+    let story = async |bug, is_early: bool| {
         let stage = stage(3, bug).await;
         let (fleet, node) = (&stage.fleet, bystanders(&stage.fleet)[0]);
         let (own, others) = (fleet.address(node), [1, 2].map(|it| fleet.address((node + it) % 3)));
         let late = Conditions { delay: 700 * MS, ..NETWORK };
-        others.iter().for_each(|other| fleet.network.set_link_conditions(other, &own, late));
-        let cut = sleep(200 * MS);
-        // An extension has to arrive before the first write does, since that one's readers wait for it to settle.
-        sleep(100 * MS).await;
+        let delay = || {
+            others.iter().for_each(|other| fleet.network.set_link_conditions(other, &own, late));
+            sleep(200 * MS)
+        };
+        let cut = is_early.then(delay);
+        if is_early {
+            sleep(100 * MS).await;
+        }
         let fault = async {
-            cut.await;
+            cut.unwrap_or_else(delay).await;
             others.iter().for_each(|other| fleet.network.cut_one_way(&own, other));
         };
         misses(fleet, (root(fleet), node), fault).await
     };
-    assert_needs(Bug::LeaseRunsFromAnswer, story).await;
+    assert_eq!(story(None, false).await, 0);
+    // The bug shows only if an extension arrives before the first write does, whose readers wait for it to settle.
+    assert_needs(Bug::LeaseRunsFromAnswer, async |bug| story(bug, true).await).await;
 }
 
 /// It hears no frame, so nobody tells the new root of it, but it renews its lease through the election.
