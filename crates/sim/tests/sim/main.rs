@@ -55,6 +55,7 @@ mod parking;
 mod pools;
 mod recipes;
 mod recoveries;
+mod residence;
 mod resumes;
 mod rolls;
 mod sameness;

@@ -11,18 +11,18 @@ use tributary_value::Value;
 use crate::stage::{EVICTIONS, MISSES, Stage};
 
 const MS: Duration = Duration::from_millis(1);
-const NAME: &str =
+pub const NAME: &str =
     "SELECT max(u.name) FROM votes v JOIN users u ON u.id = v.voter WHERE v.thread = $1";
 
 /// Every write parks the results that it touches, until they are read. Each shard is on one node, and nothing is mirrored.
-fn always_parked() -> Layout {
+pub fn always_parked() -> Layout {
     let mut layout = Layout { replicas: 1, shards: 3, ..Layout::default() };
     (layout.config.lookup_memory, layout.config.eager_results) = (0, 0);
     layout.config.thresholds.spare_burst = Duration::ZERO;
     layout
 }
 
-fn name(thread: i32) -> String {
+pub fn name(thread: i32) -> String {
     NAME.replace("$1", &thread.to_string())
 }
 

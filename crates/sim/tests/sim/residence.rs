@@ -1,0 +1,68 @@
+//! Open bugs, in which a key that has been read is not answered from memory. Each test first does without its trigger.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use tributary_host::memory::Conditions;
+use tributary_sim::Layout;
+
+use crate::parking::{NAME, always_parked, name};
+use crate::pools::MS;
+use crate::stage::Stage;
+
+async fn read_often(stage: &Stage, sql: &str, times: usize) {
+    for _ in 0..times {
+        stage.run(sql).await;
+        sleep(5 * MS).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a busy node refuses")]
+async fn a_cheap_key_that_a_busy_node_has_read_is_served_beside_a_lost_shard() {
+    let refusals = async |is_busy| {
+        let mut layout = Layout { replicas: 1, shards: 3, ..Layout::default() };
+        if is_busy {
+            layout.config.thresholds.keeping_burst = Duration::ZERO;
+        }
+        let stage = Stage::with(layout).await;
+        let query = "SELECT voter + 1 FROM votes WHERE thread = $1 ORDER BY voter DESC LIMIT 1";
+        stage.run(&format!("CREATE CACHE c AS {query}")).await;
+        let reads = Vec::from_iter((1..=12).map(|it| query.replace("$1", &it.to_string())));
+        for sql in &reads {
+            read_often(&stage, sql, 10).await;
+        }
+        stage.run("INSERT INTO votes SELECT n, 1 FROM generate_series(1, 12) n").await;
+        sleep(2000 * MS).await;
+        stage.fleet.kill(2);
+        sleep(5000 * MS).await;
+        let mut refusals = 0;
+        for sql in &reads {
+            refusals += usize::from(stage.try_on(0, sql).await.is_err());
+        }
+        refusals
+    };
+    assert_eq!(refusals(false).await, 0);
+    assert_eq!(refusals(true).await, 0, "a busy node refuses keys that it has read");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "its reader waits")]
+async fn the_reader_of_a_result_that_has_put_off_a_change_does_not_wait() {
+    let stage = Stage::with(always_parked()).await;
+    stage.run("INSERT INTO users SELECT n, 'u' || n FROM generate_series(10, 29) n").await;
+    stage.run(&format!("CREATE CACHE c AS {NAME}")).await;
+    read_often(&stage, &name(1), 60).await;
+    stage.fleet.network.set_conditions(Conditions { delay: 30 * MS, ..Conditions::default() });
+    let wait = async |expected| {
+        let began = Instant::now();
+        assert_eq!(stage.run(&name(1)).await, expected);
+        began.elapsed()
+    };
+    sleep(2000 * MS).await;
+    assert!(wait("null").await < 5 * MS);
+    sleep(2000 * MS).await;
+    stage.run("INSERT INTO votes SELECT 1, n FROM generate_series(10, 29) n").await;
+    let waited = wait("u29").await;
+    assert!(waited < 5 * MS, "its reader waits {waited:?}");
+}
