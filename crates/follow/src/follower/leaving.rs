@@ -16,9 +16,9 @@ use crate::Node;
 use crate::failover::leads_onward;
 
 /// Between logins, which alone show a smart shutdown or a moved address.
-const KNOCK: Duration = Duration::from_secs(10);
+pub const KNOCK: Duration = Duration::from_secs(10);
 /// Between looks at what a login may be waiting for.
-const LOOK: Duration = Duration::from_secs(1);
+pub const LOOK: Duration = Duration::from_secs(1);
 
 /// Returns why the follower must leave its server: that is shutting down, or its address has been moved.
 pub async fn until_unwanted(node: &Node) -> SqlError {

@@ -11,7 +11,7 @@ mod copy;
 mod flush;
 mod herald;
 mod labels;
-mod leaving;
+pub(crate) mod leaving;
 mod load;
 mod merges;
 mod pace;

@@ -11,10 +11,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tributary_upstream::Connection;
 
 use super::{Freshness, LEASE, LocalTime, RENEWAL};
+use crate::follower::leaving::{KNOCK, LOOK, check_database};
 
 /// How old a follower's connection is at its first snapshot, at least.
 pub(crate) const FOLLOWERS_AGE: Duration = Duration::from_millis(300);
@@ -46,26 +47,34 @@ impl Freshness {
     pub(super) async fn watch_for_absence(&self) {
         loop {
             sleep(RENEWAL).await;
-            if self.0.cluster.is_cut_off() && self.look_for_followers().await.is_none() {
-                sleep(LEASE).await;
+            while self.0.cluster.is_cut_off() {
+                if self.look_for_followers().await.is_none() {
+                    sleep(LEASE).await;
+                }
             }
         }
     }
 
-    /// For as long as this node is cut off, or until PostgreSQL fails to answer.
+    /// While this node is cut off, until the next login is due, which a server that is shutting down refuses.
+    /// `None` if PostgreSQL fails to answer, or another session needs the database to itself.
     async fn look_for_followers(&self) -> Option<()> {
         let upstream = self.0.cluster.catalog().upstream.clone()?;
         let mut connection = timeout(LEASE, Connection::open(&upstream.server)).await.ok()?.ok()?;
-        let mut ask = async |sql: &str| timeout(LEASE, connection.query(sql)).await.ok()?.ok();
-        ask("SET application_name = 'tributary lookout'").await?;
+        let naming = connection.query("SET application_name = 'tributary lookout'");
+        timeout(LEASE, naming).await.ok()?.ok()?;
         let followers = format!(
             "SELECT FROM pg_stat_activity WHERE application_name = 'tributary' AND datname = current_database()
              AND (backend_start < now() - interval '{} ms') IS NOT FALSE",
             COUNTED_AGE.as_millis()
         );
-        while self.0.cluster.is_cut_off() {
+        let (opened, mut checked) = (Instant::now(), Instant::now());
+        while self.0.cluster.is_cut_off() && opened.elapsed() < KNOCK {
+            if checked.elapsed() >= LOOK {
+                timeout(LEASE, check_database(&mut connection)).await.ok()?.ok()?;
+                checked = Instant::now();
+            }
             let asked = self.now();
-            if ask(&followers).await?.is_empty() {
+            if timeout(LEASE, connection.query(&followers)).await.ok()?.ok()?.is_empty() {
                 self.0.absence.extend(asked, self.now());
                 sleep(BETWEEN_LOOKS).await;
             } else {

@@ -83,6 +83,25 @@ async fn a_database_can_be_cloned_and_swapped_for_its_clone_which_is_then_follow
 }
 
 #[tokio::test]
+async fn a_node_without_a_majority_gives_way_to_cloning_and_to_a_smart_shutdown() {
+    let pair = Pair::start(3).await;
+    let admin = connect(&pair.postgres.connection_string()).await.unwrap();
+    (1..3).for_each(|node| pair.cluster.kill(node));
+    let lookouts =
+        "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'tributary lookout'";
+    until("a lookout", async || answer(&admin, lookouts).await != "0").await;
+    until("a clone", async || {
+        admin.batch_execute("CREATE DATABASE saved TEMPLATE app").await.is_ok()
+    })
+    .await;
+    until("a lookout", async || answer(&admin, lookouts).await != "0").await;
+    drop(admin);
+    let pg_ctl = Postgres::binary("pg_ctl");
+    pair.postgres.shell(&format!("{} stop -D data -m smart --no-wait", pg_ctl.display()));
+    until("the end", async || pair.postgres.log().contains("database system is shut down")).await;
+}
+
+#[tokio::test]
 async fn a_smart_shutdown_ends() {
     let pair = Pair::start(1).await;
     let pg_ctl = Postgres::binary("pg_ctl");
