@@ -12,7 +12,7 @@ Covers re3, re4 and re5.
 `tributary.monotonic_reads = off` skips the last two.
 
 **A second fix.** Rows that reached the client while their transaction was open were at first not held, so another connection could read an older value. Now the end of each statement's result is held, after a `Flush` too.
-That costs a barrier for each statement, during which its transaction keeps its locks. It was not timed. The first rows of a long result can still arrive before its end.
+That costs a barrier for each statement, during which its transaction keeps its locks. It was not timed. It had [faults of its own](qb2-what-holding-each-result-broke.md).
 `by_a_read_in_a_transaction_that_is_still_open` and `by_a_read_whose_batch_has_not_ended` failed before.
 
 **Test.** `crates/tributary/tests/process/follow/hearsay.rs`.

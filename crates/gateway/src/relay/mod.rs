@@ -6,8 +6,8 @@
 //!
 //! Invariants: replies reach the client in the order of its requests. A cached read shows everything
 //! that was committed before the session last heard from PostgreSQL, and whatever tells of a commit is
-//! held until every node's caches show it, or have stopped being read. A notification does, and so does the end of
-//! a transaction that has read.
+//! held until every node's caches show it, or have stopped being read. A notification does, and so does a result
+//! that PostgreSQL has read.
 
 mod asking;
 mod buffers;
@@ -18,6 +18,7 @@ mod conversation;
 mod encoding;
 mod explain;
 mod glimpses;
+mod holding;
 mod indirect;
 mod keepalives;
 mod lifting;
@@ -210,6 +211,7 @@ async fn admit(
         epoch: Epoch::default(),
         script: Script::default(),
         owed: None,
+        holding: Default::default(),
         held: None,
         spill: None,
         put_off: Vec::new(),
@@ -295,6 +297,7 @@ struct RelayedSession<'a, C> {
     script: Script,
     /// What every node has to show first, if the output acknowledges a commit.
     owed: Option<Need>,
+    holding: holding::Holding,
     /// If that is only for the sake of one query's result.
     held: Option<local::HeldResult>,
     /// Held while PostgreSQL answers a read that a cache should have.
@@ -372,7 +375,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     /// Whether something of ours is to be run in the session, and now can be.
     fn has_chores(&self) -> bool {
         let status = self.talk.status();
-        (self.keepalives.are_due(status) || self.sparing.must_mend(status))
+        (self.keepalives.are_due(status)
+            || self.sparing.must_mend(status)
+            || self.has_chores_of_holding())
             && self.talk.is_idle()
             && self.script.is_empty()
             && self.replies.passing + self.requests.passing == 0
@@ -384,6 +389,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     async fn do_chores(&mut self) -> Result<(), Ended> {
         let status = self.talk.status();
         let chores = async {
+            self.do_chores_of_holding().await?;
             if self.keepalives.are_due(status) {
                 self.renew_keepalives().await?;
             }
@@ -663,7 +669,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
 
     async fn await_owed(&mut self) {
         if let Some(need) = self.owed {
-            Box::pin(self.freshness().await_everywhere(need)).await;
+            Box::pin(self.await_as_busy(self.freshness().await_everywhere(need))).await;
             self.owed = None;
         }
     }

@@ -267,6 +267,7 @@ impl<C: Client> RelayedSession<'_, C> {
         self.note_suspect(message);
         if matches!(tag, b'P' | b'Q') {
             self.keepalives.note(message);
+            self.holding.note(message);
         }
         if self.talk.is_idle() && !self.talk.in_upstream_block() {
             self.transaction_sent = Instant::now();

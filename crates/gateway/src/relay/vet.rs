@@ -54,7 +54,7 @@ const ZONE: &str = "TimeZone";
 const TIMEOUT: &str = "statement_timeout";
 const IDLE: &str = "idle_session_timeout";
 const QUOTE: &str = "backslash_quote";
-const MONOTONIC: &str = "tributary.monotonic_reads";
+pub const MONOTONIC: &str = "tributary.monotonic_reads";
 const SERVER: &str = "server";
 const SESSION: &str = "session";
 const TIME: &str = "time";
@@ -153,7 +153,11 @@ fn settings() -> impl Iterator<Item = (&'static str, String)> {
     names.map(|name| (name, setting(name)))
 }
 
-fn setting(name: &str) -> String {
+pub fn is_off(value: &str) -> bool {
+    matches!(value, "off" | "false")
+}
+
+pub fn setting(name: &str) -> String {
     format!("pg_catalog.current_setting('{name}', true)")
 }
 
@@ -275,7 +279,7 @@ impl Vetted {
             server: get(SERVER).into(),
             session: SessionState(get(SESSION).into()),
             zones: Vec::new(),
-            is_monotonic: !matches!(get(MONOTONIC), "off" | "false"),
+            is_monotonic: !is_off(get(MONOTONIC)),
             max_staleness: staleness::parse(get(staleness::SETTING)).unwrap_or_default(),
             hook,
             timeout: staleness::parse(get(TIMEOUT)).unwrap_or_default(),

@@ -165,8 +165,9 @@ pub struct Batch {
     has_said_commit: bool,
     /// Whether a reply has acknowledged a commit, and nothing has been made to wait for it yet.
     has_early_commit: bool,
-    /// The same for one that has ended a statement's result.
+    /// The same for one that has begun a statement's rows, or ended its result.
     has_early_result: bool,
+    is_amid_rows: bool,
     /// Whether it has had any reply that could show a commit. A statement's cancellation shows none.
     has_told: bool,
     /// One for each `Describe` of a statement that has not been answered.

@@ -66,7 +66,10 @@ impl Conversation {
         let is_cancellation = || message[5..].split(|byte| *byte == 0).any(|it| it == b"C57014");
         batch.has_told |=
             matches!(tag, b'C' | b'D' | b'N' | b'd' | b's') || tag == b'E' && !is_cancellation();
-        batch.has_early_result |= batch.has_told && matches!(tag, b'C' | b's' | b'E');
+        let (is_row, is_end) = (matches!(tag, b'D' | b'd'), matches!(tag, b'C' | b's' | b'E'));
+        // The first row follows its statement's snapshot. A function may take later ones, so the end is held too.
+        batch.has_early_result |= is_row && !batch.is_amid_rows || is_end && batch.has_told;
+        batch.is_amid_rows = !is_end && (is_row || batch.is_amid_rows);
         // A procedure may have committed before it speaks, and so may an earlier statement of a query.
         batch.has_early_commit |= matches!(tag, b'E' | b'N') && batch.effects.commits;
         match tag {

@@ -14,6 +14,7 @@ use crate::codec::{Body, messages};
 use crate::relay::conversation::{Finished, Timed, put_own_statement};
 use crate::relay::routes::Route;
 use crate::relay::scan::{Effects, Kind, Traits};
+use crate::relay::vet::{MONOTONIC, is_off, setting};
 use crate::relay::{Client, Ended, RelayedSession};
 
 /// Of all that tells a call from others of its shape. Names differ from one connection to the next.
@@ -54,11 +55,14 @@ impl<C: Client> RelayedSession<'_, C> {
                 b"SET transaction_isolation = 'read committed'",
             );
             let mut aside = BytesMut::new();
-            let rows = self.ask(&format!("SELECT {}", sender_of(oid)), &mut aside).await?;
+            let question = format!("SELECT {}, {}", setting(MONOTONIC), sender_of(oid));
+            let rows = self.ask(&question, &mut aside).await?;
             self.out.0.extend_from_slice(&aside);
-            if let Some(sender) = rows.ok().and_then(|mut rows| rows.pop()?.pop()?) {
+            let mut row = rows.ok().and_then(|mut rows| rows.pop()).unwrap_or_default();
+            if let Some(sender) = row.pop().flatten() {
                 self.user = sender;
             }
+            self.holding.may_opt_out = row.pop().flatten().is_some_and(|it| is_off(&it));
         }
         Ok(())
     }

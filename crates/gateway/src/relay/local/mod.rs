@@ -61,6 +61,8 @@ pub struct Reader {
     has_lapsed: bool,
     /// Whether a statement since has looked as if it changed the session.
     is_altered: bool,
+    /// What `tributary.monotonic_reads` was shown to be, if that was after any such statement and the vetting.
+    pub shown_monotonic: Option<bool>,
     /// Whether its rights or names may have changed, though the session itself has not.
     must_vet: bool,
     /// How many more relayed batches have a recheck sent behind them.
@@ -105,6 +107,7 @@ impl Reader {
     pub fn distrust(&mut self, is_altered: bool) {
         self.is_distrusted = true;
         self.is_altered |= is_altered;
+        self.shown_monotonic.take_if(|_| is_altered);
     }
 
     /// For a batch that PostgreSQL has answered.
@@ -127,7 +130,12 @@ impl Reader {
     }
 
     pub fn is_monotonic(&self) -> bool {
-        self.is_altered || self.vetted.as_ref().is_none_or(|vetted| vetted.is_monotonic)
+        let vetted = self.vetted.as_ref().filter(|_| !self.is_altered);
+        self.shown_monotonic.or(vetted.map(|vetted| vetted.is_monotonic)).unwrap_or(true)
+    }
+
+    pub fn knows_if_monotonic(&self) -> bool {
+        self.shown_monotonic.is_some() || self.vetted.is_some() && !self.is_altered
     }
 
     fn may_have_timeout(&self) -> bool {

@@ -65,16 +65,18 @@ impl<C: Client> RelayedSession<'_, C> {
         let Some(need) = self.owed.take() else { return Ok(()) };
         let mut shown = pin!(self.freshness().await_everywhere(need));
         let earliest = Instant::now().max(held.began + LEASE) + SLACK;
-        if timeout_at(earliest, &mut shown).await.is_ok() {
+        if timeout_at(earliest, self.await_as_busy(&mut shown)).await.is_ok() {
             return Ok(());
         }
         match Box::pin(self.timeout_of(&held)).await {
-            Ok(Some(timeout)) => match timeout_at(held.began + timeout + SLACK, shown).await {
-                Ok(()) => Ok(()),
-                Err(_) => Box::pin(self.time_out(held.reply)).await,
-            },
+            Ok(Some(timeout)) => {
+                match timeout_at(held.began + timeout + SLACK, self.await_as_busy(shown)).await {
+                    Ok(()) => Ok(()),
+                    Err(_) => Box::pin(self.time_out(held.reply)).await,
+                }
+            }
             other => {
-                shown.await;
+                self.await_as_busy(shown).await;
                 other.map(drop)
             }
         }

@@ -225,7 +225,7 @@ impl<C: Client> RelayedSession<'_, C> {
         self.note_snapshot(&answer, asked);
         self.reader.must_vet = false;
         self.reader.settings.clear();
-        self.reader.vetted = Some(vetted);
+        (self.reader.vetted, self.reader.shown_monotonic) = (Some(vetted), None);
         (self.reader.is_distrusted, self.reader.is_altered) = (false, false);
         (self.reader.has_lapsed, self.reader.may_have_loaded) = (false, false);
         self.talk.may_have_freed = is_in_doubt && !lists_statements;

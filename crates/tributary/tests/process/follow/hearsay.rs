@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use tokio_postgres::Client;
+
 use super::operations::{READ, TABLE};
 use super::{Pair, answer, run, until};
 use crate::raw::{Raw, encode};
@@ -119,4 +121,56 @@ async fn by_the_flushed_commit_of_a_view_that_wrote() {
     writer.send(&["Run COMMIT", "Flush"].map(encode).concat());
     writer.read_through("C");
     assert_eq!(answer(&reader, READ).await, "1");
+}
+
+/// The rows fill PostgreSQL's buffer, so they are sent long before their end.
+#[tokio::test]
+async fn by_the_first_rows_of_a_long_result() {
+    let rows = "SELECT n, repeat('x', 20000), pg_sleep(g / 3 * 2) FROM t, generate_series(1, 3) g";
+    for (line, tag) in
+        [(format!("Query {rows}"), "D"), (format!("Query COPY ({rows}) TO STDOUT"), "d")]
+    {
+        assert_shown_to_all("UPDATE t SET n = 1", &[&line], tag).await;
+    }
+}
+
+/// Tries a `story` until it comes true. Each time the caches have just stopped, so that results are held until
+/// their lease ends. It is given a new session, and one that reads the caches.
+async fn until_beside_stopped_caches(what: &str, story: impl AsyncFn(&Pair, Raw, &Client) -> bool) {
+    let pair = Pair::start(1).await;
+    let (reader, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    run(&reader, TABLE).await;
+    until(what, async || {
+        run(&reader, "UPDATE t SET n = 0").await;
+        let session = Raw::start(pair.cluster.port(0), "app");
+        pair.expect_cached(&reader, READ, "0").await;
+        run(&admin, "BEGIN; LOCK pg_enum").await;
+        let is_true = story(&pair, session, &reader).await;
+        run(&admin, "ROLLBACK").await;
+        is_true
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_transaction_is_idle_only_once_its_held_result_has_been_sent() {
+    until_beside_stopped_caches("a late end", async |_, mut session, _| {
+        let sent = Instant::now();
+        session.query("SET idle_in_transaction_session_timeout = 700; BEGIN; SELECT max(n) FROM t");
+        let last_words = session.read_through("E").concat();
+        last_words.contains("25P03") && sent.elapsed() > Duration::from_millis(1400)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_session_that_reads_no_cache_can_opt_out() {
+    until_beside_stopped_caches("a result that is not held", async |pair, mut session, reader| {
+        run(&pair.direct("app").await, "UPDATE t SET n = 1").await;
+        for sql in ["SET tributary.monotonic_reads = off", "BEGIN", "UPDATE t SET n = n"] {
+            session.query(sql);
+        }
+        answer(reader, READ).await == "0"
+    })
+    .await;
 }
