@@ -12,5 +12,7 @@
 
 **Cost.** A deadlock through a row with very many holders is found later if many others search too.
 
-**Left.** In one run of st1's script on a busy machine, other reads and writes stood still for at most 0.3 s and no lock was lost. But 574 of the 3,000 waiters got `40001`, for too many costly statements. We have not traced that, so the script stays.
-A test build on three cores also failed 2,727 of the 3,000 holders' commits, most for want of their locks in time. One lead, from reading: `Ambience::watch` refuses a statement on a relieved thread however little it has computed.
+**Then some waiters got `40001`, for too many costly statements.** A statement is asked whether it may go on whenever its memory grows, as a wide search makes it. On a thread that had been relieved, it was refused however little it had computed.
+Now only one that has taken a tenth of a millisecond of steps can be (`Ambience::watch`). `crates/node/tests/sessions/crowds.rs` failed before.
+
+**Left.** A test build on three cores failed 2,727 of the 3,000 holders' commits, most for want of their locks in time. The script stays, since the last fix was not tried with it on a release build.

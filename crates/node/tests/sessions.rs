@@ -3,6 +3,8 @@
 #[path = "sessions/bypasses.rs"]
 mod bypasses;
 mod common;
+#[path = "sessions/crowds.rs"]
+mod crowds;
 #[path = "sessions/deadlines.rs"]
 mod deadlines;
 #[path = "sessions/hits.rs"]

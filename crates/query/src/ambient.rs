@@ -247,7 +247,7 @@ impl<'a> Ambience<'a> {
         loop {
             let mut meter = Meter::new(meter::EVALUATION_STEPS);
             let attempt = || panics::contain(|| attempt(&self.statement()));
-            let watched = || meter.watch(&|_| self.watch(), attempt).flatten();
+            let watched = || meter.watch(&|steps| self.watch(steps), attempt).flatten();
             let result = Account::default().run(watched);
             let Some(want) = self.take_want() else { return result };
             Box::pin(self.supply(want)).await?;
@@ -262,7 +262,7 @@ impl<'a> Ambience<'a> {
         loop {
             let attempt = pin!(attempt(self.statement()));
             let watched =
-                pin!(Meter::new(u64::MAX).supervise(|_| self.watch(), contained(attempt)));
+                pin!(Meter::new(u64::MAX).supervise(|steps| self.watch(steps), contained(attempt)));
             let counted = pin!(Account::default().over(watched));
             let timed = pin!(self.deadline.time_turns(counted));
             let mut evaluation = pin!(aside_if_costly(Duration::ZERO, timed));
@@ -278,11 +278,13 @@ impl<'a> Ambience<'a> {
     }
 
     /// Whether an evaluation that is taking long may go on. It has had no effect yet.
-    fn watch(&self) -> SqlResult<()> {
+    fn watch(&self, steps: u64) -> SqlResult<()> {
+        /// One that has taken fewer is asked only for its plan or its memory, and keeps no thread for long.
+        const CHEAP_STEPS: u64 = 1 << 16;
         self.environment.check_is_wanted()?;
         self.deadline.end_turn(false);
         self.deadline.check()?;
-        if tributary_host::workers::is_one_too_many() {
+        if steps > CHEAP_STEPS && tributary_host::workers::is_one_too_many() {
             return Err(SqlError::refused("too many costly statements are running"));
         }
         Ok(())

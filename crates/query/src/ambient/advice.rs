@@ -101,7 +101,7 @@ impl Ambience<'_> {
         self.state.lock().session.locks.iter().for_each(|it| self.environment.watch_advisory(it));
         for (nth, (call, key)) in calls.into_iter().enumerate() {
             if nth > 0 {
-                self.watch()?;
+                self.watch(u64::MAX)?;
             }
             let answer = locking.advise(call, &key).await?;
             let State { session, tape, guess, .. } = &mut *self.state.lock();
