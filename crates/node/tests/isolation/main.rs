@@ -12,6 +12,7 @@ mod batches;
 mod builds;
 #[path = "../common/mod.rs"]
 mod common;
+mod conflicts;
 mod effects;
 mod endings;
 mod history;

@@ -1,12 +1,15 @@
 //! `INSERT`, with or without `ON CONFLICT`.
 //!
 //! Invariant: in a transaction, a key is locked before it is looked up. One that `DO NOTHING` has passed
-//! over is not kept while another is waited for, nor is any while the row that has it is waited for.
+//! over is not kept while another is waited for, nor is any while the row that has it is waited for. As in
+//! PostgreSQL, a row with `ON CONFLICT` takes no other key until its arbiter has let it in.
 
 use std::collections::BTreeSet;
 
 use tributary_schema::{Arbiter, OnConflict, Rel, Strength, TableId, Upsert};
-use tributary_shard::{Expect, Mode, OnDuplicate, Op, Verb, check_constraints, check_proposed};
+use tributary_shard::{
+    Expect, LockMark, Mode, OnDuplicate, Op, Verb, check_constraints, check_proposed,
+};
 use tributary_value::{
     AmbientCall, Expr, Function, Row, Scope, SqlError, SqlResult, SqlState, Value, key,
 };
@@ -34,7 +37,9 @@ impl<'a> Writer<'a> {
         }
         let Some(on_conflict) = on_conflict else {
             match self.statement.locking() {
-                Some(locking) => Box::pin(self.await_claimants(locking, &arrivals)).await?,
+                Some(locking) => {
+                    Box::pin(self.await_claimants(locking, &arrivals, locking.mark())).await?
+                }
                 None => self.prefetch_or_presume_free(&arrivals).await?,
             }
             return self.admit(arrivals).await;
@@ -44,7 +49,7 @@ impl<'a> Writer<'a> {
                 return Box::pin(self.insert_missing(locking, rows, on_conflict)).await;
             }
             Some(locking) => {
-                Box::pin(self.lock_rivals(locking, (&rows, &arrivals), on_conflict.arbiter)).await?
+                Box::pin(self.lock_rivals(locking, &rows, on_conflict.arbiter)).await?
             }
             None => self.prefetch(&arrivals).await?,
         }
@@ -52,12 +57,14 @@ impl<'a> Writer<'a> {
     }
 
     /// [`Writer::prefetch`], after any open update of a row that has one of the arrivals' unique values.
+    /// Meanwhile it gives up what it has locked since `mark`, which must be no more than their keys.
     async fn await_claimants(
         &mut self,
         locking: &Locking<'_>,
         arrivals: &[Arrival<'a>],
+        mark: LockMark,
     ) -> SqlResult<()> {
-        let (table, mark) = (self.table(), locking.mark());
+        let table = self.table();
         self.prefetch(arrivals).await?;
         let claims = arrivals.iter().filter(|it| it.table.id != table.id);
         let keys = claims.filter_map(|it| Some(&self.occupant(it)?[it.table.key.len()..]));
@@ -92,11 +99,13 @@ impl<'a> Writer<'a> {
             arrivals.retain(|arrival| !self.known.contains_key(&arrival.key()));
             let keys = Vec::from_iter(arrivals.iter().map(|it| (it.table, it.key().1)));
             let (mark, edited) = (locking.mark(), self.draft.edits.len());
-            if run.len() > 1 && !locking.try_lock(&keys, &[Mode::Presence]).await? {
+            let has_all = locking.try_lock(&keys, &[Mode::Presence]).await?;
+            if !has_all && run.len() > 1 {
                 runs.extend([run.split_off(run.len() / 2), run]);
                 continue;
+            } else if has_all || !self.await_rival(locking, &run[0], on_conflict.arbiter).await? {
+                self.await_claimants(locking, &arrivals, mark).await?;
             }
-            self.await_claimants(locking, &arrivals).await?;
             self.settle_conflicts(run, on_conflict).await?;
             let mut unused =
                 BTreeSet::from_iter(keys.into_iter().map(|(table, key)| (table.id, key)));
@@ -111,24 +120,57 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
+    /// Says whether `arbiter` keeps `row` out, once it has locked either the key that does or all that might.
+    /// It has none of those while it waits for one.
+    async fn await_rival(
+        &mut self,
+        locking: &Locking<'_>,
+        row: &Row,
+        arbiter: Arbiter,
+    ) -> SqlResult<bool> {
+        let (mut arrivals, mark) = (self.arbitrated(row, arbiter), locking.mark());
+        arrivals.retain(|arrival| !self.known.contains_key(&arrival.key()));
+        let keys = Vec::from_iter(arrivals.iter().map(|it| (it.table, it.key().1)));
+        while self.in_the_way(row, arbiter).is_none() {
+            if locking.try_lock(&keys, &[Mode::Presence]).await? {
+                self.await_claimants(locking, &arrivals, mark).await?;
+                break;
+            }
+            locking.release_to(mark);
+            arrivals.iter().for_each(|arrival| _ = self.known.remove(&arrival.key()));
+            let mut busy = 0;
+            while busy + 1 < keys.len()
+                && locking.are_free(&keys[busy..=busy], &[Mode::Presence]).await?
+            {
+                busy += 1;
+            }
+            self.await_claimants(locking, &arrivals[busy..=busy], mark).await?;
+        }
+        Ok(self.in_the_way(row, arbiter).is_some())
+    }
+
     /// Locks the keys of `rows`, and the rows that have those keys now. The holder of such a row may go
     /// on to need its claims, so these are given up while that is waited for.
     async fn lock_rivals(
         &mut self,
         locking: &Locking<'_>,
-        (rows, arrivals): (&[Row], &[Arrival<'a>]),
+        rows: &[Row],
         arbiter: Arbiter,
     ) -> SqlResult<()> {
         let table = self.table();
+        let arrivals = Vec::from_iter(rows.iter().flat_map(|row| self.arbitrated(row, arbiter)));
         loop {
             let mark = locking.mark();
-            self.prefetch(arrivals).await?;
+            self.prefetch(&arrivals).await?;
             let rivals = rows.iter().filter_map(|row| self.in_the_way(row, arbiter));
             let rivals: Vec<_> = rivals.map(|(_, claimant)| claimant).collect();
             let keys: Vec<_> = rivals.iter().map(|it| it.key().1).collect();
             if locking.try_lock_in(table, &keys, Strength::NoKeyUpdate).await? {
+                let new = rows.iter().filter(|row| self.in_the_way(row, arbiter).is_none());
+                let mut wanted = Vec::from_iter(new.flat_map(|row| self.with_claims(row)));
                 rivals.iter().for_each(|rival| _ = self.known.remove(&rival.key()));
-                return self.prefetch(&rivals).await;
+                wanted.extend(rivals);
+                return self.prefetch(&wanted).await;
             }
             locking.release_to(mark);
             self.known.clear();
@@ -180,8 +222,8 @@ impl<'a> Writer<'a> {
         None
     }
 
-    /// If `arbiter` says that a row is in the way of `row`: a guard that it still is, and one with its key.
-    fn in_the_way(&self, row: &Row, arbiter: Arbiter) -> Option<(Op, Arrival<'a>)> {
+    /// Those of `row` and its claims that `arbiter` goes by.
+    fn arbitrated(&self, row: &Row, arbiter: Arbiter) -> Vec<Arrival<'a>> {
         let table = self.table();
         let catalog = self.statement.catalog;
         let arbitrates = |arrival: &Arrival| match arbiter {
@@ -191,7 +233,12 @@ impl<'a> Writer<'a> {
             Arbiter::PrimaryKey => arrival.table.id == table.id,
             Arbiter::Unique(at) => arrival.table.id == table.uniques[at].claims,
         };
-        let mut arrivals = self.with_claims(row).into_iter().filter(arbitrates);
+        self.with_claims(row).into_iter().filter(arbitrates).collect()
+    }
+
+    /// If `arbiter` says that a row is in the way of `row`: a guard that it still is, and one with its key.
+    fn in_the_way(&self, row: &Row, arbiter: Arbiter) -> Option<(Op, Arrival<'a>)> {
+        let (table, mut arrivals) = (self.table(), self.arbitrated(row, arbiter).into_iter());
         let (holder, occupant) = arrivals.find_map(|it| Some((it.table, self.occupant(&it)?)))?;
         let (key, mut rival) = (pick(occupant, &holder.key), Arrival { table, row: row.clone() });
         if holder.id == table.id {
