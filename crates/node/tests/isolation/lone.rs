@@ -229,3 +229,26 @@ async fn no_later_write_passes_a_batch_that_got_its_row_and_waits_again() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn batches_that_write_in_one_order_do_not_deadlock_however_long_they_wait() {
+    let own = |id| format!("UPDATE own SET n = 1 WHERE id = {id};");
+    for (first, [b, c]) in [(RAISE, Default::default()), ("UPDATE own SET n = 1", [1, 2].map(own))]
+    {
+        let rest = format!("{RAISE}; UPDATE accounts SET balance = balance + 1 WHERE id = 2");
+        tell_both(&format!(
+            "a CREATE TABLE own (id int PRIMARY KEY, n int); INSERT INTO own VALUES (1), (2)
+             a BEGIN; SELECT FROM accounts WHERE id = 2 FOR UPDATE; SAVEPOINT s; {first}
+             b {b} {rest} => waits
+             c {c} {rest} => waits
+             a ROLLBACK TO s
+             b … => waits
+             c … => waits
+             a COMMIT
+             b …
+             c …
+             a SELECT balance FROM accounts => 102 102"
+        ))
+        .await;
+    }
+}

@@ -18,11 +18,13 @@ use crate::{Affected, Context, Engine, Isolation, Outcome, PreparedWrite, Transa
 
 type Call<'a> = (&'a Arc<PreparedWrite>, &'a [Value]);
 
+fn is_deadlock(error: &SqlError) -> bool {
+    error.state == SqlError::from(LockError::Deadlock).state
+}
+
 /// Whether `error` is a deadlock that starting again would end. Locks for the session would outlast that.
 fn may_give_way(error: &SqlError, locks: &Locks, deadline: Instant) -> bool {
-    error.state == SqlError::from(LockError::Deadlock).state
-        && !locks.locker.holds_any_for_session()
-        && Instant::now() < deadline
+    is_deadlock(error) && !locks.locker.holds_any_for_session() && Instant::now() < deadline
 }
 
 impl Engine {
@@ -33,7 +35,6 @@ impl Engine {
         tape: Tape,
         context: &mut Context<'_>,
     ) -> (Outcome<Vec<Affected>>, usize) {
-        let (locks, deadline) = (self.locks_of(context.session), context.deadline.at());
         let (now, drawn) = (self.start_of(context), context.session.drawn.clone());
         if context.environment.isolation() == Isolation::ReadCommitted
             && batch.iter().any(|(write, _)| write.commutes())
@@ -42,7 +43,8 @@ impl Engine {
             let mut blind = Blind::default();
             match self.write_commuting(batch, &now, &mut blind, context).await {
                 Ok(Some(written)) => return blind.answer(batch, written, context.epoch),
-                Err(error) if !may_give_way(&error, &locks, deadline) => {
+                // Two that have a turn at one row may wait for each other. A true deadlock is found again below.
+                Err(error) if !is_deadlock(&error) => {
                     let at = blind.statements().min(batch.len() - 1);
                     return (Outcome::at(context.epoch, Err(error)), at);
                 }
