@@ -740,6 +740,26 @@ async fn tables_that_a_snapshot_has_locked_are_copied_as_they_were_however_late(
     assert_eq!(world.nodes[1].host.metrics().total("tributary_exports"), 0.0);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_table_is_locked_and_kept_although_another_has_just_been_dropped_or_emptied() {
+    for change in ["DROP TABLE journal", "TRUNCATE journal"] {
+        let world = World::bank(6).await;
+        world.query("INSERT INTO journal (debit) SELECT generate_series(1, 20000)").await;
+        let mut session = world.nodes[1].gateway.session();
+        let mut ask = async |sql| session.execute(sql, &[]).await.map(|answer| answer.rows);
+        ask("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY").await.unwrap();
+        ask("SELECT FROM accounts WHERE id = 1").await.unwrap();
+        world.query(change).await;
+        world.query("DELETE FROM accounts").await;
+        sleep(Duration::from_millis(500)).await;
+        ask("LOCK accounts IN ACCESS SHARE MODE").await.expect(change);
+        sleep(Duration::from_secs(12)).await;
+        assert_eq!(ask("TABLE accounts").await.unwrap().len() as u64, ACCOUNTS);
+        let journal = ask("TABLE journal").await.map(|rows| rows.len()).map_err(|it| it.state);
+        assert_eq!(journal, Err(SqlState::REFUSED), "{change}");
+    }
+}
+
 /// Two of three nodes are out of the operator's reach just as it freezes them, and the third then
 /// dies.
 #[tokio::test(start_paused = true)]

@@ -18,7 +18,7 @@ use tributary_value::key;
 use super::layout::{BucketId, just_after};
 use super::reader::{Answer, Reader, Shared, check_whole};
 use super::undo::Images;
-use crate::{Page, ReadFailure};
+use crate::Page;
 
 /// One replica's tables at one moment, readable for as long as this is held.
 pub struct Frozen {
@@ -26,6 +26,8 @@ pub struct Frozen {
     snapshot: Arc<dyn store::Reader>,
     /// The tables of which the snapshot has nothing that the moment has.
     wiped: Vec<TableId>,
+    /// Those that had been dropped or emptied since the moment, and cannot be read.
+    gone: Vec<TableId>,
     corrections: Images,
 }
 
@@ -59,21 +61,24 @@ impl Reader {
                     then.map(|it| (it.hashes.clone(), it.snapshot.clone())).ok_or(failure)?
                 }
             };
-            let mut corrections = Images::new();
+            let (mut corrections, mut gone) = (Images::new(), Vec::new());
             let prepares = self.prepares(&moment.committed)?;
             let prepares = || prepares.iter().flat_map(|record| &record.prepared);
             let wiped: Vec<TableId> = prepares().flat_map(|it| it.wiped.clone()).collect();
             for table in tables.iter().filter(|table| !wiped.contains(table)) {
                 if table.0 <= status.catalog.last_id && !status.catalog.tables.contains_key(table) {
-                    return Err(ReadFailure::Gone);
+                    gone.push(*table);
+                    continue;
                 }
-                let space = table.0.to_be_bytes();
-                corrections.extend(
-                    self.0.undo.images(&space, moment.position, |_| true)?.unwrap_or_default(),
-                );
+                match self.0.undo.images(&table.0.to_be_bytes(), moment.position, |_| true) {
+                    Err(_) if self.0.undo.is_wiped_since(table.0, moment.position) => {
+                        gone.push(*table)
+                    }
+                    images => corrections.extend(images?.unwrap_or_default()),
+                }
             }
             corrections.extend(prepares().flat_map(|it| it.rows.iter().cloned()));
-            Ok(Frozen { hashes, snapshot, wiped, corrections })
+            Ok(Frozen { hashes, snapshot, wiped, gone, corrections })
         })
     }
 }
@@ -84,6 +89,11 @@ impl Frozen {
         &self.hashes
     }
 
+    /// The tables of which no page may be asked for.
+    pub fn gone(&self) -> &[TableId] {
+        &self.gone
+    }
+
     /// About `bytes` of a table's rows as they are stored, from where the last page said. If there are `keys`, only
     /// the rows whose encoded keys start with one of those.
     pub fn page(
@@ -92,6 +102,7 @@ impl Frozen {
         from: Option<&[u8]>,
         bytes: usize,
     ) -> store::Result<Page> {
+        assert!(!self.gone.contains(&table), "its rows of that moment were not kept");
         let of_key = |key: &Bytes| {
             store::KeyRange::prefix(
                 &BucketId::new(table.0, key::shard_hash_encoded(key)).key(key, &[]),

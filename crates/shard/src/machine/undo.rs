@@ -173,7 +173,7 @@ impl Undo {
             }
         };
         let (chains, space) = (self.chains.read(), space_of(prefix));
-        if chains.wiped.get(&space).is_some_and(|wiped| position < *wiped) {
+        if chains.is_wiped_since(space, position) {
             return Err(ReadFailure::TooOld);
         }
         match slot {
@@ -182,9 +182,18 @@ impl Undo {
         }
         Ok(Some(images))
     }
+
+    /// Whether a space has been emptied since `position`, and no images were kept of that.
+    pub fn is_wiped_since(&self, space: u32, position: Position) -> bool {
+        self.chains.read().is_wiped_since(space, position)
+    }
 }
 
 impl Chains {
+    fn is_wiped_since(&self, space: u32, position: Position) -> bool {
+        self.wiped.get(&space).is_some_and(|wiped| position < *wiped)
+    }
+
     fn push(&mut self, slot: usize, position: Position, key: &[u8], before: Option<&[u8]>) {
         let value = before.unwrap_or_default();
         if self.block.capacity() < key.len() + value.len() {

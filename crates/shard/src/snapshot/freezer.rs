@@ -118,7 +118,9 @@ impl Freezer {
         let freeze = |shard| async move {
             let frozen =
                 timeout(CATCH_UP, this.freeze_replica(shard, epoch, tables)).await.ok()??;
-            Some((shard, Arc::new(frozen)))
+            // A client may never read the tables that are gone.
+            let is_useful = purpose != Purpose::Backup || frozen.gone().is_empty();
+            is_useful.then(|| (shard, Arc::new(frozen)))
         };
         let frozen = join_all(here.map(|shard| freeze(shard.id)).collect::<Vec<_>>()).await;
         let frozen: BTreeMap<_, _> = frozen.into_iter().flatten().collect();
@@ -156,6 +158,9 @@ impl Freezer {
         let _turn = self.reads.acquire().await;
         let replica = self.holds.lock().get(&id).and_then(|it| it.replicas.get(&shard).cloned());
         let replica = replica.ok_or(Failure::NotHeld)?;
+        if replica.gone().contains(&table) {
+            return Err(Failure::Gone);
+        }
         let page = move || replica.page((table, &keys), from.as_deref(), PAGE_BYTES);
         self.host.blocking(page).await.map_err(|error| Failure::Other(error.to_string()))
     }

@@ -50,6 +50,9 @@ enum Failure {
     NotHeld,
     #[error("{0}")]
     Other(String),
+    /// Nor is it of use to ask again for this table.
+    #[error("the table was dropped or emptied before the snapshot was held")]
+    Gone,
 }
 
 /// Each has an allowance of its own, so that no client can keep a backup from being taken, and
@@ -268,7 +271,7 @@ impl Snapshot {
                 Err(_) => self.failing.lock().insert(holder.clone()),
             };
             failures += 1;
-            lost.extend(matches!(page, Err(Failure::NotHeld)).then_some(holder));
+            lost.extend(matches!(page, Err(Failure::NotHeld | Failure::Gone)).then_some(holder));
             let is_patient = self.purpose == Purpose::Backup && began.elapsed() < LEASE;
             let has_hope = is_patient || failures < READ_ROUNDS * holders.len();
             match page {
