@@ -105,3 +105,4 @@ Tests of the later fixes read these changes, and did not run them:
 | `a_node_that_lost_its_disk_during_a_move_…` | Its node is also kept from finding a link that works. | It asserts the same. The old one rested on nb8. |
 | `recoveries_keep_every_promise_unless_a_bug_is_planted` | It is six tests, whose stories [wait for conditions](runbook-runs.md). They are still ignored. | Stricter. It had never been seen to pass. |
 | `a_voter_that_restarts_allows_for_the_longest` | The voter restarts at six moments, where it did at one. | Stricter without its planted bug. With it, unrelated edits decided whether that one moment showed it. |
+| `a_slow_backup_is_one_epoch_although_node_…_crashes` | Its backup runs at 30 bytes a second, where it ran at 40. | It asserts the same, of a longer backup. One seed made a smaller file, which took 34.7 s of the 35 that the test requires. |

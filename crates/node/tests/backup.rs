@@ -196,7 +196,8 @@ async fn back_up_slowly_under_transfers(seed: u64) {
     sleep(Duration::from_secs(4)).await;
     let (before, started) = (acknowledged.load(Relaxed), Instant::now());
     let doomed = [seed as usize % 3];
-    let (file, ()) = tokio::join!(world.backup(TRICKLE), world.crash_soon(&doomed));
+    // How large the file is depends on how the transfers have met, and it has to outlast a lease in any case.
+    let (file, ()) = tokio::join!(world.backup(NonZeroU64::new(30)), world.crash_soon(&doomed));
     assert!(started.elapsed() > Duration::from_secs(35), "{:?}", started.elapsed());
     assert!(acknowledged.load(Relaxed) > 2 * before, "the transfers went on");
     world.network.shut_down();
