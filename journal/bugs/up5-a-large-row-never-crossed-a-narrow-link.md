@@ -6,7 +6,7 @@
 
 **Cause.** A page had 5 s to arrive, whatever its size. A restore's loads had 20 s in the same way.
 
-**Fix.** Both time out only once their connection has carried nothing for that long (`Host::call_while_flowing`). `COPY … TO` reads its pages as a backup does.
+**Fix.** Both time out only once their connection has carried nothing for that long (`Host::call_while_flowing`). `COPY … TO` keeps its 5 s for a page between nodes, because of [qd2](qd2-an-export-waited-for-a-hung-replica.md).
 
 **Considered.** A timeout that doubles. The replies that were given up are still sent, so each attempt would wait behind all the earlier ones.
 

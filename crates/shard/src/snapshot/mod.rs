@@ -264,8 +264,13 @@ impl Snapshot {
         loop {
             let replica = order[failures % order.len()];
             let holder = &holders[replica];
-            let page =
-                flatten(self.host.call_while_flowing(holder, read.clone(), CALL_TIMEOUT).await);
+            // Only a backup has its links to itself. Between nodes, other traffic would pass for the page's.
+            let page = flatten(match self.purpose {
+                Purpose::Backup => {
+                    self.host.call_while_flowing(holder, read.clone(), CALL_TIMEOUT).await
+                }
+                _ => self.host.call(holder, read.clone(), CALL_TIMEOUT).await,
+            });
             match page {
                 Ok(_) => self.failing.lock().remove(holder),
                 Err(_) => self.failing.lock().insert(holder.clone()),
@@ -348,6 +353,35 @@ mod tests {
         });
         let snapshot = backup(tcp::client(None), &[&node]);
         assert_eq!(snapshot.rows(vec![TableId(1)]).next().await, Some(Ok((TableId(1), rows))));
+    }
+
+    #[tokio::test]
+    async fn an_export_leaves_a_holder_that_sends_all_but_its_page() {
+        let listen = async || {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let name = Address::new(listener.local_addr().unwrap().to_string());
+            tcp::serve(listener, name).unwrap()
+        };
+        let (hung, sound, host) = (listen().await, listen().await, tcp::client(None));
+        let (unanswered, page) = (Mutex::new(Vec::new()), || Page { rows: Vec::new(), next: None });
+        hung.on_request(move |_, read: Read, responder| match read.table {
+            TableId(1) => unanswered.lock().push(responder),
+            _ => responder.reply(Ok(page())),
+        });
+        sound.on_request(move |_, _: Read, responder| responder.reply(Ok(page())));
+        let other = backup(host.clone(), &[&hung]);
+        let export = Snapshot { purpose: Purpose::Export(0), ..backup(host, &[&hung, &sound]) };
+        let chatter = async {
+            for _ in 0..600 {
+                other.rows(vec![TableId(2)]).next().await;
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let mut pages = export.rows(vec![TableId(1)]);
+        tokio::select! {
+            page = pages.next() => assert_eq!(page, Some(Ok((TableId(1), Vec::new())))),
+            () = chatter => panic!("it still waits for the first holder"),
+        }
     }
 
     /// A call fails at once, and not by its timeout, where the network says that there is no route.
