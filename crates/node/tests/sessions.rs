@@ -7,6 +7,8 @@ mod common;
 mod crowds;
 #[path = "sessions/deadlines.rs"]
 mod deadlines;
+#[path = "sessions/draws.rs"]
+mod draws;
 #[path = "sessions/hits.rs"]
 mod hits;
 #[path = "sessions/portals.rs"]

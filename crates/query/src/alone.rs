@@ -46,6 +46,13 @@ fn only(
     Outcome { result: result.map(|mut all| all.remove(0)), epoch, commit }
 }
 
+/// Whether it draws something, such as a number or the time, once PostgreSQL would have locked a row that exists.
+/// That lock puts the draws of such batches in the order of their commits.
+fn draws_under_a_lock(batch: &Batch) -> bool {
+    let mut rest = batch.iter().map(|(write, _)| write).skip_while(|it| it.only_inserts());
+    rest.next().is_some_and(|first| first.assigns_draws()) || rest.any(|it| it.is_volatile())
+}
+
 impl Engine {
     /// Runs one statement as a transaction of its own.
     pub async fn write(
@@ -55,6 +62,11 @@ impl Engine {
         context: &mut Context<'_>,
     ) -> Outcome<Affected> {
         let (catalog, epoch) = (context.catalog, context.epoch);
+        // What it draws must come after what the row's last writer drew, so it needs the row first.
+        if write.is_blind() && write.assigns_draws() {
+            let start = (self.start_of(context), Tape::default());
+            return Box::pin(self.write_one_locked((write, params), start, context)).await;
+        }
         let ambience = self.ambience(context);
         if let Some(draws) = write.draws()
             && let Err(error) = Box::pin(ambience.provide(draws, 1)).await
@@ -192,7 +204,7 @@ impl Engine {
         if let [(write, params)] = batch {
             let Outcome { result, epoch, commit } = self.write(write, params, context).await;
             (Outcome { result: result.map(|affected| vec![affected]), epoch, commit }, 0)
-        } else if batch.iter().all(|(write, _)| write.is_blind()) {
+        } else if batch.iter().all(|(write, _)| write.is_blind()) && !draws_under_a_lock(batch) {
             self.write_blind(batch, context).await
         } else {
             Box::pin(self.write_afresh(batch, context)).await

@@ -458,6 +458,11 @@ impl PreparedWrite {
         self.assigned().any(Expr::is_volatile)
     }
 
+    /// Whether it calls anything whose answer may differ each time.
+    pub(crate) fn is_volatile(&self) -> bool {
+        matches!(&self.0, Kind::Rows(it) if it.is_volatile)
+    }
+
     /// Whether it is one op that assigns to one row, and that would be the same if it were made later.
     pub(crate) fn commutes(&self) -> bool {
         self.assigned().next().is_some()
