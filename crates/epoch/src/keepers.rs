@@ -103,13 +103,18 @@ fn candidates(membership: &Membership, round: u32) -> Vec<NodeId> {
         .collect()
 }
 
-/// Whether some majority of the voters, of whom there are few, is a minority of every shard.
 pub(crate) fn is_exposed(membership: &Membership) -> bool {
-    let voters = &membership.sequencer().replicas;
+    need_keepers(&membership.sequencer().replicas, membership)
+}
+
+/// Whether some majority of these voters of the sequencer, of whom there are few, is a minority of every shard.
+pub fn need_keepers(voters: &[NodeId], membership: &Membership) -> bool {
     let mut majorities =
         (0_u32..1 << voters.len()).filter(|set| set.count_ones() as usize == voters.len() / 2 + 1);
     majorities.any(|set| {
-        let is_lost = |id: &&NodeId| voters.binary_search(id).is_ok_and(|at| set >> at & 1 == 1);
+        let is_lost = |id: &&NodeId| {
+            voters.iter().position(|it| it == *id).is_some_and(|at| set >> at & 1 == 1)
+        };
         let mut shards = membership.shards().map(|it| &it.replication.replicas);
         shards.all(|it| 2 * it.iter().filter(is_lost).count() <= it.len())
     })

@@ -67,6 +67,7 @@ pub use digest::{Body, Column, Digest, Notice, Roster, Sweep};
 pub use error::*;
 pub use frame::*;
 pub use ids::{Epoch, NodeId, Position, ShardId, mix};
+pub use keepers::need_keepers;
 pub use lease::LEASE;
 pub use membership::*;
 pub use pending::Pending;

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tributary_epoch::steering::mix;
 use tributary_epoch::{
     Amendment, Group, Member, Membership, NodeId, NodeRole, NodeState, Position, Replication,
-    ShardId, ShardInfo,
+    ShardId, ShardInfo, need_keepers,
 };
 
 use crate::growth::{UNIT, Weights};
@@ -345,6 +345,9 @@ impl<'a> Planner<'a> {
             return;
         }
         self.even_out(group, it);
+        if group == Group::Sequencer {
+            self.seat_store(it);
+        }
         for node in it.replicas.iter().filter(|_| it.is_moving()) {
             let heaviest = self.unsettled.entry(*node).or_default();
             *heaviest = weigh(self.weights, group).max(*heaviest);
@@ -368,6 +371,34 @@ impl<'a> Planner<'a> {
         };
         if let Some((_, _, from, to)) = it.replicas.iter().filter_map(gain).max() {
             self.start_move(group, it, Some(from), to);
+        }
+    }
+
+    /// While the sequencer has room for every store, a voter makes way for one, if it then [needs no
+    /// keepers](need_keepers). Among so few stores, those cannot be had once a shard has lost its majority.
+    fn seat_store(&mut self, it: &mut Replication) {
+        let is_store =
+            |node| self.membership.node(node).is_some_and(|it| it.role == NodeRole::Store);
+        let stores = self.load.keys().filter(|it| is_store(**it) && !self.is_leaving(**it)).count();
+        if stores >= it.replicas.len()
+            || !self.may_move(Group::Sequencer, it)
+            || !need_keepers(&it.replicas, self.membership)
+        {
+            return;
+        }
+        let gain = |&from: &NodeId| {
+            let suits = |node| is_store(node) && !self.shunned.contains(&node);
+            let (crowding, _, to) = self.best_of(suits, &it.replicas, Some(from))?;
+            let spread =
+                self.crowding(&it.replicas, Some(from), self.zone(from)).checked_sub(crowding)?;
+            let seats =
+                Vec::from_iter(it.replicas.iter().map(|&it| if it == from { to } else { it }));
+            let suffices = !need_keepers(&seats, self.membership);
+            suffices.then_some((spread, it.leader != Some(from), from, to))
+        };
+        let voters = it.replicas.iter().filter(|node| !is_store(**node));
+        if let Some((.., from, to)) = voters.filter_map(gain).max() {
+            self.start_move(Group::Sequencer, it, Some(from), to);
         }
     }
 

@@ -79,3 +79,20 @@ async fn ddl_is_not_acknowledged_while_no_shard_can_keep_it() {
     let stage = Stage::with(Layout { nodes: 12, shards: 2, ..Layout::default() }).await;
     assert!(!outlive_old_disks(&stage, &losers(&groups(&stage)), &[]).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn four_stores_and_two_voters_draw_numbers_and_run_ddl_beside_lost_shards() {
+    let stage = Stage::with(Layout { nodes: 5, voters: 2, shards: 8, ..Layout::default() }).await;
+    let newcomer = stage.fleet.add();
+    sleep(60 * SECOND).await;
+    stage.fleet.until_healthy().await;
+    stage.run("CREATE SEQUENCE numbers").await;
+    let shards = &groups(&stage)[1..];
+    let dead = |shard: &Vec<usize>| shard.iter().filter(|it| **it < 2).count();
+    assert!(shards.iter().any(|it| dead(it) == 1) && shards.iter().any(|it| dead(it) == 2));
+    (0..2).for_each(|node| stage.fleet.kill(node));
+    sleep(5 * SECOND).await;
+    let draw = "SELECT count(nextval('numbers')) FROM generate_series(1, 5000)";
+    assert_eq!(stage.on(newcomer, draw).await, "5000");
+    stage.on(newcomer, "CREATE ROLE clerk").await;
+}
