@@ -8,8 +8,10 @@
 
 **Fix.** It also looks after any step that took over 50 ms. The count then ended after 1.6 s, in a debug build on a busy machine.
 
-**Left.** One page still cannot be stopped, and its time grows with the number of such keys. Leaving it to a thread that may wait was reasoned away: a lookup there is given up after 1.5 s, so reads that now succeed would fail.
+One page still took seconds. So the sort now asks the statement after every 256 keys whether it may go on.
 
-**Test.** `a_statement_looks_at_the_time_after_a_slow_page_however_few_its_rows`, in `crates/query/src/exec/tests.rs`.
+**Left.** A page that another task or node reads is sorted to its end. Leaving every such sort to a thread that may wait was reasoned away: a lookup there is given up after 1.5 s, so reads that now succeed would fail.
+
+**Test.** `a_statement_looks_at_the_time_after_a_slow_page_however_few_its_rows`, in `crates/query/src/exec/tests.rs`, and `the_sorting_of_a_run_stops_once_its_read_is_not_wanted`, in `crates/store/src/rocks/long_keys.rs`.
 
 **Cost.** None.

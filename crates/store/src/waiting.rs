@@ -34,6 +34,7 @@ enum Mode {
 
 thread_local! {
     static MODE: Cell<Mode> = const { Cell::new(Mode::MayWait) };
+    static IS_WANTED: Cell<fn() -> bool> = const { Cell::new(|| true) };
     static DISK_READS: Cell<u64> = const { Cell::new(0) };
     static WAITS: OnceCell<Waits> = const { OnceCell::new() };
 }
@@ -83,6 +84,22 @@ pub fn without_waiting<T>(read: impl FnOnce() -> T) -> Option<T> {
     let outer = MODE.replace(Mode::MustNotWait);
     let result = read();
     (MODE.replace(outer) != Mode::Refused).then_some(result)
+}
+
+/// The same for a read that also gives up once it `is_wanted` no more. Only long work asks that.
+pub fn while_wanted<T>(is_wanted: fn() -> bool, read: impl FnOnce() -> T) -> Option<T> {
+    let outer = IS_WANTED.replace(is_wanted);
+    let result = without_waiting(read);
+    IS_WANTED.set(outer);
+    result
+}
+
+/// Fails if the read should give up.
+pub(crate) fn check_is_wanted() -> Result<()> {
+    if MODE.get() == Mode::MustNotWait && !IS_WANTED.get()() {
+        MODE.set(Mode::Refused);
+    }
+    unless_refused(Ok(()))
 }
 
 /// Makes reads that do not depend on each other. One that is refused still fails them all, but only

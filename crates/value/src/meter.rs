@@ -281,7 +281,7 @@ pub(crate) fn look_soon() {
 }
 
 /// Asks the watch now, if there is one, whatever the meter has left.
-pub(crate) fn ask_watch() -> SqlResult<()> {
+pub fn ask_watch() -> SqlResult<()> {
     look_soon();
     COUNT.with(|count| verdict(count, count.taken.get()))
 }

@@ -15,7 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 use tributary_epoch::ShardId;
 use tributary_host::{Counter, Metrics, Responder};
-use tributary_store::without_waiting;
+use tributary_store::{while_wanted, without_waiting};
 use tributary_value::SqlState;
 
 use super::{LocalReplica, Service, Work, Worth};
@@ -122,7 +122,7 @@ impl Service {
         let replica = replicas.get(&shard).ok_or(Unanswered::Absent)?;
         let answer = match question {
             Question::Scan { .. } => None,
-            _ => without_waiting(|| ask(&replica.reader, question)),
+            _ => while_wanted(is_wanted, || ask(&replica.reader, question)),
         };
         self.account(replica, question, class, answer.unwrap_or(Err(ReadFailure::Behind)))
     }
@@ -138,7 +138,7 @@ impl Service {
     ) -> Option<T> {
         let replicas = self.replicas.load();
         let replica = replicas.get(&shard)?;
-        let found = without_waiting(|| read(&replica.reader))??;
+        let found = while_wanted(is_wanted, || read(&replica.reader))??;
         self.counters.lookups(class).add(keys as u64);
         Some(found)
     }
@@ -252,6 +252,11 @@ impl Service {
         // The turn lasts as long as the thread is taken, even if the caller gives up.
         Ok(self.host.blocking(move || (ask(&reader, &question), turn).0).await)
     }
+}
+
+/// For a read on its statement's own task, where no timer can end it.
+fn is_wanted() -> bool {
+    tributary_value::meter::ask_watch().is_ok()
 }
 
 fn ask(reader: &Reader, question: &Question) -> Result<Answer, ReadFailure> {

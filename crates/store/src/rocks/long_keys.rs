@@ -21,6 +21,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 
 use crate::block::Entry;
+use crate::waiting::check_is_wanted;
 use crate::{Batch, Cursor, Error, Order, Result, Visitor, successor};
 
 /// More than a key of PostgreSQL's can have, uncompressed. It is part of the disk format.
@@ -32,6 +33,8 @@ const IN_RUN: u8 = 0;
 const PAST_RUN: u8 = 1;
 /// A run whose middles take more than this is sorted in several passes.
 const SORTED_BYTES: usize = if cfg!(test) { 64 } else { 64 << 20 };
+/// A sort asks whether it is still wanted after each so many middles, which take milliseconds.
+const MIDDLES_PER_LOOK: usize = 256;
 
 /// The middle at the start of `tail`, which follows the head of a key that has had `before` middles.
 fn middle(tail: &[u8], before: usize) -> &[u8] {
@@ -273,7 +276,12 @@ impl Scan<'_, '_> {
         let precedes = |a: &[u8], b: &[u8]| if is_forward { a < b } else { a > b };
         let (mut sorted, mut bytes, mut left_out) = (Middles::new(), 0, None::<Vec<u8>>);
         let mut next = [run.prefix, &[IN_RUN]].concat();
+        let mut seen = 0;
         while let Some((middle, prefix)) = self.first_middle(run, &next)? {
+            seen += 1;
+            if seen % MIDDLES_PER_LOOK == 0 {
+                check_is_wanted()?;
+            }
             next = successor(&prefix);
             let is_visited = from.is_some_and(|from| precedes(&middle, from));
             let is_later = left_out.as_ref().is_some_and(|first| precedes(first, &middle));
@@ -336,6 +344,18 @@ mod tests {
             assert!(keys.iter().all(|key| store.get(key).unwrap().is_some()));
             store.shared.disk.peek(&keys[4], &mut |_| panic!("it is still stored whole")).unwrap();
         }
+    }
+
+    #[test]
+    fn the_sorting_of_a_run_stops_once_its_read_is_not_wanted() {
+        let dir = tempfile::tempdir().unwrap();
+        let (store, mut batch) = (RocksStore::open(dir.path(), 64 << 20).unwrap(), Batch::new());
+        (0..999).for_each(|n| batch.put([vec![7; KEPT], n.to_string().into()].concat(), [0]));
+        store.write(&batch).unwrap();
+        let first = || store.scan(&[], &[8], Order::Forward, &mut |_, _| Break(())).is_ok();
+        assert_eq!(crate::while_wanted(|| false, first), None);
+        assert_eq!(crate::while_wanted(|| true, first), Some(true));
+        assert_eq!(crate::without_waiting(first), Some(true));
     }
 
     /// Up to three stretches that end just short of a head, each with a few bytes that matter after it.
