@@ -4,13 +4,16 @@
 //! A shell holds a pipe from us, and stops the server and removes its directory when the pipe closes.
 
 use std::fs::Permissions;
-use std::net::TcpListener;
+use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering};
 
-/// Another process can take a port between our finding it free and the server binding it.
+/// Below those that the kernel hands out, so that no connection takes the port of a server that is stopped.
+const PORTS: Range<u32> = 12_000..20_000;
+/// Another program may have a port.
 const PORT_ATTEMPTS: usize = 5;
 const INITDB: &str = "--username=postgres --auth=trust --locale=C --encoding=UTF8 --no-sync";
 const SETTINGS: &str = "-c listen_addresses=127.0.0.1 -c unix_socket_directories='' -c timezone=UTC -c fsync=off -c jit=off";
@@ -37,7 +40,7 @@ impl Postgres {
         postgres.shell("echo max_slot_wal_keep_size = 10GB >> data/postgresql.conf");
         postgres.write("postgresql.auto.conf", settings);
         let serve = |_| {
-            let port = TcpListener::bind("127.0.0.1:0").ok()?.local_addr().ok()?.port();
+            let port = next_port();
             postgres.site.serve(port).then_some(port)
         };
         let port = (0..PORT_ATTEMPTS).find_map(serve);
@@ -116,6 +119,14 @@ impl Postgres {
         let dir = dirs.find(|dir| dir.join("initdb").exists());
         dir.expect("the tests need a PostgreSQL server: apt-get install postgresql").join(name)
     }
+}
+
+/// Each process starts at a place of its own, and goes round.
+fn next_port() -> u16 {
+    static TRIED: AtomicU32 = AtomicU32::new(0);
+    let turn =
+        std::process::id().wrapping_mul(613).wrapping_add(TRIED.fetch_add(1, Ordering::Relaxed));
+    (PORTS.start + turn % PORTS.len() as u32) as u16
 }
 
 impl Drop for Postgres {

@@ -2,13 +2,16 @@
 
 use super::failover::with_both_hosts;
 use super::operations::{complaint, tool};
-use super::{Pair, answer, run};
+use super::{Pair, answer, run, until};
 use crate::cluster::{connect, succeed};
 
 #[tokio::test]
 async fn a_new_role_must_own_the_publication() {
     let pair = Pair::start(1).await;
     let admin = pair.direct("postgres").await;
+    // Until then it may give the publication to the database's owner.
+    let slots = "SELECT count(*) FROM pg_replication_slots WHERE active AND NOT temporary";
+    until("the follower to start", async || answer(&admin, slots).await == "1").await;
     let name = answer(&admin, "SELECT pubname FROM pg_publication").await;
     run(&admin, "CREATE ROLE second LOGIN REPLICATION IN ROLE app").await;
     run(&admin, &format!("ALTER PUBLICATION {name} OWNER TO follower")).await;
