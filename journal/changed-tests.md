@@ -106,3 +106,11 @@ Tests of the later fixes read these changes, and did not run them:
 | `recoveries_keep_every_promise_unless_a_bug_is_planted` | It is six tests, whose stories [wait for conditions](runbook-runs.md). They are still ignored. | Stricter. It had never been seen to pass. |
 | `a_voter_that_restarts_allows_for_the_longest` | The voter restarts at six moments, where it did at one. | Stricter without its planted bug. With it, unrelated edits decided whether that one moment showed it. |
 | `a_slow_backup_is_one_epoch_although_node_…_crashes` | Its backup runs at 30 bytes a second, where it ran at 40. | It asserts the same, of a longer backup. One seed made a smaller file, which took 34.7 s of the 35 that the test requires. |
+| `faults.rs` | A run books cores for its clients and its PostgreSQL too. Two planted bugs may be caught by any verdict on stale reads. | As strict. Which of those verdicts a stale read gets is chance. |
+| `faults.rs`, tried and taken back | Its disks were in memory, and a run that had not done enough got 20 s more. | Rejected: syncs took no time, and Enough was the only floor on progress. |
+| `bench.rs`, `quillhouse.rs` | Each benchmark books cores of its own. | As strict. All had pinned the same eight, and starved each other. |
+| `ticks.rs` | Two bounds gain a round trip. | As tight. That is the cost of the fix for fi1. |
+| the clock's fuzzer | It sets all clocks back after each step. | It compares the same, and had relied on nb9. It no longer has skew between nodes. |
+| `budgets.rs`, `drivers.rs` | A slow statement is tried until it gets `57014`, after one try at the old timeout. | The old ones demanded `40001`. The code is judged weakly here, and strictly by `deadline.rs`. |
+| `portals.rs`, `needless.rs`, and the timeouts of an eviction and a script | They expect other codes, rows or locks. | The old ones demanded pr5, ad23, fk1, hi7 and ad18. |
+| `the_owner_of_one_table_adds_a_column_…` | It is an expected failure. | The fix for fh10 failed other migrations, and was undone. |

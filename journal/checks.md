@@ -1134,6 +1134,17 @@ Two failures under that load had other causes:
 - In three runs with `--follow`, one cache was still being copied or built after two minutes. That later failed CI, and is [ci1](bugs/ci1-a-name-used-again-cost-a-copy.md).
 - `pgbench --initialize` got `40003` for its commit of 100,000 rows. The fix for hi3 can add a resend under overload, so it is not ruled out.
 
+## The recorded applications
+
+An outside check replayed six recorded applications through three nodes of `d72902ec` and of `6b053e90`, on PostgreSQL 15, with their data in memory. All ran on three cores, at a load of 70 to 185.
+[The benchmarks](../docs/benchmarks.md#in-front-of-a-postgresql) have the savings. They leave out the cost of following, which was 21 to 55% of a core, against 18 to 46%.
+
+- SQLAlchemy's pages waited 13 to 23 times as long as on PostgreSQL alone, against 1.5. With `monotonic_reads` off they waited 3.9 times as long, and PostgreSQL still did 3.4 times the work.
+  The likely cause, from reading, is that each cached read of a transaction has PostgreSQL plan its query under a savepoint, to take its locks (ad10). No fix was built.
+  Relaying every first read of a table would end the harm, and with it the savings of costly queries in transactions. It wants a comparison of the two costs.
+- Redmine has tables with no key, whose queries are now relayed.
+- In single runs of 4 s, TPC-B with eight clients made 2,900 transactions a second directly, 817 through `6b053e90` and 236 through `d72902ec`, where each statement's result is held for the caches.
+
 ## What the fixes cost
 
 The main number fell by 17%, from 23,609 reads a second for each core on `6b053e90` (22,138 to 25,183) to 19,635 on `5e8e0c79` (19,182 to 20,795). Those are medians of three runs each, in turn, on 32 cores of an EPYC, built without a profile:
