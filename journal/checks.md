@@ -1145,6 +1145,12 @@ An outside check replayed six recorded applications through three nodes of `d729
 - Redmine has tables with no key, whose queries are now relayed.
 - In single runs of 4 s, TPC-B with eight clients made 2,900 transactions a second directly, 817 through `6b053e90` and 236 through `d72902ec`, where each statement's result is held for the caches.
 
+## Nodes that crawl for a second
+
+Two runs of the 77 fault tests each had one failure: `packet_loss` on the disk (Resident, Deadline), and `old_disks_under_the_sequencer` in memory (Resident). No answer was wrong.
+In both, a cached read took 1.2 s while no fault was in force. Two or three nodes logged that they kept standing still, and answered a few calls meanwhile, while the others went on.
+The runs had booked one core for each node, and the host took 3% of the CPU time around the second. A want of CPU is likely, but a stall of our own is not ruled out.
+
 ## What the fixes cost
 
 The main number fell by 17%, from 23,609 reads a second for each core on `6b053e90` (22,138 to 25,183) to 19,635 on `5e8e0c79` (19,182 to 20,795). Those are medians of three runs each, in turn, on 32 cores of an EPYC, built without a profile:

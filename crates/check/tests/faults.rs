@@ -42,7 +42,7 @@ fn is_unprivileged() -> bool {
     env::var_os("CHECK_UNPRIVILEGED").is_some()
 }
 
-/// A share of the machine, since several promises are about time: a core for each node, one for the
+/// A share of the machine, since several promises are about time: two cores for each node, one for the
 /// clients, and two for a PostgreSQL.
 struct Turn {
     cores: usize,
@@ -57,7 +57,7 @@ impl Turn {
         let nodes = nodes.map_or(USUAL_NODES, |nodes| nodes.parse().unwrap());
         let all = thread::available_parallelism().map_or(1, usize::from);
         let others = if arguments.contains("--follow") { 3 } else { 1 };
-        let cores = if is_unprivileged() { all } else { (nodes + others).min(all) };
+        let cores = if is_unprivileged() { all } else { (2 * nodes + others).min(all) };
         let mut taken = TAKEN.lock();
         ENDED.wait_while(&mut taken, |taken| *taken + cores > all);
         *taken += cores;
