@@ -1155,3 +1155,6 @@ The runs had booked one core for each node, and the host took 3% of the CPU time
 
 The main number fell by 17%, from 23,609 reads a second for each core on `6b053e90` (22,138 to 25,183) to 19,635 on `5e8e0c79` (19,182 to 20,795). Those are medians of three runs each, in turn, on 32 cores of an EPYC, built without a profile:
 `tributary bench --generator-cores 14 --duration 15 --check-keys 3000`. The later build waited longer for the host's CPUs in each pair, which may overstate the fall. It was not traced to single fixes.
+
+The same comparison of `123e1427` was inconclusive. In turn, `6b053e90` gave 0, 10,586 and 10,162, and `123e1427` gave 0, 12,087 and 7,369. Both first runs missed the limit on latency, and so scored 0.
+The host was short of CPU, and the last release made under half of its earlier figure. No answer was stale or wrong.
