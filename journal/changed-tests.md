@@ -108,7 +108,7 @@ Tests of the later fixes read these changes, and did not run them:
 | `a_slow_backup_is_one_epoch_although_node_…_crashes` | Its backup runs at 30 bytes a second, where it ran at 40. | It asserts the same, of a longer backup. One seed made a smaller file, which took 34.7 s of the 35 that the test requires. |
 | `faults.rs` | A run books cores for its clients and its PostgreSQL too. Two planted bugs may be caught by any verdict on stale reads. | As strict. Which of those verdicts a stale read gets is chance. |
 | `faults.rs`, tried and taken back | Its disks were in memory, and a run that had not done enough got 20 s more. | Rejected: syncs took no time, and Enough was the only floor on progress. |
-| `faults.rs`, as it is now | Runs without a planted bug are in memory, where each sync takes a millisecond. Two kills stay on the disk. | It is the form that the review asked for, but was not read again. In `packet_loss`, two nodes had stood still for a second before any fault. The disk was suspected, but the next run failed alike in memory: see [the checks](checks.md#nodes-that-crawl-for-a-second). Runs now book two cores for each node. |
+| `faults.rs`, tried again and taken back | After `packet_loss` failed, sound runs were in memory, with syncs of a millisecond. | It changed their timing, and nothing showed the disk to be the cause: the next run [failed alike](checks.md#nodes-that-crawl-for-a-second). Runs now book two cores for each node, which no review has read. |
 | `scripts/test` | It runs three tests for every eight cores, after a `sync`. | No test changed. With one for each core, three got timeouts while they loaded their tables. |
 | `bench.rs`, `quillhouse.rs` | Each benchmark books cores of its own. | As strict. All had pinned the same eight, and starved each other. |
 | `ticks.rs` | Two bounds gain a round trip. | As tight. That is the cost of the fix for fi1. |

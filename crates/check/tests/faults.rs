@@ -11,7 +11,6 @@ use std::sync::LazyLock;
 use std::{env, fs, thread};
 
 use parking_lot::{Condvar, Mutex};
-use rustix::fs::{StatVfsMountFlags, statvfs};
 
 const CHECK: &str = env!("CARGO_BIN_EXE_tributary-check");
 /// How many a run has unless it says.
@@ -72,29 +71,10 @@ impl Drop for Turn {
     }
 }
 
-/// The runs without a planted bug that stay on the real disk.
-const ON_DISK: [&str; 2] =
-    ["--seconds 10 --fault kill --seed 0", "--seconds 10 --fault kill --seed 2"];
-
-/// A stall of the one disk that all nodes share is a fault of them all, which the check would take
-/// for a healthy time. So a run that must keep every promise is in memory, if that has room for it.
-fn place_for(arguments: &str, bug: Option<&str>) -> PathBuf {
-    let memory = Path::new("/dev/shm");
-    let is_fit = statvfs(memory).is_ok_and(|it| {
-        it.f_bavail * it.f_frsize > 8 << 30 && !it.f_flag.contains(StatVfsMountFlags::NOEXEC)
-    });
-    if is_fit && bug.is_none() && !ON_DISK.contains(&arguments) {
-        memory.into()
-    } else {
-        env::temp_dir()
-    }
-}
-
 /// Runs the check, and requires that the last line of its report contains `verdict`, or one of the
 /// alternatives that `|` separates in it. Returns the report.
 fn check(arguments: &str, bug: Option<&str>, verdict: &str) -> String {
-    let place = place_for(arguments, bug);
-    let mut dir = tempfile::Builder::new().prefix("tributary-check-").tempdir_in(place).unwrap();
+    let mut dir = tempfile::Builder::new().prefix("tributary-check-").tempdir().unwrap();
     let mut command = Command::new(CHECK);
     command.args(arguments.split(' '));
     command.arg("--binary").arg(&*SERVER).arg("--dir").arg(dir.path());
