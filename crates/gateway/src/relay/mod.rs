@@ -56,7 +56,7 @@ use tributary_value::{SqlError, SqlState};
 use tributary_view::Views;
 
 use self::buffers::{Inbound, poll_drain};
-use self::completion::{Completion, Simple};
+use self::completion::{Answering, Completion};
 use self::conversation::{Conversation, Finished, Reply};
 use self::explain::Footnote;
 use self::scan::Effects;
@@ -198,6 +198,7 @@ async fn admit(
         last_sent_under: 0,
         requests: Inbound::default(),
         unended: None,
+        has_added_flush: false,
         has_finished: false,
         talk: Conversation::new(&login.greeting),
         out: Output(login.greeting),
@@ -277,6 +278,8 @@ struct RelayedSession<'a, C> {
     requests: Inbound,
     /// How much of them could run, but waits for the end of its batch, and until when it will.
     unended: Option<(usize, Instant)>,
+    /// Whether the first `Flush` among them is one that we put there.
+    has_added_flush: bool,
     /// Whether the client's input has ended before PostgreSQL had answered it.
     has_finished: bool,
     out: Output,
@@ -595,9 +598,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 b'T' => self.note_description(&message[5..]),
                 _ => {}
             }
-            let query = self.talk.answering();
+            let answering = self.talk.answering();
             match self.talk.receive(&message) {
-                Reply::Show => self.show(&message, query),
+                Reply::Show => self.show(&message, answering),
                 Reply::Hide => self.replies.is_dropping = true,
                 Reply::Ready(finished) => {
                     let held = self.lone_result(&finished);
@@ -632,15 +635,15 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     }
 
     /// For a reply to the client's own messages, or to a piece of them.
-    fn show(&mut self, message: &[u8], query: Option<Simple>) {
+    fn show(&mut self, message: &[u8], answering: Option<Answering>) {
         let is_replaced =
             self.footnote.as_mut().is_some_and(|it| it.amend(message, &mut self.out.0));
         if is_replaced || self.script.hides(message) {
             self.replies.is_dropping = true;
             return;
         }
-        let query = if self.script.is_at_bracket() { Some(Simple::Translated) } else { query };
-        self.completion.show(message, query, &mut self.out.0);
+        let bracket = self.script.is_at_bracket().then_some(Answering::Translated);
+        self.completion.show(message, bracket.or(answering), &mut self.out.0);
     }
 
     /// Holds the output until every node shows what was committed.

@@ -58,6 +58,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 Turn::Now => {}
                 Turn::Later => break,
                 Turn::Never => {
+                    self.has_added_flush &= message[0] != b'H';
                     self.requests.take()?;
                     self.requests.is_dropping = true;
                     continue;
@@ -107,6 +108,7 @@ impl<C: Client> RelayedSession<'_, C> {
         if Instant::now() >= until {
             let rest = self.requests.buffer.split_off(size);
             self.requests.buffer.extend(b"H\0\0\0\x04".iter().chain(&rest));
+            self.has_added_flush = true;
             return Ok(true);
         }
         if self.is_listening() {
@@ -192,7 +194,10 @@ impl<C: Client> RelayedSession<'_, C> {
             Box::pin(self.commit_ahead_of(batch)).await?;
         }
         match self.answer(batch).await? {
-            Outcome::Answered(used) => return Ok(used),
+            Outcome::Answered(used) => {
+                self.has_added_flush &= used < batch.len();
+                return Ok(used);
+            }
             Outcome::Unbegun(until) => {
                 let used = self.forward_messages(&batch[..until])?;
                 // Inside a transaction, a `Sync` changes nothing.
@@ -274,7 +279,9 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         self.note_sent(message.len());
         let kind = self.talk.send(message, is_whole, agreed);
+        let is_added = matches!(tag, b'H' | b'S') && std::mem::take(&mut self.has_added_flush);
         match tag {
+            b'H' => self.note_flush(is_added),
             b'Q' => self.glimpse_query(Body(&message[5..])),
             b'B' => self.glimpse_bind(Body(&message[5..])),
             _ => {}
@@ -290,6 +297,13 @@ impl<C: Client> RelayedSession<'_, C> {
             Err(Ended)
         } else {
             Ok(())
+        }
+    }
+
+    fn note_flush(&mut self, is_ours: bool) {
+        self.talk.note_flush(is_ours);
+        if !is_ours && self.talk.is_answering_last() {
+            self.completion.flush(&mut self.out.0);
         }
     }
 

@@ -37,7 +37,7 @@ use self::turns::Copying;
 pub use self::turns::Turn;
 pub use self::withheld::SpentPortal;
 use self::withheld::Withheld;
-use super::completion::Simple;
+use super::completion::Answering;
 use super::glimpses::Glimpses;
 use super::indirect::Indirect;
 use super::routes::Route;
@@ -160,6 +160,8 @@ pub struct Batch {
     parses: VecDeque<Parse>,
     /// How many of its messages of the extended protocol have not been answered.
     unanswered: usize,
+    /// Whether its last `Flush` was ours, so that the client has not asked for its last replies.
+    is_flush_ours: bool,
     is_skipping: bool,
     has_failed: bool,
     has_said_commit: bool,
@@ -473,11 +475,14 @@ impl Conversation {
             && self.block == Effects::default()
     }
 
-    /// Which kind of simple query PostgreSQL is answering, if any.
-    pub fn answering(&self) -> Option<Simple> {
+    pub fn answering(&self) -> Option<Answering> {
         let batch = self.batches.front()?;
-        let plain = (batch.end == End::Query && batch.unanswered == 0).then_some(Simple::AsSent);
-        batch.is_translated.then_some(Simple::Translated).or(plain)
+        match (batch.end, batch.unanswered) {
+            _ if batch.is_translated => Some(Answering::Translated),
+            (End::Query, 0) => Some(Answering::Query),
+            (End::Open | End::Sync, 1) if batch.is_flush_ours => Some(Answering::OurFlush),
+            _ => None,
+        }
     }
 
     /// For `ReadyForQuery`.

@@ -7,6 +7,7 @@ mod access;
 mod automatic;
 pub mod binding;
 mod clock;
+mod completions;
 mod copying;
 mod differential;
 mod drivers;
