@@ -12,7 +12,7 @@ with which it padded a log are soon discarded, or are none. So nothing tells suc
 Caches are now planned again only once the claims are mended, or their plans would do without every `UNIQUE` for good. Plans are not vouched for if a constraint fell into doubt while they were being made.
 
 **Test.** `crates/sim/tests/sim/upgrades.rs`: `an_index_that_an_earlier_release_left_wrong_is_never_read` and `claims_that_an_earlier_release_left_wrong_are_never_read`. Its other tests are of sound clusters.
-`crates/node/tests/backup.rs`: `the_claims_in_an_earlier_releases_backup_are_mended`. The five real nodes now agree with their scans from their first answer on.
+`crates/node/tests/backup/releases.rs`: `the_claims_in_an_earlier_releases_backup_are_mended`. The five real nodes now agree with their scans from their first answer on.
 
 **Cost.** Once, at the upgrade, nodes take no clients until that is done, or for ten seconds. If it takes longer, reads run without caches and indexes, and statements that need a `UNIQUE` get `40001`.
 Five nodes of a debug build, on three busy cores, served after 1.2 s with 600 rows, as before, and after 8 s with 200,000. The mark is an entry of an existing map, so no format changes.

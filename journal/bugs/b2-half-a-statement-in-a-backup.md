@@ -9,4 +9,4 @@ cluster.
 **Fix.** The catalog now says what each [unfinished statement](t5-half-built-constraint.md) added, and a backup saves
 its definitions with that taken back. The backup's format is unchanged.
 
-**Test.** `crates/node/tests/backup.rs`: `a_backup_has_nothing_of_a_statement_that_is_still_checking_rows`.
+**Test.** `crates/node/tests/backup/taking.rs`: `a_backup_has_nothing_of_a_statement_that_is_still_checking_rows`.

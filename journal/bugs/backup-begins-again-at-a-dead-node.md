@@ -7,4 +7,4 @@ after it began.
 
 **Fix.** It asks the other members in turn.
 
-**Test.** `crates/node/tests/backup.rs`, `a_backup_that_has_to_begin_again_does_not_need_the_node_that_it_asked_first`.
+**Test.** `crates/node/tests/backup/taking.rs`, `a_backup_that_has_to_begin_again_does_not_need_the_node_that_it_asked_first`.

@@ -11,6 +11,6 @@ cast to its parent's type. The warning belonged to the analysed form of `INSERT`
 The warning belongs to the prepared statement, and `TRUNCATE` gives PostgreSQL's notice.
 
 **Test.** `crates/sim/tests/sim/foreign_keys.rs`: `no_action_writes_an_identity_that_is_generated_always`, `a_key_that_is_spelled_anew_has_changed`,
-`a_name_and_a_text_are_compared_whole`, `truncate_names_the_tables_that_it_cascades_to`. For the warning, `a_backup_of_every_earlier_format_restores` in `crates/node/tests/backup.rs`.
+`a_name_and_a_text_are_compared_whole`, `truncate_names_the_tables_that_it_cascades_to`. For the warning, `a_backup_of_every_earlier_format_restores` in `crates/node/tests/backup/releases.rs`.
 
 **Cost.** A stored `text` of over 63 bytes that had been matched with a `name` now has no parent.

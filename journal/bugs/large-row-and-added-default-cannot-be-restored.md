@@ -7,4 +7,4 @@ would be larger than 64 MiB".
 
 **Fix.** A restored row stays as short as it was stored.
 
-**Test.** `crates/node/tests/backup.rs`: `a_row_that_an_added_default_takes_over_the_limit_is_restored`.
+**Test.** `crates/node/tests/backup/contents.rs`: `a_row_that_an_added_default_takes_over_the_limit_is_restored`.

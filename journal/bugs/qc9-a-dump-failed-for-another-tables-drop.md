@@ -8,6 +8,6 @@
 
 **Fix.** It freezes the rest, and refuses only the pages of such a table, with `40001`. A backup needs every table, so it still tries a newer epoch.
 
-**Test.** `a_table_is_locked_and_kept_although_another_has_just_been_dropped_or_emptied`, in `node`'s `backup.rs`.
+**Test.** `a_table_is_locked_and_kept_although_another_has_just_been_dropped_or_emptied`, in `node`'s `backup/exports.rs`.
 
 **Cost.** A dump that includes the dropped table now fails at its `COPY`, and not at its `LOCK`. In PostgreSQL it fails at the `LOCK`.

@@ -6,6 +6,6 @@
 
 **Fix.** It goes by the step and the backup's id, which the catalog [notes](y4-interrupted-restore.md), and keeps the later of the two last ids.
 
-**Test.** `crates/node/tests/backup.rs`: `a_restore_outlives_a_rebuild_of_the_sequencer`.
+**Test.** `crates/node/tests/backup/restores.rs`: `a_restore_outlives_a_rebuild_of_the_sequencer`.
 
 **Cost.** A request to load rows names the backup, where it named a version of the catalog. So the command must be of the nodes' version.

@@ -7,6 +7,6 @@
 **Fix.** A restored row stays as short as it was. The shard accepts that of a load that skips duplicates, and checks the row as if
 it were whole.
 
-**Test.** `crates/node/tests/backup.rs`: `a_restore_stores_no_default_that_was_added_after_its_row`.
+**Test.** `crates/node/tests/backup/contents.rs`: `a_restore_stores_no_default_that_was_added_after_its_row`.
 
 **Cost.** The older version would reject such an entry of the log. Backups are unchanged.

@@ -14,7 +14,7 @@ Keys that older versions stored have no `Rules`, and stay unenforced with a warn
 
 **Test.** `crates/sim/tests/sim/foreign_keys.rs` (statements) and `orphans.rs` (races, a hot parent, faults);
 `rows_need_their_parents_by_the_end_of_their_copy_or_batch` in `crates/query/tests/query/copy.rs`;
-`a_foreign_key_is_enforced_after_a_restore` and `a_backup_of_every_earlier_format_restores` in `crates/node/tests/backup.rs`.
+`a_foreign_key_is_enforced_after_a_restore` and `a_backup_of_every_earlier_format_restores` in `crates/node/tests/backup/`.
 
 **Cost.** A child's insert reads its parent first and usually spans two shards. A parent's delete searches for children. `COPY` in batches
 into a child's table sends one batch at a time. Adding a key holds up writes to both tables, and refuses open transactions that wrote them.

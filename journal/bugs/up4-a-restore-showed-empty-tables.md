@@ -9,6 +9,6 @@
 **Fix.** Each catalog that a restore installs is in force only from the sequencer's newest epoch on, which has every load.
 `import` loads by `COPY`, whose acknowledgement waits for settling, and shows its tables by DDL, which sets `since` itself. It needed no change.
 
-**Test.** `a_restore_shows_no_table_without_its_rows_beside_a_node_that_has_just_died`, in `node`'s `backup.rs`.
+**Test.** `a_restore_shows_no_table_without_its_rows_beside_a_node_that_has_just_died`, in `node`'s `backup/restores.rs`.
 
 **Cost.** Such a read waits until the lease has run out.

@@ -8,7 +8,7 @@ stranded it for good, and a backup of that cluster succeeded with no tables.
 **Fix.** The catalog has the step and the backup's id until the command returns. While rows load, DDL and `follow` get an error,
 and a backup is refused. After that, the same backup only waits for the building, and any other is refused.
 
-**Test.** `crates/node/tests/backup.rs`, `a_half_restored_cluster_takes_no_definition_and_gives_no_backup` and
+**Test.** `crates/node/tests/backup/restores.rs`, `a_half_restored_cluster_takes_no_definition_and_gives_no_backup` and
 `a_restore_that_is_interrupted_once_its_tables_show_can_be_run_again`.
 
 **A hole in that fix.** The step stays noted if nobody runs the command again. Run after the tables had been dropped, it said that
