@@ -13,5 +13,6 @@ One page still took seconds. So the sort now asks the statement after every 256 
 **Left.** A page that another task or node reads is sorted to its end. Leaving every such sort to a thread that may wait was reasoned away: a lookup there is given up after 1.5 s, so reads that now succeed would fail.
 
 **Test.** `a_statement_looks_at_the_time_after_a_slow_page_however_few_its_rows`, in `crates/query/src/exec/tests.rs`, and `the_sorting_of_a_run_stops_once_its_read_is_not_wanted`, in `crates/store/src/rocks/long_keys.rs`.
+`crates/node/tests/sessions/long_keys.rs` shows that a shard passes the statement's answer on to the sort. Each of the three fails without its part of the fix.
 
 **Cost.** None.

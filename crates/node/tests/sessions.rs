@@ -11,6 +11,8 @@ mod deadlines;
 mod draws;
 #[path = "sessions/hits.rs"]
 mod hits;
+#[path = "sessions/long_keys.rs"]
+mod long_keys;
 #[path = "sessions/portals.rs"]
 mod portals;
 #[path = "sessions/slides.rs"]
