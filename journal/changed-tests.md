@@ -108,7 +108,7 @@ Tests of the later fixes read these changes, and did not run them:
 | `a_slow_backup_is_one_epoch_although_node_…_crashes` | Its backup runs at 30 bytes a second, where it ran at 40. | It asserts the same, of a longer backup. One seed made a smaller file, which took 34.7 s of the 35 that the test requires. |
 | `faults.rs` | A run books cores for its clients and its PostgreSQL too. Two planted bugs may be caught by any verdict on stale reads. | As strict. Which of those verdicts a stale read gets is chance. |
 | `faults.rs`, tried and taken back | Its disks were in memory, and a run that had not done enough got 20 s more. | Rejected: syncs took no time, and Enough was the only floor on progress. |
-| `faults.rs`, tried again and taken back | After `packet_loss` failed, sound runs were in memory, with syncs of a millisecond. | It changed their timing, and nothing showed the disk to be the cause: the next run [failed alike](checks.md#nodes-that-crawl-for-a-second). Runs now book two cores for each node, which no review has read. |
+| `faults.rs`, tried again and taken back | After `packet_loss` failed, sound runs were in memory, with syncs of a millisecond. | It changed their timing, and nothing showed the disk to be the cause: the next run [failed alike](checks.md#nodes-that-crawl-for-a-second). Runs now book two cores for each node, which is reviewed below. |
 | `scripts/test` | It runs three tests for every eight cores, after a `sync`. | No test changed. With one for each core, three got timeouts while they loaded their tables. |
 | `bench.rs`, `quillhouse.rs` | Each benchmark books cores of its own. | As strict. All had pinned the same eight, and starved each other. |
 | `ticks.rs` | Two bounds gain a round trip. | As tight. That is the cost of the fix for fi1. |
@@ -116,3 +116,23 @@ Tests of the later fixes read these changes, and did not run them:
 | `budgets.rs`, `drivers.rs` | A slow statement is tried until it gets `57014`, after one try at the old timeout. | The old ones demanded `40001`. The code is judged weakly here, and strictly by `deadline.rs`. |
 | `portals.rs`, `needless.rs`, and the timeouts of an eviction and a script | They expect other codes, rows or locks. | The old ones demanded pr5, ad23, fk1, hi7 and ad18. |
 | `the_owner_of_one_table_adds_a_column_…` | It is an expected failure. | The fix for fh10 failed other migrations, and was undone. |
+
+## From `7d5ac688` to `86f6d45b`
+
+Someone who wrote none of these changes read each change to an existing test, and to `scripts/test`.
+
+| test | change | verdict |
+| --- | --- | --- |
+| the script for st4 | It was deleted with the fix, for two unit tests. | Looser: neither passes through the shard, which joins the statement to the sort. `sessions/long_keys.rs` now does, and times nothing. |
+| `faults.rs` | A run books two cores for each node, so fewer run at once. | Limits, seeds and loads are the same, and each node has two workers. But it followed two failures [whose cause is unknown](checks.md#nodes-that-crawl-for-a-second), and would hide a stall of ours that needs a busy machine. |
+| `scripts/test` | It syncs the disk, and runs three tests for every eight cores. | The same tests assert the same, on a quieter machine. |
+| the slow backups | They run at 30 bytes a second, where they ran at 40. | As strict. What had failed was the test's demand that its own backup be slow. |
+| `portals.rs` | A portal follows a moved row, where it got `40001`. | Stricter. It also checks the lock on the new key. |
+| `needless.rs` | A query that got `40001` holds no advisory lock, where it held two. | As exact. The old one demanded fk1. |
+| `budgets.rs` | It also tries a timeout of 100 ms, and no longer retries after `40003`. | Stricter. |
+| `slides.rs` | It also reads at once, and its catalog names no planner. | Stricter. That is how an earlier release's catalog is read. |
+| `a_statement_looks_at_the_time_after_a_slow_page_…` | Its page takes its time within a turn. | As strict: it fails without its fix. |
+| `reruns.rs`, and PostgreSQL's ports | One waits for the follower to start. The ports lie below those that the kernel hands out. | As strict. Both races were in the tests' setup. |
+| `clock.rs`, `leases.rs`, `watches.rs` | They have more cases. | Stricter. |
+| `pools.rs`, `ties.rs`, `upgrades.rs`, `doubts.rs`, and the catalog's conversion | Tests moved, or follow a new field. | As strict. |
+| the scripts for ad23, fk1 and pr2 | They were deleted with their fixes. | Each story has a test that must pass. |

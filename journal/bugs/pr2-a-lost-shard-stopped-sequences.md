@@ -12,6 +12,6 @@ Asking fewer keepers would lose acknowledged numbers. If the two live stores kep
 
 **Left.** The wait remains wherever keepers are needed, one shard has no majority and each other lacks a node. That takes very few shards, or voters that must keep their seats since they alone cover a zone.
 
-**Test.** `four_stores_and_two_voters_draw_numbers_and_run_ddl_beside_lost_shards`, in the simulator's `keepers.rs`.
+**Test.** `four_stores_and_two_voters_draw_numbers_and_run_ddl_beside_lost_shards`, in the simulator's `keepers.rs`. Without the fix, its `nextval` gets `40001`.
 
 **Cost.** Such a cluster moves one seat of the sequencer, and its second voter is then a spare.

@@ -8,6 +8,6 @@
 
 **Fix.** They go that way only if nothing is drawn once PostgreSQL would hold a row that exists. Otherwise they run as a transaction. A batch that only inserts, or inserts first, is as before.
 
-**Test.** `crates/node/tests/sessions/draws.rs`.
+**Test.** `crates/node/tests/sessions/draws.rs`. Without the fix, one test finds the ids out of order, and the other that the time went back.
 
 **Cost.** Such writes take their row's lock, so those of one row commit one at a time. Unmeasured.

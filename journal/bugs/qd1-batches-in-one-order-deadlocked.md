@@ -8,6 +8,6 @@
 
 **Fix.** With [leads](a-later-write-passed-a-waiting-batch.md), batches that queued for a row no longer have their turns together. Two that found it free still can, so a deadlock among turns always goes on as a transaction, which finds a true one again.
 
-**Test.** `batches_that_write_in_one_order_do_not_deadlock_however_long_they_wait`, in `crates/node/tests/isolation/lone.rs`. It was not run without the fix; the finder's script showed the bug.
+**Test.** `batches_that_write_in_one_order_do_not_deadlock_however_long_they_wait`, in `crates/node/tests/isolation/lone.rs`. Without the fix, its second story gets `40P01`. Leads alone mend the first.
 
 **Cost.** A true deadlock of such a batch is reported one search later.
