@@ -7,7 +7,7 @@ use std::future::poll_fn;
 
 use bytes::BytesMut;
 use tributary_upstream::{Message, Rows, put_message};
-use tributary_value::{SqlError, SqlResult};
+use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::buffers::size_of_message;
 use super::conversation::{self, Seal};
@@ -66,7 +66,7 @@ impl<C: Client> RelayedSession<'_, C> {
         if self.talk.status() == b'E' {
             conversation::close_own_portal(&mut self.talk.to_send);
             conversation::put_own_statement(&mut self.talk.to_send, UNDO.as_bytes());
-            // If this fails too, the client hears so from its next statement.
+            // If this fails too, the client hears so from its statement, or from `check_status`.
             _ = self.ask(RELEASE, aside).await?;
         }
         Ok(answer)
@@ -78,16 +78,41 @@ impl<C: Client> RelayedSession<'_, C> {
         tags: &[u8],
         aside: &mut BytesMut,
     ) -> Result<SqlResult<Vec<Message>>, Ended> {
+        self.end_batch(Some(Seal(self.shared().host.random())), tags, aside).await
+    }
+
+    /// Sends a bare `Sync`, which runs nothing that a cancellation could fail.
+    pub(super) async fn sync(&mut self, aside: &mut BytesMut) -> Result<(), Ended> {
+        self.end_batch(None, b"", aside).await.map(drop)
+    }
+
+    /// For after statements of ours behind a reply that gave this `status`. If they have left the transaction
+    /// failed, as a cancellation of their savepoint does, the client's `COMMIT` would roll back with no error.
+    pub(super) fn check_status(&mut self, status: u8) -> Result<(), Ended> {
+        if self.talk.status() == status {
+            return Ok(());
+        }
+        let message = "the transaction was interrupted between two statements";
+        self.out.fatal(&SqlError::new(SqlState::QUERY_CANCELED, message));
+        Err(Ended)
+    }
+
+    async fn end_batch(
+        &mut self,
+        seal: Option<Seal>,
+        tags: &[u8],
+        aside: &mut BytesMut,
+    ) -> Result<SqlResult<Vec<Message>>, Ended> {
         if self.lost.is_some() {
             return Err(Ended);
         }
-        let (seal, mut batch) = (Seal(self.shared().host.random()), BytesMut::new());
-        seal.put(&mut batch);
+        let mut batch = BytesMut::new();
+        seal.inspect(|seal| seal.put(&mut batch));
         batch.extend_from_slice(&self.talk.to_send.split());
         put_message(&mut batch, b'S', &[]);
         let wire = self.backend.as_mut().ok_or(Ended)?;
         wire.send(&batch).await.map_err(|_| Ended)?;
-        let (mut found, mut bytes, mut is_sealed) = (Ok(Vec::new()), 0, false);
+        let (mut found, mut bytes, mut is_sealed) = (Ok(Vec::new()), 0, seal.is_none());
         loop {
             let size = size_of_message(&self.replies.buffer)?;
             let Some(size) = size.filter(|size| *size <= self.replies.buffer.len()) else {
@@ -108,7 +133,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 self.last_words = Some(whole.clone());
             }
             match (message.tag, &mut found) {
-                _ if seal.is_in(&whole) => is_sealed = true,
+                _ if seal.is_some_and(|seal| seal.is_in(&whole)) => is_sealed = true,
                 // PostgreSQL can send some of these at any time, and an error is never taken for an answer.
                 (tag, Ok(_)) if !is_sealed && !b"13AENS".contains(&tag) => {
                     let mut farewell = Output(BytesMut::new());

@@ -24,7 +24,7 @@ const BRIEF: Duration = Duration::from_millis(20);
 pub struct Holding {
     /// Whether its login had `tributary.monotonic_reads` off, or a statement has named that.
     pub may_opt_out: bool,
-    has_stopped_timer: bool,
+    pub has_stopped_timer: bool,
 }
 
 impl Holding {
@@ -38,7 +38,10 @@ impl<C: Client> RelayedSession<'_, C> {
     /// Waits until the output is `shown`. Any message stops `idle_in_transaction_session_timeout` until the next `Sync`.
     pub(super) async fn await_as_busy(&mut self, shown: impl Future<Output = ()>) {
         let mut shown = pin!(shown);
-        if self.talk.in_upstream_block() && (self.talk.is_idle() || self.talk.is_rechecking()) {
+        // PostgreSQL may have ended a batch whose replies have not all been read here.
+        let is_answered = self.talk.is_idle() || self.talk.is_rechecking();
+        let may_be_in_block = self.talk.in_upstream_block() || !is_answered;
+        if may_be_in_block && !self.talk.is_mid_batch() && !self.is_for_replication {
             if timeout(BRIEF, &mut shown).await.is_ok() {
                 return;
             }
@@ -68,7 +71,7 @@ impl<C: Client> RelayedSession<'_, C> {
     pub(super) async fn do_chores_of_holding(&mut self) -> Attempt<()> {
         if std::mem::take(&mut self.holding.has_stopped_timer) {
             let mut aside = BytesMut::new();
-            _ = self.collect(b"", &mut aside).await?;
+            self.sync(&mut aside).await?;
             self.out.0.extend_from_slice(&aside);
         }
         if self.must_ask_if_monotonic() {

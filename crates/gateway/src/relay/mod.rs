@@ -398,12 +398,19 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             }
             if self.sparing.must_mend(status) { self.mend().await } else { Ok(()) }
         };
-        if let Err(local::Stop::Ended) = chores.await { Err(Ended) } else { Ok(()) }
+        if let Err(local::Stop::Ended) = chores.await {
+            Err(Ended)
+        } else {
+            self.check_status(status)
+        }
     }
 
     /// Sends what it can, until there is more to deal with. Returns false if PostgreSQL has gone.
     async fn exchange(&mut self) -> Result<bool, Ended> {
         self.await_owed().await;
+        if self.holding.has_stopped_timer && self.has_chores() {
+            return Ok(true);
+        }
         let is_resting = self.talk.is_idle() && self.script.is_empty();
         let mut closing = pin!(self.shared().connections.closing());
         let backlogs = |relay: &Self| {
@@ -678,8 +685,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     }
 
     fn finish(&mut self, finished: Finished) {
-        let is_monotonic = self.reader.is_monotonic();
+        let was_monotonic = self.reader.is_monotonic();
         self.reader.note(&finished);
+        let is_monotonic = was_monotonic || self.reader.is_monotonic();
         self.account_for(&finished);
         let Finished { effects, committed, has_failed, has_said_commit, .. } = finished;
         let (shared, freshness) = (self.shared(), self.freshness());

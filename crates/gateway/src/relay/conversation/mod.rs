@@ -165,6 +165,7 @@ pub struct Batch {
     is_skipping: bool,
     has_failed: bool,
     has_said_commit: bool,
+    has_said_rollback: bool,
     /// Whether a reply has acknowledged a commit, and nothing has been made to wait for it yet.
     has_early_commit: bool,
     /// The same for one that has begun a statement's rows, or ended its result.
@@ -291,6 +292,8 @@ pub struct Finished {
     pub effects: Effects,
     /// What was done by any transaction that it ended.
     pub committed: Effects,
+    /// What a rollback to a savepoint may have undone.
+    pub undone: Effects,
     pub has_failed: bool,
     /// Whether an explicit transaction was committed.
     pub has_said_commit: bool,
@@ -298,7 +301,7 @@ pub struct Finished {
     pub is_witness_refused: bool,
     /// Whether it cannot have changed the session, as with a pool's `SELECT 1`.
     pub is_inert: bool,
-    /// Whether it was cancelled or timed out, before it had shown or committed anything.
+    /// Whether it has shown and committed nothing, since it was cancelled, timed out or only rolled back.
     pub is_void: bool,
     pub is_only_queries: bool,
     pub timed: Option<Timed>,

@@ -62,6 +62,7 @@ impl Conversation {
         batch.may_have_run_replacement |=
             batch.has_bound_name && (tag == b's' || (tag == b'C' && is_preparable()));
         batch.has_said_commit |= message == b"C\0\0\0\x0bCOMMIT\0";
+        batch.has_said_rollback |= message == b"C\0\0\0\x0dROLLBACK\0";
         batch.has_early_commit |= tag == b'C' && COMMITTING.contains(&&message[5..]);
         let is_cancellation = || message[5..].split(|byte| *byte == 0).any(|it| it == b"C57014");
         batch.has_told |=
@@ -126,8 +127,13 @@ impl Conversation {
             && self.batches.iter().all(|it| !it.is_translated));
         self.block_has_run &= status != b'I';
         let runs_code = batch.runs_code() || batch.effects.writes;
-        let is_void =
+        let is_cancelled =
             batch.has_failed && !(batch.has_told || batch.effects.commits || batch.effects.defines);
+        let is_bare = !runs_code
+            && !batch.has_failed
+            && Effects { commits: false, ..batch.effects } == Effects::default();
+        let has_said_rollback = batch.has_said_rollback;
+        let is_void = is_cancelled || is_bare && has_said_rollback && !batch.has_said_commit;
         let is_only_queries = !batch.has_more_than_queries;
         let Batch { effects, has_failed, has_said_commit, agreements, timed, .. } = batch;
         for (name, route) in agreements.into_iter().filter(|_| !has_failed) {
@@ -137,11 +143,7 @@ impl Conversation {
                 statement.agreed = Some(route);
             }
         }
-        let is_inert = self.block == Effects::default()
-            && !self.is_unwitnessed
-            && !runs_code
-            && !has_failed
-            && Effects { commits: false, ..effects } == Effects::default();
+        let is_inert = self.block == Effects::default() && !self.is_unwitnessed && is_bare;
         self.set_status(status);
         let has_portals = self.in_block || !self.is_idle();
         self.is_portal_unfinished &= has_portals;
@@ -160,6 +162,7 @@ impl Conversation {
         Finished {
             effects,
             committed,
+            undone: if has_said_rollback { self.block } else { Effects::default() },
             has_failed,
             has_said_commit,
             is_witness_refused,

@@ -118,7 +118,7 @@ impl Reader {
             return;
         }
         // What a transaction has set may end with it.
-        let effects = [finished.effects, finished.committed];
+        let effects = [finished.effects, finished.committed, finished.undone];
         self.distrust(effects.iter().any(|it| it.alters_session || it.configures));
         let has_cache = finished.timed.as_ref().filter(|it| it.route.cached.is_some());
         self.detour = has_cache.map_or(Duration::ZERO, |it| self.detour + it.sent.elapsed());

@@ -94,8 +94,9 @@ impl<C: Client> RelayedSession<'_, C> {
             poll_fn(|context| self.replies.poll_fill(&mut wire.stream, context)).await?;
             self.take_replies()?;
         }
+        let status = self.talk.status();
         if self.replies.passing > 0 || self.last_words.is_some() || !self.vet().await? {
-            return Ok(None);
+            return self.check_status(status).map(|()| None);
         }
         let vetted = self.reader.vetted.as_ref().filter(|it| !it.timeout.is_zero());
         Ok(vetted.and_then(|vetted| {

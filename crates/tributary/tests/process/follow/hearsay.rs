@@ -73,6 +73,15 @@ async fn by_a_read_after_a_transaction_that_did_not_mind() {
 }
 
 #[tokio::test]
+async fn by_a_read_after_an_opt_out_was_undone() {
+    let (off, read) = ("SET tributary.monotonic_reads = off", "SELECT max(n) FROM t");
+    let undone = ["BEGIN", "SAVEPOINT s", off, "ROLLBACK TO s"];
+    assert_shown_after(&undone, "UPDATE t SET n = 1", &[&format!("Query {read}")], "Z").await;
+    let reset = format!("Query RESET tributary.monotonic_reads; {read}");
+    assert_shown_after(&[off, read], "UPDATE t SET n = 1", &[&reset], "Z").await;
+}
+
+#[tokio::test]
 async fn by_a_read_in_a_transaction_that_is_still_open() {
     assert_shown_to_all("UPDATE t SET n = 1", &["Query BEGIN; SELECT max(n) FROM t"], "Z").await;
 }
@@ -159,6 +168,33 @@ async fn a_transaction_is_idle_only_once_its_held_result_has_been_sent() {
         session.query("SET idle_in_transaction_session_timeout = 700; BEGIN; SELECT max(n) FROM t");
         let last_words = session.read_through("E").concat();
         last_words.contains("25P03") && sent.elapsed() > Duration::from_millis(1400)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_transaction_is_not_idle_while_its_first_rows_are_held() {
+    until_beside_stopped_caches("a late commit", async |_, mut session, _| {
+        let sent = Instant::now();
+        session.query(
+            "SET idle_in_transaction_session_timeout = 700; BEGIN;
+            SELECT n, repeat('x', 100) FROM t, generate_series(1, 300)",
+        );
+        sent.elapsed() > Duration::from_millis(900)
+            && session.query("COMMIT") == ["C COMMIT.", "Z I"]
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_rollback_waits_for_no_cache() {
+    until_beside_stopped_caches("a rollback that is not held", async |_, mut session, _| {
+        let sent = Instant::now();
+        session.query("BEGIN; UPDATE t SET n = 1");
+        let written = sent.elapsed();
+        assert_eq!(session.query("ROLLBACK"), ["C ROLLBACK.", "Z I"]);
+        written > Duration::from_millis(900)
+            && sent.elapsed() < written + Duration::from_millis(500)
     })
     .await;
 }

@@ -284,3 +284,39 @@ async fn a_commit_that_an_outage_catches_is_either_read_or_not_acknowledged() {
     tokio::time::sleep(Duration::from_secs(2)).await;
     assert!(answer(&reader, READ).await != "0" || !is_acknowledged);
 }
+
+/// The `statement` is answered and then our own batch behind it fails, as it would at a cancellation.
+async fn commit_after(pair: &Pair, statement: &str, fails: &AtomicBool) -> String {
+    let (client, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    run(&client, &format!("{TABLE}; {CACHE}")).await;
+    let mut raw = Raw::start(pair.cluster.port(0), "app");
+    raw.query("BEGIN");
+    pair.expect_cached(&client, READ, "0").await;
+    // The follower's probe now waits, so a write's reply is held.
+    run(&admin, "BEGIN; LOCK pg_enum").await;
+    fails.store(true, SeqCst);
+    assert_eq!(raw.query(statement).last().unwrap(), "Z T");
+    raw.query("COMMIT").join(", ")
+}
+
+/// Has each description of our own statement fail, and with it the batch.
+fn misname(tag: u8, body: &mut [u8], fails: &AtomicBool) -> bool {
+    if tag == b'D' && body.starts_with(b"Stributary") && fails.load(SeqCst) {
+        body[1] = b'x';
+    }
+    true
+}
+
+#[tokio::test]
+async fn nothing_that_could_fail_follows_a_held_reply() {
+    static FAILS: AtomicBool = AtomicBool::new(false);
+    let pair = start(|tag, body| misname(tag, body, &FAILS)).await;
+    assert_eq!(commit_after(&pair, "UPDATE t SET n = 1", &FAILS).await, "C COMMIT., Z I");
+}
+
+#[tokio::test]
+async fn a_transaction_that_our_own_question_has_failed_does_not_seem_to_commit() {
+    static FAILS: AtomicBool = AtomicBool::new(false);
+    let pair = start(|tag, body| misname(tag, body, &FAILS)).await;
+    assert_eq!(commit_after(&pair, "SET tcp_keepalives_idle = 9", &FAILS).await, "E FATAL 57014");
+}

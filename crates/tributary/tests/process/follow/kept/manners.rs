@@ -173,3 +173,22 @@ async fn a_description_ahead_of_its_values_waits_for_a_migration() {
         assert_eq!(raw.read_through("Z"), ["2 ", "C SELECT 0.", "Z I"]);
     }
 }
+
+#[tokio::test]
+async fn a_transaction_that_is_left_after_a_held_fill_ends_for_being_idle() {
+    let (pair, writer) = with_blog().await;
+    let (client, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    let sql = unnative("SELECT name FROM users WHERE id = 1");
+    run(&client, "SET idle_in_transaction_session_timeout = '5s'").await;
+    expect_kept(&pair, &client, &sql, "(a)").await;
+    for _ in 0..50 {
+        run(&client, &sql).await;
+    }
+    run(&writer, "UPDATE users SET name = 'c' WHERE id = 1").await;
+    run(&client, "BEGIN").await;
+    // The follower's probe now waits, so no barrier passes.
+    run(&admin, "BEGIN; LOCK pg_enum").await;
+    assert_eq!(answer(&client, &sql).await, "(c)");
+    run(&admin, "ROLLBACK").await;
+    until("the session to end", async || client.is_closed()).await;
+}
