@@ -4,8 +4,8 @@
 //! the commit. But a full buffer or a notification can come between them. And after a `Flush` of ours,
 //! or for a simple query that was translated, it comes before the commit, which may yet fail.
 //!
-//! Invariant: the last of a simple query reaches the output only with the end of its batch. So does the
-//! last that a `Flush` of ours has brought, unless the client flushes too.
+//! Invariant: the last of a simple query reaches the output only with the end of its batch. So does any
+//! other that the client has not flushed, unless PostgreSQL has more to say than that it has parsed or closed.
 
 use bytes::BytesMut;
 
@@ -18,16 +18,26 @@ pub enum Answering {
     Query,
     /// One that went in the extended protocol, to make room for a witness.
     Translated,
-    /// A batch's last message so far, whose reply only we have asked for.
-    OurFlush,
+    /// A message of the extended protocol that no `Flush` of the client's has followed.
+    Unflushed,
 }
 
 /// A `CommandComplete`, and what PostgreSQL has sent since that says nothing of another statement.
 #[derive(Default)]
 pub struct Completion {
     held: BytesMut,
-    /// Whether PostgreSQL would not have sent it yet, but for us.
+    /// Whether the client has not asked for it. Its commit may still be to come.
     is_unasked: bool,
+}
+
+/// Whether PostgreSQL is ending the session. At a crash, it only warns.
+fn is_farewell(message: &[u8]) -> bool {
+    let is_shutdown = |field: &[u8]| matches!(field, b"C57P01" | b"C57P02");
+    match message[0] {
+        b'E' => is_fatal(message),
+        b'N' => message.split(|byte| *byte == 0).any(is_shutdown),
+        _ => false,
+    }
 }
 
 impl Completion {
@@ -37,15 +47,15 @@ impl Completion {
         match (message[0], answering) {
             (b'C', Some(answering)) => {
                 self.release(out);
-                self.is_unasked = answering == Answering::OurFlush;
+                self.is_unasked = answering == Answering::Unflushed;
                 return self.held.extend_from_slice(message);
             }
             (b'A' | b'S', _) if is_waiting => return self.held.extend_from_slice(message),
-            // These may be PostgreSQL's last words. Those of a crash are a warning.
-            (b'N', _) if is_waiting && self.is_unasked => {
+            (b'1' | b'3', Some(Answering::Unflushed)) if is_waiting => {
                 return self.held.extend_from_slice(message);
             }
-            (b'E', _) if self.is_unasked && is_fatal(message) => *self = Completion::default(),
+            _ if self.is_unasked && is_farewell(message) => *self = Completion::default(),
+            _ if self.is_unasked => self.release(out),
             // These are of the commit, which a simple query would have made first.
             (b'N', Some(Answering::Translated)) => {}
             (b'E', Some(Answering::Translated)) => *self = Completion::default(),
@@ -85,8 +95,8 @@ mod tests {
         assert_eq!(shown("CE", Some(Answering::Query)), "CE|");
         assert_eq!(shown("DCN", Some(Answering::Translated)), "DN|C");
         assert_eq!(shown("DCE", Some(Answering::Translated)), "DE|");
-        assert_eq!(shown("DCN", Some(Answering::OurFlush)), "D|CN");
-        assert_eq!(shown("CN1", Some(Answering::OurFlush)), "CN1|");
+        assert_eq!(shown("DC31", Some(Answering::Unflushed)), "D|C31");
+        assert_eq!(shown("CNC12", Some(Answering::Unflushed)), "CNC12|");
         assert_eq!(shown("DCA", None), "DCA|");
     }
 }

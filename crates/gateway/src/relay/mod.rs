@@ -198,7 +198,7 @@ async fn admit(
         last_sent_under: 0,
         requests: Inbound::default(),
         unended: None,
-        has_added_flush: false,
+        added_flushes: 0,
         has_finished: false,
         talk: Conversation::new(&login.greeting),
         out: Output(login.greeting),
@@ -278,8 +278,8 @@ struct RelayedSession<'a, C> {
     requests: Inbound,
     /// How much of them could run, but waits for the end of its batch, and until when it will.
     unended: Option<(usize, Instant)>,
-    /// Whether the first `Flush` among them is one that we put there.
-    has_added_flush: bool,
+    /// How many of the first `Flush`es among them we have put there.
+    added_flushes: usize,
     /// Whether the client's input has ended before PostgreSQL had answered it.
     has_finished: bool,
     out: Output,

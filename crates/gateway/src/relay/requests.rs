@@ -58,7 +58,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 Turn::Now => {}
                 Turn::Later => break,
                 Turn::Never => {
-                    self.has_added_flush &= message[0] != b'H';
+                    self.added_flushes = 0;
                     self.requests.take()?;
                     self.requests.is_dropping = true;
                     continue;
@@ -108,7 +108,7 @@ impl<C: Client> RelayedSession<'_, C> {
         if Instant::now() >= until {
             let rest = self.requests.buffer.split_off(size);
             self.requests.buffer.extend(b"H\0\0\0\x04".iter().chain(&rest));
-            self.has_added_flush = true;
+            self.added_flushes += 1;
             return Ok(true);
         }
         if self.is_listening() {
@@ -195,7 +195,9 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         match self.answer(batch).await? {
             Outcome::Answered(used) => {
-                self.has_added_flush &= used < batch.len();
+                if used == batch.len() {
+                    self.added_flushes = 0;
+                }
                 return Ok(used);
             }
             Outcome::Unbegun(until) => {
@@ -279,9 +281,10 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         self.note_sent(message.len());
         let kind = self.talk.send(message, is_whole, agreed);
-        let is_added = matches!(tag, b'H' | b'S') && std::mem::take(&mut self.has_added_flush);
         match tag {
-            b'H' => self.note_flush(is_added),
+            b'H' if self.added_flushes > 0 => self.added_flushes -= 1,
+            b'H' if self.talk.note_flush() => self.completion.flush(&mut self.out.0),
+            b'S' => self.added_flushes = 0,
             b'Q' => self.glimpse_query(Body(&message[5..])),
             b'B' => self.glimpse_bind(Body(&message[5..])),
             _ => {}
@@ -297,13 +300,6 @@ impl<C: Client> RelayedSession<'_, C> {
             Err(Ended)
         } else {
             Ok(())
-        }
-    }
-
-    fn note_flush(&mut self, is_ours: bool) {
-        self.talk.note_flush(is_ours);
-        if !is_ours && self.talk.is_answering_last() {
-            self.completion.flush(&mut self.out.0);
         }
     }
 

@@ -380,6 +380,7 @@ struct Words<'a> {
     reads: bool,
     writes: bool,
     into: bool,
+    holds: bool,
     configures: bool,
     isolates: bool,
     calls_unknown: bool,
@@ -447,6 +448,7 @@ impl<'a> Words<'a> {
         match word {
             b"insert" | b"update" | b"delete" | b"merge" => self.writes = true,
             b"into" => self.into = true,
+            b"hold" => self.holds = true,
             b"concurrently" => self.is_concurrent = true,
             b"set_config" => self.configures = true,
             b"share" | b"serializable" | b"repeatable" => self.isolates = true,
@@ -482,6 +484,10 @@ impl<'a> Words<'a> {
                 is_preparable,
                 ..of(Kind::Explain { has_params: self.has_params }, planning)
             },
+            // Its query runs at the commit, after any witness.
+            b"declare" if self.holds => {
+                of(Kind::Other, Effects { writes: true, ..self.of_query() })
+            }
             b"explain" | b"declare" => of(Kind::Other, self.of_query()),
             b"insert" | b"update" | b"delete" | b"merge" | b"copy" => of(
                 Kind::Other,

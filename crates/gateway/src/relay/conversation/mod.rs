@@ -160,8 +160,8 @@ pub struct Batch {
     parses: VecDeque<Parse>,
     /// How many of its messages of the extended protocol have not been answered.
     unanswered: usize,
-    /// Whether its last `Flush` was ours, so that the client has not asked for its last replies.
-    is_flush_ours: bool,
+    /// How many such messages the client has sent since its last `Flush`.
+    unflushed: usize,
     is_skipping: bool,
     has_failed: bool,
     has_said_commit: bool,
@@ -301,7 +301,7 @@ pub struct Finished {
     pub is_witness_refused: bool,
     /// Whether it cannot have changed the session, as with a pool's `SELECT 1`.
     pub is_inert: bool,
-    /// Whether it has shown and committed nothing, since it was cancelled, timed out or only rolled back.
+    /// Whether it only rolled back, or failed with nothing shown or committed that has yet to be held.
     pub is_void: bool,
     pub is_only_queries: bool,
     pub timed: Option<Timed>,
@@ -483,8 +483,9 @@ impl Conversation {
         match (batch.end, batch.unanswered) {
             _ if batch.is_translated => Some(Answering::Translated),
             (End::Query, 0) => Some(Answering::Query),
-            (End::Open | End::Sync, 1) if batch.is_flush_ours => Some(Answering::OurFlush),
-            _ => None,
+            (_, unanswered) => {
+                (1..=batch.unflushed).contains(&unanswered).then_some(Answering::Unflushed)
+            }
         }
     }
 
@@ -638,6 +639,8 @@ impl Conversation {
             _ if self.copying == Copying::Reading => {
                 if matches!(tag, b'c' | b'f') {
                     self.copying = Copying::Ending;
+                    // PostgreSQL has ignored each `Flush` since the `Execute`.
+                    self.batches.iter_mut().for_each(|it| it.unflushed = it.unanswered);
                 }
                 self.to_send.extend_from_slice(message);
                 return traits.kind;
@@ -779,7 +782,7 @@ impl Conversation {
         match tag {
             b'S' => batch.end = End::Sync,
             b'Q' | b'F' => batch.end = End::Query,
-            _ => batch.unanswered += 1,
+            _ => (batch.unanswered, batch.unflushed) = (batch.unanswered + 1, batch.unflushed + 1),
         }
     }
 

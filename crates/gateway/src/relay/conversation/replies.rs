@@ -127,13 +127,14 @@ impl Conversation {
             && self.batches.iter().all(|it| !it.is_translated));
         self.block_has_run &= status != b'I';
         let runs_code = batch.runs_code() || batch.effects.writes;
-        let is_cancelled =
-            batch.has_failed && !(batch.has_told || batch.effects.commits || batch.effects.defines);
+        // Nothing runs after an error, which may have been held already.
+        let has_only_failed = batch.has_failed
+            && !(batch.has_early_result || batch.has_early_commit || batch.effects.defines);
         let is_bare = !runs_code
             && !batch.has_failed
             && Effects { commits: false, ..batch.effects } == Effects::default();
         let has_said_rollback = batch.has_said_rollback;
-        let is_void = is_cancelled || is_bare && has_said_rollback && !batch.has_said_commit;
+        let is_void = has_only_failed || is_bare && has_said_rollback && !batch.has_said_commit;
         let is_only_queries = !batch.has_more_than_queries;
         let Batch { effects, has_failed, has_said_commit, agreements, timed, .. } = batch;
         for (name, route) in agreements.into_iter().filter(|_| !has_failed) {
@@ -170,6 +171,58 @@ impl Conversation {
             is_void,
             is_only_queries,
             timed,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::BytesMut;
+    use tributary_upstream::put_message;
+
+    use super::*;
+
+    /// Whether the end of a simple query is held, after a `reply` that may have been held by itself.
+    fn is_end_held(
+        talk: &mut Conversation,
+        sql: &str,
+        reply: &str,
+        status: u8,
+        is_apart: bool,
+    ) -> bool {
+        let message = |tag, body: &[u8]| {
+            let mut message = BytesMut::new();
+            put_message(&mut message, tag, &[body, b"\0"]);
+            message
+        };
+        talk.send(&message(b'Q', sql.as_bytes()), true, None);
+        talk.receive(&message(reply.as_bytes()[0], &reply.as_bytes()[2..]));
+        if is_apart {
+            assert!(talk.take_early_commit().is_some() | talk.take_early_result());
+        }
+        let Reply::Ready(finished) = talk.receive(&message(b'Z', &[status])) else { panic!() };
+        !finished.is_void
+    }
+
+    #[test]
+    fn an_error_is_held_once() {
+        for sql in ["INSERT INTO t VALUES (1)", "COMMIT"] {
+            let talk = &mut Conversation::default();
+            assert!(is_end_held(talk, sql, "E C23505", b'I', false), "{sql}");
+            assert!(!is_end_held(talk, sql, "E C23505", b'I', true), "{sql}");
+        }
+    }
+
+    #[test]
+    fn a_rollback_is_held_only_with_something_else() {
+        for (sql, reply, is_held) in [
+            ("ROLLBACK", "C ROLLBACK", false),
+            ("COMMIT", "C COMMIT", true),
+            ("SELECT n FROM t; ROLLBACK", "C ROLLBACK", true),
+        ] {
+            let talk = &mut Conversation::default();
+            assert!(is_end_held(talk, "BEGIN; DELETE FROM t", "C DELETE 1", b'T', false));
+            assert_eq!(is_end_held(talk, sql, reply, b'I', false), is_held, "{sql}");
         }
     }
 }

@@ -89,18 +89,13 @@ impl Conversation {
     fn await_replies(&mut self) -> Turn {
         if self.is_mid_batch() && !std::mem::replace(&mut self.has_flushed, true) {
             put_message(&mut self.to_send, b'H', &[]);
-            self.note_flush(true);
         }
         Turn::Later
     }
 
-    /// For one that has been sent.
-    pub fn note_flush(&mut self, is_ours: bool) {
-        self.batches.back_mut().into_iter().for_each(|it| it.is_flush_ours = is_ours);
-    }
-
-    /// Whether PostgreSQL has answered all batches but the last.
-    pub fn is_answering_last(&self) -> bool {
+    /// For a `Flush` of the client's own. Returns whether it is of the batch that PostgreSQL is answering.
+    pub fn note_flush(&mut self) -> bool {
+        self.batches.back_mut().into_iter().for_each(|it| it.unflushed = 0);
         self.batches.len() == 1
     }
 

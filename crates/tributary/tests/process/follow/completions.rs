@@ -62,14 +62,33 @@ async fn a_copy_is_not_complete_until_it_has_committed() {
 async fn a_write_whose_sync_is_late_is_not_complete_before_it() {
     let (pair, mut raw) = loading().await;
     let direct = pair.direct("app").await;
-    run(&direct, "SELECT pg_advisory_lock(1)").await;
-    raw.send(&encode("Run INSERT INTO load VALUES (1)"));
-    assert_eq!(raw.read_through("2"), ["1 ", "2 "]);
-    raw.send(&encode("Sync"));
-    await_the_commit(&direct).await;
-    assert_eq!(heard(&mut raw), "");
-    run(&direct, "SELECT pg_advisory_unlock(1)").await;
-    assert_eq!(talk(&mut raw, &[], 1), "C INSERT 0 1., Z I");
+    let (write, sync) = (encode("Run INSERT INTO load VALUES (1)"), encode("Sync"));
+    for (first, rest, end) in [
+        (&[][..], &sync[..], "C INSERT 0 1., Z I"),
+        (&sync[..2], &sync[2..], "C INSERT 0 1., Z I"),
+        (&encode("Close P"), &sync, "C INSERT 0 1., 3 , Z I"),
+    ] {
+        run(&direct, "SELECT pg_advisory_lock(1)").await;
+        raw.send(&[&write, first].concat());
+        assert_eq!(raw.read_through("2"), ["1 ", "2 "]);
+        raw.send(rest);
+        await_the_commit(&direct).await;
+        assert_eq!(heard(&mut raw), "");
+        run(&direct, "SELECT pg_advisory_unlock(1)").await;
+        assert_eq!(talk(&mut raw, &[], 1), end);
+    }
+}
+
+/// PostgreSQL sends what it has with any notice.
+#[tokio::test]
+async fn a_notice_of_the_commit_is_not_kept_back() {
+    let (pair, mut raw) = loading().await;
+    let direct = pair.direct("app").await;
+    let loud = "CREATE OR REPLACE FUNCTION wait() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN RAISE NOTICE 'waiting'; PERFORM pg_advisory_xact_lock(1); RETURN NULL; END $$";
+    run(&direct, &format!("{loud}; SELECT pg_advisory_lock(1)")).await;
+    talk(&mut raw, &[&COPY[..], &["Sync"]].concat(), 0);
+    assert_eq!(raw.read_through("N")[3..], ["C COPY 1.", "N "]);
 }
 
 #[tokio::test]

@@ -114,14 +114,29 @@ async fn a_node_without_a_majority_holds_no_read_for_caches_that_nobody_can_have
     pair.expect_cached(&client, READ, "1").await;
 }
 
+const WRITING_VIEW: &str =
+    "CREATE FUNCTION bumped() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = 1 RETURNING n';
+    CREATE VIEW v AS SELECT bumped()";
+
+#[tokio::test]
+async fn by_a_commit_that_runs_a_cursor_which_writes() {
+    let pair = Pair::start(1).await;
+    let (client, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    run(&client, &format!("{TABLE}; {WRITING_VIEW}")).await;
+    pair.expect_cached(&client, READ, "0").await;
+    for sql in ["BEGIN", "DECLARE k CURSOR WITH HOLD FOR SELECT * FROM v", READ, READ, READ] {
+        run(&client, sql).await;
+    }
+    run(&admin, "BEGIN; LOCK pg_enum").await;
+    run(&client, "COMMIT").await;
+    assert_eq!(answer(&client, READ).await, "1");
+}
+
 #[tokio::test]
 async fn by_the_flushed_commit_of_a_view_that_wrote() {
-    let view =
-        "CREATE FUNCTION bumped() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = 1 RETURNING n';
-        CREATE VIEW v AS SELECT bumped()";
     let pair = Pair::start(1).await;
     let (reader, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
-    run(&reader, &format!("{TABLE}; {view}")).await;
+    run(&reader, &format!("{TABLE}; {WRITING_VIEW}")).await;
     let mut writer = Raw::start(pair.cluster.port(0), "app");
     writer.query("BEGIN");
     writer.query("SELECT * FROM v");
@@ -182,19 +197,6 @@ async fn a_transaction_is_not_idle_while_its_first_rows_are_held() {
         );
         sent.elapsed() > Duration::from_millis(900)
             && session.query("COMMIT") == ["C COMMIT.", "Z I"]
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn a_rollback_waits_for_no_cache() {
-    until_beside_stopped_caches("a rollback that is not held", async |_, mut session, _| {
-        let sent = Instant::now();
-        session.query("BEGIN; UPDATE t SET n = 1");
-        let written = sent.elapsed();
-        assert_eq!(session.query("ROLLBACK"), ["C ROLLBACK.", "Z I"]);
-        written > Duration::from_millis(900)
-            && sent.elapsed() < written + Duration::from_millis(500)
     })
     .await;
 }
