@@ -4,7 +4,8 @@
 //! tries the same, under guards. Both only try: if they meet a lock or their guards fail, and in every other case,
 //! they start afresh as a [transaction](waiting).
 //!
-//! Invariant: a write is sent again only after a shard has said that it had no effect.
+//! Invariants: a write is sent again only after a shard has said that it had no effect. Numbers that were drawn
+//! with no lock are stored only if nobody has locked their table [since](Op::note_drawn).
 
 mod blind;
 mod waiting;
@@ -82,6 +83,7 @@ impl Engine {
             Err(error) => return Outcome::at(epoch, Err(error)),
         };
         let tape = ambience.into_tape();
+        tape.drawn_at.inspect(|epoch| Op::note_drawn(&mut direct.ops, *epoch));
         let Ok(Written { result, commit }) = self.try_alone(catalog, direct.take(), context).await
         else {
             let batch = [(write.clone(), params.to_vec())];
@@ -164,6 +166,8 @@ impl Engine {
         let tables = ([&stored as _; 2], &Overlay::default());
         let draft = ambience.draft(write, params, tables, Assurance::FromReplies).await;
         *tape = ambience.into_tape();
+        // One that searches has had its table from the start.
+        tape.drawn_at.take_if(|_| write.searches());
         let epoch = later.map_or(epoch, |later| later.or(epoch));
         let Draft { mut ops, counted, searched_parents, is_unchecked, .. } = match draft {
             Ok(draft) if !draft.needs_locks => draft,
@@ -179,6 +183,7 @@ impl Engine {
         {
             return Tried::NeedsLocks;
         }
+        tape.drawn_at.inspect(|epoch| Op::note_drawn(&mut ops, *epoch));
         write.searched_table().into_iter().for_each(|table| cut.forbid_moves(&mut ops, table));
         let forbid = |(anchors, key): (Arc<_>, _)| cut.forbid_references(&anchors, key);
         ops.extend(searched_parents.into_iter().map(forbid));
@@ -231,8 +236,8 @@ impl Engine {
                 return (Outcome::at(epoch, Err(error)), blind.statements());
             }
         }
-        drop(ambience);
-        let ops = std::mem::take(&mut blind.ops);
+        let mut ops = std::mem::take(&mut blind.ops);
+        ambience.into_tape().drawn_at.inspect(|epoch| Op::note_drawn(&mut ops, *epoch));
         if let Ok(written) = Box::pin(self.try_batch(catalog, ops, context)).await {
             return blind.answer(batch, written, epoch);
         }

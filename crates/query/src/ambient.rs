@@ -21,6 +21,7 @@ use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::timeout_at;
+use tributary_epoch::Epoch;
 use tributary_host::Host;
 use tributary_host::workers::aside_if_costly;
 use tributary_schema::{Catalog, LeaseId, Restart, SEQUENCE_PREFIX, SequenceId};
@@ -123,6 +124,8 @@ pub(crate) struct Tape {
     before: Option<Arc<Drawn>>,
     /// Whether that has been asked about.
     reads_session: bool,
+    /// If it has a sequence's numbers: an epoch that this node had before it asked for any.
+    pub drawn_at: Option<Epoch>,
 }
 
 #[derive(Default)]
@@ -143,6 +146,8 @@ pub(crate) struct Ambience<'a> {
     /// Whether its transaction only reads, and holds the tables as they were whatever DDL has run since.
     is_dump: bool,
     now: Value,
+    /// The newest epoch when it was made.
+    began: Epoch,
     state: Mutex<State<'a>>,
 }
 
@@ -202,6 +207,7 @@ impl<'a> Ambience<'a> {
             locking: None,
             is_dump: false,
             now,
+            began: engine.cluster().newest(),
             state,
         }
     }
@@ -230,7 +236,8 @@ impl<'a> Ambience<'a> {
 
     /// Goes on to the next statement of a batch, which has the numbers that this one has left.
     pub fn next_statement(&mut self) {
-        self.state.get_mut().tape = Tape::default();
+        let tape = &mut self.state.get_mut().tape;
+        *tape = Tape { drawn_at: tape.drawn_at, ..Tape::default() };
     }
 
     /// Starts an evaluation, from the beginning of the tape.
@@ -365,6 +372,7 @@ impl World for Ambience<'_> {
             (call, args)
         {
             let sequence = sequence_of(self.catalog, args)?;
+            state.tape.drawn_at.get_or_insert(self.began);
             let drawn = (sequence.first_id, answer.clone());
             state.session.note_drawn(call, &sequence.name, drawn);
         }
@@ -391,7 +399,7 @@ impl World for Ambience<'_> {
 impl Tape {
     /// Has the next evaluation draw afresh.
     pub fn erase(&mut self) {
-        (self.tracks, self.length) = Default::default();
+        (self.tracks, self.length, self.drawn_at) = Default::default();
     }
 
     /// How many of the next so many `calls` of a sequence's `nextval` will draw a number.

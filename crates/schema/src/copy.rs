@@ -1,6 +1,6 @@
 //! `COPY`, bound to the catalog.
 
-use tributary_value::Expr;
+use tributary_value::{AmbientCall, Expr};
 
 use crate::{Field, TableId};
 
@@ -13,6 +13,13 @@ pub struct CopyFrom {
     /// The table's full width, over a line's fields: with defaults, and lengths checked.
     pub row: Vec<Expr>,
     pub options: CopyOptions,
+}
+
+impl CopyFrom {
+    /// Whether a default that it fills in calls `nextval`.
+    pub fn draws_numbers(&self) -> bool {
+        self.row.iter().any(|expr| expr.calls(|call| call == AmbientCall::NextVal))
+    }
 }
 
 /// With the format's defaults filled in.

@@ -104,6 +104,7 @@ pub enum Expect {
     Never,
     /// For an op on one row: nobody has disturbed it `since` then, `by` that or anything graver. The
     /// shard's leader decides that. If it `must_count`, the op must also count its row.
+    /// An insert has no such row, and watches its table instead: see [`Op::note_drawn`].
     Undisturbed {
         since: Since,
         by: Disturbance,
@@ -217,7 +218,31 @@ impl Op {
             Some(Expect::Unwritten { shard, position, epoch }) => {
                 Some((Since { shard, position, epoch }, Disturbance::Write))
             }
-            Some(Expect::Undisturbed { since, by, .. }) => Some((since, by)),
+            Some(Expect::Undisturbed { since, by, .. }) if self.drawn_at().is_none() => {
+                Some((since, by))
+            }
+            _ => None,
+        }
+    }
+
+    /// For a write whose rows have numbers that were drawn from `epoch` on, with no lock of their tables. It will be
+    /// [held](Bar::Held) if anyone has had one of those whole since. Such a lock is on every shard, so one op of each table asks.
+    pub fn note_drawn(ops: &mut [Op], epoch: Epoch) {
+        let since = Since { shard: ShardId(0), position: Position(0), epoch };
+        let mut tables = SmallVec::<[TableId; 4]>::new();
+        for op in ops.iter_mut().filter(|op| matches!(op.verb, Verb::Insert { .. })) {
+            if op.expect.is_none() && !tables.contains(&op.table) {
+                tables.push(op.table);
+                op.expect =
+                    Some(Expect::Undisturbed { since, by: Disturbance::Move, must_count: false });
+            }
+        }
+    }
+
+    /// The epoch that [`Op::note_drawn`] has given it.
+    pub(crate) fn drawn_at(&self) -> Option<Epoch> {
+        match (&self.verb, &self.expect) {
+            (Verb::Insert { .. }, Some(Expect::Undisturbed { since, .. })) => Some(since.epoch),
             _ => None,
         }
     }

@@ -66,14 +66,16 @@ impl Copier<'_> {
 
     pub async fn start_copy(&mut self, copy: &CopyFrom, catalog: &Arc<Catalog>) -> SqlResult<Done> {
         self.caller.settings().check_writable("COPY FROM")?;
-        let is_first = self.blocks.open.is_none();
+        let (is_first, table) =
+            (self.blocks.open.is_none(), [(copy.table, TableMode::RowExclusive)]);
         if is_first {
             self.await_tables(copy.table, catalog).await?;
             if self.caller.settings().get(COPY_IN_BATCHES) != Some("on") {
                 self.blocks.begin_implicitly(self.caller.settings()).is_for_copy = true;
             }
-        } else {
-            let table = [(copy.table, TableMode::RowExclusive)];
+        }
+        // Whoever locks the table must find every id that has been drawn for it.
+        if !is_first || self.blocks.is_open() && copy.draws_numbers() {
             lock_tables(self.caller, self.blocks, &table, catalog).await?;
         }
         epoch_for(self.caller, self.blocks, catalog).await?;

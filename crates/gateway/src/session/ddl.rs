@@ -329,7 +329,7 @@ impl Definer<'_> {
         Err(error.with_detail("It goes on being built, until it is dropped."))
     }
 
-    /// For `setval`. As in PostgreSQL, it is rolled back only with a transaction that has made or
+    /// For `setval`. As in PostgreSQL, it is rolled back only with a statement that has made or
     /// restarted the sequence, or changed its type.
     pub async fn restart_sequences(
         &mut self,
@@ -343,8 +343,12 @@ impl Definer<'_> {
         if !common.is_empty() {
             self.restart_now(common).await?;
         }
-        if !own.is_empty() {
-            self.alter(restart(own)).await?;
+        for (name, to) in own {
+            let migration = self.blocks.migration().expect("it has defined the sequence");
+            let setval = migration.setval(&name, to);
+            self.alter(restart([(name, to)].into())).await?;
+            let migration = self.blocks.open.as_mut().and_then(|block| block.migration.as_mut());
+            migration.expect("it was there above").note_setval(setval);
             self.caller.restore_clock();
         }
         Ok(())

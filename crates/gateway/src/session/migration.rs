@@ -15,11 +15,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tributary_query::{Amended, Engine, Transaction};
-use tributary_schema::{Catalog, Delta, Lease, Map, Role, SequenceId, Sql, Table, TableId, View};
+use tributary_schema::{
+    Catalog, Delta, Lease, Map, Restart, Role, SequenceId, Sql, Table, TableId, View,
+};
 use tributary_sql::reads_column;
-use tributary_value::{Enum, SqlError, SqlResult};
+use tributary_value::{Enum, SqlError, SqlResult, Type};
 
 use super::caller::Caller;
+use super::ddl::restart;
 use super::doubt::Doubt;
 use super::locks::await_leases;
 use super::swap::{
@@ -75,6 +78,38 @@ pub struct Alteration {
     roles: Vec<Option<Role>>,
     /// It knows these by name too, and must not come upon others.
     subjects: BTreeSet<Subject>,
+    setval: Option<Setval>,
+}
+
+/// A `setval` of a sequence that the migration has defined. It lasts for as long as the definition that it `found`.
+#[derive(Clone, Copy)]
+pub struct Setval {
+    found: Definition,
+    to: Restart,
+}
+
+/// All of a sequence but its name and its owner. A column's new type alters only an identity's, as in PostgreSQL.
+#[derive(Clone, Copy, PartialEq)]
+struct Definition {
+    id: SequenceId,
+    ty: Option<Type>,
+    bounds: (Option<i64>, Option<i64>),
+    first: i64,
+    cache: i64,
+}
+
+impl Definition {
+    fn of(sequence: &str, catalog: &Catalog) -> Option<Definition> {
+        let it = catalog.sequence_named(sequence)?;
+        let ty = it.identity.map(|_| catalog.sequence_type(it)).or(it.declared);
+        Some(Definition {
+            id: it.id,
+            ty,
+            bounds: (it.min, it.max),
+            first: it.first,
+            cache: it.cache,
+        })
+    }
 }
 
 /// Something that a statement has dropped, that its views read, or that its tables draw from. No lease
@@ -172,7 +207,7 @@ impl Alteration {
         let changed = delta.definitions.enums.iter().filter_map(|(_, it)| it.as_ref());
         let enums = columns.filter_map(|it| new.enum_of(it.ty)).chain(changed).cloned().collect();
         let subjects = subjects(old, new, &tables);
-        Alteration { change, tables, ids, enums, roles, subjects }
+        Alteration { change, tables, ids, enums, roles, subjects, setval: None }
     }
 
     fn apply(&self, mut catalog: Catalog) -> SqlResult<Catalog> {
@@ -226,13 +261,51 @@ impl Migration {
 
     /// Returns what its lease no longer needs.
     pub fn roll_back_to(&mut self, Mark { steps, locked }: Mark) -> SqlResult<Vec<TableId>> {
+        let mut needed = BTreeSet::new();
         if steps < self.steps.len() {
-            self.steps.truncate(steps);
+            let undone = self.steps.split_off(steps);
             self.adopt(self.replayed(&self.base)?);
+            for step in undone {
+                needed.extend(self.keep_setval(step)?);
+            }
         }
-        let freed = self.locked_in_order.split_off(locked);
+        let later = self.locked_in_order.split_off(locked).into_iter();
+        let (kept, freed): (Vec<_>, Vec<_>) = later.partition(|id| needed.contains(id));
+        self.locked_in_order.extend(kept);
         freed.iter().for_each(|id| _ = self.lease.locked.remove(id));
         Ok(freed)
+    }
+
+    /// Takes an undone step again, if it is a `setval` whose sequence is still as it found it. The sequence gets the
+    /// id that it had, and so goes on after the numbers that it has given. Returns the lock that keeps others from drawing.
+    fn keep_setval(&mut self, step: Alteration) -> SqlResult<Option<TableId>> {
+        let (Some(Setval { found, to }), Some(ids)) = (step.setval, step.ids) else {
+            return Ok(None);
+        };
+        let name = self.private.sequences.get(&found.id).map(|it| it.name.clone());
+        let stands = |name: &String| {
+            Definition::of(name, &self.private) == Some(found) && self.has_defined(name)
+        };
+        let Some(name) = name.filter(stands) else { return Ok(None) };
+        let lock = self.base.sequence_named(&name).map(|it| it.id.lock());
+        // The step is made anew, since a table or a view that drew from the sequence may have been undone.
+        let change = restart([(name, to)].into());
+        let change: CatalogEdit = Arc::new(move |it| Ok(super::bounds::apply(it, &change)?.0));
+        let old = Catalog { last_id: *ids.start(), ..Catalog::clone(&self.private) };
+        let new = change(&old)?;
+        let again = Alteration { setval: step.setval, ..Alteration::new(change, &old, &new) };
+        self.push(again, Catalog { last_id: new.last_id.max(self.private.last_id), ..new });
+        Ok(lock)
+    }
+
+    /// Describes a `setval` that is about to become a step.
+    pub fn setval(&self, sequence: &str, to: Restart) -> Option<Setval> {
+        Definition::of(sequence, &self.private).map(|found| Setval { found, to })
+    }
+
+    /// Says that the last step was that.
+    pub fn note_setval(&mut self, setval: Option<Setval>) {
+        self.steps.last_mut().expect("a step was just added").setval = setval;
     }
 
     fn replayed(&self, base: &Catalog) -> SqlResult<Catalog> {
@@ -267,15 +340,9 @@ impl Migration {
         Ok(())
     }
 
-    /// Whether it has made, restarted or altered the sequence of this name, other than in its owner. A column's new
-    /// type alters only an identity's, as in PostgreSQL.
+    /// Whether it has made, restarted or altered the sequence of this name, other than in its owner.
     pub fn has_defined(&self, sequence: &str) -> bool {
-        let of = |it: &Catalog| {
-            let one = it.sequence_named(sequence)?;
-            let ty = one.identity.map(|_| it.sequence_type(one)).or(one.declared);
-            Some((one.id, ty, one.min, one.max, one.first, one.cache))
-        };
-        of(&self.private) != of(&self.base)
+        Definition::of(sequence, &self.private) != Definition::of(sequence, &self.base)
     }
 
     /// Moves on past a `setval` of its own, which has made `installed` of `replaced`. That changes

@@ -23,6 +23,7 @@ mod losses;
 mod meetings;
 mod moves;
 mod needless;
+mod numbers;
 mod orderings;
 mod reached;
 mod rechecks;

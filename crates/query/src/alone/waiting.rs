@@ -176,13 +176,17 @@ impl Engine {
         tape: Option<Tape>,
         context: &mut Context<'_>,
     ) -> SqlResult<Affected> {
-        let has_waited = transaction.lock_tables(&write.table_locks(), context).await?;
+        let tables = write.table_locks();
+        let has_waited = transaction.lock_tables(&tables, context).await?;
         // The lock of an earlier statement's row may have brought an epoch with another catalog.
         if has_waited || tape.is_some() || !write.is_blind() {
             context.epoch = self.newest_for(context)?;
         }
         let mut tape = tape.unwrap_or_default();
-        if has_waited || write.assigns_draws() {
+        // Whoever had its table may have gone before it could wait.
+        let locker = self.locks_of(context.session).locker;
+        let was_reopened = |epoch| tables.iter().any(|(id, _)| locker.was_reopened(*id, epoch));
+        if has_waited || write.assigns_draws() || tape.drawn_at.is_some_and(was_reopened) {
             tape.erase();
         }
         transaction.write_with(write, params, tape, context).await

@@ -1,12 +1,13 @@
 //! Keeps back the rows of a `COPY` that may be the only statement of its transaction.
 //!
-//! Such a `COPY` is a lone `INSERT` of many rows: the shards find any duplicate, so nothing need be locked or read.
+//! Such a `COPY` is a lone `INSERT` of many rows: the shards find any duplicate, so no row need be locked or read.
 //! If a lock or a constraint is in the way, the transaction takes the rows after all, and waits or finds the line to blame.
 //!
 //! Invariant: rows go to the transaction only if they have certainly not been written.
 
+use tributary_epoch::Epoch;
 use tributary_schema::TableId;
-use tributary_shard::{Commit, Held, OnDuplicate, WriteError, Written};
+use tributary_shard::{Commit, Held, OnDuplicate, Op, WriteError, Written};
 use tributary_value::{Row, SqlResult};
 
 use super::{RUN_BYTES, RUN_ROWS};
@@ -22,9 +23,15 @@ pub(super) struct Lone {
     /// Each with its bytes.
     runs: Vec<(Run, usize)>,
     size: Size,
+    /// If they draw numbers: an epoch from before that. The write does not prove that its table's lock was kept.
+    drawn_at: Option<Epoch>,
 }
 
 impl Lone {
+    pub fn new(drawn_at: Option<Epoch>) -> Self {
+        Self { drawn_at, ..Self::default() }
+    }
+
     /// Fails as soon as they are too many for one write.
     pub fn add(&mut self, mut rows: Run) -> SqlResult<()> {
         let bytes = rows.iter().map(|(_, row)| row_size(row)).sum();
@@ -63,6 +70,7 @@ impl Lone {
             }
             tokio::task::yield_now().await;
         }
+        self.drawn_at.inspect(|epoch| Op::note_drawn(&mut ops, *epoch));
         match engine.try_alone(context.catalog, ops, context).await {
             Ok(Written { result: Ok(_), commit }) => Ok(commit),
             Ok(Written { result: Err(WriteError::Failed { .. } | WriteError::Stale), .. })

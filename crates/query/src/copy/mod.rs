@@ -1,5 +1,5 @@
 //! `COPY`. Without a transaction its rows commit in batches, which a session has to ask for. In one
-//! they are buffered. One that may turn out to be its whole transaction [keeps them back](lone), and then needs no locks.
+//! they are buffered. One that may turn out to be its whole transaction [keeps them back](lone), and then locks no rows.
 //!
 //! Invariant: once rows have been loaded, no error says `40001`, which would invite a retry.
 
@@ -101,7 +101,8 @@ impl Engine {
 impl CopyIn {
     /// Says that nothing has come before it in its transaction.
     pub fn note_first(&mut self) {
-        self.lone = self.checked.is_none().then(Lone::default);
+        let drawn_at = self.copy.draws_numbers().then(|| self.engine.cluster().newest());
+        self.lone = self.checked.is_none().then(|| Lone::new(drawn_at));
     }
 
     /// Says that its transaction commits as soon as it has finished. If it was also the first, it may commit by itself.
@@ -169,6 +170,10 @@ impl CopyIn {
         context.deadline.allow(RUN_TIME);
         if self.is_last && self.fault.is_none() {
             self.commit = lone.try_to_write(&self.engine, self.copy.table, context).await?;
+        }
+        if self.commit.is_some() {
+            // The loss of its table's lock must not fail it now.
+            transaction.unlock_since(None);
         }
         for rows in lone.into_runs().take_while(|_| self.commit.is_none()) {
             context.epoch = context.epoch.max(self.engine.cluster().settled());

@@ -12,7 +12,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 use tributary_epoch::{Epoch, NodeId, Position};
-use tributary_schema::Catalog;
+use tributary_schema::{Catalog, TableId};
 
 use super::horizon::{Backlog, Horizon, Outlook};
 use super::name::{Lock, LockName, Modes, Space};
@@ -83,6 +83,8 @@ pub(crate) struct Landlord<C> {
     /// The tenants that may have a call to reply to.
     stirred: BTreeSet<TenancyId>,
     outputs: Vec<Output<C>>,
+    /// See [`Landlord::take_reopened`].
+    reopened: Vec<(TableId, Epoch)>,
     last_tick: Instant,
 }
 
@@ -146,6 +148,7 @@ impl<C> Landlord<C> {
             room: 0,
             stirred: BTreeSet::new(),
             outputs: Vec::new(),
+            reopened: Vec::new(),
             last_tick: now,
         };
         landlord.survey(now);
@@ -204,6 +207,11 @@ impl<C> Landlord<C> {
             self.outputs.extend(replies.map(|(caller, heard)| Output::Reply(caller, heard)));
         }
         std::mem::take(&mut self.outputs)
+    }
+
+    /// The tables whose strong locks have been given up, each with an epoch that shows all that its holder saw.
+    pub fn take_reopened(&mut self) -> Vec<(TableId, Epoch)> {
+        std::mem::take(&mut self.reopened)
     }
 
     /// Why a write may not be in the next proposal. If it may, later grants wait for it.
@@ -339,7 +347,7 @@ impl<C> Landlord<C> {
             }
             Step::Ask(ask) if ask.last > self.last && ask.question.reach() > self.last => {}
             Step::Ask(ask) => self.ask(now, Owner { tenancy, locker: ask.locker }, ask),
-            Step::Release(release) => self.release(tenancy, release),
+            Step::Release(release) => self.release(now, tenancy, release),
             Step::Leave => self.end(tenancy),
         }
     }
@@ -409,7 +417,7 @@ impl<C> Landlord<C> {
         }
     }
 
-    fn release(&mut self, tenancy: TenancyId, release: Release) {
+    fn release(&mut self, now: Instant, tenancy: TenancyId, release: Release) {
         let Release { locker, stamp, locks, epoch, is_in_doubt } = release;
         let owner = Owner { tenancy, locker };
         self.deferred.retain(|(asker, _)| *asker != owner);
@@ -434,10 +442,28 @@ impl<C> Landlord<C> {
                 None => self.table.held_by(owner).for_each(touch),
             }
         }
+        self.reopen(now, owner, locks.as_deref());
         let granted = self.table.release(owner, locks.as_deref());
         self.grant(granted);
         if self.table.held_by(owner).next().is_none() {
             self.tenant(tenancy).holders.remove(&locker);
+        }
+    }
+
+    /// Before `owner` gives up `locks`, or else all. Their tables stay in the register a while, for the next leader's sake.
+    fn reopen(&mut self, now: Instant, owner: Owner, locks: Option<&[Lock]>) {
+        let tables: Vec<_> = match locks {
+            Some(locks) => {
+                let held = |lock: &Lock| {
+                    lock.name.whole_table().filter(|_| self.table.is_covered(owner, lock))
+                };
+                locks.iter().filter_map(held).collect()
+            }
+            None => self.table.held_by(owner).filter_map(LockName::whole_table).collect(),
+        };
+        for table in tables {
+            self.tenant(owner.tenancy).spaces.entry(Space::Table(table)).and_modify(|it| *it = now);
+            self.reopened.push((table, self.horizon.known().1));
         }
     }
 
@@ -562,6 +588,7 @@ impl<C> Landlord<C> {
             }
             // One of its lockers may be granted what another had, until that has gone too.
             while let Some(owner) = { self.table.owners(id).next() } {
+                self.reopen(now, owner, None);
                 let granted = self.table.release(owner, None);
                 self.grant(granted);
             }

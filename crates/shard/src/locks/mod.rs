@@ -21,6 +21,7 @@ mod landlord;
 mod name;
 mod needs;
 mod register;
+mod reopenings;
 #[cfg(test)]
 mod scripts;
 mod stream;
@@ -33,3 +34,4 @@ pub(crate) use self::landlord::{Inheritance, Input, Landlord, Output};
 pub(crate) use self::name::{Lock, Modes};
 pub use self::name::{LockName, Mode, Space, Want};
 pub use self::register::{Registration, TenancyId};
+pub(crate) use self::reopenings::Reopenings;

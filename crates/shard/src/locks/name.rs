@@ -220,6 +220,19 @@ impl LockName {
         Self { space, part, path: [hash].into_iter().collect() }
     }
 
+    /// The table that it names on every shard, as a strong lock does.
+    pub(crate) fn whole_table(&self) -> Option<TableId> {
+        self.as_table().filter(|_| self.path.is_empty())
+    }
+
+    /// The table that it names, on one shard or on all.
+    pub(crate) fn as_table(&self) -> Option<TableId> {
+        match (self.space, self.part) {
+            (Space::Table(table), Part::Table) => Some(table),
+            _ => None,
+        }
+    }
+
     pub(crate) fn is_turn(&self) -> bool {
         self.part == Part::Turn
     }

@@ -140,6 +140,7 @@ pub(crate) enum Answer {
 }
 
 /// The last time that a granted row was deleted, or moved away. Its values cannot show that, if its key was inserted again.
+/// For a table, it is a move, and says when that was [reopened](super::Reopenings).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Deletion {
     pub row: LockName,

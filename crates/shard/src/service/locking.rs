@@ -15,9 +15,9 @@ use tributary_schema::Catalog;
 use super::Context;
 use super::rewrites::Rewrites;
 use crate::locks::wire::{Exchange, LEASE, Pass, Reign};
-use crate::locks::{Inheritance, Input, Landlord, Outlook, Output};
+use crate::locks::{Inheritance, Input, Landlord, Outlook, Output, Reopenings};
 use crate::messages::{Declined, RollCall};
-use crate::{Bar, Command, Op, TenancyId};
+use crate::{Bar, Command, Disturbance, Op, TenancyId};
 
 /// On one node, in about 400 MB. More are refused, except for those that are claimed.
 const MAX_LOCKS: usize = 2_000_000;
@@ -36,6 +36,7 @@ pub(super) fn count_locks(metrics: &Metrics) -> Arc<AtomicUsize> {
 pub(super) struct Locking<'a> {
     context: &'a Context,
     landlord: Landlord<Responder<Exchange>>,
+    reopenings: Reopenings,
     /// Its part of the node's count.
     counted: usize,
     /// What roll calls have found since the last tick.
@@ -51,9 +52,10 @@ impl<'a> Locking<'a> {
         if context.host.has_bug(Bug::ClaimsNotAwaited) {
             register.values_mut().for_each(|registration| registration.spaces.clear());
         }
+        let reopenings = Reopenings::new(&register, &context.cluster);
         let found = Inheritance { register, visible: status.visible, last: status.extent.last };
         let landlord = Landlord::new(now, Reign { term, random: context.host.random() }, found);
-        Self { context, landlord, counted: 0, disowned: Arc::default(), now }
+        Self { context, landlord, reopenings, counted: 0, disowned: Arc::default(), now }
     }
 
     pub fn on_call(&mut self, (exchange, caller): LockCall) {
@@ -68,6 +70,9 @@ impl<'a> Locking<'a> {
     /// For all but calls and ticks, whose exact time is of no consequence.
     pub fn tell(&mut self, input: Input<Responder<Exchange>>) {
         self.landlord.step(self.now, input);
+        for (table, seen) in self.landlord.take_reopened() {
+            self.reopenings.note(table, seen.max(self.context.cluster.newest()));
+        }
     }
 
     /// See [`Landlord::screen`]. While a split is in the log, a holder's write might land after it, where
@@ -79,7 +84,9 @@ impl<'a> Locking<'a> {
         catalog: &Catalog,
         is_splitting: bool,
     ) -> Result<(), Bar> {
-        if is_splitting && pass.is_some() {
+        let is_overtaken =
+            |op: &Op| op.drawn_at().is_some_and(|it| it < self.reopenings.of(op.table));
+        if is_splitting && pass.is_some() || ops.iter().any(is_overtaken) {
             return Err(Bar::Held);
         }
         match self.landlord.screen(ops, pass, catalog) {
@@ -112,7 +119,10 @@ impl<'a> Locking<'a> {
         let pending = status.pending.iter().filter(|(prepare, _)| !resolving.contains(prepare));
         let outlook = Outlook {
             undecided: pending.map(|(at, it)| (*at, &it.locks)).collect(),
-            last_deletion: &|row, by| rewrites.last_deletion(row, by),
+            last_deletion: &|row, by| match (row.as_table(), by) {
+                (Some(table), Disturbance::Move) => Some((Position(0), self.reopenings.of(table))),
+                _ => rewrites.last_deletion(row, by),
+            },
         };
         let mut command = None;
         for output in self.landlord.take_outputs(&outlook) {

@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use tokio::sync::oneshot::{self, error::TryRecvError};
@@ -155,7 +156,27 @@ impl Inner {
             *proves_tables = false;
             self.party.standing.has_lost_rows.store(false, SeqCst);
         }
-        Released::new(std::mem::take(receipts))
+        let released = Released::new(std::mem::take(receipts));
+        match locks.iter().any(|lock| lock.name.whole_table().is_some()) {
+            true => self.start_epoch_after(released),
+            false => released,
+        }
+    }
+
+    /// Gives every node an epoch from after a table was [reopened](crate::locks::Reopenings). Without
+    /// one, the next insert would take its ids for older than the lock, and skip them.
+    fn start_epoch_after(&self, released: Released) -> Released {
+        let Leaders { cluster, host, .. } = &*self.tenancies.leaders;
+        if cluster.schema().catalog.sequences.is_empty() {
+            return released;
+        }
+        let (cluster, (done, receipt)) = (cluster.clone(), oneshot::channel());
+        host.spawn(async move {
+            released.await;
+            _ = timeout(RECEIPT_TIMEOUT, cluster.announce(Bytes::new())).await;
+            _ = done.send(());
+        });
+        Released::new(vec![receipt])
     }
 }
 

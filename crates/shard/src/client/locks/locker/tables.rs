@@ -45,6 +45,13 @@ impl Locker {
         self.epoch().await
     }
 
+    /// Whether another may have had `table` whole since this node had `epoch`. It must have just locked that.
+    pub fn was_reopened(&self, table: TableId, epoch: Epoch) -> bool {
+        let book = self.0.book.lock();
+        let mut told = book.deletions.values().chain(book.awaited_deletions.values());
+        told.any(|(_, it)| it.row.as_table() == Some(table) && it.epoch > epoch)
+    }
+
     /// Whether it could take all of these at once. It takes none.
     pub async fn are_free(&self, wants: &[Want]) -> Result<bool, LockError> {
         let locks = Vec::from_iter(wants.iter().map(Want::held));
