@@ -8,8 +8,11 @@
 PostgreSQL keeps that message in its buffer until after the commit, and tokio-postgres takes it for the end of a `COPY`. The gap lasted for as long as the result waited for the caches.
 The `Flush` that runs a batch whose `Sync` is late had the same effect on any write.
 
-**Fix.** The last completion that a `Flush` of ours has brought is kept back until its batch ends or the client flushes. It is dropped if PostgreSQL ends the session first.
+**Fix.** A completion that no `Flush` of the client's has followed is kept back until its batch ends, the client flushes, or PostgreSQL has more to say. It is dropped if PostgreSQL ends the session first.
+The first fix kept back only the last reply to a `Flush` of ours. A test of it got past that with a `Close` behind the `Execute`, a pause inside the `Sync` (rd1), a batch with `CREATE CACHE` (rd2), and a witness that overflowed PostgreSQL's buffer (rd3). It also held back the commit's notices (rd5).
 
-**Test.** `crates/tributary/tests/process/follow/completions.rs` holds the commit in a deferred trigger. Two of its three tests fail without the fix. The third shows that a client's own `Flush` still gets the reply.
+**Test.** `crates/tributary/tests/process/follow/completions.rs` holds the commit in a deferred trigger. The tests of the `COPY`, the late `Sync` and the notice each failed before their fix. The fourth shows that a client's own `Flush` still gets the reply.
 
-**Cost.** None in round trips. A notice of such a commit waits for its end.
+**Open.** The tag of a statement of Tributary's that ends a simple query (rd2), and rows (rd4), can still come before the commit. Both have scripts in `tests/known`. No fix was tried: keeping back rows would change how every result is streamed.
+
+**Cost.** A copy of each completion.
