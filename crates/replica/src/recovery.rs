@@ -26,7 +26,9 @@
 //!
 //! These hold as long as the replicas that have lost data and not yet recovered are a minority.
 //! Where there is [`Evidence`] that they are not, the survey does not end, and the group stays
-//! stopped rather than go on without writes that it acknowledged.
+//! stopped rather than go on without writes that it acknowledged. Where blank logs are that evidence,
+//! a leader that may have been deposed must not fill them. So a blank replica then takes no entries
+//! until its survey has ended, or the others have committed its barrier.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -43,6 +45,7 @@ pub enum Rule {
     NoVoteWhileSurveying,
     NoAcknowledgementWhileSurveying,
     SupportOnlyTheBestLog,
+    BlankLogsWaitForTheBarrier,
     ForgetEarlierBoots,
     VouchOnlyForTheNextBoot,
     FarewellsEchoTheLatestMeeting,
@@ -142,6 +145,8 @@ pub struct Recovery {
     leavers: (EntryId, Vec<Address>),
     obstacle: Option<Obstacle>,
     barrier: Option<EntryId>,
+    /// Whether a leader has said that it committed a barrier, and so had a majority during this boot.
+    is_barrier_committed: bool,
     /// Whether the survey has ended without some member, on an operator's word.
     has_excused: bool,
     /// The newest membership heard of. It may be ahead of our log.
@@ -157,6 +162,7 @@ impl Recovery {
             leavers: Default::default(),
             obstacle: None,
             barrier: None,
+            is_barrier_committed: false,
             has_excused: false,
             newest,
         }
@@ -330,6 +336,19 @@ impl Recovery {
         if self.barrier.is_none_or(|known| known.term < barrier.term) {
             self.barrier = Some(barrier);
         }
+    }
+
+    /// Notes that the leader of `term` has committed its log through `index`.
+    pub fn note_commit(&mut self, term: u64, index: u64) {
+        self.is_barrier_committed |=
+            self.barrier.is_some_and(|barrier| barrier.term == term && barrier.index <= index);
+    }
+
+    /// Whether nothing has shown yet that whoever leads us was not deposed before this boot.
+    pub fn doubts_leader(&self) -> bool {
+        self.is_surveying()
+            && !self.is_barrier_committed
+            && Rule::BlankLogsWaitForTheBarrier.holds()
     }
 
     /// Notes that our synced log is committed through `entry`. Only an entry of the barrier's own

@@ -20,7 +20,7 @@ use crate::pedigree::{Kinship, Overlap};
 use crate::recovery::{Disk, Report, Rule};
 use crate::snapshot::Summary;
 use crate::wire::{Body, Envelope, Standing};
-use crate::{EntryId, Evidence, Postmark};
+use crate::{EntryId, Evidence, Goal, Postmark};
 
 /// A follower takes no entries while more than this waits for its machine.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
@@ -178,7 +178,7 @@ impl Replica {
     }
 
     fn admit(
-        &self,
+        &mut self,
         mut message: Message,
         for_this_boot: bool,
         kinship: Kinship,
@@ -186,7 +186,10 @@ impl Replica {
         let last = self.last_entry();
         let theirs = EntryId { term: message.log_term, index: message.index };
         let admitted = match message.msg_type {
-            MessageType::MsgAppend => message.entries.is_empty() || !self.is_swamped(),
+            MessageType::MsgAppend => {
+                self.recovery.note_commit(message.term, message.commit);
+                !self.stays_blank() && (message.entries.is_empty() || !self.is_swamped())
+            }
             MessageType::MsgHeartbeat => {
                 // It commits blindly, trusting what the addressed boot had acknowledged.
                 if !for_this_boot || message.commit > last.index {
@@ -214,6 +217,17 @@ impl Replica {
             _ => for_this_boot,
         };
         admitted.then_some(message)
+    }
+
+    /// Whether our log is blank, and may be the only sign that the group has lost writes. Refusing entries
+    /// holds up no commit, since we could not acknowledge them yet.
+    fn stays_blank(&self) -> bool {
+        let is_evidence = |goal: &Goal| goal.evidence == Evidence::NoVoterWasBlank;
+        self.recovery.doubts_leader()
+            && self.last_entry().index == 0
+            && !self.node.accepts_loss()
+            // The sequencer may hear from a leader between its opening and its first goal.
+            && self.group.goal.lock().as_ref().map_or(self.group.urgent, is_evidence)
     }
 
     fn is_swamped(&self) -> bool {
@@ -344,8 +358,9 @@ impl Replica {
         let is_too_old = self.group.needs_snapshot(self.applied.entry)
             && applied.entry.index < self.group.floor.load(Relaxed);
         let births = self.group.births.lock().clone();
-        let is_barred =
-            is_too_old || self.is_pledged_against(raft_id(from), MessageType::MsgSnapshot);
+        let is_barred = is_too_old
+            || self.stays_blank()
+            || self.is_pledged_against(raft_id(from), MessageType::MsgSnapshot);
         if is_barred || self.released || self.has_departed || self.owes_a_birth(&births) {
             return self.group.enqueue(Job::Settle { install: false });
         }

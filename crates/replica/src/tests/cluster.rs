@@ -11,7 +11,7 @@ use tributary_host::{Address, Host};
 use tributary_store::MemoryStore;
 
 use super::history::{History, Recorder, stored_commands};
-use crate::{Goal, Group, GroupId, MemoryLog, Options, ProposeError, Replicas, Status};
+use crate::{Evidence, Goal, Group, GroupId, MemoryLog, Options, ProposeError, Replicas, Status};
 
 pub const MS: Duration = Duration::from_millis(1);
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -175,6 +175,16 @@ impl Cluster {
             leader: leader.map(|node| self.address(node).clone()),
             ..Goal::default()
         };
+        self.announce_goal();
+    }
+
+    /// Holds until the next [`Cluster::steer`].
+    pub fn set_evidence(&mut self, evidence: Evidence) {
+        self.goal.evidence = evidence;
+        self.announce_goal();
+    }
+
+    fn announce_goal(&self) {
         for running in self.nodes.iter().filter_map(|node| node.running.as_ref()) {
             running.groups.iter().for_each(|group| group.steer(self.goal.clone()));
         }

@@ -11,7 +11,7 @@ use super::cluster::{Cluster, Disk, HEALTHY, MS, SECOND, simulate};
 use crate::membership::Seating;
 use crate::recovery::Rule;
 use crate::storage::LogState;
-use crate::{EntryId, GroupId, Log, LogWrite, Obstacle, Replicas, format};
+use crate::{EntryId, Evidence, GroupId, Log, LogWrite, Obstacle, Replicas, format};
 
 fn holds_only_with(rule: Rule, story: fn(u64)) {
     (0..20).for_each(story);
@@ -83,6 +83,54 @@ fn a_forgetful_replica_does_not_prop_up_a_deposed_leader() {
             cluster.settle().await;
         });
     });
+}
+
+#[test]
+fn a_deposed_leader_does_not_hide_that_the_others_have_lost_their_disks() {
+    holds_only_with(Rule::BlankLogsWaitForTheBarrier, |seed| {
+        simulate(async {
+            let mut cluster = Cluster::settled(seed, 3).await;
+            cluster.set_evidence(Evidence::NoVoterWasBlank);
+            // Until the founders are logged, the group counts as new.
+            sleep(SECOND).await;
+            // After many writes, the leader has only a snapshot to give.
+            cluster.write(if seed.is_multiple_of(2) { 1 } else { 200 }).await;
+            let [deposed, emptied @ ..] = cluster.roles::<3>();
+            cluster.network.isolate(cluster.address(deposed));
+            sleep(10 * MS).await;
+            cluster.network.pause(cluster.address(deposed));
+            cluster.write(5).await;
+            emptied.into_iter().for_each(|node| cluster.restart_on(node, Disk::empty()));
+            cluster.network.heal();
+            cluster.network.resume(cluster.address(deposed));
+            for _ in 0..2 {
+                assert!(!cluster.write_within(0, 5 * SECOND).await, "seed {seed}");
+                for node in emptied {
+                    let obstacles = cluster.running(node).replicas.obstacles();
+                    assert_eq!(obstacles, [(GroupId(0), Obstacle::Loss)], "seed {seed}");
+                }
+                // Nor does a restart hide it.
+                emptied.into_iter().for_each(|node| cluster.start(node));
+            }
+        });
+    });
+}
+
+#[test]
+fn a_blank_replica_that_can_end_no_survey_is_filled_by_a_leader_with_a_majority() {
+    for (seed, writes) in (0..10).zip([1, 200].into_iter().cycle()) {
+        simulate(async {
+            let mut cluster = Cluster::settled(seed, 3).await;
+            cluster.set_evidence(Evidence::NoVoterWasBlank);
+            cluster.write(writes).await;
+            let [_, emptied, unheard] = cluster.roles();
+            cluster
+                .network
+                .partition(&cluster.addresses(&[emptied]), &cluster.addresses(&[unheard]));
+            cluster.restart_on(emptied, Disk::empty());
+            cluster.settle().await;
+        });
+    }
 }
 
 #[test]
