@@ -21,6 +21,9 @@ const RETRY: Duration = Duration::from_secs(1);
 /// Each with why.
 type Refused<'d> = Vec<(&'d Definition, String)>;
 
+/// How it ended, once the tables may have appeared. A failure is then no reason to drop the report.
+pub type Ending = Result<()>;
+
 pub struct Definer<'a> {
     pub target: &'a Client,
     pub stage: &'a Stage,
@@ -36,18 +39,21 @@ pub fn is_trouble(error: &tokio_postgres::Error) -> bool {
     error.code().is_none_or(|state| ["08", "40", "53", "57", "58"].contains(&&state.code()[..2]))
 }
 
+/// The transaction was rolled back, and may be sent again.
+fn is_passing(error: &tokio_postgres::Error) -> bool {
+    matches!(
+        error.code(),
+        Some(&SqlState::T_R_SERIALIZATION_FAILURE | &SqlState::T_R_DEADLOCK_DETECTED)
+    )
+}
+
 /// Does `work` again while the cluster says to.
 async fn insist<T>(work: impl AsyncFn() -> Result<T>) -> Result<T> {
-    let is_passing = |error: &anyhow::Error| {
-        let state = error.downcast_ref().and_then(tokio_postgres::Error::code);
-        matches!(
-            state,
-            Some(&SqlState::T_R_SERIALIZATION_FAILURE | &SqlState::T_R_DEADLOCK_DETECTED)
-        )
-    };
     for _ in 1..ATTEMPTS {
         match work().await {
-            Err(error) if is_passing(&error) => tokio::time::sleep(RETRY).await,
+            Err(error) if error.downcast_ref().is_some_and(is_passing) => {
+                tokio::time::sleep(RETRY).await
+            }
             outcome => return outcome,
         }
     }
@@ -278,24 +284,36 @@ impl Definer<'_> {
         (tables, sequences): (&[Table], &[&Sequence]),
         definitions: &[Definition],
         progress: impl Fn(Progress),
-    ) -> Result<()> {
+    ) -> Result<Ending> {
         let all = Vec::from_iter(definitions);
-        let refused = match self.show_at_once((tables, sequences), &all, &progress).await? {
-            Some(refused) => refused,
-            None => {
-                progress(Progress::InParts);
-                let (views, others): (Vec<_>, Vec<_>) = all.iter().partition(|it| it.is_view);
-                let left = match self.show_at_once((tables, sequences), &others, &progress).await? {
-                    Some(refused) => refused.into_iter().map(|(it, _)| it).chain(views).collect(),
-                    None => self.unstage(tables, sequences).await.map(|()| all)?,
-                };
-                self.add(left, refusal).await?
-            }
-        };
+        let (refused, ending) =
+            match self.show_at_once((tables, sequences), &all, &progress).await? {
+                Some(shown) => shown,
+                None => {
+                    progress(Progress::InParts);
+                    let (views, others): (Vec<_>, Vec<_>) = all.iter().partition(|it| it.is_view);
+                    let (left, ending) =
+                        match self.show_at_once((tables, sequences), &others, &progress).await? {
+                            Some((refused, ending)) => (
+                                refused.into_iter().map(|(it, _)| it).chain(views).collect(),
+                                ending,
+                            ),
+                            None => (all, self.unstage(tables, sequences).await),
+                        };
+                    let added = match ending {
+                        Ok(()) => self.add(left.clone(), refusal).await,
+                        Err(error) => Err(error),
+                    };
+                    if added.is_err() {
+                        left.iter().for_each(|it| self.report.omit(&it.what, "may be missing"));
+                    }
+                    added.map_or_else(|error| (Vec::new(), Err(error)), |refused| (refused, Ok(())))
+                }
+            };
         for (definition, why) in refused {
             self.report.omit(&definition.what, format!("left out; {why}"));
         }
-        Ok(())
+        Ok(ending)
     }
 
     /// `None` if it is more than one transaction may define.
@@ -304,7 +322,7 @@ impl Definer<'_> {
         (tables, sequences): (&[Table], &[&Sequence]),
         definitions: &[&'d Definition],
         progress: impl Fn(Progress),
-    ) -> Result<Option<Refused<'d>>> {
+    ) -> Result<Option<(Refused<'d>, Ending)>> {
         let transaction = async || {
             self.target.batch_execute("BEGIN ISOLATION LEVEL READ COMMITTED").await?;
             let refused = async {
@@ -317,7 +335,11 @@ impl Definer<'_> {
                 (Err(error), _) if error.code() == Some(&SqlState::PROGRAM_LIMIT_EXCEEDED) => {
                     Ok(None)
                 }
-                (ended, refused) => Ok(ended.map(|()| Some(refused))?),
+                // It takes effect long before it is answered, if it has indexes to build.
+                (Err(error), refused) if is_trouble(&error) && !is_passing(&error) => {
+                    Ok(Some((refused, Err(error.into()))))
+                }
+                (ended, refused) => Ok(ended.map(|()| Some((refused, Ok(()))))?),
             }
         };
         insist(transaction).await

@@ -53,6 +53,18 @@ pub struct Report {
     pub omissions: Vec<Omission>,
 }
 
+/// The context of a failure that came when the tables may have appeared, with what they then lack.
+#[derive(Debug)]
+pub struct CutShort(pub Report);
+
+impl fmt::Display for CutShort {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(
+            "the tables may have appeared, as listed. If any is missing, drop the others and run this again",
+        )
+    }
+}
+
 /// Something that was left out, or that behaves differently now.
 #[derive(Debug)]
 pub struct Omission {
@@ -79,7 +91,8 @@ impl Report {
 }
 
 /// Copies the tables of `schema`, on all the `lanes` at once. No table or sequence may be there already.
-/// It may `connect` to the source once more. If it fails or is `interrupted`, it drops what it has made.
+/// It may `connect` to the source once more. If it fails or is `interrupted`, it drops what it has made,
+/// unless it is [`CutShort`].
 pub async fn import(
     lanes: &[Lane],
     connect: impl AsyncFnOnce() -> Result<Client>,
@@ -158,9 +171,12 @@ async fn import_on(
     let mut all = Vec::from_iter(held.iter().filter_map(|it| it.ownership()));
     all.extend(definer.defaults(&tables, &made));
     all.extend(definitions);
-    definer.show((&tables, &held), &all, progress).await?;
+    let ending = definer.show((&tables, &held), &all, progress).await?;
     definer.report.omissions.extend(rest);
-    Ok(definer.report)
+    match ending {
+        Ok(()) => Ok(definer.report),
+        Err(error) => Err(error.context(CutShort(definer.report))),
+    }
 }
 
 async fn check_free(target: &Client, tables: &[Table], sequences: &[Sequence]) -> Result<()> {

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 use tributary_backup::{Manifest, Totals};
-use tributary_import::{Lane, Progress};
+use tributary_import::{CutShort, Lane, Progress, Report};
 use tributary_security::Destination;
 
 use crate::admin::Peer;
@@ -183,20 +183,28 @@ impl Import {
             }
             ticker.say("dropping what was made; interrupt again to leave that to the next import");
         };
-        let report = tokio::select! {
-            report = tributary_import::import(&lanes, source, &self.schema, progress, once) => report?,
+        let outcome = tokio::select! {
+            outcome = tributary_import::import(&lanes, source, &self.schema, progress, once) => outcome,
             () = twice => bail!("interrupted"),
         };
         drop(ticker);
-        for (table, rows) in &report.copied {
-            println!("{rows:>12} row(s) in {table}");
+        if let Some(CutShort(report)) = outcome.as_ref().err().and_then(|it| it.downcast_ref()) {
+            print_report(report);
         }
-        if !report.omissions.is_empty() {
-            println!("\nNot as in the source:");
-            report.omissions.iter().for_each(|omission| println!("  {omission}"));
-        }
+        let report = outcome?;
+        print_report(&report);
         ensure!(report.lost_tables == 0, "{} table(s) could not be imported", report.lost_tables);
         Ok(())
+    }
+}
+
+fn print_report(report: &Report) {
+    for (table, rows) in &report.copied {
+        println!("{rows:>12} row(s) in {table}");
+    }
+    if !report.omissions.is_empty() {
+        println!("\nNot as in the source:");
+        report.omissions.iter().for_each(|omission| println!("  {omission}"));
     }
 }
 

@@ -15,6 +15,11 @@ pub struct Held(oneshot::Sender<()>);
 impl Gate {
     /// Passes one connection on to `port`, until it first sends `text`.
     pub async fn before(text: &'static str, port: u16) -> Gate {
+        Gate::before_nth(1, text, port).await
+    }
+
+    /// The same, until it sends `text` for the `nth` time, counting from one.
+    pub async fn before_nth(mut nth: usize, text: &'static str, port: u16) -> Gate {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (tell, reached) = oneshot::channel();
         let gate = Gate { port: listener.local_addr().unwrap().port(), reached };
@@ -28,7 +33,10 @@ impl Gate {
             let (mut buffer, mut tell) = (vec![0; 1 << 16], Some(tell));
             while let length @ 1.. = asks.read(&mut buffer).await? {
                 let sent = &buffer[..length];
-                if let Some(tell) = tell.take_if(|_| String::from_utf8_lossy(sent).contains(text)) {
+                if nth > 0 && String::from_utf8_lossy(sent).contains(text) {
+                    nth -= 1;
+                }
+                if let Some(tell) = tell.take_if(|_| nth == 0) {
                     let (open, opened) = oneshot::channel();
                     if tell.send(Held(open)).is_err() || opened.await.is_err() {
                         break;

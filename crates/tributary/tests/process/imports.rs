@@ -217,6 +217,29 @@ async fn an_import_that_is_interrupted_once_it_has_sent_its_commit_still_lists_i
 }
 
 #[tokio::test]
+async fn an_import_that_loses_its_connection_as_its_tables_appear_still_lists_its_omissions() {
+    let at_once = "CREATE TABLE t (id int, s text); CREATE UNIQUE INDEX one ON t (lower(s));
+        CREATE RULE soft AS ON DELETE TO t DO NOTHING";
+    let in_parts = format!(
+        "{at_once}; DO $$ BEGIN FOR n IN 1..12 LOOP EXECUTE format(
+            'CREATE VIEW r%s AS SELECT %L::text AS s', n, repeat('x', 400000)); END LOOP; END $$"
+    );
+    for (schema, commit, lack) in
+        [(at_once, 1, "index one: left out"), (&in_parts, 2, "view r12: may be missing")]
+    {
+        let ends = Ends::with(schema).await;
+        let gate = Gate::before_nth(commit, "COMMIT\0", ends.cluster.port(0)).await;
+        let mut import = start(ends.postgres.port(), gate.port);
+        let report = import.stdout.take().unwrap();
+        drop(gate.reached().await);
+        let complaint = outcome(import).await.unwrap_err();
+        assert!(complaint.contains("may have appeared"), "{complaint}");
+        let report = std::io::read_to_string(report).unwrap();
+        assert!(report.contains(lack) && report.contains("rule soft of t"), "{report}");
+    }
+}
+
+#[tokio::test]
 async fn definitions_and_labels_are_those_of_the_snapshot() {
     let ends = Ends::with(SHOP).await;
     let swap = "ALTER TYPE tier RENAME VALUE 'gold' TO 'x';
