@@ -68,3 +68,31 @@ async fn nor_is_a_batch_of_a_copy() {
     sleep(10 * SECOND).await;
     assert_eq!(Connection::to(&nodes[1]).await.ok("SELECT count(*) FROM t").await, ["0"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_batch_of_a_copy_appears_once_its_sessions_advisory_lock_has_passed_on() {
+    let (_network, nodes) = wire::start(0).await;
+    let mut heir = Connection::to(&nodes[1]).await;
+    heir.ok("CREATE TABLE t (id int, pad text)").await;
+    // Few rows are one batch, and many are a batch for each shard.
+    for (rows, pad) in [(20, 1), (40, 10_000)] {
+        let data = format!("1\t{}\n", "x".repeat(pad)).repeat(rows);
+        for delay in 0..20 {
+            let (mut leaver, session) = Connection::with_session(&nodes[0]).await;
+            leaver.ok("SET tributary.copy_in_batches = on; SELECT pg_advisory_lock(1)").await;
+            leaver.send(b'Q', "COPY t FROM STDIN\0").await;
+            let leave = async {
+                sleep(SECOND).await;
+                leaver.send(b'd', &data).await;
+                leaver.send(b'c', "").await;
+                sleep(Duration::from_millis(delay)).await;
+                session.abort();
+            };
+            tokio::join!(biased; heir.ok("SELECT pg_advisory_lock(1)"), leave);
+            let counted = heir.ok("SELECT count(*) FROM t").await;
+            sleep(SECOND).await;
+            assert_eq!(heir.ok("SELECT count(*) FROM t").await, counted, "{rows}, {delay} ms");
+            heir.ok("SELECT pg_advisory_unlock(1)").await;
+        }
+    }
+}

@@ -7,6 +7,9 @@
 //! threads, so fewer get one at once while that is slow. Other clients' writes then wait behind little,
 //! and a load goes no faster than the caches can follow.
 //!
+//! A session with an advisory lock sends one batch at a time, as a write of its own. Only such a write
+//! is sure to commit before the lock passes on, or never.
+//!
 //! Invariant: `loaded` counts exactly the rows of the batches that are known to have committed.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, ready};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 use tributary_epoch::{Epoch, ShardId};
@@ -175,6 +178,11 @@ impl Loader {
         let (engine, catalog) = (self.engine.clone(), self.catalog.clone());
         let mut ops = std::mem::take(&mut batch.ops);
         ops.iter_mut().for_each(|op| op.loading = self.sharded);
+        if context.session.locks.as_ref().is_some_and(|it| it.locker.holds_any_for_session()) {
+            self.in_flight.push_back((batch, ready(Some(Err(Held(ops)))).boxed()));
+            context.deadline.allow(PATIENCE);
+            return self.pace(context).await;
+        }
         // It ends with the load, whose client may leave and start again by way of another node.
         let (mut reply, written) = oneshot::channel();
         let end = context.deadline.within_limit(PATIENCE);
@@ -276,7 +284,7 @@ async fn insist(
     }
 }
 
-/// Sends one that has met a lock as a transaction of its session's.
+/// Sends one that has met a lock, or must prove one, as a transaction of its session's.
 async fn wait_and_send(
     engine: &Engine,
     (catalog, table): (&Catalog, TableId),
