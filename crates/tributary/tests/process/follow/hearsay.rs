@@ -73,6 +73,15 @@ async fn by_a_read_after_a_transaction_that_did_not_mind() {
 }
 
 #[tokio::test]
+async fn by_a_read_after_an_opt_out_was_undone() {
+    let (off, read) = ("SET tributary.monotonic_reads = off", "SELECT max(n) FROM t");
+    let undone = ["BEGIN", "SAVEPOINT s", off, "ROLLBACK TO s"];
+    assert_shown_after(&undone, "UPDATE t SET n = 1", &[&format!("Query {read}")], "Z").await;
+    let reset = format!("Query RESET tributary.monotonic_reads; {read}");
+    assert_shown_after(&[off, read], "UPDATE t SET n = 1", &[&reset], "Z").await;
+}
+
+#[tokio::test]
 async fn by_a_read_in_a_transaction_that_is_still_open() {
     assert_shown_to_all("UPDATE t SET n = 1", &["Query BEGIN; SELECT max(n) FROM t"], "Z").await;
 }
@@ -105,14 +114,29 @@ async fn a_node_without_a_majority_holds_no_read_for_caches_that_nobody_can_have
     pair.expect_cached(&client, READ, "1").await;
 }
 
+const WRITING_VIEW: &str =
+    "CREATE FUNCTION bumped() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = 1 RETURNING n';
+    CREATE VIEW v AS SELECT bumped()";
+
+#[tokio::test]
+async fn by_a_commit_that_runs_a_cursor_which_writes() {
+    let pair = Pair::start(1).await;
+    let (client, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    run(&client, &format!("{TABLE}; {WRITING_VIEW}")).await;
+    pair.expect_cached(&client, READ, "0").await;
+    for sql in ["BEGIN", "DECLARE k CURSOR WITH HOLD FOR SELECT * FROM v", READ, READ, READ] {
+        run(&client, sql).await;
+    }
+    run(&admin, "BEGIN; LOCK pg_enum").await;
+    run(&client, "COMMIT").await;
+    assert_eq!(answer(&client, READ).await, "1");
+}
+
 #[tokio::test]
 async fn by_the_flushed_commit_of_a_view_that_wrote() {
-    let view =
-        "CREATE FUNCTION bumped() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = 1 RETURNING n';
-        CREATE VIEW v AS SELECT bumped()";
     let pair = Pair::start(1).await;
     let (reader, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
-    run(&reader, &format!("{TABLE}; {view}")).await;
+    run(&reader, &format!("{TABLE}; {WRITING_VIEW}")).await;
     let mut writer = Raw::start(pair.cluster.port(0), "app");
     writer.query("BEGIN");
     writer.query("SELECT * FROM v");
@@ -159,6 +183,20 @@ async fn a_transaction_is_idle_only_once_its_held_result_has_been_sent() {
         session.query("SET idle_in_transaction_session_timeout = 700; BEGIN; SELECT max(n) FROM t");
         let last_words = session.read_through("E").concat();
         last_words.contains("25P03") && sent.elapsed() > Duration::from_millis(1400)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_transaction_is_not_idle_while_its_first_rows_are_held() {
+    until_beside_stopped_caches("a late commit", async |_, mut session, _| {
+        let sent = Instant::now();
+        session.query(
+            "SET idle_in_transaction_session_timeout = 700; BEGIN;
+            SELECT n, repeat('x', 100) FROM t, generate_series(1, 300)",
+        );
+        sent.elapsed() > Duration::from_millis(900)
+            && session.query("COMMIT") == ["C COMMIT.", "Z I"]
     })
     .await;
 }
