@@ -355,6 +355,10 @@ impl Definer<'_> {
     }
 
     async fn restart_now(&mut self, restarts: BTreeMap<String, Restart>) -> SqlResult<()> {
+        // No failure of the commit could take this back.
+        if let Some(transaction) = self.blocks.transaction() {
+            transaction.confirm_locks(self.caller.canceller.deadline.at()).await?;
+        }
         let change = restart(restarts);
         let change = |catalog: &Catalog| {
             let (next, ()) = super::bounds::apply(catalog, &change)?;

@@ -2,6 +2,7 @@
 //!
 //! Invariant: a commit succeeds only if every lock was held until then, and is never tried a second time.
 
+use tokio::time::Instant;
 use tributary_schema::Catalog;
 use tributary_shard::{Held, LockError, Op, Want, WriteError, Written};
 use tributary_value::{SqlError, SqlResult, SqlState};
@@ -16,26 +17,35 @@ impl Transaction {
         if let Err(error) = self.check_deferred(context).await {
             return Outcome::at(context.epoch, Err(error));
         }
-        let Some(locks) = self.locks.clone() else { return Outcome::at(context.epoch, Ok(())) };
+        if self.locks.is_none() {
+            return Outcome::at(context.epoch, Ok(()));
+        }
         // The context has the catalog of the snapshot, if there is one.
         let catalog = &self.engine.cluster().catalog();
         let written = match self.final_ops(catalog, context).await {
-            // Its session's own locks need no asking, since the session ends before it loses one.
-            Ok(ops) if ops.is_empty() && !locks.locker.holds_any_for_transaction() => {
-                return Outcome::at(context.epoch, locks.locker.check().map_err(SqlError::from));
-            }
             Ok(ops) if ops.is_empty() => {
-                // A node that is cut off has not heard of a loss, so the locks' keepers are asked.
-                let asked = locks.locker.write(catalog, ops, None, context.deadline.at()).await;
-                let is_kept = asked.is_ok_and(|it| it.result.is_ok());
-                let kept = if is_kept { locks.locker.check() } else { Err(LockError::Lost) };
-                return Outcome::at(context.epoch, kept.map_err(SqlError::from));
+                return Outcome::at(context.epoch, self.confirm_locks(context.deadline.at()).await);
             }
             Ok(ops) => self.send((catalog, ops), None, context).await,
             Err(error) => return Outcome::at(context.epoch, Err(error)),
         };
         let Written { result, commit } = written;
         Outcome { result: result.map(drop).map_err(as_told), epoch: context.epoch, commit }
+    }
+
+    /// Fails unless it has kept every lock until now.
+    pub async fn confirm_locks(&self, deadline: Instant) -> SqlResult<()> {
+        let Some(locks) = &self.locks else { return Ok(()) };
+        // Its session's own locks need no asking, since the session ends before it loses one.
+        if locks.locker.holds_any_for_transaction() {
+            // A node that is cut off has not heard of a loss, so the locks' keepers are asked.
+            let catalog = self.engine.cluster().catalog();
+            let asked = locks.locker.write(&catalog, Vec::new(), None, deadline).await;
+            if !asked.is_ok_and(|it| it.result.is_ok()) {
+                return Err(LockError::Lost.into());
+            }
+        }
+        Ok(locks.locker.check()?)
     }
 
     /// Applies `ops` under its locks, with any `replacement` of the catalog. If they need more, it takes its turn.
