@@ -25,6 +25,8 @@ pub struct Holding {
     /// Whether its login had `tributary.monotonic_reads` off, or a statement has named that.
     pub may_opt_out: bool,
     pub has_stopped_timer: bool,
+    /// Whether a `Terminate` was relayed. Any more would be met by a reset, which drops unsent replies.
+    pub has_said_goodbye: bool,
 }
 
 impl Holding {
@@ -38,10 +40,8 @@ impl<C: Client> RelayedSession<'_, C> {
     /// Waits until the output is `shown`. Any message stops `idle_in_transaction_session_timeout` until the next `Sync`.
     pub(super) async fn await_as_busy(&mut self, shown: impl Future<Output = ()>) {
         let mut shown = pin!(shown);
-        // PostgreSQL may have ended a batch whose replies have not all been read here.
-        let is_answered = self.talk.is_idle() || self.talk.is_rechecking();
-        let may_be_in_block = self.talk.in_upstream_block() || !is_answered;
-        if may_be_in_block && !self.talk.is_mid_batch() && !self.is_for_replication {
+        let is_leaving = self.holding.has_said_goodbye || self.has_finished;
+        if self.talk.may_idle_in_block() && !(is_leaving || self.is_for_replication) {
             if timeout(BRIEF, &mut shown).await.is_ok() {
                 return;
             }

@@ -355,6 +355,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             }
             if self.has_chores() {
                 Box::pin(self.do_chores()).await?;
+                // A notification may have come meanwhile.
+                self.await_owed().await;
             }
             self.check_address()?;
             self.take_requests().await?;

@@ -296,6 +296,7 @@ impl<C: Client> RelayedSession<'_, C> {
         if kind == Kind::Select {
             self.shared().relaying.relayed_reads.increment();
         }
+        self.holding.has_said_goodbye |= tag == b'X';
         if tag == b'X' && (self.talk.is_idle() || self.talk.is_rechecking()) {
             Err(Ended)
         } else {

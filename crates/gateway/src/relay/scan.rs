@@ -506,6 +506,9 @@ impl<'a> Words<'a> {
                 let commits = !(second.is("to") || third.is("to"));
                 of(self.ending("ROLLBACK"), Effects { commits, ..none })
             }
+            b"set" if second.is("constraints") => {
+                of(Kind::Other, Effects { reads: true, ..session })
+            }
             b"set" | b"reset" => of(Kind::Other, session),
             b"discard" if second.is("all") => {
                 Traits { frees: Frees::All, ..of(Kind::Other, session) }

@@ -86,6 +86,12 @@ impl Conversation {
         self.batches.front().is_none_or(waits)
     }
 
+    /// Whether PostgreSQL may be waiting in a transaction, though not all its replies have been read.
+    pub fn may_idle_in_block(&self) -> bool {
+        (self.in_block || self.batches.iter().any(|it| it.has_more_than_queries))
+            && !self.is_mid_batch()
+    }
+
     fn await_replies(&mut self) -> Turn {
         if self.is_mid_batch() && !std::mem::replace(&mut self.has_flushed, true) {
             put_message(&mut self.to_send, b'H', &[]);

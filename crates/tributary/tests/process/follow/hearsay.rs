@@ -6,7 +6,7 @@ use tokio_postgres::Client;
 
 use super::operations::{READ, TABLE};
 use super::{Pair, answer, run, until};
-use crate::raw::{Raw, encode};
+use crate::raw::{Raw, encode, message};
 
 /// The `write` is made straight in PostgreSQL. The teller is then sent the `lines`, and read up to a `tag`.
 async fn assert_shown_to_all(write: &str, lines: &[&str], tag: &str) {
@@ -79,6 +79,12 @@ async fn by_a_read_after_an_opt_out_was_undone() {
     assert_shown_after(&undone, "UPDATE t SET n = 1", &[&format!("Query {read}")], "Z").await;
     let reset = format!("Query RESET tributary.monotonic_reads; {read}");
     assert_shown_after(&[off, read], "UPDATE t SET n = 1", &[&reset], "Z").await;
+}
+
+#[tokio::test]
+async fn by_a_check_of_deferred_constraints() {
+    let check = ["Query SET CONSTRAINTS ALL IMMEDIATE"];
+    assert_shown_after(&["BEGIN"], "UPDATE t SET n = 1", &check, "Z").await;
 }
 
 #[tokio::test]
@@ -197,6 +203,19 @@ async fn a_transaction_is_not_idle_while_its_first_rows_are_held() {
         );
         sent.elapsed() > Duration::from_millis(900)
             && session.query("COMMIT") == ["C COMMIT.", "Z I"]
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_client_that_has_said_goodbye_gets_all_of_a_held_result() {
+    until_beside_stopped_caches("a late result", async |_, mut session, _| {
+        let sent = Instant::now();
+        let write =
+            "Query UPDATE t SET n = 1; SELECT repeat('x', 1000) FROM generate_series(1, 200)";
+        session.send(&[encode(write), message(b'X', b"")].concat());
+        assert_eq!(session.read_through("Z").last().unwrap(), "Z I");
+        sent.elapsed() > Duration::from_millis(100)
     })
     .await;
 }

@@ -11,7 +11,7 @@ use tokio_postgres::NoTls;
 
 use super::{Pair, answer, run, until};
 use crate::cluster::succeed;
-use crate::raw::{Raw, message};
+use crate::raw::{Raw, encode, message};
 
 const READ: &str = "SELECT n FROM t WHERE id = 1";
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)";
@@ -319,4 +319,33 @@ async fn a_transaction_that_our_own_question_has_failed_does_not_seem_to_commit(
     static FAILS: AtomicBool = AtomicBool::new(false);
     let pair = start(|tag, body| misname(tag, body, &FAILS)).await;
     assert_eq!(commit_after(&pair, "SET tcp_keepalives_idle = 9", &FAILS).await, "E FATAL 57014");
+}
+
+#[tokio::test]
+async fn a_notification_that_comes_with_our_own_question_waits_for_the_caches() {
+    static IS_ASKING: AtomicBool = AtomicBool::new(false);
+    static MAY_GO_ON: AtomicBool = AtomicBool::new(false);
+    let pair = start(|_, body| {
+        while find(body, "SHOW tcp_keepalives").is_some() && !MAY_GO_ON.load(SeqCst) {
+            IS_ASKING.store(true, SeqCst);
+            sleep(Duration::from_millis(5));
+        }
+        true
+    })
+    .await;
+    let (reader, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    run(&reader, &format!("{TABLE}; {CACHE}")).await;
+    let (mut listener, writer) =
+        (Raw::start(pair.cluster.port(0), "app"), pair.direct("app").await);
+    listener.query("LISTEN news");
+    let lines = ["Query SET tcp_keepalives_idle = 9", "Query SHOW tributary.token"];
+    listener.send(&lines.map(encode).concat());
+    until("the node to ask", async || IS_ASKING.load(SeqCst)).await;
+    pair.expect_cached(&reader, READ, "0").await;
+    // The follower's probe now waits, so no barrier passes.
+    run(&admin, "BEGIN; LOCK pg_enum").await;
+    run(&writer, "UPDATE t SET n = 1; NOTIFY news").await;
+    MAY_GO_ON.store(true, SeqCst);
+    listener.read_through("A");
+    assert_eq!(answer(&reader, READ).await, "1");
 }
