@@ -239,6 +239,11 @@ impl Op {
         }
     }
 
+    /// Undoes [`Op::note_drawn`], for a write that proves that it has had its tables since before it drew.
+    pub fn forget_drawn(ops: &mut [Op]) {
+        ops.iter_mut().filter(|op| op.drawn_at().is_some()).for_each(|op| op.expect = None);
+    }
+
     /// The epoch that [`Op::note_drawn`] has given it.
     pub(crate) fn drawn_at(&self) -> Option<Epoch> {
         match (&self.verb, &self.expect) {

@@ -188,6 +188,7 @@ impl Definer<'_> {
     }
 
     async fn define_in_block(&mut self, ddl: Ddl) -> SqlResult<()> {
+        let redefined = ddl.redefined_sequence().map(str::to_owned);
         let apply = move |catalog: &Catalog| {
             let Applied { catalog, notices, follow_up } = tributary_sql::apply_ddl(catalog, &ddl)?;
             // In a transaction a constraint can be confirmed at once, since both fail together.
@@ -197,6 +198,10 @@ impl Definer<'_> {
             })
         };
         let (notices, checks) = self.alter(apply).await?;
+        if let Some(sequence) = redefined {
+            let migration = self.blocks.open.as_mut().and_then(|block| block.migration.as_mut());
+            migration.expect("it has just taken a step").note_redefined(&sequence);
+        }
         self.notify(notices);
         let Some((tasks, unconfirmed)) = checks else { return Ok(()) };
         self.migrator().run_tasks(&tasks, &unconfirmed).await
@@ -330,7 +335,7 @@ impl Definer<'_> {
     }
 
     /// For `setval`. As in PostgreSQL, it is rolled back only with a statement that has made or
-    /// restarted the sequence, or changed its type.
+    /// restarted the sequence, or altered more than its owner.
     pub async fn restart_sequences(
         &mut self,
         restarts: BTreeMap<String, Restart>,

@@ -79,6 +79,8 @@ pub struct Alteration {
     /// It knows these by name too, and must not come upon others.
     subjects: BTreeSet<Subject>,
     setval: Option<Setval>,
+    /// The first id of the sequence that it [redefined](tributary_sql::Ddl::redefined_sequence).
+    redefined: Option<SequenceId>,
 }
 
 /// A `setval` of a sequence that the migration has defined. It lasts for as long as the definition that it `found`.
@@ -96,18 +98,21 @@ struct Definition {
     bounds: (Option<i64>, Option<i64>),
     first: i64,
     cache: i64,
+    /// How many steps have redefined it. Values cannot tell: a step may restate them, and a new owner declares a type.
+    redefinitions: usize,
 }
 
 impl Definition {
-    fn of(sequence: &str, catalog: &Catalog) -> Option<Definition> {
+    fn of(sequence: &str, catalog: &Catalog, steps: &[Alteration]) -> Option<Definition> {
         let it = catalog.sequence_named(sequence)?;
-        let ty = it.identity.map(|_| catalog.sequence_type(it)).or(it.declared);
+        let ty = it.identity.map(|_| catalog.sequence_type(it));
         Some(Definition {
             id: it.id,
             ty,
             bounds: (it.min, it.max),
             first: it.first,
             cache: it.cache,
+            redefinitions: steps.iter().filter(|step| step.redefined == Some(it.first_id)).count(),
         })
     }
 }
@@ -207,7 +212,7 @@ impl Alteration {
         let changed = delta.definitions.enums.iter().filter_map(|(_, it)| it.as_ref());
         let enums = columns.filter_map(|it| new.enum_of(it.ty)).chain(changed).cloned().collect();
         let subjects = subjects(old, new, &tables);
-        Alteration { change, tables, ids, enums, roles, subjects, setval: None }
+        Alteration { change, tables, ids, enums, roles, subjects, setval: None, redefined: None }
     }
 
     fn apply(&self, mut catalog: Catalog) -> SqlResult<Catalog> {
@@ -284,7 +289,8 @@ impl Migration {
         };
         let name = self.private.sequences.get(&found.id).map(|it| it.name.clone());
         let stands = |name: &String| {
-            Definition::of(name, &self.private) == Some(found) && self.has_defined(name)
+            Definition::of(name, &self.private, &self.steps) == Some(found)
+                && self.has_defined(name)
         };
         let Some(name) = name.filter(stands) else { return Ok(None) };
         let lock = self.base.sequence_named(&name).map(|it| it.id.lock());
@@ -300,12 +306,18 @@ impl Migration {
 
     /// Describes a `setval` that is about to become a step.
     pub fn setval(&self, sequence: &str, to: Restart) -> Option<Setval> {
-        Definition::of(sequence, &self.private).map(|found| Setval { found, to })
+        Definition::of(sequence, &self.private, &self.steps).map(|found| Setval { found, to })
     }
 
     /// Says that the last step was that.
     pub fn note_setval(&mut self, setval: Option<Setval>) {
         self.steps.last_mut().expect("a step was just added").setval = setval;
+    }
+
+    /// Says that the last step has redefined `sequence`, if that exists.
+    pub fn note_redefined(&mut self, sequence: &str) {
+        let id = self.private.sequence_named(sequence).map(|it| it.first_id);
+        self.steps.last_mut().expect("a step was just added").redefined = id;
     }
 
     fn replayed(&self, base: &Catalog) -> SqlResult<Catalog> {
@@ -342,7 +354,8 @@ impl Migration {
 
     /// Whether it has made, restarted or altered the sequence of this name, other than in its owner.
     pub fn has_defined(&self, sequence: &str) -> bool {
-        Definition::of(sequence, &self.private) != Definition::of(sequence, &self.base)
+        Definition::of(sequence, &self.private, &self.steps)
+            != Definition::of(sequence, &self.base, &[])
     }
 
     /// Moves on past a `setval` of its own, which has made `installed` of `replaced`. That changes

@@ -163,3 +163,97 @@ async fn nobody_draws_behind_a_setval_that_has_outlasted_its_savepoint() {
     )
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_setval_goes_with_an_alter_that_changed_nothing() {
+    for (before, end) in [
+        ("ALTER SEQUENCE s MINVALUE 0;", "ROLLBACK TO x; COMMIT"),
+        ("", "ROLLBACK TO x; COMMIT"),
+        ("", "ROLLBACK"),
+    ] {
+        for option in ["MAXVALUE 1000", "AS bigint", "NO CYCLE"] {
+            tell_both(&format!(
+                "a CREATE SEQUENCE s MAXVALUE 1000
+                 a SELECT setval('s', 10) => 10
+                 a BEGIN; {before} SAVEPOINT x
+                 a ALTER SEQUENCE s {option}; SAVEPOINT y
+                 a SELECT setval('s', 1) => 1
+                 a ROLLBACK TO y
+                 a SELECT nextval('s') => 2
+                 a {end}
+                 b SELECT nextval('s') => 11"
+            ))
+            .await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_setval_outlasts_a_new_owner() {
+    for (before, end) in [
+        ("", "ROLLBACK TO x; COMMIT"),
+        ("", "ROLLBACK"),
+        ("", "COMMIT"),
+        ("ALTER SEQUENCE s RESTART;", "ROLLBACK TO x; COMMIT"),
+    ] {
+        for table in ["old", "new"] {
+            tell_both(&format!(
+                "a CREATE SEQUENCE s; CREATE TABLE old (id int DEFAULT nextval('s'))
+                 a BEGIN; {before} SAVEPOINT x
+                 a CREATE TABLE new (id int DEFAULT nextval('s'))
+                 a ALTER SEQUENCE s OWNED BY {table}.id
+                 a SELECT setval('s', 5) => 5
+                 a INSERT INTO {table} DEFAULT VALUES RETURNING id => 6
+                 a {end}
+                 b SELECT nextval('s') => 7"
+            ))
+            .await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_insert_after_a_lock_that_was_given_up_skips_no_id() {
+    let (_network, nodes) = wire::start(0).await;
+    let mut asker = Connection::to(&nodes[0]).await;
+    asker.ok(EVENTS).await;
+    asker.ok("SET lock_timeout = 50").await;
+    let asks = ["BEGIN; LOCK TABLE events", "BEGIN; LOCK TABLE events NOWAIT", "TRUNCATE events"];
+    for (id, ask) in (1..).zip(asks.repeat(nodes.len())) {
+        let mut holder = Connection::to(&nodes[(id - 1) / asks.len()]).await;
+        holder.ok("BEGIN; DELETE FROM events WHERE id = -1").await;
+        asker.send(b'Q', &format!("{ask}\0")).await;
+        asker.receive(b"Z").await.unwrap_err();
+        asker.ok("ROLLBACK").await;
+        holder.ok("COMMIT").await;
+        let ids = asker.ok("INSERT INTO events (v) VALUES (0) RETURNING id").await;
+        assert_eq!(ids, [id.to_string()], "after {ask}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_copy_that_has_kept_its_table_needs_no_snapshot() {
+    // The first row has to go to another shard than the one that has the copy's lock.
+    let levels = ["repeatable read", "serializable"];
+    for (first, level) in (1..).zip(levels.repeat(3)) {
+        let (_network, nodes) = wire::start(0).await;
+        let (mut loader, mut other) =
+            (Connection::to(&nodes[0]).await, Connection::to(&nodes[1]).await);
+        loader.ok(&format!("{EVENTS}; ALTER SEQUENCE events_id_seq RESTART {first}")).await;
+        loader.ok(&format!("SET default_transaction_isolation = '{level}'")).await;
+        loader.send(b'Q', "COPY events (v) FROM STDIN\0").await;
+        loader.receive(b"G").await.unwrap();
+        loader.send(b'd', &"1\n".repeat(100)).await;
+        sleep(Duration::from_secs(1)).await;
+        other.send(b'Q', "BEGIN; SET LOCAL lock_timeout = 50; LOCK TABLE events\0").await;
+        other.receive(b"Z").await.unwrap_err();
+        other.ok("ROLLBACK").await;
+        for _ in 0..180 {
+            other.ok("INSERT INTO events (v) VALUES (0)").await;
+            sleep(Duration::from_millis(50)).await;
+        }
+        loader.send(b'c', "").await;
+        loader.receive(b"Z").await.unwrap();
+        assert_eq!(loader.ok("SELECT count(*) FROM events WHERE v = 1").await, ["100"]);
+    }
+}

@@ -10,7 +10,7 @@ use tributary_schema::TableId;
 use tributary_shard::{Commit, Held, OnDuplicate, Op, WriteError, Written};
 use tributary_value::{Row, SqlResult};
 
-use super::{RUN_BYTES, RUN_ROWS};
+use super::{RUN_BYTES, RUN_ROWS, RUN_TIME};
 use crate::scalar::row_size;
 use crate::write::{Size, Target};
 use crate::{Context, Engine};
@@ -23,7 +23,7 @@ pub(super) struct Lone {
     /// Each with its bytes.
     runs: Vec<(Run, usize)>,
     size: Size,
-    /// If they draw numbers: an epoch from before that. The write does not prove that its table's lock was kept.
+    /// If they draw numbers: an epoch from before that. The first try does not prove that its table's lock was kept.
     drawn_at: Option<Epoch>,
 }
 
@@ -71,7 +71,18 @@ impl Lone {
             tokio::task::yield_now().await;
         }
         self.drawn_at.inspect(|epoch| Op::note_drawn(&mut ops, *epoch));
-        match engine.try_alone(context.catalog, ops, context).await {
+        let mut tried = engine.try_alone(context.catalog, ops, context).await;
+        // A new leader, or a lock that got only some shards, counts the table as reopened. The
+        // transaction's snapshot may be too old by now, so this shows that nobody can have had it.
+        if self.drawn_at.is_some()
+            && engine.locks_of(context.session).locker.proves_table(table)
+            && let Err(Held(mut ops)) = tried
+        {
+            Op::forget_drawn(&mut ops);
+            context.deadline.allow(RUN_TIME);
+            tried = engine.try_alone(context.catalog, ops, context).await;
+        }
+        match tried {
             Ok(Written { result: Ok(_), commit }) => Ok(commit),
             Ok(Written { result: Err(WriteError::Failed { .. } | WriteError::Stale), .. })
             | Err(Held(_)) => Ok(None),

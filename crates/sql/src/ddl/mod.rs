@@ -106,6 +106,13 @@ impl Ddl {
         }
     }
 
+    /// The name in an `ALTER SEQUENCE` that sets more than an owner, even if to what it was.
+    pub fn redefined_sequence(&self) -> Option<&str> {
+        let Syntax::Postgres(N::AlterSeqStmt(alter)) = &*self.parsed.syntax else { return None };
+        let name = ast::relation_name(alter.sequence.as_ref()?).ok()?;
+        ast::each!(DefElem, &alter.options).any(|it| it.defname != "owned_by").then_some(name)
+    }
+
     /// The command tag, such as `CREATE TABLE`.
     pub fn tag(&self) -> &'static str {
         self.tag

@@ -133,6 +133,8 @@ impl Drop for Attempt<'_> {
         if !self.asked.is_empty() {
             receipts.retain_mut(|receipt| receipt.try_recv() == Err(TryRecvError::Empty));
             receipts.extend(tenancies.release(party.number, Some(&self.asked), false));
+            // A table that it has waited for in vain was still granted on the shards that were free.
+            self.locker.start_epoch_after(&self.asked, receipts);
         }
     }
 }
@@ -156,27 +158,27 @@ impl Inner {
             *proves_tables = false;
             self.party.standing.has_lost_rows.store(false, SeqCst);
         }
-        let released = Released::new(std::mem::take(receipts));
-        match locks.iter().any(|lock| lock.name.whole_table().is_some()) {
-            true => self.start_epoch_after(released),
-            false => released,
-        }
+        self.start_epoch_after(&locks, receipts);
+        Released::new(std::mem::take(receipts))
     }
 
     /// Gives every node an epoch from after a table was [reopened](crate::locks::Reopenings). Without
-    /// one, the next insert would take its ids for older than the lock, and skip them.
-    fn start_epoch_after(&self, released: Released) -> Released {
+    /// one, the next insert would take its ids for older than the lock, and skip them. If `locks`
+    /// have a whole table, the `receipts` of their release become one that waits for that epoch too.
+    fn start_epoch_after(&self, locks: &[Lock], receipts: &mut Vec<oneshot::Receiver<()>>) {
         let Leaders { cluster, host, .. } = &*self.tenancies.leaders;
-        if cluster.schema().catalog.sequences.is_empty() {
-            return released;
+        let has_table = locks.iter().any(|lock| lock.name.whole_table().is_some());
+        if !has_table || cluster.schema().catalog.sequences.is_empty() {
+            return;
         }
+        let released = Released::new(std::mem::take(receipts));
         let (cluster, (done, receipt)) = (cluster.clone(), oneshot::channel());
         host.spawn(async move {
             released.await;
             _ = timeout(RECEIPT_TIMEOUT, cluster.announce(Bytes::new())).await;
             _ = done.send(());
         });
-        Released::new(vec![receipt])
+        receipts.push(receipt);
     }
 }
 

@@ -52,6 +52,12 @@ impl Locker {
         told.any(|(_, it)| it.row.as_table() == Some(table) && it.epoch > epoch)
     }
 
+    /// Whether it has `table` for writing, and its next write will be refused if that has been lost.
+    pub fn proves_table(&self, table: TableId) -> bool {
+        self.want_of_table(table, TableMode::RowExclusive).is_none()
+            && self.0.book.lock().proves_tables
+    }
+
     /// Whether it could take all of these at once. It takes none.
     pub async fn are_free(&self, wants: &[Want]) -> Result<bool, LockError> {
         let locks = Vec::from_iter(wants.iter().map(Want::held));
