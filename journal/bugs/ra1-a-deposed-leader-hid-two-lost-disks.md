@@ -11,3 +11,4 @@
 **Test.** `a_deposed_leader_does_not_hide_that_the_others_have_lost_their_disks`, in the replica's tests, which also runs with the rule waived. `a_blank_replica_that_can_end_no_survey_is_filled_by_a_leader_with_a_majority` guards the way back.
 
 **Cost.** A blank replica of the sequencer may start to catch up a tick later. Two of three that are emptied while their leader still leads now fare as they would a second later, even if it had every write, since nothing tells the two cases apart.
+A test of the fix showed that: the cluster used to be whole within a second, and now waits for `--accept-data-loss`. The fix stays, since a silent loss is worse.
