@@ -1151,6 +1151,12 @@ Two runs of the 77 fault tests each had one failure: `packet_loss` on the disk (
 In both, a cached read took 1.2 s while no fault was in force. Two or three nodes logged that they kept standing still, and answered a few calls meanwhile, while the others went on.
 The runs had booked one core for each node, and the host took 3% of the CPU time around the second. A want of CPU is likely, but a stall of our own is not ruled out.
 
+## The promises, after the last fixes
+
+An outside checker ran 49 loads on three to seven nodes of `86f6d45b`, with about 1,700 faults, and judged 111,000 acknowledged writes and 350,000 reads. None was lost or wrong. Seven runs were flagged for faults of the checker's own, which were then mended.
+Its three-minute form passed twice on `108cdf93`. It leaves out following, security, the tools, limits and overload.
+In front of a PostgreSQL, five drivers made 290,000 calls through `86f6d45b` under 161 faults, with nothing lost, stale or hung. The bugs that these checks found came from reading the code and aiming at it.
+
 ## What the fixes cost
 
 The main number fell by 17%, from 23,609 reads a second for each core on `6b053e90` (22,138 to 25,183) to 19,635 on `5e8e0c79` (19,182 to 20,795). Those are medians of three runs each, in turn, on 32 cores of an EPYC, built without a profile:

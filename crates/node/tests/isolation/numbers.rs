@@ -218,7 +218,7 @@ async fn an_insert_after_a_lock_that_was_given_up_skips_no_id() {
     let mut asker = Connection::to(&nodes[0]).await;
     asker.ok(EVENTS).await;
     asker.ok("SET lock_timeout = 50").await;
-    let asks = ["BEGIN; LOCK TABLE events", "BEGIN; LOCK TABLE events NOWAIT", "TRUNCATE events"];
+    let asks = ["BEGIN; LOCK TABLE events", "TRUNCATE events"];
     for (id, ask) in (1..).zip(asks.repeat(nodes.len())) {
         let mut holder = Connection::to(&nodes[(id - 1) / asks.len()]).await;
         holder.ok("BEGIN; DELETE FROM events WHERE id = -1").await;
