@@ -6,22 +6,26 @@
 //! Nothing here waits for ever. A server that loses power closes no connection, and TCP takes from
 //! a quarter of an hour to two hours to notice, or never does if the server is only frozen.
 
+mod driver;
+mod lean;
 mod lookaside;
 mod sql;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use jiff::Timestamp;
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use tokio::time::timeout;
-use tokio_postgres::Row;
 use tokio_postgres::error::SqlState;
 
+use self::driver::Table;
 pub use self::lookaside::connect_redis;
 use self::lookaside::{Assembled, Lookaside};
 use self::sql::Prepared;
@@ -63,6 +67,27 @@ pub struct Target {
     pub local_commit: bool,
     /// Whether a connection that is lost moves to any other node, and not to the next.
     pub spreads: bool,
+    pub unready: Unready,
+    /// Whether to use the lean client in place of the stock driver. The rival with Redis cannot.
+    pub lean: bool,
+}
+
+/// The nodes, by their places in [`Target::sql`], that a lost connection tries only if no other takes it.
+pub type Unready = Arc<Mutex<BTreeSet<usize>>>;
+
+impl Target {
+    /// Every node once, in the order in which to try them. The one that was lost is last.
+    fn fallbacks(&self, lost: usize) -> Vec<usize> {
+        let count = self.sql.len();
+        let mut nodes: Vec<_> = (lost + 1..lost + count).map(|node| node % count).collect();
+        if self.spreads {
+            nodes.shuffle(&mut rand::rng());
+        }
+        let unready = self.unready.lock();
+        nodes.sort_by_key(|node| unready.contains(node));
+        nodes.push(lost % count);
+        nodes
+    }
 }
 
 enum Failure {
@@ -75,15 +100,27 @@ enum Failure {
     Fatal(anyhow::Error),
 }
 
-impl From<tokio_postgres::Error> for Failure {
-    fn from(error: tokio_postgres::Error) -> Failure {
-        let kind = match error.code().map(SqlState::code) {
+impl Failure {
+    /// The kind for a SQLSTATE. An error without one is the connection's.
+    fn of(code: Option<&str>) -> fn(anyhow::Error) -> Failure {
+        match code {
             Some("40001" | "40P01" | "57P03" | "53300") => Failure::Refused,
             Some("40003") => Failure::Unknown,
             Some("57P01") | None => Failure::Lost,
             Some(_) => Failure::Fatal,
-        };
-        kind(error.into())
+        }
+    }
+}
+
+impl From<tokio_postgres::Error> for Failure {
+    fn from(error: tokio_postgres::Error) -> Failure {
+        Failure::of(error.code().map(SqlState::code))(error.into())
+    }
+}
+
+impl From<std::io::Error> for Failure {
+    fn from(error: std::io::Error) -> Failure {
+        Failure::Lost(error.into())
     }
 }
 
@@ -96,7 +133,7 @@ impl From<redis::RedisError> for Failure {
 pub struct Answer(Rows);
 
 enum Rows {
-    Sql(Query, Vec<Row>),
+    Sql(Query, Table),
     Assembled(Assembled),
     Count(i64),
 }
@@ -159,7 +196,7 @@ pub struct Effort {
     pub in_doubt: bool,
 }
 
-/// One connection. If it is lost it moves to the next node, and stays there.
+/// One connection. If it is lost it moves to another node, and stays there.
 pub struct Link {
     target: Target,
     current: RefCell<(usize, Rc<Session>)>,
@@ -253,11 +290,8 @@ impl Link {
         }
     }
 
-    /// Tries each node once, and the one that was lost last.
     async fn move_on(&self, lost: usize) {
-        let others = self.target.sql.len() - 1;
-        let first = if self.target.spreads { rand::random_range(0..others.max(1)) } else { 0 };
-        for node in (0..others).map(|turn| lost + 1 + (first + turn) % others).chain([lost]) {
+        for node in self.target.fallbacks(lost) {
             if let Ok(session) = Session::open(&self.target, node).await {
                 self.current.replace((node, Rc::new(session)));
                 return;
@@ -304,5 +338,21 @@ fn tell_of_retry(error: &anyhow::Error) {
         if *times == 10_u64.pow(times.ilog10()) {
             eprintln!("retry {times} after: {}", error.root_cause());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::servers::Servers;
+
+    #[test]
+    fn lost_connections_spread_over_the_nodes_that_are_ready() {
+        let mut target = Servers::remote(vec![String::new(); 5], Vec::new()).target;
+        assert_eq!(target.fallbacks(3), [4, 0, 1, 2, 3]);
+        target.spreads = true;
+        target.unready.lock().insert(4);
+        let orders: Vec<_> = (0..200).map(|_| target.fallbacks(3)).collect();
+        assert!(orders.iter().all(|order| order[3..] == [4, 3]));
+        assert!((0..3).all(|node| orders.iter().any(|order| order[0] == node)));
     }
 }

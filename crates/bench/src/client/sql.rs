@@ -1,18 +1,17 @@
-//! Quillhouse's statements, prepared on one connection of the stock driver.
+//! Quillhouse's statements, prepared on one connection.
 //!
 //! Tributary gets the queries exactly as the schema has them. PostgreSQL gets the same results by
 //! the fastest means: a vote counter on `threads`, which are therefore deleted by a flag.
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, anyhow};
-use futures::future::try_join_all;
-use tokio_postgres::error::SqlState;
-use tokio_postgres::types::{FromSql, ToSql, Type};
+use anyhow::{Context, Result, anyhow, bail};
+use tokio_postgres::types::{FromSql, Type};
 use tokio_postgres::{Client, Row, Statement};
 
+use super::driver::{Driver, Table, Values};
 use super::{Failure, Rows, System, Target};
-use crate::job::{Line, Query, Read, RowKey, Write};
+use crate::job::{Line, PAGE, Query, Read, RowKey, Write};
 
 /// PostgreSQL counts microseconds from 2000.
 const EPOCH_MICROS: i64 = 946_684_800_000_000;
@@ -101,55 +100,48 @@ pub async fn allow_batches(client: &Client) {
     _ = client.batch_execute("SET tributary.copy_in_batches = on").await;
 }
 
+const FIRST_WRITE: usize = TUNED_READS.len();
+const FIRST_ROW: usize = FIRST_WRITE + WRITES.len();
+
+/// The reads, then the writes, and then the rows.
 pub(super) struct Prepared {
-    client: Client,
+    driver: Driver,
     system: System,
-    reads: Vec<Statement>,
-    writes: Vec<Statement>,
-    rows: Vec<Statement>,
 }
 
 impl Prepared {
     pub async fn open(target: &Target, node: usize) -> Result<Prepared, Failure> {
-        let failure = |error: anyhow::Error| {
-            error.downcast::<tokio_postgres::Error>().map_or_else(Failure::Fatal, Failure::from)
-        };
-        let (client, system) =
-            (connect(&target.sql[node % target.sql.len()]).await.map_err(failure)?, target.system);
-        if target.local_commit {
-            client.batch_execute("SET synchronous_commit = local").await?;
-        }
-        let tuned = system != System::Tributary;
-        let prepare = |statements: &[(&'static str, Option<&'static str>)]| {
-            let texts =
-                statements.iter().map(|(plain, other)| other.filter(|_| tuned).unwrap_or(plain));
-            try_join_all(texts.map(|text| client.prepare(text)).collect::<Vec<_>>())
-        };
+        let (tuned, twin) = (target.system != System::Tributary, target.twin.then(twin_sql));
         let reads = Query::ALL.map(|query| (query.sql(), Some(TUNED_READS[query as usize])));
-        let (mut reads, writes) = (prepare(&reads).await?, prepare(&WRITES).await?);
-        if target.twin {
-            reads[Query::CommentPage as usize] = client.prepare(&twin_sql()).await?;
+        let all = reads.into_iter().chain(WRITES).chain(ROWS);
+        let mut texts: Vec<_> =
+            all.map(|(plain, other)| other.filter(|_| tuned).unwrap_or(plain)).collect();
+        if let Some(twin) = &twin {
+            texts[Query::CommentPage as usize] = twin;
         }
-        let rows = prepare(&ROWS).await?;
-        Ok(Prepared { client, system, reads, writes, rows })
+        Ok(Prepared { driver: Driver::open(target, node, &texts).await?, system: target.system })
     }
 
     pub fn client(&self) -> &Client {
-        &self.client
+        match &self.driver {
+            Driver::Stock(client, _) => client,
+            Driver::Lean(..) => unreachable!("the rival with Redis uses the stock driver"),
+        }
     }
 
     pub async fn read(&self, Read { query, key }: Read) -> Result<Rows, Failure> {
-        let statement = &self.reads[query as usize];
-        let rows = query_by_key(&self.client, statement, query, key).await?;
-        let has_no_counter =
-            rows.is_empty() && query == Query::VoteCount && self.system != System::Tributary;
-        Ok(if has_no_counter { Rows::Count(0) } else { Rows::Sql(query, rows) })
+        let table =
+            by_key(query, key, async |it| self.driver.query(query as usize, it).await).await?;
+        let has_no_counter = query == Query::VoteCount
+            && self.system != System::Tributary
+            && lines(query, &table).is_ok_and(|lines| lines.is_empty());
+        Ok(if has_no_counter { Rows::Count(0) } else { Rows::Sql(query, table) })
     }
 
     /// Whether it changed a row.
     pub async fn write(&self, write: &Write) -> Result<bool, Failure> {
         let time = |micros: &i64| UNIX_EPOCH + Duration::from_micros(*micros as u64);
-        let (index, params): (usize, &[&(dyn ToSql + Sync)]) = match write {
+        let (index, params): (usize, Values) = match write {
             Write::Vote { thread, user } => (0, &[thread, user]),
             Write::Unvote { thread, user } => (1, &[thread, user]),
             Write::Comment { thread, id, author, body, at } => {
@@ -166,26 +158,37 @@ impl Prepared {
             Write::DeleteThread { id } => (9, &[id]),
             Write::Rename { user, name } => (10, &[user, name]),
         };
-        match self.client.execute(&self.writes[index], params).await {
-            Ok(rows @ 0..=1) => Ok(rows == 1),
-            Ok(rows) => Err(Failure::Fatal(anyhow!("{write:?} changed {rows} rows"))),
-            Err(error) if error.code() == Some(&SqlState::UNIQUE_VIOLATION) => Ok(false),
-            Err(error) => Err(error.into()),
+        match self.driver.change(FIRST_WRITE + index, params).await? {
+            rows @ 0..=1 => Ok(rows == 1),
+            rows => Err(Failure::Fatal(anyhow!("{write:?} changed {rows} rows"))),
         }
     }
 
     pub async fn row(&self, row: RowKey) -> Result<Option<String>, Failure> {
-        let (index, params): (usize, &[&(dyn ToSql + Sync)]) = match &row {
+        let (index, params): (usize, Values) = match &row {
             RowKey::User(id) => (0, &[id]),
             RowKey::Thread(id) => (1, &[id]),
             RowKey::Comment { thread, id } => (2, &[thread, id]),
             RowKey::Vote { thread, user } => (3, &[thread, user]),
             RowKey::Follow { follower, followee } => (4, &[follower, followee]),
         };
-        let rows = self.client.query(&self.rows[index], params).await?;
-        let text = rows.first().map(|row| row.try_get(0)).transpose();
-        text.map_err(|error| Failure::Fatal(error.into()))
+        let (table, mut text) = (self.driver.query(FIRST_ROW + index, params).await?, None);
+        let read = table.each(|columns| {
+            text = Some(String::from_utf8(columns.concat())?);
+            Ok(())
+        });
+        read.map(|()| text).map_err(Failure::Fatal)
     }
+}
+
+/// Calls `run` with the query's arguments.
+async fn by_key<T>(query: Query, key: i64, run: impl AsyncFnOnce(Values) -> T) -> T {
+    let values: Values = match query {
+        Query::FrontPage => &[],
+        Query::TopThreads => &[&(key as i32)],
+        _ => &[&key],
+    };
+    run(values).await
 }
 
 /// Runs a statement that takes the same argument as the query.
@@ -195,12 +198,7 @@ pub(super) async fn query_by_key(
     query: Query,
     key: i64,
 ) -> Result<Vec<Row>, tokio_postgres::Error> {
-    let params: &[&(dyn ToSql + Sync)] = match query {
-        Query::FrontPage => &[],
-        Query::TopThreads => &[&(key as i32)],
-        _ => &[&key],
-    };
-    client.query(statement, params).await
+    by_key(query, key, async |values| client.query(statement, values).await).await
 }
 
 /// A column's bytes, which must not be null. Decoding no further keeps the generator cheap.
@@ -224,21 +222,24 @@ pub(super) fn timestamp(bytes: &[u8]) -> Result<i64> {
     Ok(number(bytes)?.saturating_add(EPOCH_MICROS))
 }
 
-pub(super) fn lines(query: Query, rows: &[Row]) -> Result<Vec<Line<'_>>> {
-    let mut lines = Vec::with_capacity(rows.len());
-    for row in rows {
-        let column = |index: usize| row.try_get(index).map(|raw: Raw| raw.0);
-        let mut line = Line::default();
-        if query != Query::VoteCount {
-            (line.id, line.text) = (number(column(0)?)?, column(1)?);
-        }
-        if matches!(query, Query::CommentPage | Query::Feed) {
-            (line.at, line.name) = (timestamp(column(2)?)?, column(3)?);
-        }
-        if query != Query::CommentPage {
-            line.votes = number(column(row.len().saturating_sub(1))?)?;
-        }
-        lines.push(line);
-    }
+pub(super) fn lines(query: Query, table: &Table) -> Result<Vec<Line<'_>>> {
+    let mut lines = Vec::with_capacity(if query == Query::VoteCount { 1 } else { PAGE });
+    table.each(|columns| {
+        let blank = Line::default();
+        lines.push(match (query, columns) {
+            (Query::VoteCount, &[votes]) => Line { votes: number(votes)?, ..blank },
+            (Query::CommentPage, &[id, text, at, name, ..]) => {
+                Line { id: number(id)?, text, at: timestamp(at)?, name, ..blank }
+            }
+            (Query::Feed, &[id, text, at, name, votes]) => {
+                Line { id: number(id)?, text, at: timestamp(at)?, name, votes: number(votes)? }
+            }
+            (Query::TopThreads | Query::FrontPage, &[id, text, votes]) => {
+                Line { id: number(id)?, text, votes: number(votes)?, ..blank }
+            }
+            _ => bail!("a row has {} columns", columns.len()),
+        });
+        Ok(())
+    })?;
     Ok(lines)
 }

@@ -21,6 +21,7 @@ use crate::engine::{Engine, Mix, Sample, Settings};
 use crate::job::{Query, WRITE_SHARE};
 use crate::keys::unix_micros;
 use crate::series::Series;
+use crate::servers::watch_readiness;
 use crate::verify::verify;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -40,6 +41,12 @@ pub struct Options {
     /// Send to only the first N of --hosts. The rest take over if those fail, and show how soon writes are visible
     #[arg(long, value_name = "N", requires = "hosts")]
     near: Option<NonZeroUsize>,
+    /// The HTTP addresses of --hosts, in their order. A lost connection then goes to a node that is ready
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', requires = "near")]
+    ready: Vec<String>,
+    /// Send the driver's bytes without the driver, which costs the generator much less
+    #[arg(long, conflicts_with_all = ["target", "secure", "follow"])]
+    lean: bool,
     /// The limit on each query's p99, in milliseconds
     #[arg(long, value_name = "MS", default_value_t = LIMIT_MS)]
     limit: f64,
@@ -89,6 +96,8 @@ struct Ramp {
 impl Options {
     pub async fn run(self) -> Result<()> {
         ensure!((0.0..=1.0).contains(&self.write_share), "--write-share is from 0 to 1");
+        let matches = self.ready.is_empty() || self.ready.len() == self.setup.hosts.len();
+        ensure!(matches, "--ready needs an address for each of --hosts");
         let mut ramp = self.prepare().await?;
         let (mut steps, mut histograms) = (Vec::new(), Vec::new());
         for step in &self.steps {
@@ -130,6 +139,9 @@ impl Options {
         let mut stage = self.setup.start().await?;
         self.setup.load(&mut stage).await?;
         stage.servers.target.spreads = self.near.is_some();
+        stage.servers.target.lean = self.lean;
+        let unready = stage.servers.target.unready.clone();
+        tokio::task::spawn_local(watch_readiness(self.ready.clone(), unready));
         let (target, cpus) = (stage.servers.target.clone(), stage.generator.clone());
         let settings = Settings {
             target,

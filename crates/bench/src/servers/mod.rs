@@ -5,6 +5,7 @@
 mod janitor;
 mod page_cache;
 mod postgres;
+mod readiness;
 mod redis;
 mod tributary;
 
@@ -18,6 +19,7 @@ use tokio::net::TcpStream;
 
 use self::janitor::Janitor;
 use self::page_cache::Sweeper;
+pub use self::readiness::watch_readiness;
 use crate::client::{System, Target};
 use crate::machine::{Cpus, Processes};
 
@@ -122,6 +124,8 @@ impl Servers {
             twin: false,
             local_commit: false,
             spreads: false,
+            unready: Default::default(),
+            lean: false,
         };
         Servers {
             target,
@@ -279,12 +283,16 @@ impl Servers {
 }
 
 async fn metrics(address: &str, certs_dir: Option<&Path>) -> Result<String> {
+    get(address, "/metrics", certs_dir).await
+}
+
+async fn get(address: &str, path: &str, certs_dir: Option<&Path>) -> Result<String> {
     let get = async {
         if let Some(certs_dir) = certs_dir {
-            return tributary_security::https_get(certs_dir, address, "/metrics").await;
+            return tributary_security::https_get(certs_dir, address, path).await;
         }
         let mut stream = TcpStream::connect(address).await?;
-        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await?;
+        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await?;
         let mut response = String::new();
         stream.read_to_string(&mut response).await?;
         Ok(response)
