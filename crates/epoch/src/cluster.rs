@@ -195,7 +195,7 @@ impl Cluster {
 
     /// What this node knows of the cluster now.
     pub fn status(&self) -> Status {
-        let (settled, lag) = (self.settled(), self.lag());
+        let (settled, lag) = (self.floor(), self.lag());
         let timeline = self.node().timeline.read();
         let state = timeline.state();
         Status {
@@ -425,14 +425,21 @@ impl Cluster {
         self.node().newest.get()
     }
 
-    /// The floor of every read here: the settled epoch, or a later one that this node has let settle
-    /// without its views. Never falls, and never passes [`newest`](Self::newest). An atomic load.
-    pub fn settled(&self) -> Epoch {
+    /// No read here goes back beyond this epoch. It need not have [settled](Self::released): a node that has just
+    /// joined, or has skipped epochs, has no earlier one. Never falls, and never passes [`newest`](Self::newest).
+    /// An atomic load.
+    pub fn floor(&self) -> Epoch {
         self.node().floor()
     }
 
-    /// Where a client's read starts: the floor, or a later epoch that this node is done with. That may
-    /// have settled, and its write been acknowledged, before this node hears so. Two atomic loads.
+    /// The newest epoch that the tree has told this node has settled, so that no later read anywhere shows less.
+    /// Never falls, and never passes the [floor](Self::floor). An atomic load.
+    pub fn released(&self) -> Epoch {
+        self.node().settled.get()
+    }
+
+    /// Where a client's read starts: the floor, or a later epoch that this node has reported done, be it without its
+    /// views. That may have settled, and its write been acknowledged, before this node hears so. Two atomic loads.
     pub fn shown(&self) -> Epoch {
         self.node().shown()
     }

@@ -5,7 +5,7 @@
 //!
 //! Invariant: everything about an epoch (its frame, its catalog, its membership) can be read before
 //! `newest` names it, and `newest` names it before the floor does. The floor reaches an epoch before
-//! `settled` does, and before it is reported done for views that are not.
+//! `settled` does, and `shown` does before it is reported done.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -147,7 +147,7 @@ pub(crate) struct Node {
     pub touched: TouchTable,
     pub newest: Watermark,
     pub settled: Watermark,
-    /// See [`Cluster::settled`](crate::Cluster::settled).
+    /// See [`Cluster::floor`](crate::Cluster::floor).
     floor: AtomicU64,
     /// See [`Cluster::shown`](crate::Cluster::shown).
     shown: AtomicU64,
@@ -337,7 +337,7 @@ impl Node {
 
     /// Returns whether there is a new path to the sequencer.
     fn flush(&self, Core { relay, holders, .. }: &mut Core, now: Instant) -> bool {
-        self.raise_floor(relay.floor());
+        self.raise_floor(relay.settled());
         if relay.shown().0 > self.shown.load(Ordering::Relaxed) {
             self.shown.store(relay.shown().0, Ordering::Release);
         }
@@ -651,7 +651,7 @@ impl Node {
             let first = core.relay.done().next();
             if let Some(arrived) = self.timeline.read().arrival(first).filter(|_| first <= epoch) {
                 self.view_delay.observe(now - arrived);
-                self.late_views.add((first <= self.floor()).into());
+                self.late_views.add((first <= self.shown()).into());
             }
             core.relay.report_done(epoch, now);
             if self.timeline.read().has_spared() {

@@ -61,7 +61,7 @@ impl Watching {
         let held = watches.get_or_insert_with(new);
         let outcome = if watch.is_on {
             // No read that begins after this is answered at an earlier epoch.
-            let since = (shared.cluster.settled(), now);
+            let since = (shared.cluster.floor(), now);
             held.watches.add(cache, key.unwrap_or_default(), since).map(|()| "WATCH CACHE")
         } else {
             held.watches.remove(cache, key.as_deref());

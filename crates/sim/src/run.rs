@@ -180,7 +180,7 @@ async fn populate(world: &World, connection: &mut Connection, dice: &mut Dice) -
         define(connection, &world.queries[query].create_cache()).await?;
     }
     // The other clients take the accounts for granted.
-    while world.fleet.nodes().iter().any(|node| node.cluster.settled() < connection.epoch()) {
+    while world.fleet.nodes().iter().any(|node| node.cluster.floor() < connection.epoch()) {
         sleep(Duration::from_millis(10)).await;
     }
     Ok(())

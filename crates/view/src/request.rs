@@ -29,7 +29,7 @@ impl Request<'_> {
         match self.at {
             At::Exactly(epoch) => epoch,
             At::Latest(epoch) | At::Earliest(epoch) => {
-                epoch.max(cluster.settled()).max(self.cache.published)
+                epoch.max(cluster.floor()).max(self.cache.published)
             }
         }
     }

@@ -19,7 +19,7 @@ impl Views {
     ) -> Result<Served, Unreachable> {
         let cluster = &self.0.cluster;
         let ground = cluster.common_ground(served.since).await?;
-        let at = ground.max(cluster.settled()).max(seen).max(request.cache.published);
+        let at = ground.max(cluster.floor()).max(seen).max(request.cache.published);
         if at >= served.since {
             return Ok(served);
         }

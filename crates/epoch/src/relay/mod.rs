@@ -157,14 +157,14 @@ impl Relay {
         self.pace.done().map_or(self.at.newest, |done| done.min(self.at.newest))
     }
 
-    /// Reads must be answered at this epoch or later, since it may have been reported done.
-    pub fn floor(&self) -> Epoch {
-        self.pace.floor().max(self.pulse.settled).min(self.at.newest)
+    /// The newest epoch that this node has, and knows to have settled.
+    pub fn settled(&self) -> Epoch {
+        self.pulse.settled.min(self.at.newest)
     }
 
     /// The newest epoch that this node may have reported done, and so one that may have settled.
     pub fn shown(&self) -> Epoch {
-        self.done().max(self.floor())
+        self.done().max(self.pace.passed().min(self.at.newest)).max(self.settled())
     }
 
     pub fn is_leading(&self) -> bool {
@@ -593,7 +593,7 @@ impl Relay {
 
     /// The newest epoch that every read in the subtree shows, but for nodes that are late or excused.
     fn account(&mut self, now: Instant) -> Account {
-        self.pace.raise_floor(self.grace(), now);
+        self.pace.pass_overdue(self.grace(), now);
         if self.is_excused {
             return self.children.account(self.at.newest, self.patience(), now);
         }

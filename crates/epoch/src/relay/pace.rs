@@ -5,7 +5,7 @@
 //!
 //! | the node | what happens | its reads |
 //! | --- | --- | --- |
-//! | has an epoch, but its views are not done within the *grace* | it raises its own floor to that epoch, and reports it done | pass over the views |
+//! | has an epoch, but its views are not done within the *grace* | it reports that epoch done, and starts its reads there | pass over the views |
 //! | is late for seconds on end | the sequencer calls it *slow*, and it gets no [lease](crate::lease) | first ask the root what has settled |
 //! | says nothing for a little longer than the grace | its parent reports the others without it, and the root waits until its lease has run out | the same, from then on |
 //!
@@ -149,8 +149,8 @@ impl Median {
 pub(super) struct Pace {
     /// How far its views are, once they have reported that.
     done: Option<Epoch>,
-    /// Its reads are answered at this epoch or later, wherever its views are.
-    floor: Epoch,
+    /// Its reads start at this epoch or later, wherever its views are.
+    passed: Epoch,
     /// When the epochs after `done` arrived, by the last of each batch.
     undone: VecDeque<(Epoch, Instant)>,
     /// The last epoch that [was large](is_large).
@@ -168,8 +168,8 @@ impl Pace {
         self.done
     }
 
-    pub fn floor(&self) -> Epoch {
-        self.floor
+    pub fn passed(&self) -> Epoch {
+        self.passed
     }
 
     pub fn standard(&self) -> Standard {
@@ -189,7 +189,7 @@ impl Pace {
     /// Views that were late already get none. One that comes before they are done with the last only joins that.
     pub fn grant_respite(&mut self, large: Epoch, now: Instant) {
         let done = self.done.unwrap_or(large);
-        if done >= self.floor && done >= self.large {
+        if done >= self.passed && done >= self.large {
             self.respite = Some(now + LONGEST_RESPITE);
         }
         self.large = large;
@@ -211,18 +211,18 @@ impl Pace {
         }
     }
 
-    /// When the floor must next rise, unless the views get there first.
+    /// When reads must next pass over the views, unless those get there first.
     pub fn next_due(&self, grace: Duration) -> Option<Instant> {
         self.undone
             .iter()
-            .find(|(epoch, _)| *epoch > self.floor)
+            .find(|(epoch, _)| *epoch > self.passed)
             .map(|(_, at)| self.due(*at, grace))
     }
 
-    pub fn raise_floor(&mut self, grace: Duration, now: Instant) {
+    pub fn pass_overdue(&mut self, grace: Duration, now: Instant) {
         let overdue =
             self.undone.iter().take_while(|(_, arrived)| self.due(*arrived, grace) <= now);
-        self.floor = overdue.fold(self.floor, |floor, (epoch, _)| floor.max(*epoch));
+        self.passed = overdue.fold(self.passed, |passed, (epoch, _)| passed.max(*epoch));
     }
 
     /// Takes how far a timer overran. Returns whether to tell the sequencer that this node is slow.

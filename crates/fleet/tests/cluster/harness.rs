@@ -109,7 +109,7 @@ impl Harness {
                 Some(fleet.as_ref().map(|it| it.cluster().clone()).map_err(Clone::clone));
             let Ok(fleet) = fleet else { return };
             let cluster = fleet.cluster().clone();
-            assert!(Some(cluster.settled()) > present, "a node never starts in the past");
+            assert!(Some(cluster.floor()) > present, "a node never starts in the past");
             shard::serve(host, store, replicas, &fleet);
             witness(cluster, frames).await;
         });
@@ -190,7 +190,7 @@ impl Harness {
 
 /// Follows the frames as views do, and checks that all nodes see the same ones.
 async fn witness(cluster: Cluster, frames: Arc<Mutex<BTreeMap<Epoch, Arc<Frame>>>>) {
-    let (mut done, mut settled) = (cluster.newest(), cluster.settled());
+    let (mut done, mut settled) = (cluster.newest(), cluster.floor());
     loop {
         cluster.report_done(done);
         match cluster.next_frame(done).await {
@@ -200,8 +200,8 @@ async fn witness(cluster: Cluster, frames: Arc<Mutex<BTreeMap<Epoch, Arc<Frame>>
             }
             Err(Gone) => done = cluster.newest(),
         }
-        assert!(settled <= cluster.settled() && cluster.settled() <= cluster.newest());
-        settled = cluster.settled();
+        assert!(settled <= cluster.floor() && cluster.floor() <= cluster.newest());
+        settled = cluster.floor();
         assert!(cluster.moment(ShardId(1), settled).is_ok(), "the settled epoch can be read");
     }
 }

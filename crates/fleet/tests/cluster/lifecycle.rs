@@ -46,7 +46,7 @@ async fn all_nodes_restart_at_once_even_with_an_old_and_an_empty_disk() {
     for node in 1..=7 {
         let cluster = harness.cluster(node);
         assert_eq!(cluster.node_id(), NodeId(node as u32));
-        assert!(cluster.moment(ShardId(1), cluster.settled()).unwrap().position >= cut);
+        assert!(cluster.moment(ShardId(1), cluster.floor()).unwrap().position >= cut);
     }
 }
 

@@ -88,7 +88,7 @@ impl Ledger {
     }
 
     fn settled(&self, node: &Node) -> Option<Applied> {
-        self.applied.lock().iter().rfind(|it| it.epoch <= node.cluster.settled()).cloned()
+        self.applied.lock().iter().rfind(|it| it.epoch <= node.cluster.released()).cloned()
     }
 
     fn pending(&self, applied: &Applied) -> Vec<u32> {

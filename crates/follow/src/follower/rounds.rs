@@ -164,7 +164,7 @@ impl Follower {
         let ((checked, catalog), through) = (self.checked.clone(), self.backlog.applied().needed());
         if self.reconciled == Some(catalog.version) {
             let applied = Applied { epoch: self.epoch, through, catalog, checked };
-            self.stream.ledger.note_applied(applied, self.node.cluster.settled());
+            self.stream.ledger.note_applied(applied, self.node.cluster.released());
         }
     }
 

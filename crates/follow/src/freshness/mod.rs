@@ -200,7 +200,7 @@ impl Freshness {
     pub fn may_hide_commits(&self) -> bool {
         let cluster = &self.0.cluster;
         let (is_in_touch, schema) = (cluster.holds_lease(), cluster.schema());
-        !is_in_touch || has_caches(&schema.catalog) || schema.epoch > cluster.settled()
+        !is_in_touch || has_caches(&schema.catalog) || !cluster.has_settled(schema.epoch)
     }
 
     /// Returns once no node can hide what has been committed: because its caches show it, because its
@@ -400,6 +400,16 @@ mod tests {
     /// and the follower has yet to hear that it has gone.
     #[tokio::test(start_paused = true)]
     async fn commits_are_held_while_any_node_could_read_the_last_cache() {
+        drop_the_last_cache(false).await;
+    }
+
+    /// The writer then reports the drop done without them, which does not make it settle.
+    #[tokio::test(start_paused = true)]
+    async fn commits_are_held_for_the_last_cache_although_the_writers_views_are_late() {
+        drop_the_last_cache(true).await;
+    }
+
+    async fn drop_the_last_cache(has_late_views: bool) {
         let cluster = TestCluster::start(Setup::default()).await;
         let with = cluster.define(with_a_cache(&cluster.node(0).await.cluster.catalog())).await;
         let without = tributary_plan::drop_cache(&with, with.cache_named("c").unwrap().id);
@@ -414,6 +424,9 @@ mod tests {
         cluster.network.spare(Some(Lane::Lease));
         cluster.network.isolate(&nodes[0].1);
         let [reader, writer] = [0, 1].map(|node| nodes[node].0.cluster.clone());
+        if has_late_views {
+            writer.report_done(writer.newest());
+        }
         let dropped = writer.swap_catalog(writer.catalog_version(), without);
         let watch = async {
             sleep(RETRY).await;

@@ -403,7 +403,7 @@ impl Caller {
         catalog: &Catalog,
         started: Value,
     ) -> SqlResult<Vec<Value>> {
-        let context = self.locals.context(catalog, self.cluster.settled());
+        let context = self.locals.context(catalog, self.cluster.floor());
         let mut context = Context { started: Some(&started), ..context };
         let values = pin!(async {
             let mut values = Vec::new();

@@ -31,7 +31,7 @@ impl Caller {
 
     /// The epoch for a step that shows nothing of any table. The session rises to it.
     pub fn idle_epoch(&mut self) -> Epoch {
-        self.progress.raise(self.cluster.settled());
+        self.progress.raise(self.cluster.floor());
         self.progress.epoch()
     }
 

@@ -176,7 +176,7 @@ impl CopyIn {
             transaction.unlock_since(None);
         }
         for rows in lone.into_runs().take_while(|_| self.commit.is_none()) {
-            context.epoch = context.epoch.max(self.engine.cluster().settled());
+            context.epoch = context.epoch.max(self.engine.cluster().floor());
             context.deadline.allow(RUN_TIME);
             buffer(&self.copy, &rows, transaction, context).await?;
         }

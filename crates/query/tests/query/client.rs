@@ -153,7 +153,7 @@ impl Client {
 
     async fn catch_up(&mut self) -> Arc<Catalog> {
         self.node.cluster.wait_epoch(self.epoch).await;
-        self.epoch = self.node.cluster.settled().max(self.epoch);
+        self.epoch = self.node.cluster.floor().max(self.epoch);
         self.node.cluster.catalog()
     }
 

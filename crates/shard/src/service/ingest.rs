@@ -136,7 +136,7 @@ impl Ingester {
         let (mut schema, mut next_round) = (cluster.watch_schema(), Instant::now());
         loop {
             // Between the rounds of all indexes come those of the few that someone is waiting for.
-            let (settled, is_round) = (cluster.settled(), Instant::now() >= next_round);
+            let (settled, is_round) = (cluster.floor(), Instant::now() >= next_round);
             let indexes = self.indexes(is_round);
             let lagging =
                 |index: &Ingesting| index.start < settled || !index.progress.debts.is_empty();
@@ -190,7 +190,7 @@ impl Ingester {
             let debts = progress.debts.iter().map(|debt| Epoch(debt.epoch.0 - 1));
             // A broken one goes on from its spare's label, and may wait for that without end.
             let needs = match progress.is_broken() {
-                true => self.context.cluster.settled(),
+                true => self.context.cluster.floor(),
                 false => debts.fold(*start, Epoch::min),
             };
             Ingestion { source: *source, label: progress.label, needs }

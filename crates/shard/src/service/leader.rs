@@ -505,7 +505,7 @@ impl<'a> Leader<'a> {
         let Context { cluster, shard, reader, .. } = self.context;
         let (status, mut log) = (reader.status(), cluster.horizon(shard.id).position);
         if status.log_bytes > MAX_LOG_BYTES
-            && let Ok(settled) = cluster.moment(shard.id, cluster.settled())
+            && let Ok(settled) = cluster.moment(shard.id, cluster.floor())
         {
             // A moment reads the prepares that it has committed.
             let before = settled.committed.iter().map(|prepare| Position(prepare.0 - 1));

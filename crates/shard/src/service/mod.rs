@@ -152,7 +152,7 @@ impl Service {
         let mut cuts = BTreeMap::<ShardId, VecDeque<(u64, Position)>>::new();
         for second in 0.. {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            let (replicas, settled) = (self.replicas.load_full(), self.cluster.settled());
+            let (replicas, settled) = (self.replicas.load_full(), self.cluster.floor());
             cuts.retain(|shard, _| replicas.contains_key(shard));
             for (shard, replica) in replicas.iter() {
                 let Ok(moment) = self.cluster.moment(*shard, settled) else { continue };

@@ -126,7 +126,7 @@ async fn a_node_without_writers_gets_one_message_in_a_tick_and_sends_one() {
     let sent = (count(&stage, &down) - before.1, count(&stage, &up) - before.2);
     assert!(sent.0 <= most && sent.1 <= most, "{sent:?} of {most}");
     sleep(150 * MS).await;
-    assert!(stage.fleet.nodes().iter().all(|node| node.cluster.settled() == cluster.newest()));
+    assert!(stage.fleet.nodes().iter().all(|node| node.cluster.floor() == cluster.newest()));
 }
 
 /// Whether every vote on one thread is acknowledged in time, and how many requests carried them.

@@ -120,7 +120,7 @@ impl Maintainer {
     /// Drops a slice of what is no longer needed, and then of what no longer fits.
     pub(super) fn tidy(&mut self) {
         let (residents, slice) = (&self.keeping.residents, self.config.thresholds.slice);
-        self.inventory.forget_before(self.keeping.cluster.settled().min(residents.done()));
+        self.inventory.forget_before(self.keeping.cluster.floor().min(residents.done()));
         self.sweep(slice);
         self.age(slice);
         let Quarter(now) = self.keeping.residents.quarter();

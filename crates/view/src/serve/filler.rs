@@ -344,7 +344,7 @@ impl Filler {
     }
 
     fn is_recent(&self, epoch: Epoch) -> bool {
-        epoch.0 + MOST_EPOCHS_OLD >= self.keeping.cluster.settled().0
+        epoch.0 + MOST_EPOCHS_OLD >= self.keeping.cluster.floor().0
     }
 
     /// Joins a fill at the first epoch that will do, or makes it. None if its leader has given up.
@@ -433,7 +433,7 @@ impl Filler {
         {
             return;
         }
-        let epoch = request.cache.published.max(self.keeping.cluster.settled());
+        let epoch = request.cache.published.max(self.keeping.cluster.floor());
         let Some(turn) = self.turn_to_keep(key, epoch) else { return };
         let Some(flight) = self.answers.join(&(key.clone(), epoch)).lead() else { return };
         let (filler, cache, key) = (self.clone(), request.cache.clone(), key.clone());

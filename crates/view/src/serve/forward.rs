@@ -264,7 +264,7 @@ impl Forwarder {
 
     fn question(&self, request: &Request, key: &Key, epoch: Epoch) -> Ask {
         let (cache, formats) = (request.cache.definition.id, request.formats);
-        let floor = epoch.max(self.keeping.cluster.settled());
+        let floor = epoch.max(self.keeping.cluster.floor());
         let at = match request.at {
             At::Latest(_) => At::Latest(floor),
             At::Earliest(_) => At::Earliest(floor),

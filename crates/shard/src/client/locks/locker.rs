@@ -667,7 +667,7 @@ impl Locker {
         }
         let (mut epoch, uncovered) = {
             let book = self.0.book.lock();
-            (book.epoch.max(cluster.settled()), book.uncovered.clone())
+            (book.epoch.max(cluster.floor()), book.uncovered.clone())
         };
         let arrival = async {
             for (shard, position) in uncovered {

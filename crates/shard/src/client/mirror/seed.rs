@@ -228,7 +228,7 @@ pub(super) async fn extract(
 ) -> Option<(Epoch, Extract)> {
     let cluster = &fetcher.cluster;
     let published = cluster.schema().sources.get(&source.id)?.published?;
-    let epoch = cluster.settled().max(published);
+    let epoch = cluster.floor().max(published);
     let (shard, hashes) = {
         let membership = cluster.membership();
         let shard = membership.shard(membership.shard_of(*hashes.start()))?;
