@@ -16,10 +16,13 @@ use tributary_value::SqlState;
 
 use crate::oversized::TooLarge;
 use crate::published::{CacheHandle, Published};
+use crate::tally::{Tally, Way};
 
 const HITS: (&str, &str) = ("tributary_cache_hits_total", "Reads answered by a resident result.");
 const MISSES: (&str, &str) =
     ("tributary_cache_misses_total", "Reads that found no resident result.");
+const READS: (&str, &str) =
+    ("tributary_cache_reads_total", "Clients' reads of caches, by the way that each was answered.");
 const FILLS: (&str, &str) =
     ("tributary_cache_fills_total", "Keys whose results were asked of the shards.");
 
@@ -47,7 +50,7 @@ pub struct Caches {
 
 impl Caches {
     pub fn new(host: Host, cluster: Cluster) -> Self {
-        for (name, help) in [HITS, MISSES, FILLS] {
+        for (name, help) in [HITS, MISSES, READS, FILLS] {
             host.metrics().counter(name, help);
         }
         Self { host, cluster, published: papaya::HashMap::default() }
@@ -92,7 +95,7 @@ impl Caches {
                 .plans()
                 .map(|it| (it.bytes.load(Relaxed) + it.shared_bytes.load(Relaxed)) as u64)
                 .sum();
-            let (hits, misses) = (cache.hits.get(), cache.misses.get());
+            let (hits, misses) = (cache.tally.hits.get(), cache.tally.misses.get());
             let fill = cache.plans().map(|it| it.fill_cost.usual()).max().unwrap_or_default();
             let (saved, upkeep) =
                 (fill.mul_f64(hits as f64), cache.plans().map(|it| it.upkeep.spent()).sum());
@@ -120,11 +123,16 @@ fn was_dropped(id: CacheId, catalog: &Catalog) -> bool {
 }
 
 /// Each with its name and help among the metrics.
-fn counters(cache: &Published) -> [(MetricName, &'static str, &Counter); 3] {
-    let counters = [(HITS, &cache.hits), (MISSES, &cache.misses), (FILLS, &cache.fills)];
-    counters.map(|((family, help), counter)| {
-        (MetricName::labelled(family, &[("cache", &cache.definition.name)]), help, counter)
-    })
+fn counters(cache: &Published) -> impl Iterator<Item = (MetricName, &'static str, &Counter)> {
+    let (Tally { hits, misses, ways, failures }, name) = (&cache.tally, &*cache.definition.name);
+    let totals =
+        [(HITS, hits), (MISSES, misses), (FILLS, &cache.fills)].map(|(metric, counter)| {
+            (MetricName::labelled(metric.0, &[("cache", name)]), metric.1, counter)
+        });
+    let ways = Way::LABELS.into_iter().zip(ways).chain([("failed", failures)]);
+    totals.into_iter().chain(ways.map(move |(way, counter)| {
+        (MetricName::labelled(READS.0, &[("cache", name), ("way", way)]), READS.1, counter)
+    }))
 }
 
 #[cfg(test)]

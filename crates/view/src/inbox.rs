@@ -16,7 +16,6 @@ use tributary_schema::KeyHash;
 use crate::costs::Saving;
 use crate::dataflow::Page;
 use crate::key::Key;
-use crate::owners::Home;
 use crate::parking::CaughtUp;
 use crate::published::CacheHandle;
 use crate::resident::Resident;
@@ -36,8 +35,6 @@ pub struct Candidate {
     pub keys: Box<[KeyHash]>,
     pub page: Arc<Page>,
     pub saving: Saving,
-    /// Its home, if it is only a guest here.
-    pub guest: Option<Home>,
     /// Keeps others from filling the key again meanwhile. The maintainer takes it.
     pub flight: Option<Box<dyn Send + Sync>>,
 }

@@ -4,21 +4,17 @@
 
 use std::sync::Arc;
 
-use tributary_epoch::{Cluster, NodeId};
+use tributary_epoch::Cluster;
 use tributary_host::Host;
 use tributary_shard::Shards;
-use tributary_value::Value;
 
-use crate::absences::Absences;
 use crate::costs::Price;
 use crate::dataflow::shared::Subplans;
 use crate::inbox::Inbox;
-use crate::key::Key;
 use crate::memos::Memos;
-use crate::owners::Home;
 use crate::parking::Quarter;
 use crate::policy::Policy;
-use crate::published::{CacheHandle, Published};
+use crate::published::Published;
 use crate::resident::{Resident, Residents};
 use crate::thrift::Thrift;
 
@@ -36,7 +32,6 @@ pub struct Keeping {
     pub subplans: Arc<Subplans>,
     pub policy: Policy,
     pub thrift: Thrift,
-    pub absences: Arc<Absences>,
     pub inbox: Arc<Inbox>,
 }
 
@@ -73,30 +68,6 @@ impl Keeping {
                 self.inbox.nudge();
             }
             self.memos.sweep().await;
-        }
-    }
-
-    /// The key's home, if it would be a guest here.
-    pub fn as_guest(&self, cache: &CacheHandle, args: &[Value], key: &Key) -> Option<Home> {
-        let home = Home::of(cache, args, key);
-        let owner = self.rightful_owner(home).filter(|owner| *owner != self.cluster.node_id())?;
-        // Calls to a dead node fail for about a second before the membership says so.
-        let is_silent = || {
-            let membership = self.cluster.membership();
-            membership.address(owner).is_some_and(|it| self.shards.health().is_suspect(it))
-        };
-        (self.absences.whole().is_some() || is_silent()).then_some(home)
-    }
-
-    /// Whether a guest has become this node's own.
-    pub fn has_inherited(&self, home: Home) -> bool {
-        self.rightful_owner(home) == Some(self.cluster.node_id())
-    }
-
-    fn rightful_owner(&self, home: Home) -> Option<NodeId> {
-        match self.absences.whole().as_deref() {
-            Some(whole) => home.owner(whole),
-            None => home.owner(&self.cluster.membership()),
         }
     }
 }

@@ -15,7 +15,6 @@
 //! Invariant: an answer is the cache's query at the epoch that it is labelled with. Anything that
 //! might not be is evicted or computed afresh, never repaired.
 
-mod absences;
 mod barrier;
 mod caches;
 mod cells;
@@ -42,6 +41,7 @@ mod settling;
 mod sliding;
 mod stats;
 mod subplans;
+mod tally;
 mod thrift;
 mod watch;
 
@@ -49,6 +49,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::BytesMut;
+use futures::FutureExt;
 use futures::future::Either;
 use tributary_epoch::Cluster;
 use tributary_host::Host;
@@ -71,6 +72,7 @@ pub use crate::published::{CacheHandle, Published};
 pub use crate::request::{At, Formats, Request, Served};
 use crate::resident::Residents;
 use crate::serve::Misses;
+use crate::tally::Answer;
 use crate::thrift::Thrift;
 use crate::watch::Watcher;
 pub use crate::watch::{News, TextKey, Topic, Watches};
@@ -119,7 +121,6 @@ impl Views {
                 config.thresholds.spare_burst,
                 host.threads() as u32,
             ),
-            absences: Arc::default(),
             inbox: inbox.clone(),
         });
         let misses = Misses::start(keeping.clone(), caches.clone(), budget);
@@ -150,20 +151,41 @@ impl Views {
     /// Appends the result if it is resident on this node, or can be filled on the spot. Otherwise, call [`Views::read`].
     #[inline]
     pub fn hit(&self, request: &Request, out: &mut BytesMut) -> Option<Served> {
-        match request.cache.slider {
-            Some(_) => self.hit_through(request, None, out),
-            None => self.hit_key(request, out),
+        self.hit_through(request, None, out)
+    }
+
+    /// The same for a reader who may know only that its arguments are between the request's and the `latest`.
+    /// It then gets only an answer that is the same for all of those.
+    #[inline]
+    pub fn hit_through(
+        &self,
+        request: &Request,
+        latest: Option<&[Value]>,
+        out: &mut BytesMut,
+    ) -> Option<Served> {
+        self.answer_at_once(request, latest, out).map(|answer| request.cache.tally.count(answer))
+    }
+
+    #[inline]
+    fn answer_at_once(
+        &self,
+        request: &Request,
+        latest: Option<&[Value]>,
+        out: &mut BytesMut,
+    ) -> Option<Answer> {
+        match (&request.cache.slider, latest) {
+            (None, None) => self.hit_key(request, out),
+            _ => self.hit_sliding(request, latest, out),
         }
     }
 
-    fn hit_key(&self, request: &Request, out: &mut BytesMut) -> Option<Served> {
+    fn hit_key(&self, request: &Request, out: &mut BytesMut) -> Option<Answer> {
         let (key, epoch) =
             (Key::new(request.cache, request.args), request.earliest(&self.0.cluster));
-        let Some(served) = self.0.residents.read(request, &key, epoch, out) else {
-            return self.0.misses.read_at_once(request, &key, epoch, out);
-        };
-        request.cache.hits.increment();
-        Some(served)
+        match self.0.residents.read(request, &key, epoch, out) {
+            Some(served) => Some(Answer::hit(served)),
+            None => self.0.misses.read_at_once(request, &key, epoch, out),
+        }
     }
 
     /// Appends the result, wherever it has to come from. The caller bounds the wait.
@@ -172,9 +194,28 @@ impl Views {
         request: &Request<'_>,
         out: &mut BytesMut,
     ) -> impl Future<Output = SqlResult<Served>> {
-        match request.cache.slider {
-            Some(_) => Either::Left(Box::pin(self.read_through(request, None, out))),
-            None => Either::Right(self.0.misses.read(request, out)),
+        self.read_through(request, None, out)
+    }
+
+    /// That for the reader of [`Views::hit_through`]. It fails with `0A000` if there is no such answer.
+    pub fn read_through(
+        &self,
+        request: &Request<'_>,
+        latest: Option<&[Value]>,
+        out: &mut BytesMut,
+    ) -> impl Future<Output = SqlResult<Served>> {
+        self.answer(request, latest, out).map(|it| request.cache.tally.count_outcome(it))
+    }
+
+    fn answer(
+        &self,
+        request: &Request<'_>,
+        latest: Option<&[Value]>,
+        out: &mut BytesMut,
+    ) -> impl Future<Output = SqlResult<Answer>> {
+        match (&request.cache.slider, latest) {
+            (None, None) => Either::Right(self.0.misses.read(request, out)),
+            _ => Either::Left(Box::pin(self.read_sliding(request, latest, out))),
         }
     }
 

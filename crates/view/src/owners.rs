@@ -27,7 +27,7 @@ use crate::published::CacheHandle;
 const STAND_INS: u64 = 3;
 /// A node that has come up gets its keys evenly over this long, so only a tenth of them miss in any
 /// second.
-pub const RAMP: Duration = Duration::from_secs(10);
+const RAMP: Duration = Duration::from_secs(10);
 
 /// What decides a key's owner.
 #[derive(Clone, Copy)]

@@ -3,8 +3,8 @@
 //! A result's *score* is the work that it saves for each byte that it takes: how often it has been
 //! read of late, times what a read costs without it. A newcomer gets in only by beating the score
 //! of what would have to leave, so a scan of cold keys cannot flush hotter ones. What its changes
-//! cost is taken off, at prices that are measured as it is stepped. The keys of a node that is away
-//! are only *guests* (`absences.rs`). They compete with each other, for the room that is left.
+//! cost is taken off, at prices that are measured as it is stepped. Who owns a key, and which nodes
+//! are away, play no part: in a large cluster some node always is.
 //!
 //! Free memory is not reason enough to keep a key, or to step it, since both take time. Most keys of
 //! some caches are never read again, and then a key is kept only from its second read ([`Wagers`](crate::costs::Wagers)).
@@ -125,28 +125,12 @@ impl Popularity {
     }
 }
 
-/// Which results one competes with for memory.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Rank {
-    Own,
-    Guest,
-}
-
-impl Rank {
-    pub fn of<T>(as_guest: Option<T>) -> Self {
-        if as_guest.is_some() { Self::Guest } else { Self::Own }
-    }
-}
-
 pub struct Policy {
     /// A count-min sketch of the keys that are not resident here.
     sketch: Box<[Frequency]>,
     recorded: AtomicUsize,
     /// The bits of the score to beat. Zero while there is room.
     bar: AtomicU32,
-    /// The same among guests, and how many bytes all of them may take.
-    guests_bar: AtomicU32,
-    guests_room: AtomicUsize,
     is_overloaded: AtomicBool,
     pace: Slowness,
 }
@@ -155,8 +139,8 @@ impl Policy {
     pub fn new(budget: usize) -> Self {
         let counters = (budget / 128).clamp(1 << 10, 1 << 24);
         let sketch = std::iter::repeat_with(Frequency::default).take(counters).collect();
-        let (recorded, bar, guests_bar, is_overloaded, pace) = Default::default();
-        Self { sketch, recorded, bar, guests_bar, guests_room: budget.into(), is_overloaded, pace }
+        let (recorded, bar, is_overloaded, pace) = Default::default();
+        Self { sketch, recorded, bar, is_overloaded, pace }
     }
 
     pub fn fixed_size(&self) -> usize {
@@ -219,12 +203,8 @@ impl Policy {
     /// whose readers then join the flood, so under overload only a popular key displaces another
     /// on the strength of its count. One that would win even if it were never read again needs no
     /// count, or a few huge results could keep out for good the small ones that would end the overload.
-    pub fn admits(&self, rank: Rank, saving: Saving, reads: u8, bytes: usize) -> bool {
-        let bar = match rank {
-            Rank::Own => self.bar(rank),
-            Rank::Guest if bytes > self.guests_room.load(Relaxed) => return false,
-            Rank::Guest => self.bar(rank).max(self.bar(Rank::Own)),
-        };
+    pub fn admits(&self, saving: Saving, reads: u8, bytes: usize) -> bool {
+        let bar = self.bar();
         let least = if self.is_overloaded.load(Relaxed) { POPULAR } else { 2 };
         let believed = if reads >= least { reads - 2 } else { 0 };
         bar == 0.0 || reads >= 2 && saving.score(believed, bytes) >= bar
@@ -236,15 +216,15 @@ impl Policy {
 
     /// Whether a key that has yet to be filled stands a chance, even if its result takes only half
     /// of what the cache's usually do. A popular one always does, so that its readers share a fill.
-    pub fn may_admit(&self, rank: Rank, cache: &Published, hash: u64) -> bool {
+    pub fn may_admit(&self, cache: &Published, hash: u64) -> bool {
         let reads = self.estimate(hash);
-        reads >= POPULAR || self.admits_usual(rank, cache, reads)
+        reads >= POPULAR || self.admits_usual(cache, reads)
     }
 
-    fn admits_usual(&self, rank: Rank, cache: &Published, reads: u8) -> bool {
+    fn admits_usual(&self, cache: &Published, reads: u8) -> bool {
         let bytes = cache.bytes.load(Relaxed).checked_div(2 * cache.keys.load(Relaxed));
         let bytes = bytes.unwrap_or_default().max(RESULT_OVERHEAD);
-        self.admits(rank, cache.fill_cost.usual_saving(), reads, bytes)
+        self.admits(cache.fill_cost.usual_saving(), reads, bytes)
     }
 
     /// Whether the read that brings a key to so many `reads` should try to keep it, where it could be filled directly.
@@ -254,16 +234,15 @@ impl Policy {
     pub fn is_due(&self, cache: &Published, reads: u8) -> bool {
         let Published { wagers, fill_cost, .. } = cache;
         let is_allowed = || wagers.place(fill_cost.usual_saving());
-        if self.bar(Rank::Own) == 0.0 {
+        if self.bar() == 0.0 {
             return reads >= 2 || !wagers.are_spent() || is_allowed();
         }
-        self.admits_usual(Rank::Own, cache, reads)
-            && (is_allowed() || fill_cost.has_earned_a_try(reads, true))
+        self.admits_usual(cache, reads) && (is_allowed() || fill_cost.has_earned_a_try(reads, true))
     }
 
     /// Whether a key that is about to be filled has to be read again first, although there is room.
     pub fn wants_second_read(&self, cache: &Published, hash: u64) -> bool {
-        if self.bar(Rank::Own) != 0.0 {
+        if self.bar() != 0.0 {
             return false;
         }
         let reads = self.estimate(hash);
@@ -276,12 +255,12 @@ impl Policy {
     pub fn saving_of_copy(&self, cost: &FillCost, reads: u8, reply_bytes: usize) -> Option<Saving> {
         let saving = Saving::of_hop(reply_bytes);
         let is_due = reads >= COPIED_FROM.saturating_add(cost.in_hops() as u8);
-        (is_due && self.admits_copy(Rank::Own, saving, reads, reply_bytes)).then_some(saving)
+        (is_due && self.admits_copy(saving, reads, reply_bytes)).then_some(saving)
     }
 
     /// Judges a result that has yet to be filled by the size of its reply.
-    pub fn admits_copy(&self, rank: Rank, saving: Saving, reads: u8, reply_bytes: usize) -> bool {
-        self.admits(rank, saving, reads, RESULT_OVERHEAD + reply_bytes * 3 / 2)
+    pub fn admits_copy(&self, saving: Saving, reads: u8, reply_bytes: usize) -> bool {
+        self.admits(saving, reads, RESULT_OVERHEAD + reply_bytes * 3 / 2)
     }
 
     pub fn set_overloaded(&self, is_overloaded: bool) {
@@ -290,26 +269,18 @@ impl Policy {
         }
     }
 
-    fn bits_of_bar(&self, rank: Rank) -> &AtomicU32 {
-        if rank == Rank::Own { &self.bar } else { &self.guests_bar }
+    pub fn bar(&self) -> f32 {
+        f32::from_bits(self.bar.load(Relaxed))
     }
 
-    pub fn bar(&self, rank: Rank) -> f32 {
-        f32::from_bits(self.bits_of_bar(rank).load(Relaxed))
+    /// Moves the bar this `share` of the way to a `score`.
+    pub fn move_bar(&self, score: f32, share: f32) {
+        let bar = self.bar() * (1.0 - share) + score * share;
+        self.bar.store(bar.to_bits(), Relaxed);
     }
 
-    /// Moves a bar this `share` of the way to a `score`.
-    pub fn move_bar(&self, rank: Rank, score: f32, share: f32) {
-        let bar = self.bar(rank) * (1.0 - share) + score * share;
-        self.bits_of_bar(rank).store(bar.to_bits(), Relaxed);
-    }
-
-    pub fn clear_bar(&self, rank: Rank) {
-        self.bits_of_bar(rank).store(0, Relaxed);
-    }
-
-    pub fn set_guests_room(&self, bytes: usize) {
-        self.guests_room.store(bytes, Relaxed);
+    pub fn clear_bar(&self) {
+        self.bar.store(0, Relaxed);
     }
 }
 

@@ -19,6 +19,7 @@ use crate::dataflow;
 use crate::dataflow::shared::{Sharing, Subplans};
 use crate::key::Key;
 use crate::oversized::{Oversized, REPORTED_FOR};
+use crate::tally::Tally;
 use crate::thrift::Debt;
 
 /// How many keys of a cache are remembered as too wide. One that is forgotten costs a read to find out again.
@@ -46,8 +47,7 @@ pub struct Published {
     pub(crate) oversized: Oversized,
     /// Why a read last had to do without it, and when.
     bypass: Mutex<Option<(SqlState, Instant)>>,
-    pub(crate) hits: Counter,
-    pub(crate) misses: Counter,
+    pub(crate) tally: Tally,
     pub(crate) fills: Counter,
     /// Key lookups that fills made, for each of the definition's sources.
     pub(crate) upqueries: Vec<Counter>,
@@ -72,8 +72,7 @@ impl Published {
             debt: Debt::default(),
             oversized: Oversized::default(),
             bypass: Mutex::default(),
-            hits: Counter::default(),
-            misses: Counter::default(),
+            tally: Tally::default(),
             fills: Counter::default(),
             upqueries: definition.sources.iter().map(|_| Counter::default()).collect(),
             keys: AtomicUsize::new(0),
@@ -130,7 +129,7 @@ pub struct Slider {
 }
 
 impl Slider {
-    /// Its reads count as `cache`'s own.
+    /// Its fills count as `cache`'s own.
     pub fn of(cache: &Published) -> Option<Self> {
         let Cache { query, clock, .. } = &*cache.definition;
         let Sliding { bounds, plan, finish, .. } = clock.sliding.as_deref()?;
@@ -143,8 +142,6 @@ impl Slider {
             ..Cache::clone(&cache.definition)
         };
         let held = Published {
-            hits: cache.hits.clone(),
-            misses: cache.misses.clone(),
             fills: cache.fills.clone(),
             upqueries: cache.upqueries.clone(),
             ..Published::new(Arc::new(definition), cache.published)

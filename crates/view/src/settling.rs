@@ -25,9 +25,9 @@ impl Views {
         }
         let (request, mut rows) = (Request { at: At::Exactly(at), ..*request }, BytesMut::new());
         let earlier = async {
-            match self.hit(&request, &mut rows) {
+            match self.answer_at_once(&request, None, &mut rows) {
                 Some(earlier) => Ok(earlier),
-                None => self.read(&request, &mut rows).await,
+                None => self.answer(&request, None, &mut rows).await,
             }
         };
         tokio::select! {
@@ -36,7 +36,7 @@ impl Views {
             Ok(earlier) = earlier => {
                 out.truncate(start);
                 out.extend_from_slice(&rows);
-                Ok(earlier)
+                Ok(earlier.served)
             }
         }
     }

@@ -1,5 +1,6 @@
 //! Whole clusters in memory: seeded runs under faults, and scripts for the traps of partial state.
 
+mod absences;
 mod answers;
 mod budgets;
 mod burdens;
@@ -23,7 +24,6 @@ mod flags;
 mod foreign_keys;
 mod forward;
 mod growth;
-mod guests;
 mod hazards;
 mod herds;
 mod histories;

@@ -21,7 +21,6 @@ use tributary_schema::{Blob, Cache, CacheId, Entry, KeyHash, SourceId};
 use super::changes::Weight;
 use super::cohorts::Cohorts;
 use super::feed::{Cursor, Cursors, News, Run, Standing};
-use super::guests::{Guests, Seat};
 use super::job::Update;
 use super::routes::Routes;
 use super::tables::{Slot, Slots, Striped};
@@ -56,7 +55,6 @@ pub struct Inventory {
     results: Slots<Held>,
     by_hash: Striped<u64, Slot>,
     cohorts: Cohorts,
-    guests: Guests,
     pub routes: Routes,
     /// How many slots of pages show each key.
     watched: Striped<CellId, u32>,
@@ -97,8 +95,6 @@ pub struct Held {
     size: usize,
     /// How many its latest page has.
     slots: u32,
-    /// If it is a guest.
-    pub seat: Option<Seat>,
 }
 
 /// How far a result is behind its routes.
@@ -260,7 +256,6 @@ impl Inventory {
             results: Slots::default(),
             by_hash: Striped::new(budget),
             cohorts: Cohorts::default(),
-            guests: Guests::default(),
             routes,
             watched: Striped::new(budget),
             lost_cells: FxHashSet::default(),
@@ -355,15 +350,6 @@ impl Inventory {
     /// Whether a result is still in the slot that it had.
     pub fn holds(&self, slot: Slot, resident: &Arc<Resident>) -> bool {
         self.results.get(slot).is_some_and(|held| Arc::ptr_eq(&held.resident, resident))
-    }
-
-    pub fn guests(&self) -> &Guests {
-        &self.guests
-    }
-
-    /// Has a result no longer count as a guest.
-    pub fn unseat(&mut self, slot: Slot) {
-        self.results[slot].seat.take().inspect(|seat| self.guests.remove(*seat));
     }
 
     pub fn slot_of(&self, hash: u64) -> Option<Slot> {
@@ -466,7 +452,7 @@ impl Inventory {
     /// Routes changes to a candidate. Readers do not see it until it is inserted in the table, which
     /// must wait for the end of `step`.
     pub fn add(&mut self, candidate: Candidate, reads: u8, step: Step) -> Slot {
-        let Candidate { cache, key, state, keys, page, saving, epoch, guest, .. } = candidate;
+        let Candidate { cache, key, state, keys, page, saving, epoch, .. } = candidate;
         let size = size_of_result(&key, &state, keys.len(), &page);
         let slot = self.results.vacant();
         let rival = self.by_hash.insert(key.hash, slot);
@@ -504,7 +490,6 @@ impl Inventory {
             price: None,
             size,
             slots,
-            seat: guest.map(|home| self.guests.add(slot, home, with_watches(size, slots))),
         };
         if !held.crowds.is_empty() {
             held.publish_signals(&self.routes);
@@ -538,7 +523,6 @@ impl Inventory {
         self.bytes = self.bytes + size - held.size;
         self.cohorts.resize(&resident, held.size, size);
         (held.state, held.size) = (Some(update.state), size);
-        held.seat.inspect(|seat| self.guests.resize(*seat, with_watches(size, held.slots)));
         new
     }
 
@@ -613,7 +597,6 @@ impl Inventory {
     }
 
     pub fn remove(&mut self, slot: Slot) -> Arc<Resident> {
-        self.unseat(slot);
         let Held { resident, keys, size, lag, .. } = self.results.remove(slot);
         lag.into_iter().for_each(|lag| self.routes.feed.release(lag.cursors));
         self.residents.remove(&resident);

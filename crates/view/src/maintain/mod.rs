@@ -12,7 +12,6 @@ mod cohorts;
 mod credit;
 mod feed;
 mod gather;
-mod guests;
 mod inventory;
 mod job;
 mod late_cells;
@@ -56,7 +55,6 @@ use crate::config::{Config, Thresholds};
 use crate::history::Step;
 use crate::inbox::{Candidate, Offers};
 use crate::keeping::Keeping;
-use crate::policy::Rank;
 use crate::resting::Resting;
 use crate::serve::Refiller;
 
@@ -352,8 +350,8 @@ impl Maintainer {
 
     fn is_welcome(&self, candidate: &Candidate) -> bool {
         let size = candidate.size();
-        let (policy, rank) = (&self.keeping.policy, Rank::of(candidate.guest));
-        policy.admits(rank, candidate.saving, policy.estimate(candidate.key.hash), size)
+        let policy = &self.keeping.policy;
+        policy.admits(candidate.saving, policy.estimate(candidate.key.hash), size)
             && self.inventory.may_hold(&candidate.cache, &candidate.page)
             && self.schema.catalog.caches.contains_key(&candidate.cache.definition.id)
     }

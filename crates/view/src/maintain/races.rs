@@ -98,7 +98,6 @@ impl Writer {
     fn admit(&mut self, n: u64) {
         let epoch = self.residents.done();
         let candidate = Candidate {
-            guest: None,
             cache: self.cache.clone(),
             key: Key::new(&self.cache, &ARGS),
             epoch,

@@ -13,7 +13,6 @@ use super::inventory::Inventory;
 use super::tables::Slot;
 use crate::keeping::Keeping;
 use crate::parking::Quarter;
-use crate::policy::Rank;
 use crate::resident::HOT;
 
 /// Victims are the worst of this many results, drawn at random.
@@ -35,13 +34,7 @@ const COUNTERS_TO_A_FREEING: usize = 4096;
 /// A result counts as one more freeing for each so many bytes.
 const BYTES_TO_A_FREEING: usize = 4096;
 
-/// This share of the budget is kept free for guests, so that a full node can hold the hottest of a
-/// dead one's keys without giving up any of its own.
-const GUESTS_SHARE: usize = 32;
-/// A guest is taken to need this many times its own size, with its reply, its cells and its changes.
-const GUESTS_MARGIN: usize = 2;
-
-/// Resident results cede their room to memos in parts of this share of the budget, and at most so many.
+/// Resident results cede their room to memos in parts of this share of the budget: one always, and at most so many more.
 const CEDED_SHARE: usize = 32;
 const MOST_CEDED: usize = 24;
 
@@ -145,7 +138,7 @@ impl Maintainer {
         let is_wanted = thrift.applies_to_any(now) && !keeping.shards.admission().is_overloaded();
         let wins = |_: &usize| {
             let least = memos.least_worth(policy, || draw(&mut self.random));
-            let worst = self.sample_worst(Rank::Own).map(|(it, _)| &self.inventory.results()[it]);
+            let worst = self.sample_worst().map(|(it, _)| &self.inventory.results()[it]);
             worst.is_some_and(|it| {
                 least
                     > it.worth_beside_memos(
@@ -264,27 +257,19 @@ impl Maintainer {
         // What is left over is for the replies that readers keep before the next step.
         let stamps = keeping.memos.fixed_size();
         let shared = budget.saturating_sub(stamps.max(budget / 64));
-        let limit = shared.saturating_sub(self.chores.ceded * (budget / CEDED_SHARE));
+        let limit = shared.saturating_sub((1 + self.chores.ceded) * (budget / CEDED_SHARE));
         // A post that reaches many feeds doubles them until it is settled. Letting their readers see
         // it a little early is cheaper than evicting for that moment.
-        if self.used() + self.vacant_for_guests() > limit
-            && self.inventory.superseded_bytes() > budget / 64
-        {
+        if self.used() > limit && self.inventory.superseded_bytes() > budget / 64 {
             self.inventory.forget_before(residents.done());
         }
         self.evict_down_to(limit);
-        let own = self.used().saturating_sub(self.inventory.guests().bytes());
-        let is_full = self.used() >= limit - limit / 64;
-        // Where it takes guests to fill the memory, a newcomer has to beat the worst of either rank.
-        // So a scan of cold keys does not flush hot guests, and hot guests do not shield cold keys.
-        let rivals: &[Rank] = match (own >= limit - limit / 16, is_full) {
-            (true, _) => &[Rank::Own],
-            (false, true) => &[Rank::Own, Rank::Guest],
-            (false, false) => &[],
-        };
-        self.adjust_bar(Rank::Own, rivals);
-        self.adjust_bar(Rank::Guest, if is_full { &[Rank::Guest] } else { &[] });
-        policy.set_guests_room(limit.saturating_sub(own));
+        // The bar moves towards the worst result. There is none to beat while there is room.
+        if self.used() < limit - limit / 32 {
+            policy.clear_bar();
+        } else if let Some((_, score)) = self.sample_worst() {
+            policy.move_bar(score, 0.05);
+        }
         let (room, most) = (
             shared.saturating_sub(self.used() + stamps),
             EVICTIONS_OVER_BUDGET * VISITS_TO_A_FREEING,
@@ -295,24 +280,6 @@ impl Maintainer {
         self.bytes.set((held + residents.reply_bytes()) as f64);
     }
 
-    /// Moves a bar towards the worst of its `rivals`. There are none while there is room.
-    fn adjust_bar(&mut self, rank: Rank, rivals: &[Rank]) {
-        let worst = rivals.iter().filter_map(|rival| Some(self.sample_worst(*rival)?.1));
-        let worst = worst.min_by(f32::total_cmp);
-        if rivals.is_empty() {
-            self.keeping.policy.clear_bar(rank);
-        } else if let Some(score) = worst {
-            self.keeping.policy.move_bar(rank, score, 0.05);
-        }
-    }
-
-    /// What guests have yet to take of their share. While there is any, they are not why memory is
-    /// full. Once there is none, they are the first to go. So none ever costs another result its place.
-    fn vacant_for_guests(&self) -> usize {
-        let taken = self.inventory.guests().bytes() * GUESTS_MARGIN;
-        (self.config.budget / GUESTS_SHARE).saturating_sub(taken)
-    }
-
     fn evict_down_to(&mut self, limit: usize) {
         // Slices grow only while steps add more than they free, so that the excess stays bounded.
         let most = match self.chores.over_budget.take() {
@@ -321,7 +288,6 @@ impl Maintainer {
         };
         let budget = self.budget_beside_stamps();
         for evicted in 0.. {
-            let limit = limit.saturating_sub(self.vacant_for_guests());
             if self.used() <= if evicted < EVICTIONS_AT_ONCE { limit } else { budget } {
                 return;
             }
@@ -343,47 +309,32 @@ impl Maintainer {
         if self.inventory.forget_one() {
             return true;
         }
-        let first = if self.vacant_for_guests() == 0 { Rank::Guest } else { Rank::Own };
-        let sample = |rank| Some((rank, self.sample_worst(rank)?));
-        let Some((rank, (victim, score))) = [first, Rank::Guest].into_iter().find_map(sample)
-        else {
-            return false;
-        };
-        self.keeping.policy.move_bar(rank, score, 0.1);
-        let victim = self.look_further(rank, victim, score);
-        match self.inventory.results()[victim].seat.map(|seat| self.inventory.guests().home(seat)) {
-            Some(home) if self.keeping.has_inherited(home) => self.inventory.unseat(victim),
-            _ => self.evict(victim),
-        }
+        let Some((victim, score)) = self.sample_worst() else { return false };
+        self.keeping.policy.move_bar(score, 0.1);
+        let victim = self.look_further(victim, score);
+        self.evict(victim);
         true
     }
 
     /// Now and then a whole sample is of results that are well worth keeping.
-    fn look_further(&mut self, rank: Rank, victim: Slot, score: f32) -> Slot {
-        let (mut worst, bar) = ((victim, score), self.keeping.policy.bar(rank));
+    fn look_further(&mut self, victim: Slot, score: f32) -> Slot {
+        let (mut worst, bar) = ((victim, score), self.keeping.policy.bar());
         for _ in 1..MOST_SAMPLES {
             if worst.1 <= bar {
                 break;
             }
-            worst = self.sample_worst(rank).filter(|other| other.1 < worst.1).unwrap_or(worst);
+            worst = self.sample_worst().filter(|other| other.1 < worst.1).unwrap_or(worst);
         }
         worst.0
     }
 
-    fn sample_worst(&mut self, rank: Rank) -> Option<(Slot, f32)> {
-        let (results, guests) = (self.inventory.results(), self.inventory.guests());
+    fn sample_worst(&mut self) -> Option<(Slot, f32)> {
+        let results = self.inventory.results();
         let (first, last) = (results.first_from(0)?, results.last()?);
-        let draw = |_| {
-            let random = draw(&mut self.random) as usize;
-            match rank {
-                Rank::Own => Some(first + random % (last - first + 1)),
-                Rank::Guest => guests.draw(random),
-            }
-        };
-        let drawn = (0..SAMPLE * 8).map_while(draw).chain([first]);
+        let draw = |_| first + draw(&mut self.random) as usize % (last - first + 1);
+        let drawn = (0..SAMPLE * 8).map(draw).chain([first]);
         let now = self.keeping.residents.now();
-        let of_rank = |slot| results.get(slot).filter(|held| Rank::of(held.seat) == rank);
-        let scored = drawn.filter_map(|slot| Some((slot, of_rank(slot)?.score(now))));
+        let scored = drawn.filter_map(|slot| Some((slot, results.get(slot)?.score(now))));
         scored.take(SAMPLE).min_by(|a, b| a.1.total_cmp(&b.1))
     }
 }

@@ -21,7 +21,7 @@ use tributary_schema::{Change, KeyHash, Source, SourceId, Window};
 use tributary_shard::{KeyRange, Lacking, Shards, Taker, Work, Worth};
 use tributary_value::{Meter, SqlError, SqlResult};
 
-use super::filler::{Answer, Filler};
+use super::filler::Filler;
 use crate::costs::{MOST_DIRECT_STEPS, Price, Took};
 use crate::dataflow::Sources;
 use crate::dataflow::flat::Bench;
@@ -33,6 +33,7 @@ use crate::published::Published;
 use crate::render::render_table;
 use crate::request::{At, Request, Served};
 use crate::resident::Resident;
+use crate::tally::{Answer, Way};
 
 /// No lookup may be able to bring more entries than these, since it is counted only afterwards.
 const MOST_LOOKED_UP: usize = 1 << 14;
@@ -66,6 +67,10 @@ impl AtHand<'_> {
             marks.lock().add(ranges.iter().map(|it| KeyHash::of(source, &it.key)), decorates);
         }
     }
+}
+
+fn way_of(repeated: &Result<Served, Lack>) -> Way {
+    if repeated.is_ok() { Way::Repeated } else { Way::Filled }
 }
 
 fn elsewhere() -> SqlError {
@@ -147,6 +152,7 @@ impl Direct {
         {
             cache.fill_cost.record_memo(repeated.is_err());
         }
+        let way = way_of(&repeated);
         let (served, is_dear) = match repeated {
             Ok(served) => (served, false),
             Err(_) if self.must_wait(cache) && !is_trial => {
@@ -159,7 +165,7 @@ impl Direct {
             }
         };
         self.count(request, key, is_dear, out.len() - start);
-        Some(Answer { served, was_resident: false })
+        Some(Answer { served, was_resident: false, way })
     }
 
     /// Answers for a result that is parked. A resident key waits for no turn.
@@ -174,7 +180,9 @@ impl Direct {
         if !self.keeping.reassembles(resident) {
             return None;
         }
-        let served = match self.repeat(request, key, floor, out) {
+        let repeated = self.repeat(request, key, floor, out);
+        let way = way_of(&repeated);
+        let served = match repeated {
             Ok(served) => served,
             Err(lack) => {
                 // One step would spare all the fills that come of its decorations, or of having no memo.
@@ -191,7 +199,7 @@ impl Direct {
         };
         // Its memo is judged by the count that keys have while they are not resident.
         self.keeping.policy.remember(key.hash, resident.reads.record(residents.now()));
-        Some(Answer { served, was_resident: !residents.was_left_behind(resident) })
+        Some(Answer { served, was_resident: !residents.was_left_behind(resident), way })
     }
 
     /// Whether a read that missed should be [tried again](Self::read_in_turn). The keys of a quiet cache
@@ -216,7 +224,9 @@ impl Direct {
             if policy.estimate(key.hash) >= POPULAR { Worth::ManyReads } else { Worth::OneRead };
         let filling = async {
             let floor = floor.max(request.earliest(cluster));
-            let (served, is_dear) = match self.repeat(request, key, floor, out) {
+            let repeated = self.repeat(request, key, floor, out);
+            let way = way_of(&repeated);
+            let (served, is_dear) = match repeated {
                 Ok(served) => (served, false),
                 Err(lack) => {
                     let (served, took) = self.fill_now(request, key, floor, out);
@@ -224,7 +234,7 @@ impl Direct {
                 }
             };
             self.count(request, key, is_dear, out.len() - start);
-            Some(Answer { served, was_resident: false })
+            Some(Answer { served, was_resident: false, way })
         };
         Ok(shards.admission().run(Work::Read(worth), filling).await?)
     }

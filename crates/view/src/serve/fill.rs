@@ -5,10 +5,11 @@
 //! maintainer, which rolls it forward before anyone else can see it. A key that has no chance of
 //! that gets a [`flat`] fill, which builds no state.
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, try_join_all};
@@ -30,6 +31,7 @@ use crate::dataflow::{Circuit, Page, Sources, count_read, flat};
 use crate::keeping::Keeping;
 use crate::key::Key;
 use crate::published::CacheHandle;
+use crate::tally::Way;
 
 /// One lookup has at most this many ranges, so that it is counted before more are read.
 const MOST_RANGES: usize = 4096;
@@ -55,11 +57,19 @@ struct Upqueries<'a> {
     bytes: AtomicUsize,
     /// To other nodes, as may be expected.
     calls: Mutex<f32>,
+    /// A lookup of what is at hand never does.
+    has_waited: AtomicBool,
 }
 
 impl Upqueries<'_> {
     async fn ask_shards(&self, source: &Source, ranges: &[KeyRange]) -> SqlResult<Vec<Window>> {
-        let windows = self.shards.lookup(source, self.epoch, ranges, self.class).await?;
+        let mut lookup = pin!(self.shards.lookup(source, self.epoch, ranges, self.class));
+        let windows = poll_fn(|context| {
+            let polled = lookup.as_mut().poll(context);
+            self.has_waited.fetch_or(polled.is_pending(), Relaxed);
+            polled
+        });
+        let windows = windows.await?;
         self.cache.count_upqueries(source.id, ranges.len());
         Ok(windows)
     }
@@ -130,6 +140,7 @@ pub struct Evaluated {
     pub circuit: Option<Circuit>,
     pub page: Arc<Page>,
     pub cost: Saving,
+    pub way: Way,
 }
 
 /// One key to be filled.
@@ -224,11 +235,21 @@ impl Evaluator {
         let (shards, plan) = (&self.keeping.shards, &cache.definition.plan);
         // Other nodes, too, must neither refuse it nor put it behind their misses.
         let class = if order.is_owed { ReadClass::Maintenance } else { ReadClass::Fill };
-        let (lookups, bytes, calls) = Default::default();
+        let (lookups, bytes, calls, has_waited) = Default::default();
         let commons = order.shares_lookups().then_some(&self.commons);
         let subplans = &self.keeping.subplans;
-        let upqueries =
-            Upqueries { shards, cache, epoch, class, subplans, commons, lookups, bytes, calls };
+        let upqueries = Upqueries {
+            shards,
+            cache,
+            epoch,
+            class,
+            subplans,
+            commons,
+            lookups,
+            bytes,
+            calls,
+            has_waited,
+        };
         let together = Together::new(&upqueries);
         let parts: Vec<_> = pieces.iter().map(|_| together.part()).collect();
         let opening = match pieces {
@@ -255,10 +276,12 @@ impl Evaluator {
         let work = Saving::of_fill(lookups, bytes);
         let work = self.keeping.policy.saving_of_fill(&cache.fill_cost, work, took);
         let cost = cache.fill_cost.record(work, *upqueries.calls.lock());
+        let way = if upqueries.has_waited.load(Relaxed) { Way::Fetched } else { Way::Filled };
         let evaluated = |((circuit, page), share)| Evaluated {
             circuit,
             page: Arc::new(page),
             cost: cost.times(share),
+            way,
         };
         Ok(opened.into_iter().zip(shares).map(evaluated).collect())
     }

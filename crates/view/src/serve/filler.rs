@@ -35,11 +35,12 @@ use crate::dataflow::Page;
 use crate::inbox::Candidate;
 use crate::keeping::Keeping;
 use crate::key::Key;
-use crate::policy::{POPULAR, Rank};
+use crate::policy::POPULAR;
 use crate::published::CacheHandle;
 use crate::render::{Overrides, render};
 use crate::request::{At, Request, Served};
 use crate::resting::{LARGEST_SHARE, Resting, least_size};
+use crate::tally::{Answer, Way};
 
 /// How long an answer that is in demand outlasts its fill.
 const LINGER: Duration = Duration::from_millis(500);
@@ -52,18 +53,13 @@ const LAST_PATIENCE: Duration = Duration::from_secs(1);
 /// A fill for an older snapshot is not kept. Every write would wait while it was rolled forward.
 const MOST_EPOCHS_OLD: u64 = 256;
 
-/// A read's answer, and whether a resident result gave it.
-pub struct Answer {
-    pub served: Served,
-    pub was_resident: bool,
-}
-
 /// What came of one key's fill.
 #[derive(Clone)]
 pub struct Filled {
     epoch: Epoch,
     /// With what it cost.
     page: SqlResult<(Arc<Page>, Saving)>,
+    pub(super) way: Way,
     was_owed: bool,
     /// Until when it is worth waiting for it to become resident.
     let_in_by: Instant,
@@ -200,7 +196,7 @@ impl Filler {
             if let Some(served) =
                 self.read_resident(request, key, (epoch, fresh), standing, out).await?
             {
-                return Ok(Answer { served, was_resident });
+                return Ok(Answer { served, was_resident, way: Way::Hit });
             }
             let is_owed = standing.is_owed.load(Relaxed);
             let may_catch_up = is_owed && !request.is_exact();
@@ -209,7 +205,7 @@ impl Filler {
             let filled = tokio::select! {
                 biased;
                 Some(served) = catching_up, if may_catch_up => {
-                    return Ok(Answer { served: served?, was_resident: true });
+                    return Ok(Answer::hit(served?));
                 }
                 filled = self.fill_or_follow(request, key, fresh, standing, &mut was_resident) => filled,
             };
@@ -219,10 +215,11 @@ impl Filler {
             if may_catch_up && filled.was_refused() {
                 let catching_up = self.catch_up(request, key, (epoch, fresh), out);
                 if let Ok(Some(served)) = Box::pin(timeout(LAST_PATIENCE, catching_up)).await {
-                    return Ok(Answer { served: served?, was_resident: true });
+                    return Ok(Answer::hit(served?));
                 }
             }
-            return Ok(Answer { served: filled.write(request, out)?.0, was_resident });
+            let way = filled.way;
+            return Ok(Answer { served: filled.write(request, out)?.0, was_resident, way });
         }
     }
 
@@ -331,16 +328,11 @@ impl Filler {
                 policy.estimate(key.hash) < POPULAR
             }
             _ => {
-                cache.is_flat
-                    && !policy.may_admit(self.rank(cache, request.args, key), cache, key.hash)
+                cache.is_flat && !policy.may_admit(cache, key.hash)
                     || policy.wants_second_read(cache, key.hash)
             }
         };
         (!is_passing).then(|| self.turns.join(key))
-    }
-
-    fn rank(&self, cache: &CacheHandle, args: &[Value], key: &Key) -> Rank {
-        Rank::of(self.keeping.as_guest(cache, args, key))
     }
 
     fn is_recent(&self, epoch: Epoch) -> bool {
@@ -392,8 +384,7 @@ impl Filler {
             waits.push(match self.answers.join(&(key.clone(), epoch)) {
                 Role::Passenger(passenger) => Some(passenger),
                 Role::Leader(flight) => {
-                    let keeps = usual.repays_keeping(reads)
-                        && policy.admits_copy(self.rank(cache, args, key), usual, reads, 0);
+                    let keeps = usual.repays_keeping(reads) && policy.admits_copy(usual, reads, 0);
                     let turn = keeps.then(|| self.turn_to_keep(key, epoch)).flatten();
                     claims.push(Claim { key, args, flight, keeps: turn.is_some(), turn, reads });
                     None
@@ -426,10 +417,9 @@ impl Filler {
         saving: Saving,
         reply_bytes: usize,
     ) {
-        let (policy, rank) = (&self.keeping.policy, self.rank(request.cache, request.args, key));
+        let policy = &self.keeping.policy;
         let reads = policy.estimate(key.hash);
-        if !policy.admits_copy(rank, saving, reads, reply_bytes)
-            || !request.cache.oversized.may_keep(key)
+        if !policy.admits_copy(saving, reads, reply_bytes) || !request.cache.oversized.may_keep(key)
         {
             return;
         }
@@ -458,7 +448,13 @@ impl Filler {
         let evaluated = self.evaluator.evaluate(&order).await?.pop().expect("it had one piece");
         if let Some(flight) = flight {
             let page = Ok((evaluated.page.clone(), evaluated.cost));
-            flight.answer(Filled { epoch, page, was_owed: true, let_in_by: Instant::now() });
+            flight.answer(Filled {
+                epoch,
+                page,
+                way: evaluated.way,
+                was_owed: true,
+                let_in_by: Instant::now(),
+            });
             self.linger(vec![(Arc::new(flight), least_size(&evaluated.page) + key.heap_size())]);
         }
         Ok(evaluated)
@@ -497,11 +493,11 @@ impl Filler {
         };
         let evaluated = self.evaluator.evaluate(&order).await;
         let let_in_by = Instant::now() + began.elapsed() + OFFER_PATIENCE;
-        let filled = |page| Filled { epoch, page, was_owed, let_in_by };
+        let filled = |page, way| Filled { epoch, page, way, was_owed, let_in_by };
         let evaluated = match evaluated {
             Ok(evaluated) => evaluated,
             Err(error) => {
-                let failed = filled(Err(error));
+                let failed = filled(Err(error), Way::Filled);
                 // Of several parts, any one may be to blame, so their other readers try for themselves.
                 if let [claim] = &claims[..] {
                     claim.answer(&failed);
@@ -510,7 +506,7 @@ impl Filler {
             }
         };
         let all: Vec<_> =
-            evaluated.iter().map(|it| filled(Ok((it.page.clone(), it.cost)))).collect();
+            evaluated.iter().map(|it| filled(Ok((it.page.clone(), it.cost)), it.way)).collect();
         claims.iter().zip(&all).for_each(|(claim, filled)| claim.answer(filled));
         let concluded = claims.into_iter().zip(evaluated);
         self.linger(concluded.filter_map(|it| self.conclude(cache, it, epochs, purpose)).collect());
@@ -521,7 +517,7 @@ impl Filler {
     fn conclude(
         &self,
         cache: &CacheHandle,
-        (claim, Evaluated { circuit, page, cost }): (Claim, Evaluated),
+        (claim, Evaluated { circuit, page, cost, .. }): (Claim, Evaluated),
         (epoch, began): (Epoch, Epoch),
         purpose: Purpose,
     ) -> Option<(Arc<AnswerFlight>, usize)> {
@@ -536,19 +532,15 @@ impl Filler {
             }
             _ => (cost, claim.turn.filter(|_| keeps)),
         };
-        let guest = self.keeping.as_guest(cache, args, key);
-        let kept =
-            circuit.zip(turn).filter(|_| policy.admits(Rank::of(guest), saving, reads, size));
-        // A guest may yet be turned away, once its state has been weighed.
-        let is_in_demand =
-            reads > claim.reads || (kept.is_none() || guest.is_some()) && reads >= POPULAR;
+        let kept = circuit.zip(turn).filter(|_| policy.admits(saving, reads, size));
+        let is_in_demand = reads > claim.reads || kept.is_none() && reads >= POPULAR;
         if let Some((circuit, turn)) = kept {
             let (keys, took) =
                 (circuit.keys(&cache.definition.plan, args), cache.fill_cost.usual_time());
             let (cache, key, state) = (cache.clone(), key.clone(), Resting::new(circuit));
             let flight = Some(Box::new((turn, flight.clone())) as _);
             let candidate =
-                Candidate { cache, key, epoch, began, state, keys, page, saving, guest, flight };
+                Candidate { cache, key, epoch, began, state, keys, page, saving, flight };
             if candidate.size() > self.largest {
                 candidate.cache.oversized.record_unkept(claim.key.clone(), candidate.size(), took);
             }

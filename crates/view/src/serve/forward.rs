@@ -22,7 +22,7 @@ use tributary_schema::CacheId;
 use tributary_value::{SqlError, SqlResult, SqlState, row};
 
 use super::direct::Direct;
-use super::filler::{Answer, Filler, Standing};
+use super::filler::{Filler, Standing};
 use crate::caches::Caches;
 use crate::keeping::Keeping;
 use crate::key::Key;
@@ -30,6 +30,7 @@ use crate::owners::{Handover, Home};
 use crate::policy::POPULAR;
 use crate::published::Published;
 use crate::request::{At, Formats, Request, Served};
+use crate::tally::{Answer, Way};
 
 /// After this long, a reader stops waiting for a busy owner and fills the key itself.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -195,7 +196,7 @@ impl Forwarder {
         let call = self.keeping.host.call(holder, AskHolder { ask, has_ranks }, LONGEST_FILL);
         let Reply { served, was_resident, rows, .. } = call.await.ok()??.ok()?;
         out.extend_from_slice(&rows);
-        Some(Answer { served, was_resident })
+        Some(Answer { served, was_resident, way: Way::Forwarded })
     }
 
     /// Appends the rows, and starts to keep the key here too if that is worth it.
@@ -214,7 +215,7 @@ impl Forwarder {
             self.filler.adopt(request, key, saving, reply.rows.len());
         }
         out.extend_from_slice(&reply.rows);
-        Answer { served: reply.served, was_resident: reply.was_resident }
+        Answer { served: reply.served, was_resident: reply.was_resident, way: Way::Forwarded }
     }
 
     /// Readers of a popular key share one request. For other keys that is not worth a lock.
@@ -339,7 +340,7 @@ impl Owner {
         let (mut out, as_of) =
             (BytesMut::new(), request.earliest_shared(epoch, &self.keeping.residents));
         if let Some(served) = self.keeping.residents.read(&request, &key, epoch, &mut out) {
-            let answer = Ok(Answer { served, was_resident: true });
+            let answer = Ok(Answer::hit(served));
             return responder.reply(reply(answer, as_of, out).or_else(|| decline(true)));
         }
         // An owner has the shard at which the fill starts, so the rest is usually at hand too.
@@ -378,7 +379,7 @@ fn decline(is_resident: bool) -> Response {
 fn reply(answer: SqlResult<Answer>, as_of: Epoch, rows: BytesMut, most_bytes: usize) -> Response {
     match answer {
         Err(error) => (error.state != SqlState::REFUSED).then_some(Err(error)),
-        Ok(Answer { served, was_resident }) => (rows.len() <= most_bytes)
+        Ok(Answer { served, was_resident, .. }) => (rows.len() <= most_bytes)
             .then(|| Ok(Reply { served, as_of, was_resident, rows: rows.freeze() })),
     }
 }

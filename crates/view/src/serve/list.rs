@@ -17,17 +17,18 @@ use futures::future::{join_all, try_join_all};
 use tributary_epoch::Epoch;
 use tributary_value::{Row, SqlResult, Value, sorted_distinct};
 
+use super::Misses;
 use super::filler::Standing;
-use super::{Answer, Misses};
 use crate::costs::Saving;
 use crate::dataflow::shown_range;
 use crate::keeping::Keeping;
 use crate::key::Key;
-use crate::policy::{POPULAR, Rank};
+use crate::policy::POPULAR;
 use crate::published::CacheHandle;
 use crate::render::merge;
 use crate::request::{At, Formats, Request, Served};
 use crate::resident::Residents;
+use crate::tally::{self, Answer};
 
 /// A longer list is one key, since a single fill reads it in far fewer messages.
 const MOST_PARTS: usize = 100;
@@ -79,6 +80,7 @@ impl<'a> List<'a> {
 struct Union {
     rows: u64,
     has_missed: bool,
+    way: tally::Way,
     /// What its fills cost.
     cost: Saving,
     /// Whether it has a part that many lists must not each fill and keep again.
@@ -140,6 +142,7 @@ impl List<'_> {
         Ok(Answer {
             served: Served { epoch, since: epoch, rows: union.rows },
             was_resident: !union.has_missed,
+            way: union.way,
         })
     }
 
@@ -195,7 +198,7 @@ impl List<'_> {
             residents.find(&Key::new(request.cache, &args)).is_some_and(|it| it.is_costly)
         };
         if reads >= if is_sorted(request.cache) { 2 } else { POPULAR }
-            && policy.admits_copy(Rank::Own, saving, reads, bytes)
+            && policy.admits_copy(saving, reads, bytes)
             && !self.parts().any(is_costly)
         {
             misses.filler.adopt(request, whole, saving, bytes);
@@ -229,6 +232,7 @@ impl List<'_> {
             let served = misses.direct.read_part(&Request { args, ..*request }, key, epoch, out);
             let Some(Served { rows, .. }) = served else { return true };
             (union.rows, union.has_missed) = (union.rows + rows, true);
+            union.way = union.way.max(tally::Way::Filled);
             union.cost = union.cost + request.cache.fill_cost.saving_of_part();
             false
         });
@@ -239,6 +243,7 @@ impl List<'_> {
                 left.push(args);
                 continue;
             };
+            union.way = union.way.max(filled.way);
             let (served, cost) = filled.write(&Request { args: &args, ..*request }, out)?;
             (union.rows, union.cost) = (union.rows + served.rows, union.cost + cost);
             (union.has_missed, union.has_costly_part) =
@@ -300,7 +305,8 @@ async fn ask_for_parts(
         reads.push(read(args));
     }
     let mut latest = epoch;
-    for (Answer { served, was_resident }, rows) in try_join_all(reads).await? {
+    for (Answer { served, was_resident, way }, rows) in try_join_all(reads).await? {
+        union.way = union.way.max(way);
         out.extend_from_slice(&rows);
         (union.rows, latest) = (union.rows + served.rows, latest.max(served.epoch));
         (union.has_missed, union.has_costly_part) =

@@ -26,7 +26,7 @@ use tributary_value::{Cause, SqlError, SqlResult, SqlState};
 use self::direct::Direct;
 use self::elsewhere::Elsewhere;
 pub use self::fill::{Evaluator, Order, Piece};
-use self::filler::{Answer, Filler, Standing};
+use self::filler::{Filler, Standing};
 use self::forward::{Forwarder, Owner, Unheard};
 pub use self::list::List;
 pub use self::refill::{Refilled, Refiller};
@@ -34,7 +34,8 @@ use crate::caches::Caches;
 use crate::keeping::Keeping;
 use crate::key::Key;
 use crate::published::Published;
-use crate::request::{Request, Served};
+use crate::request::Request;
+use crate::tally::Answer;
 
 /// Decides where a read that missed is answered.
 pub struct Misses {
@@ -49,7 +50,6 @@ impl Misses {
     /// Also starts answering other nodes' misses.
     pub fn start(keeping: Arc<Keeping>, caches: Arc<Caches>, budget: usize) -> Self {
         let filler = Arc::new(Filler::new(keeping.clone(), budget));
-        keeping.host.spawn(keeping.absences.clone().follow(keeping.cluster.clone()));
         let forwarder = Forwarder::start(keeping.clone(), filler.clone());
         let (direct, elsewhere) =
             (Direct::new(keeping.clone(), filler.clone()), Elsewhere::start(keeping.clone()));
@@ -71,26 +71,21 @@ impl Misses {
         key: &Key,
         floor: Epoch,
         out: &mut BytesMut,
-    ) -> Option<Served> {
+    ) -> Option<Answer> {
         if !self.takes_lists_whole(request.cache) && List::of(request.cache, request.args).is_some()
         {
             return None;
         }
-        let Answer { served, was_resident } = self.direct.read(request, key, floor, out)?;
-        (if was_resident { &request.cache.hits } else { &request.cache.misses }).increment();
-        Some(served)
+        self.direct.read(request, key, floor, out)
     }
 
     fn takes_lists_whole(&self, cache: &Published) -> bool {
         self.keeping.is_thrifty_with(cache) && !cache.fill_cost.has_costly_parts()
     }
 
-    pub async fn read(&self, request: &Request<'_>, out: &mut BytesMut) -> SqlResult<Served> {
+    pub async fn read(&self, request: &Request<'_>, out: &mut BytesMut) -> SqlResult<Answer> {
         let start = out.len();
-        let answer = self.answer(request, out).await;
-        let is_hit = answer.as_ref().is_ok_and(|answer| answer.was_resident);
-        (if is_hit { &request.cache.hits } else { &request.cache.misses }).increment();
-        answer.map(|answer| answer.served).inspect_err(|_| out.truncate(start))
+        self.answer(request, out).await.inspect_err(|_| out.truncate(start))
     }
 
     async fn answer(&self, request: &Request<'_>, out: &mut BytesMut) -> SqlResult<Answer> {

@@ -25,6 +25,7 @@ use crate::Views;
 use crate::dataflow::shown_range;
 use crate::published::{CacheHandle, Slider};
 use crate::request::{Request, Served};
+use crate::tally::Answer;
 
 /// One read, on its way down the levels.
 pub struct Descent<'a> {
@@ -124,31 +125,30 @@ fn require_alike(request: &Request, latest: Option<&[Value]>) -> SqlResult<()> {
 }
 
 impl Views {
-    /// [`Views::hit`], for a reader who may know only that its arguments are between the request's and the `latest`.
-    /// It then gets only an answer that is the same for all of those.
-    pub fn hit_through(
+    /// [`Views::hit_through`], for a cache whose arguments move with the time.
+    pub(crate) fn hit_sliding(
         &self,
         request: &Request,
         latest: Option<&[Value]>,
         out: &mut BytesMut,
-    ) -> Option<Served> {
+    ) -> Option<Answer> {
         let (mut descent, start) = (Descent::start(request, latest, &self.0.host), out.len());
         while let Some(descent) = descent.as_mut().and_then(|it| it.advance().then_some(it)) {
             let held = self.hit_key(&descent.request(), out)?;
-            if let Some(served) = descent.finish(held, start, out).ok()? {
-                return Some(served);
+            if let Some(served) = descent.finish(held.served, start, out).ok()? {
+                return Some(Answer { served, ..held });
             }
         }
         require_alike(request, latest).ok().and_then(|()| self.hit_key(request, out))
     }
 
-    /// The same for [`Views::read`]. It fails with `0A000` if there is no such answer.
-    pub async fn read_through(
+    /// The same for [`Views::read_through`].
+    pub(crate) async fn read_sliding(
         &self,
         request: &Request<'_>,
         latest: Option<&[Value]>,
         out: &mut BytesMut,
-    ) -> SqlResult<Served> {
+    ) -> SqlResult<Answer> {
         let (mut descent, start) = (Descent::start(request, latest, &self.0.host), out.len());
         while let Some(descent) = descent.as_mut().and_then(|it| it.advance().then_some(it)) {
             let held = match self.0.misses.read(&descent.request(), out).await {
@@ -162,8 +162,8 @@ impl Views {
                 }
                 held => held?,
             };
-            if let Some(served) = descent.finish(held, start, out)? {
-                return Ok(served);
+            if let Some(served) = descent.finish(held.served, start, out)? {
+                return Ok(Answer { served, ..held });
             }
         }
         require_alike(request, latest)?;

@@ -1,4 +1,4 @@
-//! The keys of a node that is away take no room from the others' own, until it is gone for good.
+//! A node that is away changes nothing in what the others find worth keeping.
 
 use std::time::Duration;
 
@@ -11,6 +11,8 @@ use crate::stage::{MISSES, Stage, Statistic};
 
 const SECOND: Duration = Duration::from_secs(1);
 const FILLS: &str = "tributary_cache_fills_total";
+const READS: &str = "tributary_cache_reads_total";
+const HITS: &str = "tributary_cache_hits_total";
 const COOL: &str =
     "SELECT max(u.name) FROM votes v JOIN users u ON u.id = v.voter WHERE v.thread = $1";
 const HOT: &str =
@@ -71,13 +73,32 @@ impl Scene {
         assert_eq!(answer.rows, [[Value::text("ann")]]);
     }
 
-    async fn read_orphans(&self) {
-        for thread in &self.orphans {
+    async fn read_on_survivors(&self, query: &str, threads: impl IntoIterator<Item = i64>) {
+        for thread in threads {
             for turn in 0..16 {
-                self.read(SURVIVORS[turn % 2], HOT, *thread).await;
+                self.read(SURVIVORS[turn % 2], query, thread).await;
             }
             sleep(SECOND / 100).await;
         }
+    }
+
+    async fn read_orphans(&self) {
+        self.read_on_survivors(HOT, self.orphans.iter().copied()).await
+    }
+
+    fn reads_by(&self, way: &str) -> f64 {
+        let text =
+            String::from_iter(self.stage.fleet.nodes().iter().map(|it| it.host.metrics().render()));
+        let lines = text
+            .lines()
+            .filter(|it| it.starts_with(READS) && it.contains(&format!("way=\"{way}\"")));
+        lines.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
+    }
+
+    async fn share_of_hits(&self, reading: impl Future<Output = ()>) -> f64 {
+        let (hits, reads) = (self.reads_by("hit"), self.stage.total(READS));
+        reading.await;
+        (self.reads_by("hit") - hits) / (self.stage.total(READS) - reads) as f64
     }
 
     /// How many keys of a cache the running nodes hold. The victim gets no cool ones once killed.
@@ -90,30 +111,76 @@ impl Scene {
     }
 }
 
+/// A node keeps copies of hot keys whoever owns them, and which keys are hot keeps changing.
 #[tokio::test(start_paused = true)]
-async fn a_crash_and_a_return_cost_the_survivors_none_of_their_keys() {
+async fn keys_that_become_hot_while_a_node_is_away_are_kept_wherever_they_are_read() {
     let scene = Scene::new().await;
     scene.stage.fleet.kill(VICTIM);
-    let cool = scene.held("cool").await;
+    sleep(5 * SECOND).await;
+    for threads in [1001..=1200, 2001..=2200] {
+        for _ in 0..3 {
+            scene.read_on_survivors(HOT, threads.clone()).await;
+        }
+        let share = scene.share_of_hits(scene.read_on_survivors(HOT, threads)).await;
+        assert!(share > 0.95, "only {share} of the reads hit on their own node");
+    }
+    scene.stage.assert_within_budget();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crash_and_a_return_cost_the_survivors_none_of_the_keys_that_they_are_reading() {
+    let scene = Scene::new().await;
+    let read_own = || scene.read_on_survivors(COOL, 1001..=1100);
+    for _ in 0..3 {
+        read_own().await;
+    }
+    let expect_hits = async |when| {
+        let misses = scene.stage.total(MISSES);
+        read_own().await;
+        assert_eq!(scene.stage.total(MISSES), misses, "{when}");
+    };
+    scene.stage.fleet.kill(VICTIM);
     // The first of these come before the node is known to be down.
     for _ in 0..2 {
         scene.read_orphans().await;
-        assert_eq!(scene.held("cool").await, cool, "while it is away");
+        expect_hits("while it is away").await;
         assert!(scene.held("hot").await > 0);
     }
     scene.stage.fleet.boot(VICTIM);
     scene.stage.fleet.until_healthy().await;
     scene.read_orphans().await;
-    assert_eq!(scene.held("cool").await, cool, "during the hand-over");
+    expect_hits("during the hand-over").await;
     sleep(30 * SECOND).await;
     scene.stage.run("INSERT INTO users VALUES (2, 'bo')").await;
     sleep(SECOND).await;
-    assert_eq!(scene.held("cool").await, cool, "after it");
+    expect_hits("after it").await;
     scene.stage.assert_within_budget();
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_herd_on_a_guest_is_coalesced_among_hotter_guests() {
+async fn each_read_counts_once_in_one_way() {
+    let scene = Scene::new().await;
+    let counts = || [READS, HITS, MISSES].map(|metric| scene.stage.total(metric));
+    let (before, forwarded) = (counts(), scene.reads_by("forwarded"));
+    let write = async {
+        for voter in 2..100 {
+            scene.stage.run(&format!("INSERT INTO votes VALUES (7, {voter})")).await;
+        }
+    };
+    let read = async {
+        for turn in 0..600 {
+            scene.read(turn % 3, HOT, if turn % 2 == 0 { 7 } else { 1000 + turn as i64 }).await;
+            sleep(SECOND / 1000).await;
+        }
+    };
+    tokio::join!(write, read);
+    let [reads, hits, misses] = std::array::from_fn(|at| counts()[at] - before[at]);
+    assert_eq!((reads, hits + misses), (600, 600));
+    assert!(scene.reads_by("forwarded") > forwarded);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_herd_on_an_orphan_is_coalesced_among_hotter_ones() {
     let scene = Scene::new().await;
     scene.stage.fleet.kill(VICTIM);
     sleep(5 * SECOND).await;
@@ -128,11 +195,11 @@ async fn a_herd_on_a_guest_is_coalesced_among_hotter_guests() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_keys_of_a_node_that_never_returns_become_their_heirs_own() {
+async fn the_keys_of_a_node_that_is_away_become_their_heirs_own() {
     let scene = Scene::new().await;
     scene.stage.fleet.kill(VICTIM);
     scene.read_orphans().await;
-    sleep(310 * SECOND).await;
+    sleep(5 * SECOND).await;
     for _ in 0..3 {
         scene.read_orphans().await;
     }
@@ -143,7 +210,7 @@ async fn the_keys_of_a_node_that_never_returns_become_their_heirs_own() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_flood_of_cold_keys_does_not_flush_hot_guests_from_what_was_free_room() {
+async fn a_flood_of_cold_keys_does_not_flush_hot_orphans_from_what_was_free_room() {
     let scene = Scene::new().await;
     scene.stage.run("EVICT CACHE cool").await;
     scene.stage.fleet.kill(VICTIM);
@@ -160,7 +227,7 @@ async fn a_flood_of_cold_keys_does_not_flush_hot_guests_from_what_was_free_room(
 }
 
 #[tokio::test(start_paused = true)]
-async fn hot_guests_do_not_keep_warm_keys_out_of_a_memory_that_is_full_of_cold_ones() {
+async fn hot_orphans_do_not_keep_warm_keys_out_of_a_memory_that_is_full_of_cold_ones() {
     let scene = Scene::new().await;
     scene.stage.run("EVICT CACHE cool").await;
     scene.stage.fleet.kill(VICTIM);
