@@ -6,6 +6,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -16,7 +17,12 @@ pub struct Cpus(Vec<usize>);
 impl Cpus {
     /// Those that this thread may run on.
     pub fn allowed() -> Result<Cpus> {
-        let set = sched_getaffinity(None)?;
+        Cpus::of(None)
+    }
+
+    /// The same of any process.
+    pub fn of(process: Option<Pid>) -> Result<Cpus> {
+        let set = sched_getaffinity(process)?;
         Ok(Cpus((0..CpuSet::MAX_CPU).filter(|cpu| set.is_set(*cpu)).collect()))
     }
 

@@ -5,6 +5,7 @@
 
 mod apps;
 mod demo;
+mod forty;
 mod hits;
 mod quillhouse;
 mod ramp;
@@ -40,6 +41,8 @@ enum Other {
     Load(setup::Setup),
     /// Run at one rate after another, in step with other machines, and record each second
     Ramp(ramp::Options),
+    /// Measure one node as if it were one of forty, on this machine
+    Forty(forty::Options),
     /// Measure a shop, an issue tracker and a chat, as ORMs write them, against PostgreSQL
     Apps(apps::Options),
     /// Measure pure hits on one node, against Redis GET
@@ -76,6 +79,7 @@ impl Bench {
                 None => self.quillhouse.run().await,
                 Some(Other::Load(setup)) => setup.only_load().await,
                 Some(Other::Ramp(ramp)) => ramp.run().await,
+                Some(Other::Forty(forty)) => forty.run().await,
                 Some(Other::Apps(apps)) => apps.run().await,
                 Some(Other::Hits(hits)) => hits.run().await,
                 Some(Other::Writes(writes)) => writes.run().await,

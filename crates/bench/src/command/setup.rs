@@ -3,7 +3,6 @@
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -30,7 +29,6 @@ const REPLICAS: usize = 3;
 const MEMORY_SHARE: f64 = 0.1;
 /// Of that memory, this share is left for what the page cache holds between two sweeps.
 const PAGE_CACHE_SHARE: f64 = 0.05;
-const QUIET: Duration = Duration::from_secs(5);
 const LOADED_FILE: &str = "quillhouse.json";
 
 #[derive(Clone, clap::Args)]
@@ -257,8 +255,7 @@ impl Setup {
             is_automatic: self.automatic,
         };
         let imported = import.run(&servers.target, model).await?;
-        // A small load leaves little behind.
-        servers.settle(Duration::from_secs_f64(imported.copy_seconds / 3.0).min(QUIET)).await;
+        servers.settle_after(&imported).await;
         facts.load = Some(imported);
         if let Some(dir) = &self.dir {
             let loaded = Loaded { seed: facts.seed, scale: facts.scale };

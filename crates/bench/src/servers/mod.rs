@@ -2,11 +2,15 @@
 //!
 //! Invariant: servers that we start do not outlive us, even if we are killed, unless asked to.
 
+mod hindrance;
 mod janitor;
+mod metrics;
 mod page_cache;
 mod postgres;
+mod proxy;
 mod readiness;
 mod redis;
+pub mod rig;
 mod tributary;
 
 use std::path::{Path, PathBuf};
@@ -17,15 +21,19 @@ use futures::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+pub use self::hindrance::Hindrance;
 use self::janitor::Janitor;
+pub use self::metrics::Metrics;
 use self::page_cache::Sweeper;
 pub use self::readiness::watch_readiness;
 use crate::client::{System, Target};
+use crate::import::Imported;
 use crate::machine::{Cpus, Processes};
 
 /// Servers that each use less than this have settled.
 const IDLE_CORES: f64 = 0.1;
 const GLANCE: Duration = Duration::from_millis(500);
+const LONGEST_QUIET: Duration = Duration::from_secs(5);
 const LONGEST_SETTLING: Duration = Duration::from_secs(60);
 
 /// What any system is given.
@@ -177,19 +185,8 @@ impl Servers {
     fn prepare(system: System, resources: &Resources) -> Result<(Servers, PathBuf)> {
         let mut servers = Servers::remote(Vec::new(), Vec::new());
         servers.target.system = system;
-        let dir = match &resources.dir {
-            Some(dir) => {
-                std::fs::create_dir_all(dir)
-                    .with_context(|| format!("cannot make {}", dir.display()))?;
-                dir.canonicalize()?
-            }
-            None => {
-                let dir = tempfile::Builder::new().prefix("tributary-").tempdir()?.keep();
-                let mut remove = std::process::Command::new("rm");
-                servers.on_exit(resources, remove.arg("-rf").arg(&dir))?;
-                dir
-            }
-        };
+        let (dir, remove) = scratch_dir(resources.dir.as_deref())?;
+        remove.map_or(Ok(()), |remove| servers.on_exit(resources, &remove))?;
         Ok((servers, dir))
     }
 
@@ -200,6 +197,11 @@ impl Servers {
             self.janitors.insert(0, janitor);
         }
         Ok(())
+    }
+
+    /// A small load leaves little behind.
+    pub async fn settle_after(&self, load: &Imported) {
+        self.settle(Duration::from_secs_f64(load.copy_seconds / 3.0).min(LONGEST_QUIET)).await;
     }
 
     /// Waits a while for local servers to finish the work that loading left, such as compaction.
@@ -246,20 +248,24 @@ impl Servers {
         Servers { certs_dir, ..Servers::remote(pick(&self.target.sql), pick(&self.http)) }
     }
 
+    /// Of the nodes that answer.
+    pub async fn metrics(&self) -> Metrics {
+        let pages = self.http.iter().map(|it| get(it, "/metrics", self.certs_dir.as_deref()));
+        let mut metrics = Metrics::default();
+        join_all(pages).await.iter().flatten().for_each(|page| metrics.add_page(page));
+        metrics
+    }
+
     /// Metrics by name, which may include labels, each summed over the nodes that answer.
     pub async fn totals<const N: usize>(&self, names: [&str; N]) -> [f64; N] {
-        let pages =
-            join_all(self.http.iter().map(|address| metrics(address, self.certs_dir.as_deref())))
-                .await;
-        names.map(|name| pages.iter().flatten().map(|page| total(page, name)).sum())
+        let metrics = self.metrics().await;
+        names.map(|name| metrics.total(name))
     }
 
     /// A node that does not answer counts for nothing.
     pub async fn counters(&self) -> Counters {
-        let pages =
-            join_all(self.http.iter().map(|address| metrics(address, self.certs_dir.as_deref())))
-                .await;
-        let sum = |name: &str| pages.iter().flatten().map(|page| total(page, name)).sum::<f64>();
+        let metrics = self.metrics().await;
+        let sum = |name: &str| metrics.total(name);
         let mut counters = Counters {
             cpu_seconds: sum("process_cpu_seconds_total"),
             polling_seconds: sum("tributary_polling_seconds"),
@@ -282,8 +288,16 @@ impl Servers {
     }
 }
 
-async fn metrics(address: &str, certs_dir: Option<&Path>) -> Result<String> {
-    get(address, "/metrics", certs_dir).await
+/// The directory that was asked for, or else a temporary one and the command that removes it.
+fn scratch_dir(wanted: Option<&Path>) -> Result<(PathBuf, Option<std::process::Command>)> {
+    if let Some(dir) = wanted {
+        std::fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
+        return Ok((dir.canonicalize()?, None));
+    }
+    let dir = tempfile::Builder::new().prefix("tributary-").tempdir()?.keep();
+    let mut remove = std::process::Command::new("rm");
+    remove.arg("-rf").arg(&dir);
+    Ok((dir, Some(remove)))
 }
 
 async fn get(address: &str, path: &str, certs_dir: Option<&Path>) -> Result<String> {
@@ -298,13 +312,6 @@ async fn get(address: &str, path: &str, certs_dir: Option<&Path>) -> Result<Stri
         Ok(response)
     };
     tokio::time::timeout(Duration::from_secs(2), get).await?
-}
-
-/// The sum of a metric over its labels.
-fn total(page: &str, name: &str) -> f64 {
-    let lines = page.lines().filter_map(|line| line.strip_prefix(name));
-    let lines = lines.filter(|rest| rest.starts_with([' ', '{']));
-    lines.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok()).sum()
 }
 
 /// A command that runs on the servers' cores.
