@@ -67,6 +67,13 @@ impl Model {
         Write::Post { id, board, author, title, body, at: time_of(id) }
     }
 
+    /// The thread's next title, unless it is gone or being written. It must be sent, and then acknowledged.
+    pub fn retitle(&self, id: i64) -> Option<Write> {
+        let (mut state, row) = (self.state.write(), RowKey::Thread(id));
+        let write = Write::EditTitle { id, title: self.view(&state).next_text(row) };
+        (state.is_free(row) && !state.is_deleted(row)).then(|| state.note(&write)).map(|()| write)
+    }
+
     fn unvote(&self, state: &mut State, rng: &mut impl Rng) -> Option<Write> {
         let thread = self.keys.draw(&self.data, Query::VoteCount, rng);
         let votes = state.votes.entry(thread).or_default();

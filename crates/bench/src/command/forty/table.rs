@@ -94,6 +94,7 @@ impl Reading {
         row("filled directly, %", &[percent(direct)]);
         row("filled otherwise, %", &[percent(self.grew("cache_fills_total") - direct)]);
         row("messages to peers, %", &[percent(self.grew("peer_messages_total"))]);
+        row("without a lease, %", &[percent(self.grew("lease_questions_total"))]);
         row("refused, %", &[100.0 * own.retries as f64 / reads]);
         row("lookups for a read", &[self.grew("upqueries_total") / reads]);
         row("  in mirrors", &[self.grew("mirror_lookups_total") / reads]);

@@ -2,22 +2,20 @@
 //!
 //! A write is counted in the tenth of a second in which it ends, so a stall shows as a gap and then a spike.
 
-use std::time::Duration;
-
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
-use tokio::time::sleep;
 
 use super::scene::{Background, Common, Scene, TENTH};
 use super::watch::Watch;
 use crate::engine::{Engine, Sample};
 use crate::series::{Series, brief};
+use crate::servers::Hindrance;
 
 const SHARE_OF_PEAK: f64 = 0.5;
 const USUAL_STEPS: usize = 50;
 /// A throttled node has this long to notice, and to hand over what it leads.
 const NOTICE_STEPS: usize = 20;
-const STOPPED: Duration = Duration::from_millis(80);
+const THROTTLED_SHARE: f64 = 0.8;
 const QUESTIONS: &str = "tributary_lease_questions_total";
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -83,14 +81,16 @@ impl Options {
         scene.take(&mut watch.engine);
 
         let mut trial = Trial { scene, load, watch, resident: Sample::default() };
-        let usual = trial.observe(USUAL_STEPS, None).await?;
+        let usual = trial.observe(USUAL_STEPS).await?;
         let [questions] = trial.watch.nodes.totals([QUESTIONS]).await;
         trial.scene.series.mark("fault");
         trial.scene.servers.signal(victim, signal)?;
-        let throttled = (self.fault == Fault::Throttle).then_some(victim);
-        let first = trial.observe(NOTICE_STEPS, throttled).await?;
-        let later =
-            trial.observe(10 * usize::from(self.duration) - NOTICE_STEPS, throttled).await?;
+        let pid = trial.scene.servers.processes.0[victim];
+        let throttle = || Hindrance::throttle(pid, THROTTLED_SHARE);
+        let throttled = (self.fault == Fault::Throttle).then(throttle).transpose()?;
+        let first = trial.observe(NOTICE_STEPS).await?;
+        let later = trial.observe(10 * usize::from(self.duration) - NOTICE_STEPS).await?;
+        drop(throttled);
 
         let Trial { mut scene, load, watch, resident } = trial;
         let asked = watch.nodes.totals([QUESTIONS]).await[0] - questions;
@@ -127,17 +127,10 @@ impl Options {
 
 impl Trial<'_> {
     /// Returns what the load has seen meanwhile.
-    async fn observe(&mut self, steps: usize, throttled: Option<usize>) -> Result<Sample> {
+    async fn observe(&mut self, steps: usize) -> Result<Sample> {
         let mut whole = Sample::default();
         for _ in 0..steps {
-            if let Some(node) = throttled {
-                self.scene.servers.signal(node, Signal::STOP)?;
-                sleep(STOPPED).await;
-                self.scene.servers.signal(node, Signal::CONT)?;
-                sleep(TENTH - STOPPED).await;
-            } else {
-                self.scene.step().await;
-            }
+            self.scene.step().await;
             let (all, resident) =
                 (self.scene.take(&mut self.load), self.scene.take(&mut self.watch.engine));
             self.scene.record(&[

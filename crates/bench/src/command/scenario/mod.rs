@@ -5,6 +5,8 @@
 //! so does a missed bar that counts what is promised. The others depend on the machine, and are only reported.
 
 mod archive;
+mod batch;
+mod bystanders;
 mod costs;
 mod crash;
 mod crowd;
@@ -18,6 +20,7 @@ mod rebuild;
 mod reseat;
 mod residency;
 mod scene;
+mod straggler;
 mod watch;
 
 use std::path::PathBuf;
@@ -51,6 +54,22 @@ pub enum Scenario {
     Reseat(reseat::Options),
     /// Offer far more misses, requests, writes or connections than the cluster can take
     Overload(overload::Options),
+    /// Change very many rows in one UPDATE, beside the load
+    #[command(mut_args(five_small_nodes), mut_arg("rows", default("50000")))]
+    LargeUpdate(batch::Write),
+    /// COPY votes for very many threads, beside the load
+    #[command(mut_args(five_small_nodes), mut_arg("rows", default("400000")))]
+    BulkLoad(batch::Write),
+    /// Create a cache that has to index every vote, beside the load
+    #[command(mut_args(five_small_nodes))]
+    NewCache(batch::Cache),
+    /// Stop one node for half of its time, and see whether the others keep their caches
+    #[command(mut_args(five_small_nodes), mut_arg("duration", default("100")))]
+    SlowNode(straggler::Options),
+    /// Crowd one node's cores with busy loops, and time the clients of the others
+    #[command(mut_args(five_small_nodes), mut_arg("duration", default("15")))]
+    #[command(mut_arg("nodes", default("3")))]
+    NoisyNeighbour(straggler::Options),
     /// Compare a vote on a thread that very many resident feeds show with one that few do
     #[command(mut_arg("scale", default("0.0001")), mut_arg("view_memory", default("3GiB")))]
     FanOut(costs::FanOut),
@@ -77,6 +96,16 @@ fn default(value: &'static str) -> impl FnOnce(Arg) -> Arg {
     move |arg| arg.default_value(value).required(false)
 }
 
+/// With one core, a node has nowhere to put background work out of its readers' way.
+fn five_small_nodes(arg: Arg) -> Arg {
+    match arg.get_id().as_str() {
+        "nodes" => default("5")(arg),
+        "cores_per_node" => default("1")(arg),
+        "scale" => default("0.002")(arg),
+        _ => arg,
+    }
+}
+
 impl Scenario {
     pub async fn run(self) -> Result<()> {
         match self {
@@ -89,6 +118,11 @@ impl Scenario {
             Scenario::Rebuild(options) => options.run().await,
             Scenario::Reseat(options) => options.run().await,
             Scenario::Overload(options) => options.run().await,
+            Scenario::LargeUpdate(options) => options.update().await,
+            Scenario::BulkLoad(options) => options.copy().await,
+            Scenario::NewCache(options) => options.create_cache().await,
+            Scenario::SlowNode(options) => options.throttle().await,
+            Scenario::NoisyNeighbour(options) => options.crowd().await,
             Scenario::FanOut(options) => options.run().await,
             Scenario::MissCost(options) => options.run().await,
             Scenario::Memory(options) => options.run().await,
