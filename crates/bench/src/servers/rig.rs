@@ -126,7 +126,7 @@ impl Rig {
 
     /// Starts all the others.
     pub async fn grow(&mut self) -> Result<()> {
-        for count in [self.plan.steady, self.plan.stalling + 1] {
+        for count in [self.plan.steady, self.plan.stalling, 1] {
             self.spawn(count)?;
             self.await_all("/readyz").await?;
         }
