@@ -42,6 +42,9 @@ impl Metrics {
             let name = series.split('{').next().unwrap_or(series);
             ["_total", "_sum", "_count"].iter().any(|end| name.ends_with(end))
         };
-        self.0.iter().map(|(series, value)| (&**series, *value)).filter(move |it| it.1 > 0.0 && counts(it.0))
+        self.0
+            .iter()
+            .map(|(series, value)| (&**series, *value))
+            .filter(move |it| it.1 > 0.0 && counts(it.0))
     }
 }

@@ -300,6 +300,11 @@ fn scratch_dir(wanted: Option<&Path>) -> Result<(PathBuf, Option<std::process::C
     Ok((dir, Some(remove)))
 }
 
+/// Whether a probe, such as `/readyz`, is answered with 200.
+async fn passes(address: &str, probe: &str) -> bool {
+    get(address, probe, None).await.is_ok_and(|response| response.split(' ').nth(1) == Some("200"))
+}
+
 async fn get(address: &str, path: &str, certs_dir: Option<&Path>) -> Result<String> {
     let get = async {
         if let Some(certs_dir) = certs_dir {

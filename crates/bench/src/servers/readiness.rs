@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 
-use super::get;
+use super::passes;
 use crate::client::Unready;
 
 const PERIOD: Duration = Duration::from_secs(1);
@@ -15,10 +15,9 @@ const PERIOD: Duration = Duration::from_secs(1);
 pub async fn watch_readiness(addresses: Vec<String>, unready: Unready) {
     let watch = async |(node, address): (usize, &String)| {
         loop {
-            let response = get(address, "/readyz", None).await.unwrap_or_default();
-            match response.split(' ').nth(1) {
-                Some("200") => unready.lock().remove(&node),
-                _ => unready.lock().insert(node),
+            match passes(address, "/readyz").await {
+                true => unready.lock().remove(&node),
+                false => unready.lock().insert(node),
             };
             tokio::time::sleep(PERIOD).await;
         }

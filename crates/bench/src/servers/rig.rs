@@ -28,7 +28,7 @@ use tokio::process::Child;
 
 use super::janitor::Janitor;
 use super::proxy::Proxy;
-use super::{Servers, complete, get, scratch_dir};
+use super::{Servers, complete, passes, scratch_dir};
 use crate::machine::Cpus;
 
 const SEQUENCER_SEATS: usize = 5;
@@ -41,6 +41,7 @@ const START_PATIENCE: Duration = Duration::from_secs(300);
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
     pub stores: usize,
+    pub shards: usize,
     pub replicas: usize,
     pub base_port: u16,
 }
@@ -109,7 +110,7 @@ impl Rig {
 
     /// Starts the stores and their voters, as a new cluster unless they have been restored.
     pub async fn found(&mut self) -> Result<()> {
-        let (founders, Layout { stores, replicas, .. }) = (self.plan.founders(), self.plan.layout);
+        let (founders, Layout { shards, replicas, .. }) = (self.plan.founders(), self.plan.layout);
         self.spawn(founders)?;
         self.await_all("/healthz").await?;
         let mut init = Command::new(&self.plan.program);
@@ -117,7 +118,7 @@ impl Rig {
             "init".into(),
             format!("--peer={}", self.plan.address(0, Port::Advertised)),
             format!("--nodes={founders}"),
-            format!("--shards={stores}"),
+            format!("--shards={shards}"),
             format!("--replicas={replicas}"),
         ]);
         complete(init).await?;
@@ -224,8 +225,7 @@ impl Rig {
         let deadline = Instant::now() + START_PATIENCE;
         for node in 0..self.nodes.len() {
             let address = self.plan.address(node, Port::Http).to_string();
-            let is_ok = |response: String| response.split(' ').nth(1) == Some("200");
-            while !get(&address, path, None).await.is_ok_and(is_ok) {
+            while !passes(&address, path).await {
                 if let Some(ended) = self.nodes.iter_mut().position(has_ended) {
                     let log = fs::read_to_string(self.log(ended))?;
                     bail!("node {} stopped: {}", ended + 1, log.lines().last().unwrap_or(""));
@@ -250,7 +250,8 @@ fn copy(from: &Path, to: &Path) -> std::io::Result<()> {
         let (from, to) = (entry.path(), to.join(entry.file_name()));
         if from.is_dir() {
             copy(&from, &to)?;
-        } else if from.extension().is_none_or(|it| it != "sst") || fs::hard_link(&from, &to).is_err()
+        } else if from.extension().is_none_or(|it| it != "sst")
+            || fs::hard_link(&from, &to).is_err()
         {
             fs::copy(&from, &to)?;
         }

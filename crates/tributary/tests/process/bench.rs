@@ -264,6 +264,41 @@ fn a_flood_gets_no_resident_key_refused() {
 }
 
 #[test]
+fn batch_jobs_beside_the_load_get_no_wrong_answer() {
+    for job in ["large-update --rows 3000", "bulk-load --rows 20000"] {
+        play(&format!("{job} --aftermath 1 --nodes 3 --peak 2000 --warmup 1"), &[]);
+    }
+    play("new-cache --nodes 3 --peak 2000 --warmup 1", &["keys of the new cache compared"]);
+}
+
+#[test]
+fn writes_go_on_beside_a_node_that_is_short_of_cpu() {
+    for trouble in ["slow-node", "noisy-neighbour"] {
+        let scenario = format!("{trouble} --nodes 3 --duration 5 --peak 2000 --warmup 1");
+        play(&scenario, &["writes acknowledged meanwhile"]);
+    }
+}
+
+/// The second run starts from the first one's image, which that run's writes must have left as it was.
+#[test]
+fn one_of_forty_gives_right_answers_across_a_delay_and_beside_stalls() {
+    let (cores, ports, dir) = (Cores::for_nodes(3), Ports::claim(), tempfile::tempdir().unwrap());
+    let flags = "--scale 0.0001 --threads 2 --connections 64 --rate 1000 --writes 200 --warmup 1";
+    let forty =
+        format!("bench forty {cores} --base-port {} {flags} --duration 2 --json", ports.base);
+    for steps in ["stalled", "peak"] {
+        let image = dir.path().display();
+        let report = report(&mut tributary(&format!("{forty} --image {image} --steps {steps}")));
+        let figure = |name: &str| report["steps"][0][name][0].as_f64();
+        assert_eq!((&report["wrong"], &report["stale"]), (&0.into(), &0.into()), "{report}");
+        assert!(report["results_afterwards"].as_u64() > Some(3000), "{report}");
+        assert!(figure("round trip p50, p99, ms") >= Some(2.0), "{report}");
+        assert!(figure("hits, %") > Some(0.0) && figure("all writes/s") > Some(0.0), "{report}");
+        assert!(TcpStream::connect(("127.0.8.1", ports.base)).is_err(), "a store still runs");
+    }
+}
+
+#[test]
 fn results_of_ten_times_the_budget_are_served_within_it() {
     play("memory --view-memory 1MiB", &["results read", "most view state"]);
 }

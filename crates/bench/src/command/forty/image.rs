@@ -33,7 +33,9 @@ impl Image<'_> {
                 ensure!(!self.0.join(NODES).exists(), "{dir} was never finished; remove it");
                 return Ok(None);
             }
-            text => text.map_err(anyhow::Error::from).and_then(|it| Ok(serde_json::from_slice(&it)?)),
+            text => {
+                text.map_err(anyhow::Error::from).and_then(|it| Ok(serde_json::from_slice(&it)?))
+            }
         };
         contents.map(Some).with_context(|| format!("cannot read {}", path.display()))
     }

@@ -19,6 +19,7 @@ use tokio::time::sleep;
 use self::image::{Contents, Image};
 use self::table::{Reading, Table};
 use super::Output;
+use crate::client::Target;
 use crate::data::Data;
 use crate::engine::{Engine, Mix, Reads, Sample, Settings};
 use crate::import::{Import, Part};
@@ -98,6 +99,9 @@ pub struct Options {
     /// Nodes that hold the data
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
     stores: u8,
+    /// Shards of the data
+    #[arg(long, value_name = "N", default_value = "1")]
+    shards: NonZeroUsize,
     /// Copies of each shard
     #[arg(long, value_name = "N", default_value = "3")]
     replicas: NonZeroUsize,
@@ -204,10 +208,11 @@ impl Options {
             anyhow::bail!("this needs at least {} cores", threads + clients + 1);
         };
         let storage_cache = (STORAGE_CACHE_AT_SCALE_1 * self.scale) as u64;
-        let (stores, replicas) = (self.stores.into(), self.replicas.get());
+        let (stores, shards, replicas) =
+            (self.stores.into(), self.shards.get(), self.replicas.get());
         let plan = Plan {
             program: self.server.clone().map_or_else(std::env::current_exe, Ok)?,
-            layout: Layout { stores, replicas, base_port: self.base_port },
+            layout: Layout { stores, shards, replicas, base_port: self.base_port },
             steady: self.steady.into(),
             stalling: self.losses.len(),
             own_cpus,
@@ -266,7 +271,7 @@ impl<'a> Trial<'a> {
         model: &Arc<Model>,
     ) -> Result<Trial<'a>> {
         let engine = |mix, servers: Servers, cpus, connections| {
-            let Servers { target, .. } = servers;
+            let target = Target { lean: true, ..servers.target.clone() };
             let settings = Settings { target, cpus, connections, pipeline: 1, polls: false };
             Engine::start_with(mix, settings, model.clone())
         };

@@ -32,7 +32,8 @@ pub struct Reading {
 }
 
 fn cpu_seconds(rig: &Rig) -> [f64; 3] {
-    let [stores, neighbours] = [rig.stores(), rig.neighbours()].map(|it| it.processes.cpu_seconds());
+    let [stores, neighbours] =
+        [rig.stores(), rig.neighbours()].map(|it| it.processes.cpu_seconds());
     [stores, neighbours, own_cpu_time().as_secs_f64()]
 }
 
@@ -134,7 +135,8 @@ impl Table {
 
     pub fn json(&self) -> Value {
         let object = |(step, figures): &(Step, Figures)| {
-            let fields = figures.iter().map(|(name, values)| (name.trim().into(), values[..].into()));
+            let fields =
+                figures.iter().map(|(name, values)| (name.trim().into(), values[..].into()));
             Map::from_iter([("step".into(), step.to_string().into())].into_iter().chain(fields))
         };
         self.columns.iter().map(object).collect()

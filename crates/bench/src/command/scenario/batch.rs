@@ -63,7 +63,8 @@ impl Write {
             }
         };
         let seconds = self.watch(&mut load, "UPDATE", &writes, update).await?;
-        let is_bad = |it: &&Stretch| it.timely(Duration::from_millis(250)).iter().any(|it| *it < 90.0);
+        let is_bad =
+            |it: &&Stretch| it.timely(Duration::from_millis(250)).iter().any(|it| *it < 90.0);
         let bad = seconds.iter().filter(is_bad).count() as f64;
         load.scene.at_most("seconds with under 90% of reads or writes within 250 ms", bad, 1.0);
         load.stop().await?.close().await
@@ -123,7 +124,8 @@ impl Cache {
         let mut scene = load.stop().await?;
 
         // Some of these users first voted while the cache was being built.
-        let (cached, counts) = (client.prepare(VOTES_OF_USER).await?, client.query(VOTES_OF_SOME, &[]).await?);
+        let (cached, counts) =
+            (client.prepare(VOTES_OF_USER).await?, client.query(VOTES_OF_SOME, &[]).await?);
         for row in &counts {
             let (user, votes): (i64, i64) = (row.try_get(0)?, row.try_get(1)?);
             let shown: i64 = client.query_one(&cached, &[&user]).await?.try_get(0)?;

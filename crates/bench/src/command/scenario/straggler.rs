@@ -60,7 +60,11 @@ impl Options {
         let seconds = load.watch_for(self.duration).await;
         drop(hindrance);
         let late = Stretch::of(&seconds[seconds.len().saturating_sub(JUDGED_SECONDS)..]);
-        load.scene.at_least("writes acknowledged meanwhile", late.sample.writes.count() as f64, 1.0);
+        load.scene.at_least(
+            "writes acknowledged meanwhile",
+            late.sample.writes.count() as f64,
+            1.0,
+        );
         load.scene.insist();
         Ok((load, late))
     }
