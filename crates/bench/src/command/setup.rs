@@ -20,7 +20,7 @@ use crate::servers::{Resources, Servers};
 /// The share of all distinct results that view memory has room for.
 const VIEW_SHARE: f64 = 0.1;
 /// The least that a node accepts.
-const LEAST_VIEW_MEMORY: u64 = 2 << 20;
+pub const LEAST_VIEW_MEMORY: u64 = 2 << 20;
 /// What one copy of the tables and their sources takes in Tributary's store at scale 1, as measured.
 /// It is fixed here so that every build and every rival gets the same memory. Runs report the truth.
 const STORED_BYTES: f64 = 140e9;

@@ -18,10 +18,15 @@ impl Metrics {
 
     /// The sum over all labels, unless `name` gives them. `None` if the nodes have no such metric.
     pub fn get(&self, name: &str) -> Option<f64> {
-        let is_it = |series: &str| {
-            series.strip_prefix(name).is_some_and(|rest| rest.is_empty() || rest.starts_with('{'))
-        };
-        self.0.iter().filter(|it| is_it(it.0)).map(|it| *it.1).reduce(|sum, value| sum + value)
+        self.labelled(name, "")
+    }
+
+    /// The same over the series that have a label, such as `way="hit"`.
+    pub fn labelled(&self, name: &str, label: &str) -> Option<f64> {
+        let series = self.0.iter().filter_map(|(it, value)| Some((it.strip_prefix(name)?, *value)));
+        let own = series.filter(|(labels, _)| labels.is_empty() || labels.starts_with('{'));
+        let values = own.map(|(labels, value)| if labels.contains(label) { value } else { 0.0 });
+        values.reduce(|sum, value| sum + value)
     }
 
     pub fn total(&self, name: &str) -> f64 {

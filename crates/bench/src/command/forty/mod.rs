@@ -19,6 +19,7 @@ use tokio::time::sleep;
 use self::image::{Contents, Image};
 use self::table::{Reading, Table};
 use super::Output;
+use super::setup::LEAST_VIEW_MEMORY;
 use crate::client::Target;
 use crate::data::Data;
 use crate::engine::{Engine, Mix, Reads, Sample, Settings};
@@ -34,6 +35,7 @@ const OTHER_NODES: f64 = 39.0;
 /// What each of the forty servers had, for its four threads or at scale 0.1.
 const MOST_THREADS: usize = 4;
 const CONNECTIONS_FOR_EACH_THREAD: usize = 512;
+const CACHE_MEMORY_AT_SCALE_1: f64 = (290 << 20) as f64;
 const STORAGE_CACHE_AT_SCALE_1: f64 = (80_u64 << 30) as f64;
 /// A fifth of the target.
 const RATE_FOR_EACH_THREAD: u32 = 5000;
@@ -81,9 +83,9 @@ pub struct Options {
     /// Connections to it [default: 512 for each thread]
     #[arg(long, value_name = "N")]
     connections: Option<NonZeroUsize>,
-    /// Its memory for results
-    #[arg(long, value_name = "SIZE", default_value = "4MiB")]
-    cache_memory: ByteSize,
+    /// Its memory for results [default: 29MiB at scale 0.1, and in proportion, but at least 2MiB]
+    #[arg(long, value_name = "SIZE")]
+    cache_memory: Option<ByteSize>,
     /// Its memory for mirrors and the like [default: 8GiB at scale 0.1, and in proportion]
     #[arg(long, value_name = "SIZE")]
     storage_cache: Option<ByteSize>,
@@ -91,10 +93,10 @@ pub struct Options {
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 2000)]
     round_trip: u64,
     /// For each neighbour that stalls, the percentage of its time that it loses
-    #[arg(long, value_name = "PERCENT,...", value_delimiter = ',', default_value = "73,33,20,10,10", value_parser = clap::value_parser!(u8).range(1..100))]
+    #[arg(long, value_name = "PERCENT,...", value_delimiter = ',', default_value = "73,40,40,33,33,20", value_parser = clap::value_parser!(u8).range(1..100))]
     losses: Vec<u8>,
     /// Neighbours that never stall. With over 16 nodes in all, frames come through a relay
-    #[arg(long, value_name = "N", default_value_t = 6)]
+    #[arg(long, value_name = "N", default_value_t = 5)]
     steady: u8,
     /// Nodes that hold the data
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
@@ -187,7 +189,7 @@ impl Options {
             self.scale,
             plan.nodes(),
             plan.own_cpus.len(),
-            self.cache_memory,
+            ByteSize(plan.cache_memory),
         );
         ensure!(*wrong == 0, "the run is void");
         Ok(())
@@ -207,6 +209,7 @@ impl Options {
         ) else {
             anyhow::bail!("this needs at least {} cores", threads + clients + 1);
         };
+        let cache_memory = LEAST_VIEW_MEMORY.max((CACHE_MEMORY_AT_SCALE_1 * self.scale) as u64);
         let storage_cache = (STORAGE_CACHE_AT_SCALE_1 * self.scale) as u64;
         let (stores, shards, replicas) =
             (self.stores.into(), self.shards.get(), self.replicas.get());
@@ -218,7 +221,7 @@ impl Options {
             own_cpus,
             others_cpus,
             proxy_cpus,
-            cache_memory: self.cache_memory.0,
+            cache_memory: self.cache_memory.map_or(cache_memory, |size| size.0),
             storage_cache: self.storage_cache.map_or(storage_cache, |size| size.0),
             dir: self.dir.clone(),
         };

@@ -14,6 +14,12 @@ use crate::series::brief;
 use crate::servers::Metrics;
 use crate::servers::rig::Rig;
 
+/// How a read that was not resident got its answer.
+const WAYS: [(&str, &[&str]); 2] = [
+    ("filled here, %", &[r#"way="repeated""#, r#"way="filled""#]),
+    ("called a peer, %", &[r#"way="fetched""#, r#"way="forwarded""#]),
+];
+
 /// Each with its name. NaN is a value that is not known.
 type Figures = Vec<(String, Vec<f64>)>;
 
@@ -71,8 +77,8 @@ impl Reading {
             ["hits", "misses"].map(|it| self.grew(&format!("cache_{it}_total{labels}")))
         };
         let hits = |labels: &str| 100.0 * asked(labels)[0] / asked(labels).iter().sum::<f64>();
-        // The prober's reads are counted by the node, and so are in the divisor too.
-        let percent = |count: f64| 100.0 * count / asked("").iter().sum::<f64>();
+        // Earlier builds count a read again when it is repeated, so the divisor is the clients' count.
+        let percent = |count: f64| 100.0 * count / reads;
         let spread = |latencies: &Latencies| [0.5, 0.99].map(|it| latencies.millis(it));
         // At saturation a request's time is that of the generator's queue.
         let is_timed = matches!(step, Step::Quiet | Step::Stalled);
@@ -92,9 +98,20 @@ impl Reading {
             let name = query.name();
             row(&format!("  of {name}"), &[hits(&format!("{{cache=\"{name}\"}}"))]);
         }
-        row("filled directly, %", &[percent(direct)]);
-        row("filled otherwise, %", &[percent(self.grew("cache_fills_total") - direct)]);
-        row("messages to peers, %", &[percent(self.grew("peer_messages_total"))]);
+        for (name, ways) in WAYS {
+            let count = |way: &&str| self.grown.labelled("tributary_cache_reads_total", way);
+            row(name, &[percent(ways.iter().map(count).sum::<Option<f64>>().unwrap_or(f64::NAN))]);
+        }
+        let held = self.grew("held_read_seconds_count");
+        row(
+            "held, %; for how many ms",
+            &[percent(held), 1e3 * self.grew("held_read_seconds_sum") / held],
+        );
+        row(
+            "fills for 100 reads: direct, other",
+            &[direct, self.grew("cache_fills_total") - direct].map(percent),
+        );
+        row("messages to peers for 100 reads", &[percent(self.grew("peer_messages_total"))]);
         row("without a lease, %", &[percent(self.grew("lease_questions_total"))]);
         row("refused, %", &[100.0 * own.retries as f64 / reads]);
         row("lookups for a read", &[self.grew("upqueries_total") / reads]);
