@@ -54,6 +54,7 @@ The words are in [the glossary](../docs/glossary.md). *Reasoned* marks what was 
 
 - [Small changes ride with their notices](riders.md), [cheaper frames](frames.md), and [a slower pace](idle-cost.md)
 - [Mirrors and pods](mirrors.md), [excerpts](excerpts.md), [a fill that calls many nodes](wide-fills.md), and [one gatherer for a site-wide ranking](gatherer.md)
+- [A rig for one of forty](one-of-forty.md), and scenarios of the cliffs
 - [The lease](lease.md), by which a pool sees its own writes
 - [Failing over in a third of a second](quick-failover.md)
 - [A slow machine slows only itself](slow-machines.md), and [connections and the balancer](connections.md)

@@ -45,6 +45,8 @@ const WRITES_FOR_EACH_CORE: f64 = 20_000.0;
 const SECOND: Duration = Duration::from_secs(1);
 /// Seconds of each step that are not measured, while queues form and slow nodes are noticed.
 const LEAD_IN: u32 = 4;
+/// Seconds for which a node that has been called slow goes without a lease, and some to spare.
+const LONGEST_PROBATION: u32 = 40;
 /// To stay saturated, the node is offered this many times what it has been answering.
 const EXCESS: f64 = 1.5;
 
@@ -152,9 +154,10 @@ struct Trial<'a> {
     options: &'a Options,
     rig: &'a Rig,
     /// The measured node's clients, and their usual rate.
-    own: (Engine, f64),
+    own: Engine,
+    rate: f64,
     /// The writes of all other nodes' clients.
-    others: (Engine, f64),
+    others: Engine,
     stalls: Vec<Hindrance>,
     /// Everything that either engine did.
     total: Sample,
@@ -295,25 +298,33 @@ impl<'a> Trial<'a> {
 
         let (stalls, total) = Default::default();
         let mut trial =
-            Trial { options, rig, own: (own, rate), others: (others, writes), stalls, total };
+            Trial { options, rig, own, rate, others, stalls, total };
         eprintln!("warming up");
+        // A node without mirrors is late, and beside idle neighbours it would soon be called slow for that.
         for second in 1..=options.warmup {
-            // A cold node is slow until it has its mirrors.
-            trial.second((f64::from(2 * second) / f64::from(options.warmup)).min(1.0) * rate).await;
+            let share = f64::from(2 * second) / f64::from(options.warmup);
+            trial.others.set_rate((2.0 * share - 2.0).clamp(0.0, 1.0) * writes);
+            trial.second(share.min(1.0) * rate).await;
+        }
+        trial.others.set_rate(writes);
+        for _ in 0..LONGEST_PROBATION {
+            if rig.measured().totals(["tributary_lease_held"]).await != [0.0] {
+                break;
+            }
+            trial.second(rate).await;
         }
         Ok(trial)
     }
 
     /// Returns what the measured node's clients saw, and what the others' did.
     async fn second(&mut self, rate: f64) -> [Sample; 2] {
-        self.own.0.set_rate(rate);
-        self.others.0.set_rate(self.others.1);
+        self.own.set_rate(rate);
         sleep(SECOND).await;
         self.take()
     }
 
     fn take(&mut self) -> [Sample; 2] {
-        let samples = [self.own.0.take(), self.others.0.take()];
+        let samples = [self.own.take(), self.others.take()];
         samples.iter().for_each(|sample| self.total.add(sample));
         samples
     }
@@ -328,7 +339,7 @@ impl<'a> Trial<'a> {
             }
         }
         let saturates = matches!(step, Step::Saturated | Step::Peak);
-        let mut rate = if saturates { 4.0 * self.own.1 } else { self.own.1 };
+        let mut rate = if saturates { 4.0 * self.rate } else { self.rate };
         let mut second = async |trial: &mut Trial| {
             let samples @ [own, _] = &trial.second(rate).await;
             rate = rate.max(if saturates { EXCESS * own.per_second(own.answered()) } else { 0.0 });
@@ -336,7 +347,7 @@ impl<'a> Trial<'a> {
         };
         eprintln!("measuring: {step}");
         // The step before may have left a queue.
-        self.own.0.drain().await?;
+        self.own.drain().await?;
         for _ in 0..LEAD_IN {
             second(self).await;
         }
@@ -360,7 +371,7 @@ impl<'a> Trial<'a> {
 
     async fn stop(mut self) -> Result<Sample> {
         self.stalls.clear();
-        tokio::try_join!(self.own.0.drain(), self.others.0.drain())?;
+        tokio::try_join!(self.own.drain(), self.others.drain())?;
         self.take();
         Ok(self.total)
     }
