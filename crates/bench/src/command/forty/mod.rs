@@ -297,8 +297,7 @@ impl<'a> Trial<'a> {
         let others = engine(mix, rig.stores(), cpus, connections).await?;
 
         let (stalls, total) = Default::default();
-        let mut trial =
-            Trial { options, rig, own, rate, others, stalls, total };
+        let mut trial = Trial { options, rig, own, rate, others, stalls, total };
         eprintln!("warming up");
         // A node without mirrors is late, and beside idle neighbours it would soon be called slow for that.
         for second in 1..=options.warmup {
