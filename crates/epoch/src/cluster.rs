@@ -23,7 +23,7 @@ use crate::sequences::numbers::Lines;
 use crate::{
     CatalogError, ClusterTime, Epoch, FetchError, Frame, Gone, Horizon, Membership, Moment, NodeId,
     Pending, Position, Reporter, Schema, ShardId, Status, Token, TokenError, Transaction,
-    Unreachable, keepers, lease, token,
+    Unreachable, keepers, token,
 };
 
 /// How long a request to the sequencer is retried. Several elections fit in it.
@@ -456,13 +456,7 @@ impl Cluster {
         self.node().lease.left()
     }
 
-    /// Returns once every epoch that had settled when this was called is [shown](Self::shown). Without a lease
-    /// it asks the root. It fails once the node [is adrift](Self::is_adrift).
-    pub async fn assure(&self) -> Result<(), Unreachable> {
-        lease::floor::assure(self.node()).await
-    }
-
-    /// Whether this node has for a couple of seconds had neither a lease nor the root's word.
+    /// Whether this node has for a couple of seconds had neither a lease nor the voters' word.
     pub fn is_adrift(&self) -> bool {
         self.node().lease.is_adrift()
     }
@@ -668,7 +662,7 @@ impl Cluster {
 
     /// How long samples of the writes to shards that this node leads took to show everywhere.
     pub fn freshness(&self) -> Buckets<u64> {
-        self.node().freshness.counts()
+        self.node().waits.freshness.counts()
     }
 
     /// Whether a node has just renewed its lease. That is the first sign of a pause or a cut. Takes no lock.

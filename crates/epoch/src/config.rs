@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::Membership;
+
 /// How often epochs come, how long they are waited for, and how long they are kept.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -76,6 +78,11 @@ impl Config {
     /// How much of the timeline may be for what is seldom read again: rosters, and frames past their retention.
     pub(crate) fn idle_timeline_bytes(&self) -> usize {
         self.timeline_bytes.min(32 << 20)
+    }
+
+    /// Whether the tree of these nodes has relays.
+    pub(crate) fn is_deep(&self, membership: &Membership) -> bool {
+        membership.nodes().len() > self.flat_nodes
     }
 
     /// The tick's period in a cluster of this size. An epoch costs messages on every node however

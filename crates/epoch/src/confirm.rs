@@ -16,7 +16,6 @@ use tributary_host::Address;
 
 use crate::Epoch;
 use crate::node::Node;
-use crate::questions::Questions;
 use crate::relay::HEARTBEAT;
 use crate::sequencer::command::{Answer, Request};
 
@@ -30,32 +29,11 @@ pub(crate) async fn confirm_epochs(node: Arc<Node>) {
             }
         }
     };
-    run::<Epoch, _>(&node, &node.confirmations, ask).await;
-}
-
-/// Answers `questions` with what `ask` gets of some voter.
-pub(crate) async fn run<T: Clone, F: Future<Output = Option<T>>>(
-    node: &Node,
-    questions: &Questions<T>,
-    ask: impl Fn(Address) -> F,
-) {
-    share(questions, || node.is_cut_off(), || node.of_this_root(ask_any(node, &ask))).await
-}
-
-/// Answers `questions` with what `ask` gets at last, or fails them once that `is_hopeless`.
-pub(crate) async fn share<T: Clone, F: Future<Output = Option<T>>>(
-    Questions { waiting, is_wanted }: &Questions<T>,
-    is_hopeless: impl Fn() -> bool,
-    ask: impl Fn() -> F,
-) {
     let mut callers = Vec::new();
     loop {
-        callers.append(&mut waiting.lock());
-        callers.retain(|caller| !caller.is_closed() && !is_hopeless());
-        if callers.is_empty() {
-            is_wanted.notified().await;
-        } else if let Some(answer) = ask().await {
-            callers.drain(..).for_each(|caller| _ = caller.send(answer.clone()));
+        node.confirmations.gather(&mut callers, || node.is_cut_off()).await;
+        if let Some(epoch) = node.of_this_root(ask_any::<Epoch, _>(&node, &ask)).await {
+            callers.drain(..).for_each(|caller| _ = caller.send(epoch));
         }
     }
 }

@@ -58,6 +58,7 @@ mod timeline;
 mod token;
 mod touched;
 mod turnover;
+mod waits;
 mod withdrawals;
 mod witness;
 

@@ -19,13 +19,13 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until};
 use tributary_host::watch;
 use tributary_host::workers::wake_at;
-use tributary_host::{Address, Bug, Counter, Histogram, Host, Responder};
+use tributary_host::{Address, Bug, Counter, Histogram, Host};
 use tributary_replica::Postmark;
 
+use crate::lease::Lease;
 use crate::lease::catalogs::Replaced;
 use crate::lease::holders::{self, Holders};
 use crate::lease::register::{Note, Roll};
-use crate::lease::{HowFar, Lease};
 use crate::line::Line;
 use crate::questions::Questions;
 use crate::relay::messages::{Down, NodeSet, Parcel, Pulse, Up};
@@ -37,9 +37,9 @@ use crate::state::State;
 use crate::stoppage::Standstills;
 use crate::timeline::{Frames, Timeline};
 use crate::touched::TouchTable;
+use crate::waits::{Stopwatch, Waits};
 use crate::{
-    ClusterTime, Config, Epoch, Frame, Membership, NodeId, Outcome, Position, Schema, ShardId,
-    TransactionId,
+    ClusterTime, Config, Epoch, Frame, Membership, NodeId, Outcome, Schema, ShardId, TransactionId,
 };
 
 /// Frames that arrive ahead of a gap are kept, up to this many.
@@ -133,9 +133,7 @@ struct Core {
     lines: BTreeMap<ShardId, Weak<Line>>,
     /// When the ticker will next run by itself.
     alarm: Instant,
-    /// A report of this node's that is being timed until it has settled: how far it goes, and when
-    /// it was sent.
-    timed: Option<(ShardId, Position, Instant)>,
+    stopwatch: Stopwatch,
 }
 
 pub(crate) struct Node {
@@ -157,8 +155,6 @@ pub(crate) struct Node {
     pub standstills: Standstills,
     /// This node leads, and has something new to tell the voters.
     pub roll_changed: Notify,
-    /// Those who have asked it what has settled since it last did.
-    pub askers: Mutex<Vec<Responder<HowFar>>>,
     pub confirmations: Questions<Epoch>,
     /// See [`Pulse::everywhere`].
     pub everywhere: Watermark,
@@ -181,7 +177,7 @@ pub(crate) struct Node {
     tick_sooner: Notify,
     epochs: Counter,
     notices: Counter,
-    pub freshness: Histogram,
+    pub waits: Waits,
     view_delay: Histogram,
     late_views: Counter,
     struck_off: Counter,
@@ -206,7 +202,7 @@ impl Node {
             gap: None,
             lines: BTreeMap::new(),
             alarm: now,
-            timed: None,
+            stopwatch: Stopwatch::default(),
         };
         let node = Arc::new(Node {
             host: host.clone(),
@@ -222,7 +218,6 @@ impl Node {
             lease: Lease::new(host.clone()),
             standstills: Standstills::default(),
             roll_changed: Notify::new(),
-            askers: Mutex::default(),
             confirmations: Questions::new(),
             everywhere: Watermark::default(),
             membership: Shared::new(&state.membership),
@@ -255,10 +250,7 @@ impl Node {
                 "tributary_leases_ended_total",
                 "Times that this node, leading the sequencer, let writes go on without another.",
             ),
-            freshness: host.metrics().histogram(
-                "tributary_freshness_seconds",
-                "From a shard's report of a write until every healthy node's caches show it.",
-            ),
+            waits: Waits::new(host.metrics()),
         });
         node.newest.raise(epoch);
         let this = node.clone();
@@ -293,7 +285,7 @@ impl Node {
         if settled > self.settled.get() {
             self.settled.raise(settled);
             self.replaced.forget_through(self.settled.get());
-            self.time_settling(&mut core.timed, now);
+            core.stopwatch.note_settled(settled, &self.timeline.read(), &self.waits, now);
         }
         self.everywhere.raise(pulse.everywhere);
         let pulsed = (now - self.started).saturating_sub(core.relay.silence(now));
@@ -307,8 +299,11 @@ impl Node {
 
     /// For the root. `news` is what the voters were last meant to be told.
     fn settle(&self, core: &mut Core, news: Option<holders::News>, now: Instant) {
-        let Core { relay, holders: Some(holders), .. } = core else { return };
-        let arrived = self.timeline.read().arrival(holders.settle(now).next());
+        let Core { relay, holders: Some(holders), stopwatch, .. } = core else { return };
+        let (shown, timeline) = (holders.settle(now), self.timeline.read());
+        stopwatch.note_shown(shown, &timeline, &self.waits, now);
+        let arrived = timeline.arrival(shown.next());
+        drop(timeline);
         let membership = self.membership.current.load();
         if self.host.has_bug(Bug::LeaseForgottenWithNode) {
             holders.keep_only(|node| membership.node(node).is_some());
@@ -325,16 +320,6 @@ impl Node {
         self.flush(core, now);
     }
 
-    fn time_settling(&self, timed: &mut Option<(ShardId, Position, Instant)>, now: Instant) {
-        let has_settled = |(shard, through, _): &mut (ShardId, Position, Instant)| {
-            let moment = self.timeline.read().moment(*shard, self.settled.get());
-            moment.is_ok_and(|moment| moment.position >= *through)
-        };
-        if let Some((.., sent)) = timed.take_if(has_settled) {
-            self.freshness.observe(now - sent);
-        }
-    }
-
     /// Returns whether there is a new path to the sequencer.
     fn flush(&self, Core { relay, holders, .. }: &mut Core, now: Instant) -> bool {
         self.raise_floor(relay.settled());
@@ -348,6 +333,7 @@ impl Node {
                 Output::Up(to, up) => self.host.send(&to, up),
                 Output::Down(to, down) => self.host.broadcast(&to, &down),
                 Output::Parcels(parcels) => self.sequencer.take_parcels(parcels, now),
+                Output::Closed(wait) => self.waits.closing.observe(wait),
                 Output::Attendance(attendance) => self.sequencer.take_attendance(attendance, now),
                 Output::Account(account) => {
                     let membership = self.membership.current.load();
@@ -632,7 +618,7 @@ impl Node {
     pub fn send(&self, parcel: Parcel) {
         self.act(|core, now| {
             if let Parcel::Report(it, _) = &parcel {
-                core.timed.get_or_insert((it.shard, it.report.through, now));
+                core.stopwatch.note_report(it.shard, it.report.through, now);
             }
             core.relay.send(parcel, now);
         });

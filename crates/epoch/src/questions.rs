@@ -10,8 +10,8 @@ use crate::Unreachable;
 /// Those who wait for an answer that the sequencer gives after they have begun to.
 pub(crate) struct Questions<T> {
     /// For the next question. One for each statement that waits.
-    pub waiting: Mutex<Vec<oneshot::Sender<T>>>,
-    pub is_wanted: Notify,
+    waiting: Mutex<Vec<oneshot::Sender<T>>>,
+    is_wanted: Notify,
 }
 
 impl<T> Questions<T> {
@@ -24,5 +24,21 @@ impl<T> Questions<T> {
         self.waiting.lock().push(sender);
         self.is_wanted.notify_one();
         answer.await.map_err(|_| Unreachable)
+    }
+
+    /// Adds those who wait to `callers`, and returns once there are some. It fails them while that `is_hopeless`.
+    pub async fn gather(
+        &self,
+        callers: &mut Vec<oneshot::Sender<T>>,
+        is_hopeless: impl Fn() -> bool,
+    ) {
+        loop {
+            callers.append(&mut self.waiting.lock());
+            callers.retain(|caller| !caller.is_closed() && !is_hopeless());
+            if !callers.is_empty() {
+                return;
+            }
+            self.is_wanted.notified().await;
+        }
     }
 }

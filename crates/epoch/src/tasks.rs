@@ -6,14 +6,14 @@ use std::sync::Arc;
 
 use crate::confirm;
 use crate::grid::Grid;
-use crate::lease::{aside, distance, floor, ground, renewal, rolls};
+use crate::lease::{aside, canvass, distance, ground, renewal, rolls};
 use crate::node::Node;
 
 pub(crate) fn start(node: &Arc<Node>) {
     let host = &node.host;
     renewal::start(node);
-    floor::start(node);
-    host.spawn(ground::answer_reads(node.clone()));
+    canvass::start(node);
+    host.spawn(ground::keep_asking(node.clone()));
     host.spawn(aside::suspect_link(node.clone()));
     distance::serve(node);
     host.spawn(rolls::call_rolls(node.clone()));

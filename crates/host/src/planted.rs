@@ -99,8 +99,12 @@ pub enum Bug {
     RestartedVoterForgetsLeases,
     /// A new leader of the sequencer waits only for the nodes that it has heard.
     NewRootIgnoresLeases,
-    /// A leader of the sequencer says what has settled, without finding out whether it still leads.
-    FloorFromAnyRoot,
+    /// One voter's word is enough for what has settled.
+    GroundFromMinority,
+    /// A read shows what one voter knows to have settled, without telling the others.
+    GroundNotWrittenBack,
+    /// A deputy repeats what the voters last told it has settled.
+    DeputyAnswersFromMemory,
     /// The holder of a sequence gives out numbers without a lease.
     HolderIgnoresLease,
     /// The follower announces that no table has commits that are yet to be applied.
@@ -119,7 +123,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 52] = [
+    pub const ALL: [Bug; 54] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -164,7 +168,9 @@ impl Bug {
         Bug::EndedLeaseExtended,
         Bug::RestartedVoterForgetsLeases,
         Bug::NewRootIgnoresLeases,
-        Bug::FloorFromAnyRoot,
+        Bug::GroundFromMinority,
+        Bug::GroundNotWrittenBack,
+        Bug::DeputyAnswersFromMemory,
         Bug::HolderIgnoresLease,
         Bug::PendingTablesUntold,
         Bug::SnapshotIgnored,
@@ -222,7 +228,9 @@ impl fmt::Display for Bug {
             Bug::EndedLeaseExtended => "ended-lease-extended",
             Bug::RestartedVoterForgetsLeases => "restarted-voter-forgets-leases",
             Bug::NewRootIgnoresLeases => "new-root-ignores-leases",
-            Bug::FloorFromAnyRoot => "floor-from-any-root",
+            Bug::GroundFromMinority => "ground-from-minority",
+            Bug::GroundNotWrittenBack => "ground-not-written-back",
+            Bug::DeputyAnswersFromMemory => "deputy-answers-from-memory",
             Bug::HolderIgnoresLease => "holder-ignores-lease",
             Bug::PendingTablesUntold => "pending-tables-untold",
             Bug::SnapshotIgnored => "snapshot-ignored",

@@ -1,26 +1,26 @@
-//! What a read may show, so that no later read on any node shows less.
+//! What a read may show, so that it shows every acknowledged write and no later read on any node shows less.
 //!
 //! Nodes cannot switch to an epoch at one instant. So an answer that has a change is held until that has settled.
-//! If the news is late, the read asks the voters how far settling has come, and goes back to there. It needs no root
-//! for that, since the root tells a majority of them before it tells anyone else.
+//! If the news is late, the read [asks the voters](super::canvass) how far settling has come, and goes back to
+//! there: the *ground*. A node without a lease asks them before it reads at all. Neither needs the root.
 //!
-//! Invariant: a majority of the voters know of every epoch that any node takes to have settled. So the ground is no
-//! earlier than any answer or acknowledgement that was released before it was asked for.
+//! Invariant: the ground is no earlier than any answer or acknowledgement that was released before it was asked for.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::stream::{FuturesUnordered, StreamExt};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
-use tributary_host::{Address, Bug};
+use tokio::time::{Instant, timeout};
+use tributary_host::workers::wake_at;
 
-use super::register::{Ground, Settled};
+use super::{LONGEST_QUIET, Lease};
 use crate::node::Node;
-use crate::{Cluster, Epoch, Unreachable, confirm};
+use crate::{Cluster, Epoch, Unreachable};
 
-/// Settling usually takes a round trip or two. After this long, a node has probably failed or fallen behind.
-const LATE: Duration = Duration::from_millis(40);
+/// In a flat tree, settling usually takes less, and is cheaper to wait for than going back.
+const LATE: Duration = Duration::from_millis(5);
+/// An answer that cannot go back gains by asking only if the news has been lost, as when the root has failed.
+const LOST: Duration = Duration::from_millis(40);
 
 impl Cluster {
     /// Whether this node knows that every node which may answer shows `epoch`. Two atomic loads at most.
@@ -33,68 +33,83 @@ impl Cluster {
     /// The latest epoch, up to one that this node has, that a read which has begun may show. It fails once the node
     /// [is adrift](Self::is_adrift).
     pub async fn common_ground(&self, epoch: Epoch) -> Result<Epoch, Unreachable> {
+        // Under relays, settling takes several round trips and the slowest of many nodes.
+        let is_deep = self.node().config.is_deep(&self.membership());
+        self.ground_after(if is_deep { Duration::ZERO } else { LATE }, epoch).await
+    }
+
+    /// For an answer that cannot go back: waits until the [common ground](Self::common_ground) has reached `epoch`.
+    pub async fn await_ground(&self, epoch: Epoch) -> Result<(), Unreachable> {
+        while self.ground_after(LOST, epoch).await? < epoch {
+            _ = timeout(LOST, self.wait_settled(epoch)).await;
+        }
+        Ok(())
+    }
+
+    /// It asks once the first epoch that has not settled has been here for `patience`.
+    async fn ground_after(&self, patience: Duration, epoch: Epoch) -> Result<Epoch, Unreachable> {
         if self.has_settled(epoch) {
             return Ok(epoch);
         }
         let node = self.node();
         let ask = async {
-            let arrival = node.timeline.read().arrival(node.settled.get().next());
-            sleep_until(arrival.map_or(Instant::now(), |it| it + LATE + node.leeway())).await;
-            node.lease.ground_questions.next().await
+            if !patience.is_zero() {
+                let arrival = node.timeline.read().arrival(node.settled.get().next());
+                if let Some(due) = arrival.map(|it| it + patience).filter(|it| *it > Instant::now())
+                {
+                    wake_at(Some(due)).await;
+                }
+            }
+            node.lease.questions.next().await
         };
         tokio::select! {
             biased;
             () = node.wait_settled(epoch) => Ok(epoch),
+            () = node.lease.until(Lease::is_adrift) => Err(Unreachable),
             ground = ask => Ok(ground?.min(epoch)),
         }
     }
 
-    /// For an answer that cannot go back: waits until the [common ground](Self::common_ground) has reached `epoch`.
-    pub async fn await_ground(&self, epoch: Epoch) -> Result<(), Unreachable> {
-        while self.common_ground(epoch).await? < epoch {
-            _ = timeout(LATE, self.wait_settled(epoch)).await;
+    /// Returns once every epoch that had settled when this was called is [shown](Self::shown). Without a lease
+    /// it asks the voters. It fails once the node [is adrift](Self::is_adrift).
+    pub async fn assure(&self) -> Result<(), Unreachable> {
+        let (node, began) = (self.node(), Instant::now());
+        if node.lease.is_held() {
+            return Ok(());
         }
-        Ok(())
+        let outcome = tokio::select! {
+            biased;
+            outcome = node.lease.regained() => outcome,
+            outcome = reach_ground(node) => outcome,
+        };
+        node.waits.assurances.observe(began.elapsed());
+        outcome
     }
 }
 
-/// Asks the voters on behalf of all the reads that are waiting here.
-pub(crate) async fn answer_reads(node: Arc<Node>) {
-    let ask = || async {
-        // The wait would hide this bug.
-        let planted = || node.host.has_bug(Bug::LeaseNeverRunsOut).then(|| node.shown());
-        let ground = find(&node).await.or_else(planted);
-        match ground {
-            Some(ground) => _ = node.lease.ground.fetch_max(ground.0, Relaxed),
-            None => sleep(LATE).await,
-        }
-        ground
-    };
-    confirm::share(&node.lease.ground_questions, || node.lease.is_adrift(), ask).await
+async fn reach_ground(node: &Node) -> Result<(), Unreachable> {
+    node.lease.asked.increment();
+    let asked = node.host.boot_clock();
+    let ground = node.lease.questions.next().await?;
+    // Its frames are usually in this node's sockets already.
+    if node.newest.get() < ground && timeout(LATE, node.newest.reach(ground)).await.is_err() {
+        node.obtain(node.archives().first().ok_or(Unreachable)?, ground).await;
+    }
+    node.raise_floor(ground);
+    node.lease.note_assured(asked);
+    Ok(())
 }
 
-async fn find(node: &Node) -> Option<Epoch> {
-    let (least, most) = tell_voters(node, node.settled.get()).await?;
-    // The root may have got no further than one voter, whom the next read does not ask.
-    if least < most {
-        tell_voters(node, most).await?;
-    }
-    Some(most)
-}
-
-/// Returns the least and the most that some majority of them then know to have settled.
-async fn tell_voters(node: &Node, settled: Epoch) -> Option<(Epoch, Epoch)> {
-    let tell = |voter: Address| node.host.call(&voter, Settled(settled), 2 * node.lease.length());
-    let mut calls = FuturesUnordered::from_iter(node.voters().into_iter().map(tell));
-    let mut answers: Vec<Ground> = Vec::new();
-    while let Some(answer) = calls.next().await {
-        let Ok(Some(answer)) = answer else { continue };
-        let alike = answers.iter().chain([&answer]).filter(|it| it.voters == answer.voters);
-        let epochs = Vec::from_iter(alike.map(|it| it.settled));
-        if 2 * epochs.len() > answer.voters.len() {
-            return Some((*epochs.iter().min()?, *epochs.iter().max()?));
+/// Tells a node that is only slow from one that is cut off, whether or not anyone reads there.
+pub(crate) async fn keep_asking(node: Arc<Node>) {
+    loop {
+        node.lease.should_ask.notified().await;
+        if node.lease.adrift.get() >= LONGEST_QUIET {
+            tokio::select! {
+                biased;
+                () = node.lease.until(Lease::is_held) => {}
+                _ = reach_ground(&node) => {}
+            }
         }
-        answers.push(answer);
     }
-    None
 }

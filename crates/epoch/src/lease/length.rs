@@ -1,7 +1,7 @@
 //! How long a lease lasts.
 //!
 //! Writes wait out a dead node's lease, so it should be short. But one that cannot be renewed in time sends its
-//! node to the voters, its readers to the root and its children to another relay, all over the network that was too
+//! node and its readers to the voters, and its children to another relay, all over the network that was too
 //! slow. So a node asks for a length that suits the tick and its own renewals' delay. A small cluster grants only
 //! the shortest, since there a failure is what usually delays a renewal.
 //!

@@ -10,8 +10,8 @@
 //! | [`renewal`] | each node | asks a majority of the voters to extend its own |
 //! | [`length`] | each node | says for how long, by the tick and the network's delay |
 //! | [`Lease`] | each node | what a read checks |
-//! | [`floor`] | a node without one | asks the root what has settled |
-//! | [`ground`] | a node with a read that is held | asks the voters what has settled |
+//! | [`ground`] | a node without one, or with a read that is held | says what a read may show |
+//! | [`canvass`] | the same | asks the voters what has settled |
 //! | [`aside`] | a node that would hold writes up | asks to do without one |
 //!
 //! To settle an epoch without a node, the root has a majority note a roll that lacks it, and waits for as
@@ -23,9 +23,9 @@
 //! shows every epoch that has settled. Nothing but that freshness rests on a clock.
 
 pub(crate) mod aside;
+pub(crate) mod canvass;
 pub(crate) mod catalogs;
 pub(crate) mod distance;
-pub(crate) mod floor;
 pub(crate) mod ground;
 pub(crate) mod holders;
 pub(crate) mod length;
@@ -38,9 +38,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tributary_host::{Address, Bug, Counter, Host, requests};
+use tributary_host::{Bug, Counter, Host};
 
 use crate::questions::Questions;
 use crate::relay::CUT_OFF;
@@ -53,7 +52,7 @@ pub const LEASE: Duration = Duration::from_millis(250);
 const RENEWAL: Duration = Duration::from_millis(80);
 /// A node gives up one part in this many of its lease.
 const DRIFT: u32 = 50;
-/// A node without a lease asks the root after this long, even if no read does.
+/// A node without a lease asks the voters after this long, even if no read does.
 const LONGEST_QUIET: Duration = Duration::from_millis(300);
 
 /// A length of time, or a reading of [`Host::boot_clock`], that is shared without a lock.
@@ -75,26 +74,15 @@ impl Time {
     }
 }
 
-/// A voter that is not the root passes it on, so a node needs a link to any one of them.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct HowFar {
-    is_forwarded: bool,
-}
-
-/// No later epoch had settled, and that root has it.
-pub(crate) type Floor = (Epoch, Address);
-
-requests! {
-    HowFar("epoch.how_far", Control) -> Floor;
-}
-
 /// This node's own.
 pub(crate) struct Lease {
     host: Host,
     until: Time,
     /// What it last asked for, which also sets how patient the node is with the network.
     length: Time,
-    /// This node shows every epoch that had settled by then, by the root's word.
+    /// How long a majority of the voters usually take to answer.
+    round_trip: Time,
+    /// This node shows every epoch that had settled by then, by the voters' word.
     assured: Time,
     /// For how long it has run with neither. A pause does not count, since it says nothing of the others.
     adrift: Time,
@@ -106,8 +94,8 @@ pub(crate) struct Lease {
     present: ArcSwap<NodeSet>,
     changed: Notify,
     should_ask: Notify,
-    questions: Questions<Floor>,
-    ground_questions: Questions<Epoch>,
+    /// See [`canvass`].
+    questions: Questions<Epoch>,
     /// The latest answer to those.
     ground: AtomicU64,
     asked: Counter,
@@ -115,13 +103,14 @@ pub(crate) struct Lease {
 
 impl Lease {
     pub fn new(host: Host) -> Lease {
-        let help = "Times that this node had no lease, and asked the sequencer what has settled.";
+        let help = "Times that this node had no lease, and asked the voters what has settled.";
         let asked = host.metrics().counter("tributary_lease_questions_total", help);
         let (until, length, assured, adrift, changed, should_ask) = Default::default();
         Lease {
             host,
             until,
             length,
+            round_trip: Time::default(),
             assured,
             adrift,
             is_leaving: false.into(),
@@ -131,7 +120,6 @@ impl Lease {
             changed,
             should_ask,
             questions: Questions::new(),
-            ground_questions: Questions::new(),
             ground: 0.into(),
             asked,
         }
@@ -200,14 +188,23 @@ impl Lease {
         self.adrift.0.store(0, Relaxed);
     }
 
-    /// Waits until it is held, unless it is time to `give_up`.
-    async fn regained(&self, give_up: fn(&Lease) -> bool) -> Result<(), Unreachable> {
+    /// Waits until it is held, unless the node is adrift first.
+    async fn regained(&self) -> Result<(), Unreachable> {
         loop {
-            let changed = self.changed.notified();
+            self.until(|it| it.is_held() || it.is_adrift()).await;
             if self.is_held() {
                 return Ok(());
-            } else if give_up(self) {
+            } else if self.is_adrift() {
                 return Err(Unreachable);
+            }
+        }
+    }
+
+    async fn until(&self, is_so: fn(&Lease) -> bool) {
+        loop {
+            let changed = self.changed.notified();
+            if is_so(self) {
+                return;
             }
             changed.await;
         }

@@ -35,8 +35,10 @@ const MOST_WAITING: usize = 4 * BLOCK as usize;
 /// What a majority of the voters made of a plea.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Verdict {
-    /// If they granted it: how long it had waited at the deputy before they were asked, and the lease's length.
-    granted: Option<(Duration, Duration)>,
+    /// How long it had waited at the deputy before they were asked.
+    wait: Duration,
+    /// The lease's length, if they granted it.
+    granted: Option<Duration>,
     present: NodeSet,
     stuck: Vec<Stuck>,
 }
@@ -79,7 +81,7 @@ async fn watch_relays(node: Arc<Node>, mut present: watch::Receiver<NodeSet>) {
     }
 }
 
-fn deputy(me: NodeId, membership: &Membership) -> Option<Address> {
+pub(super) fn deputy(me: NodeId, membership: &Membership) -> Option<Address> {
     let (live, voters) = (membership.live_nodes(), &membership.sequencer().replicas);
     let block = live[live.partition_point(|it| it.0 / BLOCK < me.0 / BLOCK)..].iter();
     let mut earlier = block.take_while(|it| **it < me);
@@ -118,6 +120,7 @@ impl Renewer {
         let wanted = delays.wanted(host.tick().map_or(Duration::ZERO, |tick| tick.period));
         let length = wanted.min(length::longest(&membership.current.load()));
         host.note_round_trip(delays.usual);
+        lease.round_trip.set(delays.usual);
         lease.length.set(length);
         self.length.set(length.as_secs_f64());
         length
@@ -143,11 +146,11 @@ impl Renewer {
         verdict.map(|verdict| self.take(verdict, asked)).is_ok()
     }
 
-    fn take(&self, Verdict { granted, present, stuck }: Verdict, asked: Duration) {
+    fn take(&self, Verdict { wait, granted, present, stuck }: Verdict, asked: Duration) {
         self.node.standstills.hear(stuck);
-        if let Some((wait, length)) = granted {
+        self.delays.lock().note(self.node.host.boot_clock().saturating_sub(asked + wait));
+        if let Some(length) = granted {
             self.node.lease.extend(asked + wait, length);
-            self.delays.lock().note(self.node.host.boot_clock().saturating_sub(asked + wait));
         }
         if *self.present.borrow() != present {
             self.node.lease.present.store(Arc::new(present.clone()));
@@ -177,8 +180,9 @@ impl Renewer {
                 let mut present = NodeSet::default();
                 answers.iter().for_each(|answer| present.merge(&answer.present));
                 let length = answers.iter().map(|it| it.longest).fold(plea.length, Duration::min);
-                let granted = (outcome(&plea) == Some(true)).then(|| (asked - since, length));
-                let verdict = Verdict { granted, present, stuck: answers[0].stuck.clone() };
+                let granted = (outcome(&plea) == Some(true)).then_some(length);
+                let (wait, stuck) = (asked - since, answers[0].stuck.clone());
+                let verdict = Verdict { wait, granted, present, stuck };
                 match caller {
                     Some(caller) => caller.reply(verdict),
                     None => self.take(verdict, since),

@@ -44,6 +44,8 @@ impl Batch {
 pub(super) struct Hold {
     /// They wait for the closing.
     reports: Batch,
+    /// When the first of those came.
+    opened: Option<Instant>,
     /// They go with any message.
     loose: Batch,
     /// How long after a tick its burst has usually ended, as a share of the period.
@@ -59,7 +61,15 @@ pub(super) struct Hold {
 impl Hold {
     pub fn new() -> Hold {
         let (reports, loose) = Default::default();
-        Hold { reports, loose, usual_end: 2.0 * STEP, burst: None, spared: None, sent: None }
+        Hold {
+            reports,
+            opened: None,
+            loose,
+            usual_end: 2.0 * STEP,
+            burst: None,
+            spared: None,
+            sent: None,
+        }
     }
 
     /// Keeps a report until the closing. Those that miss it get a second one shortly, unless they `may_wait`
@@ -75,6 +85,7 @@ impl Hold {
             false if is_spared => *self.spared.insert(now) + tick.period.mul_f64(STEP / 2.0),
             false => closing + tick.period,
         });
+        self.opened.get_or_insert(now);
         self.reports.add(report, due);
     }
 
@@ -108,10 +119,16 @@ impl Hold {
         self.reports.due.into_iter().chain(self.loose.due).min()
     }
 
+    /// For how long the reports have been kept, if they leave now.
+    pub fn closing_after(&self, now: Instant) -> Option<Duration> {
+        self.opened.filter(|_| self.reports.is_due(now)).map(|opened| now - opened)
+    }
+
     /// Those for a message that leaves now.
     pub fn take(&mut self, now: Instant) -> Vec<(Hops, Parcel)> {
         let mut parcels = std::mem::take(&mut self.loose).parcels;
         if self.reports.is_due(now) {
+            self.opened = None;
             parcels.append(&mut std::mem::take(&mut self.reports).parcels);
         }
         if !parcels.is_empty() {

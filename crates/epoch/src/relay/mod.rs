@@ -55,6 +55,8 @@ pub(crate) enum Output {
     Down(Vec<Address>, Down),
     /// For the sequencer's leader, which is this node.
     Parcels(Vec<Parcel>),
+    /// The first of a tick's reports among those was kept for so long.
+    Closed(Duration),
     Attendance(Attendance),
     Account(Account),
     /// There is a new path to the sequencer, and what was sent along the old one may be lost.
@@ -253,7 +255,7 @@ impl Relay {
 
     /// Whether the tree has relays.
     fn is_deep(&self) -> bool {
-        self.membership.nodes().len() > self.config.flat_nodes
+        self.config.is_deep(&self.membership)
     }
 
     /// Whether only those who wait are told at once what has settled. Most nodes of a large cluster have
@@ -650,6 +652,7 @@ impl Relay {
         let attendance = call_roll.then(|| self.attendance(now));
         self.told.schema = Some(schema);
         if self.leading {
+            self.outputs.extend(self.hold.closing_after(now).map(Output::Closed));
             let parcels = Vec::from_iter(self.hold.take(now).into_iter().map(|(_, parcel)| parcel));
             self.outputs.extend((!parcels.is_empty()).then_some(Output::Parcels(parcels)));
             if let Some(attendance) = attendance {

@@ -6,7 +6,7 @@
 //! | the node | what happens | its reads |
 //! | --- | --- | --- |
 //! | has an epoch, but its views are not done within the *grace* | it reports that epoch done, and starts its reads there | pass over the views |
-//! | is late for seconds on end | the sequencer calls it *slow*, and it gets no [lease](crate::lease) | first ask the root what has settled |
+//! | is late for seconds on end | the sequencer calls it *slow*, and it gets no [lease](crate::lease) | first ask the voters what has settled |
 //! | says nothing for a little longer than the grace | its parent reports the others without it, and the root waits until its lease has run out | the same, from then on |
 //!
 //! Over a very large write the views get a *respite* instead of the grace. If it settled without them, every

@@ -45,6 +45,8 @@ pub(super) struct Leader<Caller> {
     started: (ClusterTime, Instant),
     /// By where they start. They may have gaps, or overlap if the shard changed leaders.
     reports: BTreeMap<ShardId, BTreeMap<Position, Arc<ShardReport>>>,
+    /// When the first came that no command has been made for.
+    pub reported: Option<Instant>,
     aborts: BTreeMap<TransactionId, Transaction>,
     requests: Vec<(Request, Option<Caller>)>,
     /// Since when changes of the catalog among those have been giving way.
@@ -155,6 +157,7 @@ impl<Caller> Leader<Caller> {
             config,
             started: (clock, now),
             reports: BTreeMap::new(),
+            reported: None,
             aborts: BTreeMap::new(),
             requests: vec![(Request::Mark(mark), None)],
             yielding_since: None,
@@ -229,6 +232,7 @@ impl<Caller> Leader<Caller> {
     pub fn take_parcel(&mut self, parcel: Parcel, now: Instant) {
         match parcel {
             Parcel::Report(report, _) => {
+                self.reported.get_or_insert(now);
                 let waiting = self.reports.entry(report.shard).or_default();
                 waiting.insert(report.report.after, report);
                 if waiting.len() > MAX_REPORTS_PER_SHARD {
@@ -297,10 +301,10 @@ impl<Caller> Leader<Caller> {
         if reports.is_empty() && !ordered && !asked && !overdue {
             return None;
         }
-        let Config { retention, retained_bytes, flat_nodes, .. } = self.config;
+        let Config { retention, retained_bytes, .. } = self.config;
         orders.horizon = ledger.next_horizon(self.needed, retention, retained_bytes);
         // A tick's reports come together. This bounds what all else can cost a large cluster in epochs.
-        if state.membership.nodes().len() > flat_nodes {
+        if self.config.is_deep(&state.membership) {
             self.next_epoch = now + self.config.period(state.membership.live_nodes().len()) / 2;
         }
         let aborts = std::mem::take(&mut self.aborts).into_values().collect();

@@ -26,13 +26,13 @@ use super::ledger::{Ledger, stored_frames};
 use super::local::Local;
 use super::policy::Policy;
 use super::rebuild::{absorb, skips_after_loss};
-use crate::lease::register::{Extend, Extension, Plea, Register, Roll, Settled};
+use crate::lease::register::{Extend, Extension, Ground, Plea, Register, Roll, Settled};
 use crate::relay::HEARTBEAT;
 use crate::relay::messages::{Attendance, Parcel};
 use crate::state::State;
 use crate::timeline::Frames;
 use crate::witness::{Recall, Recollect, Testify, Witness};
-use crate::{ClusterTime, Config, Epoch, NodeId, Position, ShardId};
+use crate::{ClusterTime, Config, Epoch, NodeId, Position, ShardId, waits};
 
 /// Nodes that join together copy the state down a tree this wide, and not all from the sequencer.
 const COPIES_BY_EACH: u32 = 8;
@@ -239,8 +239,7 @@ impl Sequencer {
         });
         let this = sequencer.clone();
         host.on_request(move |_, Settled(epoch), responder| {
-            let ground = |status| this.leases.lock().ground(epoch, &status);
-            responder.reply(this.replica().map(|group| group.status()).and_then(ground));
+            responder.reply(this.note_settled(epoch));
         });
         let this = sequencer.clone();
         host.on_request(move |_, Extend(pleas), responder| {
@@ -253,6 +252,12 @@ impl Sequencer {
     pub(crate) fn extend_leases(&self, pleas: &[Plea]) -> Option<Extension> {
         let status = self.replica()?.status();
         self.leases.lock().extend(pleas, &status, Instant::now())
+    }
+
+    /// `None` unless this node is a voter, and knows what it may have forgotten.
+    pub(crate) fn note_settled(&self, epoch: Epoch) -> Option<Ground> {
+        let status = self.replica()?.status();
+        self.leases.lock().ground(epoch, &status)
     }
 
     /// Tries each voter once.
@@ -707,6 +712,8 @@ impl Sequencer {
     /// Epochs are self-clocked: the next starts when the last is out and there is something to say.
     async fn lead(&self, group: &Group<SequencerMachine>, term: u64) {
         let (mut is_root, pulse_term) = (false, self.ledger.lock().state().epoch.pulse_term(term));
+        let [queueing, committing] =
+            ["queueing", "committing"].map(|name| waits::leg(self.host.metrics(), name));
         loop {
             let Some(next_epoch) = self.with_leader(|leader, _| leader.next_epoch()) else {
                 return;
@@ -718,6 +725,9 @@ impl Sequencer {
             let step = self.with_leader(|leader, ledger| {
                 let reviewing = now >= leader.next_review() || !is_root;
                 let command = leader.command(ledger, now);
+                if let Some(since) = leader.reported.take().filter(|_| command.is_some()) {
+                    queueing.observe(now - since);
+                }
                 let state = ledger.state();
                 let news =
                     reviewing.then(|| (leader.clock(now), leader.everywhere(state), state.epoch));
@@ -733,7 +743,10 @@ impl Sequencer {
                 continue;
             };
             match group.propose_in_term(term, &command).await {
-                Ok(applied) => self.publish(applied, &command, callers, pulse_term),
+                Ok(applied) => {
+                    committing.observe(now.elapsed());
+                    self.publish(applied, &command, callers, pulse_term);
+                }
                 Err(_) => sleep_until(next_review).await,
             }
         }

@@ -6,6 +6,7 @@
 //! Invariant: nothing that was read of a table or of the catalog is released before it has settled, unless the session
 //! has given that up.
 
+use tokio::time::Instant;
 use tributary_epoch::Epoch;
 use tributary_schema::Rel;
 use tributary_sql::Statement;
@@ -39,8 +40,10 @@ impl Caller {
     pub async fn find_ground(&mut self) -> SqlResult<()> {
         let mut ground = self.cluster.shown();
         if self.is_ahead(ground) {
-            let found = Box::pin(self.cluster.common_ground(ground));
+            let (began, shown) = (Instant::now(), ground);
+            let found = Box::pin(self.cluster.common_ground(shown));
             ground = self.canceller.guard(found).await?.map_err(cut_off)?;
+            self.cluster.count_held_read(began.elapsed(), ground < shown);
         }
         self.progress.raise(ground);
         let epoch = self.idle_epoch();

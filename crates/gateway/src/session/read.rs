@@ -275,7 +275,9 @@ impl Reader<'_> {
                 let earlier = earlier.map_err(cut_off)?;
                 caller.await_ground(earlier.since).await.map(|()| earlier)
             };
+            let (began, since) = (Instant::now(), served.since);
             served = Box::pin(held).await.inspect_err(|_| self.out.take_back(length))?;
+            self.shared.cluster.count_held_read(began.elapsed(), served.since < since);
         }
         if !self.is_described(&cached, call, &served) {
             self.out.take_back(length);

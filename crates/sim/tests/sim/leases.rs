@@ -116,7 +116,7 @@ async fn a_root_that_has_been_replaced_does_not_say_what_has_settled() {
         fleet.resume(old);
         usize::from(score(&mut reader, CACHED).await.is_ok())
     };
-    assert_needs(Bug::FloorFromAnyRoot, story).await;
+    assert_needs(Bug::GroundFromMinority, story).await;
 }
 
 /// It hears no frame, and is marked down while its lease is running.

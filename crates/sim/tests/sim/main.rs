@@ -23,6 +23,7 @@ mod failovers;
 mod flags;
 mod foreign_keys;
 mod forward;
+mod grounds;
 mod growth;
 mod hazards;
 mod herds;

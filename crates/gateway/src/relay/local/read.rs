@@ -137,7 +137,9 @@ impl<C: Client> RelayedSession<'_, C> {
                 let served = shared.views.settle(&request, (served, seen), out).await.ok()?;
                 shared.cluster.await_ground(served.since).await.ok().map(|()| served)
             };
+            let (began, since) = (Instant::now(), served.since);
             served = Box::pin(timeout(LATE_PATIENCE, held)).await.ok().flatten().or_relay()?;
+            shared.cluster.count_held_read(began.elapsed(), served.since < since);
         }
         if !shared.cluster.describes(route.version, served.epoch) {
             return Err(Stop::Unvetted);
