@@ -25,7 +25,7 @@ export function startCluster(portOffset) {
   const dir = scratch();
   const cluster = (...args) => output(process.env.TRIBUTARY, ["cluster", ...args, "--dir", dir]);
   chores.push(() => cluster("down"));
-  cluster("up", "--nodes", "3", "--threads", "2", "--base-port", `${BASE_PORT + portOffset}`);
+  cluster("up", "--nodes", "3", "--shards", "12", "--threads", "2", "--base-port", `${BASE_PORT + portOffset}`);
   const { nodes } = JSON.parse(readFileSync(`${dir}/cluster.json`));
   return nodes.map((node) => ({ ...node, url: `postgres://tributary@${node.sql}/tributary` }));
 }

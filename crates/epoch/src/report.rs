@@ -172,4 +172,8 @@ pub struct Load {
     /// Steps of writes in a second. Reads are left out: caches and mirrors take the hot ones, any
     /// replica takes the rest, and a shard that was moved for them would only draw others.
     pub operations: u64,
+    /// Of those, the steps of writes that a split would make span both halves.
+    pub spanning: u64,
+    /// Whether the thread that applies it is full, while another could take a half to an idle core.
+    pub needs_thread: bool,
 }

@@ -26,11 +26,6 @@ use crate::placement::may_hide_seats;
 use crate::resume::{Boots, Inquiry, Resume, complaints};
 use crate::{checking, placement, seats};
 
-/// A small cluster gets several shards for each node, so that it can grow before they split. Each
-/// costs heartbeats, reports and a part in every scattered lookup, so a large one gets fewer.
-const MOST_SHARDS_PER_NODE: usize = 4;
-/// Up to this many in all, a node gets more than one.
-const ENOUGH_SHARDS: usize = 48;
 /// Far more than the largest cluster needs. It stops a mistyped number.
 const MAX_SHARDS: usize = 1 << 16;
 /// Seven survive three failures, and each further one slows every write.
@@ -53,7 +48,7 @@ const NO_SEQUENCER: &str = "waiting for the sequencer";
 pub struct Init {
     /// Cache nodes do not count.
     pub nodes: usize,
-    /// By default, four for each node.
+    /// By default, as few as keep every store equally busy.
     pub shards: Option<usize>,
     pub replicas: usize,
 }
@@ -427,8 +422,8 @@ async fn init_step(boot: &Boot, init: Init) -> Verdict {
 async fn found(boot: &Boot, init: &Init, charter: &Charter, members: &[Member]) {
     let id = |voter: &Address| Some(members.iter().find(|it| it.address == *voter)?.id);
     if let Some(voters) = charter.voters.iter().map(id).collect() {
-        let per_node = (ENOUGH_SHARDS / members.len()).clamp(1, MOST_SHARDS_PER_NODE);
-        let shards = init.shards.unwrap_or((per_node * members.len()).min(MAX_SHARDS));
+        let fewest = placement::fewest_shards(members, init.replicas);
+        let shards = init.shards.unwrap_or(fewest.min(MAX_SHARDS));
         let amendments = placement::found(members, voters, shards, init.replicas);
         boot.entrance.found(&charter.voters, amendments).await;
     }

@@ -32,13 +32,14 @@ pub enum Provenance {
     Copied,
 }
 
-/// A shard also splits if the cluster has grown, and has fewer than two shards for each node.
+/// A shard also splits if it needs a second thread, or if the cluster has grown to more stores than a shard
+/// has replicas, and has fewer than two shards for each.
 #[derive(Clone, Copy, Debug)]
 pub struct Splitting {
-    /// A shard splits once it is this large.
-    pub bytes: u64,
-    /// Or once it has a sixteenth of that, and keeps up this many operations a second, and twice
-    /// its share.
+    /// A shard splits once it is this large. The default depends on whether its halves could move.
+    pub bytes: Option<u64>,
+    /// If they could, it also splits once it has a sixteenth of that, and keeps up this many operations
+    /// a second, and twice its share.
     pub operations: u64,
 }
 

@@ -2,6 +2,10 @@
 //!
 //! Only the sequencer's leader keeps this, and nothing here matters for safety. Splits cannot be
 //! undone, so every trigger is slow to fire and has a limit.
+//!
+//! A shard costs by existing: it has log entries, messages and reports of its own, and a write that spans two costs
+//! about three times as much. So a split has to buy something. It can let work move to other nodes, unless every store
+//! holds every shard anyway. Or it can bring a second thread to apply the writes. journal/few-shards.md has the figures.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +16,14 @@ use crate::Splitting;
 /// What a shard weighs if it is empty and idle, and what an average size or load adds.
 pub(crate) const UNIT: usize = 4;
 /// Sizes and loads far below these are noise.
-const SMALL: Load = Load { bytes: 64 << 20, operations: 1000 };
+const SMALL: Load = Load { bytes: 64 << 20, operations: 1000, spanning: 0, needs_thread: false };
+/// The default size at which a shard splits, so that it is quick to move.
+const LARGE: u64 = 2 << 30;
+/// The same while it has nowhere to move to. A replica that has been away still has to be sent it whole.
+const LARGE_IN_PLACE: u64 = 16 << 30;
+/// No load splits a shard if more than one part in so many of it would then span the halves. That much
+/// adds a quarter to its CPU.
+const MOST_SPANNING: u64 = 8;
 /// How many reports in a row make a shard hot.
 const SUSTAINED: u32 = 3;
 /// A shard is weighed by about this many reports.
@@ -36,6 +47,8 @@ struct Reading {
     /// The shard's last hash when this was taken.
     end: u32,
     busy_reports: u32,
+    /// See [`MOST_SPANNING`].
+    would_span: bool,
 }
 
 impl Reading {
@@ -59,12 +72,14 @@ impl Growth {
         let busy = limits.is_some_and(|limits| load.operations >= limits.operations);
         let busy_reports = if busy { earlier.map_or(0, |it| it.busy_reports) + 1 } else { 0 };
         let mut steady_operations = load.operations;
+        let would_span = load.spanning > load.operations / MOST_SPANNING;
         if let Some(earlier) = earlier {
             let before = earlier.steady_operations;
             steady_operations = before - before / STEADY_REPORTS + load.operations / STEADY_REPORTS;
             load.operations = load.operations.midpoint(earlier.load.operations);
         }
-        self.readings.insert(shard, Reading { load, steady_operations, end, busy_reports });
+        let reading = Reading { load, steady_operations, end, busy_reports, would_span };
+        self.readings.insert(shard, reading);
     }
 
     /// Unless the shard has split since.
@@ -77,7 +92,7 @@ impl Growth {
         loads.fold((Load::default(), 0), |(sum, hashes), (load, width)| {
             let bytes = sum.bytes.saturating_add(load.bytes);
             let operations = sum.operations.saturating_add(load.operations);
-            (Load { bytes, operations }, hashes + width)
+            (Load { bytes, operations, ..sum }, hashes + width)
         })
     }
 
@@ -103,14 +118,20 @@ impl Growth {
     /// Only a few shards split at once, and only healthy ones.
     pub fn next_split(&self, membership: &Membership, limits: Splitting) -> Option<Amendment> {
         let staying = membership.nodes_with_disks().filter(|it| !it.draining);
-        let nodes = staying.clone().filter(|it| it.role == NodeRole::Store).count().max(1);
+        let stores = staying.clone().filter(|it| it.role == NodeRole::Store);
+        let nodes = stores.clone().count().max(1);
+        // One that takes the place of a dead node gives the shards no more room than they had.
+        let can_spread = stores.filter(|it| it.state != NodeState::Down).count()
+            > membership.replication_factor();
+        let large = limits.bytes.unwrap_or(if can_spread { LARGE } else { LARGE_IN_PLACE });
         let splitting = membership.shards().filter(|it| it.splitting.is_some()).count();
         if splitting >= nodes.div_ceil(NODES_PER_SPLIT) {
             return None;
         }
         let count = membership.shards().len() + splitting;
-        let too_few =
-            staying.count() > membership.founders() && count < MIN_SHARDS_PER_NODE * nodes;
+        let too_few = can_spread
+            && staying.count() > membership.founders()
+            && count < MIN_SHARDS_PER_NODE * nodes;
         let widest = membership.shards().map(width).max()?;
         // Once every node has a shard, splitting those that are equally busy relieves none. Shards
         // that have just split have no reading, and are taken to be like the others.
@@ -119,12 +140,13 @@ impl Growth {
         let share = u64::try_from(operations).unwrap_or(u64::MAX) / count.max(nodes) as u64;
         let is_due = |shard: &&ShardInfo| {
             let coarser = |finest: u64| width(shard) * finest * nodes as u64 > 1 << 32;
-            let outgrown =
-                self.reading(shard).is_some_and(|Reading { load, busy_reports, .. }| {
-                    let hot = *busy_reports >= SUSTAINED && load.operations / 2 >= share;
-                    (load.bytes >= limits.bytes && coarser(FINEST_LARGE))
-                        || (hot && load.bytes >= limits.bytes / 16 && coarser(FINEST_HOT))
-                });
+            let outgrown = self.reading(shard).is_some_and(|reading| {
+                let Reading { load, busy_reports, would_span, .. } = reading;
+                let is_hot = *busy_reports >= SUSTAINED && load.operations / 2 >= share;
+                let needs_node = is_hot && can_spread && load.bytes >= large / 16;
+                (load.bytes >= large && coarser(FINEST_LARGE))
+                    || ((needs_node || load.needs_thread) && !would_span && coarser(FINEST_HOT))
+            });
             outgrown || (too_few && 2 * width(shard) > widest + 1)
         };
         let is_healthy = |shard: &&ShardInfo| {

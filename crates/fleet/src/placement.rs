@@ -62,6 +62,13 @@ fn settled_on(mut replicas: Vec<NodeId>, wanted_leader: Option<NodeId>) -> Repli
     Replication { wanted: replicas.clone(), replicas, wanted_leader, ..Replication::default() }
 }
 
+/// How many shards a new cluster needs. If every store holds them all, a second would only cost. Otherwise each store
+/// leads one, which spreads the replicas evenly over any number of stores, and a lost store's over several others.
+pub(crate) fn fewest_shards(members: &[Member], factor: usize) -> usize {
+    let stores = members.iter().filter(|member| member.role == NodeRole::Store).count();
+    if stores > factor { stores } else { 1 }
+}
+
 /// The amendments that make a new cluster of `members`.
 pub(crate) fn found(
     members: &[Member],

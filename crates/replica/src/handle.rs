@@ -1,5 +1,6 @@
 //! The handles through which the rest of a node uses its replicas.
 
+use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -163,19 +164,24 @@ impl Replicas {
         floor: u64,
         machine: M,
     ) -> Group<M> {
+        let mut groups = self.node.groups.lock();
         let applier = match M::URGENT {
             true => apply::start(&self.node),
-            false => self.appliers[id.0 as usize % self.appliers.len()].clone(),
+            false => least_used(&self.appliers, &groups).0.clone(),
         };
         let shared =
             Arc::new(Shared::new(id, M::URGENT, floor, applier.clone(), self.node.events.clone()));
         if let Some(scribe) = crate::cuts::scribe_of(&machine) {
             shared.scribe.get_or_init(|| scribe);
         }
-        let mut groups = self.node.groups.lock();
         assert!(groups.insert(id, shared.clone()).is_none(), "{id:?} is already open");
         applier.open(shared.clone(), founders.to_vec(), Box::new(machine));
         Group { shared, machine: PhantomData }
+    }
+
+    /// Whether another group would be applied by a thread of its own.
+    pub fn has_spare_thread(&self) -> bool {
+        least_used(&self.appliers, &self.node.groups.lock()).1 == 0
     }
 
     /// The groups of which the store holds a state, open or not. One that another gave birth to is
@@ -373,6 +379,16 @@ impl Replicas {
     }
 }
 
+/// The first of the appliers that have the fewest of `groups`, and how many that is.
+fn least_used<'a>(
+    appliers: &'a [Applier],
+    groups: &BTreeMap<GroupId, Arc<Shared>>,
+) -> (&'a Applier, usize) {
+    let count = |it: &Applier| groups.values().filter(|group| group.applier.is(it)).count();
+    let counted = appliers.iter().map(|it| (it, count(it)));
+    counted.min_by_key(|(_, count)| *count).expect("a node has an applier")
+}
+
 /// This node's replica of one group. Cheap to clone; dropping it does not stop the replica.
 pub struct Group<M> {
     shared: Arc<Shared>,
@@ -451,6 +467,13 @@ impl<M: Machine> Group<M> {
     /// that from elsewhere, and make up for those entries.
     pub fn stop_waiting_for(&self, leavers: Vec<Address>) {
         *self.shared.leavers.lock() = leavers;
+    }
+
+    /// How long its thread has spent applying its entries, in this boot.
+    pub fn time_applying(&self) -> Duration {
+        Duration::from_micros(
+            self.shared.micros_applying.load(std::sync::atomic::Ordering::Relaxed),
+        )
     }
 
     /// The last index that its log had when it was opened.

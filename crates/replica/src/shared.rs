@@ -219,6 +219,8 @@ pub struct Shared {
     pub obstacle: Mutex<Option<Obstacle>>,
     /// The bytes that are committed and waiting for the machine.
     pub backlog: AtomicUsize,
+    /// See [`Group::time_applying`](crate::Group::time_applying).
+    pub micros_applying: AtomicU64,
     /// The last index whose writes the store holds, flushed or not.
     pub written: AtomicU64,
     /// The last entry that its log has synced.
@@ -274,6 +276,7 @@ impl Shared {
             seats: Mutex::default(),
             obstacle: Mutex::default(),
             backlog: AtomicUsize::new(0),
+            micros_applying: AtomicU64::new(0),
             written: AtomicU64::new(0),
             births: Mutex::default(),
             leaps: Mutex::default(),

@@ -437,6 +437,18 @@ pub enum Command {
     Register(Vec<(TenancyId, Option<Registration>)>),
 }
 
+impl Command {
+    /// The ops of each of its clients' writes.
+    pub(crate) fn writes(&self) -> impl Iterator<Item = &[Op]> {
+        let (requests, prepared) = match self {
+            Command::Write(requests) => (&requests[..], None),
+            Command::Prepare(prepare) => (&[][..], Some(&prepare.ops)),
+            _ => (&[][..], None),
+        };
+        requests.iter().flat_map(|it| &it.writes).chain(prepared).map(Vec::as_slice)
+    }
+}
+
 /// The result of a [`Command`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Applied {

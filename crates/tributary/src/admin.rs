@@ -70,8 +70,8 @@ impl Certs {
 /// What is decided once, when a cluster is made.
 #[derive(Clone, Copy, clap::Args)]
 pub struct Layout {
-    /// How many shards to split the tables into [default: chosen from the number of nodes]
-    #[arg(long, value_name = "K")]
+    /// How many shards to split the tables into [default: one for each store, or just one if every store holds it]
+    #[arg(long, value_name = "K", env = "TRIBUTARY_SHARDS")]
     shards: Option<NonZeroUsize>,
     /// How many copies of each shard to keep, once there are that many nodes
     #[arg(long, value_name = "R", default_value = "3")]

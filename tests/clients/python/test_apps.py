@@ -32,7 +32,7 @@ def cluster(port):
     with tempfile.TemporaryDirectory() as scratch:
         command, place = [os.environ["TRIBUTARY"], "cluster"], f"--dir={scratch}/cluster"
         try:
-            subprocess.run([*command, "up", place, "--nodes=1", f"--base-port={port}"], stdout=subprocess.DEVNULL, check=True)
+            subprocess.run([*command, "up", place, "--nodes=1", "--shards=4", f"--base-port={port}"], stdout=subprocess.DEVNULL, check=True)
             yield
         finally:
             subprocess.run([*command, "down", place], capture_output=True)

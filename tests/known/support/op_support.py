@@ -51,7 +51,7 @@ class Joined(Cluster):
             f'http = "127.0.0.1:{s.sql(i) + 2}"\nthreads = 2\nno-polling = true\njoin = "{s.join(s)}"\n')
         log = open(f"{s.dir}/node{i}.log", "a")
         s.p[i] = subprocess.Popen([s.bin, "node", "--config", f"{s.dir}/node{i}.toml"], stdout=log, stderr=log)
-    def init(s, seconds=30): return command("init", "--peer", s.peer(0), "--nodes", str(s.n), seconds=seconds)
+    def init(s, seconds=30): return command("init", "--peer", s.peer(0), "--nodes", str(s.n), "--shards", str(4 * s.n), seconds=seconds)
 
 def in_checkout(path): return open(f"{CHECKOUT}/{path}").read()
 

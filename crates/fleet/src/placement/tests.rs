@@ -203,7 +203,7 @@ fn a_move_to_a_node_that_is_then_lost_goes_elsewhere() {
     assert!(spread(&membership, Replication::involves) <= 1);
 }
 
-const LIMITS: Splitting = Splitting { bytes: 1 << 30, operations: 10_000 };
+const LIMITS: Splitting = Splitting { bytes: Some(1 << 30), operations: 10_000 };
 
 fn elect(membership: &mut Membership) {
     for shard in membership.clone().shards() {
@@ -244,9 +244,9 @@ fn a_cluster_that_grows_comes_to_have_shards_for_every_node() {
 
 #[test]
 fn only_load_that_lasts_and_stands_out_splits_a_shard() {
-    let (mut membership, mut growth) = (founded(3, 1, 12), Growth::default());
+    let (mut membership, mut growth) = (founded(4, 1, 12), Growth::default());
     elect(&mut membership);
-    let load = |operations| Load { bytes: 100 << 20, operations };
+    let load = |operations| Load { bytes: 100 << 20, operations, ..Load::default() };
     (0..5).for_each(|_| report(&mut growth, &membership, |_| load(50_000)));
     assert_eq!(growth.next_split(&membership, LIMITS), None);
 
@@ -263,12 +263,65 @@ fn only_load_that_lasts_and_stands_out_splits_a_shard() {
 fn a_load_that_is_spread_over_a_shard_for_each_node_splits_none() {
     let (mut membership, mut growth) = (founded(40, 1, 40), Growth::default());
     elect(&mut membership);
-    let load = Load { bytes: 500 << 20, operations: 100_000 };
+    let load = Load { bytes: 500 << 20, operations: 100_000, ..Load::default() };
     let end = *membership.shard(ShardId(1)).unwrap().hashes.end();
     (0..5).for_each(|_| growth.note(ShardId(1), end, load, Some(LIMITS)));
     assert_eq!(growth.next_split(&membership, LIMITS), None, "the others have not yet reported");
     (0..5).for_each(|_| report(&mut growth, &membership, |_| load));
     assert_eq!(growth.next_split(&membership, LIMITS), None);
+}
+
+/// Whether the first shard of a new cluster splits, once it alone has long had this load.
+fn splits_under(membership: &Membership, load: Load) -> bool {
+    let (mut membership, mut growth) = (membership.clone(), Growth::default());
+    elect(&mut membership);
+    let load = |id| if id == ShardId(1) { load } else { Load::default() };
+    (0..5).for_each(|_| report(&mut growth, &membership, load));
+    growth.next_split(&membership, Splitting { bytes: None, ..LIMITS }).is_some()
+}
+
+#[test]
+fn a_cluster_begins_with_one_shard_unless_its_stores_can_share_out_more() {
+    let mut members = Vec::from_iter((1..=40).map(|id| member(id, 1)));
+    assert_eq!([1, 3, 4, 40].map(|count| fewest_shards(&members[..count], 3)), [1, 1, 4, 40]);
+    members[3..].iter_mut().for_each(|it| it.role = NodeRole::Voter);
+    assert_eq!(fewest_shards(&members[..5], 3), 1);
+}
+
+#[test]
+fn a_shard_that_every_store_holds_splits_only_for_a_thread_or_when_it_is_huge() {
+    let (three, five) = (founded(3, 1, 1), founded(5, 1, 5));
+    let busy = Load { bytes: 1 << 30, operations: 100_000, ..Load::default() };
+    let sized = |gib: u64| Load { bytes: gib << 30, ..Load::default() };
+    for load in [busy, sized(3)] {
+        assert!(!splits_under(&three, load) && splits_under(&five, load), "{load:?}");
+    }
+    assert!(splits_under(&three, sized(17)));
+    assert!(splits_under(&three, Load { needs_thread: true, ..busy }));
+}
+
+#[test]
+fn no_load_splits_a_shard_whose_writes_would_then_span_the_halves() {
+    let load =
+        |spanning| Load { bytes: 1 << 30, operations: 100_000, spanning, needs_thread: true };
+    for membership in [founded(3, 1, 1), founded(5, 1, 5)] {
+        assert!(splits_under(&membership, load(10_000)));
+        assert!(!splits_under(&membership, load(20_000)));
+    }
+}
+
+#[test]
+fn nodes_that_give_a_shard_nowhere_to_go_do_not_split_it() {
+    let mut membership = founded(3, 1, 1);
+    membership.amend(&Amendment::Member(Member { role: NodeRole::Voter, ..member(4, 1) }));
+    assert!(!splits_under(&membership, Load::default()));
+
+    membership.amend(&Amendment::Member(member(5, 1)));
+    assert!(splits_under(&membership, Load::default()));
+
+    membership.amend(&Amendment::State(NodeId(3), NodeState::Down));
+    converge(&mut membership, &BTreeSet::from([NodeId(3)]));
+    assert!(!splits_under(&membership, Load::default()));
 }
 
 #[test]
@@ -278,6 +331,7 @@ fn heavy_shards_get_nodes_of_their_own() {
     report(&mut growth, &membership, |id| Load {
         bytes: 1 << 30,
         operations: if heavy.contains(&id) { 100_000 } else { 1000 },
+        ..Load::default()
     });
     let weights = growth.weights(&membership);
     converge_by(&mut membership, &BTreeSet::new(), &weights);
@@ -291,7 +345,7 @@ fn heavy_shards_get_nodes_of_their_own() {
 fn a_hot_key_that_moves_on_every_few_reports_moves_no_replica() {
     let (mut membership, mut growth) = (founded(40, 1, 40), Growth::default());
     elect(&mut membership);
-    let load = |operations| Load { bytes: 1 << 30, operations };
+    let load = |operations| Load { bytes: 1 << 30, operations, ..Load::default() };
     report(&mut growth, &membership, |_| load(1500));
     for turn in 0..120 {
         let hot = ShardId(1 + mix(turn / 3) as u32 % 40);

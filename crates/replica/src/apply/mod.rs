@@ -163,6 +163,10 @@ impl Applier {
         self.wake();
     }
 
+    pub fn is(&self, other: &Applier) -> bool {
+        Arc::ptr_eq(&self.inbox, &other.inbox)
+    }
+
     /// The job may wait until [`Applier::wake`].
     pub fn enqueue(&self, group: GroupId, job: Job) {
         self.inbox.lock().push(Input::Job(group, job));

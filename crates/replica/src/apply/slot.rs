@@ -10,6 +10,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 
+use tokio::time::Instant;
 use tributary_host::Address;
 use tributary_store::{Batch, Error, Result};
 
@@ -193,7 +194,9 @@ impl Slot {
 
     /// Does a bounded amount of work. Breaks once the replica is removed.
     pub fn turn(&mut self) -> Result<ControlFlow<()>> {
+        let started = Instant::now();
         self.apply_entries()?;
+        self.group.micros_applying.fetch_add(started.elapsed().as_micros() as u64, Relaxed);
         match self.jobs.pop_front_if(|job| !matches!(job, Job::Apply(_))) {
             None | Some(Job::Apply(_)) => {}
             Some(Job::Announce(role)) => {

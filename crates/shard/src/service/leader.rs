@@ -27,6 +27,7 @@ use super::loss::{is_untold, lost_split, make_known};
 use super::queue::{Candidate, Job, Queue, Write};
 use super::renew::renew_lapsed;
 use super::rewrites::Rewrites;
+use super::scales::Scales;
 use super::spares::drop_spares;
 use super::{Context, Task};
 use crate::locks::Input;
@@ -100,8 +101,7 @@ pub(super) struct Leader<'a> {
     telling: Option<Task>,
     /// The zero of its [own clock](Clock::Leader).
     started: Instant,
-    /// Since the last report of the load.
-    ops: u64,
+    scales: Scales,
     /// Whether a duty has failed, and is to be tried again at the next tick.
     remiss: bool,
 }
@@ -129,7 +129,7 @@ impl<'a> Leader<'a> {
             writing_off: false,
             telling: None,
             started: now,
-            ops: 0,
+            scales: Scales::new(context),
             remiss: false,
         }
     }
@@ -238,7 +238,7 @@ impl<'a> Leader<'a> {
             job.decline(Declined::OtherClock(Clock::Leader(self.term), self.own_time()));
         } else {
             self.in_demand = true;
-            self.ops += job.ops() as u64;
+            self.scales.note(job.command(), &self.catalog, self.context);
             self.propose_job(job, false);
         }
     }
@@ -432,13 +432,13 @@ impl<'a> Leader<'a> {
 
     fn weigh(&mut self) {
         let Context { host, reader, .. } = self.context;
-        let operations = std::mem::take(&mut self.ops) / TRIM_INTERVAL.as_secs();
+        let load = self.scales.read(self.context);
         let (reader, report) = (reader.clone(), self.reporter.weighs(reader.status().extent.last));
         // The size comes from the files' indexes, which may be on the disk.
         let waiting = host.clone();
         host.spawn(async move {
             let bytes = waiting.blocking(move || reader.approximate_bytes()).await;
-            report(Load { bytes, operations });
+            report(Load { bytes, ..load });
         });
     }
 

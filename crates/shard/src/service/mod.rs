@@ -13,6 +13,7 @@ mod queue;
 mod reads;
 mod renew;
 mod rewrites;
+mod scales;
 mod spares;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -204,6 +205,7 @@ struct Context {
     /// As it was when the replica was opened.
     shard: ShardInfo,
     group: Group<ShardMachine>,
+    replicas: Replicas,
     reader: Reader,
     accepts_loss: bool,
 }
@@ -229,6 +231,7 @@ impl ShardHost for Hosting {
             fetcher: self.fetcher.clone(),
             shard: shard.clone(),
             group: group.clone(),
+            replicas: self.replicas.clone(),
             reader: reader.clone(),
             accepts_loss: self.replicas.accepts_loss(),
         };

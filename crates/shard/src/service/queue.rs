@@ -166,16 +166,9 @@ impl Job {
         }
     }
 
-    /// How many ops it has.
-    pub fn ops(&self) -> usize {
+    pub fn command(&self) -> &Command {
         let (Job::Write(Write { command, .. }) | Job::Vote(Candidate { command, .. })) = self;
-        match command {
-            Command::Write(requests) => {
-                requests.iter().flat_map(|it| &it.writes).map(Vec::len).sum()
-            }
-            Command::Prepare(prepare) => prepare.ops.len(),
-            _ => 0,
-        }
+        command
     }
 
     pub fn watch(&mut self) -> &mut Watch {

@@ -173,7 +173,7 @@ async fn a_childs_changes_do_not_overtake_its_parents_debt() {
 
 #[tokio::test(start_paused = true)]
 async fn only_a_large_shard_splits_by_itself() {
-    let splitting = Some(Splitting { bytes: 16 << 10, operations: u64::MAX });
+    let splitting = Some(Splitting { bytes: Some(16 << 10), operations: u64::MAX });
     let setup =
         Setup { shards: 1, config: Config { splitting, ..Config::default() }, ..Setup::default() };
     let (cluster, mut bank) = Bank::open(setup, 10, Vec::new()).await;

@@ -99,11 +99,11 @@ pub struct Options {
     /// Changes to a key of up to this size go to every node, and larger ones only to those that ask
     #[arg(long, value_name = "SIZE", default_value = "2KiB", env = "TRIBUTARY_INLINE_SIZE")]
     inline_size: Size,
-    /// A shard splits once it takes this much disk
-    #[arg(long, value_name = "SIZE", default_value = "2GiB", env = "TRIBUTARY_SPLIT_SIZE")]
-    split_size: Size,
-    /// Or once it has a sixteenth of that, and keeps up this many operations a second and twice
-    /// its share
+    /// A shard splits once it takes this much disk [default: 2GiB, or 16GiB while every store holds every shard]
+    #[arg(long, value_name = "SIZE", env = "TRIBUTARY_SPLIT_SIZE")]
+    split_size: Option<Size>,
+    /// If there are more stores than replicas, it also splits once it has a sixteenth of that, and keeps up
+    /// this many operations a second and twice its share
     #[arg(long, value_name = "N", default_value_t = 20_000, env = "TRIBUTARY_SPLIT_LOAD")]
     split_load: u64,
     /// Split shards only on `tributary split`, not for size, load or new nodes
@@ -195,7 +195,8 @@ impl Options {
         config.replicas.skipped.clone_from(&self.skip_entry);
         config.replicas.apply_threads = self.threads().get().min(MAX_APPLY_THREADS);
         config.cluster.epochs.inline_bytes = self.inline_size.0;
-        let splitting = Splitting { bytes: self.split_size.0 as u64, operations: self.split_load };
+        let bytes = self.split_size.map(|size| size.0 as u64);
+        let splitting = Splitting { bytes, operations: self.split_load };
         config.cluster.splitting = (!self.no_auto_split).then_some(splitting);
         config.gateway.max_connections = self.max_connections;
         config.gateway.max_staleness = self.max_staleness;

@@ -7,11 +7,18 @@ use std::process::{Command, Stdio};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::cluster::{Cluster, Ports, succeed, tributary};
+use crate::cluster::{Cluster, Ports, succeed};
 use crate::cores::Cores;
 
 const SMALL: &str = "--scale 0.0001 --seed 1 --connections 24 --generator-cores 2";
 const SHORT: &str = "--rate 4000 --warmup 0 --duration 3 --json";
+
+/// The clusters that it makes have several shards on every node, unless a scenario says how many.
+fn tributary(arguments: &str) -> Command {
+    let mut command = crate::cluster::tributary(arguments);
+    command.env("TRIBUTARY_SHARDS", "12");
+    command
+}
 
 /// The JSON comes just before the summary.
 fn report(command: &mut Command) -> Value {

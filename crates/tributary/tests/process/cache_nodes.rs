@@ -54,7 +54,7 @@ async fn a_cache_node_refuses_the_directory_of_a_store() {
 #[test]
 fn a_secure_cluster_restarts_with_its_cache_node_under_a_new_id() {
     let cluster = Cluster::stopped(2);
-    succeed(cluster.up_command().args(["--secure", "--cache-nodes=1"]));
+    succeed(cluster.sharded_up_command().args(["--secure", "--cache-nodes=1"]));
     assert_eq!(cluster.describe(2, "id"), "3");
     cluster.down();
     cluster.up();

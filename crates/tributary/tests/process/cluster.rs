@@ -97,7 +97,7 @@ impl Cluster {
 
     pub fn start_secure(nodes: usize) -> Cluster {
         let cluster = Cluster::stopped(nodes);
-        succeed(cluster.up_command().arg("--secure"));
+        succeed(cluster.sharded_up_command().arg("--secure"));
         cluster
     }
 
@@ -107,7 +107,7 @@ impl Cluster {
 
     /// Starts the nodes that are not running.
     pub fn up(&self) {
-        succeed(&mut self.up_command());
+        succeed(&mut self.sharded_up_command());
     }
 
     /// Adds nodes, and starts those that are not running.
@@ -121,6 +121,13 @@ impl Cluster {
         let command: Vec<String> =
             serde_json::from_value(self.entry(node)["command"].take()).unwrap();
         Command::new(&command[0]).args(&command[1..]).stderr(Stdio::null()).spawn().unwrap()
+    }
+
+    /// A new cluster gets four shards for each node, so that its writes span them and every node leads some.
+    pub fn sharded_up_command(&self) -> Command {
+        let mut command = self.up_command();
+        command.env("TRIBUTARY_SHARDS", (4 * self.nodes).to_string());
+        command
     }
 
     pub fn up_command(&self) -> Command {

@@ -27,7 +27,7 @@ async fn with_a_row(cluster: &Cluster) -> Client {
 async fn a_node_that_is_alone_answers_and_is_ready_only_as_its_flag_allows() {
     for allows in [false, true] {
         let cluster = Cluster::stopped(3);
-        succeed(cluster.up_command().args(allows.then_some("--max-staleness=1h")));
+        succeed(cluster.sharded_up_command().args(allows.then_some("--max-staleness=1h")));
         let (strict, tolerant) = (with_a_row(&cluster).await, cluster.connect(0).await);
         tolerant.batch_execute("SET tributary.max_staleness = '10min'").await.unwrap();
         assert_eq!(read(&tolerant).await, Ok(0));

@@ -64,7 +64,7 @@ async fn total(nodes: &[Client], cache: &str, counter: &str) -> usize {
 #[tokio::test]
 async fn the_five_caches_agree_with_postgresql_under_writes_and_eviction() {
     let cluster = Cluster::stopped(NODES);
-    succeed(cluster.up_command().args(["--cache-memory", "2MiB"]));
+    succeed(cluster.sharded_up_command().args(["--cache-memory", "2MiB"]));
     let addresses = |offset| {
         let address = |node| format!("127.0.0.1:{}", cluster.port(node) + offset);
         (0..NODES).map(address).collect::<Vec<_>>().join(",")

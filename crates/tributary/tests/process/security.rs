@@ -62,7 +62,7 @@ pub fn complaint(command: &mut Command) -> String {
 #[tokio::test]
 async fn a_node_that_is_added_at_a_new_address_has_a_certificate_for_it() {
     let mut cluster = Cluster::stopped(1);
-    succeed(cluster.up_command().args(["--secure", "--distinct-ips"]));
+    succeed(cluster.sharded_up_command().args(["--secure", "--distinct-ips"]));
     cluster.grow(2);
     for node in 0..2 {
         let url = admin_url(&cluster, node).replace("127.0.0.1", &format!("127.0.7.{}", node + 1));

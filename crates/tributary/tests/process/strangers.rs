@@ -39,7 +39,7 @@ async fn silent_sockets_make_way_for_clients_and_operators() {
     let most = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
     let cluster = Cluster::stopped(1);
-    succeed(cluster.up_command().arg("--secure").env("TRIBUTARY_MAX_CONNECTIONS", "10"));
+    succeed(cluster.sharded_up_command().arg("--secure").env("TRIBUTARY_MAX_CONNECTIONS", "10"));
     let earlier = connect(&admin_url(&cluster, 0)).await.unwrap();
     for port in ["sql", "peer"] {
         let (address, mut silent) = (cluster.describe(0, port), Vec::new());
