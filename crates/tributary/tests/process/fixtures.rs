@@ -120,11 +120,12 @@ impl Fixture {
     }
 }
 
+/// A name that would begin with a digit begins with `of_`.
 macro_rules! fixtures {
     ($($name:ident),* $(,)?) => {$(
         #[test]
         fn $name() {
-            Fixture::unpack(&stringify!($name).replace('_', "-")).check();
+            Fixture::unpack(&stringify!($name).trim_start_matches("of_").replace('_', "-")).check();
         }
     )*};
 }
@@ -144,4 +145,9 @@ fixtures!(
     format9_killed,
     format9_following_stopped,
     format9_following_killed,
+    of_8c35c5ac_stopped,
+    of_8c35c5ac_killed,
+    of_8c35c5ac_alone_killed,
+    of_8c35c5ac_following_stopped,
+    of_8c35c5ac_following_killed,
 );
