@@ -333,6 +333,11 @@ impl Recorder {
         self.record(Event::Stuck { at: self.now(), waiting_for });
     }
 
+    /// Clients wait for this before they can record more.
+    pub fn so_far<T>(&self, look: impl FnOnce(&[Event]) -> T) -> T {
+        look(&self.events.lock())
+    }
+
     pub fn take(&self) -> Vec<Event> {
         std::mem::take(&mut self.events.lock())
     }

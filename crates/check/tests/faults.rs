@@ -16,12 +16,16 @@ const CHECK: &str = env!("CARGO_BIN_EXE_tributary-check");
 /// How many a run has unless it says.
 const USUAL_NODES: usize = 3;
 
-/// Builds the server as `cargo test --workspace` does, so that little is left to compile.
-static SERVER: LazyLock<PathBuf> = LazyLock::new(|| {
+/// `TEST_SERVER` names a build that has the planted bugs.
+static SERVER: LazyLock<PathBuf> =
+    LazyLock::new(|| env::var_os("TEST_SERVER").map_or_else(build_server, PathBuf::from));
+
+/// Builds it as `cargo test --workspace` does, so that little is left to compile. That has the planted
+/// bugs, since the simulator's tests ask for them.
+fn build_server() -> PathBuf {
     let dir = Path::new(CHECK).parent().unwrap();
     let mut cargo = Command::new(env!("CARGO"));
     cargo.args(["build", "--workspace", "--test", "process"]);
-    cargo.args(["--features", "tributary/planted-bugs"]);
     cargo.args(dir.ends_with("release").then_some("--release"));
     // Build scripts watch some of the variables that Cargo sets for a test.
     let is_cargos =
@@ -35,7 +39,7 @@ static SERVER: LazyLock<PathBuf> = LazyLock::new(|| {
     _ = fs::remove_file(&copy);
     fs::hard_link(dir.join("tributary"), &copy).unwrap();
     copy
-});
+}
 
 fn is_unprivileged() -> bool {
     env::var_os("CHECK_UNPRIVILEGED").is_some()
@@ -56,7 +60,7 @@ impl Turn {
         let nodes = nodes.map_or(USUAL_NODES, |nodes| nodes.parse().unwrap());
         let all = thread::available_parallelism().map_or(1, usize::from);
         let others = if arguments.contains("--follow") { 3 } else { 1 };
-        let cores = if is_unprivileged() { all } else { (2 * nodes + others).min(all) };
+        let cores = (2 * nodes + others).min(all);
         let mut taken = TAKEN.lock();
         ENDED.wait_while(&mut taken, |taken| *taken + cores > all);
         *taken += cores;
@@ -81,6 +85,11 @@ fn check(arguments: &str, bug: Option<&str>, verdict: &str) -> String {
     command.args(is_unprivileged().then_some("--unprivileged"));
     command.envs(bug.map(|bug| ("TRIBUTARY_PLANTED_BUG", bug)));
     let _turn = Turn::take(arguments);
+    // Without namespaces all runs have the same ports, and each test may be a process of its own.
+    let ports = fs::File::open(CHECK).unwrap();
+    if is_unprivileged() {
+        ports.lock().unwrap();
+    }
     let output = command.output().unwrap();
     let [report, log] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
     if is_unprivileged() && log.contains("needs a firewall") {

@@ -30,10 +30,13 @@ use crate::cluster::{Cluster, Knob, Status, network, output};
 use crate::history::{Effect, Event, Fault, Micros, Span, seconds};
 use crate::load::{Connection, Load};
 use crate::model::traps::Trap;
+use crate::verify;
 
 /// How long the cluster gets to heal, or to move replicas.
 const HEALING: Duration = Duration::from_secs(120);
 const BETWEEN_FAULTS: Duration = Duration::from_millis(2500);
+/// Faults go on past the run's time, for this long at most, until the clients have done enough to tell.
+const OVERTIME: Duration = Duration::from_secs(30);
 const LONG_MILLIS: u64 = 7000;
 const MOST_NODES: usize = 12;
 const POLL: Duration = Duration::from_millis(200);
@@ -225,7 +228,8 @@ impl<'a> Saboteur<'a> {
                 self.inflict(kind).await?;
             }
             self.recover().await?;
-            if Instant::now() >= end {
+            let falls_short = || self.load.recorder.so_far(verify::falls_short);
+            if Instant::now() >= end + OVERTIME || Instant::now() >= end && !falls_short() {
                 self.end_health();
                 self.cluster.revive()?;
                 ensure!(!self.cluster.has_crashed, "nodes to stay up");

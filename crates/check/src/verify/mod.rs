@@ -49,10 +49,20 @@ pub fn verify(events: &[Event], slack: f64) -> Report {
     check_access(&history, &mut report);
     check_healing(events, &mut report);
     check_effort(&history, &mut report);
+    check_effects(&history, &mut report);
     traps::check(&history, &mut report);
     kin::check(&history, &mut report);
     locks::check(&history, &mut report);
     report
+}
+
+/// Whether a run that is still going has too few calls or turns of some kind to tell anything.
+pub fn falls_short(events: &[Event]) -> bool {
+    let (mut report, history) = (Report::default(), History::index(events, 1.0));
+    check_effort(&history, &mut report);
+    scrolls::check(&history, &mut report);
+    locks::check(&history, &mut report);
+    report.broken().contains(&Promise::Enough)
 }
 
 #[derive(Default)]
@@ -272,9 +282,12 @@ fn check_effort(history: &History, report: &mut Report) {
             report.violation(Promise::Enough, format!("{count} {what}, of {least} needed"));
         }
     }
+    let figures: Vec<_> = done.iter().map(|(what, _, count)| format!("{count} {what}")).collect();
+    report.measure(Promise::Enough, figures.join(", "));
+}
+
+fn check_effects(history: &History, report: &mut Report) {
     for fault in history.faults.iter().filter(|fault| !fault.bit) {
         report.violation(Promise::Enough, format!("no effect was seen of {fault:?}"));
     }
-    let figures: Vec<_> = done.iter().map(|(what, _, count)| format!("{count} {what}")).collect();
-    report.measure(Promise::Enough, figures.join(", "));
 }

@@ -1,7 +1,6 @@
 //! Each story of a recovery keeps every promise, and breaks one if the fix that it was written for is taken out.
 //!
-//! They run only when asked for. The stories keep clients away, so on a busy machine too little is done to tell, and
-//! a planted bug can be missed. The simulator's `recoveries.rs` catches the same bugs in every run.
+//! The simulator's `recoveries.rs` catches the same bugs.
 
 use crate::check;
 
@@ -18,37 +17,31 @@ fn catch(story: &str, bug: &str, complaint: &str) {
 }
 
 #[test]
-#[ignore = "it needs an idle machine"]
 fn late_witnesses() {
     check(LATE_WITNESSES, None, KEPT);
 }
 
 #[test]
-#[ignore = "it needs an idle machine"]
 fn catches_a_sequencer_that_awaits_no_witnesses() {
     catch(LATE_WITNESSES, "witnesses-not-awaited", "was acknowledged and is lost");
 }
 
 #[test]
-#[ignore = "it needs an idle machine"]
 fn a_false_resume() {
     check(FALSE_RESUME, None, KEPT);
 }
 
 #[test]
-#[ignore = "it needs an idle machine"]
 fn catches_histories_that_merge() {
     catch(FALSE_RESUME, "histories-merge", "was acknowledged and is lost");
 }
 
 #[test]
-#[ignore = "it needs an idle machine"]
 fn a_dying_successor() {
     check(DYING_SUCCESSOR, None, KEPT);
 }
 
 #[test]
-#[ignore = "it needs an idle machine"]
 fn catches_a_repair_that_depends_on_its_newcomer() {
     catch(DYING_SUCCESSOR, "dead-voter-unseated-last", "writes, beside a successor that has died");
 }
