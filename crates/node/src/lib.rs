@@ -3,6 +3,7 @@
 //! Nothing here does I/O of its own. The `tributary` command passes in sockets and disks; tests and
 //! the simulator pass in their counterparts in memory, and get the same node.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -72,12 +73,26 @@ impl Node {
         log: Arc<dyn Log>,
         config: Config,
     ) -> Result<Node, Refusal> {
-        Self::start_telling(host, store, log, config, drop).await
+        Self::start_telling(host, store, log, config, Box::new(drop)).await
     }
 
     /// The same, and `admitted` is given the replicas before an upgrade can hold the node up. They
     /// may lead by then, so whoever stops the node has to take their leave.
-    pub async fn start_telling(
+    ///
+    /// An `async fn` is compiled in each crate that awaits it, and this one reaches most of the program.
+    /// Behind a box it is compiled once, here, and not again for every suite of tests.
+    #[inline(never)]
+    pub fn start_telling<'a>(
+        host: Host,
+        store: Arc<dyn Store>,
+        log: Arc<dyn Log>,
+        config: Config,
+        admitted: Box<dyn FnOnce(Replicas) + Send + 'a>,
+    ) -> Pin<Box<dyn Future<Output = Result<Node, Refusal>> + Send + 'a>> {
+        Box::pin(Self::assemble(host, store, log, config, admitted))
+    }
+
+    async fn assemble(
         host: Host,
         store: Arc<dyn Store>,
         log: Arc<dyn Log>,

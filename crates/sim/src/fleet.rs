@@ -245,7 +245,7 @@ impl Fleet {
         host.clone().spawn(async move {
             let (store, log) = (Arc::new(store), Arc::new(log));
             let admitted = |replicas| _ = early.set((host.clone(), replicas));
-            match Node::start_telling(host.clone(), store, log, config, admitted).await {
+            match Node::start_telling(host.clone(), store, log, config, Box::new(admitted)).await {
                 Ok(node) => _ = slot.set(node),
                 Err(refusal) => host.fail(refusal),
             }

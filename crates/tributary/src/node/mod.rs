@@ -181,7 +181,8 @@ async fn serve(
         }
         let slot = replicas.clone();
         let admitted = move |replicas| _ = slot.set(replicas);
-        let starting = Node::start_telling(host.clone(), store.clone(), log, config, admitted);
+        let starting =
+            Node::start_telling(host.clone(), store.clone(), log, config, Box::new(admitted));
         let node = join(host.run(starting), &process, options).await?;
         store_dir.as_deref().map_or(Ok(()), provenance::stamp).context("disk error")?;
         tracing::info!(node = node.cluster.node_id().0, sql = %options.sql, http = %options.http, "serving");
