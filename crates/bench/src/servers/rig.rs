@@ -17,14 +17,14 @@
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
-use tokio::process::Child;
 
 use super::janitor::Janitor;
 use super::proxy::Proxy;
@@ -135,13 +135,14 @@ impl Rig {
     }
 
     /// Stops the nodes cleanly, and copies their directories.
-    pub async fn save(&mut self, to: &Path) -> Result<()> {
-        for pid in self.nodes.iter().filter_map(|node| Pid::from_raw(node.id()? as i32)) {
+    pub fn save(&mut self, to: &Path) -> Result<()> {
+        for pid in self.nodes.iter().map(Pid::from_child) {
             kill_process(pid, Signal::TERM)?;
         }
-        for mut node in self.nodes.drain(..) {
-            ensure!(node.wait().await?.success(), "a node did not stop cleanly");
+        for node in &mut self.nodes {
+            ensure!(node.wait()?.success(), "a node did not stop cleanly");
         }
+        self.nodes.clear();
         copy(&self.dir, to).with_context(|| format!("cannot write {}", to.display()))
     }
 
@@ -169,7 +170,7 @@ impl Rig {
     fn servers(&self, nodes: Range<usize>) -> Servers {
         let at = |port| nodes.clone().map(|it| self.plan.address(it, port).to_string()).collect();
         let mut servers = Servers::remote(at(Port::Sql), at(Port::Http));
-        servers.processes.0.extend(self.nodes[nodes].iter().filter_map(Child::id));
+        servers.processes.0.extend(self.nodes[nodes].iter().map(Child::id));
         servers
     }
 
@@ -180,9 +181,9 @@ impl Rig {
     fn spawn(&mut self, count: usize) -> Result<()> {
         for node in self.nodes.len()..self.nodes.len() + count {
             let log = File::options().create(true).append(true).open(self.log(node))?;
-            let mut command = tokio::process::Command::from(self.command(node));
+            let mut command = self.command(node);
             // In a group of its own, it is spared the terminal's Ctrl-C.
-            command.stdout(log.try_clone()?).stderr(log).process_group(0).kill_on_drop(true);
+            command.stdout(log.try_clone()?).stderr(log).process_group(0);
             self.nodes.push(command.spawn().context("cannot run setpriv")?);
         }
         Ok(())
@@ -235,6 +236,14 @@ impl Rig {
             }
         }
         Ok(())
+    }
+}
+
+/// It waits, so that their ports are free and nothing writes to the directory when that is removed.
+impl Drop for Rig {
+    fn drop(&mut self) {
+        self.nodes.iter_mut().for_each(|node| _ = node.kill());
+        self.nodes.iter_mut().for_each(|node| _ = node.wait());
     }
 }
 

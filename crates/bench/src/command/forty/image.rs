@@ -41,8 +41,8 @@ impl Image<'_> {
     }
 
     /// The rig's nodes are stopped.
-    pub async fn save(self, rig: &mut Rig, contents: Contents) -> Result<()> {
-        rig.save(&self.0.join(NODES)).await?;
+    pub fn save(self, rig: &mut Rig, contents: Contents) -> Result<()> {
+        rig.save(&self.0.join(NODES))?;
         Ok(std::fs::write(self.0.join(CONTENTS), serde_json::to_vec(&contents)?)?)
     }
 

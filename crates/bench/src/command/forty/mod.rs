@@ -250,7 +250,7 @@ impl Options {
             let imported = import.run(&rig.stores().target, &model).await?;
             rig.stores().settle_after(&imported).await;
             if let Some(image) = image {
-                image.save(&mut rig, contents).await?;
+                image.save(&mut rig, contents)?;
             }
         }
         if image.is_some() {
