@@ -288,6 +288,7 @@ impl Node {
             core.stopwatch.note_settled(settled, &self.timeline.read(), &self.waits, now);
         }
         self.everywhere.raise(pulse.everywhere);
+        self.host.hear_queueing(pulse.queueing.map(|it| Duration::from_micros(it.into())));
         let pulsed = (now - self.started).saturating_sub(core.relay.silence(now));
         self.pulsed.store(pulsed.as_millis() as u64, Ordering::Relaxed);
         if core.relay.next_tick() < core.alarm {

@@ -27,6 +27,7 @@
 //! ```
 
 mod boots;
+mod budget;
 pub mod door;
 pub mod flights;
 mod link;
@@ -54,6 +55,7 @@ use futures::future::{BoxFuture, abortable};
 use tokio::sync::oneshot;
 
 pub use boots::Ousted;
+pub use budget::Chore;
 pub use futures::future::AbortHandle;
 pub use message::{Address, CallError, Lane, Message, Request};
 pub use metrics::{Buckets, Counter, Gauge, Histogram, MetricName, Metrics};
@@ -89,6 +91,7 @@ struct Inner {
     transport: Box<dyn Transport>,
     peers: peers::Peers,
     boots: boots::Boots,
+    budget: budget::Budget,
     metrics: Metrics,
     bug: OnceLock<Bug>,
     hang_ups: OnceLock<tokio::sync::mpsc::Sender<Address>>,
@@ -107,6 +110,7 @@ impl Host {
             address,
             transport: Box::new(transport),
             peers,
+            budget: budget::Budget::new(&metrics),
             metrics,
             bug: OnceLock::new(),
             hang_ups: OnceLock::new(),

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use parking_lot::Mutex;
@@ -13,7 +14,7 @@ use serde::Serialize;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
-use crate::{Address, CallError, Lane};
+use crate::{Address, CallError, Histogram, Lane};
 
 /// Past this many queued bytes, messages are dropped and calls refused.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
@@ -92,11 +93,27 @@ pub(crate) struct Link {
     earlier_deadline: Notify,
 }
 
+struct Unanswered {
+    caller: oneshot::Sender<Answer>,
+    sent: Instant,
+    deadline: Instant,
+    /// Of the calls of its type, unless this one is only passed on.
+    times: Option<Histogram>,
+}
+
+impl Unanswered {
+    /// It is timed even if its caller has had an answer from elsewhere meanwhile.
+    fn end(self, answer: Answer) {
+        self.times.inspect(|times| times.observe(self.sent.elapsed()));
+        _ = self.caller.send(answer);
+    }
+}
+
 #[derive(Default)]
 struct State {
     queue: Vec<u8>,
     writer: Option<Waker>,
-    calls: BTreeMap<u64, (Instant, oneshot::Sender<Answer>)>,
+    calls: BTreeMap<u64, Unanswered>,
     next_id: u64,
     /// No call expires before this. One timer serves all calls, and most never move it.
     next_deadline: Option<Instant>,
@@ -179,16 +196,18 @@ impl Link {
         kind: Kind,
         tag: u32,
         body: impl FnOnce(&mut Vec<u8>),
-        deadline: Instant,
+        timeout: Duration,
+        times: Option<Histogram>,
     ) -> Option<oneshot::Receiver<Answer>> {
-        let (sender, receiver) = oneshot::channel();
+        let ((caller, receiver), sent) = (oneshot::channel(), Instant::now());
+        let deadline = sent + timeout.min(Duration::from_secs(u32::MAX.into()));
         let mut state = self.state.lock();
         let id = state.next_id;
         if state.calls.len() >= MAX_PENDING_CALLS || !state.push(kind, tag, id, body) {
             return None;
         }
         state.next_id += 1;
-        state.calls.insert(id, (deadline, sender));
+        state.calls.insert(id, Unanswered { caller, sent, deadline, times });
         if state.next_deadline.is_none_or(|next| deadline < next) {
             state.next_deadline = Some(deadline);
             self.earlier_deadline.notify_one();
@@ -201,8 +220,8 @@ impl Link {
 
     pub fn complete(&self, id: u64, answer: Answer) {
         let call = self.state.lock().calls.remove(&id);
-        if let Some((_, caller)) = call {
-            _ = caller.send(answer);
+        if let Some(call) = call {
+            call.end(answer);
         }
     }
 
@@ -236,10 +255,10 @@ impl Link {
             if tokio::time::timeout_at(deadline, self.earlier_deadline.notified()).await.is_err() {
                 let now = Instant::now();
                 let mut state = self.state.lock();
-                for (_, (_, caller)) in state.calls.extract_if(.., |_, call| call.0 <= now) {
-                    _ = caller.send(Err(CallError::TimedOut));
+                for (_, call) in state.calls.extract_if(.., |_, call| call.deadline <= now) {
+                    call.end(Err(CallError::TimedOut));
                 }
-                state.next_deadline = state.calls.values().map(|call| call.0).min();
+                state.next_deadline = state.calls.values().map(|call| call.deadline).min();
             }
         }
     }
@@ -285,7 +304,7 @@ impl Link {
         state.closed = true;
         state.queue = Vec::new();
         let error = if state.established { CallError::Lost } else { CallError::NotDelivered };
-        for (_, caller) in std::mem::take(&mut state.calls).into_values() {
+        for Unanswered { caller, .. } in std::mem::take(&mut state.calls).into_values() {
             _ = caller.send(Err(error));
         }
     }

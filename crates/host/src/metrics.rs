@@ -76,6 +76,11 @@ impl Histogram {
         self.0.observe(duration.as_secs_f64());
     }
 
+    /// How many it has counted, and how long they took together.
+    pub fn totals(&self) -> (u64, Duration) {
+        (self.0.get_sample_count(), Duration::from_secs_f64(self.0.get_sample_sum()))
+    }
+
     /// How many have fallen in each bucket, and in none before it.
     pub fn counts(&self) -> Buckets<u64> {
         let metric = self.0.metric();
@@ -220,6 +225,11 @@ impl Metrics {
             Metric::Histogram(histogram) => histogram,
             _ => panic!("the metric for \"{help}\" is not a histogram"),
         }
+    }
+
+    /// Shows a histogram that is older than the registry.
+    pub fn show(&self, name: impl Into<MetricName>, help: &'static str, histogram: &Histogram) {
+        self.register(name.into(), help, Metric::Histogram(histogram.clone()));
     }
 
     /// Shows `counter` under a labelled name, for something that may be replaced by a namesake. What

@@ -136,8 +136,9 @@ impl Host {
             encode(&Addressing { from, next: None }, queue);
             queue.extend_from_slice(&body);
         };
-        let (onward, deadline) = (self.link(&to, link.lane), crate::peers::deadline(timeout));
-        let answer = onward.and_then(|it| it.call(Kind::Onward, packet.tag, labelled, deadline));
+        let onward = self.link(&to, link.lane);
+        let answer =
+            onward.and_then(|it| it.call(Kind::Onward, packet.tag, labelled, timeout, None));
         self.0.peers.count(answer.is_some());
         let (link, id) = (link.clone(), packet.id);
         self.spawn(async move {

@@ -15,13 +15,14 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, Timeout};
+use tokio::time::Timeout;
 
 use crate::link::{Answer, Kind, Link, Packet, encode};
 use crate::message::tag_of;
 use crate::onward::{Addressing, Casual};
 use crate::{
-    Address, CallError, Counter, Host, Lane, Message, MetricName, Metrics, Request, shared_bytes,
+    Address, CallError, Counter, Histogram, Host, Lane, Message, MetricName, Metrics, Request,
+    shared_bytes,
 };
 
 /// A node's calls to itself are bounded like those on a link.
@@ -66,6 +67,8 @@ pub(crate) struct Peers {
     /// The uptime at the last of those, in nanoseconds, or zero.
     last_break: AtomicU64,
     reply_bytes: Counter,
+    /// By tag, for the types that this node has called.
+    call_times: RwLock<FxHashMap<u32, Histogram>>,
 }
 
 impl Peers {
@@ -74,6 +77,7 @@ impl Peers {
         let (to_self, mut deliveries) = mpsc::channel::<Delivery>(MAX_QUEUED_TO_SELF);
         let peers = Peers {
             handlers: RwLock::default(),
+            call_times: RwLock::default(),
             links: Default::default(),
             casual: Casual::default(),
             screen: OnceLock::new(),
@@ -218,10 +222,6 @@ impl Peers {
     pub fn count(&self, sent: bool) {
         if sent { self.sent.increment() } else { self.dropped.increment() }
     }
-}
-
-pub(crate) fn deadline(timeout: Duration) -> Instant {
-    Instant::now() + timeout.min(Duration::from_secs(u32::MAX.into()))
 }
 
 impl Host {
@@ -372,7 +372,8 @@ impl Host {
         }
         let body = |queue: &mut Vec<u8>| encode(&request, queue);
         let link = link.or_else(|| self.link(to, lane));
-        let answer = link.and_then(|link| link.call(Kind::Request, tag, body, deadline(timeout)));
+        let answer =
+            link.and_then(|it| it.call(Kind::Request, tag, body, timeout, self.times::<R>()));
         self.0.peers.count(answer.is_some());
         Call(answer.map_or(Waiting::NotDelivered, |answer| Waiting::Remote(answer, None)))
     }
@@ -412,13 +413,26 @@ impl Host {
         let label = Addressing { from: self.address().clone(), next: Some((to.clone(), timeout)) };
         let body = |queue: &mut Vec<u8>| encode(&(label, request), queue);
         let link = self.link(via, lane);
-        let answer = link.and_then(|link| link.call(Kind::Onward, tag, body, deadline(timeout)));
+        let answer =
+            link.and_then(|it| it.call(Kind::Onward, tag, body, timeout, self.times::<R>()));
         self.0.peers.count(answer.is_some());
         let Some(answer) = answer else {
             self.0.peers.casual.failed(to.clone(), lane);
             return Call(Waiting::NotDelivered);
         };
         Call(Waiting::Remote(answer, Some(Box::new((self.clone(), to.clone(), lane)))))
+    }
+
+    fn times<R: Request>(&self) -> Option<Histogram> {
+        let (tag, all) = (const { tag_of::<R>() }, &self.0.peers.call_times);
+        let known = all.read().get(&tag).cloned();
+        known.or_else(|| {
+            let name = MetricName::labelled("tributary_peer_call_seconds", &[("type", R::NAME)]);
+            let help = "How long calls to other nodes took to be answered, or to time out.";
+            let new = self.metrics().histogram(name, help);
+            all.write().insert(tag, new.clone());
+            Some(new)
+        })
     }
 
     fn call_self<R: Request>(&self, request: R, timeout: Duration) -> Option<Waiting<R>> {

@@ -119,11 +119,13 @@ pub enum Bug {
     HistoriesMerge,
     /// A dead voter keeps its vote until its successor has one.
     DeadVoterUnseatedLast,
+    /// Background work goes by the queue of its own node alone.
+    FarQueuesUnheard,
 }
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 54] = [
+    pub const ALL: [Bug; 55] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -178,6 +180,7 @@ impl Bug {
         Bug::WitnessesNotAwaited,
         Bug::HistoriesMerge,
         Bug::DeadVoterUnseatedLast,
+        Bug::FarQueuesUnheard,
     ];
 }
 
@@ -238,6 +241,7 @@ impl fmt::Display for Bug {
             Bug::WitnessesNotAwaited => "witnesses-not-awaited",
             Bug::HistoriesMerge => "histories-merge",
             Bug::DeadVoterUnseatedLast => "dead-voter-unseated-last",
+            Bug::FarQueuesUnheard => "far-queues-unheard",
         })
     }
 }

@@ -42,6 +42,8 @@ pub struct Traffic {
     pub writes: f32,
     /// The share of its cores' time that it had to spare.
     pub idle: f32,
+    /// How long its clients' requests waited for a worker, on average. `None` if it has next to no clients.
+    pub queueing: Option<Duration>,
 }
 
 impl Host {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use tokio::time::Instant;
 use tributary_epoch::Epoch;
+use tributary_host::Chore;
 use tributary_schema::{Catalog, Query, Table, TableId, Unique};
 use tributary_shard::{OnDuplicate, Op, Verb, Written, duplicated};
 use tributary_value::{Row, SqlError, SqlResult, key};
@@ -25,6 +26,10 @@ use crate::{Context, Engine, Outcome};
 pub(crate) const BATCH_ROWS: usize = 512;
 /// How long one such write may take. Several elections fit in it.
 pub(crate) const BATCH_TIME: Duration = Duration::from_secs(30);
+/// About what the cluster takes to read a row and look up its parent.
+const CHECK_COST: Duration = Duration::from_micros(5);
+/// And to read one twice, and store its claim on three replicas.
+const CLAIM_COST: Duration = Duration::from_micros(40);
 
 impl Engine {
     /// Whether `violations`, a filter on one table, finds a row. It reads ever newer epochs, from
@@ -40,16 +45,19 @@ impl Engine {
     /// Fails if a row breaks the foreign key that has this table and name, which must bind new writes
     /// already. It reads ever newer epochs, from the context's on, and has no deadline.
     pub async fn find_parents(&self, key: (TableId, &str), context: &Context<'_>) -> Outcome<()> {
-        let result = self.find_parents_under(&Overlay::default(), key, context).await;
+        let result = self.find_parents_under(None, key, context).await;
         Outcome::at(self.cluster().newest(), result)
     }
 
+    /// A transaction, which has an `overlay`, spends no budget: writers are waiting for its locks.
     pub(crate) async fn find_parents_under(
         &self,
-        overlay: &Overlay,
+        overlay: Option<&Overlay>,
         (table, name): (TableId, &str),
         &Context { catalog, epoch, .. }: &Context<'_>,
     ) -> SqlResult<()> {
+        let (is_paced, empty) = (overlay.is_none(), Overlay::default());
+        let overlay = overlay.unwrap_or(&empty);
         let key = catalog.foreign_key(table, name);
         let key = key.ok_or_else(|| SqlError::refused("the constraint was dropped"))?;
         let link = Link::new(key, catalog)?;
@@ -59,6 +67,9 @@ impl Engine {
         let mut scan = children.scan(Selection { columns, ..Selection::whole(&link.child) });
         while let Some(rows) = scan.try_next().await? {
             for rows in rows.chunks(BATCH_ROWS) {
+                if is_paced {
+                    self.host().spend(Chore::Backfill, CHECK_COST * rows.len() as u32).await;
+                }
                 let stored = self.stored(catalog, epoch.max(self.cluster().newest()));
                 let tables = Overlaid::new(&stored, overlay);
                 // A child may have gone with its parent since it was read, so it is read again.
@@ -124,7 +135,7 @@ struct Builder<'a> {
 
 /// What is done for a batch of keys.
 #[derive(Clone, Copy)]
-enum Chore {
+enum Duty {
     /// They are of rows, which get their claims.
     Claim,
     /// They are of claims, which go unless their rows make them.
@@ -147,35 +158,40 @@ impl<'a> Builder<'a> {
     }
 
     async fn claim_all(&self, epoch: Epoch) -> SqlResult<()> {
-        self.go_through(&self.target.table, Chore::Claim, epoch).await
+        self.go_through(&self.target.table, Duty::Claim, epoch).await
     }
 
     async fn sweep(&self, epoch: Epoch) -> SqlResult<()> {
-        self.go_through(&self.claims, Chore::Sweep, epoch).await
+        self.go_through(&self.claims, Duty::Sweep, epoch).await
     }
 
-    async fn go_through(&self, table: &Arc<Table>, chore: Chore, epoch: Epoch) -> SqlResult<()> {
+    async fn go_through(&self, table: &Arc<Table>, duty: Duty, epoch: Epoch) -> SqlResult<()> {
         let keys =
             Selection { columns: table.key.iter().copied().collect(), ..Selection::whole(table) };
         let tables = Stored { drifting: true, ..self.engine.stored(self.catalog, epoch) };
         let mut scan = tables.scan(keys);
         while let Some(rows) = scan.try_next().await? {
-            for rows in rows.chunks(BATCH_ROWS) {
+            let mut left = &rows[..];
+            while !left.is_empty() {
+                let most = left.len().min(BATCH_ROWS);
+                let allowed = self.engine.host().spend_on(Chore::Backfill, most, CLAIM_COST).await;
+                let rows;
+                (rows, left) = left.split_at(allowed);
                 let keys: Vec<_> = rows.iter().map(|row| encoded_key(table, row)).collect();
-                self.finish(chore, &keys, epoch).await?;
+                self.finish(duty, &keys, epoch).await?;
             }
         }
         Ok(())
     }
 
-    /// Returns once this node holds an epoch at which the chore is done for these keys.
-    async fn finish(&self, chore: Chore, keys: &[Vec<u8>], epoch: Epoch) -> SqlResult<()> {
+    /// Returns once this node holds an epoch at which the duty is done for these keys.
+    async fn finish(&self, duty: Duty, keys: &[Vec<u8>], epoch: Epoch) -> SqlResult<()> {
         let deadline = Instant::now() + BATCH_TIME;
         loop {
             let epoch = epoch.max(self.engine.cluster().newest());
-            let ops = match chore {
-                Chore::Claim => self.missing_claims(keys, epoch).await?,
-                Chore::Sweep => self.stale_claims(keys, epoch).await?,
+            let ops = match duty {
+                Duty::Claim => self.missing_claims(keys, epoch).await?,
+                Duty::Sweep => self.stale_claims(keys, epoch).await?,
             };
             let Written { result, commit } = match self.is_mending {
                 true => self.engine.shards().mend(self.catalog, ops, deadline).await,

@@ -55,4 +55,3 @@ pub use pairing::find_gap;
 pub use recovery::{Evidence, Obstacle};
 pub use salvage::Remains;
 pub use shared::AMPLE_BYTES;
-pub use snapshot::give_way;

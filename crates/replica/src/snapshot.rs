@@ -4,7 +4,7 @@
 //! [parcel](tributary_store::parcel). No key goes through the driver or an applier. If any chunk fails,
 //! the whole transfer does, and Raft asks for another.
 //!
-//! There is no set rate. Each end [gives way](give_way) to its own readers before every chunk, and the two work at once.
+//! There is no set rate. Each end spends its own node's budget for every chunk, and the two work at once.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -13,8 +13,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
-use tributary_host::workers::go_last;
-use tributary_host::{Address, Lane, Message, Request, Responder};
+use tributary_host::{Address, Chore, Lane, Message, Request, Responder};
 use tributary_store::{KeyRange, Packer, Pairs, ParcelId, Reader, Result};
 
 use crate::apply::Job;
@@ -28,12 +27,8 @@ use crate::{EntryId, GroupId};
 pub const CONCURRENT_TRANSFERS: usize = 2;
 /// Long enough for a receiver to sync a file, or to flush after the last chunk.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
-/// A chunk is put off for so many times as long as a request has just had to wait.
-const DEFERENCE: u32 = 50;
-/// But a group is short of a replica meanwhile, so the busiest node still takes a few chunks a second.
-const LONGEST_REST: Duration = Duration::from_millis(200);
-/// Timers are no finer, and a line that short has nobody in it.
-const SHORTEST_REST: Duration = Duration::from_millis(2);
+/// Each end takes about a second of CPU for this much.
+const BYTES_PER_SECOND: f64 = 200e6;
 /// A receiver whose disk has no room holds back its refusal, or it would be filled again and again.
 const TROUBLE_PAUSE: Duration = Duration::from_secs(5);
 
@@ -87,14 +82,8 @@ impl Chunk {
     }
 }
 
-/// Stands in the line in which this worker's clients do, and rests the longer, the longer that took.
-pub async fn give_way() {
-    let joined = Instant::now();
-    go_last().await;
-    let rest = LONGEST_REST.min(DEFERENCE * joined.elapsed());
-    if rest >= SHORTEST_REST {
-        sleep(rest).await;
-    }
+async fn spend_on(node: &Node, bytes: usize) {
+    node.host.spend(Chore::Rebuild, Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND)).await;
 }
 
 /// The next chunk's keys, and the ranges that are left.
@@ -103,8 +92,8 @@ async fn read(
     reader: Arc<dyn Reader>,
     mut ranges: VecDeque<KeyRange>,
 ) -> Option<(Pairs, VecDeque<KeyRange>)> {
-    give_way().await;
     let max_bytes = node.options.snapshot_chunk_bytes;
+    spend_on(node, max_bytes).await;
     let read = move || reader.export(&mut ranges, max_bytes).map(|pairs| (pairs, ranges));
     node.host.blocking(read).await.map_err(|error| node.host.fail(error)).ok()
 }
@@ -183,7 +172,7 @@ async fn pack(node: &Node, group: &Shared, chunks: &mut mpsc::Receiver<Delivery>
         let Chunk { transfer, pairs, completes, .. } = *chunk;
         let Some(summary) = completes else {
             responder.reply(true);
-            give_way().await;
+            spend_on(node, pairs.bytes()).await;
             packer = host.blocking(move || append(packer, pairs)).await?;
             continue;
         };

@@ -12,7 +12,7 @@ use futures::future::LocalBoxFuture;
 use futures::stream::{FuturesUnordered, TryStreamExt};
 use tokio::time::{Instant, sleep, timeout};
 use tributary_host::memory::Stalls;
-use tributary_host::{Bug, watch};
+use tributary_host::{Bug, Traffic, watch};
 use tributary_schema::KeyHash;
 
 use crate::client::Client;
@@ -186,11 +186,19 @@ async fn populate(world: &World, connection: &mut Connection, dice: &mut Dice) -
     Ok(())
 }
 
+fn set_queueing(fleet: &Fleet, queueing: Option<Duration>) {
+    for node in fleet.nodes() {
+        node.host.set_traffic(Traffic { queueing, ..node.host.traffic() });
+    }
+}
+
 /// Clients and faults, side by side. It ends with every fault undone.
 async fn storm(world: &World, contest: Option<&Contest>, dice: &mut Dice) -> Verdict {
     let World { scenario, fleet, .. } = world;
     fleet.network.set_conditions(scenario.conditions);
     fleet.network.set_stalls(scenario.stalls);
+    // Where tasks wait for a core, so do requests, and background work gives way to them.
+    set_queueing(fleet, (scenario.stalls.probability > 0.0).then_some(scenario.stalls.longest));
     fleet.members().into_iter().for_each(|index| world.repair(index));
     let (until, damage) = (Instant::now() + scenario.duration, &Damage::default());
     let actors = FuturesUnordered::<LocalBoxFuture<Verdict>>::new();
@@ -209,6 +217,7 @@ async fn storm(world: &World, contest: Option<&Contest>, dice: &mut Dice) -> Ver
     let ended = timeout(2 * scenario.duration + calm::PATIENCE, actors.try_collect::<()>()).await;
     ended.map_err(|_| format!("a drain does not end: {:?}", fleet.ailment()))??;
     fleet.network.set_stalls(Stalls::default());
+    set_queueing(fleet, None);
     fleet.members().into_iter().for_each(|index| world.repair(index));
     Ok(())
 }

@@ -28,12 +28,15 @@ pub(crate) struct Pulse {
     pub everywhere: Epoch,
     /// The nodes' usual [lateness](super::pace), in microseconds.
     pub lateness: u32,
+    /// See [`Strain::queueing`].
+    pub queueing: Option<u32>,
 }
 
 impl Pulse {
     /// What a node goes by until it hears one.
     pub fn first(term: u64, root: NodeId, now: ClusterTime) -> Pulse {
-        Pulse { term, beat: 0, root, now, settled: Epoch(0), everywhere: Epoch(0), lateness: 0 }
+        let (settled, everywhere) = (Epoch(0), Epoch(0));
+        Pulse { term, beat: 0, root, now, settled, everywhere, lateness: 0, queueing: None }
     }
 }
 

@@ -432,9 +432,10 @@ impl Relay {
         heartbeat
     }
 
-    /// This node's, for its next attendance.
+    /// This node's, for its next attendance. A slow node's queue is its own trouble, and holds back no other's work.
     pub fn note_traffic(&mut self, traffic: Traffic) {
-        self.tempo.own = Strain::of(traffic);
+        let queueing = traffic.queueing.filter(|_| !self.membership.is_slow(self.me));
+        self.tempo.own = Strain::of(Traffic { queueing, ..traffic });
     }
 
     /// Relays need the tick to merge reports. And nodes that are late have no time to spare, whatever
@@ -657,6 +658,7 @@ impl Relay {
             self.outputs.extend((!parcels.is_empty()).then_some(Output::Parcels(parcels)));
             if let Some(attendance) = attendance {
                 self.pulse.lateness = attendance.standard.usual().as_micros() as u32;
+                self.pulse.queueing = attendance.strain.queueing;
                 self.outputs.push(Output::Attendance(attendance));
             }
             return self.outputs.push(Output::Account(account));

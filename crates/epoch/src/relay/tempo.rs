@@ -32,6 +32,8 @@ pub(crate) struct Strain {
     reads: f32,
     /// That of the busiest node, since a write waits for them all.
     crowding: f32,
+    /// The longest of any node, in microseconds. It sets the pace of background work, and not the tick.
+    pub queueing: Option<u32>,
 }
 
 fn crowding(idle: f32) -> f32 {
@@ -39,14 +41,16 @@ fn crowding(idle: f32) -> f32 {
 }
 
 impl Strain {
-    pub fn of(Traffic { reads, writes, idle }: Traffic) -> Strain {
-        Strain { writes, reads: reads * crowding(idle), crowding: crowding(idle) }
+    pub fn of(Traffic { reads, writes, idle, queueing }: Traffic) -> Strain {
+        let queueing = queueing.map(|it| it.as_micros() as u32);
+        Strain { writes, reads: reads * crowding(idle), crowding: crowding(idle), queueing }
     }
 
     pub fn merge(&mut self, other: Strain) {
         self.writes += other.writes;
         self.reads += other.reads;
         self.crowding = self.crowding.max(other.crowding);
+        self.queueing = self.queueing.max(other.queueing);
     }
 
     /// How many ticks it calls for in the longest period. The next write counts, so that a quiet cluster is ready for it.
@@ -95,7 +99,12 @@ mod tests {
             let (mut strain, millis) = (Strain::default(), tempo.period(LONGEST).as_millis());
             for (share, idle) in nodes {
                 let (writes, idle) = (1e4 * share, idle - 1.0 / millis.max(2) as f32);
-                strain.merge(Strain::of(Traffic { reads: 1e4 - writes, writes, idle }));
+                strain.merge(Strain::of(Traffic {
+                    reads: 1e4 - writes,
+                    writes,
+                    idle,
+                    queueing: None,
+                }));
             }
             tempo.adjust(strain, LONGEST);
             tempo.period(LONGEST).as_millis()

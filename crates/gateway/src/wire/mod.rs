@@ -155,7 +155,7 @@ async fn converse(
     protocol: &mut Protocol,
 ) -> Result<(), Closed> {
     let mut input = BytesMut::new();
-    let (mut is_new, mut statements) = (true, 0);
+    let (mut is_new, mut is_loading, mut statements) = (true, false, 0);
     let canceller = protocol.session.canceller().clone();
     loop {
         while protocol.is_copying_out() {
@@ -224,6 +224,10 @@ async fn converse(
             }
             let handled = pin!(protocol.handle(tag, body, &input[size..]));
             attend(stream, &canceller, tag == protocol::COPY_DATA, handled).await??;
+        }
+        if protocol.is_copying_in() != is_loading {
+            is_loading = !is_loading;
+            canceller.hang_up.get().inspect(|it| it.set_loading(is_loading));
         }
         input.advance(answered.unwrap_or(size));
         if protocol.sendable().len() >= SEND_BYTES {

@@ -13,6 +13,7 @@
 //! in the middle of a look at its socket.
 
 mod alarm;
+mod arrival;
 mod aside;
 mod cores;
 mod queue;
@@ -38,6 +39,7 @@ use self::queue::Cause;
 pub use self::relief::is_one_too_many;
 pub use self::socket::{HangUp, Presence, Socket};
 use self::worker::Worker;
+use crate::Histogram;
 
 /// A client that joins a busy node is a latecomer for this long, as long as a dead node is waited for.
 const PROBATION: Duration = Duration::from_secs(300);
@@ -93,17 +95,20 @@ pub struct Workers {
     started: Instant,
     next_home: AtomicUsize,
     is_polling: AtomicBool,
+    queueing: Histogram,
 }
 
 impl Workers {
     /// The threads run until the process ends.
     pub fn start(count: NonZeroUsize, stack_bytes: usize) -> io::Result<&'static Workers> {
+        let queueing = Histogram::default();
         let workers: &Workers = Box::leak(Box::new(Workers {
-            all: (0..count.get()).map(|_| Worker::new()).collect::<io::Result<_>>()?,
+            all: (0..count.get()).map(|_| Worker::new(&queueing)).collect::<io::Result<_>>()?,
             aside: Aside::new(count.get(), stack_bytes),
             started: Instant::now(),
             next_home: AtomicUsize::new(0),
             is_polling: AtomicBool::new(false),
+            queueing,
         }));
         relief::start(workers, stack_bytes)?;
         Ok(workers)
@@ -145,6 +150,11 @@ impl Workers {
     /// The CPU time that polling has used without finding work.
     pub fn idle_time(&self) -> Duration {
         Duration::from_nanos(self.all.iter().map(|worker| worker.idle.load(Relaxed)).sum())
+    }
+
+    /// For a sample of clients' requests, the time from their arrival at this machine until they were read.
+    pub fn queueing(&self) -> &Histogram {
+        &self.queueing
     }
 
     fn nanos(&self) -> u64 {

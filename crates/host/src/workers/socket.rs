@@ -5,6 +5,7 @@
 
 use std::future::poll_fn;
 use std::io::{self, Write};
+use std::mem::MaybeUninit;
 use std::net::Shutdown;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::pin::Pin;
@@ -21,7 +22,8 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::coop;
 
-use super::{DOING, Doing, stalls};
+use super::{DOING, Doing, arrival, stalls};
+use crate::Histogram;
 
 /// How many ready sockets one poll returns. Any others come with the next.
 const EVENTS: usize = 1024;
@@ -35,6 +37,7 @@ pub struct Sockets {
     registry: Registry,
     interrupter: mio::Waker,
     open: Mutex<Slab<Arc<Readiness>>>,
+    queueing: Histogram,
 }
 
 /// The sole right to look at a worker's sockets.
@@ -63,6 +66,8 @@ struct Direction {
     /// The client closed it while this process stood still. By now that client may have done by way of
     /// another node what it last asked for here, and more, so none of that is read.
     is_abandoned: bool,
+    /// Its client is [sending a load](HangUp::set_loading).
+    is_loading: bool,
     waiter: Option<Waker>,
 }
 
@@ -97,13 +102,14 @@ impl Direction {
 }
 
 impl Sockets {
-    pub fn new() -> io::Result<Sockets> {
+    pub fn new(queueing: Histogram) -> io::Result<Sockets> {
         let poll = mio::Poll::new()?;
         Ok(Sockets {
             registry: poll.registry().try_clone()?,
             interrupter: mio::Waker::new(poll.registry(), INTERRUPT)?,
             poller: Mutex::new((poll, Events::with_capacity(EVENTS))),
             open: Mutex::default(),
+            queueing,
         })
     }
 
@@ -154,6 +160,8 @@ pub struct Socket {
     readiness: Arc<Readiness>,
     sockets: &'static Sockets,
     token: usize,
+    /// Whether the last read found nothing, so that what comes next waits only for the worker.
+    is_awaited: bool,
 }
 
 /// What is known of a socket's other end. While nothing is read, it only moves down this list.
@@ -188,6 +196,11 @@ impl HangUp {
         })
     }
 
+    /// Says whether what the client sends is data in bulk. How long that queues must not slow its own loading.
+    pub fn set_loading(&self, is_loading: bool) {
+        self.0.read.lock().is_loading = is_loading;
+    }
+
     /// Whether so much is unread that the other end's close could be held up behind it.
     pub fn is_backed_up(&self) -> bool {
         matches!(self.with_socket(|it| ioctl_fionread(it)), Some(Ok(SURELY_TAKEN_BYTES..)))
@@ -214,6 +227,7 @@ impl Socket {
     /// For noticing that the other end has gone, while nothing is reading. From now on it is taken for a client's.
     pub fn hang_up(&self) -> HangUp {
         self.readiness.read.lock().heard = Some(stalls::watch());
+        arrival::ask_for_stamps(self.as_fd());
         HangUp(self.readiness.clone())
     }
 
@@ -231,7 +245,7 @@ impl Socket {
         let (sockets, readiness) = (&home.sockets, Arc::<Readiness>::default());
         *readiness.descriptor.lock() = Some(stream.as_raw_fd());
         let token = sockets.open.lock().insert(readiness.clone());
-        let mut socket = Socket { stream, readiness, sockets, token };
+        let mut socket = Socket { stream, readiness, sockets, token, is_awaited: false };
         let interest = Interest::READABLE | Interest::WRITABLE;
         sockets.registry.register(&mut socket.stream, Token(token), interest)?;
         Ok(socket)
@@ -254,17 +268,21 @@ impl Drop for Socket {
 
 impl AsyncRead for Socket {
     fn poll_read(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         let budget = ready!(coop::poll_proceed(context));
         loop {
-            let is_closed = ready!(self.readiness.read.lock().take(context))?;
+            let mut read = self.readiness.read.lock();
+            let (taken, heard) = (read.take(context), read.heard.filter(|_| !read.is_loading));
+            drop(read);
+            let was_awaited = std::mem::replace(&mut self.is_awaited, taken.is_pending());
+            let is_closed = ready!(taken)?;
             // SAFETY: `recv` only ever writes initialized bytes.
             let room = unsafe { buffer.unfilled_mut() };
-            let (length, is_full) = match recv(&self.stream, room, RecvFlags::empty()) {
-                Ok(((received, rest), _)) => (received.len(), rest.is_empty()),
+            let (length, is_full) = match self.receive(room, heard.filter(|_| was_awaited)) {
+                Ok(length) => (length, length == room.len()),
                 Err(Errno::AGAIN) => continue,
                 Err(error) => {
                     self.readiness.read.lock().is_ready = true;
@@ -285,6 +303,20 @@ impl AsyncRead for Socket {
 }
 
 impl Socket {
+    /// If this is a client's request, its worker `heard` of it then.
+    fn receive(
+        &self,
+        room: &mut [MaybeUninit<u8>],
+        heard: Option<Instant>,
+    ) -> Result<usize, Errno> {
+        let Some(heard) = heard.filter(|_| arrival::is_to_be_timed()) else {
+            return recv(&self.stream, room, RecvFlags::empty()).map(|(_, length)| length);
+        };
+        let (length, waited) = arrival::receive(self.as_fd(), room)?;
+        self.sockets.queueing.observe(waited.unwrap_or_else(|| heard.elapsed()));
+        Ok(length)
+    }
+
     fn poll_send(
         &self,
         context: &Context,

@@ -374,3 +374,42 @@ async fn costly_work_leaves_its_worker_free_and_never_waits_for_a_thread() {
     let threads = join_all(costly).await;
     assert!(threads.contains(&Some("aside".into())) && threads.contains(&Some("worker".into())));
 }
+
+/// The waits of requests that each arrive while the only worker's thread is kept from looking.
+async fn waits_behind_a_long_task(is_loading: bool) -> (u64, Duration) {
+    let workers = workers(1);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let (stream, _) = listener.accept().await.unwrap();
+    let (idle, mut idles) = tokio::sync::mpsc::channel(1);
+    let (sent, sends) = mpsc::channel();
+    workers.spawn_client(async move {
+        let mut socket = Socket::adopt(stream).unwrap();
+        socket.hang_up().set_loading(is_loading);
+        loop {
+            let mut request = std::pin::pin!(socket.read_u8());
+            assert!(futures::poll!(&mut request).is_pending());
+            if idle.try_send(()).is_err() || sends.recv().is_err() {
+                return;
+            }
+            std::thread::sleep(HELD_UP);
+            request.await.unwrap();
+        }
+    });
+    for _ in 0..64 {
+        in_time(idles.recv()).await.unwrap();
+        client.write_u8(0).await.unwrap();
+        sent.send(()).unwrap();
+    }
+    in_time(idles.recv()).await.unwrap();
+    workers.queueing().totals()
+}
+
+const HELD_UP: Duration = Duration::from_millis(2);
+
+#[tokio::test]
+async fn a_requests_wait_counts_from_its_arrival_unless_it_is_part_of_a_load() {
+    let (timed, waited) = waits_behind_a_long_task(false).await;
+    assert!(timed >= 8 && waited >= HELD_UP * timed as u32 / 2, "{timed} waited {waited:?}");
+    assert_eq!(waits_behind_a_long_task(true).await, (0, Duration::ZERO));
+}

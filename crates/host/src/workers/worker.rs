@@ -20,6 +20,7 @@ use super::relief::Duty;
 use super::socket::Sockets;
 use super::timers::Timers;
 use super::{DOING, Doing, GOES_LAST, Task, Workers};
+use crate::Histogram;
 
 /// A round gives the line at least this long, and one part in so many of what the work in progress
 /// took. A write or a forwarded miss waits for a round at each of its steps, so rounds are short.
@@ -66,9 +67,9 @@ struct Signs {
 }
 
 impl Worker {
-    pub fn new() -> io::Result<Worker> {
+    pub fn new(queueing: &Histogram) -> io::Result<Worker> {
         let (queue, timers, clients, idle, signs) = Default::default();
-        Ok(Worker { queue, sockets: Sockets::new()?, timers, clients, idle, signs })
+        Ok(Worker { queue, sockets: Sockets::new(queueing.clone())?, timers, clients, idle, signs })
     }
 
     pub fn push(&self, task: Task, cause: Cause) {

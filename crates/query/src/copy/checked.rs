@@ -4,10 +4,11 @@
 
 use tokio::time::{Instant, sleep, timeout_at};
 use tributary_epoch::Epoch;
+use tributary_host::Chore;
 use tributary_schema::CopyFrom;
 use tributary_value::{Row, SqlError, SqlResult, SqlState};
 
-use super::load::{BATCH_BYTES, INSISTENCE, PATIENCE};
+use super::load::{BATCH_BYTES, INSISTENCE, PATIENCE, cost};
 use super::{Fault, buffer};
 use crate::scalar::row_size;
 use crate::{Context, Engine, Isolation, Outcome};
@@ -35,6 +36,7 @@ impl CheckedLoader {
         (engine, copy): (&Engine, &CopyFrom),
         context: &mut Context<'_>,
     ) -> Result<(), Fault> {
+        engine.host().spend(Chore::Load, cost(self.rows.len(), self.bytes)).await;
         let (rows, started) = (std::mem::take(&mut self.rows), Instant::now());
         self.bytes = 0;
         context.deadline.allow(PATIENCE);

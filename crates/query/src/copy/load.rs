@@ -7,6 +7,8 @@
 //! threads, so fewer get one at once while that is slow. Other clients' writes then wait behind little,
 //! and a load goes no faster than the caches can follow.
 //!
+//! Each batch also spends the node's budget for background work, and is smaller while that is.
+//!
 //! A session with an advisory lock sends one batch at a time, as a write of its own. Only such a write
 //! is sure to commit before the lock passes on, or never.
 //!
@@ -21,6 +23,7 @@ use futures::future::{BoxFuture, ready};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 use tributary_epoch::{Epoch, ShardId};
+use tributary_host::Chore;
 use tributary_schema::{Catalog, TableId, TableMode};
 use tributary_shard::{Commit, Held, OnDuplicate, Op, WriteError, Written};
 use tributary_value::{Row, SqlError, SqlResult, SqlState, key};
@@ -49,6 +52,11 @@ const PROMPT: Duration = Duration::from_millis(200);
 /// A load goes on after this long, even if its last batch does not show yet.
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
+/// About what the cluster takes to store so many rows of so many bytes on three replicas, and to hear of them.
+pub(super) fn cost(rows: usize, bytes: usize) -> Duration {
+    Duration::from_nanos(20_000 * rows as u64 + 30 * bytes as u64)
+}
+
 type Reply = BoxFuture<'static, Option<Result<Written, Held>>>;
 
 #[derive(Default)]
@@ -63,6 +71,12 @@ struct Batch {
     bytes: usize,
 }
 
+impl Batch {
+    fn cost(&self) -> Duration {
+        cost(self.rows as usize, self.bytes)
+    }
+}
+
 pub(super) struct Loader {
     engine: Engine,
     catalog: Arc<Catalog>,
@@ -73,6 +87,8 @@ pub(super) struct Loader {
     /// By shard, if `sharded`.
     open: BTreeMap<Option<ShardId>, Batch>,
     sharded: bool,
+    /// Whether it has outgrown its head, and so may be cut anywhere.
+    is_large: bool,
     buffered: usize,
     in_flight: VecDeque<(Batch, Reply)>,
     /// How many bytes may be in flight.
@@ -92,6 +108,7 @@ impl Loader {
             head: Some(Default::default()),
             open,
             sharded: false,
+            is_large: false,
             buffered: 0,
             in_flight,
             window: BATCH_BYTES,
@@ -122,10 +139,12 @@ impl Loader {
                 return Ok(());
             }
             rows = std::mem::take(head);
-            (self.head, self.sharded) = (None, self.target.table.uniques.is_empty());
+            (self.head, self.is_large) = (None, true);
+            self.sharded = self.target.table.uniques.is_empty();
         }
         let membership = Arc::clone(&self.engine.cluster().membership());
-        let shard_key = self.target.table.key[0];
+        let (shard_key, stride) =
+            (self.target.table.key[0], self.engine.host().stride(Chore::Load));
         for (line, row) in rows {
             let shard = self.sharded.then(|| membership.shard_of(key::shard_hash(&row[shard_key])));
             let (batch, bytes) = (self.open.entry(shard).or_default(), row_size(&row));
@@ -135,7 +154,8 @@ impl Loader {
             batch.lines.resize(batch.ops.len(), line);
             (batch.rows, batch.bytes) = (batch.rows + 1, batch.bytes + bytes);
             self.buffered += bytes;
-            if batch.bytes >= BATCH_BYTES {
+            let is_a_stride = stride.is_some_and(|it| self.is_large && batch.cost() >= it);
+            if batch.bytes >= BATCH_BYTES || is_a_stride {
                 self.send(shard, context).await?;
             } else if self.buffered >= BUFFERED_BYTES {
                 let fullest = self.open.iter().max_by_key(|(_, batch)| batch.bytes);
@@ -169,6 +189,9 @@ impl Loader {
         while !self.has_room(shard) {
             self.pace(context).await?;
         }
+        let cost = self.open.get(&shard).map(Batch::cost);
+        self.engine.host().spend(Chore::Load, cost.unwrap_or_default()).await;
+        context.deadline.allow(PATIENCE);
         let mut batch = Batch {
             shard,
             sent: Some(Instant::now()),
@@ -180,7 +203,6 @@ impl Loader {
         ops.iter_mut().for_each(|op| op.loading = self.sharded);
         if context.session.locks.as_ref().is_some_and(|it| it.locker.holds_any_for_session()) {
             self.in_flight.push_back((batch, ready(Some(Err(Held(ops)))).boxed()));
-            context.deadline.allow(PATIENCE);
             return self.pace(context).await;
         }
         // It ends with the load, whose client may leave and start again by way of another node.

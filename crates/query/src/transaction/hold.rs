@@ -136,7 +136,7 @@ impl Transaction {
 
     /// [`Engine::find_parents`](crate::Engine::find_parents), for the rows as it sees them.
     pub async fn find_parents(&self, key: (TableId, &str), context: &Context<'_>) -> SqlResult<()> {
-        self.engine.find_parents_under(&self.overlay, key, context).await
+        self.engine.find_parents_under(Some(&self.overlay), key, context).await
     }
 
     /// Gives every row of `table` its claim in the empty table `claims`. Both must be held. Returns

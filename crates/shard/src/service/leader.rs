@@ -21,6 +21,7 @@ use tributary_host::watch;
 use tributary_replica::{Proposal, ProposeError};
 use tributary_schema::{Catalog, Delta};
 
+use super::backfill::Backfill;
 use super::ingest::Ingester;
 use super::locking::{LockCall, Locking};
 use super::loss::{is_untold, lost_split, make_known};
@@ -40,10 +41,6 @@ const MAX_JOBS: usize = 8192;
 const JOBS_PER_TURN: usize = 64;
 /// How soon to look again while something is waiting.
 const TICK: Duration = Duration::from_millis(10);
-/// Small enough that the writes behind a step wait for a millisecond or two.
-const BACKFILL_ROWS: usize = 1024;
-/// So that a backfill ends, however many replicas share the node.
-const LONGEST_BACKFILL_PAUSE: Duration = Duration::from_millis(500);
 /// A trim deletes ranges, and each of those slows the store's reads until it is compacted.
 const TRIM_INTERVAL: Duration = Duration::from_secs(10);
 /// A larger change log stops waiting for the indexes that lag, which are then rebuilt.
@@ -61,9 +58,7 @@ enum Purpose {
     Resolve(Vec<Position>),
     /// With the version that it leads to.
     Catalog(u64),
-    Backfill {
-        started: Instant,
-    },
+    Backfill,
     Trim,
     Split,
     WriteOff,
@@ -84,10 +79,7 @@ pub(super) struct Leader<'a> {
     catalog: Arc<Catalog>,
     /// Whether a change has gone astray, so that the log may end with another catalog than that.
     doubts_catalog: bool,
-    /// When the next step may be proposed, or `None` while one is.
-    next_backfill: Option<Instant>,
-    /// Whether a job has come since the last step of a backfill.
-    in_demand: bool,
+    backfill: Backfill,
     next_trim: Instant,
     /// The split that the shard has been told to make.
     order: Option<Split>,
@@ -120,8 +112,7 @@ impl<'a> Leader<'a> {
             resolving: BTreeSet::new(),
             catalog: context.reader.status().catalog.clone(),
             doubts_catalog: false,
-            next_backfill: Some(now),
-            in_demand: false,
+            backfill: Backfill::default(),
             next_trim: now + TRIM_INTERVAL,
             order: None,
             splitting: false,
@@ -132,17 +123,6 @@ impl<'a> Leader<'a> {
             scales: Scales::new(context),
             remiss: false,
         }
-    }
-
-    /// While clients are writing, the backfills of all a node's replicas together get a third of
-    /// its threads' time, and none gets more than a third of its shard's.
-    fn pause_after(&mut self, step: Duration) -> Duration {
-        if !std::mem::take(&mut self.in_demand) {
-            return Duration::ZERO;
-        }
-        let sharing =
-            self.context.fetcher.service.replica_count().div_ceil(self.context.host.threads());
-        (step * (3 * sharing.max(1) as u32 - 1)).min(LONGEST_BACKFILL_PAUSE.max(step * 2))
     }
 
     /// Dropping this tells the callers of unfinished jobs that their outcomes are unknown.
@@ -174,6 +154,9 @@ impl<'a> Leader<'a> {
                 Ok(()) = ingested.changed() => self.pass_on(&ingested.borrow()),
                 replies = next_replies(&mut self.proposals) => {
                     replies.into_iter().for_each(|(reply, purpose)| self.on_reply(reply, purpose));
+                }
+                rows = self.backfill.step() => {
+                    self.propose(&Command::Backfill { rows }, Purpose::Backfill);
                 }
                 count = jobs.recv_many(&mut arrived, JOBS_PER_TURN) => match count {
                     0 => return,
@@ -237,7 +220,6 @@ impl<'a> Leader<'a> {
         } else if job.watch().has_expired() {
             job.decline(Declined::OtherClock(Clock::Leader(self.term), self.own_time()));
         } else {
-            self.in_demand = true;
             self.scales.note(job.command(), &self.catalog, self.context);
             self.propose_job(job, false);
         }
@@ -313,10 +295,9 @@ impl<'a> Leader<'a> {
                     (self.catalog, self.doubts_catalog, self.remiss) = (logged, true, true);
                 }
             }
-            Purpose::Backfill { started } => {
+            Purpose::Backfill => {
                 self.reporter.note_demand(1, false);
-                let pause = if reply.is_ok() { self.pause_after(started.elapsed()) } else { TICK };
-                self.next_backfill = Some(Instant::now() + pause);
+                self.backfill.note_reply(reply.is_ok());
             }
             Purpose::Split => {
                 self.splitting = false;
@@ -531,16 +512,8 @@ impl<'a> Leader<'a> {
             due = due.min(Instant::now() + TICK);
         }
         // A backfill must not run ahead of the sequencer, or its changes would pile up unseen.
-        if let Some(next) = self.next_backfill
-            && reported
-            && self.context.reader.status().is_backfilling()
-        {
-            let started = Instant::now();
-            if started < next {
-                return due.min(next);
-            }
-            self.next_backfill = None;
-            self.propose(&Command::Backfill { rows: BACKFILL_ROWS }, Purpose::Backfill { started });
+        if reported && self.context.reader.status().is_backfilling() {
+            self.backfill.want_step(&self.context.host);
         }
         due
     }

@@ -5,6 +5,7 @@
 
 mod admission;
 mod audit;
+mod backfill;
 mod ingest;
 mod leader;
 mod locking;

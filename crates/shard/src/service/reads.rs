@@ -98,10 +98,6 @@ impl ReadCounters {
 }
 
 impl Service {
-    pub fn replica_count(&self) -> usize {
-        self.replicas.load().len()
-    }
-
     pub fn has_replica(&self, shard: ShardId) -> bool {
         self.replicas.load().contains_key(&shard)
     }

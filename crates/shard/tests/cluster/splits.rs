@@ -6,6 +6,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::{Membership, ShardId};
 use tributary_fleet::{Config, Splitting};
+use tributary_host::Traffic;
 use tributary_host::memory::Conditions;
 use tributary_replica::Options;
 use tributary_schema::SourceKind;
@@ -280,13 +281,18 @@ async fn the_halves_of_a_large_scattered_source_follow_writes_while_they_fill() 
 /// The splits find each kind of source at its start, in either half, and at its end.
 #[tokio::test(start_paused = true)]
 async fn a_split_waits_for_no_build_and_both_halves_finish_it() {
-    const ACCOUNT_COUNT: i64 = 5000;
-    for millis in (0..200).step_by(13) {
+    const ACCOUNT_COUNT: i64 = 1250;
+    for millis in (0..1400).step_by(91) {
         let setup = Setup { shards: 1, ..Setup::default() };
         let (cluster, bank) =
             Bank::open(setup, ACCOUNT_COUNT, vec![ranking(SourceKind::Scattered)]).await;
         let (node, delay) = (cluster.node(0).await, Duration::from_millis(2));
         cluster.network.set_conditions(Conditions { delay, ..Conditions::default() });
+        // Beside queueing requests, each source takes five steps of 20 ms.
+        for index in 0..Setup::default().nodes {
+            let traffic = Traffic { queueing: Some(Duration::from_secs(1)), ..Traffic::default() };
+            cluster.node(index).await.host.set_traffic(traffic);
+        }
         let is_built = || node.cluster.schema().sources.values().all(|it| it.backfilled.is_some());
         let building =
             cluster.define(with_sources(&bank.catalog, [definitions(), definitions()].concat()));
@@ -302,7 +308,7 @@ async fn a_split_waits_for_no_build_and_both_halves_finish_it() {
         };
         let watching = async {
             until(&node, |it| it.shards().len() == 2).await;
-            assert!(millis > 100 || !is_built(), "the split waited, after {millis} ms");
+            assert!(millis > 700 || !is_built(), "the split waited, after {millis} ms");
         };
         futures::join!(building, splitting, writing, watching);
         audit(&node, node.cluster.newest()).await;

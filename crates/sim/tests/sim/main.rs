@@ -2,6 +2,7 @@
 
 mod absences;
 mod answers;
+mod background;
 mod budgets;
 mod burdens;
 mod cache_nodes;

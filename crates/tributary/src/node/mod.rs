@@ -23,7 +23,7 @@ use tokio::time::timeout;
 use tracing_subscriber::EnvFilter;
 use tributary_epoch::NodeRole;
 use tributary_host::workers::Workers;
-use tributary_host::{Address, Counter, Host, Ousted, tcp};
+use tributary_host::{Address, Chore, Counter, Host, Ousted, tcp};
 use tributary_node::Node;
 use tributary_replica::{DiskLog, Log, MemoryLog, Replicas};
 use tributary_security::NodeSecrets;
@@ -281,7 +281,7 @@ async fn scrub(host: Host, store: Arc<RocksStore>) {
             tokio::time::sleep(SCRUB_PAUSE).await;
             SCRUB_TURN
         } else {
-            tributary_replica::give_way().await;
+            host.spend(Chore::Rebuild, FIRST_SCRUB_TURN).await;
             FIRST_SCRUB_TURN
         };
         if let Err(error) = host.blocking(move || store.verify(turn)).await {

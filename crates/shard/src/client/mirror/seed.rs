@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use tributary_epoch::{Epoch, NodeId, ShardInfo};
-use tributary_host::{self as host, Address, CallError, Host, Responder};
+use tributary_host::{self as host, Address, CallError, Chore, Host, Responder};
 use tributary_schema::{Source, SourceId, SourceKind};
 use tributary_value::key;
 
@@ -30,7 +30,7 @@ use crate::messages::{Answer, Question};
 use crate::{Extract, ReadClass};
 
 /// About what a seed takes of a thread.
-const REST: Duration = Duration::from_millis(1);
+const COST: Duration = Duration::from_millis(1);
 /// Seeds are bulk traffic and nobody waits for them, so a slow donor is borne with.
 const CALL_PATIENCE: Duration = Duration::from_secs(2);
 /// For how many surveys a donor is waited for. It may hear of the plan that much later.
@@ -101,8 +101,8 @@ impl Seeder {
         Self { fetcher, mirrors, source, layout, resting: Mutex::default() }
     }
 
-    /// Rests afterwards, which leaves the threads and links to others.
     pub async fn seed(&self, numbers: Range<usize>) -> Option<Seed> {
+        self.fetcher.host.spend(Chore::Seed, COST).await;
         let mut seed = None;
         while let Some(donor) = self.donor().filter(|_| seed.is_none()) {
             seed = self.ask_donor(donor, &numbers).await;
@@ -110,7 +110,6 @@ impl Seeder {
         if seed.is_none() {
             seed = self.read_shards(numbers).await;
         }
-        sleep(REST).await;
         seed
     }
 

@@ -1,0 +1,40 @@
+# One budget for background work
+
+**Problem.** One `COPY` of 400,000 votes, beside traffic at half of the peak, took the reads' p99 from 6 ms to over a second. `CREATE CACHE` on a million rows took it to 38 to 116 ms.
+Each kind of background work had a pacer of its own, and only one of them looked at readers:
+
+| work | its pacer at `8c35c5ac` | what it missed |
+| --- | --- | --- |
+| `COPY` in batches | halved what was in flight if a batch took 200 ms to show | Readers. One batch of 4,000 rows was always in flight, and that alone fills a core. |
+| backfills | [a third of the threads](backfill.md), if a write had come since the last step | Readers, and a shard that got no writes. |
+| rebuilds, and the first scrub | [rested 50 times as long as it had stood in a worker's line](parcels.md) | Time lost to other threads. Each transfer rested by itself. |
+| seeding mirrors | rested for 1 ms, with four seeds at once for each mirror | Everything. |
+| adding `UNIQUE` or a foreign key; `COPY` into a table with parents | none | |
+
+All figures are from one-core nodes on a machine that was crowded with compilers, with an open-loop load of the benchmark's mix.
+
+## What a reader's wait is
+
+*First plan:* have each worker time its own line. That sees little. A request waits mostly before the worker looks, because the worker is in another task, or an applying thread has its core.
+The gap between two looks shows that while the worker polls. But a worker that loses its core stops polling and sleeps, and to a sleeper a late wake-up looks the same as a burst of requests.
+
+So the kernel says it. Clients' sockets have `SO_TIMESTAMPNS`, and one read in eight is a `recvmsg` (`host/src/workers/arrival.rs`). In a profile, such a read took 2.8 µs and a plain one 2.8.
+Data that a `COPY` sends is left out, or a load would give way to itself. So is whatever arrives while its own connection is busy.
+
+The signal is the *mean* wait over 100 ms. The share of requests that waited over some limit was reasoned away: with 64 connections, a saturated node's line is only 1 to 2 ms long, and the rest of the queue is in the client.
+A quiet node at 40% of its peak showed 20 to 30 µs. The reads' p99 was 10 to 17 times the mean in nearly every run, so the target of 0.5 ms stands for a p99 of about 5 ms.
+
+## The budget
+
+It is a share of the node's threads, which doubles in 0.4 s while nobody waits, and halves as fast as every 0.1 s under a long queue (`host/src/budget/`). Steps shrink with it.
+
+| choice | the other way, and why not (reasoned) |
+| --- | --- |
+| A step is charged a **reckoned** cost. | Its measured time is mostly waiting: on forty servers a write takes 90 to 200 ms whatever its size. At the least share, a backfill would have done 300 rows a second. |
+| A step **holds nothing** while it runs. | With a window of steps in flight, a load that waits for an election would keep out the rebuild that ends it. |
+| Loads and backfills go by the **longest queue in the cluster**, which rides up the relay tree with the attendance and down with the pulse. | An answer from each replica would miss cache nodes, which hear every change. Nodes that are judged slow are left out, or one sick machine would hold all work at its floor. |
+| Each kind of work has a **least share**: a tenth, and a half for seeds. | Requests may queue *because* a mirror is missing. |
+| With under 40 requests a second everywhere, **nothing waits**. | A prober would slow a load. |
+
+The window of a `COPY` stays. It bounds what is in the shards' queues, which matters most when there are no readers.
+
