@@ -93,6 +93,14 @@ impl Window {
         self.boundary.as_ref().is_none_or(|boundary| place <= &boundary[..])
     }
 
+    /// Forgets all that it holds after `place`.
+    pub fn end_at(&mut self, place: Blob) {
+        if self.covers(&place) {
+            self.entries.truncate(self.entries.partition_point(|entry| entry.place <= place));
+            self.boundary = Some(place);
+        }
+    }
+
     /// Puts `row` at `place`, or empties the place.
     pub fn set(&mut self, place: Blob, row: Option<Blob>) {
         match (self.find(&place), row) {

@@ -69,6 +69,11 @@ impl ChangeList {
         self.changes.len()
     }
 
+    /// Its memory, beside the bytes of its keys, places and rows.
+    pub fn overhead(&self) -> usize {
+        size_of_val(&self.keys[..]) + size_of_val(&self.changes[..])
+    }
+
     /// Adds a key, to which the changes that are pushed next belong.
     #[inline]
     pub fn open(&mut self, source: SourceId, key: &[u8]) {
@@ -125,6 +130,20 @@ impl<'a> KeyChangesRef<'a> {
             old: old.map(bytes),
             new: new.map(bytes),
         })
+    }
+
+    /// Only the changes to places in `(after, through]`, if they are in order of place.
+    pub fn between(self, after: Option<&[u8]>, through: Option<&[u8]>) -> Self {
+        let past = |bound: &[u8]| self.changes.partition_point(|it| self.strip[it.place] <= *bound);
+        let (start, end) = (after.map_or(0, past), through.map_or(self.changes.len(), past));
+        Self { changes: &self.changes[start..end.max(start)], ..self }
+    }
+
+    /// Only so many changes, and the last place of those if there are more.
+    pub fn first(self, most: usize) -> (Self, Option<&'a [u8]>) {
+        let (changes, rest) = self.changes.split_at(most.min(self.changes.len()));
+        let end = changes.last().filter(|_| !rest.is_empty());
+        (Self { changes, ..self }, end.map(|last| &self.strip[last.place]))
     }
 }
 

@@ -20,8 +20,8 @@ pub mod testing;
 pub use client::*;
 pub use locks::{LockName, Mode, Registration, Space, TenancyId, Want};
 pub use machine::{
-    Division, Extent, Frozen, Locks, Mending, Pending, Progress, Reader, ShardMachine, Stage,
-    Status, check_constraints, check_proposed, duplicate, duplicated, stored,
+    Division, Extent, Frozen, Locks, LogWork, Mending, Pending, Progress, Reader, ShardMachine,
+    Shelf, Stage, Status, check_constraints, check_proposed, duplicate, duplicated, stored,
 };
 pub use protocol::*;
 pub use service::{Admission, Calls, Work, Worth};

@@ -16,8 +16,8 @@ use tributary_schema::{Definition, KeyHash, SourceId, Window};
 
 use crate::locks::wire::{Exchange, Heard, Pass};
 use crate::{
-    Extract, KeyChanges, KeyRange, Labelled, Locks, Page, Prepare, ReadClass, ReadFailure, Request,
-    Selection, Sieve, Target, TenancyId, WriteResult,
+    Extract, KeyChanges, KeyRange, Labelled, Locks, Page, PlaceChanges, Prepare, ReadClass,
+    ReadFailure, Request, Selection, Sieve, Target, TenancyId, WriteResult,
 };
 
 /// The bytes that `value` takes in a message or a log.
@@ -62,6 +62,12 @@ pub(crate) enum Question {
         span: Span,
         selection: Selection,
     },
+    /// What `span` did to a range of one key, whose limit counts the changes of one entry.
+    Places {
+        span: Span,
+        source: SourceId,
+        range: KeyRange,
+    },
     /// A replica counts as behind until it has this version of the catalog, and the outcomes of all
     /// prepares up to `through`.
     Fence {
@@ -103,6 +109,7 @@ pub(crate) enum Answer {
     Scan(Page),
     Extract(Epoch, Extract),
     Changes(Vec<KeyChanges>),
+    Places(PlaceChanges),
     Fence {
         applied: Position,
         visible: Position,

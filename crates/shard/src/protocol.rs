@@ -14,7 +14,7 @@ use tributary_epoch::{
 };
 pub use tributary_schema::KeyChanges;
 use tributary_schema::{
-    Blob, Catalog, Definition, Delta, KeyHash, SourceId, Table, TableId, Upsert, Window,
+    Blob, Catalog, Change, Definition, Delta, KeyHash, SourceId, Table, TableId, Upsert, Window,
 };
 use tributary_value::{Expr, Row, SqlError, Value, key};
 
@@ -470,26 +470,16 @@ pub enum Applied {
 /// Which of a span's changes a caller wants.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Selection {
-    Keys(Vec<(SourceId, Bytes)>),
     /// The keys that notices name by these hashes, and every key of `sources`.
-    Named {
-        hashes: Vec<(SourceId, KeyHash)>,
-        sources: Vec<SourceId>,
-    },
+    Named { hashes: Vec<(SourceId, KeyHash)>, sources: Vec<SourceId> },
     /// Every key of these sources whose first value has a shard hash in the range.
-    Hashes {
-        sources: Vec<SourceId>,
-        range: RangeInclusive<u32>,
-    },
+    Hashes { sources: Vec<SourceId>, range: RangeInclusive<u32> },
 }
 
 impl Selection {
     /// Whether it may take in one of these `keys` of `source`.
     pub(crate) fn meets(&self, source: SourceId, keys: &Roster) -> bool {
         match self {
-            Selection::Keys(ours) => ours
-                .iter()
-                .any(|(it, key)| *it == source && keys.contains(KeyHash::of(source, key))),
             Selection::Named { hashes, sources } => {
                 sources.contains(&source)
                     || hashes.iter().any(|(it, hash)| *it == source && keys.contains(*hash))
@@ -506,7 +496,6 @@ impl Selection {
     /// Whether it may take in a key of `source`.
     pub(crate) fn reads(&self, source: SourceId) -> bool {
         match self {
-            Selection::Keys(keys) => keys.iter().any(|(it, _)| *it == source),
             Selection::Named { hashes, sources } => {
                 sources.contains(&source) || hashes.iter().any(|(it, _)| *it == source)
             }
@@ -537,6 +526,15 @@ impl KeyRange {
     pub fn all(key: Blob) -> Self {
         Self { key, after: None, through: None, limit: usize::MAX }
     }
+}
+
+/// What a span did to the places of one [`KeyRange`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PlaceChanges {
+    /// At most one for each place.
+    pub changes: Vec<Change>,
+    /// Nothing is said of the places after this one. `None` if the whole range is covered.
+    pub boundary: Option<Blob>,
 }
 
 /// An index's answer, exact at `label`.

@@ -31,7 +31,7 @@ pub use memory::MemoryStore;
 pub use parcel::{Packer, Pairs, ParcelId};
 pub use range::{KeyRange, successor};
 pub use rocks::RocksStore;
-pub use waiting::{Wait, Waits, disk_reads, read_each, while_wanted, without_waiting};
+pub use waiting::{Wait, Waits, disk_reads, need_thread, read_each, while_wanted, without_waiting};
 
 /// The length of the key prefix that filters are built on.
 pub const PREFIX_LEN: usize = 8;

@@ -126,6 +126,11 @@ pub fn read_each<T, E>(
 /// For a store that is about to need its disk. Fails if that has to be left to another thread.
 pub(crate) fn need_disk() -> Result<()> {
     DISK_READS.set(DISK_READS.get() + 1);
+    need_thread()
+}
+
+/// For a read that is about to take long, although it may need no disk. It fails likewise.
+pub fn need_thread() -> Result<()> {
     if MODE.get() == Mode::MustNotWait {
         MODE.set(Mode::Refused);
     }

@@ -6,7 +6,8 @@
 //! is a mirror's, which is asked first if there is one.
 //!
 //! Invariant: at every step, a window holds exactly the entries of its range up to its boundary.
-//! Rolling may leave it short, and it is then extended from that boundary.
+//! Rolling may leave it short, and it is then extended from that boundary. It takes only the changes up to there, and
+//! ends the window early rather than take very many, so a write to a large key costs a reader only what it reads.
 
 use std::sync::Arc;
 
@@ -28,7 +29,7 @@ use super::mirror::{Mirror, Mirrors, Probed, Prober};
 use super::{Fetcher, ReadClass, ReadError, Trail};
 use crate::machine::{BucketId, Sheet};
 use crate::messages::{Answer, Question};
-use crate::{KeyChanges, KeyRange, Selection, Target};
+use crate::{KeyRange, Target};
 
 /// An index replica that is more epochs behind than this would cost too much to roll forward.
 const MAX_ROLL: u64 = 4096;
@@ -113,18 +114,23 @@ impl Lookup<'_> {
 
     async fn run(self, ranges: &[KeyRange]) -> Result<Vec<Window>, ReadError> {
         reach(self.cluster(), self.epoch).await?;
-        let mut windows = self.read(ranges).await?;
+        let (mut windows, mut least) = (self.read(ranges).await?, 1);
         loop {
-            let (slots, rests): (Vec<_>, Vec<_>) = (windows.iter_mut().zip(ranges).enumerate())
+            let (slots, mut rests): (Vec<_>, Vec<_>) = (windows.iter_mut().zip(ranges).enumerate())
                 .filter_map(|(slot, (window, range))| Some((slot, fit(window, range)?)))
                 .unzip();
             if slots.is_empty() {
                 assert_eq!(windows.len(), ranges.len(), "callers pair windows with ranges");
                 return Ok(windows);
             }
-            if slots.iter().any(|slot| windows[*slot].entries.len() >= MAX_ENTRIES) {
+            if least == MAX_ENTRIES
+                || slots.iter().any(|slot| windows[*slot].entries.len() >= MAX_ENTRIES)
+            {
                 tokio::task::yield_now().await;
             }
+            // A large delete may undo read after read, so they grow.
+            rests.iter_mut().for_each(|rest| rest.limit = rest.limit.max(least));
+            least = MAX_ENTRIES.min(4 * least);
             for (slot, more) in slots.into_iter().zip(Box::pin(self.read(&rests)).await?) {
                 windows[slot].entries.extend(more.entries);
                 windows[slot].boundary = more.boundary;
@@ -443,17 +449,27 @@ impl Lookup<'_> {
             self.plan_roll(slot, (&ranges[slot].key, &windows[slot]), label, &mut rolls).await?;
         }
         for roll in rolls.iter().filter(|roll| roll.trail.inline.is_none()) {
-            let selection = Selection::Keys(vec![(source, ranges[roll.slot].key.clone().into())]);
-            let span = roll.trail.span.clone();
-            pulls.push((span.shard, Question::Changes { span, selection }));
+            let (span, range) =
+                (roll.trail.span.clone(), places(&ranges[roll.slot], &windows[roll.slot]));
+            pulls.push((span.shard, Question::Places { span, source, range }));
         }
         let mut pulled = self.lookups.fetcher.fetch(pulls, self.class).await?.into_iter();
         for Roll { slot, backward, trail } in rolls {
-            let found = match trail.inline {
-                Some(inline) => inline,
-                None => pulled.next().expect("one answer for each pull").into_changes()?,
+            let (window, range) = (&mut windows[slot], &ranges[slot]);
+            let changes = match trail.inline {
+                Some(inline) => {
+                    let ours = inline.into_iter().filter(|it| *it.key == *range.key);
+                    ours.flat_map(|it| it.changes).collect()
+                }
+                None => {
+                    let Some(Answer::Places(pulled)) = pulled.next() else {
+                        return Err(ReadError::Unavailable);
+                    };
+                    pulled.boundary.into_iter().for_each(|end| window.end_at(end));
+                    pulled.changes
+                }
             };
-            apply(&mut windows[slot], &ranges[slot], self.definition, found, backward);
+            apply(window, range, self.definition, changes, backward);
         }
         Ok(())
     }
@@ -507,16 +523,22 @@ fn merge(window: &mut Window, definition: &Definition) {
     });
 }
 
+/// The places whose changes a window of `range` needs. The limit allows for each of its entries to be replaced.
+fn places(range: &KeyRange, window: &Window) -> KeyRange {
+    let through = window.boundary.iter().chain(&range.through).min().cloned();
+    let limit = 2 * (window.entries.len() + range.limit.min(MAX_ENTRIES));
+    KeyRange { through, limit, ..range.clone() }
+}
+
 /// Applies or undoes those of `found` that fall within the window.
 fn apply(
     window: &mut Window,
     range: &KeyRange,
     definition: &Definition,
-    found: Vec<KeyChanges>,
+    found: Vec<Change>,
     backward: bool,
 ) {
-    let ours = found.into_iter().filter(|found| *found.key == *range.key);
-    let changes = ours.flat_map(|found| found.changes).filter(|change| {
+    let changes = found.into_iter().filter(|change| {
         window.covers(&change.place)
             && range.after.as_ref().is_none_or(|after| *change.place > **after)
             && range.through.as_ref().is_none_or(|through| *change.place <= **through)

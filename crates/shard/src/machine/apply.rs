@@ -4,7 +4,6 @@
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use tributary_epoch::{ClusterTime, Position, TransactionId};
 use tributary_schema::{Map, SourceId, SourceKind};
@@ -134,7 +133,7 @@ impl<'a> Applier<'a> {
         let size = earlier::record_size(stored.len());
         status.log_bytes += size;
         self.state.log_end += size;
-        self.shared.tail.push(self.record, stored.len());
+        self.shared.log.push(self.record, stored.len());
         self.batch.put(layout.private(Private::Record(self.position)), stored);
     }
 
@@ -269,7 +268,7 @@ impl<'a> Applier<'a> {
             ControlFlow::Break(())
         })?;
         let bytes = self.state.log_end - start?;
-        self.shared.log_floor.store(through.0, Ordering::SeqCst);
+        self.shared.log.set_floor(through);
         if bytes < status.log_bytes {
             self.batch.delete_range(layout.records(status.log_floor, through));
         }

@@ -4,18 +4,23 @@
 //! then adds the transactions that the moment has committed but whose outcomes lie beyond it. Both
 //! corrections are confined to the places that the run covers, so a run is always a true
 //! [`Window`]. Usually there is nothing to correct, and finding that out is one atomic load.
+//!
+//! Invariant: a run takes corrections in proportion to its limit. If a large write has made more, it ends early.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tributary_epoch::Position;
-use tributary_schema::{Blob, Change, Definition, Entry, KeyChangesRef, SourceId, TableId, Window};
+use tributary_schema::{
+    Blob, Change, Entry, KeyChangesRef, KeyHash, Source, SourceId, TableId, Window,
+};
 use tributary_store::{Order, PREFIX_LEN, read_each};
 use tributary_value::key;
 
 use super::layout::BucketId;
-use super::log::{PreparedRows, Record};
+use super::log::{Keyed, Logged, PreparedRows, Reach};
+use super::pull::names_within;
 use super::reader::{Answer, Shared};
 use super::run::{Key, Run};
 use super::shape::{Scratch, Shape};
@@ -53,7 +58,7 @@ pub(super) struct AsOf<'a> {
     shared: &'a Shared,
     undo: &'a Undo,
     position: Position,
-    committed: Vec<Arc<Record>>,
+    committed: Vec<Arc<Logged>>,
 }
 
 impl<'a> AsOf<'a> {
@@ -61,13 +66,17 @@ impl<'a> AsOf<'a> {
         shared: &'a Shared,
         undo: &'a Undo,
         position: Position,
-        committed: Vec<Arc<Record>>,
+        committed: Vec<Arc<Logged>>,
     ) -> Self {
         Self { shared, undo, position, committed }
     }
 
     fn prepared(&self) -> impl Iterator<Item = &PreparedRows> {
         self.committed.iter().flat_map(|record| &record.prepared)
+    }
+
+    fn committed_changes(&self) -> impl Iterator<Item = Keyed<'_>> {
+        self.committed.iter().filter_map(|record| record.prepared_changes())
     }
 
     /// Fails if a transaction that has committed lacks the changes to the source's stored entries.
@@ -159,15 +168,18 @@ impl<'a> AsOf<'a> {
 
     /// Whether what has been read of the run from the live store may differ from how it was.
     pub fn needs_correction(&self, shape: &Shape, run: &Run) -> Answer<bool> {
-        let is_redone = |prepared: &PreparedRows| match shape {
-            Shape::Stored(source) => (prepared.changes.iter())
-                .any(|it| it.source == source.id && it.key[..] == run.prefix[PREFIX_LEN..]),
-            Shape::Table(it) => {
-                prepared.wiped.contains(&it.table.id) || rows_in(prepared, run).next().is_some()
-            }
+        let is_redone = match shape {
+            Shape::Stored(source) => self.committed_changes().any(|list| {
+                let key = &run.prefix[PREFIX_LEN..];
+                let (name, reach) = ((source.id, KeyHash::of(source.id, key)), reach(run, None, 1));
+                list.of_key(name, key, reach).any(|(it, _)| it.changes().len() > 0)
+            }),
+            Shape::Table(it) => self.prepared().any(|prepared| {
+                prepared.wiped.contains(&it.table.id) || !rows_in(prepared, run).is_empty()
+            }),
             Shape::Empty => false,
         };
-        if self.prepared().any(is_redone) {
+        if is_redone {
             return Ok(true);
         }
         let undone = self.undo.images(&run.prefix, self.position, |key| run.holds(key, None))?;
@@ -247,11 +259,13 @@ impl<'a> AsOf<'a> {
         window: &mut Window,
         scratch: &mut Scratch,
     ) -> Answer<()> {
+        // A row that moves is two changes.
+        let most = 2 * limit.clamp(1, RUN_ROWS);
         if let Shape::Table(it) = shape
             && self.prepared().any(|prepared| prepared.wiped.contains(&it.table.id))
         {
             // The prepare locks the whole shard, so its rows are all that the table has.
-            return self.redo(window, shape, run, scratch);
+            return self.redo(window, shape, run, most, scratch);
         }
         match run.single {
             true => self.get(shape, run, window, scratch)?,
@@ -259,11 +273,9 @@ impl<'a> AsOf<'a> {
         }
         let covered = |key: &[u8]| run.holds(key, window.boundary.as_ref());
         if let Some(images) = self.undo.images(&run.prefix, self.position, covered)? {
-            for (key, stored) in images {
-                patch(window, shape, run, &key, stored.as_ref(), scratch)?;
-            }
+            patch(window, shape, run, images.iter(), most, scratch)?;
         }
-        self.redo(window, shape, run, scratch)
+        self.redo(window, shape, run, most, scratch)
     }
 
     fn get(
@@ -329,59 +341,96 @@ impl<'a> AsOf<'a> {
         window: &mut Window,
         shape: &Shape,
         run: &Run,
+        most: usize,
         scratch: &mut Scratch,
     ) -> Answer<()> {
+        if let Shape::Stored(source) = shape {
+            for list in self.committed_changes() {
+                self.shared.log.count_read(redo_changes(window, source, run, list, most));
+            }
+            return Ok(());
+        }
         for prepared in self.prepared() {
-            if let Shape::Stored(source) = shape {
-                let keys = prepared.changes.iter().filter(|it| it.source == source.id);
-                keys.for_each(|changes| redo_key(window, &source.definition, run, changes));
-                continue;
-            }
-            for (key, stored) in rows_in(prepared, run) {
-                patch(window, shape, run, key, stored.as_ref(), scratch)?;
-            }
+            let rows = rows_in(prepared, run).iter().map(|(key, row)| (key, row));
+            self.shared.log.count_read(patch(window, shape, run, rows, most, scratch)?);
         }
         Ok(())
     }
 }
 
-fn rows_in<'p>(
-    prepared: &'p PreparedRows,
-    run: &Run,
-) -> impl Iterator<Item = &'p (Bytes, Option<Bytes>)> {
-    let start = prepared.rows.partition_point(|(key, _)| key[..] < run.prefix[..]);
-    prepared.rows[start..].iter().take_while(|(key, _)| key.starts_with(&run.prefix))
+/// At least those that the run holds.
+fn rows_in<'p>(prepared: &'p PreparedRows, run: &Run) -> &'p [(Bytes, Option<Bytes>)] {
+    let (start, end) = run.keys();
+    let rest = &prepared.rows[prepared.rows.partition_point(|(key, _)| key[..] < start[..])..];
+    &rest[..rest.partition_point(|(key, _)| key[..] < end[..])]
 }
 
-/// Applies those of a key's changes that fall in the run, which is of one key or of a whole space.
-fn redo_key(window: &mut Window, definition: &Definition, run: &Run, changed: KeyChangesRef) {
-    let start = match run.prefix.get(PREFIX_LEN..) {
-        Some(key) if changed.key == key => Vec::new(),
-        Some(_) => return,
-        None => [&key::shard_hash_encoded(changed.key).to_be_bytes(), changed.key].concat(),
+fn reach<'r>(run: &'r Run, boundary: Option<&'r Blob>, most: usize) -> Reach<'r> {
+    let through = boundary.or(run.through).map(|it| &it[..]);
+    Reach { after: run.after.as_deref(), through, most }
+}
+
+/// Applies those of a prepare's changes that fall in the run, which is of one key or of a whole space. Returns
+/// how many it went through.
+fn redo_changes(
+    window: &mut Window,
+    source: &Source,
+    run: &Run,
+    list: Keyed,
+    most: usize,
+) -> usize {
+    let (boundary, mut count) = (window.boundary.clone(), 0);
+    let reach = reach(run, boundary.as_ref(), most);
+    let mut redo = |window: &mut Window, start: &[u8], changed: KeyChangesRef| {
+        count += changed.changes().len();
+        for change in KeyChanges::from(changed).changes {
+            let change = Change { place: [start, &change.place[..]].concat().into(), ..change };
+            if run.includes(&(&change.place).into()) {
+                window.apply(&source.definition, &change);
+            }
+        }
     };
-    for change in KeyChanges::from(changed).changes {
-        let change = Change { place: [&start, &change.place[..]].concat().into(), ..change };
-        if run.includes(&(&change.place).into()) {
-            window.apply(definition, &change);
+    if let Some(key) = run.prefix.get(PREFIX_LEN..) {
+        for (changed, end) in list.of_key((source.id, KeyHash::of(source.id, key)), key, reach) {
+            end.into_iter().for_each(|end| window.end_at(Blob::copy(end)));
+            redo(window, &[], changed);
+        }
+    } else {
+        let hash = |place: Option<&[u8]>| Some(u32::from_be_bytes(*place?.first_chunk()?));
+        let hashes = hash(reach.after).unwrap_or(0)..=hash(reach.through).unwrap_or(u32::MAX);
+        for (hash, changed) in list.named(&[names_within(source.id, &hashes)]) {
+            redo(window, &[&hash.shard_hash().to_be_bytes(), changed.key].concat(), changed);
         }
     }
+    count
 }
 
-/// Makes the window show `stored` under `key`, if it covers that place.
-fn patch(
+/// Makes the window show those of `rows` whose places it covers, or ends it after the `most` first. They are in
+/// order of key. Returns how many it took.
+fn patch<'r>(
     window: &mut Window,
     shape: &Shape,
     run: &Run,
-    key: &[u8],
-    stored: Option<&Bytes>,
+    mut rows: impl DoubleEndedIterator<Item = (&'r Bytes, &'r Option<Bytes>)>,
+    most: usize,
     scratch: &mut Scratch,
-) -> Answer<()> {
-    if run.holds(key, window.boundary.as_ref()) {
-        let row = stored.map(|stored| shape.row(stored, scratch)).transpose()?.flatten();
-        window.set(run.place(key), row);
+) -> Answer<usize> {
+    let (mut count, mut last) = (0, None);
+    while let Some((key, stored)) = if run.descending { rows.next_back() } else { rows.next() } {
+        let place = run.place(key);
+        if !run.starts_before(&place) {
+            continue;
+        } else if !run.holds(key, window.boundary.as_ref()) {
+            break;
+        } else if let Some(last) = last.take_if(|_| count == most) {
+            window.end_at(last);
+            break;
+        }
+        let row = stored.as_ref().map(|stored| shape.row(stored, scratch)).transpose()?.flatten();
+        window.set(place.clone(), row);
+        (count, last) = (count + 1, Some(place));
     }
-    Ok(())
+    Ok(count)
 }
 
 fn truncate(window: &mut Window, limit: usize) {

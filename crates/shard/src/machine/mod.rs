@@ -32,6 +32,7 @@ mod net;
 mod ops;
 mod pad;
 mod progress;
+mod pull;
 mod read_ahead;
 mod reader;
 mod report;
@@ -65,6 +66,7 @@ pub use self::frozen::Frozen;
 pub(crate) use self::layout::BucketId;
 use self::layout::{Layout, Private, corrupt, encode};
 use self::log::Record;
+pub use self::log::{LogWork, Shelf};
 pub(crate) use self::lookup::Sheet;
 pub(crate) use self::loss::KnownLosses;
 pub use self::mend::Mending;
@@ -138,8 +140,19 @@ impl ShardMachine {
         store: Arc<dyn Store>,
         naming: Naming,
     ) -> Self {
+        Self::with_shelf(group, hashes, store, naming, Arc::default())
+    }
+
+    /// The same, on a node whose replicas share this `shelf`.
+    pub fn with_shelf(
+        group: GroupId,
+        hashes: RangeInclusive<u32>,
+        store: Arc<dyn Store>,
+        naming: Naming,
+        shelf: Arc<Shelf>,
+    ) -> Self {
         let home = *hashes.start();
-        let shared = Shared::new(store, Layout::new(group, hashes, home), naming);
+        let shared = Shared::new(store, Layout::new(group, hashes, home), naming, shelf);
         Self { shared: Arc::new(shared), state: State::default(), has_planted_bug: false }
     }
 
@@ -177,8 +190,7 @@ impl Machine for ShardMachine {
         shared.undo.reset(self.state.status.visible);
         shared.undivided.lock().clear();
         shared.index_undo.reset(Position(applied.index));
-        shared.tail.reset(self.state.status.visible);
-        shared.log_floor.store(self.state.status.log_floor.0, Ordering::SeqCst);
+        shared.log.reset(self.state.status.log_floor, self.state.status.visible);
         self.publish(applied);
         Ok(())
     }

@@ -11,30 +11,22 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
-use tributary_epoch::{Epoch, Moment, Naming, Position, Report, Span, Transaction, TransactionId};
-use tributary_schema::{
-    Blob, ChangeList, Definition, KeyHash, Source, SourceId, SourceKind, Window,
-};
-use tributary_store::{self as store, Order, Store};
-use tributary_value::{SqlError, SqlState, key};
+use tributary_epoch::{Epoch, Moment, Naming, Position, Report, Transaction, TransactionId};
+use tributary_schema::{Blob, Definition, KeyHash, Source, SourceId, SourceKind, Window};
+use tributary_store::{self as store, Store};
+use tributary_value::{SqlError, SqlState};
 
 use super::frozen::Undivided;
-use super::layout::{Layout, Private, decode};
-use super::log::{Record, Tail, Untold};
+use super::layout::{Layout, Private};
+use super::log::{ChangeLog, Logged, Shelf};
 use super::lookup::{AsOf, Sheet};
 use super::loss::KnownLosses;
-use super::report::{self, ReportMaker};
+use super::report::ReportMaker;
 use super::shape::Shape;
 use super::status::{Stage, Status};
 use super::undo::Undo;
-use crate::{
-    KeyChanges, KeyRange, Labelled, Page, ReadFailure, Selection, Sieve, Target, WriteResult,
-};
-
-/// How much of the change log one pull for an index reads.
-const PORTION_BYTES: usize = 4 << 20;
+use crate::{KeyRange, Labelled, Page, ReadFailure, Target, WriteResult};
 
 /// Bounds a replica's undo under a bulk write. Ordinary writes are let go by age long before.
 const UNDO_BYTES: usize = 32 << 20;
@@ -52,9 +44,7 @@ pub(super) struct Shared {
     pub undo: Undo,
     pub index_undo: Undo,
     pub undivided: Mutex<Vec<Undivided>>,
-    pub tail: Tail,
-    /// Moves before the store loses the records through it.
-    pub log_floor: AtomicU64,
+    pub log: ChangeLog,
     pub recovering: AtomicBool,
     /// Told of each new `status`.
     pub published: Notify,
@@ -68,7 +58,7 @@ pub(super) struct Shared {
 }
 
 impl Shared {
-    pub fn new(store: Arc<dyn Store>, layout: Layout, naming: Naming) -> Self {
+    pub fn new(store: Arc<dyn Store>, layout: Layout, naming: Naming, shelf: Arc<Shelf>) -> Self {
         Self {
             store,
             layout,
@@ -77,8 +67,7 @@ impl Shared {
             undo: Undo::new(UNDO_BYTES),
             index_undo: Undo::new(INDEX_UNDO_BYTES),
             undivided: Mutex::default(),
-            tail: Tail::default(),
-            log_floor: AtomicU64::new(0),
+            log: ChangeLog::new(shelf),
             recovering: AtomicBool::new(false),
             published: Notify::new(),
             lapses: Notify::new(),
@@ -282,128 +271,6 @@ impl Reader {
         })
     }
 
-    /// What `span` changed of the selected keys: each key once, with at most one change for each
-    /// place. `Gone` if one is of a source that has since been dropped, which its caller may not know.
-    pub fn changes(&self, span: &Span, selection: &Selection) -> Answer<Vec<KeyChanges>> {
-        self.read_span(span, selection, |status, entries, untold| {
-            if untold.iter().any(|(source, keys)| selection.meets(*source, keys)) {
-                return Err(ReadFailure::Untold);
-            }
-            let selected = matcher(selection);
-            let keys = entries.iter().flat_map(|it| it.iter());
-            report::net(keys.filter(|it| selected(it.source, it.key)), &status.catalog)
-                .ok_or(ReadFailure::Gone)
-        })
-    }
-
-    /// The keys of `source` that `span` changed, even if it changed them back. They may be millions, and
-    /// every node waits for them, so nothing is netted.
-    pub(crate) fn changed_keys(
-        &self,
-        span: &Span,
-        source: SourceId,
-        among: &Sieve,
-    ) -> Answer<Vec<KeyHash>> {
-        let all = Selection::Named { hashes: Vec::new(), sources: vec![source] };
-        self.read_span(span, &all, |status, entries, untold| {
-            let changed = entries.iter().flat_map(|it| it.iter()).filter(|it| it.source == source);
-            let untold = untold.iter().filter(|it| it.0 == source).flat_map(|it| it.1.hashes());
-            let changed = changed.map(|it| KeyHash::of(source, it.key));
-            let mut hashes: Vec<_> = changed.chain(untold.copied()).collect();
-            let is_gone = !hashes.is_empty() && !status.catalog.sources.contains_key(&source);
-            hashes.retain(|hash| among.passes(*hash));
-            if is_gone { Err(ReadFailure::Gone) } else { Ok(hashes) }
-        })
-    }
-
-    /// Hands `read` what each entry of `span` changed, in order, and what they left untold. It fails if a
-    /// selected source lapsed there.
-    fn read_span<T>(
-        &self,
-        span: &Span,
-        selection: &Selection,
-        read: impl FnOnce(&Status, &[&ChangeList], &[&Untold]) -> Answer<T>,
-    ) -> Answer<T> {
-        let needed = span.prepares.iter().fold(span.through, |last, prepare| last.max(*prepare));
-        self.serve(needed, |status| {
-            let prepares = self.prepares(&span.prepares)?;
-            let mut plain = Vec::new();
-            self.visit_records(span.after, span.through, |record| {
-                plain.push(record);
-                ControlFlow::Continue(())
-            })?;
-            let lapsed = prepares.iter().flat_map(|it| &it.prepared).flat_map(|it| &it.lapsed);
-            let mut lapsed = lapsed.chain(plain.iter().flat_map(|it| &it.lapsed));
-            if let Some(source) = lapsed.find(|source| selection.reads(**source)) {
-                known(*source, status)?;
-                let has_lapsed = status.sources[source].stage == Stage::Lapsed;
-                return Err(if has_lapsed { ReadFailure::Behind } else { ReadFailure::Untold });
-            }
-            // A span may join those of several epochs. A prepare follows the earlier writes to its
-            // keys and later ones wait for its outcome, so the order of the log is right throughout.
-            let prepared =
-                prepares.iter().filter_map(|it| Some((it.position, it.prepared.as_ref()?)));
-            let prepared = prepared.map(|(position, it)| (position, &it.changes));
-            let mut entries: Vec<_> =
-                plain.iter().map(|it| (it.position, &it.changes)).chain(prepared).collect();
-            entries.sort_by_key(|(position, _)| *position);
-            let entries = Vec::from_iter(entries.into_iter().map(|(_, changes)| changes));
-            let untold = plain.iter().flat_map(|it| it.plainly_untold());
-            let untold = untold.chain(prepares.iter().flat_map(|it| &it.untold));
-            read(status, &entries, &Vec::from_iter(untold))
-        })
-    }
-
-    /// Cuts `span` after about [`PORTION_BYTES`] of records, and at least one. It gives their size, the
-    /// first piece, and the rest if there is any. Both are in the order of the log, which is the order
-    /// in which changes apply.
-    pub(crate) fn first_portion(&self, span: &Span) -> Answer<(usize, Span, Option<Span>)> {
-        let last = span.prepares.iter().fold(span.through, |last, prepare| last.max(*prepare));
-        let outside = span.prepares.iter().filter(|it| **it <= span.after || **it > span.through);
-        let mut runs: Vec<_> = outside.map(|it| (Position(it.0.saturating_sub(1)), *it)).collect();
-        runs.push((span.after, span.through));
-        runs.sort_unstable();
-        let (bytes, cut) = self.serve(last, |_| self.measure(&runs))?;
-        let Some(cut) = cut.filter(|cut| *cut < last) else {
-            return Ok((bytes, span.clone(), None));
-        };
-        let (early, late) = span.prepares.iter().partition(|prepare| **prepare <= cut);
-        let middle = cut.max(span.after).min(span.through);
-        let first = Span { through: middle, prepares: early, ..*span };
-        Ok((bytes, first, Some(Span { after: middle, prepares: late, ..*span })))
-    }
-
-    /// The size of the first records in these runs of the log, and where they came to a portion, if
-    /// they did.
-    fn measure(&self, runs: &[(Position, Position)]) -> Answer<(usize, Option<Position>)> {
-        let (mut bytes, mut cut) = (0, None);
-        for &(after, through) in runs.iter().filter(|(after, through)| after < through) {
-            match self.0.tail.bytes_between(after, through) {
-                Some(more) => bytes += more,
-                None => {
-                    let range = self.0.layout.records(after, through);
-                    self.0.store.scan(
-                        &range.start,
-                        &range.end,
-                        Order::Forward,
-                        &mut |_, record| {
-                            bytes += record.len();
-                            if bytes < PORTION_BYTES {
-                                return ControlFlow::Continue(());
-                            }
-                            cut = Some(decode::<(u64, Position)>(record));
-                            ControlFlow::Break(())
-                        },
-                    )?;
-                }
-            }
-            if bytes >= PORTION_BYTES {
-                return Ok((bytes, Some(cut.transpose()?.map_or(through, |(_, at)| at))));
-            }
-        }
-        Ok((bytes, None))
-    }
-
     /// The next report after a position that is not behind the cut, or `None` if nothing there is
     /// worth an epoch. It stops short of [`Status::visible`] rather than grow very large.
     /// A key's changes ride in its notice if they take at most `inline` bytes.
@@ -413,7 +280,7 @@ impl Reader {
                 return Ok(None);
             }
             let mut reporter = ReportMaker::new(after, status.visible);
-            self.visit_records(after, status.visible, |record| reporter.add(record))?;
+            self.0.visit_records(after, status.visible, |record| reporter.add(record))?;
             Ok(Some(reporter.finish(&status.catalog, inline, naming)))
         })
     }
@@ -437,7 +304,12 @@ impl Reader {
     pub fn release_undo(&self, position: Position) {
         self.0.undo.release(position);
         self.0.undivided.lock().retain(|it| *it.positions.end() >= position);
-        self.0.tail.release(position);
+        self.0.log.release(position);
+    }
+
+    /// Keeps the prepares that await their outcomes on the [`Shelf`] through its next sweep.
+    pub(crate) fn keep_pending(&self) {
+        self.0.status.load().pending.keys().for_each(|it| _ = self.0.log.decoded(*it));
     }
 
     pub(super) fn serve<T>(
@@ -470,15 +342,21 @@ impl Reader {
         Ok(AsOf::new(&self.0, &self.0.undo, moment.position, self.prepares(&moment.committed)?))
     }
 
-    pub(super) fn prepares(&self, positions: &[Position]) -> Answer<Vec<Arc<Record>>> {
+    pub(super) fn prepares(&self, positions: &[Position]) -> Answer<Vec<Arc<Logged>>> {
         let prepare = |position: &Position| {
-            let mut found = None;
-            self.visit_records(Position(position.0.saturating_sub(1)), *position, |record| {
-                found = Some(record).filter(|record| record.prepared.is_some());
-                ControlFlow::Break(())
-            })?;
+            let mut found = self.0.log.decoded(*position);
+            if found.is_none() {
+                self.0.visit_records(
+                    Position(position.0.saturating_sub(1)),
+                    *position,
+                    |record| {
+                        found = Some(record);
+                        ControlFlow::Break(())
+                    },
+                )?;
+            }
             let status = self.0.status.load();
-            match found {
+            match found.filter(|record| record.prepared.is_some()) {
                 None if *position <= status.lost_through => Ok(None),
                 // A loss has yet to be written off.
                 None if *position > status.visible => Err(ReadFailure::Behind),
@@ -487,32 +365,6 @@ impl Reader {
             }
         };
         positions.iter().map(prepare).filter_map(Result::transpose).collect()
-    }
-
-    fn visit_records(
-        &self,
-        after: Position,
-        through: Position,
-        mut visit: impl FnMut(Arc<Record>) -> ControlFlow<()>,
-    ) -> Answer<()> {
-        if after >= through {
-            return Ok(());
-        }
-        if let Some(records) = self.0.tail.between(after, through) {
-            let _ = records.into_iter().try_for_each(visit);
-            return Ok(());
-        }
-        let (range, mut failure) = (self.0.layout.records(after, through), Ok(()));
-        self.0.store.scan(&range.start, &range.end, Order::Forward, &mut |_, record| {
-            decode(record).map(Arc::new).map(&mut visit).unwrap_or_else(|error| {
-                failure = Err(error);
-                ControlFlow::Break(())
-            })
-        })?;
-        if after.0 < self.0.log_floor.load(Ordering::SeqCst) {
-            return Err(ReadFailure::TooOld);
-        }
-        Ok(failure?)
     }
 }
 
@@ -540,26 +392,6 @@ pub(super) fn shape_at(id: SourceId, position: Position, status: &Status) -> Ans
         (_, Stage::Ready { .. } | Stage::Refilling { .. } | Stage::Stuck { .. }) => {
             Err(ReadFailure::Untold)
         }
-    }
-}
-
-type Matcher<'a> = Box<dyn Fn(SourceId, &[u8]) -> bool + 'a>;
-
-fn matcher(selection: &Selection) -> Matcher<'_> {
-    match selection {
-        Selection::Keys(keys) => {
-            let keys: FxHashSet<_> = keys.iter().map(|(source, key)| (*source, &key[..])).collect();
-            Box::new(move |source, key| keys.contains(&(source, key)))
-        }
-        Selection::Named { hashes, sources } => {
-            let hashes: FxHashSet<_> = hashes.iter().copied().collect();
-            Box::new(move |source, key| {
-                sources.contains(&source) || hashes.contains(&(source, KeyHash::of(source, key)))
-            })
-        }
-        Selection::Hashes { sources, range } => Box::new(move |source, key| {
-            sources.contains(&source) && range.contains(&key::shard_hash_encoded(key))
-        }),
     }
 }
 

@@ -14,7 +14,7 @@ use tributary_schema::{
     Catalog, ChangeList, ChangeRef, KeyChangesRef, KeyHash, Source, SourceId, SourceKind,
 };
 
-use super::log::{Record, Untold};
+use super::log::{Logged, Record, Untold};
 use crate::KeyChanges;
 
 /// A report ends once it has this many changes, which also bounds a pull of its span.
@@ -67,7 +67,7 @@ impl Telling<'_> {
 pub(super) struct ReportMaker {
     after: Position,
     through: Position,
-    records: Vec<Arc<Record>>,
+    records: Vec<Arc<Logged>>,
     changes: usize,
 }
 
@@ -76,7 +76,7 @@ impl ReportMaker {
         Self { after, through, records: Vec::new(), changes: 0 }
     }
 
-    pub fn add(&mut self, record: Arc<Record>) -> ControlFlow<()> {
+    pub fn add(&mut self, record: Arc<Logged>) -> ControlFlow<()> {
         self.changes += 1 + record.changes.change_count();
         self.changes += record.untold.iter().map(|(_, keys)| keys.hashes().len()).sum::<usize>();
         let (position, splits) = (record.position, record.birth.is_some());

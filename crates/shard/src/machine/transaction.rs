@@ -160,9 +160,17 @@ impl Applier<'_> {
 
     /// What a prepare's rows do to the shard as it is now, and the sources that cannot follow them.
     fn derive(&mut self, prepare: Position) -> Result<(Edited, Missed)> {
-        let record = self.record_at(prepare)?;
+        let decoded = self.shared.log.decoded(prepare);
+        let stored: Option<Record> = match decoded {
+            Some(_) => None,
+            None => {
+                let below = self.batch.over(&*self.shared.store);
+                self.shared.layout.load(&below, Private::Record(prepare))?
+            }
+        };
+        let record = decoded.as_deref().map(|it| &**it).or(stored.as_ref());
         let untold = record.iter().flat_map(|record| &record.untold).cloned().collect();
-        let prepared = record.as_ref().and_then(|record| record.prepared.as_ref());
+        let prepared = record.and_then(|record| record.prepared.as_ref());
         let prepared = prepared.ok_or_else(|| corrupt("a pending prepare is missing"))?;
 
         let State { status, derivers, halves, .. } = &mut *self.state;
@@ -189,15 +197,5 @@ impl Applier<'_> {
         // Whatever goes untold only now was told by the prepare.
         let missed = following.missed;
         Ok((edits.finish(), missed))
-    }
-
-    fn record_at(&self, position: Position) -> Result<Option<Arc<Record>>> {
-        match self.shared.tail.between(Position(position.0 - 1), position) {
-            Some(mut records) => Ok(records.pop()),
-            None => {
-                let below = self.batch.over(&*self.shared.store);
-                self.shared.layout.load(&below, Private::Record(position))
-            }
-        }
     }
 }

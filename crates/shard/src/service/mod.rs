@@ -41,7 +41,7 @@ use self::reads::{DiskReaders, ReadCounters};
 use crate::client::Fetcher;
 use crate::locks::wire::Exchange;
 use crate::messages::{Canvass, Declined, ForLeader, Relayed, Submit};
-use crate::{Reader, ShardMachine};
+use crate::{Reader, ShardMachine, Shelf};
 
 /// Calls that a leader has yet to look at. More are declined.
 const INBOX: usize = 4096;
@@ -49,6 +49,8 @@ const INBOX: usize = 4096;
 const UNDO_SECONDS: usize = 5;
 /// And for this many, if the shard is hardly written.
 const QUIET_UNDO_SECONDS: u64 = 120;
+/// Several times as long as an index takes to come for a record's changes.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Service {
     host: Host,
@@ -57,6 +59,7 @@ pub(crate) struct Service {
     pub admission: Admission,
     disk_readers: DiskReaders,
     counters: ReadCounters,
+    shelf: Arc<Shelf>,
     /// How many are held or waited for at the shards that this node leads.
     locks: Arc<AtomicUsize>,
 }
@@ -86,6 +89,7 @@ impl Service {
             admission: Admission::new(host.clone()),
             disk_readers: DiskReaders::new(),
             counters: ReadCounters::new(host.metrics()),
+            shelf: Arc::default(),
             locks: locking::count_locks(host.metrics()),
             host: host.clone(),
             cluster,
@@ -104,6 +108,8 @@ impl Service {
         relay::<Submit>(&host);
         relay::<Canvass>(&host);
         host.spawn(service.clone().release_undo());
+        service.shelf.publish(host.metrics());
+        host.spawn(service.clone().sweep_shelf());
         service
     }
 
@@ -145,6 +151,17 @@ impl Service {
         };
         if let Err(full) = replica.lock_inbox.try_send((exchange, responder)) {
             full.into_inner().1.reply(Err(Declined::Busy));
+        }
+    }
+
+    async fn sweep_shelf(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(SWEEP_INTERVAL).await;
+            if self.shelf.bytes() > 0 {
+                self.replicas.load().values().for_each(|it| it.reader.keep_pending());
+                let shelf = self.shelf.clone();
+                self.host.blocking(move || shelf.sweep()).await;
+            }
         }
     }
 
@@ -215,11 +232,12 @@ impl ShardHost for Hosting {
     type Machine = ShardMachine;
 
     fn open(&mut self, shard: &ShardInfo, how: Opening) -> Group<ShardMachine> {
-        let Service { host, cluster, .. } = &*self.service;
+        let Service { host, cluster, shelf, .. } = &*self.service;
         let hashes = *shard.hashes.start()..=how.last_hash;
         let (store, naming) = (self.store.clone(), cluster.naming());
         let machine =
-            ShardMachine::with_naming(shard.id.group(), hashes, store, naming).with_bug_of(host);
+            ShardMachine::with_shelf(shard.id.group(), hashes, store, naming, shelf.clone())
+                .with_bug_of(host);
         let reader = machine.reader();
         if self.replicas.accepts_loss() {
             let cut = cluster.steering().reached(shard.id).unwrap_or_default();

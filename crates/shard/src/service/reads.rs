@@ -1,6 +1,6 @@
 //! Answering questions from this node's replicas.
 //!
-//! A question is first tried on the calling thread, from memory. If it needs the disk, it is asked
+//! A question is first tried on the calling thread, from memory. If it needs the disk or is much work, it is asked
 //! again on a thread that can wait, and so are many others at once. A page of a scan gets a task of its
 //! own: it may wait for locks in RocksDB, and a statement's timeout cannot end a task that is running.
 //!
@@ -70,7 +70,10 @@ impl ReadCounters {
             maintenance: lookups("maintenance_lookups", "Key lookups that kept views current."),
             uncached: lookups("uncached_lookups", "Key lookups and pages for uncached statements."),
             pulls: lookups("pulls", "Pulls from change logs that this node's shards answered."),
-            from_disk: lookups("disk_reads", "Batches of lookups that had to wait for the disk."),
+            from_disk: lookups(
+                "disk_reads",
+                "Batches of lookups that had to wait for the disk, or were too long for a worker.",
+            ),
         }
     }
 
@@ -89,9 +92,10 @@ impl ReadCounters {
                 lookups.add(ranges.len() as u64);
             }
             Question::Scan { .. } | Question::Touched { .. } => lookups.increment(),
-            Question::Changes { .. } | Question::Portion { .. } | Question::Keys { .. } => {
-                self.pulls.increment()
-            }
+            Question::Changes { .. }
+            | Question::Places { .. }
+            | Question::Portion { .. }
+            | Question::Keys { .. } => self.pulls.increment(),
             Question::Extract { .. } | Question::Fence { .. } => {}
         }
     }
@@ -278,6 +282,9 @@ fn ask(reader: &Reader, question: &Question) -> Result<Answer, ReadFailure> {
         }
         Question::Changes { span, selection } => {
             reader.changes(span, selection).map(Answer::Changes)
+        }
+        Question::Places { span, source, range } => {
+            reader.changes_in(span, *source, range).map(Answer::Places)
         }
         Question::Portion { span, selection, room } => match reader.first_portion(span)? {
             (bytes, ..) if bytes > *room => Ok(Answer::Oversized(bytes)),

@@ -3,6 +3,7 @@
 mod audit;
 mod bank;
 mod faults;
+mod large_writes;
 mod lock_faults;
 mod locks;
 mod overload;

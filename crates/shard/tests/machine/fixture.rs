@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tributary_epoch::{
-    ClusterTime, Epoch, Moment, Naming, Position, ShardId, Transaction, TransactionId,
+    ClusterTime, Epoch, Moment, Naming, Position, ShardId, Span, Transaction, TransactionId,
 };
 use tributary_replica::{EntryId, GroupId, Machine};
 use tributary_schema::*;
@@ -34,7 +34,18 @@ impl Replica {
         store: Arc<MemoryStore>,
         naming: Naming,
     ) -> Self {
-        let mut machine = ShardMachine::with_naming(GroupId(group), hashes, store.clone(), naming);
+        Self::with_shelf(group, hashes, store, naming, Arc::default())
+    }
+
+    pub fn with_shelf(
+        group: u32,
+        hashes: RangeInclusive<u32>,
+        store: Arc<MemoryStore>,
+        naming: Naming,
+        shelf: Arc<Shelf>,
+    ) -> Self {
+        let mut machine =
+            ShardMachine::with_shelf(GroupId(group), hashes, store.clone(), naming, shelf);
         machine.load(EntryId::default()).unwrap();
         let reader = machine.reader();
         Self {
@@ -89,6 +100,27 @@ impl Replica {
         match self.commit(Command::Write(vec![request])) {
             Applied::Written { mut results, .. } => results.remove(0),
             other => panic!("a write was answered with {other:?}"),
+        }
+    }
+
+    /// What `span` did to one key, as a lookup that rolls a window asks: a few places at a time.
+    pub fn changes_of(
+        &self,
+        span: &Span,
+        source: SourceId,
+        key: &[u8],
+    ) -> Result<Vec<KeyChanges>, ReadFailure> {
+        let mut range = KeyRange { limit: 2, ..KeyRange::all(Blob::copy(key)) };
+        let mut all = KeyChanges { source, key: Bytes::copy_from_slice(key), changes: Vec::new() };
+        loop {
+            let PlaceChanges { changes, boundary } =
+                self.reader.changes_in(span, source, &range)?;
+            all.changes.extend(changes);
+            if boundary.is_none() {
+                return Ok(Vec::from_iter((!all.changes.is_empty()).then_some(all)));
+            }
+            assert!(boundary > range.after);
+            range.after = boundary;
         }
     }
 

@@ -5,6 +5,7 @@ mod fixture;
 mod generate;
 mod model;
 mod panics;
+mod pulls;
 mod races;
 mod stories;
 mod world;

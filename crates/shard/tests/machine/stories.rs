@@ -141,7 +141,7 @@ fn a_replica_does_not_answer_for_what_it_has_not_applied() {
     let lookup = replica.reader.lookup(&Target::Source(TALLY), &moment(through), &[]);
     assert_eq!(lookup, Err(ReadFailure::Behind));
     let span = Span { shard: ShardId(1), after, through, prepares: Vec::new() };
-    let pull = replica.reader.changes(&span, &Selection::Keys(Vec::new()));
+    let pull = replica.changes_of(&span, TALLY, &whole_key(&[7]).key);
     assert_eq!(pull, Err(ReadFailure::Behind));
 }
 

@@ -534,7 +534,7 @@ impl World {
         for key in before.keys().chain(after.keys()) {
             let (key, hash) = (Bytes::copy_from_slice(key), KeyHash::of(*id, key));
             let pull = |selection| self.replica.reader.changes(span, &selection);
-            let pulled = pull(Selection::Keys(vec![(*id, key.clone())]));
+            let pulled = self.replica.changes_of(span, *id, &key);
             assert_eq!(
                 pull(Selection::Named { hashes: vec![(*id, hash)], sources: Vec::new() }),
                 pulled
@@ -589,7 +589,7 @@ impl World {
         for it in &pulled {
             model::roll(&mut by_pull, definition, &it.key, &it.changes);
             let hashes = vec![(*id, KeyHash::of(*id, &it.key))];
-            let by_key = pull(Selection::Keys(vec![(*id, it.key.clone())])).unwrap();
+            let by_key = self.replica.changes_of(span, *id, &it.key).unwrap();
             assert_eq!(by_key, std::slice::from_ref(it));
             assert_eq!(pull(Selection::Named { hashes, sources: Vec::new() }).unwrap(), by_key);
         }
