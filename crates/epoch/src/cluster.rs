@@ -779,12 +779,22 @@ impl Cluster {
 
     /// Starts a transaction that aborts unless it commits within `timeout`. Nothing is sent.
     pub fn begin(&self, participants: Vec<ShardId>, timeout: Duration) -> Pending {
-        Pending::new(self.0.node.clone(), participants, timeout, false)
+        self.begin_in_rounds(participants, 1, timeout)
+    }
+
+    /// The same for a write of so many [rounds](crate::TransactionId).
+    pub fn begin_in_rounds(
+        &self,
+        participants: Vec<ShardId>,
+        rounds: usize,
+        timeout: Duration,
+    ) -> Pending {
+        Pending::new(self.0.node.clone(), participants, timeout, false, rounds)
     }
 
     /// The same for one that will be given a [`stake`](Self::stake).
     pub fn begin_staked(&self, participants: Vec<ShardId>, timeout: Duration) -> Pending {
-        Pending::new(self.0.node.clone(), participants, timeout, true)
+        Pending::new(self.0.node.clone(), participants, timeout, true, 1)
     }
 
     /// For a shard's leader, for as long as it leads in one term.

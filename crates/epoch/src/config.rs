@@ -57,6 +57,9 @@ pub struct Naming {
     /// A table of at most so many bytes on a shard, usually a few thousand narrow rows, is emptied
     /// row by row, so that its changes are told. And they must agree on this.
     pub small_table: usize,
+    /// A write is made in [rounds](crate::TransactionId) that each give a node about this many narrow rows to
+    /// apply, if it has more than two such.
+    pub round: usize,
 }
 
 impl Default for Naming {
@@ -67,6 +70,7 @@ impl Default for Naming {
             derived: u64::MAX,
             wiped: 32 << 20,
             small_table: 512 << 10,
+            round: 2048,
         }
     }
 }

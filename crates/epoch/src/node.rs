@@ -564,7 +564,7 @@ impl Node {
         self.epochs.increment();
         self.notices.add(frame.digest.notices() as u64);
         for decision in &frame.decisions {
-            if let Some(waiter) = self.undecided.lock().remove(&decision.transaction) {
+            if let Some(waiter) = self.undecided.lock().remove(&decision.transaction.write()) {
                 _ = waiter.send(decision.outcome(frame.epoch));
             }
         }

@@ -1,7 +1,7 @@
 //! A gateway's wait for the verdict on a transaction that it began.
 //!
 //! Invariant: the waiter is registered before any prepare is sent, and frames are applied in order.
-//! So it sees the first decision for its id, which is the true one, or learns that it skipped some.
+//! So it sees the first decision for any of its rounds, which is the true one, or learns that it skipped some.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,12 +30,14 @@ impl Pending {
         mut participants: Vec<ShardId>,
         timeout: Duration,
         is_staked: bool,
+        rounds: usize,
     ) -> Pending {
         participants.sort_unstable();
         participants.dedup();
         let mark = node.timeline.read().state().postmark().history;
         let id =
-            TransactionId::new(node.id, is_staked, mark, [node.host.random(), node.host.random()]);
+            TransactionId::new(node.id, is_staked, mark, [node.host.random(), node.host.random()])
+                .in_rounds(rounds);
         let (sender, verdict) = oneshot::channel();
         node.undecided.lock().insert(id, sender);
         let timeout = timeout.min(Duration::from_secs(60));
@@ -43,7 +45,7 @@ impl Pending {
         Pending { node, transaction, give_up: Instant::now() + timeout, verdict, outcome: None }
     }
 
-    /// What each of its prepares has to carry.
+    /// What each prepare of its first round has to carry.
     pub fn transaction(&self) -> &Transaction {
         &self.transaction
     }
@@ -77,7 +79,10 @@ impl Pending {
         let is_logged = |(shard, prepare): &(ShardId, Position)| {
             self.node.timeline.read().state().shards.get(shard).is_some_and(|shard| {
                 shard.position >= *prepare
-                    && shard.unresolved.iter().all(|it| it.transaction != self.transaction.id)
+                    && shard
+                        .unresolved
+                        .iter()
+                        .all(|it| it.transaction.write() != self.transaction.id)
             })
         };
         self.node.newest.until(|| prepares.iter().any(is_logged).then_some(())).await;

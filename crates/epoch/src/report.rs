@@ -30,12 +30,21 @@ impl std::ops::Add<Duration> for ClusterTime {
 }
 
 /// Names one attempt at a transaction. A retry takes a new id.
+///
+/// A large write is several transactions, its *rounds*, so that no one log entry is long. They have the same
+/// participants and deadline, each id tells all the others, and an epoch commits them all or none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TransactionId(pub u128);
 
 impl TransactionId {
     /// How much of a [mark](crate::history) an id carries.
     const MARK_MASK: u64 = (1 << 24) - 1;
+    /// Above every node's id, so that no earlier release has set it.
+    const IS_ROUND: u128 = 1 << 31;
+    /// Where a round's id has its number in one byte, and that of the last round in the next.
+    const ROUND_SHIFT: u32 = 33;
+    /// The most rounds that one write can have.
+    pub const MOST_ROUNDS: usize = 256;
 
     /// `mark` is that of the gateway's newest epoch.
     pub(crate) fn new(gateway: NodeId, is_staked: bool, mark: u64, random: [u64; 2]) -> Self {
@@ -56,7 +65,30 @@ impl TransactionId {
 
     /// The node that began it.
     pub(crate) fn gateway(self) -> NodeId {
-        NodeId(self.0 as u32)
+        NodeId((self.0 & !Self::IS_ROUND) as u32)
+    }
+
+    /// Makes a new id that of the first of so many rounds.
+    pub fn in_rounds(self, rounds: usize) -> Self {
+        let last = u8::try_from(rounds - 1).expect("a write has at most `MOST_ROUNDS`");
+        let rest = self.0 & !(0xffff << Self::ROUND_SHIFT) | Self::IS_ROUND;
+        if last == 0 { self } else { Self(rest | u128::from(last) << (Self::ROUND_SHIFT + 8)) }
+    }
+
+    /// Whether its write has other rounds.
+    pub fn is_round(self) -> bool {
+        self.0 & Self::IS_ROUND != 0
+    }
+
+    /// Those of all its write's rounds, in order. That is usually just itself.
+    pub fn rounds(self) -> impl ExactSizeIterator<Item = TransactionId> {
+        let last = if self.is_round() { (self.0 >> (Self::ROUND_SHIFT + 8)) as u8 } else { 0 };
+        (0..=last).map(move |round| Self(self.write().0 | u128::from(round) << Self::ROUND_SHIFT))
+    }
+
+    /// That of its write's first round, which stands for them all.
+    pub(crate) fn write(self) -> Self {
+        if self.is_round() { Self(self.0 & !(0xff << Self::ROUND_SHIFT)) } else { self }
     }
 }
 
@@ -69,6 +101,13 @@ pub struct Transaction {
     pub participants: Vec<ShardId>,
     /// No epoch commits it after this. A shard must remember its vote until well past this time.
     pub deadline: ClusterTime,
+}
+
+impl Transaction {
+    /// All the [rounds](TransactionId) of its write, in order.
+    pub fn rounds(&self) -> impl ExactSizeIterator<Item = Transaction> {
+        self.id.rounds().map(|id| Transaction { id, ..self.clone() })
+    }
 }
 
 /// All that a run of a shard's committed log entries means to the rest of the cluster.

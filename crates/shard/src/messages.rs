@@ -62,11 +62,11 @@ pub(crate) enum Question {
         span: Span,
         selection: Selection,
     },
-    /// What `span` did to a range of one key, whose limit counts the changes of one entry.
+    /// What `span` did to some ranges, whose limits count the changes of one entry.
     Places {
         span: Span,
         source: SourceId,
-        range: KeyRange,
+        ranges: Vec<KeyRange>,
     },
     /// A replica counts as behind until it has this version of the catalog, and the outcomes of all
     /// prepares up to `through`.
@@ -74,10 +74,11 @@ pub(crate) enum Question {
         catalog: u64,
         through: Position,
     },
-    /// The changes of the start of `span`. The caller waits long enough for `room` bytes.
+    /// The changes of about the first `bytes` of the records of `span`. The caller waits long enough for `room` bytes.
     Portion {
         span: Span,
         selection: Selection,
+        bytes: usize,
         room: usize,
     },
     /// Which keys of `source` the span changed, of those that pass `among`.
@@ -89,6 +90,12 @@ pub(crate) enum Question {
 }
 
 impl Question {
+    /// Whether it is about the change log.
+    pub fn is_pull(&self) -> bool {
+        use Question::{Changes, Keys, Places, Portion};
+        matches!(self, Changes { .. } | Places { .. } | Portion { .. } | Keys { .. })
+    }
+
     /// Whether its cost has to do with the size of a table or a load, not with a few keys.
     pub fn is_bulky(&self) -> bool {
         matches!(
@@ -109,7 +116,7 @@ pub(crate) enum Answer {
     Scan(Page),
     Extract(Epoch, Extract),
     Changes(Vec<KeyChanges>),
-    Places(PlaceChanges),
+    Places(Vec<PlaceChanges>),
     Fence {
         applied: Position,
         visible: Position,

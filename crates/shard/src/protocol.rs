@@ -369,9 +369,10 @@ pub struct Ingest {
     pub repaid: Vec<Span>,
 }
 
-/// A span whose changes an index has passed over.
+/// A span whose changes an index has passed over. Until it has taken them, lookups pull them for themselves.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Debt {
+    /// No earlier epoch shows any of them.
     pub epoch: Epoch,
     pub span: Span,
     /// `None` if any key may have changed.
@@ -537,11 +538,13 @@ pub struct PlaceChanges {
     pub boundary: Option<Blob>,
 }
 
-/// An index's answer, exact at `label`.
+/// An index's answer, exact at `label` once it has been given the changes that are `owed`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Labelled {
     pub label: Epoch,
     pub windows: Vec<Window>,
+    /// The debts that may be to these keys, in the order in which they apply, and without their own `keys`.
+    pub owed: Vec<Debt>,
 }
 
 /// Every key of a source whose shard hash lies between the first that was asked for and `through`.

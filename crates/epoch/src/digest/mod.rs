@@ -174,6 +174,18 @@ impl Digest {
         draft.finish()
     }
 
+    /// One report's digest for several that apply in any order. It has one sweep of each source, so that a key is
+    /// searched for once.
+    pub(crate) fn unite<'a>(parts: impl IntoIterator<Item = &'a Digest>) -> Digest {
+        let all = Digest::merge(parts.into_iter().map(|part| (0, part)));
+        let sweeps = all.sweeps.chunk_by(|a, b| a.source == b.source).map(|same| {
+            let rosters: Option<Vec<_>> =
+                same.iter().map(|it| Some(it.roster.as_ref()?.hashes())).collect();
+            Sweep { roster: rosters.map(|it| Roster::new(it.concat())), ..same[0].clone() }
+        });
+        Digest { sweeps: sweeps.collect(), ..all }
+    }
+
     /// Those that have notices, in order of source.
     pub fn columns(&self) -> impl Iterator<Item = Column<'_>> {
         (0..self.columns.len()).map(|at| self.column_at(at))

@@ -50,7 +50,7 @@ pub(super) struct Evidence {
     pub shared: Epoch,
     /// Of every shard of the basis.
     pub shards: BTreeMap<ShardId, Findings>,
-    /// Those of the pending transactions that some shard has committed.
+    /// Those of the pending transactions, and of their writes' other rounds, that some shard has committed.
     pub committed: BTreeSet<TransactionId>,
     /// Those that the ledger, or the node that began them, knows to have been aborted.
     pub aborted: BTreeSet<TransactionId>,
@@ -76,10 +76,12 @@ pub(super) fn plan(basis: State, evidence: &Evidence, mark: u64) -> Result<Rebui
     let mut state = State { epoch, horizon: epoch, lineage: Arc::new(lineage), ..basis.clone() };
     // A lost epoch may have replaced any of them.
     state.holders = Arc::default();
-    let mut guesses = BTreeMap::new();
+    let (mut guesses, mut outcomes) = (BTreeMap::new(), BTreeMap::new());
     for (&id, found) in &evidence.shards {
         let unresolved = found.pending.iter().map(|(prepare, transaction)| {
-            let is_committed = known_outcome(transaction, &basis, evidence).unwrap_or_else(|| {
+            let known = outcomes.entry(transaction.id.write());
+            let known = *known.or_insert_with(|| known_outcome(transaction, &basis, evidence));
+            let is_committed = known.unwrap_or_else(|| {
                 // Committing keeps a write that may have been acknowledged, but not a lost catalog.
                 let guess = !transaction.id.is_staked();
                 guesses.insert(transaction.id, (transaction.clone(), guess));
@@ -144,9 +146,14 @@ fn spare_numbers(catalog: &Catalog, sequence: &Sequence, drawn: u64) -> u64 {
     drawn.clamp(SPARE_NUMBERS.0, SPARE_NUMBERS.1).min(all.saturating_sub(drawn) / SPARE_SHARE)
 }
 
-/// Whether a transaction that is pending somewhere has committed. `None` if every participant has
-/// prepared it and none has heard more: a lost epoch may have done either, and told its client.
+/// Whether a transaction that is pending somewhere has committed. `None` if every participant has prepared
+/// every round of its write and none has heard more: a lost epoch may have done either, and told its client.
 fn known_outcome(transaction: &Transaction, basis: &State, evidence: &Evidence) -> Option<bool> {
+    transaction.rounds().filter_map(|round| outcome_of_round(&round, basis, evidence)).max()
+}
+
+/// What one round shows by itself. That it has committed is proof, and outweighs any other's being missing.
+fn outcome_of_round(transaction: &Transaction, basis: &State, evidence: &Evidence) -> Option<bool> {
     let unresolved = basis.shards.values().flat_map(|shard| &shard.unresolved);
     let mut decisions = unresolved.filter(|it| it.transaction == transaction.id).peekable();
     let is_decided = decisions.peek().is_some() || evidence.aborted.contains(&transaction.id);

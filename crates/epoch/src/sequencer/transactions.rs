@@ -4,6 +4,9 @@
 //! every participant has voted, after which no vote can come, or until the deadline, after which
 //! no vote can commit it, since the sequencer's clock never runs backwards. For those that are
 //! [held](super::doubt), the deadline is put off.
+//!
+//! The [rounds](TransactionId) of one write commit in one epoch, which needs every vote on each of them. So once one
+//! is aborted, none can commit. It is remembered until all have been voted on, so that later ones need not wait for the deadline.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,11 +17,15 @@ use tributary_store::{Batch, Reader, Result};
 use super::command::Stake;
 use super::doubt::Doubt;
 use super::records::Kind;
-use crate::{ClusterTime, Decision, Position, Prepare, ShardId, Transaction, TransactionId, Vote};
+use crate::{
+    ClusterTime, Decision, Digest, Position, Prepare, ShardId, Transaction, TransactionId, Vote,
+};
 
 /// Bounds how long locks are held, even by a transaction whose deadline is absurd, as it may be if
 /// it was set before the whole cluster restarted.
 const LONGEST_OPEN: Duration = Duration::from_secs(10);
+/// The same for a round, which has to wait for all the later ones.
+const LONGEST_ROUND: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Open {
@@ -48,6 +55,16 @@ pub(super) struct Transactions {
     pub doubt: Doubt,
 }
 
+/// How far the rounds of one write have got.
+#[derive(Default)]
+struct Rounds {
+    /// How many have all their votes, and are not held.
+    ready: usize,
+    doomed: bool,
+    /// Past its deadline, it can commit only at the moment at which it ceases to be held.
+    is_late: bool,
+}
+
 /// What one epoch decides.
 #[derive(Default)]
 pub(super) struct Verdicts {
@@ -66,9 +83,10 @@ impl Transactions {
 
     fn change(&mut self, transaction: &Transaction, now: ClusterTime) -> &mut Open {
         self.changed.entry(transaction.id).or_insert(self.open.contains_key(&transaction.id));
+        let longest = if transaction.id.is_round() { LONGEST_ROUND } else { LONGEST_OPEN };
         self.open.entry(transaction.id).or_insert_with(|| Open {
             transaction: transaction.clone(),
-            expires: transaction.deadline.min(now + LONGEST_OPEN),
+            expires: transaction.deadline.min(now + longest),
             voted: BTreeSet::new(),
             prepares: Vec::new(),
             doomed: false,
@@ -115,10 +133,29 @@ impl Transactions {
         Kind::Doubt.put(batch, 0_u8, &self.doubt);
     }
 
+    /// By [`TransactionId::write`].
+    fn rounds(&self, now: ClusterTime) -> BTreeMap<TransactionId, Rounds> {
+        let mut writes = BTreeMap::<_, Rounds>::new();
+        for (id, open) in self.open.iter().filter(|(id, _)| id.is_round()) {
+            let (write, is_held) =
+                (writes.entry(id.write()).or_default(), self.doubt.holds(&open.transaction));
+            write.ready += usize::from(!is_held && open.all_voted());
+            write.doomed |= open.doomed || !is_held && now > open.expires;
+            write.is_late |= !is_held && now > open.transaction.deadline;
+        }
+        for (id, write) in &mut writes {
+            write.doomed |= write.is_late && write.ready < id.rounds().len();
+        }
+        writes
+    }
+
     /// `catalog` is the version that the catalog has.
     pub fn decide(&mut self, now: ClusterTime, catalog: u64, batch: &mut Batch) -> Verdicts {
-        let mut verdicts = Verdicts::default();
+        let (mut verdicts, writes) = (Verdicts::default(), self.rounds(now));
+        let mut in_rounds = BTreeMap::<_, Vec<Prepare>>::new();
         self.open.retain(|&transaction, open| {
+            let rounds = writes.get(&transaction.write());
+            open.doomed |= rounds.is_some_and(|it| it.doomed);
             let is_held = self.doubt.holds(&open.transaction);
             if is_held && !open.doomed {
                 return true;
@@ -127,7 +164,9 @@ impl Transactions {
             let is_lost = |stake: &Stake| stake.expected != catalog || verdicts.stake.is_some();
             open.doomed |= open.stake.as_ref().is_some_and(is_lost);
             let news = !open.aborted || !open.prepares.is_empty();
-            if news && (open.doomed || open.all_voted()) {
+            let is_ready =
+                rounds.map_or(open.all_voted(), |it| it.ready == transaction.rounds().len());
+            if news && (open.doomed || is_ready) {
                 let prepares = std::mem::take(&mut open.prepares);
                 verdicts.decisions.push(Decision {
                     transaction,
@@ -137,18 +176,31 @@ impl Transactions {
                 if !open.doomed {
                     assert!(!open.aborted, "an aborted transaction never commits");
                     assert_eq!(prepares.len(), open.voted.len(), "a commit has every vote for it");
-                    verdicts.committed.extend(prepares);
+                    match rounds {
+                        None => verdicts.committed.extend(prepares),
+                        Some(_) => prepares.into_iter().for_each(|(shard, it)| {
+                            in_rounds.entry((transaction.write(), shard)).or_default().push(it)
+                        }),
+                    }
                     verdicts.stake = verdicts.stake.take().or(open.stake.take());
                 }
                 open.aborted = open.doomed;
                 self.changed.entry(transaction).or_insert(true);
             }
-            let finished = open.all_voted() || !is_held && now > open.transaction.deadline;
+            let finished = is_ready || !is_held && now > open.transaction.deadline;
             if finished {
                 self.changed.entry(transaction).or_insert(true);
             }
             !finished
         });
+        for ((_, shard), prepares) in in_rounds {
+            // No other prepare of this epoch has changed the same places, so the first may tell of all.
+            let mut all = Digest::unite(prepares.iter().map(|it| &it.digest));
+            let told = prepares
+                .iter()
+                .map(|it| Prepare { position: it.position, digest: std::mem::take(&mut all) });
+            verdicts.committed.extend(told.map(|it| (shard, it)));
+        }
         for (id, stored) in std::mem::take(&mut self.changed) {
             match self.open.get(&id) {
                 Some(open) => _ = Kind::Transaction.put(batch, id.0, open),
@@ -194,3 +246,6 @@ impl Transactions {
         prepares.map(|(shard, prepare)| (*shard, prepare.position))
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -97,18 +97,19 @@ pub(super) async fn keys(
     }
 }
 
-/// Like [`pull`], but of only as much of `span` as makes one message. It also returns what is left.
+/// Like [`pull`], but of only about the first `bytes` of the span's records. It also returns what is left.
 pub(crate) async fn pull_portion(
     fetcher: &Fetcher,
-    span: &Span,
+    (span, bytes): (&Span, usize),
     selection: Selection,
 ) -> Result<(Vec<KeyChanges>, Option<Span>), ReadError> {
     let mut room = USUAL_ROOM;
     loop {
-        let question = Question::Portion { span: span.clone(), selection: selection.clone(), room };
+        let question =
+            Question::Portion { span: span.clone(), selection: selection.clone(), bytes, room };
         match fetcher.fetch([(span.shard, question)], ReadClass::Maintenance).await?.remove(0) {
             Answer::Portion(changes, rest) => return Ok((changes, rest)),
-            Answer::Oversized(bytes) if bytes > room => room = bytes,
+            Answer::Oversized(needed) if needed > room => room = needed,
             _ => return Err(ReadError::Unavailable),
         }
     }

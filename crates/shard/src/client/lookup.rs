@@ -3,7 +3,8 @@
 //! A table or summary is read at the epoch by the key's shard. A scattered source is read at the
 //! epoch by every shard, and the windows are merged. An index answers at its own label, and the
 //! window is rolled from there to the epoch, in either direction, with the changes in between. So
-//! is a mirror's, which is asked first if there is one.
+//! is a mirror's, which is asked first if there is one. An index that takes a large write in steps also says
+//! which spans it is still owed, and the window gets their changes first.
 //!
 //! Invariant: at every step, a window holds exactly the entries of its range up to its boundary.
 //! Rolling may leave it short, and it is then extended from that boundary. It takes only the changes up to there, and
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tributary_epoch::{Cluster, Epoch, ShardId};
+use tributary_epoch::{Cluster, Epoch, ShardId, Span};
 use tributary_schema::{
     Change, Definition, Entry, Input, KeyHash, Source, SourceId, SourceKind, Window,
 };
@@ -29,7 +30,7 @@ use super::mirror::{Mirror, Mirrors, Probed, Prober};
 use super::{Fetcher, ReadClass, ReadError, Trail};
 use crate::machine::{BucketId, Sheet};
 use crate::messages::{Answer, Question};
-use crate::{KeyRange, Target};
+use crate::{Debt, KeyRange, Labelled, Target};
 
 /// An index replica that is more epochs behind than this would cost too much to roll forward.
 const MAX_ROLL: u64 = 4096;
@@ -318,7 +319,7 @@ impl Lookup<'_> {
         windows: &mut [Window],
         stale: &mut Vec<Stale>,
     ) -> Result<(), ReadError> {
-        let mut questions = Vec::with_capacity(groups.len());
+        let (mut questions, mut repayments) = (Vec::with_capacity(groups.len()), Vec::new());
         for group in groups {
             let ranges = group.iter().map(|&(_, slot)| ranges[slot].clone()).collect();
             questions.push((group[0].0, self.question(group[0].0, ranges)?));
@@ -326,9 +327,49 @@ impl Lookup<'_> {
         for (group, answer) in
             groups.iter().zip(self.lookups.fetcher.fetch(questions, self.class).await?)
         {
-            let (label, found) = answer.into_windows(group.len())?;
+            let Labelled { label, windows: found, owed } =
+                answer.into_windows(group.len(), self.epoch)?;
             group.iter().zip(found).for_each(|(&(_, slot), window)| windows[slot] = window);
-            self.note_stale(group, label.unwrap_or(self.epoch), ranges, stale);
+            self.note_stale(group, label, ranges, stale);
+            self.plan_repayment(group, (label, owed), ranges, &mut repayments).await?;
+        }
+        if repayments.is_empty() {
+            return Ok(());
+        }
+        self.make_rolls(repayments, ranges, windows).await.map_err(|error| match error {
+            ReadError::Unavailable | ReadError::TooOld => ReadError::Owed,
+            other => other,
+        })
+    }
+
+    /// Notes what an index has passed over, on its way to `label`, that may have changed a group's keys.
+    async fn plan_repayment(
+        &self,
+        group: &[Home],
+        (label, owed): (Epoch, Vec<Debt>),
+        ranges: &[KeyRange],
+        rolls: &mut Vec<Roll>,
+    ) -> Result<(), ReadError> {
+        let (&Target::Source(source), false) = (&self.target, owed.is_empty()) else {
+            return Ok(());
+        };
+        reach(self.cluster(), label).await?;
+        self.check_heard(source)?;
+        for Debt { epoch, span, .. } in owed {
+            let is_owed = |slot: &usize| {
+                let (hash, before) = (KeyHash::of(source, &ranges[*slot].key), Epoch(epoch.0 - 1));
+                !self.cluster().is_untouched(source, hash, before, label)
+            };
+            for slot in group.iter().map(|(_, slot)| *slot).filter(is_owed) {
+                if self.cluster().is_stopped(span.shard) {
+                    return Err(ReadError::Owed);
+                }
+                rolls.push(Roll {
+                    slot,
+                    backward: false,
+                    trail: Trail { span: span.clone(), inline: None },
+                });
+            }
         }
         Ok(())
     }
@@ -390,7 +431,9 @@ impl Lookup<'_> {
         }
         let mut windows = vec![Window::default(); ranges.len()];
         for answer in self.lookups.fetcher.fetch(questions, self.class).await? {
-            for (window, part) in windows.iter_mut().zip(answer.into_windows(ranges.len())?.1) {
+            for (window, part) in
+                windows.iter_mut().zip(answer.into_windows(ranges.len(), self.epoch)?.windows)
+            {
                 window.entries.extend(part.entries);
                 window.boundary = window.boundary.take().into_iter().chain(part.boundary).min();
             }
@@ -443,17 +486,40 @@ impl Lookup<'_> {
         ranges: &[KeyRange],
         windows: &mut [Window],
     ) -> Result<(), ReadError> {
-        let Target::Source(source) = self.target else { return Ok(()) };
-        let (mut rolls, mut pulls) = (Vec::new(), Vec::new());
+        let mut rolls = Vec::new();
         for &(slot, label) in stale {
             self.plan_roll(slot, (&ranges[slot].key, &windows[slot]), label, &mut rolls).await?;
         }
-        for roll in rolls.iter().filter(|roll| roll.trail.inline.is_none()) {
-            let (span, range) =
-                (roll.trail.span.clone(), places(&ranges[roll.slot], &windows[roll.slot]));
-            pulls.push((span.shard, Question::Places { span, source, range }));
+        self.make_rolls(rolls, ranges, windows).await
+    }
+
+    /// Pulls what did not ride along, and applies each roll in turn.
+    async fn make_rolls(
+        &self,
+        rolls: Vec<Roll>,
+        ranges: &[KeyRange],
+        windows: &mut [Window],
+    ) -> Result<(), ReadError> {
+        let Target::Source(source) = self.target else { return Ok(()) };
+        // The keys of one lookup are mostly behind by the same span, and then make one question.
+        let (mut pulls, mut asked) = (Vec::<(&Span, Vec<KeyRange>)>::new(), Vec::new());
+        for Roll { slot, trail, .. } in rolls.iter().filter(|roll| roll.trail.inline.is_none()) {
+            let known = pulls.iter().rposition(|(span, _)| span.shard == trail.span.shard);
+            let at = known.filter(|at| *pulls[*at].0 == trail.span).unwrap_or(pulls.len());
+            pulls.extend((at == pulls.len()).then_some((&trail.span, Vec::new())));
+            pulls[at].1.push(places(&ranges[*slot], &windows[*slot]));
+            asked.push(at);
         }
-        let mut pulled = self.lookups.fetcher.fetch(pulls, self.class).await?.into_iter();
+        let question = |(span, ranges): (&Span, _)| {
+            (span.shard, Question::Places { span: span.clone(), source, ranges })
+        };
+        let questions = Vec::from_iter(pulls.into_iter().map(question));
+        let answers = self.lookups.fetcher.fetch(questions, self.class).await?.into_iter();
+        let mut answers = Vec::from_iter(answers.map(|answer| match answer {
+            Answer::Places(each) => each.into_iter(),
+            _ => Default::default(),
+        }));
+        let mut pulled = asked.into_iter().map(|at| answers[at].next());
         for Roll { slot, backward, trail } in rolls {
             let (window, range) = (&mut windows[slot], &ranges[slot]);
             let changes = match trail.inline {
@@ -462,9 +528,7 @@ impl Lookup<'_> {
                     ours.flat_map(|it| it.changes).collect()
                 }
                 None => {
-                    let Some(Answer::Places(pulled)) = pulled.next() else {
-                        return Err(ReadError::Unavailable);
-                    };
+                    let pulled = pulled.next().flatten().ok_or(ReadError::Unavailable)?;
                     pulled.boundary.into_iter().for_each(|end| window.end_at(end));
                     pulled.changes
                 }
@@ -480,11 +544,13 @@ fn same_shard(a: &Home, b: &Home) -> bool {
 }
 
 impl Answer {
-    /// With the label, if it is an index's.
-    fn into_windows(self, count: usize) -> Result<(Option<Epoch>, Vec<Window>), ReadError> {
+    /// Only an index's have another label than the `epoch` that was asked for.
+    fn into_windows(self, count: usize, epoch: Epoch) -> Result<Labelled, ReadError> {
         match self {
-            Answer::Lookup(windows) if windows.len() == count => Ok((None, windows)),
-            Answer::Index(at) if at.windows.len() == count => Ok((Some(at.label), at.windows)),
+            Answer::Lookup(windows) if windows.len() == count => {
+                Ok(Labelled { label: epoch, windows, owed: Vec::new() })
+            }
+            Answer::Index(labelled) if labelled.windows.len() == count => Ok(labelled),
             _ => Err(ReadError::Unavailable),
         }
     }

@@ -31,6 +31,7 @@ mod nearby;
 mod outbox;
 mod planted;
 mod ration;
+pub(crate) mod rounds;
 mod route;
 mod scan;
 mod touched;

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tributary_epoch::{ClusterTime, Epoch, Gone, Outcome, Pending, ShardId, Transaction};
 use tributary_host::Counter;
 
+use super::rounds;
 use super::route::{Leaders, Miss, Route, time_for};
 use super::write::{LOST, Passes, REVOKED, Replacement, Returned, Routed};
 use super::{Commit, WriteError, Written};
@@ -28,6 +29,8 @@ use crate::{Failure, Locks, Op, Prepare, Reply};
 const FIRST_TIMEOUT: Duration = Duration::from_millis(500);
 /// The same for a write that goes through whole tables.
 const SWEEP_TIMEOUT: Duration = Duration::from_secs(4);
+/// What each further round adds: a tick, a sync and the writes that go between.
+const ROUND_TIME: Duration = Duration::from_millis(100);
 /// An attempt with less time than this would only end in doubt.
 const MIN_TIMEOUT: Duration = Duration::from_millis(5);
 /// The most time that is kept back for hearing how the last attempt ended. A busy cluster takes tens
@@ -36,9 +39,10 @@ const LONGEST_HEARING: Duration = Duration::from_millis(500);
 /// How long after an abort the votes that explain it are still awaited.
 const GRACE: Duration = Duration::from_millis(50);
 
-/// One shard's share of a write.
+/// One shard's share of a write, or of one of its [rounds](super::rounds).
 pub(super) struct Part {
     pub shard: ShardId,
+    pub round: usize,
     pub ops: Vec<Op>,
     /// Of the ops, encoded.
     pub bytes: usize,
@@ -63,7 +67,7 @@ pub(super) struct Spanning<'a> {
     pub replacement: Option<Replacement<'a>>,
     /// No further attempt is begun once this fails.
     pub passes: Passes<'a>,
-    /// In order of shard.
+    /// In order of round, and then of shard.
     pub parts: Vec<Part>,
     pub ops: usize,
     pub deadline: Instant,
@@ -83,6 +87,8 @@ struct Poll<'a> {
 struct Signals {
     /// The attempt has been aborted, and only the word of some shard is still awaited.
     is_over: AtomicBool,
+    /// An op has failed, and later rounds are being asked whether an earlier op would have.
+    is_explaining: AtomicBool,
     /// A shard has voted, or is sure never to prepare.
     answered: Notify,
 }
@@ -94,11 +100,12 @@ impl Spanning<'_> {
         let sweeping = self.parts.iter().any(|part| part.locks == Locks::All);
         let first_timeout = if sweeping { SWEEP_TIMEOUT } else { FIRST_TIMEOUT };
         let bytes = self.parts.iter().map(|part| part.bytes).sum();
-        let mut allowance = first_timeout + time_for(self.ops, bytes);
+        let mut allowance =
+            first_timeout + time_for(self.ops, bytes) + ROUND_TIME * (self.rounds() as u32 - 1);
         let hearing = LONGEST_HEARING.min(self.time_left() / 4);
         let mut contested = None;
         loop {
-            let participants = self.parts.iter().map(|part| part.shard);
+            let participants = self.parts.iter().take_while(|it| it.round == 0).map(|it| it.shard);
             if let Err(error) =
                 participants.clone().try_for_each(|s| self.leaders.check_reachable(s))
             {
@@ -114,7 +121,7 @@ impl Spanning<'_> {
             }
             let pending = match self.replacement {
                 Some(_) => cluster.begin_staked(participants.collect(), timeout),
-                None => cluster.begin(participants.collect(), timeout),
+                None => cluster.begin_in_rounds(participants.collect(), self.rounds(), timeout),
             };
             if let Err(error) = self.stake(pending.transaction()).await {
                 return Ok(error.into());
@@ -139,6 +146,10 @@ impl Spanning<'_> {
                 allowance *= 2;
             }
         }
+    }
+
+    fn rounds(&self) -> usize {
+        self.parts.last().map_or(1, |part| part.round + 1)
     }
 
     fn time_left(&self) -> Duration {
@@ -196,6 +207,11 @@ impl Spanning<'_> {
                 std::future::pending::<()>().await;
             }
             sleep(GRACE).await;
+            while signals.is_explaining.load(Relaxed)
+                && self.leaders.cluster.now() < transaction.deadline
+            {
+                sleep(GRACE).await;
+            }
             // Until some shard says something, all may have prepared, and none can secure the abort.
             signals.is_over.store(true, Relaxed);
             signals.answered.notified().await;
@@ -218,22 +234,43 @@ impl Spanning<'_> {
 
     async fn collect(&self, transaction: &Transaction, poll: &mut Poll<'_>, signals: &Signals) {
         let (age, contested) = (poll.age, poll.contested);
+        let rounds = Vec::from_iter(transaction.rounds());
         if let Some(first) = contested {
             // The others have not been asked, so they cannot have prepared.
             signals.answered.notify_one();
+            let part = &self.parts[first];
             poll.ballots[first] =
-                Some(self.canvass(&self.parts[first], transaction, (age, true), signals).await);
+                Some(self.canvass(part, &rounds[part.round], (age, true), signals).await);
         }
-        let rest = self.parts.iter().enumerate().filter(|(index, _)| Some(*index) != contested);
-        let vote = |(index, part)| {
-            self.canvass(part, transaction, (age, false), signals).map(move |it| (index, it))
-        };
-        let mut votes: FuturesUnordered<_> = rest.map(vote).collect();
-        while !poll.is_explained()
-            && let Some((index, ballot)) = votes.next().await
-        {
-            poll.ballots[index] = Some(ballot);
+        let mut last_began = None;
+        for (round, transaction) in rounds.iter().enumerate() {
+            if let Some(began) = last_began.filter(|_| !poll.is_explained()) {
+                sleep(self.rest(transaction, Instant::now() - began, rounds.len() - round)).await;
+            }
+            last_began = Some(Instant::now());
+            let rest = self.parts.iter().enumerate();
+            let rest =
+                rest.filter(|(index, part)| part.round == round && Some(*index) != contested);
+            let vote = |(index, part)| {
+                self.canvass(part, transaction, (age, false), signals).map(move |it| (index, it))
+            };
+            let mut votes: FuturesUnordered<_> = rest.map(vote).collect();
+            while !poll.is_explained()
+                && let Some((index, ballot)) = votes.next().await
+            {
+                signals.is_explaining.fetch_or(rounds.len() > 1 && ballot.result.is_err(), Relaxed);
+                poll.ballots[index] = Some(ballot);
+            }
         }
+    }
+
+    /// How long to wait before the `next` of so many rounds that are `left`, when one `took` so long. Only time is
+    /// used that the attempt has to spare.
+    fn rest(&self, next: &Transaction, took: Duration, left: usize) -> Duration {
+        let time =
+            Duration::from_millis(next.deadline.0.saturating_sub(self.leaders.cluster.now().0));
+        rounds::rest_after(&self.leaders.host, took)
+            .min((time / (2 * left as u32)).saturating_sub(took))
     }
 
     async fn canvass(

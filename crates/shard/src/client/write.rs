@@ -1,6 +1,6 @@
 //! Where a write goes, and what its caller gets back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tokio::time::{Instant, timeout_at};
@@ -9,6 +9,7 @@ use tributary_host::Counter;
 use tributary_schema::{BEING_MENDED, Catalog};
 
 use super::outbox::Outboxes;
+use super::rounds;
 use super::route::Leaders;
 use super::transaction::{Part, Spanning};
 use super::{LockError, Suspects, WriteError, planted};
@@ -216,7 +217,7 @@ impl Writer {
     }
 
     /// A write that has to be `sequenced` goes as a transaction even if it is for one shard. So
-    /// does one that has `passes` for other shards, which take part with no ops.
+    /// does one that has `passes` for other shards, which take part with no ops, and one that is made in [`rounds`].
     fn place(
         &self,
         catalog: &Catalog,
@@ -232,25 +233,37 @@ impl Writer {
         let first = hashes.first().map(|hash| membership.shard_of(hash.unwrap_or(0)));
         let first = first.or(passes.first().map(|(shard, _)| *shard)).ok_or(LOST)?;
         let on_first = |hash: &Option<u32>| hash.is_some_and(|h| membership.shard_of(h) == first);
-        let sequenced = sequenced || passes.iter().any(|(shard, _)| *shard != first);
+        let round_rows = self.leaders.cluster.naming().round;
+        let rounds =
+            (!sequenced).then(|| rounds::divide(&membership, &ops, &hashes, round_rows)).flatten();
+        let sequenced =
+            sequenced || rounds.is_some() || passes.iter().any(|(shard, _)| *shard != first);
         if !sequenced && (membership.shards().len() == 1 || hashes.iter().all(on_first)) {
             return Ok(Destination::One(first, ops, passes.first().map(|(_, pass)| *pass)));
         }
 
-        let mut shares = BTreeMap::<ShardId, (Vec<usize>, Vec<Op>)>::new();
-        let mut add = |shard, index, op| shares.entry(shard).or_default().extend([(index, op)]);
+        let mut shares = BTreeMap::<(usize, ShardId), (Vec<usize>, Vec<Op>)>::new();
         for (index, op) in ops.into_iter().enumerate() {
+            let round = rounds.as_ref().map_or(0, |rounds| rounds[index]);
+            let mut add =
+                |shard, op| shares.entry((round, shard)).or_default().extend([(index, op)]);
             match hashes[index] {
-                Some(hash) => add(membership.shard_of(hash), index, op),
-                None => membership.shards().for_each(|shard| add(shard.id, index, op.clone())),
+                Some(hash) => add(membership.shard_of(hash), op),
+                None => membership.shards().for_each(|shard| add(shard.id, op.clone())),
             }
         }
-        passes.iter().for_each(|(shard, _)| _ = shares.entry(*shard).or_default());
-        let parts = shares.into_iter().map(|(shard, (indexes, ops))| {
+        // Every participant votes on every round.
+        let shards =
+            shares.keys().map(|(_, shard)| *shard).chain(passes.iter().map(|(shard, _)| *shard));
+        let last = shares.keys().next_back().map_or(0, |(round, _)| *round);
+        for shard in BTreeSet::from_iter(shards) {
+            (0..=last).for_each(|round| _ = shares.entry((round, shard)).or_default());
+        }
+        let parts = shares.into_iter().map(|((round, shard), (indexes, ops))| {
             let shared = indexes.iter().zip(&ops).map(|(&at, op)| (hashes[at], op.is_referring()));
             let locks = Locks::of_sharing(shared);
             let pass = passes.iter().find(|(of, _)| *of == shard).map(|(_, pass)| *pass);
-            Part { shard, bytes: encoded_size(&ops), ops, indexes, locks, pass }
+            Part { shard, round, bytes: encoded_size(&ops), ops, indexes, locks, pass }
         });
         Ok(Destination::Several(parts.collect()))
     }

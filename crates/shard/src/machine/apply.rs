@@ -144,8 +144,9 @@ impl<'a> Applier<'a> {
         let mut edits = Edits::new(self.batch, &*self.shared.store);
         let writes = commands.iter().flatten().flat_map(|request| &request.writes);
         edits.expect(writes.clone().flatten(), &status.catalog)?;
-        let mut run =
-            |it: &[Op]| ops::run(it, &[], status, self.shared, &mut edits, &mut self.allowance);
+        let mut run = |it: &[Op]| {
+            ops::run(it, &[], (status, derivers), self.shared, &mut edits, &mut self.allowance)
+        };
         let mut answer = |request| requests.answer(request, self.position, &mut run);
         let results = commands.iter().map(|command| command.iter().map(&mut answer).collect());
         let results: Vec<Vec<_>> = results.collect::<Result<_>>()?;

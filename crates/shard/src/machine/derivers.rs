@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tributary_schema::{Catalog, Definition, Input, Source, SourceId};
+use tributary_schema::{Catalog, Definition, Input, Source, SourceId, TableId};
 
 use super::derive::{Deriver, inputs, tallies};
 use super::layout::Layout;
@@ -85,6 +85,12 @@ impl Derivers {
     /// The sources that read this one.
     pub fn readers_of(&self, tally: SourceId) -> impl Iterator<Item = SourceId> {
         self.tallies.range((tally, SourceId(0))..=(tally, SourceId(u32::MAX))).map(|it| it.1)
+    }
+
+    /// Whether some entry may depend on rows of both tables, or they are the same.
+    pub fn are_joined(&self, a: TableId, b: TableId) -> bool {
+        let readers = self.readers.get(&a.0).zip(self.readers.get(&b.0));
+        a == b || readers.is_some_and(|(a, b)| a.keys().any(|source| b.contains_key(source)))
     }
 
     /// Those that read any of `tables`, each after the tallies that it reads.

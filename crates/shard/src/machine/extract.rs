@@ -46,7 +46,7 @@ impl Reader {
                 }
                 (SourceKind::Index, None) => {
                     let replica =
-                        AsOf::new(&self.0, &self.0.index_undo, status.applied, Vec::new());
+                        AsOf::new(&self.0, &self.0.index_undo, status.applied, Default::default());
                     (Shape::Stored(known), replica, progress.label)
                 }
                 (SourceKind::Table | SourceKind::Summary, Some(moment)) => (

@@ -63,7 +63,7 @@ impl Reader {
             };
             let (mut corrections, mut gone) = (Images::new(), Vec::new());
             let prepares = self.prepares(&moment.committed)?;
-            let prepares = || prepares.iter().flat_map(|record| &record.prepared);
+            let prepares = || prepares.all().flat_map(|record| &record.prepared);
             let wiped: Vec<TableId> = prepares().flat_map(|it| it.wiped.clone()).collect();
             for table in tables.iter().filter(|table| !wiped.contains(table)) {
                 if table.0 <= status.catalog.last_id && !status.catalog.tables.contains_key(table) {

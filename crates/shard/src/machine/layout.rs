@@ -70,6 +70,8 @@ pub(super) enum Private {
     /// Beside a vote in favour, once the transaction has been aborted.
     Abort(ClusterTime, TransactionId),
     Record(Position),
+    /// Beside a pending prepare that locks only some tables: which.
+    Scope(Position),
 }
 
 /// It changes at a split, while readers are shut out.
@@ -121,6 +123,7 @@ impl Layout {
             Private::Abort(time, id) => {
                 key(&[b"v", &time.0.to_be_bytes(), &id.0.to_be_bytes(), b"a"])
             }
+            Private::Scope(position) => key(&[b"n", &position.0.to_be_bytes()]),
             Private::Record(position) => key(&[b"r", &position.0.to_be_bytes()]),
         }
     }

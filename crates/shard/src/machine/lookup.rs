@@ -19,7 +19,7 @@ use tributary_store::{Order, PREFIX_LEN, read_each};
 use tributary_value::key;
 
 use super::layout::BucketId;
-use super::log::{Keyed, Logged, PreparedRows, Reach};
+use super::log::{Keyed, Logged, PreparedRows, Prepares, Reach};
 use super::pull::names_within;
 use super::reader::{Answer, Shared};
 use super::run::{Key, Run};
@@ -58,7 +58,7 @@ pub(super) struct AsOf<'a> {
     shared: &'a Shared,
     undo: &'a Undo,
     position: Position,
-    committed: Vec<Arc<Logged>>,
+    committed: Prepares,
 }
 
 impl<'a> AsOf<'a> {
@@ -66,23 +66,27 @@ impl<'a> AsOf<'a> {
         shared: &'a Shared,
         undo: &'a Undo,
         position: Position,
-        committed: Vec<Arc<Logged>>,
+        committed: Prepares,
     ) -> Self {
         Self { shared, undo, position, committed }
     }
 
-    fn prepared(&self) -> impl Iterator<Item = &PreparedRows> {
-        self.committed.iter().flat_map(|record| &record.prepared)
+    /// Whether a committed prepare empties the table.
+    fn is_wiped(&self, table: TableId) -> bool {
+        self.committed.unusual().flat_map(|it| &it.prepared).any(|it| it.wiped.contains(&table))
     }
 
-    fn committed_changes(&self) -> impl Iterator<Item = Keyed<'_>> {
-        self.committed.iter().filter_map(|record| record.prepared_changes())
+    /// The committed prepares that may have changed a run.
+    fn committed_to(&self, shape: &Shape, run: &Run) -> impl Iterator<Item = &Arc<Logged>> {
+        let is_by_hash = run.prefix.len() >= PREFIX_LEN && !shape.is_shard_wide();
+        self.committed.at(is_by_hash.then(|| BucketId::of(&run.prefix).hash()))
     }
 
     /// Fails if a transaction that has committed lacks the changes to the source's stored entries.
     pub fn check_derived(&self, source: SourceId, shape: &Shape) -> Answer<()> {
-        let untold = self.committed.iter().flat_map(|record| &record.untold).map(|(id, _)| id);
-        let mut lacking = untold.chain(self.prepared().flat_map(|prepared| &prepared.lapsed));
+        let untold = self.committed.unusual().flat_map(|record| &record.untold).map(|(id, _)| id);
+        let prepared = self.committed.unusual().flat_map(|record| &record.prepared);
+        let mut lacking = untold.chain(prepared.flat_map(|prepared| &prepared.lapsed));
         if matches!(shape, Shape::Stored(_)) && lacking.any(|id| *id == source) {
             Err(ReadFailure::Untold)
         } else {
@@ -168,14 +172,18 @@ impl<'a> AsOf<'a> {
 
     /// Whether what has been read of the run from the live store may differ from how it was.
     pub fn needs_correction(&self, shape: &Shape, run: &Run) -> Answer<bool> {
+        let mut committed = self.committed_to(shape, run);
         let is_redone = match shape {
-            Shape::Stored(source) => self.committed_changes().any(|list| {
+            Shape::Stored(source) => committed.filter_map(|it| it.prepared_changes()).any(|list| {
                 let key = &run.prefix[PREFIX_LEN..];
                 let (name, reach) = ((source.id, KeyHash::of(source.id, key)), reach(run, None, 1));
                 list.of_key(name, key, reach).any(|(it, _)| it.changes().len() > 0)
             }),
-            Shape::Table(it) => self.prepared().any(|prepared| {
-                prepared.wiped.contains(&it.table.id) || !rows_in(prepared, run).is_empty()
+            Shape::Table(table) => committed.any(|record| {
+                record
+                    .prepared
+                    .iter()
+                    .any(|it| it.wiped.contains(&table.table.id) || !rows_in(it, run).is_empty())
             }),
             Shape::Empty => false,
         };
@@ -210,13 +218,14 @@ impl<'a> AsOf<'a> {
     pub fn touched(&self, table: TableId, since: Position) -> Answer<Vec<Bytes>> {
         let space = &self.shared.layout.space(table.0).start[..SPACE_LEN];
         let applied = self.undo.images(space, since, |_| true)?.into_iter().flatten();
-        let prepared = self.prepared().flat_map(|it| &it.rows).map(|(key, _)| key.clone());
+        let prepared = self.committed.all().flat_map(|it| &it.prepared);
+        let prepared = prepared.flat_map(|it| &it.rows).map(|(key, _)| key.clone());
         let stored =
             applied.map(|(key, _)| key).chain(prepared.filter(|key| key.starts_with(space)));
         let keys: Vec<_> = stored.take(RUN_ROWS).map(|key| key.slice(PREFIX_LEN..)).collect();
         let is_many =
             keys.len() == RUN_ROWS || keys.iter().map(Bytes::len).sum::<usize>() > RUN_BYTES;
-        match is_many || self.prepared().any(|it| it.wiped.contains(&table)) {
+        match is_many || self.is_wiped(table) {
             true => Err(ReadFailure::TooOld),
             false => Ok(keys),
         }
@@ -262,7 +271,7 @@ impl<'a> AsOf<'a> {
         // A row that moves is two changes.
         let most = 2 * limit.clamp(1, RUN_ROWS);
         if let Shape::Table(it) = shape
-            && self.prepared().any(|prepared| prepared.wiped.contains(&it.table.id))
+            && self.is_wiped(it.table.id)
         {
             // The prepare locks the whole shard, so its rows are all that the table has.
             return self.redo(window, shape, run, most, scratch);
@@ -345,12 +354,12 @@ impl<'a> AsOf<'a> {
         scratch: &mut Scratch,
     ) -> Answer<()> {
         if let Shape::Stored(source) = shape {
-            for list in self.committed_changes() {
+            for list in self.committed_to(shape, run).filter_map(|it| it.prepared_changes()) {
                 self.shared.log.count_read(redo_changes(window, source, run, list, most));
             }
             return Ok(());
         }
-        for prepared in self.prepared() {
+        for prepared in self.committed_to(shape, run).flat_map(|it| &it.prepared) {
             let rows = rows_in(prepared, run).iter().map(|(key, row)| (key, row));
             self.shared.log.count_read(patch(window, shape, run, rows, most, scratch)?);
         }

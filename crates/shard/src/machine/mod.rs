@@ -4,8 +4,8 @@
 //! - The store's contents depend only on the entries applied, not on how they were split into
 //!   turns or on restarts in between. Undo and the caches are in memory and never affect them.
 //! - An entry changes tables and the sources stored with them atomically.
-//! - While a prepare is pending, nothing else writes to the shard-key values that it locks. So its
-//!   changes commute with all that is logged meanwhile, and the cut may pass over it.
+//! - While a prepare is pending, nothing else writes to the shard-key values that it locks, but in tables that
+//!   have nothing to do with its own. So its changes commute with all that is logged meanwhile, and the cut may pass over it.
 //! - An entry takes bounded time and memory, whatever a client has put in it ([`allowance`]).
 //!
 //! The machine knows nothing of epochs. A caller brings the moment or span that it wants to a
@@ -272,7 +272,8 @@ impl State {
             let prepared = record.and_then(|record| record.prepared);
             let prepared = prepared.ok_or_else(|| corrupt("a pending prepare is missing"))?;
             let (transaction, locks) = (prepared.transaction, prepared.locks);
-            pending.insert(position, Arc::new(Pending { transaction, locks }));
+            let tables = layout.load(store, Private::Scope(position))?;
+            pending.insert(position, Arc::new(Pending { transaction, locks, tables }));
         }
         let whole =
             Extent { last: *layout.hashes().end(), home: layout.home(), ..Extent::default() };

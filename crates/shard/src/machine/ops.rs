@@ -10,6 +10,7 @@ use tributary_store::{self as store, KeyRange, PREFIX_LEN};
 use tributary_value::{Expr, Row, Scope, SqlError, SqlState, Value, meter, row, wire};
 
 use super::allowance::{Allowance, ROW, decode_row, hold_row, read_row};
+use super::derivers::Derivers;
 use super::earlier;
 use super::edits::{Edits, Wipe};
 use super::layout::{BucketId, Layout, corrupt, write_row_key};
@@ -45,12 +46,12 @@ impl From<store::Error> for Stop {
 pub(super) fn run(
     ops: &[Op],
     participants: &[ShardId],
-    status: &Status,
+    (status, derivers): (&Status, &Derivers),
     shared: &Shared,
     edits: &mut Edits,
     allowance: &mut Allowance,
 ) -> store::Result<WriteResult> {
-    if let Err(failure) = admit(ops, participants, status) {
+    if let Err(failure) = admit(ops, participants, status, derivers) {
         return Ok(Err(failure));
     }
     allowance.run(ops, || run_admitted(ops, status, shared, edits))
@@ -94,7 +95,12 @@ fn shares(op: &Op) -> bool {
     op.is_referring() && !earlier::locks_parents_alone()
 }
 
-fn admit(ops: &[Op], participants: &[ShardId], status: &Status) -> Result<(), Failure> {
+fn admit(
+    ops: &[Op],
+    participants: &[ShardId],
+    status: &Status,
+    derivers: &Derivers,
+) -> Result<(), Failure> {
     match ops.first().and_then(|op| op.expect.as_ref()) {
         Some(Expect::Late) => return Err(Failure::Refused),
         Some(Expect::Barred(bar)) => return Err((*bar).into()),
@@ -113,7 +119,8 @@ fn admit(ops: &[Op], participants: &[ShardId], status: &Status) -> Result<(), Fa
             return Err(Failure::Moved);
         }
         if !status.pending.is_empty()
-            && let Some(holder) = status.holder(op.shard_hash(table), shares(op))
+            && let Some(holder) = status
+                .holder(op.shard_hash(table), shares(op), |it| derivers.are_joined(it, op.table))
         {
             return Err(Failure::Locked { holder });
         }

@@ -4,79 +4,106 @@
 //! [must not wait](tributary_store::without_waiting) gives up before it has returned very much.
 
 use std::ops::{ControlFlow, RangeInclusive};
+use std::sync::Arc;
 
 use tributary_epoch::{Position, Span};
-use tributary_schema::{Blob, ChangeList, KeyChangesRef, KeyHash, SourceId};
+use tributary_schema::{Blob, KeyChangesRef, KeyHash, SourceId};
 use tributary_store::need_thread;
 
-use super::log::{Keyed, Name, Reach, Untold};
+use super::log::{Keyed, Logged, Name, Reach, Untold};
 use super::reader::{Answer, Reader, known};
 use super::report;
 use super::status::{Stage, Status};
 use crate::{KeyChanges, KeyRange, PlaceChanges, ReadFailure, Selection, Sieve};
 
-/// How much of the change log one pull for an index reads.
-const PORTION_BYTES: usize = 4 << 20;
 /// Netting and copying so many changes takes a thread about a millisecond.
 const PROMPT_CHANGES: usize = 4096;
 /// And naming so many keys.
 const PROMPT_KEYS: usize = 64 << 10;
 
+/// The records of a span, each with whether it counts as a prepare or for its plain writes. They are in the order in
+/// which they apply.
+struct Entries(Vec<(Arc<Logged>, bool)>);
+
+impl Entries {
+    fn lists(&self) -> impl Iterator<Item = Keyed<'_>> {
+        self.0.iter().filter_map(|(record, is_prepare)| match is_prepare {
+            true => record.prepared_changes(),
+            false => Some(record.plain_changes()),
+        })
+    }
+
+    fn untold(&self) -> impl Iterator<Item = &Untold> {
+        self.0.iter().flat_map(
+            |(it, is_prepare)| if *is_prepare { &it.untold[..] } else { it.plainly_untold() },
+        )
+    }
+
+    /// Fails if they do not tell all that they did to `selection`, although they may name its keys.
+    fn check_told(&self, selection: &Selection) -> Answer<()> {
+        let is_untold = self.untold().any(|(source, keys)| selection.meets(*source, keys));
+        if is_untold { Err(ReadFailure::Untold) } else { Ok(()) }
+    }
+}
+
 impl Reader {
     /// What `span` changed of the selected keys: each key once, with at most one change for each
     /// place. `Gone` if one is of a source that has since been dropped, which its caller may not know.
     pub fn changes(&self, span: &Span, selection: &Selection) -> Answer<Vec<KeyChanges>> {
-        let (names, mut found) = (names(selection), ChangeList::default());
-        self.serve(last_of(span), |status| {
-            let untold = self.read_span(span, selection, status, |list| {
-                list.named(&names).try_for_each(|(_, changes)| self.take(changes, &mut found))
-            })?;
-            check_told(&untold, selection)?;
-            report::net(found.iter(), &status.catalog).ok_or(ReadFailure::Gone)
+        self.read_span(span, selection, |entries, status| {
+            entries.check_told(selection)?;
+            let (names, mut found, mut count) = (names(selection), Vec::new(), 0);
+            for (_, changes) in entries.lists().flat_map(|list| list.named(&names)) {
+                self.count(changes, &mut count)?;
+                found.push(changes);
+            }
+            report::net(found, &status.catalog).ok_or(ReadFailure::Gone)
         })
     }
 
-    /// The same for the places of one key that are in `range`. If one entry changed more of those than
-    /// the range's limit, the answer ends early.
+    /// The same for the places in each of some ranges. If one entry changed more of a range's than its limit,
+    /// the answer for that range ends early.
     pub fn changes_in(
         &self,
         span: &Span,
         source: SourceId,
-        range: &KeyRange,
-    ) -> Answer<PlaceChanges> {
-        let KeyRange { key, after, through, limit } = range;
-        let (name, mut found) = ((source, KeyHash::of(source, key)), ChangeList::default());
-        let selection = Selection::Named { hashes: vec![name], sources: Vec::new() };
-        let mut boundary: Option<Blob> = None;
-        self.serve(last_of(span), |status| {
-            let untold = self.read_span(span, &selection, status, |list| {
-                let end = boundary.clone().or_else(|| through.clone());
-                let reach =
-                    Reach { after: after.as_deref(), through: end.as_deref(), most: *limit };
-                list.of_key(name, key, reach).try_for_each(|(changes, end)| {
-                    boundary = boundary.take().into_iter().chain(end.map(Blob::copy)).min();
-                    self.take(changes, &mut found)
-                })
-            })?;
-            check_told(&untold, &selection)?;
-            let net = report::net(found.iter(), &status.catalog).ok_or(ReadFailure::Gone)?;
-            let mut changes = net.into_iter().next().map_or(Vec::new(), |it| it.changes);
-            let end = boundary.as_ref().or(through.as_ref());
-            changes.retain(|it| {
-                after.as_ref().is_none_or(|after| *it.place > **after)
-                    && end.is_none_or(|end| *it.place <= **end)
+        ranges: &[KeyRange],
+    ) -> Answer<Vec<PlaceChanges>> {
+        let names = Vec::from_iter(ranges.iter().map(|it| (source, KeyHash::of(source, &it.key))));
+        let selection = Selection::Named { hashes: names.clone(), sources: Vec::new() };
+        self.read_span(span, &selection, |entries, status| {
+            entries.check_told(&selection)?;
+            let (lists, mut count) = (Vec::from_iter(entries.lists()), 0);
+            let each = ranges.iter().zip(names).map(|(range, name)| {
+                let (after, through) = (range.after.as_deref(), range.through.as_deref());
+                let (mut found, mut boundary) = (Vec::new(), None);
+                for list in &lists {
+                    let reach = Reach { after, through: boundary.or(through), most: range.limit };
+                    for (changes, end) in list.of_key(name, &range.key, reach) {
+                        boundary = boundary.into_iter().chain(end).min();
+                        self.count(changes, &mut count)?;
+                        found.push(changes);
+                    }
+                }
+                let mut net = report::net(found, &status.catalog).ok_or(ReadFailure::Gone)?;
+                let mut changes = net.pop().map_or(Vec::new(), |it| it.changes);
+                changes.retain(|it| {
+                    after.is_none_or(|after| *it.place > *after)
+                        && boundary.or(through).is_none_or(|end| *it.place <= *end)
+                });
+                Ok(PlaceChanges { changes, boundary: boundary.map(Blob::copy) })
             });
-            Ok(PlaceChanges { changes, boundary })
+            each.collect()
         })
     }
 
-    fn take(&self, changes: KeyChangesRef, found: &mut ChangeList) -> Answer<()> {
-        let count = changes.changes().len();
-        if found.change_count() + count > PROMPT_CHANGES {
+    /// Adds to the `count` of one answer's changes.
+    fn count(&self, changes: KeyChangesRef, count: &mut usize) -> Answer<()> {
+        *count += changes.changes().len();
+        if *count > PROMPT_CHANGES {
             need_thread()?;
         }
-        self.0.log.count_read(count);
-        found.extend([changes]);
+        self.0.log.count_read(changes.changes().len());
         Ok(())
     }
 
@@ -89,78 +116,65 @@ impl Reader {
         among: &Sieve,
     ) -> Answer<Vec<KeyHash>> {
         let all = Selection::Named { hashes: Vec::new(), sources: vec![source] };
-        let (names, mut hashes) = (names(&all), Vec::new());
-        self.serve(last_of(span), |status| {
-            let untold = self.read_span(span, &all, status, |list| {
-                for (hash, _) in list.named(&names) {
-                    hashes.push(hash);
-                    if hashes.len() == PROMPT_KEYS {
-                        need_thread()?;
-                    }
+        self.read_span(span, &all, |entries, status| {
+            let (names, mut hashes) = (names(&all), Vec::new());
+            for (hash, _) in entries.lists().flat_map(|list| list.named(&names)) {
+                hashes.push(hash);
+                if hashes.len() == PROMPT_KEYS {
+                    need_thread()?;
                 }
-                Ok(())
-            })?;
-            hashes.extend(untold.iter().flat_map(|(_, keys)| keys.hashes()));
+            }
+            let untold = entries.untold().filter(|(it, _)| *it == source);
+            hashes.extend(untold.flat_map(|(_, keys)| keys.hashes()));
             let is_gone = !hashes.is_empty() && !status.catalog.sources.contains_key(&source);
             hashes.retain(|hash| among.passes(*hash));
             if is_gone { Err(ReadFailure::Gone) } else { Ok(hashes) }
         })
     }
 
-    /// Hands `read` what each entry of `span` changed, in order, and returns what they left untold of the
-    /// selected sources. It fails if one of those lapsed there.
-    fn read_span(
+    /// Hands `read` the entries of `span`. It fails if a selected source lapsed there.
+    fn read_span<T>(
         &self,
         span: &Span,
         selection: &Selection,
-        status: &Status,
-        mut read: impl FnMut(Keyed) -> Answer<()>,
-    ) -> Answer<Vec<Untold>> {
-        let mut untold = Vec::new();
-        let mut read = |changes: Keyed, lapsed: &[SourceId], more: &[Untold]| {
-            if let Some(source) = lapsed.iter().find(|source| selection.reads(**source)) {
+        read: impl FnOnce(&Entries, &Status) -> Answer<T>,
+    ) -> Answer<T> {
+        self.serve(last_of(span), |status| {
+            let prepares = self.prepares(&span.prepares)?;
+            let mut entries = Vec::new();
+            self.0.visit_records(span.after, span.through, |record| {
+                entries.push((record, false));
+                ControlFlow::Continue(())
+            })?;
+            let lapsed = prepares.all().flat_map(|it| &it.prepared).flat_map(|it| &it.lapsed);
+            let mut lapsed = lapsed.chain(entries.iter().flat_map(|(it, _)| &it.lapsed));
+            if let Some(source) = lapsed.find(|source| selection.reads(**source)) {
                 known(*source, status)?;
                 let has_lapsed = status.sources[source].stage == Stage::Lapsed;
                 return Err(if has_lapsed { ReadFailure::Behind } else { ReadFailure::Untold });
             }
-            untold.extend(more.iter().filter(|(source, _)| selection.reads(*source)).cloned());
-            read(changes)
-        };
-        // A span may join those of several epochs. A prepare follows the earlier writes to its
-        // keys and later ones wait for its outcome, so the order of the log is right throughout.
-        let mut prepares = span.prepares.clone();
-        prepares.sort_unstable();
-        let mut after = span.after;
-        for prepare in prepares.into_iter().map(Some).chain([None]) {
-            let (through, mut outcome) =
-                (prepare.map_or(span.through, |it| it.min(span.through)), Ok(()));
-            self.0.visit_records(after, through, |it| {
-                outcome = read(it.plain_changes(), &it.lapsed, it.plainly_untold());
-                if outcome.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-            })?;
-            outcome?;
-            after = after.max(through);
-            for record in self.prepares(prepare.as_slice())? {
-                let (changes, prepared) = record
-                    .prepared_changes()
-                    .zip(record.prepared.as_ref())
-                    .expect("it is a prepare");
-                read(changes, &prepared.lapsed, &record.untold)?;
-            }
-        }
-        Ok(untold)
+            // A span may join those of several epochs. A prepare follows the earlier writes to its
+            // keys and later ones wait for its outcome, so the order of the log is right throughout.
+            entries.extend(prepares.all().map(|record| (record.clone(), true)));
+            entries.sort_by_key(|(record, _)| record.position);
+            read(&Entries(entries), status)
+        })
     }
 
-    /// Cuts `span` after about [`PORTION_BYTES`] of records, and at least one. It gives their size, the
+    /// Cuts `span` after about the first `most` bytes of records, and at least one. It gives their size, the
     /// first piece, and the rest if there is any. Both are in the order of the log, which is the order
     /// in which changes apply.
-    pub(crate) fn first_portion(&self, span: &Span) -> Answer<(usize, Span, Option<Span>)> {
+    pub(crate) fn first_portion(
+        &self,
+        span: &Span,
+        most: usize,
+    ) -> Answer<(usize, Span, Option<Span>)> {
         let last = last_of(span);
         let outside = span.prepares.iter().filter(|it| **it <= span.after || **it > span.through);
         let mut runs: Vec<_> = outside.map(|it| (Position(it.0.saturating_sub(1)), *it)).collect();
         runs.push((span.after, span.through));
         runs.sort_unstable();
-        let (bytes, cut) = self.serve(last, |_| self.measure(&runs))?;
+        let (bytes, cut) = self.serve(last, |_| self.measure(&runs, most))?;
         let Some(cut) = cut.filter(|cut| *cut < last) else {
             return Ok((bytes, span.clone(), None));
         };
@@ -172,12 +186,16 @@ impl Reader {
 
     /// The size of the first records in these runs of the log, and where they came to a portion, if
     /// they did.
-    fn measure(&self, runs: &[(Position, Position)]) -> Answer<(usize, Option<Position>)> {
+    fn measure(
+        &self,
+        runs: &[(Position, Position)],
+        most: usize,
+    ) -> Answer<(usize, Option<Position>)> {
         let mut bytes = 0;
         for &(after, through) in runs {
             for record in self.0.list_records(after, through)? {
                 bytes += record.bytes;
-                if bytes >= PORTION_BYTES {
+                if bytes >= most {
                     return Ok((bytes, Some(record.position)));
                 }
             }
@@ -189,11 +207,6 @@ impl Reader {
 /// How far a replica must have applied to know all of `span`.
 fn last_of(span: &Span) -> Position {
     span.prepares.iter().fold(span.through, |last, prepare| last.max(*prepare))
-}
-
-fn check_told(untold: &[Untold], selection: &Selection) -> Answer<()> {
-    let is_untold = untold.iter().any(|(source, keys)| selection.meets(*source, keys));
-    if is_untold { Err(ReadFailure::Untold) } else { Ok(()) }
 }
 
 /// The names of the keys of `source` whose first values have these shard hashes.

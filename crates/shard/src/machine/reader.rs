@@ -19,14 +19,14 @@ use tributary_value::{SqlError, SqlState};
 
 use super::frozen::Undivided;
 use super::layout::{Layout, Private};
-use super::log::{ChangeLog, Logged, Shelf};
+use super::log::{ChangeLog, Prepares, Shelf};
 use super::lookup::{AsOf, Sheet};
 use super::loss::KnownLosses;
 use super::report::ReportMaker;
 use super::shape::Shape;
 use super::status::{Stage, Status};
 use super::undo::Undo;
-use crate::{KeyRange, Labelled, Page, ReadFailure, Target, WriteResult};
+use crate::{Debt, KeyRange, Labelled, Page, ReadFailure, Target, WriteResult};
 
 /// Bounds a replica's undo under a bulk write. Ordinary writes are let go by age long before.
 const UNDO_BYTES: usize = 32 << 20;
@@ -220,12 +220,17 @@ impl Reader {
 
     /// [`Reader::lookup`] for an index, at the label that this replica has reached.
     pub fn lookup_index(&self, source: SourceId, ranges: &[KeyRange]) -> Answer<Labelled> {
-        let mut sheet = Sheet::new(ranges, usize::MAX);
-        let label = self.fill_in_index(source, &mut sheet, 0..ranges.len())?;
-        Ok(Labelled { label, windows: sheet.windows })
+        let (mut sheet, mut owed) = (Sheet::new(ranges, usize::MAX), Vec::new());
+        let keys = ranges.iter().map(|range| &range.key[..]);
+        let label = self.read_index(source, keys, Some(&mut owed), |replica, shape| {
+            replica.fill_in(shape, &mut sheet, 0..ranges.len())
+        })?;
+        // A shard's changes carry on from its ancestors', which have lower ids.
+        owed.sort_by_key(|debt| debt.span.shard);
+        Ok(Labelled { label, windows: sheet.windows, owed })
     }
 
-    /// [`Reader::lookup_index`] for some of a sheet's ranges. Returns their label.
+    /// [`Reader::lookup_index`] for some of a sheet's ranges, if they are owed nothing. Returns their label.
     pub(crate) fn fill_in_index(
         &self,
         source: SourceId,
@@ -234,14 +239,16 @@ impl Reader {
     ) -> Answer<Epoch> {
         let ranges = sheet.ranges;
         let keys = slots.clone().map(|slot| &ranges[slot].key[..]);
-        self.read_index(source, keys, |replica, shape| replica.fill_in(shape, sheet, slots))
+        self.read_index(source, keys, None, |replica, shape| replica.fill_in(shape, sheet, slots))
     }
 
-    /// Hands `read` an index at its label, if these keys of it can be read. Returns the label.
+    /// Hands `read` an index at its label, if these keys of it can be read. Returns the label. What they
+    /// are `owed` is a failure, unless the caller takes note of it.
     pub(super) fn read_index<'k>(
         &self,
         source: SourceId,
-        mut keys: impl Iterator<Item = &'k [u8]> + Clone,
+        keys: impl Iterator<Item = &'k [u8]> + Clone,
+        mut owed: Option<&mut Vec<Debt>>,
         read: impl FnOnce(&AsOf, &Shape) -> Answer<()>,
     ) -> Answer<Epoch> {
         self.serve(Position(0), |status| {
@@ -254,15 +261,15 @@ impl Reader {
             if progress.is_broken() {
                 return Err(ReadFailure::Untold);
             }
-            let owed = |key: &[u8]| {
-                let hash = || KeyHash::of(source, key);
-                let mut debts = progress.debts.iter().map(|debt| debt.keys.as_ref());
-                debts.any(|keys| keys.is_none_or(|it| it.contains(&hash())))
-            };
-            if keys.any(owed) {
-                return Err(ReadFailure::Owed);
+            for Debt { epoch, span, keys: named } in &progress.debts {
+                let is_named = |named: &[KeyHash], key| named.contains(&KeyHash::of(source, key));
+                if named.as_ref().is_none_or(|named| keys.clone().any(|key| is_named(named, key))) {
+                    let debt = Debt { epoch: *epoch, span: span.clone(), keys: None };
+                    owed.as_mut().ok_or(ReadFailure::Owed)?.push(debt);
+                }
             }
-            let replica = AsOf::new(&self.0, &self.0.index_undo, status.applied, Vec::new());
+            let replica =
+                AsOf::new(&self.0, &self.0.index_undo, status.applied, Prepares::default());
             match read(&replica, &shape) {
                 // Ingestion overtook this call, and the next will start from a newer label.
                 Err(ReadFailure::TooOld) => Err(ReadFailure::Behind),
@@ -307,9 +314,9 @@ impl Reader {
         self.0.log.release(position);
     }
 
-    /// Keeps the prepares that await their outcomes on the [`Shelf`] through its next sweep.
-    pub(crate) fn keep_pending(&self) {
-        self.0.status.load().pending.keys().for_each(|it| _ = self.0.log.decoded(*it));
+    /// To be called before each sweep of the [`Shelf`].
+    pub(crate) fn tidy_log(&self) {
+        self.0.log.tidy(self.0.status.load().pending.keys().copied());
     }
 
     pub(super) fn serve<T>(
@@ -342,7 +349,7 @@ impl Reader {
         Ok(AsOf::new(&self.0, &self.0.undo, moment.position, self.prepares(&moment.committed)?))
     }
 
-    pub(super) fn prepares(&self, positions: &[Position]) -> Answer<Vec<Arc<Logged>>> {
+    pub(super) fn prepares(&self, positions: &[Position]) -> Answer<Prepares> {
         let prepare = |position: &Position| {
             let mut found = self.0.log.decoded(*position);
             if found.is_none() {
@@ -364,7 +371,8 @@ impl Reader {
                 found => Ok(found),
             }
         };
-        positions.iter().map(prepare).filter_map(Result::transpose).collect()
+        let all = positions.iter().map(prepare).filter_map(Result::transpose);
+        self.0.log.prepares(positions, || all.collect::<Answer<_>>().map(Prepares::new))
     }
 }
 

@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
-use tributary_epoch::{Digest, Naming, Position, Prepare, Report, Roster, Vote};
+use tributary_epoch::{Digest, Naming, Position, Prepare, Report, Roster, Transaction, Vote};
 use tributary_schema::{
     Catalog, ChangeList, ChangeRef, KeyChangesRef, KeyHash, Source, SourceId, SourceKind,
 };
@@ -111,7 +111,10 @@ impl ReportMaker {
 fn votes(record: &Record, mut telling: Telling) -> impl Iterator<Item = Vote> {
     let prepare = record.prepared.as_ref().map(|prepared| {
         // All the shards' rosters come together in the frame that commits it.
-        telling.naming.listed /= prepared.transaction.participants.len().max(1);
+        let Transaction { id, participants, .. } = &prepared.transaction;
+        telling.naming.listed /= participants.len().max(1) * id.rounds().len();
+        // A round may be small, but its write is not.
+        telling.naming.noticed *= usize::from(!id.is_round());
         let entry = Entry { changes: &prepared.changes, loading: record.loading };
         let digest = digest(&[entry], &[], prepared.lapsed.iter(), record.untold.iter(), telling);
         let prepare = Some(Prepare { position: record.position, digest });
@@ -143,14 +146,16 @@ fn push_net<'a>(
 }
 
 /// Each of these keys once, with at most one change for each place. `None` if a source is gone.
-pub(super) fn net<'a>(
-    keys: impl Iterator<Item = KeyChangesRef<'a>>,
-    catalog: &Catalog,
-) -> Option<Vec<KeyChanges>> {
-    let (mut keys, mut net, mut one) = (Vec::from_iter(keys), Vec::new(), ChangeList::default());
+pub(super) fn net(mut keys: Vec<KeyChangesRef>, catalog: &Catalog) -> Option<Vec<KeyChanges>> {
+    let (mut net, mut one) = (Vec::new(), ChangeList::default());
     keys.sort_by_key(|it| (it.source, it.key));
     for run in keys.chunk_by(|a, b| (a.source, a.key) == (b.source, b.key)) {
-        push_net(run.iter().copied(), catalog.sources.get(&run[0].source)?, &mut one);
+        let (source, run) = (catalog.sources.get(&run[0].source)?, run.iter().copied());
+        if run.len() == 1 {
+            net.extend(run.map(KeyChanges::from));
+            continue;
+        }
+        push_net(run, source, &mut one);
         net.extend(one.iter().map(KeyChanges::from));
         one.truncate(0);
     }

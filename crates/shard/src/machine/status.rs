@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tributary_epoch::{ClusterTime, Epoch, Position, ShardId, Split, Transaction};
-use tributary_schema::{Catalog, Definition, Input, Map, SourceId};
+use tributary_schema::{Catalog, Definition, Input, Map, SourceId, TableId};
 
 use super::mend::Mending;
 use crate::{Debt, Registration, TenancyId};
@@ -70,6 +70,9 @@ pub struct Division {
 pub struct Pending {
     pub transaction: Transaction,
     pub locks: Locks,
+    /// A [round](tributary_epoch::TransactionId) holds its locks for long, so they are only for the tables of
+    /// its ops, and for those that some source reads together with one of them. `None` stands for every table.
+    pub tables: Option<Vec<TableId>>,
 }
 
 /// Shard-key values, by hash and across tables, since a source may join any rows that share one.
@@ -134,10 +137,21 @@ impl Status {
         })
     }
 
-    /// The oldest prepare that locks `hash`, or any hash if that is `None`.
-    pub fn holder(&self, hash: Option<u32>, shares: bool) -> Option<Position> {
-        let mut pending = self.pending.iter();
-        pending.find(|(_, pending)| pending.locks.bar(hash, shares)).map(|(position, _)| *position)
+    /// The oldest prepare that locks `hash`, or any hash if that is `None`. For one that locks only some tables,
+    /// `matters` says whether a write to one of those can meet the caller's.
+    pub fn holder(
+        &self,
+        hash: Option<u32>,
+        shares: bool,
+        matters: impl Fn(TableId) -> bool,
+    ) -> Option<Position> {
+        let bars = |Pending { locks, tables, .. }: &Pending| {
+            locks.bar(hash, shares)
+                && tables
+                    .as_ref()
+                    .is_none_or(|it| hash.is_none() || it.iter().any(|it| matters(*it)))
+        };
+        self.pending.iter().find(|(_, pending)| bars(pending)).map(|(position, _)| *position)
     }
 }
 
@@ -181,10 +195,16 @@ impl Locks {
 
     /// Whether an op with this shard hash has to wait.
     fn bar(&self, hash: Option<u32>, shares: bool) -> bool {
+        // Of the many rounds of a large write, all but one are passed over by their ends.
+        let has = |hashes: &[u32], hash| {
+            hashes.first() <= Some(&hash)
+                && Some(&hash) <= hashes.last()
+                && hashes.binary_search(&hash).is_ok()
+        };
         match (self, hash) {
-            (Locks::Hashes(hashes), Some(hash)) => hashes.binary_search(&hash).is_ok(),
+            (Locks::Hashes(hashes), Some(hash)) => has(hashes, hash),
             (Locks::Sharing(own, shared), Some(hash)) => {
-                own.binary_search(&hash).is_ok() || !shares && shared.binary_search(&hash).is_ok()
+                has(own, hash) || !shares && has(shared, hash)
             }
             _ => true,
         }

@@ -7,6 +7,7 @@
 //! backfill or a new catalog need not wait for locks: whatever they did meanwhile is maintained.
 //! If nothing has been done meanwhile, it stores what the prepare derived, which is a [`Rehearsal`].
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tributary_epoch::{Outcome, Position, Transaction, Unresolved};
@@ -22,7 +23,7 @@ use super::layout::{Private, corrupt, encode, space_of};
 use super::log::{PreparedRows, Record};
 use super::status::{Pending, Stage};
 use super::{State, ops};
-use crate::{Applied, Command, Failure, Prepare, WriteResult};
+use crate::{Applied, Command, Failure, Locks, Prepare, WriteResult};
 
 /// Further prepares are refused.
 const MAX_PENDING: usize = 1024;
@@ -58,7 +59,8 @@ impl Applier<'_> {
         let mut edits = Edits::new(self.batch, &*self.shared.store);
         edits.expect(ops.iter(), &status.catalog)?;
         let (shards, allowance) = (&transaction.participants, &mut self.allowance);
-        let result = ops::run(&ops, shards, status, self.shared, &mut edits, allowance)?;
+        let result =
+            ops::run(&ops, shards, (status, derivers), self.shared, &mut edits, allowance)?;
         if matches!(result, Err(Failure::Locked { .. })) && !last_try {
             return Ok(Applied::Voted { position: status.visible, result });
         } else if result.is_err() {
@@ -80,10 +82,19 @@ impl Applier<'_> {
         *rehearsal = is_whole.then(|| Rehearsal { prepare: self.position, edited: edits.finish() });
         let locks = ops::locks(&ops, status);
         debug_assert!(
-            status.pending.values().all(|other| !other.locks.overlap(&locks)),
+            status
+                .pending
+                .values()
+                .all(|other| other.tables.is_some() || !other.locks.overlap(&locks)),
             "two prepares never lock one key"
         );
-        let pending = Pending { transaction: transaction.clone(), locks: locks.clone() };
+        let is_narrow = transaction.id.is_round() && locks != Locks::All;
+        let tables =
+            is_narrow.then(|| Vec::from_iter(BTreeSet::from_iter(ops.iter().map(|op| op.table))));
+        if let Some(tables) = &tables {
+            self.batch.put(layout.private(Private::Scope(self.position)), encode(tables));
+        }
+        let pending = Pending { transaction: transaction.clone(), locks: locks.clone(), tables };
         Arc::make_mut(&mut status.pending).insert(self.position, Arc::new(pending));
         self.record.untold = untold;
         self.record.prepared = Some(PreparedRows {
@@ -136,6 +147,9 @@ impl Applier<'_> {
             return Ok(());
         }
         let released = Arc::make_mut(pending).remove(&prepare);
+        if released.as_ref().is_some_and(|it| it.tables.is_some()) {
+            self.batch.delete(self.shared.layout.private(Private::Scope(prepare)));
+        }
         self.record.resolved.push(transaction);
         self.state.status.visible = self.position;
         let rehearsal = self.state.rehearsal.take().filter(|it| it.prepare == prepare);

@@ -57,7 +57,7 @@ impl Reader {
         through: Option<&[u8]>,
         visit: &mut EntryVisitor,
     ) -> Answer<Epoch> {
-        self.read_index(source, [key].into_iter(), |replica, shape| {
+        self.read_index(source, [key].into_iter(), None, |replica, shape| {
             replica.visit(shape, Places { key, after, through }, visit)
         })
     }

@@ -4,8 +4,8 @@
 //! shard's hash range, pulls what does not ride inline, and logs the changes with the new label.
 //! Nobody waits for this, since a lookup rolls from the label, so batches are lazy.
 //!
-//! A batch is bounded in bytes too. Spans are pulled in portions, and what does not fit is owed, so a
-//! backlog of any size is taken in steps.
+//! A batch is bounded in bytes too, since writes wait behind it. Spans are pulled in portions, and what does not
+//! fit is owed, so a large write or a backlog of any size is taken in steps. Lookups make up for what is owed.
 //!
 //! Invariant: one shard's changes are ingested in order. Once a span of it is owed, its later spans
 //! are owed too, until the earlier ones are repaid. A shard's changes carry on from those
@@ -23,6 +23,7 @@ use tributary_schema::{KeyHash, SourceId, SourceKind};
 
 use super::{Context, spares};
 use crate::client::changes::{Mention, mentions};
+use crate::client::rounds::rest_after;
 use crate::client::{Trail, changes};
 use crate::messages::encoded_size;
 use crate::{Command, Debt, Ingest, KeyChanges, Progress, ReadError, Selection};
@@ -46,9 +47,11 @@ const BULK_WEIGHT: usize = 2048;
 const MAX_DEBT_KEYS: usize = 1024;
 /// For each shard in one batch.
 const MAX_REPAYMENTS: usize = 4;
-/// What one index pulls for a batch, shared among the shards that changed it. Each shard's largest
-/// portion comes on top, so that one large write leaves no debt.
-const PULL_BYTES: usize = 32 << 20;
+/// One index stops pulling for a batch at this much, which takes some tens of milliseconds to apply. It is
+/// shared among the shards that changed the index, each of which gives one portion at least.
+const PULL_BYTES: usize = 1 << 20;
+/// How much of a change log one pull reads. It is shared among a node's replicas, which may all be ingesting.
+const PORTION_BYTES: RangeInclusive<usize> = 512 << 10..=4 << 20;
 /// An index takes no further shard's changes that would bring a batch past this, and one entry of the
 /// log takes no further index's.
 const MAX_BYTES: usize = 128 << 20;
@@ -99,13 +102,6 @@ struct Haul {
     owed: Option<Debt>,
     /// What is owed if `changes` cannot be taken.
     news: Option<Debt>,
-}
-
-/// How much more may be pulled from one shard.
-struct Room {
-    limit: usize,
-    taken: usize,
-    largest: usize,
 }
 
 /// How far the pull of a span got.
@@ -244,10 +240,15 @@ impl Ingester {
         if ingests.is_empty() {
             return pauses;
         }
-        let before = self.context.reader.status();
+        let (before, began) = (self.context.reader.status(), Instant::now());
+        let is_in_steps = ingests.iter().any(|it| !it.owed.is_empty());
         let mut logged = true;
         for entry in entries(ingests) {
             logged = logged && self.log(entry).await;
+        }
+        if is_in_steps {
+            pauses.published =
+                pauses.published.max(rest_after(&self.context.host, began.elapsed()));
         }
         // The machine turns a batch down if the index owes too much already.
         let (old, new) = (&before.sources, &self.context.reader.status().sources);
@@ -369,7 +370,7 @@ impl Ingester {
         let mut haul = Haul { shard, changes: Vec::new(), repaid: Vec::new(), owed: None, news };
         let debts = index.progress.debts.iter().filter(|debt| debt.span.shard == shard);
         let due: Vec<Debt> = debts.clone().chain(&haul.news).cloned().collect();
-        let (old, mut room, mut paid) = (debts.count(), Room { limit, taken: 0, largest: 0 }, 0);
+        let (old, mut room, mut paid) = (debts.count(), Some(limit), 0);
         while paid < due.len() && (paid < MAX_REPAYMENTS || paid == old) {
             if paid == old
                 && let Some(Some(inline)) = inline.take()
@@ -402,21 +403,27 @@ impl Ingester {
         &self,
         source: SourceId,
         span: &Span,
-        room: &mut Room,
+        room: &mut Option<usize>,
         changes: &mut Vec<KeyChanges>,
     ) -> Result<Pulled, PastRetention> {
         let mut left: Option<Span> = None;
-        while room.taken - room.largest <= room.limit {
+        let sharing = self.context.fetcher.service.replica_count().max(1);
+        let bytes = (PORTION_BYTES.end() / sharing).max(*PORTION_BYTES.start());
+        while let Some(more) = *room {
             let selection = Selection::Hashes { sources: vec![source], range: self.hashes() };
             let next = left.as_ref().unwrap_or(span);
-            let (portion, rest) =
-                match changes::pull_portion(&self.context.fetcher, next, selection).await {
-                    Ok(pulled) => pulled,
-                    Err(ReadError::TooOld | ReadError::Untold) => return Err(PastRetention),
-                    Err(_) => break,
-                };
-            let bytes = encoded_size(&portion);
-            (room.taken, room.largest) = (room.taken + bytes, room.largest.max(bytes));
+            let (portion, rest) = match changes::pull_portion(
+                &self.context.fetcher,
+                (next, bytes),
+                selection,
+            )
+            .await
+            {
+                Ok(pulled) => pulled,
+                Err(ReadError::TooOld | ReadError::Untold) => return Err(PastRetention),
+                Err(_) => break,
+            };
+            *room = more.checked_sub(encoded_size(&portion));
             changes.extend(portion);
             left = rest;
             if left.is_none() {

@@ -28,6 +28,7 @@ use super::loss::{is_untold, lost_split, make_known};
 use super::queue::{Candidate, Job, Queue, Write};
 use super::renew::renew_lapsed;
 use super::rewrites::Rewrites;
+use super::rounds::Rounds;
 use super::scales::Scales;
 use super::spares::drop_spares;
 use super::{Context, Task};
@@ -75,6 +76,7 @@ pub(super) struct Leader<'a> {
     locking: Locking<'a>,
     /// The prepares whose outcomes are proposed, and not yet known to be applied.
     resolving: BTreeSet<Position>,
+    rounds: Rounds,
     /// The newest catalog that is logged or proposed.
     catalog: Arc<Catalog>,
     /// Whether a change has gone astray, so that the log may end with another catalog than that.
@@ -110,6 +112,7 @@ impl<'a> Leader<'a> {
             rewrites: Rewrites::new(context.shard.id, context.reader.status().visible),
             locking: Locking::new(context, term),
             resolving: BTreeSet::new(),
+            rounds: Rounds::default(),
             catalog: context.reader.status().catalog.clone(),
             doubts_catalog: false,
             backfill: Backfill::default(),
@@ -288,6 +291,7 @@ impl<'a> Leader<'a> {
             Purpose::Resolve(prepares) => {
                 prepares.iter().for_each(|prepare| _ = self.resolving.remove(prepare));
                 self.queue.prune(&self.context.reader.status());
+                self.rounds.note_reply(&prepares, &self.context.host);
             }
             Purpose::Catalog(version) => {
                 let logged = self.context.reader.status().catalog.clone();
@@ -362,8 +366,11 @@ impl<'a> Leader<'a> {
         outcomes.retain(|it| {
             let is_owed =
                 status.pending.contains_key(&it.prepare) || it.prepare <= status.lost_through;
-            is_owed && self.resolving.insert(it.prepare)
+            is_owed && !self.resolving.contains(&it.prepare)
         });
+        let later = self.rounds.put_off(&mut outcomes, |it| self.queue.waits_for(it));
+        later.iter().for_each(|it| self.queue.note_decided(it.transaction));
+        outcomes.retain(|it| self.resolving.insert(it.prepare));
         if outcomes.is_empty() {
             return;
         }
@@ -508,6 +515,7 @@ impl<'a> Leader<'a> {
         }
         let reported = self.report();
         let mut due = self.locking.next_tick().map_or(self.next_trim, |it| it.min(self.next_trim));
+        due = self.rounds.due().map_or(due, |it| it.min(due));
         if self.remiss || self.queue.len() > 0 {
             due = due.min(Instant::now() + TICK);
         }

@@ -14,6 +14,7 @@ mod queue;
 mod reads;
 mod renew;
 mod rewrites;
+mod rounds;
 mod scales;
 mod spares;
 
@@ -87,7 +88,7 @@ impl Service {
         let service = Arc::new(Self {
             replicas: ArcSwap::default(),
             admission: Admission::new(host.clone()),
-            disk_readers: DiskReaders::new(),
+            disk_readers: DiskReaders::new(host.threads()),
             counters: ReadCounters::new(host.metrics()),
             shelf: Arc::default(),
             locks: locking::count_locks(host.metrics()),
@@ -157,8 +158,8 @@ impl Service {
     async fn sweep_shelf(self: Arc<Self>) {
         loop {
             tokio::time::sleep(SWEEP_INTERVAL).await;
+            self.replicas.load().values().for_each(|it| it.reader.tidy_log());
             if self.shelf.bytes() > 0 {
-                self.replicas.load().values().for_each(|it| it.reader.keep_pending());
                 let shelf = self.shelf.clone();
                 self.host.blocking(move || shelf.sweep()).await;
             }

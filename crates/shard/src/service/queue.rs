@@ -331,6 +331,17 @@ impl Queue {
         self.prepares.extract_if(.., due).map(|(candidate, _)| Job::Vote(candidate)).collect()
     }
 
+    /// Whether something waits for the locks of this prepare.
+    pub fn waits_for(&self, prepare: Position) -> bool {
+        self.writes.iter().any(|(_, results)| holders(results).any(|it| it == prepare))
+            || self.prepares.iter().any(|(_, holder)| *holder == Some(prepare))
+    }
+
+    /// One that only waits for its outcome to be logged waits for nobody, so anyone may wait for it.
+    pub fn note_decided(&mut self, id: TransactionId) {
+        self.ages.insert(id, Age { began: ClusterTime(u64::MAX), tiebreak: u64::MAX });
+    }
+
     /// Forgets the ages of prepares that no longer hold locks.
     pub fn prune(&mut self, status: &Status) {
         let pending = status.pending.values().map(|pending| pending.transaction.id);

@@ -36,17 +36,30 @@ const DISK_PATIENCE: Duration = Duration::from_millis(500);
 /// Maintenance has threads of its own, since it must not queue behind a flood of misses.
 pub(super) struct DiskReaders {
     maintenance: Arc<Semaphore>,
+    /// Its pulls are mostly computing, so more of them at once would only take the cores from hits.
+    pulls: Arc<Semaphore>,
     others: Arc<Semaphore>,
 }
 
 impl DiskReaders {
-    pub fn new() -> Self {
-        let threads = || Arc::new(Semaphore::new(DISK_READERS));
-        Self { maintenance: threads(), others: threads() }
+    pub fn new(cores: usize) -> Self {
+        let threads = |count| Arc::new(Semaphore::new(count));
+        Self {
+            maintenance: threads(DISK_READERS),
+            pulls: threads(cores),
+            others: threads(DISK_READERS),
+        }
     }
 
-    async fn turn(&self, class: ReadClass) -> Result<OwnedSemaphorePermit, Unanswered> {
+    async fn turn(
+        &self,
+        question: &Question,
+        class: ReadClass,
+    ) -> Result<OwnedSemaphorePermit, Unanswered> {
         let turn = match class {
+            ReadClass::Maintenance if question.is_pull() => {
+                Ok(self.pulls.clone().acquire_owned().await)
+            }
             ReadClass::Maintenance => Ok(self.maintenance.clone().acquire_owned().await),
             _ => timeout(DISK_PATIENCE, self.others.clone().acquire_owned()).await,
         };
@@ -102,6 +115,10 @@ impl ReadCounters {
 }
 
 impl Service {
+    pub fn replica_count(&self) -> usize {
+        self.replicas.load().len()
+    }
+
     pub fn has_replica(&self, shard: ShardId) -> bool {
         self.replicas.load().contains_key(&shard)
     }
@@ -246,7 +263,7 @@ impl Service {
         question: &Arc<Question>,
         class: ReadClass,
     ) -> Result<Result<Answer, ReadFailure>, Unanswered> {
-        let turn = self.disk_readers.turn(class).await?;
+        let turn = self.disk_readers.turn(question, class).await?;
         self.counters.from_disk.increment();
         let (reader, question) = (reader.clone(), question.clone());
         // The turn lasts as long as the thread is taken, even if the caller gives up.
@@ -283,13 +300,15 @@ fn ask(reader: &Reader, question: &Question) -> Result<Answer, ReadFailure> {
         Question::Changes { span, selection } => {
             reader.changes(span, selection).map(Answer::Changes)
         }
-        Question::Places { span, source, range } => {
-            reader.changes_in(span, *source, range).map(Answer::Places)
+        Question::Places { span, source, ranges } => {
+            reader.changes_in(span, *source, ranges).map(Answer::Places)
         }
-        Question::Portion { span, selection, room } => match reader.first_portion(span)? {
-            (bytes, ..) if bytes > *room => Ok(Answer::Oversized(bytes)),
-            (_, first, rest) => Ok(Answer::Portion(reader.changes(&first, selection)?, rest)),
-        },
+        Question::Portion { span, selection, bytes, room } => {
+            match reader.first_portion(span, *bytes)? {
+                (bytes, ..) if bytes > *room => Ok(Answer::Oversized(bytes)),
+                (_, first, rest) => Ok(Answer::Portion(reader.changes(&first, selection)?, rest)),
+            }
+        }
         Question::Keys { span, source, among } => {
             reader.changed_keys(span, *source, among).map(Answer::Keys)
         }

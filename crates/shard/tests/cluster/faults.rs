@@ -203,11 +203,15 @@ struct World {
 }
 
 impl World {
-    async fn start(seed: u64, replicas: usize) -> World {
+    async fn start(seed: u64, replicas: usize, in_rounds: bool) -> World {
         let mut rng = StdRng::seed_from_u64(seed);
         let nodes = rng.random_range(3..=5);
         let shards = rng.random_range(2..7);
         let mut setup = Setup { seed, nodes, shards, replicas, ..Setup::default() };
+        if in_rounds {
+            // A transfer within one shard then has a round for each of its accounts.
+            (setup.shards, setup.config.epochs.naming.round) = (1 + shards % 2, 1);
+        }
         if rng.random() {
             // So that a replica that falls behind needs a snapshot.
             setup.options =
@@ -355,12 +359,21 @@ impl World {
     }
 }
 
-fn simulate(seed: u64, replicas: usize, splits: bool) {
+/// What a run has beside faults.
+#[derive(Clone, Copy, Default)]
+struct With {
+    splits: bool,
+    rounds: bool,
+}
+
+const SPLITS: With = With { splits: true, rounds: false };
+
+fn simulate(seed: u64, replicas: usize, With { splits, rounds }: With) {
     let run = move || {
         let mut builder = tokio::runtime::Builder::new_current_thread();
         let runtime = builder.enable_time().start_paused(true).build().unwrap();
         runtime.block_on(async {
-            let mut world = World::start(seed, replicas).await;
+            let mut world = World::start(seed, replicas, rounds).await;
             if splits { world.run_with_splits().await } else { world.run().await }
         });
     };
@@ -369,38 +382,44 @@ fn simulate(seed: u64, replicas: usize, splits: bool) {
     thread.spawn(run).unwrap().join().unwrap();
 }
 
-fn simulate_all(usual_seeds: &str, replicas: usize, splits: bool) {
+fn simulate_all(usual_seeds: &str, replicas: usize, with: With) {
     let seeds = std::env::var("SEEDS").unwrap_or(usual_seeds.into());
     let (first, end) = seeds.split_once("..").expect("SEEDS is a range");
     let seeds = Mutex::new(first.parse::<u64>().unwrap()..end.parse().unwrap());
     let next = || seeds.lock().next();
     std::thread::scope(|scope| {
         for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
-            scope.spawn(|| {
-                std::iter::from_fn(next).for_each(|seed| simulate(seed, replicas, splits))
-            });
+            scope
+                .spawn(|| std::iter::from_fn(next).for_each(|seed| simulate(seed, replicas, with)));
         }
     });
 }
 
 #[test]
 fn every_epoch_is_exact_and_every_answer_true_under_faults() {
-    simulate_all("0..16", 3, false);
+    simulate_all("0..16", 3, With::default());
 }
 
 /// With one replica, every fault takes whole shards away, and indexes run up debts.
 #[test]
 fn losing_whole_shards_for_a_while_costs_no_right_answer() {
-    simulate_all("0..8", 1, false);
+    simulate_all("0..8", 1, With::default());
 }
 
 #[test]
 fn splits_bend_no_promise_under_faults() {
-    simulate_all("0..16", 3, true);
+    simulate_all("0..16", 3, SPLITS);
 }
 
 /// An index may then owe changes to a shard and to its children at once.
 #[test]
 fn splits_of_shards_that_get_lost_cost_no_right_answer() {
-    simulate_all("0..8", 1, true);
+    simulate_all("0..8", 1, SPLITS);
+}
+
+#[test]
+fn a_write_in_rounds_shows_whole_or_not_at_all_under_faults() {
+    simulate_all("0..8", 3, With { splits: false, rounds: true });
+    simulate_all("8..12", 3, With { splits: true, rounds: true });
+    simulate_all("12..16", 1, With { splits: false, rounds: true });
 }

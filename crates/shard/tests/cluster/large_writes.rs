@@ -1,15 +1,17 @@
-//! Lookups beside a large write that an index has yet to take, or has just taken.
+//! Large writes, which are made in rounds and ingested in steps, and the lookups and other writes beside them.
 
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tributary_epoch::Epoch;
+use tributary_host::memory::Conditions;
 use tributary_schema::SourceKind;
 use tributary_shard::testing::{Setup, TestCluster, TestNode};
-use tributary_shard::{KeyRange, ReadClass, Verb};
-use tributary_value::{Row, row};
+use tributary_shard::{KeyRange, OnDuplicate, ReadClass, Verb, WriteError};
+use tributary_value::{Expr, Row, Value, row};
 
 use crate::bank::*;
+use crate::reads::audit;
 
 const ACCOUNT_COUNT: i64 = 12_000;
 const PAGE: usize = 10;
@@ -39,8 +41,9 @@ async fn richest_by_scan(node: &TestNode, epoch: Epoch) -> Vec<Row> {
 #[tokio::test(start_paused = true)]
 async fn a_page_is_exact_on_both_sides_of_a_large_write_and_reads_little_of_it() {
     let kinds = [SourceKind::Index, SourceKind::Scattered];
-    let (cluster, bank) =
-        Bank::open(Setup::default(), ACCOUNT_COUNT, kinds.map(ranking).into()).await;
+    let mut setup = Setup::default();
+    setup.config.epochs.naming.round = usize::MAX;
+    let (cluster, bank) = Bank::open(setup, ACCOUNT_COUNT, kinds.map(ranking).into()).await;
     let (node, all) = (cluster.node(1).await, 0..ACCOUNT_COUNT);
     let close = |id| bank.op(ACCOUNTS, Verb::Delete { key: ints(&[id]), filter: None });
     let open = |id| [bank.open_account(id), bank.deposit(id, 50)];
@@ -72,4 +75,102 @@ async fn a_page_is_exact_on_both_sides_of_a_large_write_and_reads_little_of_it()
         }
     }
     assert_eq!(total(&cluster, "tributary_change_log_decoded_bytes_total").await, 0.0);
+}
+
+/// Three nodes with one shard, whose messages take a millisecond.
+async fn one_shard(
+    accounts: i64,
+    sources: Vec<tributary_schema::Definition>,
+) -> (TestCluster, Bank) {
+    let (cluster, bank) =
+        Bank::open(Setup { shards: 1, ..Setup::default() }, accounts, sources).await;
+    cluster
+        .network
+        .set_conditions(Conditions { delay: Duration::from_millis(1), ..Conditions::default() });
+    sleep(Duration::from_secs(1)).await;
+    (cluster, bank)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_write_shows_at_once_and_lets_writes_to_other_tables_go_between_its_rounds() {
+    let (cluster, bank) = one_shard(ACCOUNT_COUNT, definitions()).await;
+    let node = cluster.node(1).await;
+    let before = node.cluster.newest();
+    let large = bank.commit(&node, (0..ACCOUNT_COUNT).map(|id| bank.deposit(id, 1)).collect());
+    // Each of these has a shard hash that the first round has locked.
+    let account =
+        (0..ACCOUNT_COUNT).min_by_key(|id| tributary_value::key::shard_hash(&Value::Int(*id)));
+    let small = async {
+        let mut epochs = Vec::new();
+        for write in 0..20 {
+            let row = ints(&[account.unwrap(), write, 0, 1]);
+            let mark = bank.op(MARKS, Verb::Insert { row, on_duplicate: OnDuplicate::Fail });
+            epochs.push(bank.commit(&node, vec![mark]).await);
+        }
+        epochs
+    };
+    let (shown, small) = tokio::join!(large, small);
+    let between = small.iter().filter(|epoch| **epoch < shown).count();
+    assert!(between >= 3, "{small:?} beside {shown:?}");
+
+    let mut prepares = 0;
+    for epoch in (before.0 + 1..=node.cluster.newest().0).map(Epoch) {
+        let rows = scan(&node, ACCOUNTS, epoch).await.unwrap();
+        let balance = OPENING_BALANCE + i64::from(epoch >= shown);
+        assert!(rows.iter().all(|row| int(&row[2]) == balance), "half of it shows at {epoch:?}");
+        prepares += node
+            .cluster
+            .frame(epoch)
+            .unwrap()
+            .spans
+            .iter()
+            .map(|it| it.prepares.len())
+            .sum::<usize>();
+    }
+    assert_eq!(prepares, (ACCOUNT_COUNT as usize).div_ceil(node.cluster.naming().round));
+    audit(&node, shown).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_in_rounds_fails_whole_with_its_first_error_and_frees_its_rows() {
+    let (cluster, bank) = one_shard(50, Vec::new()).await;
+    let node = cluster.node(1).await;
+    // Some round has the first op that fails, and it is not always the first round.
+    for first in 0..8 {
+        let ids = (50..ACCOUNT_COUNT).chain(first..50);
+        let written = bank.write(&node, ids.map(|id| bank.open_account(id)).collect()).await;
+        let Err(WriteError::Failed { op, .. }) = written.result else { panic!("{written:?}") };
+        assert_eq!(op as i64, ACCOUNT_COUNT - 50);
+    }
+    let began = Instant::now();
+    let epoch = bank.commit(&node, (50..100).map(|id| bank.open_account(id)).collect()).await;
+    assert!(began.elapsed() < Duration::from_millis(100));
+    assert_eq!(scan(&node, ACCOUNTS, epoch).await.unwrap().len(), 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_index_is_exact_all_the_while_that_it_takes_a_large_write_in_steps() {
+    let mut wide = ranking(SourceKind::Index);
+    wide.columns.push(Expr::Const(Value::text("x".repeat(1000))));
+    let (cluster, bank) = one_shard(ACCOUNT_COUNT, vec![wide.clone()]).await;
+    let (node, source) = (cluster.node(1).await, bank.source(&wide));
+    let before = node.cluster.newest();
+    let after =
+        bank.commit(&node, (0..ACCOUNT_COUNT).map(|id| bank.deposit(id, id % 7)).collect()).await;
+    let expected = [richest_by_scan(&node, before).await, richest_by_scan(&node, after).await];
+    let (page, mut pulls) = ([KeyRange { limit: PAGE, ..whole_key(&[0]) }], Vec::new());
+    for _ in 0..300 {
+        for (epoch, expected) in [before, after].into_iter().zip(&expected) {
+            let pulled = total(&cluster, "tributary_pulls_total").await;
+            let found = node.shards.lookup(&source, epoch, &page, ReadClass::Fill).await.unwrap();
+            let found =
+                found[0].entries.iter().map(|it| row::decode(&it.row).unwrap()[..3].to_vec());
+            assert_eq!(Vec::from_iter(found), *expected);
+            pulls.push(total(&cluster, "tributary_pulls_total").await > pulled);
+        }
+        sleep(Duration::from_millis(2)).await;
+    }
+    // Only while the index is owed a part of the write do both epochs need a pull.
+    assert!(pulls.chunks(2).filter(|both| *both == [true, true]).count() > 2, "{pulls:?}");
+    assert_eq!(pulls.last(), Some(&false));
 }

@@ -243,11 +243,12 @@ async fn inline_changes_do_not_overtake_a_debt() {
     sleep(Duration::from_secs(10)).await;
     let epoch = bank.commit(&node, bank.relocate(1, accounts[0], 0)).await;
     sleep(Duration::from_secs(10)).await;
+    let cut_off = cluster.node(leader(&node, index)).await;
     let (index, ranges) = (bank.source(&ranking(SourceKind::Index)), [whole_key(&[branch])]);
-    assert_eq!(
-        node.shards.lookup(&index, epoch, &ranges, ReadClass::Fill).await,
-        Err(ReadError::Owed)
-    );
+    let owed = cut_off.shards.lookup(&index, epoch, &ranges, ReadClass::Fill).await;
+    assert_eq!(owed, Err(ReadError::Owed));
+    // A node that reaches both shards makes up for the debt.
+    audit(&node, epoch).await;
 
     cluster.network.heal();
     sleep(Duration::from_secs(10)).await;

@@ -160,10 +160,12 @@ async fn a_childs_changes_do_not_overtake_its_parents_debt() {
     let epoch = bank.commit(&node, relocate(1, 0)).await;
     sleep(Duration::from_secs(10)).await;
     let (source, ranges) = (bank.source(&ranking(SourceKind::Index)), [whole_key(&[branch])]);
-    assert_eq!(
-        node.shards.lookup(&source, epoch, &ranges, ReadClass::Fill).await,
-        Err(ReadError::Owed)
-    );
+    let cut_off = cluster.node(leader(&node, index)).await;
+    let owed = cut_off.shards.lookup(&source, epoch, &ranges, ReadClass::Fill).await;
+    assert_eq!(owed, Err(ReadError::Owed));
+    // A node that reaches them all makes up for both debts, in order.
+    let windows = node.shards.lookup(&source, epoch, &ranges, ReadClass::Fill).await;
+    assert_eq!(windows.unwrap()[0].entries[..], []);
 
     cluster.network.heal();
     sleep(Duration::from_secs(10)).await;

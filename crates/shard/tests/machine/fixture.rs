@@ -114,7 +114,7 @@ impl Replica {
         let mut all = KeyChanges { source, key: Bytes::copy_from_slice(key), changes: Vec::new() };
         loop {
             let PlaceChanges { changes, boundary } =
-                self.reader.changes_in(span, source, &range)?;
+                self.reader.changes_in(span, source, std::slice::from_ref(&range))?.remove(0);
             all.changes.extend(changes);
             if boundary.is_none() {
                 return Ok(Vec::from_iter((!all.changes.is_empty()).then_some(all)));

@@ -34,6 +34,14 @@ fn random_histories_agree_with_the_model_when_tables_are_wiped() {
     });
 }
 
+#[test]
+fn random_histories_agree_with_the_model_when_rounds_lock_only_some_tables() {
+    try_histories(|seed| {
+        let derived = [u64::MAX, u64::MAX, 1500][seed as usize % 3];
+        Naming { derived, round: 1, ..Naming::default() }
+    });
+}
+
 /// `SEED=n` replays one history, and `SEEDS=n` tries more of them.
 fn try_histories(naming: fn(u64) -> Naming) {
     let number = |name| std::env::var(name).ok().map(|n| n.parse::<u64>().expect("a number"));

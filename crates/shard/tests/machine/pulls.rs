@@ -102,7 +102,7 @@ fn pull_rows(reader: &Reader, span: &Span) {
     for id in 0..100 {
         let (name, range) = (name(BY_ID, id), whole_key(&[id]));
         let hash = name.1.shard_hash();
-        assert_eq!(reader.changes_in(span, BY_ID, &range).unwrap().changes.len(), 1);
+        assert_eq!(reader.changes_in(span, BY_ID, &[range]).unwrap()[0].changes.len(), 1);
         for selection in [
             Selection::Named { hashes: vec![name], sources: Vec::new() },
             Selection::Hashes { sources: vec![BY_ID], range: hash..=hash },
@@ -129,7 +129,7 @@ fn one_key_of_a_large_write_costs_only_its_own_changes_and_the_write_is_decoded_
     scores.replica.restart();
     let records = scores.records();
     for (position, span) in &spans {
-        let one = || scores.replica.reader.changes_in(span, BY_ID, &whole_key(&[0])).is_ok();
+        let one = || scores.replica.reader.changes_in(span, BY_ID, &[whole_key(&[0])]).is_ok();
         let refused = scores.work(|_| assert_eq!(without_waiting(one), None));
         assert_eq!(refused.decoded_bytes, 0, "a thread that answers hits leaves that to another");
         let work = scores.work(|reader| {
@@ -146,7 +146,8 @@ fn a_window_of_a_large_key_costs_only_the_changes_that_it_can_show() {
     let span = scores.write(scores.set_all(5));
     let top = KeyRange { limit: 10, ..whole_key(&[1]) };
     let work = scores.work(|reader| {
-        let PlaceChanges { changes, boundary } = reader.changes_in(&span, INDEX, &top).unwrap();
+        let PlaceChanges { changes, boundary } =
+            reader.changes_in(&span, INDEX, std::slice::from_ref(&top)).unwrap().remove(0);
         assert_eq!((changes.len(), boundary.as_deref()), (10, Some(&changes[9].place[..])));
     });
     assert_eq!(work, LogWork { decoded_bytes: 0, changes_read: 10 });
@@ -260,7 +261,8 @@ fn compare_pulls(scores: &Scores, rng: &mut StdRng) {
             || all.get(rng.random_range(0..=2 * all.len())).map(|it| Blob::from(&it.place));
         let range =
             KeyRange { key, after: place(), through: place(), limit: rng.random_range(1..200) };
-        let PlaceChanges { changes, boundary } = reader.changes_in(&span, source, &range).unwrap();
+        let PlaceChanges { changes, boundary } =
+            reader.changes_in(&span, source, &[whole_key(&[-1]), range.clone()]).unwrap().remove(1);
         assert!(boundary.is_none() || boundary > range.after);
         let expected = all.iter().filter(|it| {
             range.after.iter().all(|after| *it.place > **after)

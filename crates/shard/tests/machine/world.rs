@@ -38,6 +38,8 @@ struct Era {
 struct Open {
     transaction: Transaction,
     locks: BTreeSet<Option<u32>>,
+    /// Those of its ops, if it is a round.
+    tables: Option<BTreeSet<TableId>>,
     diff: Diff,
     /// Known once the cut has passed the prepare.
     digest: Option<Digest>,
@@ -73,6 +75,8 @@ pub struct World {
     is_strained: bool,
     /// Whether tables are often truncated, and as ranges.
     wipes: bool,
+    /// Whether most prepares are rounds of large writes.
+    has_rounds: bool,
 }
 
 fn diff(old: &Tables, new: &Tables) -> Diff {
@@ -125,6 +129,7 @@ impl World {
             log_floor: start,
             is_strained: naming.derived < u64::MAX || wipes,
             wipes,
+            has_rounds: naming.round == 1,
         }
     }
 
@@ -196,11 +201,29 @@ impl World {
         ops.iter().map(|op| op.shard_hash(&self.catalog.tables[&op.table])).collect()
     }
 
+    fn reads(&self, definition: &Definition, wanted: TableId) -> bool {
+        let mut inputs = definition.attachments.iter().map(|it| it.input).chain([definition.base]);
+        inputs.any(|input| match input {
+            Input::Table { table, .. } => table == wanted,
+            Input::Tally(tally) => self.reads(&self.catalog.sources[&tally].definition, wanted),
+        })
+    }
+
+    fn are_joined(&self, a: TableId, b: TableId) -> bool {
+        let mut all = self.catalog.sources.values().map(|it| &it.definition);
+        a == b || all.any(|it| self.reads(it, a) && self.reads(it, b))
+    }
+
     /// Checks a result, and returns what the write does to the tables.
     fn judge(&self, ops: &[Op], result: &WriteResult) -> Option<Diff> {
         let hashes = self.hashes(ops);
         let blocks = |open: &Open| {
-            open.locks.contains(&None) || hashes.contains(&None) || !open.locks.is_disjoint(&hashes)
+            let meets = |op: &Op| {
+                let is_joined = |table: &TableId| self.are_joined(*table, op.table);
+                !open.locks.is_disjoint(&self.hashes(std::slice::from_ref(op)))
+                    && open.tables.as_ref().is_none_or(|tables| tables.iter().any(is_joined))
+            };
+            open.locks.contains(&None) || hashes.contains(&None) || ops.iter().any(meets)
         };
         let stale = ops.iter().any(|op| op.revision != self.catalog.tables[&op.table].revision);
         let result = match result {
@@ -273,14 +296,19 @@ impl World {
             let Applied::Voted { result, .. } = self.log(vec![repeat]).remove(0) else { panic!() };
             return assert!(result == earlier || result == Err(Failure::Expired));
         }
-        let transaction = transaction(self.replica.last().0);
+        let mut transaction = transaction(self.replica.last().0);
+        if self.has_rounds && self.generator.chance(0.8) {
+            transaction.id = transaction.id.in_rounds(2);
+        }
         let (ops, last_try) = (self.ops(), self.generator.chance(0.5));
         let prepare = Prepare { transaction: transaction.clone(), last_try, ops };
         let reply = self.log(vec![Command::Prepare(prepare.clone())]).remove(0);
         let Applied::Voted { result, .. } = reply else { panic!("{reply:?}") };
         if let Some(diff) = self.judge(&prepare.ops, &result) {
             let locks = self.hashes(&prepare.ops);
-            let open = Open { transaction, locks, diff, digest: None, outcome: None };
+            let tables =
+                transaction.id.is_round().then(|| prepare.ops.iter().map(|op| op.table).collect());
+            let open = Open { transaction, locks, tables, diff, digest: None, outcome: None };
             self.open.insert(self.replica.last(), open);
         }
         if last_try || !matches!(result, Err(Failure::Locked { .. })) {
@@ -645,21 +673,38 @@ impl World {
         {
             return;
         }
-        match self.replica.reader.lookup_index(id, std::slice::from_ref(&range)) {
-            Err(ReadFailure::Owed) => {
-                assert!(
-                    debts.iter().any(|it| it.keys.as_ref().is_none_or(|it| it.contains(&hash)))
-                );
-            }
-            answer => {
-                let Labelled { label: answered, windows } = answer.unwrap();
-                assert_eq!(answered, label);
-                model::check_window(&windows[0], &range, &entries);
-                model::check_visit(&windows[0], &range, |key, after, through, visit| {
-                    let visited = self.replica.reader.visit_index(id, key, after, through, visit);
-                    assert_eq!(visited, Ok(label));
-                });
+        let reader = &self.replica.reader;
+        let Labelled { label: answered, mut windows, owed } =
+            reader.lookup_index(id, std::slice::from_ref(&range)).unwrap();
+        let is_owed = debts.iter().any(|it| it.keys.as_ref().is_none_or(|it| it.contains(&hash)));
+        assert_eq!((answered, !owed.is_empty()), (label, is_owed));
+        if !is_owed {
+            model::check_window(&windows[0], &range, &entries);
+            return model::check_visit(&windows[0], &range, |key, after, through, visit| {
+                assert_eq!(reader.visit_index(id, key, after, through, visit), Ok(label));
+            });
+        }
+        let visit = &mut |_: &[u8], _: &[u8]| std::ops::ControlFlow::Continue(());
+        assert_eq!(reader.visit_index(id, &range.key, None, None, visit), Err(ReadFailure::Owed));
+        let all = [KeyRange { limit: usize::MAX, ..range.clone() }];
+        for Debt { span, .. } in owed {
+            match reader.changes_in(&span, id, &all) {
+                Err(ReadFailure::Untold) if self.is_strained => return,
+                // From before the index, or trimming would have waited.
+                Err(ReadFailure::TooOld) if Self::needs(&span) < self.log_floor => {}
+                pulled => pulled.unwrap()[0]
+                    .changes
+                    .iter()
+                    .for_each(|it| windows[0].apply(&definition, it)),
             }
         }
+        let [window] = &windows[..] else { panic!("there was one range") };
+        let expected = entries.get(&range.key[..]).into_iter().flatten().filter(|(place, _)| {
+            range.after.iter().all(|after| place[..] > **after)
+                && range.through.iter().all(|through| place[..] <= **through)
+                && window.covers(place)
+        });
+        let found = window.entries.iter().map(|it| (&it.place[..], &it.row[..]));
+        assert!(found.eq(expected.map(|(place, row)| (&place[..], &row[..]))), "{range:?}");
     }
 }

@@ -70,6 +70,33 @@ fn one_in_doubt_is_named_and_commits_unless_it_needs_a_lost_catalog() {
     assert_eq!(fate(2, true, |_, _, _| {}), (false, true));
 }
 
+/// Whether a write in three rounds commits, of which these are pending on both shards.
+fn fate_of_rounds(pending: &[usize], arrange: impl FnOnce(&[Transaction], &mut Evidence)) -> bool {
+    let (basis, mut evidence) = two_shards();
+    let id = TransactionId::new(NodeId(1), false, 0, [u64::MAX; 2]).in_rounds(3);
+    let first = Transaction { id, participants: SHARDS.into(), deadline: ClusterTime(100) };
+    let rounds = Vec::from_iter(first.rounds());
+    for found in evidence.shards.values_mut() {
+        found
+            .pending
+            .extend(pending.iter().map(|it| (Position(*it as u64 + 1), rounds[*it].clone())));
+    }
+    arrange(&rounds, &mut evidence);
+    let state = plan(basis, &evidence, 7).unwrap().state;
+    let outcomes =
+        Vec::from_iter(state.shards.values().flat_map(|it| &it.unresolved).map(|it| it.outcome));
+    assert_eq!(outcomes, vec![outcomes[0]; 2 * pending.len()], "all its rounds have one outcome");
+    outcomes[0] != Outcome::Aborted
+}
+
+#[test]
+fn the_rounds_of_a_write_have_one_fate() {
+    assert!(fate_of_rounds(&[0, 1, 2], |_, _| {}));
+    assert!(!fate_of_rounds(&[0, 1], |_, _| {}));
+    assert!(fate_of_rounds(&[1, 2], |rounds, it| _ = it.committed.insert(rounds[0].id)));
+    assert!(!fate_of_rounds(&[0, 1, 2], |rounds, it| _ = it.aborted.insert(rounds[0].id)));
+}
+
 #[test]
 fn splits_that_only_the_shards_know_of_are_entered() {
     let (basis, mut evidence) = two_shards();

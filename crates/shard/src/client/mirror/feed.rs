@@ -102,11 +102,13 @@ impl Feeder {
         let hashes = self.layout.hashes_of(&numbers);
         let frames: Result<Vec<_>, _> =
             (label.0 + 1..=through.0).map(|it| cluster.frame(Epoch(it))).collect();
-        if let Ok(frames) = &frames
-            && let Some(news) = self.news(&hashes, frames).await
-        {
-            self.take(news, Label { ahead: through, ..label.into() }).await;
-        } else {
+        let has_followed = match &frames {
+            Ok(frames) => {
+                self.follow(&hashes, frames, Label { ahead: through, ..label.into() }).await
+            }
+            Err(_) => None,
+        };
+        if has_followed.is_none() {
             // Nothing is left to keep, so there is nothing to catch up with.
             let empty = Copy::new(self.layout, numbers, cluster.newest());
             let old = std::mem::replace(&mut *self.copy.write(), empty);
@@ -114,6 +116,31 @@ impl Feeder {
         }
         if through < cluster.newest() {
             tokio::task::yield_now().await;
+        }
+        Some(())
+    }
+
+    /// Takes the changes of some frames, a large write's in slices of hashes. `None` if some could not be learned.
+    async fn follow(
+        &self,
+        hashes: &RangeInclusive<u32>,
+        frames: &[Arc<Frame>],
+        label: Label,
+    ) -> Option<()> {
+        let sweeps = frames.iter().flat_map(|frame| frame.digest.sweeps_of(self.source.id));
+        let listed: usize = sweeps.flat_map(|it| &it.roster).map(|it| it.hashes().len()).sum();
+        let slices = listed.div_ceil(self.mirrors.config.keys_in_a_turn).max(1) as u64;
+        let width = (1_u64 << 32).div_ceil(slices);
+        for first in (u64::from(*hashes.start())..=u64::from(*hashes.end())).step_by(width as usize)
+        {
+            let last = u64::from(*hashes.end()).min(first + width - 1) as u32;
+            let news = self.news(&(first as u32..=last), frames).await?;
+            if last == *hashes.end() {
+                self.take(news, label, label.ahead.into()).await;
+            } else {
+                self.take(news, label, Label { frontier: last + 1, ..label }).await;
+                tokio::task::yield_now().await;
+            }
         }
         Some(())
     }
@@ -129,8 +156,8 @@ impl Feeder {
         (copy.label.behind, copy.numbers())
     }
 
-    /// Moves the frontier of `label` over all the hashes.
-    async fn take(&self, News { edits, lost }: News<'_>, label: Label) {
+    /// Moves the frontier of `label` over the hashes of the news, which brings it to `end`.
+    async fn take(&self, News { edits, lost }: News<'_>, label: Label, end: Label) {
         assert!(label.behind <= label.ahead, "a mirror never goes back");
         lost.iter().for_each(|hashes| self.copy.write().lose(hashes));
         let (turn, most_bytes) =
@@ -141,12 +168,7 @@ impl Feeder {
             let last = rest[KEYS_AT_ONCE.min(turn).clamp(1, rest.len()) - 1].hash;
             let (now, later) = rest.split_at(rest.iter().take_while(|it| it.hash <= last).count());
             let reached = later.first().map(|next| Label { frontier: next.hash, ..label });
-            self.edit(
-                &mut self.copy.write(),
-                now,
-                most_bytes,
-                reached.unwrap_or(label.ahead.into()),
-            );
+            self.edit(&mut self.copy.write(), now, most_bytes, reached.unwrap_or(end));
             (rest, taken) = (later, taken + now.len());
             if taken >= turn && !rest.is_empty() {
                 taken = 0;
@@ -154,7 +176,7 @@ impl Feeder {
             }
         }
         if edits.is_empty() {
-            self.copy.write().label = label.ahead.into();
+            self.copy.write().label = end;
         }
     }
 

@@ -13,6 +13,9 @@ use super::Record;
 /// no hits. A shorter one takes a fraction of a millisecond, and most are never asked for a key.
 const INDEXED_AT_ONCE: usize = 4096;
 
+/// So at most one search in sixteen is for a key that is not there.
+const KEYS_TO_A_WORD: usize = 4;
+
 /// What a notice calls a key. Several keys may have one name.
 pub type Name = (SourceId, KeyHash);
 
@@ -25,6 +28,8 @@ pub struct Logged {
 struct Index {
     /// Each key's name and its position in the list, in order of both.
     keys: Box<[(SourceId, KeyHash, u32)]>,
+    /// Has the [`bit`] of each. A key of a large write is in one of its many rounds, and this passes over the others.
+    filter: Box<[u64]>,
     /// Whether each key's changes are in strict order of place. Those of earlier releases need not be.
     is_by_place: bool,
 }
@@ -83,6 +88,11 @@ impl Logged {
     }
 }
 
+/// A word of a filter that has a power of two of them, and a bit of that word.
+fn bit(KeyHash(hash): KeyHash, words: usize) -> (usize, u64) {
+    ((hash / 64) as usize & (words - 1), 1 << (hash % 64))
+}
+
 impl Index {
     fn of(list: &ChangeList) -> Self {
         let count = u32::try_from(list.len()).expect("a record is one value in the store");
@@ -91,7 +101,20 @@ impl Index {
         let mut keys: Box<[_]> = list.iter().zip(0..count).map(named).collect();
         keys.sort_unstable();
         let is_by_place = list.iter().all(|it| it.changes().is_sorted_by(|a, b| a.place < b.place));
-        Self { keys, is_by_place }
+        let mut filter: Box<[u64]> =
+            vec![0; keys.len().div_ceil(KEYS_TO_A_WORD).next_power_of_two()].into();
+        for (_, hash, _) in &keys {
+            let (word, bit) = bit(*hash, filter.len());
+            filter[word] |= bit;
+        }
+        Self { keys, filter, is_by_place }
+    }
+
+    /// Those with this name, and all that come after them. Perhaps none, if there is no such key.
+    fn from(&self, (source, hash): Name) -> &[(SourceId, KeyHash, u32)] {
+        let (word, bit) = bit(hash, self.filter.len());
+        let keys = if self.filter[word] & bit == 0 { &[] } else { &self.keys[..] };
+        &keys[keys.partition_point(|it| (it.0, it.1) < (source, hash))..]
     }
 }
 
@@ -131,9 +154,8 @@ impl<'a> Keyed<'a> {
         key: &[u8],
         reach: Reach,
     ) -> impl Iterator<Item = (KeyChangesRef<'a>, Option<&'a [u8]>)> {
-        let keys = if self.list.is_empty() { &[] } else { &self.index().keys[..] };
-        let named = keys[keys.partition_point(|it| (it.0, it.1) < (source, hash))..].iter();
-        let named = named.take_while(move |it| (it.0, it.1) == (source, hash));
+        let keys = if self.list.is_empty() { &[] } else { self.index().from((source, hash)) };
+        let named = keys.iter().take_while(move |it| (it.0, it.1) == (source, hash));
         let ours =
             named.map(move |it| self.list.get(it.2 as usize)).filter(move |it| it.key == key);
         ours.map(move |all| match self.index().is_by_place {

@@ -8,6 +8,7 @@
 //! [must not wait](tributary_store::without_waiting) decodes only a little.
 
 mod keyed;
+mod prepares;
 mod record;
 mod shelf;
 
@@ -21,6 +22,8 @@ use tributary_epoch::Position;
 use tributary_store::{Order, need_thread};
 
 pub(super) use self::keyed::{Keyed, Logged, Name, Reach};
+pub(super) use self::prepares::Prepares;
+use self::prepares::Remembered;
 pub(super) use self::record::Untold;
 pub use self::record::{PreparedRows, Record};
 use self::shelf::LogId;
@@ -36,6 +39,7 @@ const RECENT_BYTES: usize = 128 << 10;
 pub(super) struct ChangeLog {
     shelf: Arc<Shelf>,
     listing: RwLock<Listing>,
+    remembered: Remembered,
     /// Moves before the store loses the records through it.
     floor: AtomicU64,
     /// The earliest position that a reader has begun after, since the last release.
@@ -70,8 +74,8 @@ struct Found {
 
 impl ChangeLog {
     pub fn new(shelf: Arc<Shelf>) -> Self {
-        let (listing, floor, loading) = Default::default();
-        Self { shelf, listing, floor, wanted_after: AtomicU64::new(u64::MAX), loading }
+        let (listing, remembered, floor, loading) = Default::default();
+        Self { shelf, listing, remembered, floor, wanted_after: AtomicU64::new(u64::MAX), loading }
     }
 
     /// Starts again with a store that has no record after `last`, and has lost those through `floor`.
@@ -128,6 +132,22 @@ impl ChangeLog {
             Ok(at) => Some(listing.recent[at].1.clone()),
             Err(_) => self.shelf.get(listing.log, position),
         }
+    }
+
+    /// The prepares at these positions, which are to be found anew only if they have not been lately.
+    pub fn prepares(
+        &self,
+        positions: &[Position],
+        find: impl FnOnce() -> Answer<Prepares>,
+    ) -> Answer<Prepares> {
+        self.remembered.get_or(|| self.listing.read().log, positions, find)
+    }
+
+    /// Before each sweep of the shelf: keeps the `pending` prepares and those that have been read, and no others.
+    pub fn tidy(&self, pending: impl Iterator<Item = Position>) {
+        let read = self.remembered.take();
+        let read = read.iter().flat_map(Prepares::all).map(|it| it.position);
+        read.chain(pending).for_each(|position| _ = self.decoded(position));
     }
 
     /// For [`LogWork::changes_read`].

@@ -1,0 +1,77 @@
+//! Dividing a large write into [rounds](tributary_epoch::TransactionId).
+//!
+//! A shard applies one log entry at a time, and a node's shards share its threads. So each round gives a node only
+//! some milliseconds of work, and other writes go between the rounds.
+//!
+//! Invariant: the ops of one shard hash are in one round. Those of different hashes never see each other, just as if
+//! they were on different shards.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tributary_epoch::{Membership, NodeId, ShardId, TransactionId};
+use tributary_host::Host;
+
+use crate::messages::encoded_size;
+use crate::{Op, Verb};
+
+/// An op counts as one more row for each so many of its bytes.
+const ROW_BYTES: usize = 1024;
+/// A write with fewer ops than a round's rows divided by this is not even weighed.
+const WIDEST: usize = 64;
+
+/// How long to leave the replicas alone after they `took` so long over a round. Beside other clients a large write has
+/// half of the time, so that they get the CPU and no follower falls behind. It holds locks, so it never has less.
+pub(crate) fn rest_after(host: &Host, took: Duration) -> Duration {
+    let has_others = host.traffic().reads > 0.0 || host.tick().is_some();
+    if has_others { took } else { Duration::ZERO }
+}
+
+/// The round of each op, which has these shard `hashes`. `None` if the write is better made whole.
+pub(super) fn divide(
+    membership: &Membership,
+    ops: &[Op],
+    hashes: &[Option<u32>],
+    round_rows: usize,
+) -> Option<Vec<usize>> {
+    // A load paces itself, and nobody writes beside the holder of a lease.
+    let needs_none = |op: &Op| op.loading || matches!(op.verb, Verb::Put { .. });
+    if ops.len() < round_rows / WIDEST || ops.iter().any(needs_none) {
+        return None;
+    }
+    let weighed =
+        ops.iter().zip(hashes).map(|(op, hash)| Some(((*hash)?, 1 + encoded_size(op) / ROW_BYTES)));
+    let weighed: Vec<(u32, usize)> = weighed.collect::<Option<_>>()?;
+    let mut shards = BTreeMap::<ShardId, usize>::new();
+    weighed
+        .iter()
+        .for_each(|&(hash, rows)| *shards.entry(membership.shard_of(hash)).or_default() += rows);
+    let mut nodes = BTreeMap::<NodeId, usize>::new();
+    for (shard, rows) in &shards {
+        let replicas = membership.shard(*shard).into_iter().flat_map(|it| &it.replication.replicas);
+        replicas.for_each(|node| *nodes.entry(*node).or_default() += rows);
+    }
+    let wanted = nodes.into_values().max()?.div_ceil(round_rows).min(TransactionId::MOST_ROUNDS);
+    if wanted <= 2 {
+        return None;
+    }
+
+    // Each round has a run of each shard's hashes, which lie together in the store.
+    let mut order =
+        Vec::from_iter(weighed.iter().zip(0..).map(|(&(hash, rows), at)| (hash, rows, at)));
+    order.sort_unstable_by_key(|(hash, ..)| *hash);
+    let (mut rounds, mut before) = (vec![0; ops.len()], BTreeMap::<ShardId, usize>::new());
+    for same in order.chunk_by(|a, b| a.0 == b.0) {
+        let shard = membership.shard_of(same[0].0);
+        let before = before.entry(shard).or_default();
+        let round = *before * wanted / shards[&shard];
+        for &(_, rows, at) in same {
+            (rounds[at], *before) = (round, *before + rows);
+        }
+    }
+    // One hash may have had the share of several.
+    let mut numbers = vec![None; wanted];
+    rounds.iter().for_each(|round| numbers[*round] = Some(0));
+    let count = numbers.iter_mut().flatten().enumerate().map(|(at, number)| *number = at).count();
+    (count > 1).then(|| rounds.into_iter().filter_map(|round| numbers[round]).collect())
+}
