@@ -44,6 +44,12 @@ pub enum Watching {
 }
 
 impl Watchlist {
+    /// Whether a node may keep results under it, or is about to. It also lists the relations that were turned down.
+    pub fn may_have_results(&self) -> bool {
+        use Watching::{Admitted, Rowless, Streamed};
+        self.relations.values().any(|it| matches!(it.state, Admitted(_) | Streamed(_) | Rowless))
+    }
+
     /// Whether a table has to stay in the publication.
     pub fn needs(&self, table: u32) -> bool {
         let state = self.relations.get(&table).map(|it| &it.state);

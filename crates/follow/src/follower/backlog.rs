@@ -46,6 +46,7 @@ impl Size {
 }
 
 /// One of PostgreSQL's snapshots.
+#[derive(Clone)]
 pub struct Cut {
     pub snapshot: Snapshot,
     /// It shows no commit beyond this.

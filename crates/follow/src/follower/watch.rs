@@ -3,6 +3,7 @@
 //! A *check* reads the catalogs' rows for the followed tables and for whatever has their names, in the cut's
 //! own snapshot. So it shows a migration exactly when the cut does, and takes no lock on those tables.
 //! Columns, functions and operators are many, so it reads them only if a *tripwire* says that one may have changed.
+//! And it reads nothing while the snapshot is that of the last check, since nothing has been committed then.
 //!
 //! Invariant: under one version of our catalog, two checks have the same stamp only if every query of the
 //! followed tables means the same at both, to every role.
@@ -42,6 +43,8 @@ pub struct Watch {
     /// Whether the last check left the wire untripped. What trips it may be too new for that check's snapshot.
     is_armed: bool,
     crowded_until: Option<Instant>,
+    /// What the last check returned.
+    last: Option<(Cut, String)>,
 }
 
 impl Watch {
@@ -52,11 +55,19 @@ impl Watch {
         catalog: &Catalog,
     ) -> SqlResult<(Cut, String)> {
         if self.version.replace(catalog.version) != Some(catalog.version) {
+            self.last = None;
             self.prepare(connection, catalog).await?;
+        }
+        if let Some((last, stamp)) = &self.last {
+            let Cut { snapshot, asked, .. } = bare_cut(connection).await?;
+            if snapshot == last.snapshot {
+                // The log may have grown, but by no commit, so the stream need come no further.
+                return Ok((Cut { snapshot, asked, ..*last }, stamp.clone()));
+            }
         }
         loop {
             if let Some(checked) = self.attempt(connection).await? {
-                return Ok(checked);
+                return Ok(self.last.insert(checked).clone());
             }
         }
     }

@@ -62,7 +62,7 @@ impl LocalTime {
 }
 
 fn is_watching(catalog: &Catalog) -> bool {
-    catalog.upstream.as_ref().is_some_and(|it| !it.watched.relations.is_empty())
+    catalog.upstream.as_ref().is_some_and(|it| it.watched.may_have_results())
 }
 
 fn has_caches(catalog: &Catalog) -> bool {
@@ -321,7 +321,7 @@ impl Freshness {
             .catalog()
             .upstream
             .iter()
-            .all(|it| it.caches.is_empty() && it.watched.relations.is_empty())
+            .all(|it| it.caches.is_empty() && !it.watched.may_have_results())
         {
             tokio::join!(self.enter(self.now().plus(LEASE)), self.pass(Need::Renewal));
         } else if self.pass(Need::Renewal).await.is_some() {

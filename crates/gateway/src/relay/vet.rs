@@ -141,16 +141,9 @@ pub struct Vetted {
     doubted: BTreeMap<u32, bool>,
 }
 
-fn settings() -> impl Iterator<Item = (&'static str, String)> {
-    let names = REQUIRED.iter().map(|it| it.0).chain([
-        ZONE,
-        TIMEOUT,
-        IDLE,
-        QUOTE,
-        MONOTONIC,
-        staleness::SETTING,
-    ]);
-    names.map(|name| (name, setting(name)))
+/// Those that a vetting reads.
+fn settings() -> impl Iterator<Item = &'static str> {
+    REQUIRED.iter().map(|it| it.0).chain([ZONE, TIMEOUT, IDLE, QUOTE, MONOTONIC, staleness::SETTING])
 }
 
 pub fn is_off(value: &str) -> bool {
@@ -174,15 +167,16 @@ pub static RECHECK: LazyLock<String> = LazyLock::new(|| {
 pub static BEARINGS: LazyLock<String> = LazyLock::new(|| {
     // A fill may have a level of its own.
     let session =
-        session_state().replace("'transaction_isolation'", "'default_transaction_isolation'");
+        session_state().replace(",transaction_isolation", ",default_transaction_isolation");
     format!("SELECT pg_catalog.pg_current_snapshot(), {session}, {}", *LANDMARK)
 });
 
+/// It is parsed anew each time, so it has one call for all the settings.
 fn session_state() -> String {
-    let settings = settings().map(|it| it.1).chain(KEYING.map(setting));
-    let settings = Vec::from_iter(settings).join(", ");
+    let names = Vec::from_iter(settings().chain(KEYING)).join(",");
     format!(
-        "ROW(pg_catalog.current_schemas(true), CURRENT_USER, SESSION_USER, {settings})::pg_catalog.text"
+        "ROW(pg_catalog.current_schemas(true), CURRENT_USER, SESSION_USER, ARRAY(SELECT
+            pg_catalog.current_setting(pg_catalog.unnest('{{{names}}}'::pg_catalog.text[]), true)))::pg_catalog.text"
     )
 }
 
@@ -197,7 +191,7 @@ pub fn micros(answer: &str) -> Option<i64> {
 }
 
 pub fn question(catalog: &Catalog, upstream: &Upstream) -> String {
-    let settings = settings().map(|(name, value)| format!("('{name}', {value})"));
+    let settings = settings().map(|name| format!("('{name}', {})", setting(name)));
     // As arrays they are parsed many times faster than as a row for each.
     let oids = Vec::from_iter(upstream.tables.values().map(|it| it.relation.oid));
     let names =

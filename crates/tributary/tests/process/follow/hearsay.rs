@@ -169,12 +169,15 @@ async fn by_the_first_rows_of_a_long_result() {
 async fn until_beside_stopped_caches(what: &str, story: impl AsyncFn(&Pair, Raw, &Client) -> bool) {
     let pair = Pair::start(1).await;
     let (reader, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    let writer = pair.direct("app").await;
     run(&reader, TABLE).await;
     until(what, async || {
         run(&reader, "UPDATE t SET n = 0").await;
         let session = Raw::start(pair.cluster.port(0), "app");
         pair.expect_cached(&reader, READ, "0").await;
         run(&admin, "BEGIN; LOCK pg_enum").await;
+        // No result is held while nothing has been committed.
+        run(&writer, "UPDATE t SET n = n").await;
         let is_true = story(&pair, session, &reader).await;
         run(&admin, "ROLLBACK").await;
         is_true
