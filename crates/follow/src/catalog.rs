@@ -62,7 +62,7 @@ pub fn begin(catalog: &Catalog, server: Server) -> Catalog {
         watched: Default::default(),
         in_transition: BTreeSet::new(),
         may_be_unlimited: false,
-        pool: None,
+        waiting_hits: None,
         automatic: Automatic { is_on: true, has_inherited: true, ..Automatic::default() },
     }));
     catalog

@@ -23,6 +23,7 @@ requests! {
     AskMerges("follow.merges", Data) -> Merges;
     Listen("follow.listen", Data) -> Bulletin;
     Savings("follow.savings", Data) -> ();
+    Traffic("follow.traffic", Data) -> ();
     AskReport("follow.report", Data) -> Report;
     Start("follow.start", Data) -> SqlResult<Vec<String>>;
     Stop("follow.stop", Data) -> SqlResult<Vec<String>>;
@@ -108,6 +109,14 @@ pub struct Bulletin {
 /// What a node's kept results of each relation have lately saved PostgreSQL.
 #[derive(Serialize, Deserialize)]
 pub struct Savings(pub BTreeMap<u32, Duration>);
+
+/// How many relayed results and cached reads a node has lately had a second.
+#[derive(Serialize, Deserialize)]
+pub struct Traffic {
+    pub node: NodeId,
+    pub results: f64,
+    pub hits: f64,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct AskReport;

@@ -113,6 +113,8 @@ pub enum Bug {
     SnapshotIgnored,
     /// A kept result is served before the node has heard of all that the session has seen.
     KeptFloorIgnored,
+    /// Cached reads do not wait for commits, though relayed results have stopped waiting for the caches.
+    NobodyWaits,
     /// A sequencer that has restarted goes on without the nodes that may know more than its disks.
     WitnessesNotAwaited,
     /// A node of an abandoned history is heard like any other, and its DDL takes effect.
@@ -125,7 +127,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 55] = [
+    pub const ALL: [Bug; 56] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -177,6 +179,7 @@ impl Bug {
         Bug::PendingTablesUntold,
         Bug::SnapshotIgnored,
         Bug::KeptFloorIgnored,
+        Bug::NobodyWaits,
         Bug::WitnessesNotAwaited,
         Bug::HistoriesMerge,
         Bug::DeadVoterUnseatedLast,
@@ -237,6 +240,7 @@ impl fmt::Display for Bug {
             Bug::HolderIgnoresLease => "holder-ignores-lease",
             Bug::PendingTablesUntold => "pending-tables-untold",
             Bug::SnapshotIgnored => "snapshot-ignored",
+            Bug::NobodyWaits => "nobody-waits",
             Bug::KeptFloorIgnored => "kept-floor-ignored",
             Bug::WitnessesNotAwaited => "witnesses-not-awaited",
             Bug::HistoriesMerge => "histories-merge",

@@ -55,9 +55,10 @@ pub struct Upstream {
     /// Whether a slot may be made on a server that keeps any amount of log for it.
     #[serde(default)]
     pub may_be_unlimited: bool,
-    /// Nothing reads it. It keeps its place in the stored catalog.
-    #[serde(default)]
-    pub pool: Option<u32>,
+    /// Any number means that [hits wait](Catalog::do_hits_wait). It is stored where earlier releases had the size of
+    /// a pool, which is harmless, since answers are right either way.
+    #[serde(default, rename = "pool")]
+    pub waiting_hits: Option<u32>,
 }
 
 impl Upstream {
@@ -90,6 +91,18 @@ pub struct Automatic {
 }
 
 impl Catalog {
+    /// Whether each cached read waits for what PostgreSQL has committed, so that relayed results need not wait for the caches.
+    pub fn do_hits_wait(&self) -> bool {
+        self.upstream.as_ref().is_some_and(|it| it.waiting_hits.is_some())
+    }
+
+    /// Only for the follower, which has to order this with its barriers.
+    pub fn make_hits_wait(&mut self, do_wait: bool) {
+        if let Some(upstream) = &mut self.upstream {
+            Arc::make_mut(upstream).waiting_hits = do_wait.then_some(0);
+        }
+    }
+
     /// Whether `table` is a copy whose key PostgreSQL does not take for a primary key.
     pub fn has_stand_in_key(&self, table: &str) -> bool {
         let followed = self.upstream.as_ref().and_then(|upstream| upstream.tables.get(table));

@@ -45,8 +45,8 @@ use tributary_value::{SqlError, SqlState};
 
 pub(crate) use self::publishing::outlast_clients;
 pub(crate) use self::start::{drop_slot, free_slot};
-use crate::freshness::LEASE;
-use crate::messages::{AskMerges, AskReport, Barrier, Glance, Listen, Report, Savings};
+use crate::freshness::{LEASE, Scales};
+use crate::messages::{AskMerges, AskReport, Barrier, Glance, Listen, Report, Savings, Traffic};
 use crate::{Follow, Node, catalog, failover, follower_of, until_following, upstream_mut};
 
 /// How often a node looks whether following has fallen to it. That reads only memory.
@@ -70,6 +70,7 @@ pub struct Desk {
     /// When the end of the log was last looked at, until the follower fails.
     looked: Mutex<Option<Instant>>,
     takings: thrift::Takings,
+    scales: Mutex<Scales>,
     renewals: labels::Renewals,
     pace: pace::Pace,
     /// How often PostgreSQL has failed to send the stream since the position last moved.
@@ -140,6 +141,12 @@ pub fn answer_peers(node: &Arc<Node>) {
     let follower = node.clone();
     node.host.on_request(move |_, Savings(savings), responder| {
         follower.desk.takings.note_savings(savings);
+        responder.reply(());
+    });
+    let follower = node.clone();
+    node.host.on_request(move |_, traffic: Traffic, responder| {
+        let do_hits_wait = follower.cluster.catalog().do_hits_wait();
+        follower.desk.scales.lock().weigh(traffic, do_hits_wait, Instant::now());
         responder.reply(());
     });
     let follower = node.clone();

@@ -150,6 +150,7 @@ impl Follower {
             self.tables.settle(upstream_of(&self.checked.1)?, self.backlog.reached());
             self.nudge().await?;
             self.renew_sender().await?;
+            self.tip_scales().await?;
             if Instant::now() >= self.next_chores {
                 self.do_chores().await?;
             }
@@ -262,6 +263,29 @@ impl Follower {
         Ok(())
     }
 
+    /// Changes [who waits](crate::freshness::Scales), if that is due. It takes no cut until the change has settled.
+    async fn tip_scales(&mut self) -> SqlResult<()> {
+        if !self.node.desk.scales.lock().tip() {
+            return Ok(());
+        }
+        let mut next = Catalog::clone(&self.node.cluster.catalog());
+        next.make_hits_wait(!next.do_hits_wait());
+        self.swap_catalog(next).await.map(drop)
+    }
+
+    /// Puts a catalog in the place of the one of its version, and returns once that has settled. False if
+    /// another got there first.
+    async fn swap_catalog(&self, next: Catalog) -> SqlResult<bool> {
+        if upstream_of(&next)?.term != self.position.term {
+            return Err(superseded());
+        }
+        match self.node.cluster.swap_catalog(next.version, next).await {
+            Ok(_) => Ok(true),
+            Err(CatalogError::Conflict) => Ok(false),
+            Err(unknown) => Err(SqlError::refused(unknown.to_string())),
+        }
+    }
+
     async fn do_chores(&mut self) -> SqlResult<()> {
         self.next_chores = Instant::now() + CHORES;
         promptly(check_database(&mut self.surveyor.connection)).await?;
@@ -339,12 +363,11 @@ impl Follower {
         let mut next = catalog::reconcile(old, survey, &self.tables.findings)?;
         upstream_mut(&mut next)?.fingerprint = probe.fingerprint.clone();
         if next != **old {
-            // It returns once the change has settled, so no later cut is older than that.
-            match self.node.cluster.swap_catalog(old.version, next.clone()).await {
-                Ok(_) => next.version = old.version + 1,
-                Err(CatalogError::Conflict) => return Ok(None),
-                Err(unknown) => return Err(SqlError::refused(unknown.to_string())),
+            // So no later cut is older than the change's settling.
+            if !self.swap_catalog(Catalog { version: old.version, ..next.clone() }).await? {
+                return Ok(None);
             }
+            next.version = old.version + 1;
         }
         // Also if it is as we found it: a barrier's epoch has to hold this catalog.
         self.epoch = self.epoch.max(self.node.cluster.newest());
@@ -472,12 +495,8 @@ impl Follower {
     /// slow to choose its epoch. A session's first read under a new version of the catalog waits for a
     /// barrier, and none is answered until the pieces have come to a cut.
     async fn recall_readers(&mut self) -> SqlResult<()> {
-        let catalog = self.node.cluster.catalog();
-        match self.node.cluster.swap_catalog(catalog.version, Catalog::clone(&catalog)).await {
-            Ok(_) => self.are_readers_recalled = true,
-            Err(CatalogError::Conflict) => {}
-            Err(unknown) => return Err(SqlError::refused(unknown.to_string())),
-        }
+        let same = Catalog::clone(&self.node.cluster.catalog());
+        self.are_readers_recalled = self.swap_catalog(same).await?;
         Ok(())
     }
 

@@ -7,7 +7,8 @@
 //!
 //! A commit's reply waits for a barrier that no node is left out of, or for every lease to end. That
 //! takes a second, unless the [`register`] or a follower's [`absence`] shows that none is held. A node's own lag
-//! shows nothing, since it may be the only one that is late.
+//! shows nothing, since it may be the only one that is late. Where little is read from the caches, the [`scales`]
+//! have those reads wait instead.
 //!
 //! Invariant: all that was committed upstream before `covered` is visible at `epoch`, which is settled.
 
@@ -15,6 +16,7 @@ mod absence;
 mod floor;
 mod hearing;
 mod register;
+mod scales;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -35,6 +37,8 @@ pub(crate) use self::absence::FOLLOWERS_AGE;
 use self::floor::Announcements;
 pub use self::floor::{Floor, Reading};
 use self::register::Register;
+use self::scales::Counts;
+pub(crate) use self::scales::Scales;
 use crate::messages::{AskMerges, Barrier, Merges, Need};
 
 /// The most that a cached answer may lag PostgreSQL. It is the second that is promised.
@@ -87,6 +91,7 @@ struct Inner {
     announcements: Announcements,
     absence: Absence,
     register: Register,
+    counts: Counts,
     is_left_behind: AtomicBool,
 }
 
@@ -104,6 +109,7 @@ impl Freshness {
             barrier_time,
             announcements,
             register,
+            counts: Counts::default(),
             is_left_behind: false.into(),
         };
         Freshness(Arc::new(inner))
@@ -195,12 +201,17 @@ impl Freshness {
     /// Whether a cache on any node could lack what has been committed by now.
     ///
     /// That this node knows of no cache does not settle it. The first is read only under a barrier that
-    /// was asked after its catalog had settled, and a node with the sequencer's lease has every such
-    /// catalog. The last may be read until the catalog without it has settled.
+    /// was asked after its catalog had settled, and the last may be read until the catalog without it has.
     pub fn may_hide_commits(&self) -> bool {
+        self.may_be_so(has_caches)
+    }
+
+    /// False only if `is_so` fails for the last catalog that has settled, and this node knows of no later one.
+    /// With the sequencer's lease, it has every catalog that has settled.
+    fn may_be_so(&self, is_so: impl FnOnce(&Catalog) -> bool) -> bool {
         let cluster = &self.0.cluster;
         let (is_in_touch, schema) = (cluster.holds_lease(), cluster.schema());
-        !is_in_touch || has_caches(&schema.catalog) || !cluster.has_settled(schema.epoch)
+        !is_in_touch || is_so(&schema.catalog) || !cluster.has_settled(schema.epoch)
     }
 
     /// Returns once no node can hide what has been committed: because its caches show it, because its
@@ -300,7 +311,7 @@ impl Freshness {
                 }
             }
         };
-        tokio::join!(renew, self.gauge_lag(), self.fetch_announcements(), self.watch_for_absence());
+        tokio::join!(renew, self.gauge_lag(), self.fetch_announcements(), self.watch_for_absence(), self.tell_traffic());
     }
 
     async fn gauge_lag(&self) {

@@ -658,13 +658,10 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     /// Holds the output until every node shows what was committed.
     fn owe(&mut self, committed: Effects) {
         // Roles are shared by all databases.
-        let matters = committed.defines || (committed.writes && self.is_in_database);
-        if matters && self.freshness().may_hide_commits() {
-            self.owed = self.owed.max(Some(if committed.defines {
-                Need::Everything
-            } else {
-                Need::Tables
-            }));
+        if committed.defines && self.freshness().may_hide_commits() {
+            self.owed = Some(Need::Everything);
+        } else if committed.writes && self.is_in_database && self.freshness().do_results_wait() {
+            self.owed = self.owed.max(Some(Need::Tables));
         }
     }
 
@@ -699,6 +696,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         (self.spill, self.footnote) = (None, None);
         if effects.writes || committed.writes || (effects.reads && is_monotonic) {
             self.seen = freshness.floor();
+            freshness.count_result();
         }
         self.owe(if finished.is_void { Effects::default() } else { committed });
         if effects.reads && is_monotonic && !finished.is_void {

@@ -267,7 +267,7 @@ impl<C: Client> RelayedSession<'_, C> {
             // Not for caches that have just gone, which may be because the witness is forbidden.
             self.talk.calls_witnesses = self.following.is_some()
                 && self.shared().relaying.witness_refused.load(Relaxed) < self.last_sent_under
-                && self.freshness().may_hide_commits();
+                && self.freshness().do_results_wait();
             self.talk.holds_reads = self.reader.is_monotonic() && self.owes_what_is_shown();
         }
         self.reader.close_portal();

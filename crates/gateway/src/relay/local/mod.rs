@@ -261,8 +261,9 @@ impl<C: Client> RelayedSession<'_, C> {
         if self.is_for_replication {
             return Ok(Outcome::Unanswered);
         }
-        if self.freshness().may_have_orphans() && self.staleness().is_zero() {
-            self.seen = self.freshness().floor();
+        let freshness = self.freshness();
+        if (freshness.do_hits_wait() || freshness.may_have_orphans()) && self.staleness().is_zero() {
+            self.seen = freshness.floor();
         }
         let mut efforts = Efforts::default();
         let (draft, error) = loop {

@@ -73,6 +73,7 @@ impl<C: Client> RelayedSession<'_, C> {
             }
         };
         let latest = latest.as_deref();
+        self.freshness().count_hit();
         let floor = self.reach_floor(route).await?;
         // Commits have not been waiting for a node without the sequencer's lease, whatever is left of this one.
         if !shared.cluster.holds_lease() && !self.allows_lag() {

@@ -197,6 +197,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             Ok(kept) => kept,
             miss => return Ok(miss),
         };
+        freshness.count_hit();
         self.seen.raise(&kept.floor);
         // Other nodes may not have heard of what its fill saw.
         if self.reader.is_monotonic() && freshness.epoch_after(kept.floor.moment).is_none() {

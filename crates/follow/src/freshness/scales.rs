@@ -1,0 +1,144 @@
+//! Who waits, so that no client finds a cache behind what PostgreSQL has shown another.
+//!
+//! Either each relayed result waits until every node's caches have caught up with it, or each cached read first
+//! waits for all that has been committed. One wait costs about what the other does, so it falls to the rarer
+//! of the two. While *hits wait*, relaying costs nothing but the hop.
+//!
+//! The catalog says which it is, so a change is ordered as the making of a first cache is. A node lets a result
+//! go unheld only under a catalog that has settled, which any node then has before it answers. And once hits no
+//! longer wait, a session's first is read under a barrier that was asked after that catalog had settled.
+//!
+//! Invariant: the counts here only choose. No answer rests on them.
+
+use std::collections::BTreeMap;
+
+use tokio::time::{Instant, sleep};
+use tributary_epoch::NodeId;
+use tributary_host::{Bug, Counter};
+
+use super::{Freshness, Inner, LEASE, RENEWAL};
+use crate::messages::Traffic;
+
+/// Hits begin to wait when there are this many results for each, and stop when there are half as many. They are
+/// favoured, since their speed is what a cache is for.
+const ODDS: f64 = 4.0;
+/// A change has every session vetted again, which is taken to cost as much as this many waits.
+const CHANGE: f64 = 200.0;
+/// So many results a second are held rather than have any hit wait.
+const BEARABLE: f64 = 100.0;
+
+/// A node's counts, since it started.
+#[derive(Default)]
+pub struct Counts {
+    results: Counter,
+    hits: Counter,
+}
+
+/// What the follower makes of all nodes' traffic.
+#[derive(Default)]
+pub struct Scales {
+    /// The last that each has told, and when.
+    nodes: BTreeMap<NodeId, (Instant, Traffic)>,
+    /// How many more waits there have lately been than the other way would have had, weighed by the odds.
+    regret: f64,
+}
+
+impl Scales {
+    pub fn weigh(&mut self, traffic: Traffic, do_hits_wait: bool, now: Instant) {
+        let last = self.nodes.values().map(|it| it.0).max();
+        let passed = last.map_or(RENEWAL, |last| RENEWAL.min(now - last));
+        self.nodes.retain(|_, it| now - it.0 < LEASE);
+        self.nodes.insert(traffic.node, (now, traffic));
+        let excess = |(_, Traffic { results, hits, .. }): &(Instant, Traffic)| match do_hits_wait {
+            true => ODDS * hits - 2.0 * results,
+            false => results - ODDS * hits,
+        };
+        let borne = if do_hits_wait { 0.0 } else { BEARABLE };
+        let excess = self.nodes.values().map(excess).sum::<f64>() - borne;
+        self.regret = (self.regret + excess * passed.as_secs_f64()).max(0.0);
+    }
+
+    /// Whether the other side should wait from now on. If so, it starts afresh.
+    pub fn tip(&mut self) -> bool {
+        let is_due = self.regret >= CHANGE;
+        if is_due {
+            *self = Scales::default();
+        }
+        is_due
+    }
+}
+
+impl Freshness {
+    /// Whether a cached read has to show all that was committed before it arrived. If the catalog changes after this
+    /// is asked, the session is vetted again, which demands as much.
+    pub fn do_hits_wait(&self) -> bool {
+        let Inner { host, cluster, .. } = &*self.0;
+        cluster.schema().catalog.do_hits_wait() && !host.has_bug(Bug::NobodyWaits)
+    }
+
+    /// Whether what PostgreSQL has said so far may reach a client only after [`Self::await_everywhere`].
+    pub fn do_results_wait(&self) -> bool {
+        self.may_be_so(|catalog| super::has_caches(catalog) && !catalog.do_hits_wait())
+    }
+
+    /// For a relayed result that could show a commit, whether it waits or not.
+    pub fn count_result(&self) {
+        self.0.counts.results.increment();
+    }
+
+    /// For a read that a cache is about to answer, unless it turns out to be behind.
+    pub fn count_hit(&self) {
+        self.0.counts.hits.increment();
+    }
+
+    /// It never ends.
+    pub(super) async fn tell_traffic(&self) {
+        let Inner { host, cluster, counts, .. } = &*self.0;
+        let help = "1 while cached reads wait for PostgreSQL's commits, so that relayed statements need not.";
+        let gauge = host.metrics().gauge("tributary_follow_hits_wait", help);
+        let read = || (Instant::now(), [&counts.results, &counts.hits].map(Counter::get));
+        let mut last = read();
+        loop {
+            sleep(RENEWAL / 2).await;
+            gauge.set(cluster.catalog().do_hits_wait().into());
+            let (then, before) = std::mem::replace(&mut last, read());
+            let rate = |at: usize| (last.1[at] - before[at]) as f64 / (last.0 - then).as_secs_f64();
+            if self.has_caches() {
+                let traffic = Traffic { node: cluster.node_id(), results: rate(0), hits: rate(1) };
+                self.ask_follower(traffic, RENEWAL).await;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether they tip within a minute, in which each node tells of these results and hits a second.
+    fn tips(do_hits_wait: bool, nodes: &[(f64, f64)]) -> bool {
+        let (mut scales, start) = (Scales::default(), Instant::now());
+        (0..300 * nodes.len() as u32).any(|turn| {
+            let node = turn % nodes.len() as u32;
+            let (results, hits) = nodes[node as usize];
+            let now = start + RENEWAL * turn / nodes.len() as u32;
+            scales.weigh(Traffic { node: NodeId(node), results, hits }, do_hits_wait, now);
+            scales.tip()
+        })
+    }
+
+    #[test]
+    fn the_rarer_side_waits_and_steady_traffic_tips_them_once_at_most() {
+        for (nodes, from_results, from_hits) in [
+            (&[(0.0, 0.0)][..], false, false),
+            (&[(90.0, 0.0)], false, false),
+            (&[(0.0, 2.0)], false, true),
+            (&[(5000.0, 100.0)], true, false),
+            (&[(3000.0, 1000.0)], false, false),
+            (&[(0.0, 9000.0), (9000.0, 0.0)], false, true),
+            (&[(0.0, 100.0), (300.0, 0.0), (300.0, 0.0)], true, false),
+        ] {
+            assert_eq!([tips(false, nodes), tips(true, nodes)], [from_results, from_hits], "{nodes:?}");
+        }
+    }
+}
