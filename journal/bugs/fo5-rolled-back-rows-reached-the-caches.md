@@ -20,3 +20,11 @@ If it rolled back all its published changes, and is the last commit when the fol
 
 **Tests.** `follow/parts.rs`. `open_transactions_come_in_parts_and_count_only_as_they_commit` demanded a single copy, and so that parts be applied. It keeps all
 its comparisons, and `only_a_large_transaction_that_touches_a_table_and_commits_costs_a_copy` now counts the copies.
+
+**What that broke (gr1).** PostgreSQL also sends small transactions in parts. When its memory for decoding is full and the large transaction is amid a TOAST value, it sends every other that is open. So beside a load of documents,
+each one-row update had its table copied again. Up to 8 MiB of rows are now held (`upstream/src/parts.rs`), and applied only if both faults are ruled out:
+
+- Each subtransaction that wrote one has committed, by `pg_xact_status`, which is asked once a cut shows the parent. The stream cannot be trusted to say.
+- No copy's columns have changed since the transaction's first change, by their places in the log. Comparing ids would not do, since a running transaction's can be above a snapshot's `xmax`. Nor would comparing names and types, which a column that is dropped and added again keeps.
+
+Anything else still costs a copy. Kept results of its tables all end, since that is decided on arrival. The test that counts copies expected one for a single row beside a load in the same transaction. It now expects none there, and one each after a rollback to a savepoint and after 60,000 rows.

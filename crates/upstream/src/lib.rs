@@ -7,6 +7,7 @@
 //! Invariant: whatever the server sends gives a value or an error, never a panic.
 
 mod connection;
+mod parts;
 mod position;
 mod replication;
 mod text;
@@ -14,6 +15,7 @@ mod url;
 mod wire;
 
 pub use connection::{Connection, INCARNATION, Rows, prove_by_scram};
+pub use parts::Parts;
 pub use position::{Lsn, Snapshot};
 pub use replication::{Cell, Change, Commit, Deed, Event, Layout, Replication, Tuple};
 pub use text::{copied_fields, identifier, literal};

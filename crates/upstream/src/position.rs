@@ -41,7 +41,12 @@ impl Snapshot {
     /// but no id in use is more than 2^31 from any other.
     pub fn shows(&self, xid: u32) -> bool {
         let distance = xid.wrapping_sub(self.end as u32) as i32;
-        distance < 0 && !self.running.contains(&self.end.wrapping_add_signed(distance.into()))
+        distance < 0 && !self.running.contains(&self.widen(xid))
+    }
+
+    /// The whole of such an id.
+    pub fn widen(&self, xid: u32) -> u64 {
+        self.end.wrapping_add_signed((xid.wrapping_sub(self.end as u32) as i32).into())
     }
 
     /// Whether it shows all that `other` does, which must be of the same server.

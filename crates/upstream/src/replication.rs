@@ -3,8 +3,7 @@
 //! Commits come in their order, and values are in the text format. From PostgreSQL 14, a large transaction comes
 //! in *parts* while it is still open, between others, so that the server need not go through all of it at its commit.
 //!
-//! Invariant: no row of a part is passed on, only which tables it touched. The server does not always say
-//! that a part was rolled back to a savepoint, and may read later parts by an outdated definition.
+//! Invariant: no row of a part is passed on as a [`Deed`], since it [may be wrong](Parts).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,6 +11,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes, BytesMut};
 use tributary_value::SqlResult;
 
+use crate::parts::{AllOpen, Open, Parts};
 use crate::wire::{garbled, lost};
 use crate::{Connection, Lsn, Reader, put_message};
 
@@ -28,8 +28,7 @@ pub struct Replication {
     /// The last that was sent for each table, in whatever transaction. The server holds one description of a
     /// table at a time, and once that is replaced, sends it before any transaction's next change.
     layouts: BTreeMap<u32, Arc<Layout>>,
-    /// The tables that each open transaction's parts have touched. One that has only emitted a message has none.
-    touched: BTreeMap<u32, BTreeSet<u32>>,
+    open: AllOpen,
     /// The transaction of which a part is arriving.
     part: Option<u32>,
     /// Whether the server sends a small transaction that has changed nothing that is published.
@@ -101,6 +100,8 @@ pub enum Event {
         xid: u32,
         commit: Commit,
         tables: BTreeSet<u32>,
+        /// Unless there were too many, or some are known to have been undone.
+        parts: Option<Parts>,
     },
     /// Outside a transaction, this says that every commit up to here has been sent.
     Keepalive {
@@ -131,8 +132,8 @@ impl Replication {
     }
 
     fn new(connection: Connection, sends_empty: bool) -> Replication {
-        let (layouts, touched, part, skipping) = Default::default();
-        Replication { connection, layouts, touched, part, sends_empty, skipping }
+        let (layouts, open, part, skipping) = Default::default();
+        Replication { connection, layouts, open, part, sends_empty, skipping }
     }
 
     /// Shows that we are alive. It claims to have flushed nothing, and such a connection is never
@@ -191,7 +192,7 @@ impl Replication {
                     }
                     self.skipping = size;
                     if let Some(xid) = self.part {
-                        self.touched.entry(xid).or_default();
+                        self.open.touch(xid, []);
                     }
                 }
                 _ => wire.fill().await?,
@@ -204,17 +205,22 @@ impl Replication {
             let (position, _time) = (Lsn(body.u64()?), body.u64()?);
             return Ok(Some(Event::Keepalive { position, wants_reply: body.u8()? == 1 }));
         }
-        body.take(24)?;
+        let (place, _end_and_time) = (Lsn(body.u64()?), body.take(16)?);
         let kind = body.u8()?;
         match kind {
             b'B' => return Ok(Some(Event::Begin { xid: body.take(16).and(body.u32())? })),
             b'C' => return Ok(Some(Event::Commit(commit(body)?))),
             b'c' => return Ok(Some(self.late_commit(body.u32()?, commit(body)?))),
-            b'A' => {
-                // This is the id of a subtransaction, unless all is undone.
-                self.touched.remove(&body.take(4).and(body.u32())?);
+            b'A' => match (body.u32()?, body.u32()?) {
+                (xid, undone) if xid == undone => _ = self.open.end(xid),
+                (xid, _) => self.open.let_go(xid),
+            },
+            b'S' => {
+                let xid = *self.part.insert(body.u32()?);
+                if body.u8()? == 1 {
+                    self.open.begin(xid, place);
+                }
             }
-            b'S' => self.part = Some(body.u32()?),
             b'E' => self.part = None,
             b'O' | b'Y' => {}
             _ => return self.decode_deed(kind, body),
@@ -223,26 +229,35 @@ impl Replication {
     }
 
     fn late_commit(&mut self, xid: u32, commit: Commit) -> Event {
-        match self.touched.remove(&xid) {
+        match self.open.end(xid) {
             // Read again, it may not come in parts, and would then not come at all.
-            None if !self.sends_empty => {
+            Open { tables: None, .. } if !self.sends_empty => {
                 Event::Keepalive { position: commit.end, wants_reply: false }
             }
-            tables => Event::LateCommit { xid, commit, tables: tables.unwrap_or_default() },
+            Open { tables, parts } => {
+                Event::LateCommit { xid, commit, tables: tables.unwrap_or_default(), parts }
+            }
         }
     }
 
     fn decode_deed(&mut self, kind: u8, mut body: Reader) -> SqlResult<Option<Event>> {
-        let _subtransaction = self.part.map(|_| body.u32()).transpose()?;
-        match (kind, self.part) {
+        let author = self.part.map(|_| body.u32()).transpose()?;
+        match (kind, self.part.zip(author)) {
             (b'R', _) => {
                 let layout = layout(body)?;
                 self.layouts.insert(layout.table, Arc::new(layout));
             }
-            (b'I' | b'U' | b'D', Some(xid)) => {
-                _ = self.touched.entry(xid).or_default().insert(body.u32()?)
+            (b'I' | b'U' | b'D', Some((xid, author))) => {
+                self.open.touch(xid, [Reader(body.0.clone()).u32()?]);
+                match self.open.holds_rows_of(xid).then(|| self.change(kind, body)) {
+                    Some(Ok(change)) => self.open.add(xid, author, change),
+                    _ => self.open.let_go(xid),
+                }
             }
-            (b'T', Some(xid)) => self.touched.entry(xid).or_default().extend(truncated(body)?),
+            (b'T', Some((xid, _))) => {
+                self.open.touch(xid, truncated(body)?);
+                self.open.let_go(xid);
+            }
             (b'I' | b'U' | b'D', None) => {
                 return Ok(Some(Event::Deed(Deed::Change(self.change(kind, body)?))));
             }

@@ -62,9 +62,8 @@ impl Ledger {
         if let Some(xid) = xid.filter(|_| !transaction.is_news()) {
             // A table whose rows were let go had very many, unless it was truncated.
             let rows = changes.iter().map(|it| (it.layout.table, 1));
-            node.desk
-                .takings
-                .note_rows(rows.chain(spoils.iter().map(|it| (*it, MAX_CHANGES / 10))));
+            let each = transaction.parts.as_ref().map_or(MAX_CHANGES / 10, |it| it.changes.len());
+            node.desk.takings.note_rows(rows.chain(spoils.iter().map(|it| (*it, each))));
             let catalog = node.cluster.catalog();
             let is_watched = |table| catalog.upstream.iter().any(|it| it.watched.needs(table));
             self.herald.tell(*end, Imprint::new(xid, changes, spoils.iter().copied(), is_watched));

@@ -204,8 +204,7 @@ impl Backlog {
         let mut size = Size::default();
         for (at, it) in self.pending.iter().enumerate() {
             let is_beyond = it.end > cut.end;
-            if is_beyond || it.is_in(&cut.snapshot) && !size.grow(it.changes.len(), it.bytes, limit)
-            {
+            if is_beyond || it.is_in(&cut.snapshot) && !size.grow(it.count(), it.bytes, limit) {
                 return (at, is_beyond);
             }
         }
@@ -220,6 +219,15 @@ impl Backlog {
     pub fn transactions(&self, batch: Batch) -> impl Iterator<Item = &Transaction> {
         let snapshot = &self.cuts[batch.cut].snapshot;
         self.pending.range(..batch.length).filter(|it| it.is_in(snapshot))
+    }
+
+    /// The same, with the snapshot that shows them.
+    pub fn transactions_mut(
+        &mut self,
+        batch: Batch,
+    ) -> (impl Iterator<Item = &mut Transaction>, &Snapshot) {
+        let snapshot = &self.cuts[batch.cut].snapshot;
+        (self.pending.range_mut(..batch.length).filter(|it| it.is_in(snapshot)), snapshot)
     }
 
     pub fn mark_after(&self, batch: Batch) -> Mark {

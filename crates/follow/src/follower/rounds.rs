@@ -16,6 +16,7 @@ use tributary_epoch::{CatalogError, Epoch};
 use tributary_host::Counter;
 use tributary_schema::{Catalog, Followed, TableId};
 use tributary_shard::{Op, WriteError};
+use tributary_upstream::Parts;
 use tributary_value::{SqlError, SqlResult};
 
 use super::announcer::{Applied, announce};
@@ -464,6 +465,7 @@ impl Follower {
         if !batch.is_whole && !self.are_readers_recalled {
             return self.recall_readers().await.map(|()| false);
         }
+        self.judge_parts(batch).await?;
         let ops = match self.translate(batch, &catalog).await? {
             Ok(ops) => ops,
             Err((followed, misfit)) => {
@@ -497,6 +499,25 @@ impl Follower {
     async fn recall_readers(&mut self) -> SqlResult<()> {
         let same = Catalog::clone(&self.node.cluster.catalog());
         self.are_readers_recalled = self.swap_catalog(same).await?;
+        Ok(())
+    }
+
+    /// Takes the rows of the batch's transactions that came in parts, where they are sure to be right. The tables of the
+    /// others are copied again. A subtransaction's fate is known once a cut shows its parent.
+    async fn judge_parts(&mut self, batch: Batch) -> SqlResult<()> {
+        let (transactions, snapshot) = self.backlog.transactions_mut(batch);
+        for transaction in transactions {
+            let is_timely = |it: &Parts| self.tables.transitions.are_all_before(it.began);
+            let Some(parts) = transaction.parts.take().filter(|it| is_timely(it)) else { continue };
+            let ids = Vec::from_iter(parts.subtransactions.iter().map(|it| snapshot.widen(*it)));
+            let undone = format!(
+                "SELECT FROM unnest(ARRAY{ids:?}::text[]) id WHERE pg_xact_status(id::xid8) IS DISTINCT FROM 'committed'"
+            );
+            if ids.is_empty() || promptly(self.surveyor.connection.query(&undone)).await?.is_empty()
+            {
+                transaction.believe(*parts);
+            }
+        }
         Ok(())
     }
 

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval};
-use tributary_upstream::{Change, Commit, Connection, Deed, Event, Lsn, Replication, Snapshot};
+use tributary_upstream::{
+    Change, Commit, Connection, Deed, Event, Lsn, Parts, Replication, Snapshot,
+};
 use tributary_value::{SqlError, SqlResult, SqlState};
 
 use super::Task;
@@ -42,6 +44,8 @@ pub struct Transaction {
     pub changes: Vec<Change>,
     /// The tables whose changes are not among `changes`.
     pub spoils: BTreeSet<u32>,
+    /// If it came in parts, its rows as they came. They [may be wrong](Parts), so all its tables are among `spoils`.
+    pub parts: Option<Box<Parts>>,
     pub bytes: usize,
     _room: Option<OwnedSemaphorePermit>,
 }
@@ -55,6 +59,16 @@ impl Transaction {
     /// Whether it changes something, and the snapshot shows that.
     pub fn is_in(&self, snapshot: &Snapshot) -> bool {
         !self.is_news() && self.xid.is_some_and(|xid| snapshot.shows(xid))
+    }
+
+    /// Of rows, with those of its parts.
+    pub fn count(&self) -> usize {
+        self.changes.len() + self.parts.as_ref().map_or(0, |it| it.changes.len())
+    }
+
+    /// For `parts` that have been found right.
+    pub fn believe(&mut self, parts: Parts) {
+        (self.changes, self.spoils) = (parts.changes, BTreeSet::new());
     }
 
     fn add(&mut self, deed: Deed) {
@@ -236,13 +250,15 @@ impl Reader {
         match event {
             Event::Begin { xid } => open.xid = Some(xid),
             Event::Deed(deed) => open.add(deed),
-            Event::LateCommit { xid, commit, tables: spoils } => {
+            Event::LateCommit { xid, commit, tables: spoils, parts } => {
                 let (xid, end, commit) = (Some(xid), commit.end, Some(commit));
                 return Ok(Some(Transaction {
                     xid,
                     end,
                     commit,
                     spoils,
+                    bytes: parts.as_ref().map_or(0, |it| it.bytes),
+                    parts: parts.map(Box::new),
                     ..Transaction::default()
                 }));
             }

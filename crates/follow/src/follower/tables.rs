@@ -105,10 +105,9 @@ impl Tables {
         self.findings.settled.clear();
         let is_copying = |name: &String| tables.get(name).is_some_and(|it| !it.is_copied);
         node.desk.report.lock().copies.retain(|name, _| is_copying(name));
-        for (name, followed) in tables {
-            if let Some(before) = old.tables.get(name).filter(|before| before.id == followed.id) {
-                self.transitions.note(before, followed, &probe.snapshot);
-            }
+        let both = tables.iter().filter_map(|(name, now)| Some([old.tables.get(name)?, now]));
+        self.transitions.note(both.filter(|[before, now]| before.id == now.id), probe);
+        for followed in tables.values() {
             if !followed.is_copied && !self.copies.contains_key(&followed.id) {
                 let (snapshot, done) = (probe.snapshot.clone(), self.outcomes.0.clone());
                 let table = catalog.tables[&followed.id].clone();

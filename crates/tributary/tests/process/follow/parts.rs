@@ -73,13 +73,16 @@ async fn a_row_that_is_sent_by_an_outdated_definition_loses_no_value() {
 }
 
 #[tokio::test]
-async fn only_a_large_transaction_that_touches_a_table_and_commits_costs_a_copy() {
+async fn only_a_committed_transaction_whose_rows_are_many_or_in_doubt_costs_a_copy() {
     let (pair, app) = with_small_parts().await;
     for (begin, end, copies) in [
         ("INSERT INTO t VALUES (1)", "ROLLBACK", 1),
         ("ALTER TABLE t ADD never int; INSERT INTO t VALUES (1)", "ROLLBACK", 1),
         ("", "COMMIT", 1),
-        ("INSERT INTO t VALUES (1)", "COMMIT", 2),
+        ("INSERT INTO t VALUES (1)", "COMMIT", 1),
+        ("SAVEPOINT s; INSERT INTO t VALUES (2); RELEASE s; UPDATE t SET n = 3", "COMMIT", 1),
+        ("INSERT INTO t VALUES (3); SAVEPOINT s; DELETE FROM t", "ROLLBACK TO s; COMMIT", 2),
+        ("INSERT INTO t SELECT -generate_series(1, 60000)", "COMMIT", 3),
     ] {
         run(&app, &format!("BEGIN; {begin}; {BULK}")).await;
         until_sent(&pair).await;
@@ -89,4 +92,38 @@ async fn only_a_large_transaction_that_touches_a_table_and_commits_costs_a_copy(
         }
         assert_eq!(pair.copies(), copies, "{begin}; {end}");
     }
+}
+
+#[tokio::test]
+async fn a_small_transaction_that_is_sent_in_parts_beside_a_large_value_costs_no_copy() {
+    let (pair, loader) = with_small_parts().await;
+    let app = pair.through(0, "app").await;
+    pair.agree(&app, ROWS).await;
+    run(&app, "BEGIN; INSERT INTO t VALUES (1, 2)").await;
+    run(&loader, "BEGIN; INSERT INTO other SELECT repeat('x', 1000000)").await;
+    until_sent(&pair).await;
+    run(&app, "UPDATE t SET n = 3; COMMIT").await;
+    pair.expect_cached(&app, ROWS, "1|3").await;
+    assert_eq!(pair.copies(), 1);
+}
+
+/// The outdated definition has the same names and types as the new one.
+#[tokio::test]
+async fn a_row_that_is_sent_by_an_outdated_definition_of_the_same_names_loses_no_value() {
+    let (pair, app) = with_small_parts().await;
+    let reader = pair.through(0, "app").await;
+    pair.agree(&reader, ROWS).await;
+    run(&app, "CREATE TABLE jobs (id int)").await;
+    let work = async {
+        let begin =
+            "BEGIN; INSERT INTO jobs VALUES (1); SAVEPOINT import; INSERT INTO other VALUES ('b')";
+        run(&app, begin).await;
+        for change in ["DROP n", "ADD n int"] {
+            run(&reader, &format!("ALTER TABLE t {change}")).await;
+        }
+        run(&app, &format!("{BULK}; ROLLBACK TO import; INSERT INTO t VALUES (1, 2); COMMIT"))
+            .await;
+    };
+    with_sender_behind(&pair, work).await;
+    pair.expect_cached(&reader, ROWS, "1|2").await;
 }
