@@ -21,9 +21,11 @@ use crate::messages::Traffic;
 
 /// Hits begin to wait when there are this many results for each, and stop when there are half as many. They are
 /// favoured, since their speed is what a cache is for.
-const ODDS: f64 = 4.0;
+const ODDS: f64 = 8.0;
 /// A change has every session vetted again, which is taken to cost as much as this many waits.
-const CHANGE: f64 = 200.0;
+const CHANGE: f64 = 400.0;
+/// Past hits make up for this many results, so that traffic which comes in bursts is judged as a whole.
+const MOST_CREDIT: f64 = 1000.0;
 /// So many results a second are held rather than have any hit wait.
 const BEARABLE: f64 = 100.0;
 
@@ -53,9 +55,12 @@ impl Scales {
             true => ODDS * hits - 2.0 * results,
             false => results - ODDS * hits,
         };
-        let borne = if do_hits_wait { 0.0 } else { BEARABLE };
-        let excess = self.nodes.values().map(excess).sum::<f64>() - borne;
-        self.regret = (self.regret + excess * passed.as_secs_f64()).max(0.0);
+        let (borne, credit) = if do_hits_wait { (0.0, 0.0) } else { (BEARABLE, MOST_CREDIT) };
+        let (excess, seconds) =
+            (self.nodes.values().map(excess).sum::<f64>(), passed.as_secs_f64());
+        // What is borne earns no credit.
+        let excess = if self.regret > 0.0 { excess - borne } else { excess };
+        self.regret = (self.regret + excess * seconds).max(-credit);
     }
 
     /// Whether the other side should wait from now on. If so, it starts afresh.
@@ -71,7 +76,7 @@ impl Scales {
 impl Freshness {
     /// Whether a cached read has to show all that was committed before it arrived. If the catalog changes after this
     /// is asked, the session is vetted again, which demands as much.
-    pub fn do_hits_wait(&self) -> bool {
+    pub(super) fn do_hits_wait(&self) -> bool {
         let Inner { host, cluster, .. } = &*self.0;
         cluster.schema().catalog.do_hits_wait() && !host.has_bug(Bug::NobodyWaits)
     }
@@ -134,11 +139,15 @@ mod tests {
             (&[(90.0, 0.0)], false, false),
             (&[(0.0, 2.0)], false, true),
             (&[(5000.0, 100.0)], true, false),
-            (&[(3000.0, 1000.0)], false, false),
+            (&[(6000.0, 1000.0)], false, false),
             (&[(0.0, 9000.0), (9000.0, 0.0)], false, true),
-            (&[(0.0, 100.0), (300.0, 0.0), (300.0, 0.0)], true, false),
+            (&[(0.0, 100.0), (600.0, 0.0), (600.0, 0.0)], true, false),
         ] {
-            assert_eq!([tips(false, nodes), tips(true, nodes)], [from_results, from_hits], "{nodes:?}");
+            assert_eq!(
+                [tips(false, nodes), tips(true, nodes)],
+                [from_results, from_hits],
+                "{nodes:?}"
+            );
         }
     }
 }

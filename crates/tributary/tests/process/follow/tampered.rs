@@ -189,7 +189,7 @@ async fn a_cancellation_ends_a_read_that_has_yet_to_be_relayed() {
             return false;
         }
         // The node's question about the session.
-        if find(body, "current_setting('array_nulls'").is_some() && MUST_HOLD.swap(false, SeqCst) {
+        if find(body, "array_nulls").is_some() && MUST_HOLD.swap(false, SeqCst) {
             IS_HELD.store(true, SeqCst);
             while IS_HELD.load(SeqCst) {
                 sleep(Duration::from_millis(5));
@@ -227,7 +227,7 @@ async fn a_cancellation_through_another_node_ends_a_read_that_has_yet_to_be_rela
             IS_HELD.store(false, SeqCst);
             return false;
         }
-        if find(body, "current_setting('array_nulls'").is_some() && MUST_HOLD.swap(false, SeqCst) {
+        if find(body, "array_nulls").is_some() && MUST_HOLD.swap(false, SeqCst) {
             IS_HELD.store(true, SeqCst);
             while IS_HELD.load(SeqCst) {
                 sleep(Duration::from_millis(5));
