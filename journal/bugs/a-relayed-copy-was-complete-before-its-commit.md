@@ -13,6 +13,7 @@ The first fix kept back only the last reply to a `Flush` of ours. A test of it g
 
 **Test.** `crates/tributary/tests/process/follow/completions.rs` holds the commit in a deferred trigger. The tests of the `COPY`, the late `Sync` and the notice each failed before their fix. The fourth shows that a client's own `Flush` still gets the reply.
 
-**Open.** The tag of a statement of Tributary's that ends a simple query (rd2), and rows (rd4), can still come before the commit. Both have scripts in `tests/known`. No fix was tried: keeping back rows would change how every result is streamed.
+**The last two.** The tag of a statement of Tributary's that ends a simple query (rd2) now takes the same way as PostgreSQL's. Rows (rd4) are kept back only in a batch that has had a `Flush` of ours, and only up to the 8 KiB that
+PostgreSQL itself would have buffered, so no other result is streamed differently. The tests are the last two of that file.
 
 **Cost.** A copy of each completion.

@@ -7,5 +7,8 @@
   an empty answer proves empty answers, and in a pipeline or under a limit of rows, where they cannot be compared, success is the proof.
 - **Test:** `while_libraries_cannot_be_seen_postgresql_confirms_a_cache_for_its_owner_too`. A lock stands in for the library, which only the script had.
 - **Cost:** without the grant, one relayed read for each cached query, node and version of the catalog.
-- **Still open:** such a library sees no later read, so it cannot audit those, mask single keys, or refuse a `WATCH`. The script now shows that.
-  No trial can close it. Caching nothing would, but the released guide calls the grant optional, so every cluster without it would lose its caches and watches.
+- **That left** every later read, which such a library could not audit or mask. No trial can close that.
+- **Second fix:** no cache, kept result or watch serves a session unless Tributary's role or its own can list the preloaded libraries. The trial remains for nodes with `--allow unseen-libraries`.
+  Refusing `follow` would have been simpler, but a session that is a superuser's lists them itself, and many small installations have only such sessions.
+- **Its test:** `no_cache_answers_a_session_whose_libraries_nobody_can_see`. The five tests of the trial now pass the flag.
+- **Its cost:** a cluster without the grant relays everything after the upgrade. `follow` and `EXPLAIN` print the statement.

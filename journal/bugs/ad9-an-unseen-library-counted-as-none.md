@@ -10,8 +10,4 @@
 
 A test of this fix (ad29) found that members of the owner's role were taken for the owner. They are now doubted too, and the test's guest is one.
 
-**This is partial.** A hidden library that audits, or masks only some keys, is [still passed by](ad29-a-cache-passed-a-refusal-of-its-owner.md). Caching nothing without the grant would close that, but would stop every cluster that was set up when the guide called the grant optional.
-
-**Test.** `while_libraries_cannot_be_seen_postgresql_confirms_a_cache_for_each_other_role`, which fails on the build before.
-
-**Cost.** Without the grant, at least one relayed read for each such session and cache. Each vetting also reads `pg_class`, unmeasured.
+**That was partial.** A hidden library that audits, or masks only some keys, was still passed by, so [nothing is now cached without the grant](ad29-a-cache-passed-a-refusal-of-its-owner.md).

@@ -8,6 +8,8 @@
   For one lease after any such break, each read must show all that was committed before it arrived (`may_have_orphans`).
 - **Test:** `follow/losses.rs`.
 - **Cost:** for a second after a node dies or stops, the others' cached reads wait for the follower or are relayed, unless their sessions set `max_staleness`. A client hears of a lost backend up to a second later.
-- **Still open:** nothing breaks between the nodes if the client itself hangs up, or its node goes silent. Nor does the second cover a write that commits later.
-  These count as made straight in PostgreSQL, and the script now shows the first. Telling every node of each such client would race its next read, and let any login slow all hits.
-  Only asking PostgreSQL at every hit would close them all.
+- **That left** a client that hangs up by itself, since nothing then breaks between the nodes.
+- **Second fix:** its node tells all others, once when it sees the hang-up and again when PostgreSQL has ended the backend (`follow/src/freshness/orphans.rs`). Each then raises one floor for all its sessions.
+  That costs their next hits one barrier. Having them all wait for a second, as after a node's death, would have let one impatient client a second slow every hit.
+- **Its tests:** `when_it_hung_up_after_the_commit` and `when_it_hung_up_before_the_commit`.
+- **Still open:** the news races the client's next read, for the time that one message takes, and a node that goes silent tells nobody. Only asking PostgreSQL at every hit closes both, as it does [while hits wait](../holds.md).

@@ -1,4 +1,4 @@
-# A cut-off node went on writing to a former primary (fo22; partly open)
+# A cut-off node went on writing to a former primary (fo22)
 
 - **Found by:** the fix for [fo2](fo2-a-live-primary-was-left.md), which admitted it.
 - **How it showed:** after `follow` had moved the other nodes, the old primary started again, and the cut-off node acknowledged writes there.
@@ -7,5 +7,11 @@
   A promotion alone does not count, since that was fo2.
 - **Test:** `a_node_that_is_cut_off_stops_relaying_once_it_sees_the_slot_on_a_later_primary`, and the script's control, which has a real cut.
 - **Cost:** those logins, while a node is cut off.
-- **Still open:** a node that reaches no other host, or whose URL names none, and the moment before it looks. It cannot tell a move from the death of its peers.
-  Refusing writes in both cases would stop an app whose PostgreSQL is sound, which the guide promises not to do.
+- **That left** a node that reaches no other host, or whose URL names none. It cannot tell a move from the death of its peers.
+- **Second fix:** a node that has not heard from the sequencer for two seconds sends nothing that looks like a write, or like the commit of one, and ends that session (`relay/holding.rs`).
+  Its reads get a witness. One that turns out to have written is not acknowledged, and neither is a write that was under way: the client gets `40003`. `--allow minority-writes` undoes this.
+  An error that kept the session would have had to take its place among pipelined replies, and a pool that reconnects may reach a sound node.
+  `default_transaction_read_only` would not do, since a client can override it.
+- **Its test:** `follow/minorities.rs`. Two tests of a node without a majority write there, and now pass the flag.
+- **Its cost:** losing most nodes stops an app's writes although PostgreSQL is sound. On such a node, several reads in one simple query count as a write, since no witness can follow them.
+- **Still open:** the two seconds before a node knows that it is cut off.

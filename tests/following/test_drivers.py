@@ -63,7 +63,7 @@ class Drivers(unittest.TestCase):
         settings = "-c wal_level=logical -c max_slot_wal_keep_size=10GB -c fsync=off"
         control("start", "-l", "log", "-o", f"-p {POSTGRES} -k '' {settings}")
         self.addCleanup(control, "stop", "-m", "immediate")
-        execute(POSTGRES, "postgres", "CREATE ROLE app LOGIN REPLICATION", "CREATE DATABASE app OWNER app")
+        execute(POSTGRES, "postgres", "CREATE ROLE app LOGIN REPLICATION IN ROLE pg_read_all_settings", "CREATE DATABASE app OWNER app")
         execute(POSTGRES, "app", "CREATE TABLE notes (id int PRIMARY KEY, title text); INSERT INTO notes VALUES (1, '')")
 
     def test_with_every_default(self):

@@ -29,6 +29,7 @@ requests! {
     Stop("follow.stop", Data) -> SqlResult<Vec<String>>;
     AskStatus("follow.status", Data) -> Option<Status>;
     Enter("follow.enter", Control) -> ();
+    Orphaned("follow.orphaned", Control) -> ();
     AskVacancy("follow.vacancy", Control) -> bool;
 }
 
@@ -120,6 +121,10 @@ pub struct Traffic {
 
 #[derive(Serialize, Deserialize)]
 pub struct AskReport;
+
+/// Tells a node that a client has left before its reply.
+#[derive(Serialize, Deserialize)]
+pub struct Orphaned;
 
 /// Tells a voter of a lease.
 #[derive(Serialize, Deserialize)]

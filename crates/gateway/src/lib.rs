@@ -45,12 +45,23 @@ pub use session::{Answer, Session, verifier_of};
 pub use staleness::parse as parse_staleness;
 pub use wire::refuse;
 
+/// What a node in front of a PostgreSQL does only if it is allowed to.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Risk {
+    /// Relaying writes while it is cut off, when the rest may have moved to another primary.
+    MinorityWrites,
+    /// Answering a session whose preloaded libraries cannot be listed, and might audit or mask its reads.
+    UnseenLibraries,
+}
+
 /// Who may connect, and how many.
 #[derive(Clone, Debug)]
 pub struct Config {
     pub max_connections: usize,
     /// The most that `tributary.max_staleness` can allow a session.
     pub max_staleness: Duration,
+    /// What the operator accepts in front of a PostgreSQL.
+    pub risks: Vec<Risk>,
     /// With these, clients need TLS and a password. Without, they are the built-in administrator.
     pub secrets: Option<Arc<NodeSecrets>>,
     /// The directory for changes that wait while a PostgreSQL's table is copied.
@@ -62,6 +73,7 @@ impl Default for Config {
         Config {
             max_connections: 10_000,
             max_staleness: Duration::ZERO,
+            risks: Vec::new(),
             secrets: None,
             spools: std::env::temp_dir(),
         }
@@ -146,7 +158,13 @@ impl Gateway {
         host.spawn(session::renew_older_plans(cluster.clone()));
         let shared = Arc::new(Shared {
             engine: Engine::new(host.clone(), cluster.clone(), shards.clone()),
-            relaying: relay::Relaying::new(&host, cluster.clone(), follow, views.clone()),
+            relaying: relay::Relaying::new(
+                &host,
+                cluster.clone(),
+                follow,
+                views.clone(),
+                config.risks,
+            ),
             statements: prepared::Statements::default(),
             ledger: ledger::Ledger::default(),
             unfillable: Default::default(),

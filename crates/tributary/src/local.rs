@@ -114,6 +114,9 @@ pub struct Up {
     /// The most that a session's tributary.max_staleness can allow [default: 0, or as before]
     #[arg(long, value_name = "TIME", value_parser = crate::node::time)]
     max_staleness: Option<Duration>,
+    /// What the nodes may risk in front of a PostgreSQL, as for `tributary node` [default: nothing, or as before]
+    #[arg(long, value_name = "RISK", value_delimiter = ',', value_parser = crate::node::RISKS)]
+    allow: Vec<String>,
     /// Each node's threads [default: its share of the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -330,6 +333,7 @@ impl Up {
             ("--cache-memory", self.cache_memory.map(|size| size.to_string())),
             ("--storage-cache", self.storage_cache.map(|size| size.to_string())),
             ("--max-staleness", self.max_staleness.map(|time| format!("{}ms", time.as_millis()))),
+            ("--allow", Some(self.allow.join(",")).filter(|it| !it.is_empty())),
             (
                 "--threads",
                 threads
@@ -491,9 +495,14 @@ impl LocalNode {
 
     /// For a node that is running, and so cannot take other flags.
     fn check_runs_as(&self, planned: &LocalNode) -> Result<()> {
-        for flag in
-            ["--cpu-list", "--threads", "--cache-memory", "--storage-cache", "--max-staleness"]
-        {
+        for flag in [
+            "--cpu-list",
+            "--threads",
+            "--cache-memory",
+            "--storage-cache",
+            "--max-staleness",
+            "--allow",
+        ] {
             ensure!(
                 self.command.is_empty() || self.flag(flag) == planned.flag(flag),
                 "node {} is running with another {}; to change that, run `tributary cluster down` first",

@@ -20,7 +20,7 @@ NODE = POSTGRES + 1
 
 
 def setUpModule():
-    scratch = start_postgres(POSTGRES, "CREATE ROLE board LOGIN REPLICATION", "CREATE DATABASE board OWNER board")
+    scratch = start_postgres(POSTGRES, "CREATE ROLE board LOGIN REPLICATION IN ROLE pg_read_all_settings", "CREATE DATABASE board OWNER board")
     cluster = [os.environ["TRIBUTARY"], "cluster"]
     unittest.addModuleCleanup(subprocess.run, [*cluster, "down", "--dir", scratch / "cluster"], capture_output=True)
     follow = f"--follow=postgres://board@127.0.0.1:{POSTGRES}/board"

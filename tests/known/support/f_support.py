@@ -55,7 +55,8 @@ class Postgres:
         s.start()
         c = s.conn("postgres", "postgres")
         for sql in ["CREATE ROLE app LOGIN", "CREATE DATABASE shop OWNER app",   # and the rest as docs/follow.md says
-                    "CREATE ROLE tributary LOGIN REPLICATION IN ROLE app", "GRANT CREATE ON DATABASE shop TO tributary"]: c.q(sql)
+                    "CREATE ROLE tributary LOGIN REPLICATION IN ROLE app", "GRANT CREATE ON DATABASE shop TO tributary",
+                    "GRANT pg_read_all_settings TO tributary"]: c.q(sql)
         c.close()
     def run(s, program, *a):
         r = subprocess.run([f"{s.bindir}/{program}", *a], capture_output=True, text=True, cwd="/", **s.who)

@@ -15,6 +15,7 @@
 mod absence;
 mod floor;
 mod hearing;
+mod orphans;
 mod register;
 mod scales;
 
@@ -27,7 +28,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tributary_epoch::{Cluster, Epoch};
-use tributary_host::{Host, Request};
+use tributary_host::{Counter, Host, Request};
 use tributary_schema::Catalog;
 use tributary_upstream::Connection;
 use tributary_value::SqlState;
@@ -39,7 +40,7 @@ pub use self::floor::{Floor, Reading};
 use self::register::Register;
 use self::scales::Counts;
 pub(crate) use self::scales::Scales;
-use crate::messages::{AskMerges, Barrier, Merges, Need};
+use crate::messages::{AskMerges, Barrier, Merges, Need, Orphaned};
 
 /// The most that a cached answer may lag PostgreSQL. It is the second that is promised.
 pub const LEASE: Duration = Duration::from_secs(1);
@@ -85,6 +86,8 @@ struct Inner {
     covered: AtomicU64,
     /// The same for what was done to the followed tables.
     caught_up: AtomicU64,
+    /// The same for the last news of an [orphan](orphans).
+    orphaned: AtomicU64,
     epoch: AtomicU64,
     /// In nanoseconds, a moving mean over those that somebody waited for.
     barrier_time: AtomicU64,
@@ -92,19 +95,31 @@ struct Inner {
     absence: Absence,
     register: Register,
     counts: Counts,
+    held: Counter,
+    orphans: Counter,
     is_left_behind: AtomicBool,
 }
 
 impl Freshness {
     pub(crate) fn new(host: Host, cluster: Cluster) -> Freshness {
         let (covered, caught_up, epoch, barrier_time, announcements, register) = Default::default();
+        let counter = |name, help| host.metrics().counter(name, help);
         let inner = Inner {
+            held: counter(
+                "tributary_follow_held_total",
+                "Relayed replies that waited for the caches.",
+            ),
+            orphans: counter(
+                "tributary_follow_orphans_total",
+                "News of any node's clients that left before a reply.",
+            ),
             host,
             cluster,
             started: Instant::now(),
             absence: Absence::default(),
             covered,
             caught_up,
+            orphaned: 0.into(),
             epoch,
             barrier_time,
             announcements,
@@ -187,12 +202,6 @@ impl Freshness {
         self.covered() > moment
     }
 
-    /// Whether a node may have died within a lease. Its clients learn so at once, and may look here for
-    /// commits that nobody has waited for.
-    pub fn may_have_orphans(&self) -> bool {
-        self.0.host.has_lost_a_peer(LEASE)
-    }
-
     /// Whether this node knows of one that is built, or of a relation whose results may be kept.
     pub fn has_caches(&self) -> bool {
         has_caches(&self.0.cluster.schema().catalog)
@@ -217,6 +226,7 @@ impl Freshness {
     /// Returns once no node can hide what has been committed: because its caches show it, because its
     /// lease has ended, or because there is no cache.
     pub async fn await_everywhere(&self, need: Need) {
+        self.0.held.increment();
         let cacheless = async {
             while self.may_hide_commits() && !self.0.absence.has_outlasted_leases(self.now()) {
                 sleep(RETRY).await;
@@ -296,6 +306,11 @@ impl Freshness {
 
     pub(crate) fn answer_peers(&self) {
         self.keep_register();
+        let this = self.clone();
+        self.0.host.on_request(move |_, Orphaned, responder| {
+            this.note_orphan();
+            responder.reply(());
+        });
     }
 
     /// Renews the lease. It never ends.
@@ -311,7 +326,13 @@ impl Freshness {
                 }
             }
         };
-        tokio::join!(renew, self.gauge_lag(), self.fetch_announcements(), self.watch_for_absence(), self.tell_traffic());
+        tokio::join!(
+            renew,
+            self.gauge_lag(),
+            self.fetch_announcements(),
+            self.watch_for_absence(),
+            self.tell_traffic()
+        );
     }
 
     async fn gauge_lag(&self) {

@@ -30,7 +30,7 @@ SELECT kind, text FROM (VALUES
     ('unlimited', current_setting('max_slot_wal_keep_size', true) = '-1',
         E'While Tributary is down, PostgreSQL would keep its log without limit, and could fill its disk. To bound that:\n    ALTER SYSTEM SET max_slot_wal_keep_size = ''10GB''; SELECT pg_reload_conf();'),
     ('advice', NOT pg_has_role('pg_read_all_settings', 'USAGE'),
-        format(E'The role cannot see whether a preloaded library changes queries. Until it can, PostgreSQL must first confirm each cache:\n    GRANT pg_read_all_settings TO %I;', current_user))
+        format(E'The role cannot see whether a preloaded library changes queries. Until it can, caches answer only the roles that can:\n    GRANT pg_read_all_settings TO %I;', current_user))
 ) checks (kind, applies, text) WHERE applies
 UNION ALL
 SELECT 'fault', format(E'The role may not make PostgreSQL flush its log:\n    GRANT EXECUTE ON FUNCTION %s TO %I;',

@@ -3,6 +3,7 @@
 //! PostgreSQL usually sends it together with the `ReadyForQuery`, which is held until the caches have
 //! the commit. But a full buffer or a notification can come between them. And after a `Flush` of ours,
 //! or for a simple query that was translated, it comes before the commit, which may yet fail.
+//! Such a `Flush` also brings rows early, which PostgreSQL by itself sends only once they fill its buffer.
 //!
 //! Invariant: the last of a simple query reaches the output only with the end of its batch. So does any
 //! other that the client has not flushed, unless PostgreSQL has more to say than that it has parsed or closed.
@@ -20,7 +21,12 @@ pub enum Answering {
     Translated,
     /// A message of the extended protocol that no `Flush` of the client's has followed.
     Unflushed,
+    /// The same, in a batch that has had a `Flush` of ours.
+    Prompted,
 }
+
+/// PostgreSQL sends what it has once that is this much.
+const SEND_BUFFER_BYTES: usize = 8192;
 
 /// A `CommandComplete`, and what PostgreSQL has sent since that says nothing of another statement.
 #[derive(Default)]
@@ -44,14 +50,21 @@ impl Completion {
     /// Adds a reply to `out`, unless it has to wait. One that is not whole never does.
     pub fn show(&mut self, message: &[u8], answering: Option<Answering>, out: &mut BytesMut) {
         let is_waiting = !self.held.is_empty() && self.held.len() + message.len() < BACKLOG_BYTES;
+        let is_early = answering == Some(Answering::Prompted)
+            && (b"CDs".contains(&message[0]) || is_waiting && b"123Tnt".contains(&message[0]))
+            && self.held.len() + message.len() < SEND_BUFFER_BYTES;
         match (message[0], answering) {
+            _ if is_early => {
+                self.is_unasked = true;
+                return self.held.extend_from_slice(message);
+            }
             (b'C', Some(answering)) => {
                 self.release(out);
-                self.is_unasked = answering == Answering::Unflushed;
+                self.is_unasked = matches!(answering, Answering::Unflushed | Answering::Prompted);
                 return self.held.extend_from_slice(message);
             }
             (b'A' | b'S', _) if is_waiting => return self.held.extend_from_slice(message),
-            (b'1' | b'3', Some(Answering::Unflushed)) if is_waiting => {
+            (b'1' | b'3', Some(Answering::Unflushed | Answering::Prompted)) if is_waiting => {
                 return self.held.extend_from_slice(message);
             }
             _ if self.is_unasked && is_farewell(message) => *self = Completion::default(),
@@ -97,6 +110,8 @@ mod tests {
         assert_eq!(shown("DCE", Some(Answering::Translated)), "DE|");
         assert_eq!(shown("DC31", Some(Answering::Unflushed)), "D|C31");
         assert_eq!(shown("CNC12", Some(Answering::Unflushed)), "CNC12|");
+        assert_eq!(shown("12TDs2DC", Some(Answering::Prompted)), "12T|Ds2DC");
+        assert_eq!(shown("DCGC", Some(Answering::Prompted)), "DCG|C");
         assert_eq!(shown("DCA", None), "DCA|");
     }
 }

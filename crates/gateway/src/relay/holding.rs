@@ -1,6 +1,7 @@
-//! What a relayed result's wait for the caches needs of its session: whether it wants that, and that it seems busy.
+//! Holding a session's output until every node's caches show what it tells of.
 //!
-//! Invariant: PostgreSQL counts none of a long wait as a transaction's idleness, and all that follows it.
+//! Invariants: a node that is cut off acknowledges no write, since the others may have moved to another primary.
+//! PostgreSQL counts none of a long wait as a transaction's idleness, and all that follows it.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -9,19 +10,29 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use tokio::time::timeout;
+use tributary_follow::Need;
+use tributary_host::Bug;
+use tributary_host::workers::Presence;
 use tributary_upstream::put_message;
+use tributary_value::{SqlError, SqlState};
 
 use super::buffers::poll_drain;
 use super::commands::has_word;
-use super::local::Attempt;
+use super::local::{Attempt, HeldResult};
+use super::scan::Effects;
 use super::vet::{MONOTONIC, is_off};
-use super::{Client, RelayedSession};
+use super::{Client, Ended, RelayedSession};
+use crate::Risk;
 
 /// Most waits are shorter, and so cost PostgreSQL no message.
 const BRIEF: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Holding {
+    /// What every node has to show before the output is sent.
+    pub owed: Option<Need>,
+    /// If that is only for the sake of one query's result.
+    pub result: Option<HeldResult>,
     /// Whether its login had `tributary.monotonic_reads` off, or a statement has named that.
     pub may_opt_out: bool,
     pub has_stopped_timer: bool,
@@ -36,10 +47,74 @@ impl Holding {
     }
 }
 
+fn cut_off(state: SqlState, consequence: &str) -> SqlError {
+    SqlError::new(state, format!("this node cannot reach a majority of its cluster, {consequence}"))
+        .with_detail("The other nodes may have moved to another primary.")
+        .with_hint("Connect to another node, or start this one with --allow minority-writes.")
+}
+
 impl<C: Client> RelayedSession<'_, C> {
+    /// Holds the output until every node shows what was committed.
+    pub(super) fn owe(&mut self, committed: Effects) {
+        let (freshness, owed) = (self.freshness(), &mut self.holding.owed);
+        // Roles are shared by all databases.
+        if committed.defines && freshness.may_hide_commits() {
+            *owed = Some(Need::Everything);
+        } else if committed.writes && self.is_in_database && freshness.do_results_wait() {
+            *owed = (*owed).max(Some(Need::Tables));
+        }
+    }
+
+    /// The same for a commit of anyone's that the output may show.
+    pub(super) fn owe_what_is_shown(&mut self) {
+        self.owe(Effects { writes: self.owes_what_is_shown(), ..Effects::default() });
+    }
+
+    /// The wait would hide these bugs of a session's own floor, which is all that is left in mid-transaction.
+    pub(super) fn owes_what_is_shown(&self) -> bool {
+        let host = &self.shared().host;
+        !host.has_bug(Bug::PendingTablesUntold) && !host.has_bug(Bug::SnapshotIgnored)
+    }
+
+    pub(super) fn refuses_writes(&self) -> bool {
+        self.shared().cluster.is_cut_off() && !self.may_risk(Risk::MinorityWrites)
+    }
+
+    /// For a message that would write, and has not been sent. PostgreSQL rolls back what is open.
+    pub(super) fn refuse_write(&mut self) -> Ended {
+        self.end_for(cut_off(SqlState::REFUSED, "so it relays no writes"))
+    }
+
+    /// For the session's own commit, which the output tells of from `start` on.
+    pub(super) fn acknowledge(&mut self, committed: Effects, start: usize) -> Result<(), Ended> {
+        if committed.writes && self.refuses_writes() {
+            self.out.take_back(start);
+            return Err(self.end_for(cut_off(SqlState::OUTCOME_UNKNOWN, "so a write may be lost")));
+        }
+        self.owe(committed);
+        Ok(())
+    }
+
+    pub(super) async fn await_owed(&mut self) {
+        if let Some(need) = self.holding.owed {
+            Box::pin(self.await_as_busy(self.freshness().await_everywhere(need))).await;
+            self.holding.owed = None;
+        }
+    }
+
     /// Waits until the output is `shown`. Any message stops `idle_in_transaction_session_timeout` until the next `Sync`.
     pub(super) async fn await_as_busy(&mut self, shown: impl Future<Output = ()>) {
-        let mut shown = pin!(shown);
+        let (canceller, freshness) = (self.canceller.clone(), self.freshness());
+        let mut shown = pin!(async {
+            let Some(hang_up) = canceller.hang_up.get() else { return shown.await };
+            let mut shown = pin!(shown);
+            tokio::select! {
+                biased;
+                () = &mut shown => return,
+                () = hang_up.passes(Presence::Sending) => freshness.tell_of_orphan(),
+            }
+            shown.await;
+        });
         let is_leaving = self.holding.has_said_goodbye || self.has_finished;
         if self.talk.may_idle_in_block() && !(is_leaving || self.is_for_replication) {
             if timeout(BRIEF, &mut shown).await.is_ok() {

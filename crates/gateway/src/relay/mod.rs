@@ -43,12 +43,12 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::{Cluster, Epoch};
-use tributary_follow::{Floor, Follow, Freshness, LocalTime, Need};
+use tributary_follow::{Floor, Follow, Freshness, LocalTime};
 use tributary_host::workers::{HangUp, Presence};
-use tributary_host::{Bug, Counter, Host, MetricName};
+use tributary_host::{Counter, Host, MetricName};
 use tributary_kept::Keeper;
 use tributary_schema::{Server, TableId, Upstream};
 use tributary_upstream::{Wire, is_listening};
@@ -68,7 +68,7 @@ use crate::session::Canceller;
 use crate::watching::Watching;
 use crate::wire::departure::{GRACE, PROBE};
 use crate::wire::{self, CANCEL_REQUEST};
-use crate::{Gateway, Shared};
+use crate::{Gateway, Risk, Shared};
 
 /// A client that has not logged in may hold a connection to PostgreSQL no longer than this.
 const LOGIN_PATIENCE: Duration = Duration::from_secs(30);
@@ -92,6 +92,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Client for S {}
 /// What a node's relays share.
 pub struct Relaying {
     pub follow: Follow,
+    risks: Vec<Risk>,
     routes: routes::Routes,
     keeper: Arc<Keeper>,
     zones: zones::Verdicts,
@@ -105,7 +106,13 @@ pub struct Relaying {
 }
 
 impl Relaying {
-    pub fn new(host: &Host, cluster: Cluster, follow: Follow, views: Views) -> Relaying {
+    pub fn new(
+        host: &Host,
+        cluster: Cluster,
+        follow: Follow,
+        views: Views,
+        risks: Vec<Risk>,
+    ) -> Relaying {
         let freshness = follow.freshness().clone();
         let glimpses = glimpses::Tray::start(host, cluster.clone(), freshness, views.clone());
         // Native caches get whatever kept results leave of their half.
@@ -120,6 +127,7 @@ impl Relaying {
         let (cached_reads, relayed_reads) = (reads("cache"), reads("postgres"));
         Relaying {
             follow,
+            risks,
             keeper,
             routes: Default::default(),
             zones: Default::default(),
@@ -211,9 +219,7 @@ async fn admit(
         seen: Floor::default(),
         epoch: Epoch::default(),
         script: Script::default(),
-        owed: None,
         holding: Default::default(),
-        held: None,
         spill: None,
         put_off: Vec::new(),
         last_put_off: 0,
@@ -298,11 +304,7 @@ struct RelayedSession<'a, C> {
     seen: Floor,
     epoch: Epoch,
     script: Script,
-    /// What every node has to show first, if the output acknowledges a commit.
-    owed: Option<Need>,
     holding: holding::Holding,
-    /// If that is only for the sake of one query's result.
-    held: Option<local::HeldResult>,
     /// Held while PostgreSQL answers a read that a cache should have.
     spill: Option<Spill<'a>>,
     put_off: caches::PutOff,
@@ -334,6 +336,10 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         self.shared().relaying.follow.freshness()
     }
 
+    fn may_risk(&self, risk: Risk) -> bool {
+        self.shared().relaying.risks.contains(&risk)
+    }
+
     fn has_caches(&self) -> bool {
         self.freshness().has_caches()
     }
@@ -343,7 +349,9 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         loop {
             self.check_address()?;
             let mut taken = self.take_replies();
-            if let Some(held) = self.held.take().filter(|_| taken.is_ok() && self.owed.is_some()) {
+            if let Some(held) =
+                self.holding.result.take().filter(|_| taken.is_ok() && self.holding.owed.is_some())
+            {
                 taken = Box::pin(self.await_owed_in_time(held)).await;
             }
             self.await_owed().await;
@@ -551,6 +559,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         // PostgreSQL must hear of a client's leaving at once, since a barrier may be waiting for its locks.
         if self.backend.is_none() {
             self.await_owed().await;
+        } else if is_in_doubt {
+            self.freshness().tell_of_orphan();
         }
         match self.last_words.clone() {
             Some(last_words) => self.out.0.extend_from_slice(&last_words),
@@ -567,6 +577,23 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             }
         };
         _ = timeout(LOGIN_PATIENCE, farewell).await;
+        // What PostgreSQL is still running may commit yet. It ends the session at once after that.
+        let freshness = self.freshness().clone();
+        if let Some(wire) = self.backend.take().filter(|_| is_in_doubt && self.talk.may_write()) {
+            self.shared().host.spawn(async move {
+                let (mut rest, mut nowhere) =
+                    (wire.stream.take(HELD_BYTES as u64), tokio::io::sink());
+                _ = timeout(LOGIN_PATIENCE, tokio::io::copy(&mut rest, &mut nowhere)).await;
+                freshness.tell_of_orphan();
+            });
+        }
+    }
+
+    fn end_for(&mut self, error: SqlError) -> Ended {
+        if self.replies.passing == 0 {
+            self.out.fatal(&error);
+        }
+        Ended
     }
 
     fn mind_silence(&self, minds: bool) {
@@ -592,7 +619,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 b'A' => {
                     self.seen = self.freshness().floor();
                     self.owe_what_is_shown();
-                    self.held = None;
+                    self.holding.result = None;
                 }
                 b'S' => {
                     self.reader.distrust(false);
@@ -613,8 +640,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
                 Reply::Hide => self.replies.is_dropping = true,
                 Reply::Ready(finished) => {
                     let held = self.lone_result(&finished);
-                    self.finish(finished);
-                    self.held = held.map(|it| it.at(start..self.out.0.len()));
+                    self.finish(finished, start)?;
+                    self.holding.result = held.map(|it| it.at(start..self.out.0.len()));
                     start_of_reply = None;
                 }
                 Reply::Rechecked(answer) => self.take_recheck(answer),
@@ -635,7 +662,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             self.mind_silence(true);
         }
         if let Some(committed) = self.talk.take_early_commit() {
-            self.owe(committed);
+            self.acknowledge(committed, start_of_reply.unwrap_or(self.out.0.len()))?;
         }
         if self.talk.take_early_result() && self.reader.is_monotonic() {
             self.owe_what_is_shown();
@@ -655,35 +682,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         self.completion.show(message, bracket.or(answering), &mut self.out.0);
     }
 
-    /// Holds the output until every node shows what was committed.
-    fn owe(&mut self, committed: Effects) {
-        // Roles are shared by all databases.
-        if committed.defines && self.freshness().may_hide_commits() {
-            self.owed = Some(Need::Everything);
-        } else if committed.writes && self.is_in_database && self.freshness().do_results_wait() {
-            self.owed = self.owed.max(Some(Need::Tables));
-        }
-    }
-
-    /// The same for a commit of anyone's that the output may show.
-    fn owe_what_is_shown(&mut self) {
-        self.owe(Effects { writes: self.owes_what_is_shown(), ..Effects::default() });
-    }
-
-    /// The wait would hide these bugs of a session's own floor, which is all that is left in mid-transaction.
-    fn owes_what_is_shown(&self) -> bool {
-        let host = &self.shared().host;
-        !host.has_bug(Bug::PendingTablesUntold) && !host.has_bug(Bug::SnapshotIgnored)
-    }
-
-    async fn await_owed(&mut self) {
-        if let Some(need) = self.owed {
-            Box::pin(self.await_as_busy(self.freshness().await_everywhere(need))).await;
-            self.owed = None;
-        }
-    }
-
-    fn finish(&mut self, finished: Finished) {
+    /// Its reply has added to the output from `start` on.
+    fn finish(&mut self, finished: Finished, start: usize) -> Result<(), Ended> {
         let was_monotonic = self.reader.is_monotonic();
         self.reader.note(&finished);
         let is_monotonic = was_monotonic || self.reader.is_monotonic();
@@ -698,18 +698,19 @@ impl<'a, C: Client> RelayedSession<'a, C> {
             self.seen = freshness.floor();
             freshness.count_result();
         }
-        self.owe(if finished.is_void { Effects::default() } else { committed });
+        self.acknowledge(if finished.is_void { Effects::default() } else { committed }, start)?;
         if effects.reads && is_monotonic && !finished.is_void {
             self.owe_what_is_shown();
         }
         if has_said_commit && !self.put_off.is_empty() {
             self.committing = Some(has_failed);
-            return;
+            return Ok(());
         }
         if !self.talk.in_upstream_block() {
             self.put_off.clear();
         }
         self.ready(has_failed);
+        Ok(())
     }
 
     /// Ends the reply to a batch, unless that was only a piece of a script.

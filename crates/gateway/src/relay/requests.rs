@@ -148,11 +148,8 @@ impl<C: Client> RelayedSession<'_, C> {
     }
 
     fn end_for_a_move(&mut self) -> Ended {
-        if self.replies.passing == 0 {
-            let message = "the cluster has been given another address for PostgreSQL";
-            self.out.fatal(&SqlError::new(SqlState::ADMIN_SHUTDOWN, message));
-        }
-        Ended
+        let message = "the cluster has been given another address for PostgreSQL";
+        self.end_for(SqlError::new(SqlState::ADMIN_SHUTDOWN, message))
     }
 
     fn next_batch(&self) -> Result<Next, Ended> {
@@ -268,7 +265,8 @@ impl<C: Client> RelayedSession<'_, C> {
             self.talk.calls_witnesses = self.following.is_some()
                 && self.shared().relaying.witness_refused.load(Relaxed) < self.last_sent_under
                 && self.freshness().do_results_wait();
-            self.talk.holds_reads = self.reader.is_monotonic() && self.owes_what_is_shown();
+            self.talk.holds_reads =
+                self.reader.is_monotonic() && self.owes_what_is_shown() && !self.refuses_writes();
         }
         self.reader.close_portal();
         self.note_suspect(message);
@@ -280,9 +278,21 @@ impl<C: Client> RelayedSession<'_, C> {
             self.transaction_sent = Instant::now();
         }
         self.note_sent(message.len());
+        let sent = self.talk.to_send.len();
         let kind = self.talk.send(message, is_whole, agreed);
+        if matches!(tag, b'B' | b'F' | b'Q')
+            && kind != Kind::End("ROLLBACK")
+            && self.talk.may_write()
+            && self.refuses_writes()
+        {
+            self.talk.to_send.truncate(sent);
+            return Err(self.refuse_write());
+        }
         match tag {
-            b'H' if self.added_flushes > 0 => self.added_flushes -= 1,
+            b'H' if self.added_flushes > 0 => {
+                self.added_flushes -= 1;
+                self.talk.note_our_flush();
+            }
             b'H' if self.talk.note_flush() => self.completion.flush(&mut self.out.0),
             b'S' => self.added_flushes = 0,
             b'Q' => self.glimpse_query(Body(&message[5..])),

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use tributary_follow::{LocalTime, objection_to_extensions};
+use tributary_follow::{LIBRARIES, LocalTime, objection_to_extensions};
 use tributary_kept::LANDMARK;
 use tributary_schema::{CacheId, Catalog, Upstream};
 use tributary_upstream::{INCARNATION, Rows, Snapshot, identifier, literal};
@@ -61,6 +61,7 @@ const TIME: &str = "time";
 const SNAPSHOT: &str = "snapshot";
 const ENUM: &str = "enum ";
 const DOUBTED: &str = "doubted ";
+const UNSEEN: &str = "unseen";
 const HIDING: &str = "hiding";
 /// Whether the name of a built-in type or collation means another. It cannot while `pg_catalog` comes first.
 const HIDES_BUILT_IN: &str = "CASE
@@ -143,7 +144,14 @@ pub struct Vetted {
 
 /// Those that a vetting reads.
 fn settings() -> impl Iterator<Item = &'static str> {
-    REQUIRED.iter().map(|it| it.0).chain([ZONE, TIMEOUT, IDLE, QUOTE, MONOTONIC, staleness::SETTING])
+    REQUIRED.iter().map(|it| it.0).chain([
+        ZONE,
+        TIMEOUT,
+        IDLE,
+        QUOTE,
+        MONOTONIC,
+        staleness::SETTING,
+    ])
 }
 
 pub fn is_off(value: &str) -> bool {
@@ -206,9 +214,8 @@ pub fn question(catalog: &Catalog, upstream: &Upstream) -> String {
         "SELECT pg_catalog.concat('{DOUBTED}', oid),
             pg_catalog.nameeq(pg_catalog.pg_get_userbyid(relowner), CURRENT_USER)::pg_catalog.text
          FROM pg_catalog.pg_class
-         WHERE pg_catalog.pg_has_role(pg_catalog.to_regrole({})::pg_catalog.oid, 'pg_read_all_settings', 'USAGE') IS NOT TRUE
-            AND oid OPERATOR(pg_catalog.=) ANY (ARRAY{oids:?}::pg_catalog.oid[])",
-        literal(&identifier(&upstream.server.user))
+         WHERE {} AND oid OPERATOR(pg_catalog.=) ANY (ARRAY{oids:?}::pg_catalog.oid[])",
+        follower_is_blind(upstream)
     );
     let tables = format!(
         "{tables} UNION ALL {doubted} UNION ALL SELECT '{HIDING}', '' WHERE {HIDES_BUILT_IN}"
@@ -223,6 +230,25 @@ pub fn question(catalog: &Catalog, upstream: &Upstream) -> String {
         time("clock_timestamp"),
         settings.chain(enums).collect::<Vec<_>>().join(", "),
         *RECHECK
+    )
+}
+
+/// More rows for the question: the session's libraries, and unless it `may_be_blind`, whether some could be missing.
+pub fn libraries(upstream: &Upstream, may_be_blind: bool) -> String {
+    let unseen = || {
+        format!(
+            " UNION ALL SELECT '{UNSEEN}', '' WHERE {} AND NOT pg_catalog.pg_has_role('pg_read_all_settings', 'USAGE')",
+            follower_is_blind(upstream)
+        )
+    };
+    format!(" UNION ALL ({LIBRARIES}){}", if may_be_blind { String::new() } else { unseen() })
+}
+
+/// Whether Tributary's role cannot see which libraries are preloaded.
+fn follower_is_blind(upstream: &Upstream) -> String {
+    format!(
+        "pg_catalog.pg_has_role(pg_catalog.to_regrole({})::pg_catalog.oid, 'pg_read_all_settings', 'USAGE') IS NOT TRUE",
+        literal(&identifier(&upstream.server.user))
     )
 }
 
@@ -255,7 +281,11 @@ impl Vetted {
         let pairs = answer
             .iter()
             .filter_map(|row| Some((row.first()?.as_deref()?, row.get(1)?.as_deref()?)));
-        let hook = objection_to_extensions(pairs.clone());
+        let unseen = labelled(answer, UNSEEN).map(|_| {
+            let role = identifier(&upstream.server.user);
+            format!("a preloaded library could audit or change it unseen; run GRANT pg_read_all_settings TO {role}")
+        });
+        let hook = objection_to_extensions(pairs.clone()).or(unseen);
         let pairs: BTreeMap<_, _> = pairs.collect();
         let get = |name: &str| pairs.get(name).copied().unwrap_or_default();
         let zone = (!UTC.contains(&get(ZONE))).then(|| Zone::named(get(ZONE))).transpose();

@@ -29,7 +29,7 @@ use tributary_replica::{DiskLog, Log, MemoryLog, Replicas};
 use tributary_security::NodeSecrets;
 use tributary_store::{MemoryStore, RocksStore, Store};
 
-pub use self::options::{Options, host_and_port, time};
+pub use self::options::{Options, RISKS, host_and_port, time};
 use crate::data_dir::{self, DataDir};
 use crate::http::{self, Process};
 use crate::{gauges, provenance};

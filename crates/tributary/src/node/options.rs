@@ -12,6 +12,7 @@ use anyhow::{Result, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use tributary_epoch::NodeRole;
 use tributary_fleet::Splitting;
+use tributary_gateway::Risk;
 use tributary_host::{Address, Bug};
 use tributary_node::Config;
 use tributary_replica::EntryName;
@@ -21,6 +22,8 @@ use crate::size::Size;
 
 /// More would mostly wait for each other in the store.
 const MAX_APPLY_THREADS: usize = 8;
+/// What `--allow` takes. The last undoes what a local cluster was allowed before.
+pub const RISKS: [&str; 3] = ["minority-writes", "unseen-libraries", "nothing"];
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Thrift {
@@ -119,6 +122,10 @@ pub struct Options {
     /// rights, may be while this node is cut off. Such as 30s or 5min
     #[arg(long, value_name = "TIME", default_value = "0", value_parser = time, env = "TRIBUTARY_MAX_STALENESS")]
     max_staleness: Duration,
+    /// In front of a PostgreSQL: relay writes while cut off from the other nodes, or answer from caches
+    /// although nobody may list PostgreSQL's preloaded libraries
+    #[arg(long, value_name = "RISK", value_delimiter = ',', value_parser = RISKS, env = "TRIBUTARY_ALLOW")]
+    allow: Vec<String>,
     /// Require TLS, and passwords or certificates, on every port. `tributary certs` makes it
     #[arg(long, value_name = "DIR", env = "TRIBUTARY_CERTS_DIR")]
     pub(super) certs_dir: Option<PathBuf>,
@@ -200,6 +207,9 @@ impl Options {
         config.cluster.splitting = (!self.no_auto_split).then_some(splitting);
         config.gateway.max_connections = self.max_connections;
         config.gateway.max_staleness = self.max_staleness;
+        let risks = RISKS.iter().zip([Risk::MinorityWrites, Risk::UnseenLibraries]);
+        let allowed = risks.filter(|(name, _)| self.allow.iter().any(|it| it == *name));
+        config.gateway.risks = allowed.map(|(_, risk)| risk).collect();
         config.gateway.secrets = secrets;
         config.gateway.spools = self.data_dir.clone().unwrap_or(config.gateway.spools);
         config

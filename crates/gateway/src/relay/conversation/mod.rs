@@ -162,6 +162,8 @@ pub struct Batch {
     unanswered: usize,
     /// How many such messages the client has sent since its last `Flush`.
     unflushed: usize,
+    /// Whether a `Flush` of ours has been sent in it.
+    is_prompted: bool,
     is_skipping: bool,
     has_failed: bool,
     has_said_commit: bool,
@@ -453,6 +455,11 @@ impl Conversation {
         self.block.defines
     }
 
+    /// Whether what PostgreSQL has yet to answer looks as if it wrote, or committed a write.
+    pub fn may_write(&self) -> bool {
+        self.batches.iter().any(|it| it.effects.writes || it.effects.commits && self.block.writes)
+    }
+
     /// Whether it may have written.
     pub fn has_written(&self) -> bool {
         self.block.writes || self.is_unwitnessed
@@ -483,9 +490,9 @@ impl Conversation {
         match (batch.end, batch.unanswered) {
             _ if batch.is_translated => Some(Answering::Translated),
             (End::Query, 0) => Some(Answering::Query),
-            (_, unanswered) => {
-                (1..=batch.unflushed).contains(&unanswered).then_some(Answering::Unflushed)
-            }
+            (_, unanswered) if !(1..=batch.unflushed).contains(&unanswered) => None,
+            _ if batch.is_prompted => Some(Answering::Prompted),
+            _ => Some(Answering::Unflushed),
         }
     }
 

@@ -95,8 +95,13 @@ impl Conversation {
     fn await_replies(&mut self) -> Turn {
         if self.is_mid_batch() && !std::mem::replace(&mut self.has_flushed, true) {
             put_message(&mut self.to_send, b'H', &[]);
+            self.note_our_flush();
         }
         Turn::Later
+    }
+
+    pub fn note_our_flush(&mut self) {
+        self.batches.back_mut().into_iter().for_each(|it| it.is_prompted = true);
     }
 
     /// For a `Flush` of the client's own. Returns whether it is of the batch that PostgreSQL is answering.

@@ -150,8 +150,10 @@ impl<C: Client> RelayedSession<'_, C> {
                 "its transaction has written, locked or set something, or is above READ COMMITTED",
             );
         }
-        let Some(cached) = &route.cached else { return route.objection.as_deref() };
         let objection = self.reader.vetted.as_ref().filter(|it| it.version == route.version);
+        let Some(cached) = &route.cached else {
+            return route.objection.as_deref().or_else(|| objection?.hook.as_deref());
+        };
         let cache = cached.prepared.cache(&self.shared().views).map(|it| it.0.cache.id);
         Some(
             match objection

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use bytes::{BufMut, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
 use tributary_follow::is_array_of_enum;
 use tributary_kept::Kept;
@@ -17,6 +17,7 @@ use tributary_value::{SqlError, SqlState, Type, Value, Zone};
 use super::block::Begin;
 use super::{Attempt, Draft, OrRelay, Params, Stop, require};
 use crate::codec::{Body, Signal, Tag, is_instant, messages};
+use crate::relay::completion::Answering;
 use crate::relay::conversation::{STAND_IN, SpentPortal, Statement};
 use crate::relay::explain::Explained;
 use crate::relay::own::Own;
@@ -416,7 +417,11 @@ impl<C: Client> RelayedSession<'_, C> {
                 let (rows, tag) = Box::pin(self.run_own(&own, &params, is_last)).await?;
                 draft.is_final = true;
                 Box::pin(self.put_own_rows(rows, own.fields(), &formats)).await?;
-                self.out.message(b'C', |body| body.put_slice(&[tag.as_bytes(), b"\0"].concat()));
+                // The end of a simple query may have to wait for a commit of ours.
+                let (mut end, answering) =
+                    (BytesMut::new(), (draft.last == b'Q').then_some(Answering::Query));
+                put_message(&mut end, b'C', &[tag.as_bytes(), b"\0"]);
+                self.completion.show(&end, answering, &mut self.out.0);
                 return Ok(());
             }
         };

@@ -30,6 +30,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use smallvec::SmallVec;
 use tokio::time::Instant;
+use tributary_follow::Floor;
 use tributary_value::{SqlError, Value, Zone};
 
 use self::block::Begin;
@@ -261,9 +262,9 @@ impl<C: Client> RelayedSession<'_, C> {
         if self.is_for_replication {
             return Ok(Outcome::Unanswered);
         }
-        let freshness = self.freshness();
-        if (freshness.do_hits_wait() || freshness.may_have_orphans()) && self.staleness().is_zero() {
-            self.seen = freshness.floor();
+        let moment = self.freshness().common_floor();
+        if moment > self.seen.moment && self.staleness().is_zero() {
+            self.seen = Floor { moment, snapshot: None };
         }
         let mut efforts = Efforts::default();
         let (draft, error) = loop {

@@ -47,7 +47,7 @@ impl<C: Client> RelayedSession<'_, C> {
         (finished.is_only_queries
             && is_harmless
             && !(finished.has_failed || self.has_finished)
-            && self.owed.is_none()
+            && self.holding.owed.is_none()
             && self.script.is_empty()
             && (self.talk.is_idle() || self.talk.is_rechecking()))
         .then(|| HeldResult {
@@ -62,7 +62,7 @@ impl<C: Client> RelayedSession<'_, C> {
         &mut self,
         held: HeldResult,
     ) -> Result<(), Ended> {
-        let Some(need) = self.owed.take() else { return Ok(()) };
+        let Some(need) = self.holding.owed.take() else { return Ok(()) };
         let mut shown = pin!(self.freshness().await_everywhere(need));
         let earliest = Instant::now().max(held.began + LEASE) + SLACK;
         if timeout_at(earliest, self.await_as_busy(&mut shown)).await.is_ok() {

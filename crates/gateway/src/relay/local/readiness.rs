@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use tokio::time::{Instant, sleep, sleep_until};
-use tributary_follow::{Floor, LIBRARIES, Need};
+use tributary_follow::{Floor, Need};
 use tributary_value::SqlState;
 
 use super::{Attempt, Stop, require};
+use crate::Risk;
 use crate::relay::routes::{Cached, Route};
 use crate::relay::vet::{self, Vetted};
 use crate::relay::{Client, Ended, RelayedSession};
@@ -193,7 +194,7 @@ impl<C: Client> RelayedSession<'_, C> {
             .filter(|it| it.version == catalog.version || it.hook.is_none());
         let hook = known.filter(|_| !self.reader.may_have_loaded).map(|it| it.hook.clone());
         if hook.is_none() {
-            question = format!("{question} UNION ALL ({LIBRARIES})");
+            question += &vet::libraries(upstream, self.may_risk(Risk::UnseenLibraries));
         }
         let answer = self.inquire(&question, &mut aside).await?;
         self.out.0.extend_from_slice(&aside);

@@ -101,3 +101,37 @@ async fn a_client_that_flushes_is_told_before_its_sync() {
     raw.send(&encode("Flush"));
     assert_eq!(raw.read_through("C"), ["C INSERT 0 1."]);
 }
+
+#[tokio::test]
+async fn a_flush_of_ours_brings_no_row_before_its_commit() {
+    let (pair, mut raw) = loading().await;
+    let direct = pair.direct("app").await;
+    let write = "INSERT INTO load VALUES (1) RETURNING n";
+    let huge = format!("{write} /* {} */", "x".repeat(300_000));
+    for (sql, is_sync_late) in [(write, true), (&huge, false)] {
+        run(&direct, "SELECT pg_advisory_lock(1)").await;
+        let (start, sync) = (encode(&format!("Run {sql}")), encode("Sync"));
+        raw.send(&[&start[..], if is_sync_late { &[] } else { &sync }].concat());
+        assert_eq!(raw.read_through("2"), ["1 ", "2 "]);
+        raw.send(if is_sync_late { &sync } else { &[] });
+        await_the_commit(&direct).await;
+        assert_eq!(heard(&mut raw), "");
+        run(&direct, "SELECT pg_advisory_unlock(1)").await;
+        assert_eq!(String::from_iter(raw.read_through("Z").iter().map(|it| &it[..1])), "DCZ");
+    }
+}
+
+#[tokio::test]
+async fn a_query_that_ends_in_a_statement_of_ours_is_not_complete_if_its_commit_fails() {
+    let (pair, mut raw) = loading().await;
+    let direct = pair.direct("app").await;
+    run(&direct, "SELECT pg_advisory_lock(1)").await;
+    for last in ["CREATE CACHE one AS SELECT 1", "SHOW tributary.token"] {
+        raw.send(&encode(&format!("Query INSERT INTO load VALUES (1); {last}")));
+        await_the_commit(&direct).await;
+        run(&direct, &format!("SELECT pg_cancel_backend(pid) {WAITERS}")).await;
+        let mut replies = raw.read_through("Z");
+        replies.retain(|it| !it.starts_with(['T', 'D']));
+        assert_eq!(replies, ["C INSERT 0 1.", "E ERROR 57014", "Z I"], "{last}");
+    }
+}

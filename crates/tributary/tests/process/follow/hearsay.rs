@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use tokio_postgres::Client;
 
 use super::operations::{READ, TABLE};
-use super::{Pair, answer, run, until};
+use super::{MINORITY, Pair, answer, run, until};
 use crate::raw::{Raw, encode, message};
 
 /// The `write` is made straight in PostgreSQL. The teller is then sent the `lines`, and read up to a `tag`.
@@ -99,7 +99,7 @@ async fn by_a_read_whose_batch_has_not_ended() {
 
 #[tokio::test]
 async fn a_node_without_a_majority_holds_no_read_for_caches_that_nobody_can_have() {
-    let pair = Pair::start(3).await;
+    let pair = Pair::start_with(3, &MINORITY).await;
     let client = pair.through(0, "app").await;
     run(&client, TABLE).await;
     pair.expect_cached(&client, READ, "0").await;
@@ -120,7 +120,7 @@ async fn a_node_without_a_majority_holds_no_read_for_caches_that_nobody_can_have
     pair.expect_cached(&client, READ, "1").await;
 }
 
-const WRITING_VIEW: &str =
+pub const WRITING_VIEW: &str =
     "CREATE FUNCTION bumped() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = 1 RETURNING n';
     CREATE VIEW v AS SELECT bumped()";
 
@@ -231,6 +231,49 @@ async fn a_session_that_reads_no_cache_can_opt_out() {
             session.query(sql);
         }
         answer(reader, READ).await == "0"
+    })
+    .await;
+}
+
+/// A barrier that read PostgreSQL's catalogs would wait for the lock, and then for the lease to end.
+#[tokio::test]
+async fn no_result_waits_for_the_catalogs_while_nothing_is_committed() {
+    let pair = Pair::start(1).await;
+    let (client, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    run(&client, TABLE).await;
+    pair.expect_cached(&client, READ, "0").await;
+    let checks = "SELECT count(*) FROM pg_stat_activity WHERE usename = 'follower' AND wait_event = 'relation'";
+    until("reads beside a lock on a catalog", async || {
+        run(&client, "SELECT max(n) FROM t").await;
+        run(&admin, "BEGIN; LOCK pg_enum").await;
+        for _ in 0..3 {
+            run(&client, "SELECT max(n) FROM t").await;
+        }
+        let is_unchecked = answer(&admin, checks).await == "0";
+        run(&admin, "ROLLBACK").await;
+        is_unchecked
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_table_that_is_not_included_has_no_result_held() {
+    let pair = Pair::start_with(1, &["--auto-cache=on", "--include=other"]).await;
+    let (client, direct) = (pair.through(0, "app").await, pair.direct("app").await);
+    run(&client, "CREATE TABLE other (id int PRIMARY KEY); CREATE TABLE t (n int PRIMARY KEY)")
+        .await;
+    until("its results to be turned down", async || {
+        run(&client, "SELECT max(n) FROM t").await;
+        answer(&client, "SELECT reason FROM tributary.queries").await.contains("public.t: ")
+    })
+    .await;
+    let (mut key, held) = (0, || pair.cluster.metric(0, "tributary_follow_held_total"));
+    until("a read that is not held", async || {
+        key += 1;
+        let before = held();
+        run(&direct, &format!("INSERT INTO t VALUES ({key})")).await;
+        run(&client, "SELECT max(n) FROM t").await;
+        held() == before
     })
     .await;
 }

@@ -3,10 +3,10 @@
 use tokio_postgres::Client;
 
 use super::automatic::earn_cache;
-use super::kept::{expect_kept, unnative, with_blog};
+use super::kept::{expect_kept, unnative, with_blog, with_blog_and};
 use super::operations::{READ, TABLE};
 use super::ownership::talk;
-use super::{Pair, answer, run, until};
+use super::{BLIND, Pair, answer, run, until};
 use crate::raw::Raw;
 
 const MEMBERS: &str = "SELECT oid, prrelid::regclass FROM pg_publication_rel ORDER BY 1";
@@ -98,8 +98,24 @@ async fn a_new_role_is_not_shown_the_queries_of_an_old_one_of_its_name() {
 }
 
 #[tokio::test]
+async fn no_cache_answers_a_session_whose_libraries_nobody_can_see() {
+    let pair = Pair::start(1).await;
+    let admin = pair.direct("postgres").await;
+    run(&admin, "REVOKE pg_read_all_settings FROM follower").await;
+    let client = pair.through(0, "app").await;
+    run(&client, TABLE).await;
+    pair.expect_cached(&pair.through(0, "postgres").await, READ, "0").await;
+    for _ in 0..3 {
+        pair.expect_relayed(&client, READ, "0", "GRANT pg_read_all_settings").await;
+    }
+    assert_eq!(answer(&client, "WATCH CACHE c (1)").await, "0A000");
+    run(&admin, "GRANT pg_read_all_settings TO follower").await;
+    pair.expect_cached(&client, READ, "0").await;
+}
+
+#[tokio::test]
 async fn while_libraries_cannot_be_seen_postgresql_confirms_a_cache_for_each_other_role() {
-    let (pair, client) = with_blog().await;
+    let (pair, client) = with_blog_and(&BLIND).await;
     let sql = "SELECT name FROM users WHERE id = ";
     run(&client, &format!("GRANT SELECT ON users TO PUBLIC; CREATE CACHE c AS {sql}$1")).await;
     run(&pair.direct("postgres").await, "REVOKE pg_read_all_settings FROM follower").await;
@@ -115,7 +131,7 @@ async fn while_libraries_cannot_be_seen_postgresql_confirms_a_cache_for_each_oth
 
 #[tokio::test]
 async fn while_libraries_cannot_be_seen_postgresql_confirms_a_cache_for_its_owner_too() {
-    let pair = Pair::start(1).await;
+    let pair = Pair::start_with(1, &BLIND).await;
     let (client, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
     run(&admin, "REVOKE pg_read_all_settings FROM follower").await;
     run(&client, TABLE).await;
@@ -137,7 +153,7 @@ async fn while_libraries_cannot_be_seen_postgresql_confirms_a_cache_for_its_owne
 
 #[tokio::test]
 async fn an_owner_that_fetches_only_the_first_row_has_its_cache_confirmed() {
-    let (pair, client) = with_blog().await;
+    let (pair, client) = with_blog_and(&BLIND).await;
     run(&pair.direct("postgres").await, "REVOKE pg_read_all_settings FROM follower").await;
     let sql = "SELECT name FROM users ORDER BY id";
     run(&client, &format!("CREATE CACHE c AS {sql}")).await;
@@ -151,7 +167,7 @@ async fn an_owner_that_fetches_only_the_first_row_has_its_cache_confirmed() {
 
 #[tokio::test]
 async fn an_owner_has_a_cache_confirmed_whose_rows_depend_on_the_plan() {
-    let pair = Pair::start(1).await;
+    let pair = Pair::start_with(1, &BLIND).await;
     let client = pair.through(0, "app").await;
     run(&pair.direct("postgres").await, "REVOKE pg_read_all_settings FROM follower").await;
     let setup = "CREATE TABLE t (id int PRIMARY KEY, stars int, price float8);

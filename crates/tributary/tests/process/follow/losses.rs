@@ -50,6 +50,44 @@ async fn when_its_node_was_killed() {
     .await;
 }
 
+/// The `write` goes through the second node, and its client hangs up once `is_time`, which `release` then follows.
+async fn assert_found_after_hanging_up(write: &str, is_time: &str, release: &str) {
+    let pair = Pair::start(2).await;
+    let (reader, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
+    let (mut writer, direct) = (Raw::start(pair.cluster.port(1), "app"), pair.direct("app").await);
+    run(&reader, TABLE).await;
+    pair.expect_cached(&reader, READ, "0").await;
+    run(&direct, "SELECT pg_advisory_lock(1)").await;
+    let heard = || pair.cluster.metric(0, "tributary_follow_orphans_total");
+    let (before, stall) = (heard(), "BEGIN; LOCK pg_enum");
+    if release.is_empty() {
+        run(&admin, stall).await;
+    }
+    writer.send(&encode(&format!("Query {write}")));
+    until("the write", async || answer(&direct, is_time).await == "1").await;
+    drop(writer);
+    until("the reader's node to hear", async || heard() > before).await;
+    if !release.is_empty() {
+        pair.expect_cached(&reader, READ, "0").await;
+        run(&admin, stall).await;
+        run(&direct, release).await;
+        until("it to hear of the end", async || heard() > before + 1.0).await;
+    }
+    assert_eq!(answer(&reader, READ).await, "1");
+}
+
+#[tokio::test]
+async fn when_it_hung_up_after_the_commit() {
+    assert_found_after_hanging_up("UPDATE t SET n = 1", READ, "").await;
+}
+
+#[tokio::test]
+async fn when_it_hung_up_before_the_commit() {
+    let write = "UPDATE t SET n = 1 FROM pg_advisory_xact_lock(1)";
+    let waiters = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted";
+    assert_found_after_hanging_up(write, waiters, "SELECT pg_advisory_unlock(1)").await;
+}
+
 #[tokio::test]
 async fn a_session_that_is_ended_in_mid_statement_gets_only_postgresqls_error() {
     let pair = Pair::start(1).await;

@@ -23,6 +23,7 @@ mod kept;
 mod leaks;
 mod losses;
 mod migrations;
+mod minorities;
 mod moves;
 mod operations;
 mod outage;
@@ -34,6 +35,7 @@ mod pooling;
 mod relay;
 mod releases;
 mod reruns;
+mod scales;
 #[cfg(target_os = "linux")]
 mod silence;
 mod sparing;
@@ -55,6 +57,8 @@ use crate::cluster::{Cluster, connect, succeed};
 const PATIENCE: Duration = Duration::from_secs(120);
 const TOLERANT: [&str; 2] = ["--max-staleness", "1h"];
 const AUTOMATIC: [&str; 2] = ["--auto-cache=on", "--include=public.*,other.*,mine.*,s.*"];
+const BLIND: [&str; 2] = ["--allow", "unseen-libraries"];
+const MINORITY: [&str; 2] = ["--allow", "minority-writes"];
 const TOLERATE: &str = "SET tributary.max_staleness = '1h'";
 
 /// The database `app` belongs to the role `app`, and the cluster follows it as no superuser.

@@ -215,6 +215,8 @@ async fn a_primary_that_died_while_the_follower_heard_nothing_is_not_left_by_the
 #[tokio::test]
 async fn a_node_that_is_cut_off_stops_relaying_once_it_sees_the_slot_on_a_later_primary() {
     let (pair, failover) = forked().await;
+    pair.cluster.down();
+    crate::cluster::succeed(pair.cluster.up_command().args(super::MINORITY));
     let (writer, admin) = (pair.through(0, "app").await, pair.direct("postgres").await);
     [1, 2].into_iter().for_each(|node| pair.cluster.kill(node));
     // A promoted copy proves nothing. These take a second each.

@@ -156,7 +156,7 @@ async fn the_last_node_commits_to_a_standby_that_was_promoted_without_the_rest()
 
 #[tokio::test]
 async fn an_owner_that_allows_old_answers_needs_no_word_from_a_lost_postgresql() {
-    let pair = Pair::start_tolerant(1).await;
+    let pair = Pair::start_with(1, &[super::TOLERANT, super::BLIND].concat()).await;
     let (client, count) = (pair.through(0, "app").await, "SELECT count(*) FROM t");
     run(&pair.direct("postgres").await, "REVOKE pg_read_all_settings FROM follower").await;
     run(&client, &format!("{TABLE}; CREATE CACHE total AS {count}")).await;

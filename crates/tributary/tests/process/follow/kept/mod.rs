@@ -38,7 +38,11 @@ pub async fn expect_kept(pair: &Pair, client: &Client, sql: &str, expected: &str
 }
 
 pub async fn with_blog() -> (Pair, Client) {
-    let pair = Pair::start_automatic(1).await;
+    with_blog_and(&[]).await
+}
+
+pub async fn with_blog_and(flags: &[&str]) -> (Pair, Client) {
+    let pair = Pair::start_with(1, &[&super::AUTOMATIC, flags].concat()).await;
     let client = pair.through(0, "app").await;
     run(&client, BLOG).await;
     (pair, client)
