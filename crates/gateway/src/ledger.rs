@@ -25,6 +25,8 @@ const MAX_SHAPE_BYTES: usize = 16 << 10;
 const MOST_SAMPLED: usize = 512;
 /// More than share an application's queries.
 const MOST_SENDERS: usize = 32;
+/// The least of so many times is what a shape's locks take when they wait for nobody.
+const TIMED_LOCKS: u32 = 32;
 /// A node that takes longer is left out.
 const PEER_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -174,12 +176,24 @@ struct Notes {
     /// The hashes of the arguments seen that start with `thinning` zeros: one in two to that power.
     sample: BTreeSet<u64>,
     thinning: u32,
+    /// How often PostgreSQL was asked for its locks so that it could be answered in a transaction, and the least that took.
+    locks: (u32, Duration),
+    /// The least that PostgreSQL has taken over the query itself.
+    least: Option<Duration>,
+}
+
+impl Notes {
+    fn note_time(&mut self, time: Duration) -> &mut Notes {
+        self.least = Some(self.least.map_or(time, |least| least.min(time)));
+        self
+    }
 }
 
 impl Account {
     /// For a call that lacked a cache. `arguments` is a hash of all that tells it from others of its shape.
     pub fn note_uncached(&self, arguments: u64, time: Duration, bytes: usize) {
-        let Notes { usage, sample, thinning, .. } = &mut *self.notes.lock();
+        let mut notes = self.notes.lock();
+        let Notes { usage, sample, thinning, .. } = notes.note_time(time);
         sample.extend((arguments.leading_zeros() >= *thinning).then_some(arguments));
         if sample.len() > MOST_SAMPLED {
             *thinning += 1;
@@ -194,7 +208,8 @@ impl Account {
     /// For a call that no cache could have answered, for this `reason`.
     pub fn note_hindered(&self, sender: &str, reason: &str, time: Duration) {
         self.note_sender(sender);
-        let usage = &mut self.notes.lock().usage;
+        let mut notes = self.notes.lock();
+        let usage = &mut notes.note_time(time).usage;
         usage.hindered.add(Cost { calls: 1, time, ..Cost::default() });
         if let Some(known) = usage.senders.get_mut(sender) {
             reason.clone_into(known.get_or_insert_default());
@@ -243,6 +258,20 @@ impl Account {
     /// Of a call that is no hit.
     pub fn mean_time(&self) -> Option<Duration> {
         self.notes.lock().usage.mean_time()
+    }
+
+    pub fn note_lock(&self, time: Duration) {
+        let (count, least) = &mut self.notes.lock().locks;
+        (*count, *least) =
+            (count.saturating_add(1), if *count == 0 { time } else { time.min(*least) });
+    }
+
+    /// Whether it costs PostgreSQL less than its locks do, and then the wait for the caches, which takes about as much again.
+    /// The least times say that on a busy machine too. The mean is for a shape that is costly only with some arguments.
+    pub fn is_cheaper_than_locking(&self) -> bool {
+        let Notes { usage, locks: (count, lock), least, .. } = &*self.notes.lock();
+        let is_cheap = |(least, mean)| least < 2 * *lock && mean < 8 * *lock;
+        *count >= TIMED_LOCKS && least.zip(usage.mean_time()).is_some_and(is_cheap)
     }
 
     /// `None` if there is nothing to tell.

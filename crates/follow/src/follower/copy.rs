@@ -46,13 +46,13 @@ impl Copy {
     /// It reads only while it has one of the `turns`.
     pub fn start(
         node: &Arc<Node>,
-        table: Arc<Table>,
+        reader: Reader,
         earlier: Snapshot,
         turns: Arc<Semaphore>,
         done: mpsc::UnboundedSender<CopyResult>,
     ) -> Copy {
         let spool = Arc::new(Mutex::new(Spool::new(node.spools.clone())));
-        let (id, reader) = (table.id, Reader::new(node.clone(), table));
+        let id = reader.table.id;
         let (on, filling, has_begun) = (node.clone(), spool.clone(), reader.has_begun.clone());
         let load = async move {
             let loaded = reader.run(&turns).await?;

@@ -92,7 +92,7 @@ pub struct Loaded {
 pub struct Reader {
     node: Arc<Node>,
     /// As it was when the copy began. Its name and its key stay so.
-    table: Arc<Table>,
+    pub table: Arc<Table>,
     /// In SQL.
     name: String,
     slot: String,
@@ -122,12 +122,13 @@ pub fn session_prefix(slot: &str, term: u64) -> String {
 }
 
 impl Reader {
-    pub fn new(node: Arc<Node>, table: Arc<Table>) -> Reader {
+    /// With its `membership`, if the stream is known to carry the table.
+    pub fn new(node: Arc<Node>, table: Arc<Table>, membership: Option<u32>) -> Reader {
         let reader = Reader {
             name: format!("public.{}", identifier(&table.name)),
             slot: slot_name(node.cluster.id()),
             load: Load::new(node.clone()),
-            membership: None,
+            membership,
             has_begun: Arc::default(),
             first: None,
             place: None,

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
-use tributary_schema::{Catalog, TableId, Upstream};
+use tributary_schema::{Catalog, Followed, Relation, TableId, Upstream};
 use tributary_value::SqlResult;
 
 use super::copy::{Copy, CopyResult};
+use super::pieces::Reader;
 use super::transitions::Transitions;
 use crate::catalog::Findings;
 use crate::survey::Probe;
@@ -32,6 +33,20 @@ pub struct Tables {
     turns: Arc<Semaphore>,
     setbacks_end: Instant,
     next_setback: Duration,
+}
+
+/// The membership of the publication under which a table was followed, if its rows have only been replaced since, as by
+/// a `TRUNCATE`. The stream has carried it all along, so its next copy waits for no open transaction. That
+/// copy fails if it finds another membership.
+fn still_streamed(before: &Followed, now: &Followed) -> Option<u32> {
+    let is_same = Relation {
+        storage: now.relation.storage,
+        key_index: now.relation.key_index,
+        membership: now.relation.membership,
+        ..before.relation.clone()
+    } == now.relation;
+    let is_replaced = before.is_copied && before.relation.storage != now.relation.storage;
+    before.relation.membership.filter(|_| is_same && is_replaced)
 }
 
 impl Tables {
@@ -107,11 +122,13 @@ impl Tables {
         node.desk.report.lock().copies.retain(|name, _| is_copying(name));
         let both = tables.iter().filter_map(|(name, now)| Some([old.tables.get(name)?, now]));
         self.transitions.note(both.filter(|[before, now]| before.id == now.id), probe);
-        for followed in tables.values() {
+        for (name, followed) in tables {
             if !followed.is_copied && !self.copies.contains_key(&followed.id) {
                 let (snapshot, done) = (probe.snapshot.clone(), self.outcomes.0.clone());
                 let table = catalog.tables[&followed.id].clone();
-                let copy = Copy::start(node, table, snapshot, self.turns.clone(), done);
+                let streamed = old.tables.get(name).and_then(|it| still_streamed(it, followed));
+                let reader = Reader::new(node.clone(), table, streamed);
+                let copy = Copy::start(node, reader, snapshot, self.turns.clone(), done);
                 self.copies.insert(followed.id, copy);
             }
         }

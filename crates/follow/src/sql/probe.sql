@@ -23,6 +23,8 @@ INCARNATION || '/' || md5(concat_ws('|',
     (SELECT concat(count(*), '.', sum(hashtextextended(xmin::text, 0))) FROM pg_db_role_setting),
     CASE WHEN pg_has_role('pg_read_all_settings', 'USAGE') THEN current_setting('session_preload_libraries') END,
     (SELECT string_agg(concat(oid, rolname, rolsuper, rolinherit), ',' ORDER BY oid) FROM pg_roles),
+    -- A reload can change any session's settings.
+    pg_conf_load_time(),
     WATCHED,
     CODE,
     MEANINGS))

@@ -40,7 +40,9 @@ fn calls(text: &[u8]) -> impl Iterator<Item = String> {
 }
 
 pub fn has_word(text: &[u8], word: &str) -> bool {
-    text.windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
+    let (word, lower) = (word.as_bytes(), |byte: u8| byte | 0x20);
+    text.windows(word.len())
+        .any(|it| lower(it[0]) == lower(word[0]) && it.eq_ignore_ascii_case(word))
 }
 
 /// Adds to what was `found` before. `text` may be several, with a zero byte after each. `routines` are the bodies of those that may alter a table.

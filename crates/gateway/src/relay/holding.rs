@@ -9,8 +9,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use tokio::time::timeout;
-use tributary_follow::Need;
+use tokio::time::{Instant, sleep, timeout};
+use tributary_follow::{LEASE, Need};
 use tributary_host::Bug;
 use tributary_host::workers::Presence;
 use tributary_upstream::put_message;
@@ -26,6 +26,8 @@ use crate::Risk;
 
 /// Most waits are shorter, and so cost PostgreSQL no message.
 const BRIEF: Duration = Duration::from_millis(20);
+/// A node that was only paused has heard from the sequencer again by then.
+const WAKING: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct Holding {
@@ -80,9 +82,21 @@ impl<C: Client> RelayedSession<'_, C> {
         self.shared().cluster.is_cut_off() && !self.may_risk(Risk::MinorityWrites)
     }
 
-    /// For a message that would write, and has not been sent. PostgreSQL rolls back what is open.
-    pub(super) fn refuse_write(&mut self) -> Ended {
-        self.end_for(cut_off(SqlState::REFUSED, "so it relays no writes"))
+    /// For a node that seems to be cut off, as it also does for a moment after a pause.
+    pub(super) async fn await_touch(&mut self) {
+        let (now, noticed) = (Instant::now(), &self.shared().relaying.cut_off);
+        let first = noticed.lock().filter(|it| now - it[1] < LEASE).map_or(now, |it| it[0]);
+        *noticed.lock() = Some([first, now]);
+        while self.refuses_writes() && first.elapsed() < WAKING {
+            sleep(BRIEF).await;
+        }
+    }
+
+    /// For a message that would write, and has not been sent. PostgreSQL rolls back what is open. Unless it `is_first`,
+    /// the client takes the error for that of an earlier request.
+    pub(super) fn refuse_write(&mut self, is_first: bool) -> Ended {
+        let state = if is_first { SqlState::REFUSED } else { SqlState::OUTCOME_UNKNOWN };
+        self.end_for(cut_off(state, "so it relays no writes"))
     }
 
     /// For the session's own commit, which the output tells of from `start` on.

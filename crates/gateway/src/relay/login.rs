@@ -66,11 +66,15 @@ fn packet(code: i32, body: &[u8]) -> Vec<u8> {
     [&(body.len() as u32 + 8).to_be_bytes(), &code.to_be_bytes(), body].concat()
 }
 
-fn parameter<'a>(startup: &'a [u8], wanted: &str) -> Option<&'a [u8]> {
+/// The names and values in a startup packet.
+pub fn parameters(startup: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
     let mut body = Body(startup);
-    let pairs = std::iter::from_fn(|| Some((body.name().ok()?, body.name().ok()?)));
-    // As in PostgreSQL, the last one counts.
-    pairs.filter(|(name, _)| *name == wanted.as_bytes()).last().map(|(_, value)| value)
+    std::iter::from_fn(move || Some((body.name().ok()?, body.name().ok()?)))
+}
+
+/// As in PostgreSQL, the last one counts.
+fn parameter<'a>(startup: &'a [u8], wanted: &str) -> Option<&'a [u8]> {
+    parameters(startup).filter(|it| it.0 == wanted.as_bytes()).last().map(|it| it.1)
 }
 
 /// Ends once PostgreSQL has acted on it, or cannot be reached.

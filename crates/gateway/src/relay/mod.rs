@@ -43,6 +43,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 use tributary_epoch::{Cluster, Epoch};
@@ -95,12 +96,16 @@ pub struct Relaying {
     risks: Vec<Risk>,
     routes: routes::Routes,
     keeper: Arc<Keeper>,
+    vettings: local::Vettings,
     zones: zones::Verdicts,
     proven: login::Proven,
     spillway: Spillway,
     glimpses: Arc<glimpses::Tray>,
     /// The last version of the catalog under which PostgreSQL refused a witness. A grant makes another.
     witness_refused: AtomicU64,
+    /// When a session first and last found this node cut off, without a second between.
+    cut_off: Mutex<Option<[Instant; 2]>>,
+    vetted: Counter,
     cached_reads: Counter,
     pub relayed_reads: Counter,
 }
@@ -125,16 +130,20 @@ impl Relaying {
             host.metrics().counter(name, "Queries in front of a PostgreSQL, by who answered them.")
         };
         let (cached_reads, relayed_reads) = (reads("cache"), reads("postgres"));
+        let help = "How often PostgreSQL was asked what a session may read.";
         Relaying {
+            vetted: host.metrics().counter("tributary_follow_vettings_total", help),
             follow,
             risks,
             keeper,
             routes: Default::default(),
+            vettings: Default::default(),
             zones: Default::default(),
             proven: Default::default(),
             spillway: Spillway::new(),
             glimpses,
             witness_refused: Default::default(),
+            cut_off: Default::default(),
             cached_reads,
             relayed_reads,
         }
@@ -237,7 +246,7 @@ async fn admit(
         client,
     };
     relay.begin_keepalives(&startup);
-    let Err(Ended) = relay.run().await;
+    let Err(Ended) = relay.run(&startup).await;
     relay.close().await;
 }
 
@@ -344,9 +353,12 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         self.freshness().has_caches()
     }
 
-    async fn run(&mut self) -> Result<std::convert::Infallible, Ended> {
-        Box::pin(self.identify()).await?;
+    async fn run(&mut self, startup: &[u8]) -> Result<std::convert::Infallible, Ended> {
+        Box::pin(self.identify(startup)).await?;
         loop {
+            if self.refuses_writes() {
+                Box::pin(self.await_touch()).await;
+            }
             self.check_address()?;
             let mut taken = self.take_replies();
             if let Some(held) =

@@ -278,7 +278,7 @@ impl<C: Client> RelayedSession<'_, C> {
             self.transaction_sent = Instant::now();
         }
         self.note_sent(message.len());
-        let sent = self.talk.to_send.len();
+        let (sent, is_first) = (self.talk.to_send.len(), self.talk.has_no_commit_under_way());
         let kind = self.talk.send(message, is_whole, agreed);
         if matches!(tag, b'B' | b'F' | b'Q')
             && kind != Kind::End("ROLLBACK")
@@ -286,7 +286,7 @@ impl<C: Client> RelayedSession<'_, C> {
             && self.refuses_writes()
         {
             self.talk.to_send.truncate(sent);
-            return Err(self.refuse_write());
+            return Err(self.refuse_write(is_first && self.script.is_empty()));
         }
         match tag {
             b'H' if self.added_flushes > 0 => {

@@ -36,8 +36,8 @@ const GENERATION_ROUTES: usize = 2048;
 const GENERATION_BYTES: usize = 2 << 20;
 
 pub struct Route {
-    /// As in a `Parse`: the text, and the declared types.
-    pub definition: Box<[u8]>,
+    /// As in a `Parse`: the text, without any trace, and the declared types.
+    pub definition: Bytes,
     zone: Option<Zone>,
     pub version: u64,
     /// The same for all queries that one cache would serve.
@@ -86,7 +86,7 @@ impl Route {
         let parsed = text.and_then(|text| tributary_sql::parse(text).ok());
         let parsed = parsed.and_then(|all| <[Parsed; 1]>::try_from(all).ok()).map(|[only]| only);
         let mut route = Route {
-            definition: definition.into(),
+            definition: Bytes::copy_from_slice(definition),
             zone: zone.cloned(),
             version: catalog.version,
             shape: parsed.as_ref().map(Parsed::normalized).unwrap_or_default(),

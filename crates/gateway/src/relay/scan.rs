@@ -224,6 +224,32 @@ fn decodings(text: &[u8]) -> impl Iterator<Item = Cow<'_, [u8]>> {
     [Cow::Borrowed(text)].into_iter().chain([true, false].into_iter().filter_map(decode))
 }
 
+/// A text, or a definition that starts with one, without the comments that a tracer puts around it.
+pub fn untraced(definition: &[u8]) -> Cow<'_, [u8]> {
+    let (text, rest) = definition.split_at(run(definition, |byte| byte != 0));
+    // One that is nested may not end, and one that starts with a plus is a hint for the planner.
+    let is_trace = |part: &[u8]| {
+        let part = str::from_utf8(part).ok().map(|it| it.trim_matches([';', ' ', '\n', '\t']));
+        let inner = part.and_then(|it| it.strip_prefix("/*")?.strip_suffix("*/"));
+        inner.is_some_and(|it| {
+            !(it.starts_with('+') || it.contains("/*") || it.contains("*/") || it.ends_with('/'))
+        })
+    };
+    let start = Some(text).filter(|it| it.starts_with(b"/*")).map(|it| comment(it).min(it.len()));
+    let (start, mut end) = (start.filter(|it| is_trace(&text[..*it])).unwrap_or(0), text.len());
+    if text.ends_with(b"*/") || text.ends_with(b"*/;") {
+        let mut tokens = Tokens::new(text, false);
+        let ends = std::iter::from_fn(|| Some((tokens.next()?, tokens.at)));
+        let last = ends.filter(|it| it.0 != Token::Mark(b';')).last();
+        end = last.map(|it| it.1).filter(|it| is_trace(&text[*it..])).unwrap_or(end);
+    }
+    if end - start == text.len() {
+        definition.into()
+    } else {
+        [&text[start..end], rest].concat().into()
+    }
+}
+
 /// What follows the first word.
 pub fn after_first_word(text: &str) -> &str {
     let mut tokens = Tokens::new(text.as_bytes(), false);
@@ -632,6 +658,25 @@ mod tests {
         }
         for text in ["select a from t where b like 'a\\_b'", "select 'é\\n', 'é[1]' from t"] {
             assert_eq!(summary(text), "Select r", "{text}");
+        }
+    }
+
+    #[test]
+    fn only_a_whole_comment_at_either_end_is_taken_for_a_trace() {
+        let untraced = |text: &str| String::from_utf8(untraced(text.as_bytes()).into()).unwrap();
+        for text in ["select 1 /*a='b'*/", "/* a */select 1", "/**/select 1; /* b */;"] {
+            assert_eq!(untraced(&format!("{text}\0\0\0")), "select 1\0\0\0");
+        }
+        for text in [
+            "/*+ a */ t",
+            "t /* /* */",
+            "t /* /*/",
+            "/* a",
+            "t '/* a */",
+            "t -- /* a */",
+            "t /* a */ u",
+        ] {
+            assert_eq!(untraced(text), text);
         }
     }
 

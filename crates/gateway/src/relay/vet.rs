@@ -4,7 +4,7 @@
 //! tables all count, and none of PostgreSQL's rules is repeated here. It is put again under a new catalog,
 //! and lapses after a second, since a right can come and go, or a setting be reloaded, unseen by the follower.
 //! In between, whatever is relayed can change the session itself. A far shorter [question](RECHECK) shows
-//! that it has not.
+//! that it has not. Sessions that are alike share one answer.
 //!
 //! Invariant: a question names nothing outside `pg_catalog`, so that a user cannot
 //! forge its answer.
@@ -82,7 +82,7 @@ const UTC: &[&str] = &["UTC", "Etc/UTC", "GMT", "Etc/GMT", "UCT", "Etc/UCT", "Zu
 /// All of a session that an answer depends on, apart from the application's own settings: its roles, its
 /// schemas and PostgreSQL's settings. Sessions whose states are equal get the same answers.
 #[derive(Clone, PartialEq, Eq, Hash)]
-pub struct SessionState(String);
+pub struct SessionState(pub String);
 
 impl SessionState {
     /// Whether PostgreSQL has printed this one.
@@ -103,6 +103,7 @@ pub struct Proof {
     pub has_rows: bool,
 }
 
+#[derive(Clone)]
 pub struct Vetted {
     /// Of the catalog whose tables were asked about.
     pub version: u64,
@@ -180,7 +181,7 @@ pub static BEARINGS: LazyLock<String> = LazyLock::new(|| {
 });
 
 /// It is parsed anew each time, so it has one call for all the settings.
-fn session_state() -> String {
+pub fn session_state() -> String {
     let names = Vec::from_iter(settings().chain(KEYING)).join(",");
     format!(
         "ROW(pg_catalog.current_schemas(true), CURRENT_USER, SESSION_USER, ARRAY(SELECT
@@ -265,6 +266,11 @@ pub fn snapshot(answer: &Rows) -> Option<Snapshot> {
     labelled(answer, SNAPSHOT)?.parse().ok()
 }
 
+/// From the same.
+pub fn state(answer: &Rows) -> SessionState {
+    SessionState(labelled(answer, SESSION).unwrap_or_default().into())
+}
+
 /// Their names, from an answer to [`STATEMENTS`].
 pub fn statements(answer: &Rows) -> BTreeSet<&[u8]> {
     let unlabelled = answer.iter().filter(|row| row.first() == Some(&None));
@@ -301,7 +307,7 @@ impl Vetted {
             time: micros(get(TIME)),
             zone: zone.unwrap_or_default(),
             server: get(SERVER).into(),
-            session: SessionState(get(SESSION).into()),
+            session: state(answer),
             zones: Vec::new(),
             is_monotonic: !is_off(get(MONOTONIC)),
             max_staleness: staleness::parse(get(staleness::SETTING)).unwrap_or_default(),

@@ -460,6 +460,11 @@ impl Conversation {
         self.batches.iter().any(|it| it.effects.writes || it.effects.commits && self.block.writes)
     }
 
+    /// Whether nothing that is under way could commit before the next message has run.
+    pub fn has_no_commit_under_way(&self) -> bool {
+        self.batches.front().is_none_or(|it| it.end == End::Open && !it.effects.commits)
+    }
+
     /// Whether it may have written.
     pub fn has_written(&self) -> bool {
         self.block.writes || self.is_unwitnessed

@@ -6,7 +6,7 @@ use tokio::time::Instant;
 use tributary_value::{SqlError, SqlState};
 
 use super::{Batch, Conversation, End, Finished, Parse, Reply, Witness};
-use crate::relay::scan::Effects;
+use crate::relay::scan::{Effects, untraced};
 
 /// The tags of statements that may have committed by the time that they complete.
 const COMMITTING: &[&[u8]] = &[b"COMMIT\0", b"COMMIT PREPARED\0", b"CALL\0", b"DO\0"];
@@ -139,7 +139,7 @@ impl Conversation {
         let Batch { effects, has_failed, has_said_commit, agreements, timed, .. } = batch;
         for (name, route) in agreements.into_iter().filter(|_| !has_failed) {
             if let Some(statement) =
-                self.statements.get_mut(&name).filter(|it| route.is_of(&it.definition))
+                self.statements.get_mut(&name).filter(|it| route.is_of(&untraced(&it.definition)))
             {
                 statement.agreed = Some(route);
             }

@@ -9,12 +9,14 @@ use std::sync::Arc;
 use bytes::BytesMut;
 use tokio::time::Instant;
 use tributary_follow::sender_of;
+use tributary_upstream::INCARNATION;
 
 use crate::codec::{Body, messages};
 use crate::relay::conversation::{Finished, Timed, put_own_statement};
+use crate::relay::login::parameters;
 use crate::relay::routes::Route;
-use crate::relay::scan::{Effects, Kind, Traits};
-use crate::relay::vet::{MONOTONIC, is_off, setting};
+use crate::relay::scan::{Effects, Kind, Traits, untraced};
+use crate::relay::vet::{MONOTONIC, SessionState, is_off, session_state, setting};
 use crate::relay::{Client, Ended, RelayedSession};
 
 /// Of all that tells a call from others of its shape. Names differ from one connection to the next.
@@ -24,7 +26,7 @@ fn hash_of_arguments(batch: &[u8]) -> u64 {
         let mut body = Body(&message[5..]);
         let Some(names) = b"QPB".iter().position(|tag| *tag == message[0]) else { continue };
         (0..names).for_each(|_| _ = body.name());
-        hasher.write(body.0);
+        hasher.write(&if names < 2 { untraced(body.0) } else { body.0.into() });
     }
     hasher.finish()
 }
@@ -45,24 +47,29 @@ fn names_one_statement(batch: &[u8]) -> bool {
 
 impl<C: Client> RelayedSession<'_, C> {
     /// Asks which role has logged in, before the client can run anything.
-    pub(in crate::relay) async fn identify(&mut self) -> Result<(), Ended> {
+    pub(in crate::relay) async fn identify(&mut self, startup: &[u8]) -> Result<(), Ended> {
         self.user = format!("unknown {}", self.shared().host.random());
-        if self.following.is_some() {
-            let oid = "pg_catalog.to_regrole(pg_catalog.quote_ident(SESSION_USER))::pg_catalog.oid";
-            // At the role's own level it could wait for a safe snapshot.
-            put_own_statement(
-                &mut self.talk.to_send,
-                b"SET transaction_isolation = 'read committed'",
-            );
-            let mut aside = BytesMut::new();
-            let question = format!("SELECT {}, {}", setting(MONOTONIC), sender_of(oid));
-            let rows = self.ask(&question, &mut aside).await?;
-            self.out.0.extend_from_slice(&aside);
-            let mut row = rows.ok().and_then(|mut rows| rows.pop()).unwrap_or_default();
-            if let Some(sender) = row.pop().flatten() {
-                self.user = sender;
-            }
-            self.holding.may_opt_out = row.pop().flatten().is_some_and(|it| is_off(&it));
+        if self.following.is_none() {
+            return Ok(());
+        }
+        let oid = "pg_catalog.to_regrole(pg_catalog.quote_ident(SESSION_USER))::pg_catalog.oid";
+        // At the role's own level it could wait for a safe snapshot.
+        put_own_statement(&mut self.talk.to_send, b"SET transaction_isolation = 'read committed'");
+        let state = if self.has_caches() { session_state() } else { "NULL".into() };
+        let question =
+            format!("SELECT {}, {}, {INCARNATION}, {state}", setting(MONOTONIC), sender_of(oid));
+        let (version, mut aside) = (self.shared().cluster.catalog_version(), BytesMut::new());
+        let (asked, rows) = (self.freshness().now(), self.ask(&question, &mut aside).await?);
+        self.out.0.extend_from_slice(&aside);
+        let row = rows.ok().and_then(|mut rows| <[_; 4]>::try_from(rows.pop()?).ok());
+        if let Some([monotonic, Some(sender), Some(server), state]) = row {
+            self.holding.may_opt_out = monotonic.is_some_and(|it| is_off(&it));
+            let settings = parameters(startup).filter(|it| it.0 != b"application_name");
+            let login = [(sender.as_bytes(), server.as_bytes())].into_iter().chain(settings);
+            self.reader.likeness.login =
+                login.flat_map(|it| [it.0, b"\0", it.1, b"\0"].concat()).collect();
+            self.reader.likeness.said = state.map(|it| (version, asked, SessionState(it)));
+            self.user = sender;
         }
         Ok(())
     }
@@ -149,6 +156,9 @@ impl<C: Client> RelayedSession<'_, C> {
             return Some(
                 "its transaction has written, locked or set something, or is above READ COMMITTED",
             );
+        }
+        if self.is_not_worth_a_lock(route, None) {
+            return Some("in a transaction, its locks would cost PostgreSQL more than it does");
         }
         let objection = self.reader.vetted.as_ref().filter(|it| it.version == route.version);
         let Some(cached) = &route.cached else {

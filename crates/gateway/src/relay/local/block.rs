@@ -68,6 +68,15 @@ impl<C: Client> RelayedSession<'_, C> {
         Ok(())
     }
 
+    /// Whether a read that is known to need only these `relations` had better be left to its transaction.
+    pub(super) fn is_not_worth_a_lock(&self, route: &Route, relations: Option<&[u32]>) -> bool {
+        let is_locked = |all: &[u32]| all.iter().all(|oid| self.talk.locked.contains(oid));
+        self.talk.in_upstream_block()
+            && self.staleness().is_zero()
+            && !relations.is_some_and(is_locked)
+            && route.account(self.shared()).is_cheaper_than_locking()
+    }
+
     /// Whether a read of these `relations` has to [lock](Self::lock) them first.
     pub(super) fn must_lock(&self, relations: &[u32], draft: &Draft) -> Attempt<bool> {
         if draft.begin.as_ref().is_some_and(|begin| !begin.may_end) {
@@ -118,11 +127,11 @@ impl<C: Client> RelayedSession<'_, C> {
     /// what those who held the locks have committed.
     pub(super) async fn lock(
         &mut self,
-        definition: &[u8],
-        binding: Option<&[u8]>,
+        route: &Route,
+        (definition, binding): (&[u8], Option<&[u8]>),
         relations: &[u32],
     ) -> Attempt<()> {
-        let (mut plan, mut aside) = (BytesMut::new(), BytesMut::new());
+        let (mut plan, mut aside, began) = (BytesMut::new(), BytesMut::new(), Instant::now());
         put_own_plan(&mut plan, definition, binding);
         let question = "SELECT pg_catalog.pg_current_snapshot()";
         let answer = self.inquire_after(&plan, question, &mut aside).await?;
@@ -140,6 +149,7 @@ impl<C: Client> RelayedSession<'_, C> {
         }
         self.reader.heard = Some(Instant::now());
         self.talk.locked.extend(relations);
+        route.account(self.shared()).note_lock(began.elapsed());
         Ok(())
     }
 
@@ -149,7 +159,7 @@ impl<C: Client> RelayedSession<'_, C> {
         if !self.must_lock(tables, draft)? {
             return Ok(());
         }
-        Box::pin(self.lock(&route.definition, None, tables)).await?;
+        Box::pin(self.lock(route, (&route.definition, None), tables)).await?;
         // The wait may have outlasted the node's lease, or the session's vetting.
         self.note_lapse();
         self.permit(route).map(drop)

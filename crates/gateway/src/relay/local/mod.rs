@@ -13,6 +13,7 @@ mod block;
 mod clock;
 mod glimpsing;
 mod kept;
+mod likeness;
 mod messages;
 mod overdue;
 mod read;
@@ -35,6 +36,8 @@ use tributary_value::{SqlError, Value, Zone};
 
 use self::block::Begin;
 pub use self::glimpsing::Preparations;
+use self::likeness::Likeness;
+pub use self::likeness::Vettings;
 use self::messages::Portal;
 pub use self::overdue::HeldResult;
 use self::readiness::Efforts;
@@ -55,6 +58,7 @@ type Params = SmallVec<[Value; 4]>;
 #[derive(Default)]
 pub struct Reader {
     pub vetted: Option<Vetted>,
+    likeness: Likeness,
     /// Whether PostgreSQL has run anything since. A trigger, a view or an operator can change the
     /// session's role or settings, and nothing in the statement or its reply need show it.
     is_distrusted: bool,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use tokio::time::{Instant, sleep, sleep_until};
-use tributary_follow::{Floor, Need};
+use tributary_follow::{Floor, LocalTime, Need};
 use tributary_value::SqlState;
 
 use super::{Attempt, Stop, require};
@@ -37,7 +37,8 @@ pub(super) struct Efforts {
 impl<C: Client> RelayedSession<'_, C> {
     /// Fails unless this session may be served by `route` now.
     pub(super) fn permit<'r>(&mut self, route: &'r Arc<Route>) -> Attempt<&'r Cached> {
-        let Some(cached) = &route.cached else {
+        let is_worth_it = |it: &&Arc<Cached>| !self.is_not_worth_a_lock(route, Some(&it.tables));
+        let Some(cached) = route.cached.as_ref().filter(is_worth_it) else {
             self.reader.missed = Some(route.clone());
             return Err(Stop::RelayedSession);
         };
@@ -119,7 +120,9 @@ impl<C: Client> RelayedSession<'_, C> {
         match stop {
             Stop::Unvetted if efforts.vettings < ATTEMPTS => {
                 efforts.vettings += 1;
-                if self.recheck().await? {
+                let is_in_doubt = self.reader.is_distrusted
+                    || self.talk.may_have_freed && self.talk.has_answerable_names();
+                if !is_in_doubt && self.borrow(self.freshness().now()) || self.recheck().await? {
                     return Ok(());
                 }
                 let is_renewal = self.must_renew_vetting();
@@ -192,10 +195,12 @@ impl<C: Client> RelayedSession<'_, C> {
             .vetted
             .as_ref()
             .filter(|it| it.version == catalog.version || it.hook.is_none());
-        let hook = known.filter(|_| !self.reader.may_have_loaded).map(|it| it.hook.clone());
+        let is_listed = self.reader.likeness.has_listed && !self.reader.may_have_loaded;
+        let hook = known.filter(|_| is_listed).map(|it| it.hook.clone());
         if hook.is_none() {
             question += &vet::libraries(upstream, self.may_risk(Risk::UnseenLibraries));
         }
+        self.shared().relaying.vetted.increment();
         let answer = self.inquire(&question, &mut aside).await?;
         self.out.0.extend_from_slice(&aside);
         if answer.as_ref().is_err_and(|error| error.state == SqlState::INSUFFICIENT_PRIVILEGE) {
@@ -208,28 +213,36 @@ impl<C: Client> RelayedSession<'_, C> {
             let held = vet::statements(&answer);
             self.talk.keep_only(|name| held.contains(name));
         }
-        // A new catalog may be ahead of the rows, and a new session should miss nothing that is done.
-        // Nor should one that was not noting what it read, and now has to.
-        let (before, mut vetted) = (
-            self.reader.vetted.take(),
-            Vetted::new(catalog.version, upstream, [asked, self.freshness().now()], &answer),
-        );
+        let mut vetted =
+            Vetted::new(catalog.version, upstream, [asked, self.freshness().now()], &answer);
+        let has_listed = hook.is_none();
         vetted.hook = hook.unwrap_or(vetted.hook);
+        self.lend(&vetted, has_listed);
+        self.reader.likeness.said = Some((catalog.version, asked, vetted.session.clone()));
+        self.reader.likeness.has_listed = true;
+        self.adopt(vetted, asked);
+        self.note_snapshot(&answer, asked);
+        (self.reader.must_vet, self.reader.may_have_loaded) = (false, false);
+        self.talk.may_have_freed = is_in_doubt && !lists_statements;
+        Ok(true)
+    }
+
+    /// For a vetting of the session as it is, whose catalog this node had when it was `asked` for.
+    pub(super) fn adopt(&mut self, mut vetted: Vetted, asked: LocalTime) {
+        let before = self.reader.vetted.take();
         if let Some(same) = before.as_ref().filter(|it| it.session == vetted.session) {
             vetted.confirmed = same.confirmed.clone();
         }
+        // A new catalog may be ahead of the rows, and a new session should miss nothing that is done.
+        // Nor should one that was not noting what it read, and now has to.
         if before.is_none_or(|before| {
             before.version != vetted.version || (vetted.is_monotonic && !before.is_monotonic)
         }) {
             self.seen = Floor { moment: asked.max(self.seen.moment), snapshot: None };
         }
-        self.note_snapshot(&answer, asked);
-        self.reader.must_vet = false;
         self.reader.settings.clear();
         (self.reader.vetted, self.reader.shown_monotonic) = (Some(vetted), None);
-        (self.reader.is_distrusted, self.reader.is_altered) = (false, false);
-        (self.reader.has_lapsed, self.reader.may_have_loaded) = (false, false);
-        self.talk.may_have_freed = is_in_doubt && !lists_statements;
-        Ok(true)
+        (self.reader.is_distrusted, self.reader.is_altered, self.reader.has_lapsed) =
+            (false, false, false);
     }
 }

@@ -48,9 +48,16 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// Returns whether a session that was in doubt no longer is.
     pub(super) async fn recheck(&mut self) -> Result<bool, Ended> {
-        if !self.reader.is_distrusted || !self.may_recheck() {
+        let is_enough =
+            if self.may_recheck() { self.reader.is_distrusted } else { self.may_borrow() };
+        if !is_enough {
             return Ok(false);
         }
+        // Amid a transaction, PostgreSQL may not have taken in what the catalog has.
+        let version = match (self.talk.in_upstream_block(), &self.reader.likeness.said) {
+            (true, said) => said.as_ref().map_or(0, |it| it.0),
+            (false, _) => self.shared().cluster.catalog_version(),
+        };
         let (mut aside, asked) = (BytesMut::new(), self.freshness().now());
         let more = if self.talk.has_answerable_names() { STATEMENTS } else { "" };
         let answer =
@@ -58,6 +65,8 @@ impl<C: Client> RelayedSession<'_, C> {
         self.out.0.extend_from_slice(&aside);
         let Ok(answer) = answer else { return Ok(false) };
         self.talk.hear_late_witness(&answer);
+        self.reader.likeness.said = Some((version, asked, vet::state(&answer)));
+        self.borrow(asked);
         self.note_snapshot(&answer, asked);
         Ok(self.trust_again(&answer))
     }

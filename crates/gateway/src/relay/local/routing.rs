@@ -13,7 +13,7 @@ use tributary_value::Type;
 use super::Params;
 use crate::codec::{Body, messages};
 use crate::relay::routes::{MAX_TEXT_BYTES, Route};
-use crate::relay::scan::{Kind, Traits};
+use crate::relay::scan::{Kind, Traits, untraced};
 use crate::relay::{Client, RelayedSession};
 
 /// The body of a `Parse` for `text`, from after the name.
@@ -32,8 +32,8 @@ impl<C: Client> RelayedSession<'_, C> {
         let shared = self.shared();
         let (version, catalog) = (shared.cluster.catalog_version(), || shared.cluster.catalog());
         let is_wanted = self.following.is_some() && definition.len() <= MAX_TEXT_BYTES;
-        is_wanted
-            .then(|| shared.relaying.routes.get(definition, self.reader.zone(), version, catalog))
+        let routes = &shared.relaying.routes;
+        is_wanted.then(|| routes.get(&untraced(definition), self.reader.zone(), version, catalog))
     }
 
     pub(in crate::relay) fn route_text(&self, text: &str) -> Option<Arc<Route>> {
@@ -42,6 +42,8 @@ impl<C: Client> RelayedSession<'_, C> {
 
     /// With the literals as parameters if that fits a cache, so that all values share one route.
     pub(super) fn route_query(&self, text: &str) -> Option<(Arc<Route>, Params)> {
+        let text = untraced(text.as_bytes());
+        let text = str::from_utf8(&text).ok()?;
         if let Some(template) = Template::of(text) {
             let route = self.route(&definition(&template.text, &template.declared))?;
             let is_local = route.reads_zone && self.reader.zone().is_some();

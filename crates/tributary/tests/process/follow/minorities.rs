@@ -33,3 +33,15 @@ async fn it_relays_reads_and_no_writes_until_it_is_back_in_touch() {
     until("a write", async || write("UPDATE t SET n = 7").await.is_empty()).await;
     pair.expect_cached(&client, READ, "7").await;
 }
+
+#[tokio::test]
+async fn a_write_behind_one_that_may_have_committed_is_not_called_refused() {
+    let pair = Pair::start(3).await;
+    run(&pair.through(0, "app").await, &format!("{TABLE}; {WRITING_VIEW}")).await;
+    (1..3).for_each(|node| pair.cluster.kill(node));
+    let write = async |sql| answer(&pair.through(0, "app").await, sql).await;
+    until("a refusal", async || write("DELETE FROM t WHERE false").await == REFUSED).await;
+    let mut raw = Raw::start(pair.cluster.port(0), "app");
+    raw.send(&["Query SELECT * FROM v", "Query DELETE FROM t"].map(encode).concat());
+    assert_eq!(raw.read_through("Z"), ["E FATAL 40003"]);
+}

@@ -239,8 +239,9 @@ async fn a_cancellation_through_another_node_ends_a_read_that_has_yet_to_be_rela
     let client = pair.through(0, "app").await;
     run(&client, &format!("{TABLE}; {CACHE}")).await;
     pair.expect_cached(&client, READ, "0").await;
-    // A new session is always asked about, however late the caches are.
+    // A new session that has set something is always asked about, however late the caches are.
     let client = pair.through(0, "app").await;
+    run(&client, "SET bytea_output = escape").await;
     MUST_HOLD.store(true, SeqCst);
     let cancel = async {
         until("the question", async || IS_HELD.load(SeqCst)).await;

@@ -12,6 +12,7 @@ use super::Question;
 use crate::relay::conversation::{Keeping, Statement};
 use crate::relay::local::{Attempt, Draft, require};
 use crate::relay::routes::Route;
+use crate::relay::scan::untraced;
 use crate::relay::{Client, RelayedSession};
 
 /// The end of a `Bind` that has no parameters, and asks for text.
@@ -36,7 +37,7 @@ impl<C: Client> RelayedSession<'_, C> {
         text: &str,
         draft: &mut Draft,
     ) -> Attempt<Arc<Kept>> {
-        let definition = Bytes::from([text.as_bytes(), &[0; 3]].concat());
+        let definition = Bytes::from([&*untraced(text.as_bytes()), &[0; 3]].concat());
         self.kept(
             &Question { route, definition, binding: Some(UNBOUND), limit: 0, prepared_as: None },
             draft,
@@ -51,7 +52,8 @@ impl<C: Client> RelayedSession<'_, C> {
         draft: &Draft,
     ) -> Option<(Arc<Route>, Bytes)> {
         let of = |it: &Statement| {
-            Some((it.route.as_ref().filter(|it| it.may_be_kept)?.clone(), it.definition.clone()))
+            let route = it.route.as_ref().filter(|it| it.may_be_kept)?;
+            Some((route.clone(), route.definition.clone()))
         };
         match draft.parsed.iter().find(|it| *it.0 == *name) {
             Some((_, statement)) => of(statement),

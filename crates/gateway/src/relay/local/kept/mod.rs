@@ -75,6 +75,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         }
         require(is_known && self.lost.is_none() && self.freshness().is_leased())?;
         require(self.talk.is_plain() && !self.talk.has_live_portal())?;
+        require(!self.is_not_worth_a_lock(&question.route, None))?;
         let (lifted, shape) = self.shape_of(question).await?;
         let Verdict::Keep(recipe, types) = &shape.verdict else {
             return Err(self.decline(&question.route, shape.verdict.objection()));
@@ -145,7 +146,8 @@ impl<'a, C: Client> RelayedSession<'a, C> {
         }
         if must_lock {
             let sure = if recipe.has_partitions { &[][..] } else { &recipe.relations };
-            Box::pin(self.lock(&question.definition, question.binding, sure)).await?;
+            Box::pin(self.lock(&question.route, (&question.definition, question.binding), sure))
+                .await?;
         }
         if recipe.settings.iter().any(|name| self.setting(name).is_none()) {
             Box::pin(self.ask_settings(&recipe.settings)).await?;

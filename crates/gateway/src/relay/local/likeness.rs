@@ -1,0 +1,105 @@
+//! Sharing one vetting among the sessions that are alike, so that hits cost PostgreSQL the same however many there are.
+//!
+//! A vetting follows from PostgreSQL's catalogs, the session's login and its *state*: its roles, schemas and settings.
+//! While a session runs nothing, its state changes only with those catalogs or with a reload, and either gives
+//! our catalog a new version. So a session is asked only for its state, once under each version.
+//!
+//! Invariant: a session borrows only a vetting of its own login, server and state, which has not lapsed.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tributary_follow::LocalTime;
+
+use crate::relay::vet::{SessionState, Vetted};
+use crate::relay::{Client, RelayedSession};
+
+/// A backend may hear of a reload after the follower has, so a state is not believed for ever.
+const STATE_LIFETIME: Duration = Duration::from_secs(60);
+/// Of logins, and of each one's states. Beyond that, sessions are vetted one by one.
+const MOST: [usize; 2] = [1024, 16];
+
+/// What tells which sessions are like this one.
+#[derive(Default)]
+pub struct Likeness {
+    /// Its startup packet, its role and its server. Empty if it shares nothing.
+    pub login: Vec<u8>,
+    /// As PostgreSQL last gave it: the version of the catalog beforehand, when it was asked, and the state.
+    pub said: Option<(u64, LocalTime, SessionState)>,
+    /// Whether its own libraries have been listed.
+    pub has_listed: bool,
+}
+
+/// A node's latest vettings, by login.
+#[derive(Default)]
+pub struct Vettings(Mutex<FxHashMap<Vec<u8>, Vec<Lent>>>);
+
+struct Lent {
+    vetted: Vetted,
+    /// Whether a session like it has listed its libraries under that version.
+    has_listed: bool,
+}
+
+impl<C: Client> RelayedSession<'_, C> {
+    fn is_current(&self, vetted: &Vetted) -> bool {
+        vetted.version == self.shared().cluster.catalog_version()
+            && !self.freshness().has_lapsed(vetted.asked, Duration::ZERO)
+    }
+
+    /// For one that has just been made.
+    pub(super) fn lend(&self, vetted: &Vetted, has_listed: bool) {
+        let login = &self.reader.likeness.login;
+        // Another session may get the same temporary schema, with other tables.
+        if login.is_empty() || !vetted.is_fit() || self.talk.in_upstream_block() {
+            return;
+        }
+        let mut all = self.shared().relaying.vettings.0.lock();
+        if all.len() >= MOST[0] {
+            all.retain(|_, alike| alike.iter().any(|it| self.is_current(&it.vetted)));
+        }
+        if all.len() < MOST[0] {
+            let alike = all.entry(login.clone()).or_default();
+            alike.retain(|it| it.vetted.version >= vetted.version);
+            let mut earlier = alike.extract_if(.., |it| it.vetted.session == vetted.session);
+            let has_listed = earlier.any(|it| it.has_listed) || has_listed;
+            drop(earlier);
+            alike.truncate(MOST[1] - 1);
+            alike.insert(0, Lent { vetted: vetted.clone(), has_listed });
+        }
+    }
+
+    /// What `read` makes of a vetting that this session could borrow, if its state passes the `test`.
+    fn lender<T>(&self, test: impl Fn(&Vetted) -> bool, read: impl Fn(&Vetted) -> T) -> Option<T> {
+        let reader = &self.reader;
+        let has_hook = reader.vetted.as_ref().is_some_and(|it| it.hook.is_some());
+        if has_hook || reader.must_vet || reader.may_have_loaded || self.lost.is_some() {
+            return None;
+        }
+        let all = self.shared().relaying.vettings.0.lock();
+        let alike = all.get(&reader.likeness.login)?.iter();
+        let mut alike =
+            alike.filter(|it| it.has_listed || reader.likeness.has_listed).map(|it| &it.vetted);
+        alike.find(|it| self.is_current(it) && test(it)).map(read)
+    }
+
+    /// Whether asking for its state may spare it a vetting.
+    pub(super) fn may_borrow(&self) -> bool {
+        !self.talk.has_other_encoding
+            && self.staleness().is_zero()
+            && self.lender(|_| true, |_| ()).is_some()
+    }
+
+    /// Takes another's vetting in the place of one that is missing or old, by its state as that was last said.
+    pub(super) fn borrow(&mut self, asked: LocalTime) -> bool {
+        let Some((version, said, state)) = &self.reader.likeness.said else { return false };
+        let is_own_good = |it: &Vetted| self.is_current(it) && it.session == *state;
+        if self.reader.vetted.as_ref().is_some_and(is_own_good)
+            || self.freshness().now().since(*said) > STATE_LIFETIME
+        {
+            return false;
+        }
+        let lent = self.lender(|it| it.version == *version && it.session == *state, Vetted::clone);
+        lent.map(|vetted| self.adopt(vetted, asked)).is_some()
+    }
+}

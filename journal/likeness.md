@@ -1,0 +1,33 @@
+# What a hit costs PostgreSQL
+
+**The problem.** A hit runs no query, yet PostgreSQL paid for it in three ways. Each session was vetted once a second, in the path of its next read, so among 400 clients a hit cost 1,531 µs where the query cost 450.
+A new connection was vetted on a cold backend, which cost more than ten reads. And in a transaction, each table's first read is locked there, which cost SQLAlchemy's pages several times what they did straight.
+
+## One vetting for sessions that are alike
+
+A vetting lapses because a right can come and go between two probes, and because settings can be reloaded. Neither is about one session.
+
+| option | why not, or why |
+| --- | --- |
+| Vet a role on a connection of Tributary's. | Its role cannot become every other, and a session's settings and `search_path` would have to be copied. |
+| Presume a new session's state from its startup packet. | It would cost nothing, but a trigger at login can set any role. |
+| Renew vettings in the background. | It hides the wait, and PostgreSQL still pays. |
+| **Lend one session's vetting to those with the same login, server and state** | Whichever finds it lapsed renews it for all (`relay/local/likeness.rs`). |
+
+The state comes with the question that every login is asked anyway. What had to be ruled out:
+
+- **Two sessions that look alike and then part,** with neither running anything. One has `"$user", public` and the other `public`, and a schema is made. Or one has set what the other only has by default, and the file is reloaded.
+  Both now give the catalog a new version, under which each session is asked for its state again. That is the short question, and not the whole vetting.
+- **Temporary schemas.** Their names pass from one session to the next, so such a session lends nothing.
+- **Libraries.** An old session does not list its own again, so a new one borrows only where one like it has listed them under this version.
+- **Transactions.** PostgreSQL may not have taken in a change there, so a state that is read in one counts for no newer version.
+
+## Reads that cost less than their locks
+
+A node times the locks of each shape. After 32, it relays the shape in transactions if its least time in PostgreSQL is under twice the least of those, and its mean under eight times.
+The least, because an overloaded PostgreSQL makes every lock slow, just when costly reads must not be sent to it. Comparing only the query's mean with that failed on a busy machine, where a read by key never counted as cheap. That is decided before the session is asked anything, and relayed reads then [tip the scales](holds.md), so they are not held either.
+
+## Two habits of apps
+
+- **A tracer's comment** at either end of a query is cut off before it is routed, counted or kept. A nested one is not, since it may not end, and nor is a planner's hint. A fill runs the query without it.
+- **A table that is truncated and loaded again** is copied without waiting for open transactions, since the stream has carried it all along. A first copy still waits, because a transaction that comes in parts can go by a definition from before the table was published.
