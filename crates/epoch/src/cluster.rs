@@ -595,6 +595,12 @@ impl Cluster {
         self.node().timeline.read().moment(shard, epoch)
     }
 
+    /// No frame after this one, through an epoch that the caller saw as `newest` beforehand, has changed the key.
+    #[inline]
+    pub fn last_touch(&self, source: SourceId, hash: KeyHash) -> Epoch {
+        self.node().touched.last(source, hash)
+    }
+
     /// `true` proves that nothing in `(after, through]` changed a key. It takes a few loads.
     pub fn is_untouched(
         &self,

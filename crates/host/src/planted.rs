@@ -69,6 +69,8 @@ pub enum Bug {
     ExcerptNeverEnds,
     /// A direct fill reads at the epoch before the one that it answers for.
     DirectFillLags,
+    /// A fill says that its answer has never changed, so it is not held until every node shows it.
+    FillHidesChange,
     /// The keys that every other epoch changed are not stamped, so their memos go on answering.
     StampsMissed,
     /// A watched key misses the changes that come while it is being looked at, to keys that it had not read before.
@@ -157,6 +159,7 @@ impl Bug {
         Bug::MirrorGoesStale,
         Bug::ExcerptNeverEnds,
         Bug::DirectFillLags,
+        Bug::FillHidesChange,
         Bug::StampsMissed,
         Bug::WatchDeafWhileLooking,
         Bug::SubplanGoesStale,
@@ -219,6 +222,7 @@ impl fmt::Display for Bug {
             Bug::MirrorGoesStale => "mirror-goes-stale",
             Bug::ExcerptNeverEnds => "excerpt-never-ends",
             Bug::DirectFillLags => "direct-fill-lags",
+            Bug::FillHidesChange => "fill-hides-change",
             Bug::StampsMissed => "stamps-missed",
             Bug::WatchDeafWhileLooking => "watch-deaf-while-looking",
             Bug::BoundStandsStill => "bound-stands-still",

@@ -10,6 +10,7 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::row::Field;
 use crate::value::DAY;
 use crate::{Direction, Interval, Numeric, SqlError, SqlResult, Value};
 
@@ -50,6 +51,23 @@ pub fn write(out: &mut Vec<u8>, value: &Value, direction: Direction) {
     if direction.descending {
         complement(&mut out[start..]);
     }
+}
+
+/// [`write`] for a field of an encoded row, without allocating for the common types.
+#[inline]
+pub fn write_stored(out: &mut Vec<u8>, field: Field, direction: Direction) -> SqlResult<()> {
+    let start = out.len();
+    if let Some(number) = field.as_int() {
+        write_int(out, number)
+    } else if let Some(text) = field.as_text() {
+        write_string(out, TEXT, text)
+    } else {
+        return field.to_value().map(|value| write(out, &value, direction));
+    }
+    if direction.descending {
+        complement(&mut out[start..]);
+    }
+    Ok(())
 }
 
 /// Appends a tuple, ascending.
@@ -108,6 +126,7 @@ fn write_fixed(out: &mut Vec<u8>, tag: u8, bytes: &[u8]) {
     out.extend_from_slice(bytes);
 }
 
+#[inline]
 fn write_int(out: &mut Vec<u8>, value: i64) {
     if (0..=i64::from(LAST_SMALL - ZERO)).contains(&value) {
         return out.push(ZERO + value as u8);

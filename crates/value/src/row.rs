@@ -244,6 +244,11 @@ impl<'a> Field<'a> {
         Some(i64::from_le_bytes(*body.first_chunk()?))
     }
 
+    #[inline]
+    pub(crate) fn as_text(self) -> Option<&'a [u8]> {
+        matches!(self.0[0], TEXT | SHORT_TEXT..).then(|| self.body())
+    }
+
     /// The [weight](Value::weight) of its value.
     #[inline]
     pub fn weight(self) -> SqlResult<usize> {

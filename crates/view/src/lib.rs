@@ -1,7 +1,7 @@
 //! The partial half of the dataflow: query results in memory, kept current by deltas.
 //!
 //! ```text
-//!  read ──> resident ──(miss)──> serve ──> the key's owner, or a fill ──> dataflow::open
+//!  read ──> resident ──(miss)──> serve ──> the key's owner, or a fill ──> a program, or dataflow::open
 //!              ^                                        │ candidate
 //!              └──────────── maintain <─────────────────┘
 //!                               │  ^ frames and changes
@@ -31,6 +31,7 @@ mod oversized;
 mod owners;
 mod parking;
 mod policy;
+mod program;
 mod published;
 mod render;
 mod request;
@@ -51,9 +52,9 @@ use std::sync::Arc;
 use bytes::BytesMut;
 use futures::FutureExt;
 use futures::future::Either;
-use tributary_epoch::Cluster;
+use tributary_epoch::{Cluster, Epoch};
 use tributary_host::Host;
-use tributary_schema::{CacheId, SourceId};
+use tributary_schema::{Cache, CacheId, SourceId};
 use tributary_shard::Shards;
 use tributary_value::{SqlError, SqlResult, Value};
 
@@ -76,6 +77,12 @@ use crate::tally::Answer;
 use crate::thrift::Thrift;
 use crate::watch::Watcher;
 pub use crate::watch::{News, TextKey, Topic, Watches};
+
+/// What `EXPLAIN` says of how a cache's misses are computed.
+pub fn describe_program(cache: &Arc<Cache>) -> String {
+    let cache = Published::new(cache.clone(), Epoch(0));
+    cache.slider.as_ref().map_or(&cache, |it| &it.held).program.describe()
+}
 
 /// One node's views. It answers hits itself, and hands all else to its parts. Clones are cheap.
 #[derive(Clone)]

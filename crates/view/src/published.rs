@@ -15,10 +15,10 @@ use tributary_schema::{Cache, Clock, Operator, Plan, Query, Scan, Sliding, Sourc
 use tributary_value::{Expr, SqlError, SqlState, Type, Value};
 
 use crate::costs::{FillCost, Upkeep, Wagers};
-use crate::dataflow;
 use crate::dataflow::shared::{Sharing, Subplans};
 use crate::key::Key;
 use crate::oversized::{Oversized, REPORTED_FOR};
+use crate::program::Program;
 use crate::tally::Tally;
 use crate::thrift::Debt;
 
@@ -37,8 +37,7 @@ pub struct Published {
     pub(crate) width: usize,
     /// The argument that names the shard where its fills start.
     pub(crate) start: Option<usize>,
-    /// Whether a fill that may have to call other nodes is better off without building state.
-    pub(crate) is_flat: bool,
+    pub(crate) program: Program,
     pub(crate) slider: Option<Slider>,
     pub(crate) fill_cost: FillCost,
     pub(crate) upkeep: Upkeep,
@@ -64,7 +63,7 @@ impl Published {
             published,
             slider: None,
             width: plan.body.width() + plan.decorations.iter().map(Scan::width).sum::<usize>(),
-            is_flat: dataflow::flat::is_batched(&plan.body),
+            program: Program::of(plan, arguments_of(&definition)),
             start: start_of(&definition),
             fill_cost: FillCost::default(),
             upkeep: Upkeep::default(),
@@ -105,7 +104,7 @@ impl Published {
 
     /// How many its plan takes.
     pub(crate) fn arguments(&self) -> usize {
-        self.definition.query.params.len() + self.definition.clock.readings.len()
+        arguments_of(&self.definition)
     }
 
     /// Itself, and the handle of its [sliding](crate::sliding) plan if it has one.
@@ -154,6 +153,11 @@ impl Slider {
         let hash = FxBuildHasher.hash_one(args);
         (&self.too_wide[hash as usize % REMEMBERED], hash)
     }
+}
+
+/// How many its plan takes.
+pub(crate) fn arguments_of(cache: &Cache) -> usize {
+    cache.query.params.len() + cache.clock.readings.len()
 }
 
 /// The argument that names the shard where a cache's fills start, if nothing else tells its keys

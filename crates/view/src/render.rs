@@ -8,8 +8,8 @@ use tributary_value::{
     Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Value, key, panics, wire,
 };
 
-use crate::dataflow::flat::{Bench, Table};
 use crate::dataflow::{Page, is_computed, key_of, unmatched};
+use crate::program::Table;
 use crate::request::Request;
 
 /// Cells that may replace a page's decorations, in order of slot: the slot, and the cell's key and
@@ -72,17 +72,12 @@ pub fn render(
     Ok(())
 }
 
-/// The same for the rows of a flat fill.
-pub fn render_table(
-    request: &Request,
-    bench: &Bench,
-    table: Table,
-    out: &mut BytesMut,
-) -> SqlResult<()> {
+/// The same for the rows of a program.
+pub fn render_table(request: &Request, table: &Table, out: &mut BytesMut) -> SqlResult<()> {
     let mut writer = Writer::new(request, out);
     panics::contain(|| {
-        (0..table.len).try_for_each(|row| {
-            let field = |column| Some(bench.field(table, row, column)).filter(|it| !it.is_null());
+        (0..table.rows).try_for_each(|row| {
+            let field = |column| Some(table.field(row, column)).filter(|it| !it.is_null());
             writer.write_row(field, &[], out)
         })
     })

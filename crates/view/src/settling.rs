@@ -5,8 +5,34 @@
 
 use bytes::BytesMut;
 use tributary_epoch::{Epoch, Unreachable};
+use tributary_host::Bug;
 
+use crate::keeping::Keeping;
+use crate::program::Reads;
+use crate::published::Published;
 use crate::{At, Request, Served, Views};
+
+/// From when a program's rows at `epoch` are known to have been the same, as far as that spares them being held.
+///
+/// A program's rows depend only on the keys that it read. So at any epoch at which those were the same, it would
+/// have read the same keys, and made the same rows.
+pub fn since(keeping: &Keeping, cache: &Published, reads: &Reads, epoch: Epoch) -> Epoch {
+    let Keeping { host, cluster, .. } = keeping;
+    if host.has_bug(Bug::FillHidesChange) {
+        return cache.published;
+    }
+    if cluster.has_settled(epoch) || epoch > cluster.newest() {
+        return epoch;
+    }
+    let touches = reads.keys.iter().map(|(source, hash)| cluster.last_touch(*source, *hash));
+    let changed = touches.fold(cache.published, Epoch::max);
+    // The frames after a source was dropped are silent about it. The schema is at least as new as the newest.
+    let schema = cluster.schema();
+    if !cache.definition.sources.iter().all(|it| schema.sources.contains_key(it)) {
+        return epoch;
+    }
+    changed.max(schema.epoch).min(epoch)
+}
 
 impl Views {
     /// For rows that were `served` from `start` in the output, to a session that has `seen` an epoch. It may put

@@ -115,6 +115,7 @@ impl<C: Client> RelayedSession<'_, C> {
         Ok(Ok([format!("Served by cache {}", matched.cache.name)]
             .into_iter()
             .chain(plan)
+            .chain([tributary_view::describe_program(&matched.cache)])
             .collect()))
     }
 

@@ -308,10 +308,9 @@ impl Reports<'_> {
         let (heading, plan) = match caches.find(|cache| !locks && self.is_published(cache)) {
             Some(cache) => {
                 let shards = self.shared.cluster.membership().shards().len();
-                (
-                    format!("Served by cache {}", cache.name),
-                    tributary_plan::explain(catalog, &cache, shards),
-                )
+                let mut plan = tributary_plan::explain(catalog, &cache, shards);
+                plan.push(tributary_view::describe_program(&cache));
+                (format!("Served by cache {}", cache.name), plan)
             }
             None => {
                 let mut plan = self.shared.engine.explain(&query.rel, catalog)?;

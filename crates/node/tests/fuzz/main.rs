@@ -135,6 +135,28 @@ fn direct_fills_agree_with_postgres_unless_they_are_faulty() {
     }
 }
 
+/// With too little memory to keep anything, every read runs its cache's program.
+#[test]
+fn programs_agree_with_postgres() {
+    let (postgres, first) = (Postgres::start(), setting("FUZZ_SEED", 200));
+    let thrifty = Thresholds { keeping_burst: Default::default(), ..Thresholds::default() };
+    let scripts = setting("FUZZ_QUERIES", 80).div_ceil(script::QUERIES as u64);
+    let kinds = [0, dice::APP_SEEDS, dice::ORM_SEEDS, dice::CLOCK_SEEDS, dice::TIME_SEEDS];
+    for seed in (first..first + scripts).flat_map(|seed| kinds.map(|kind| kind + seed)) {
+        let script = Script { cache_memory: 1, ..Script::generate(seed) };
+        match run::check_with(&script, (None, thrifty), postgres.port(), "programs") {
+            Ok(Passed { counts, .. }) => {
+                assert!(counts["hits"] * 20 < counts["misses"], "{counts:?}")
+            }
+            Err(difference) => {
+                let Difference { step, expected, got } = *difference;
+                let sql = &script.steps[step].sql;
+                panic!("seed {seed}: {sql}\nPostgreSQL: {expected}\nTributary: {got}")
+            }
+        }
+    }
+}
+
 #[test]
 fn shared_subplans_agree_with_postgres_unless_they_are_faulty() {
     let (postgres, thresholds) =

@@ -23,6 +23,7 @@ mod error;
 mod fence;
 mod fetch;
 mod gather;
+mod haul;
 mod health;
 mod locks;
 mod lookup;
@@ -55,12 +56,13 @@ pub use self::doubt::Suspects;
 pub use self::error::{LockError, ReadError, WriteError};
 pub(crate) use self::fetch::Fetcher;
 use self::gather::Gatherer;
+pub use self::haul::{Asker, Haul, Run, Sought, Wanted, prefix};
 pub use self::health::Health;
 use self::locks::Tenancies;
 pub use self::locks::{LockMark, Locker, Released};
 use self::lookup::Lookups;
+pub use self::mirror::MirrorConfig;
 use self::mirror::Mirrors;
-pub use self::mirror::{Lacking, MirrorConfig, Taker};
 use self::route::Leaders;
 pub use self::scan::Scan;
 use self::write::{Claims, Replacement, Writer};
@@ -168,26 +170,14 @@ impl Shards {
         self.0.lookups.lookup_at_once(source, epoch, ranges)
     }
 
-    /// Shows `taker` those of a fill's `ranges` that this node's mirror has, exact at `epoch`, whatever their limits.
-    pub fn lend(
-        &self,
-        source: &Source,
-        epoch: Epoch,
-        ranges: &[KeyRange],
-        taker: &mut impl Taker,
-    ) -> Lacking {
-        self.0.lookups.lend(source, epoch, ranges, taker)
+    /// Gives a fill's `haul` the keys that this node's mirror has, exact at `epoch`.
+    pub fn lend(&self, source: &Source, epoch: Epoch, haul: &mut Haul) {
+        self.0.lookups.lend(source, epoch, haul)
     }
 
-    /// The same from this node's replicas too. `None` once some range needs another node, the disk or a wait.
-    pub fn lend_nearby(
-        &self,
-        source: &Source,
-        epoch: Epoch,
-        ranges: &[KeyRange],
-        taker: &mut impl Taker,
-    ) -> Option<Lacking> {
-        self.0.lookups.lend_nearby(source, epoch, ranges, taker)
+    /// The same from this node's replicas too. `None` once some key needs another node, the disk or a wait.
+    pub fn lend_nearby(&self, source: &Source, epoch: Epoch, haul: &mut Haul) -> Option<()> {
+        self.0.lookups.lend_nearby(source, epoch, haul)
     }
 
     /// How many other nodes a lookup of this many keys calls, on average.

@@ -10,8 +10,8 @@ use tributary_value::key;
 
 use super::epochs::is_unchanged;
 use super::fetch::Fetcher;
+use super::haul::{Haul, Sought, Visitor};
 use super::lookup::Lookups;
-use super::mirror::{Lacking, Taker};
 use crate::{KeyRange, ReadClass};
 
 /// Those of the shards that one loan has read so far.
@@ -19,60 +19,43 @@ type Moments = SmallVec<[(ShardId, Moment); 4]>;
 
 impl Lookups {
     /// See [`Shards::lend`](super::Shards::lend).
-    pub fn lend(
-        &self,
-        source: &Source,
-        epoch: Epoch,
-        ranges: &[KeyRange],
-        taker: &mut impl Taker,
-    ) -> Lacking {
-        let (cluster, at) = (&self.fetcher.cluster, (source.id, epoch));
-        let mut lacking = self.mirrors.lend(cluster, at, ranges, taker);
-        if let [range] = ranges {
-            lacking.retain(|_| !self.mirrors.lend_excerpt(cluster, at, range, taker));
+    pub fn lend(&self, source: &Source, epoch: Epoch, haul: &mut Haul) {
+        if !haul.may_borrow() {
+            return;
         }
-        if let lent @ 1.. = ranges.len() - lacking.len() {
-            self.note_demand(source, ranges, lent);
+        let (cluster, at) = (&self.fetcher.cluster, (source.id, epoch));
+        let mut lent = self.mirrors.lend(cluster, at, haul);
+        if lent == 0 && haul.hashes().len() == 1 {
+            lent = self.mirrors.lend_excerpt(cluster, at, haul);
+        }
+        if lent > 0 {
+            self.note_demand(source, haul, lent);
             self.fetcher.service.count_lookups(ReadClass::Fill, lent);
         }
-        lacking
     }
 
     /// See [`Shards::lend_nearby`](super::Shards::lend_nearby).
-    pub fn lend_nearby(
-        &self,
-        source: &Source,
-        epoch: Epoch,
-        ranges: &[KeyRange],
-        taker: &mut impl Taker,
-    ) -> Option<Lacking> {
-        let unmirrored = self.lend(source, epoch, ranges, taker);
-        if unmirrored.is_empty() || is_on_every_shard(&source.definition) {
-            return Some(unmirrored);
+    pub fn lend_nearby(&self, source: &Source, epoch: Epoch, haul: &mut Haul) -> Option<()> {
+        self.lend(source, epoch, haul);
+        if haul.may_borrow() && !is_on_every_shard(&source.definition) {
+            let mut moments = Moments::new();
+            let lent =
+                haul.visit(|it, take| self.visit((source, epoch), it, &mut moments, take))?;
+            self.note_demand(source, haul, lent);
         }
-        let (mut lacking, mut moments) = (Lacking::new(), Moments::new());
-        for &slot in &unmirrored {
-            let is_exact = self.visit((source, epoch), &ranges[slot], &mut moments, taker)?;
-            if !taker.end(slot, is_exact) {
-                lacking.push(slot);
-            }
-        }
-        self.note_demand(source, ranges, unmirrored.len() - lacking.len());
-        Some(lacking)
+        Some(())
     }
 
-    /// Shows one range of a replica, and returns whether that was exact.
+    /// Shows one key of a replica, and returns whether that was exact.
     fn visit(
         &self,
         (source, epoch): (&Source, Epoch),
-        KeyRange { key, after, through, .. }: &KeyRange,
+        &Sought { key, hash, after, through }: &Sought,
         moments: &mut Moments,
-        taker: &mut impl Taker,
+        take: &mut Visitor,
     ) -> Option<bool> {
         let Fetcher { cluster, service, .. } = &*self.fetcher;
-        let shard = cluster.membership().shard_of(key::shard_hash_encoded(key));
-        let (after, through) = (after.as_deref(), through.as_deref());
-        let take = &mut |place: &[u8], row: &[u8]| taker.take(place, row);
+        let shard = cluster.membership().shard_of(hash.shard_hash());
         service.look_up(shard, ReadClass::Fill, 1, |reader| {
             if source.definition.kind == SourceKind::Index {
                 let label = reader.visit_index(source.id, key, after, through, take).ok()?;
@@ -88,8 +71,8 @@ impl Lookups {
     }
 
     /// Only keys that are read together with others speak for a mirror.
-    fn note_demand(&self, source: &Source, ranges: &[KeyRange], keys: usize) {
-        if ranges.len() > 1 {
+    fn note_demand(&self, source: &Source, haul: &Haul, keys: usize) {
+        if haul.hashes().len() > 1 {
             self.mirrors.note_demand(source.id, keys as u64);
         }
     }

@@ -55,6 +55,7 @@ mod panics;
 mod parcels;
 mod parking;
 mod pools;
+mod programs;
 mod recipes;
 mod recoveries;
 mod residence;

@@ -9,12 +9,12 @@ use futures::future::try_join_all;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tributary_schema::{Blob, Scan, Source};
-use tributary_shard::KeyRange;
+use tributary_shard::{Asker, Haul, KeyRange, Wanted};
 use tributary_value::{SqlResult, meter};
 
 use super::Sources;
-use super::haul::{Haul, Wanted};
 use super::rows::{Decoder, write_nulls};
+use super::scan::borrow;
 
 /// One decoration of some rows.
 pub struct Found {
@@ -61,7 +61,7 @@ pub async fn find_all(
 }
 
 /// The first row of each of the `keys`.
-pub async fn first_rows(
+async fn first_rows(
     scan: &Scan,
     keys: &[Blob],
     sources: &impl Sources,
@@ -83,14 +83,17 @@ impl Found {
     fn borrow(&mut self, scan: &Scan, sources: &impl Sources) -> SqlResult<Vec<usize>> {
         let mut haul = Haul::default();
         haul.start(Wanted::OfEach(1));
-        for (row, key) in self.keys.iter().enumerate() {
-            key.iter().for_each(|key| haul.ask(row, first_entry(&scan.source, key.clone())));
+        for (number, key) in (0..).zip(&self.keys) {
+            let asker = (scan.source.id, Asker { number, group: 0 });
+            key.iter().for_each(|key| haul.ask_for(asker, &KeyRange::all(key.clone())));
         }
-        let lacking = haul.borrow(&scan.source, sources)?;
+        borrow(&scan.source, &mut haul, sources)?;
         self.spans.resize(self.keys.len(), None);
-        haul.entries.iter().for_each(|it| self.spans[it.asker as usize] = Some(it.row..it.end));
-        self.bytes = haul.bytes;
-        Ok(lacking.iter().map(|slot| haul.askers[*slot] as usize).collect())
+        for entry in &haul.found.entries {
+            self.spans[entry.asker.number as usize] = Some(entry.row..entry.end);
+        }
+        self.bytes = std::mem::take(&mut haul.found.bytes);
+        Ok(haul.lacking().map(|(asker, _)| asker.number as usize).collect())
     }
 
     async fn look_up(

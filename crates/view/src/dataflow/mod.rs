@@ -24,14 +24,12 @@ mod bulk;
 mod circuit;
 mod computed;
 mod decorations;
-pub mod flat;
 mod float_sum;
-mod haul;
 mod join;
 mod leaders;
 mod map;
 mod rows;
-mod scan;
+pub mod scan;
 pub mod shared;
 mod sorted;
 #[cfg(test)]
@@ -46,20 +44,22 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tributary_epoch::Epoch;
 use tributary_schema::{Change, KeyHash, Operator, Source, SourceId, Window};
-use tributary_shard::{KeyRange, Lacking, Taker};
+use tributary_shard::{Haul, KeyRange};
 use tributary_value::{SqlResult, Value, meter};
 
 pub use self::aggregate::Accumulator;
-pub use self::circuit::{Circuit, Page, unmatched};
+pub use self::circuit::{Circuit, Page, calls_for_checking, starts_checked, unmatched};
 pub use self::computed::is_computed;
 pub use self::decorations::first_entry;
+pub use self::join::more_than_one_row;
+pub use self::map::elements;
 use self::rows::Rows;
 pub use self::rows::evaluate;
 pub use self::scan::key_of;
 use self::shared::{Share, Sharing};
 pub use self::sorted::Sorted;
-use self::top::Cutoff;
-pub use self::top::shown_range;
+pub use self::top::{Cutoff, shown_range};
+pub use self::trials::Trials;
 
 /// How many times larger a live list of short rows is than a packed one. No state is taken to grow less.
 pub const INFLATION: usize = 12;
@@ -75,14 +75,9 @@ pub trait Sources: Send + Sync + Sized {
         ranges: &[KeyRange],
     ) -> impl Future<Output = SqlResult<Vec<Window>>> + Send;
 
-    /// Spares a lookup for the ranges that can be [lent](tributary_shard::Shards::lend).
-    fn lend(
-        &self,
-        _source: &Source,
-        ranges: &[KeyRange],
-        _taker: &mut impl Taker,
-    ) -> SqlResult<Lacking> {
-        Ok((0..ranges.len()).collect())
+    /// Spares a lookup for the keys that can be [lent](tributary_shard::Shards::lend).
+    fn lend(&self, _source: &Source, _haul: &mut Haul) -> SqlResult<()> {
+        Ok(())
     }
 
     /// Does `work` whose lookups can be done without, unless they fail or are slow.

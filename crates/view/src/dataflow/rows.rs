@@ -206,19 +206,6 @@ impl Decoder {
         Ok(&self.row)
     }
 
-    /// The same for a row whose fields lie apart.
-    pub fn decode_fields<'f>(
-        &mut self,
-        fields: impl Iterator<Item = row::Field<'f>>,
-    ) -> SqlResult<&[Value]> {
-        self.row.clear();
-        for (column, field) in fields.take(self.width()).enumerate() {
-            let is_wanted = self.wanted & bit(column) != 0;
-            self.row.push(if is_wanted { field.to_value()? } else { Value::Null });
-        }
-        Ok(&self.row)
-    }
-
     /// No column from this one on is wanted.
     fn width(&self) -> usize {
         if self.wanted >> 63 == 1 { usize::MAX } else { 64 - self.wanted.leading_zeros() as usize }

@@ -9,11 +9,10 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
-use tributary_schema::{Blob, Entries, Entry, Scan};
-use tributary_shard::{KeyRange, Lacking};
+use tributary_schema::{Blob, Entries, Entry, Scan, Source};
+use tributary_shard::{Asker, Haul, KeyRange, Wanted};
 use tributary_value::{Expr, Scope, SqlError, SqlResult, Value, key, meter};
 
-use super::haul::{Haul, Wanted};
 use super::rows::{Rows, consolidate, evaluate};
 use super::{Cutoff, Env, Opened, Sources, State};
 
@@ -44,7 +43,7 @@ pub fn key_of(scan: &Scan, row: &[Value], env: &[Value]) -> SqlResult<Option<Blo
 }
 
 /// The places of an instance, whatever the cutoff. None if it can have no entries.
-fn range_of(scan: &Scan, env: &[Value]) -> SqlResult<Option<KeyRange>> {
+pub fn range_of(scan: &Scan, env: &[Value]) -> SqlResult<Option<KeyRange>> {
     let Some(key) = key_of(scan, &[], env)? else { return Ok(None) };
     let mut range = KeyRange::all(key);
     let Some(first) = scan.source.definition.order.first() else { return Ok(Some(range)) };
@@ -113,55 +112,80 @@ impl Cursor {
     }
 }
 
-pub async fn open(
+pub(super) async fn open(
     scan: &Scan,
     envs: &[Env],
     cutoff: &mut Cutoff,
     sources: &impl Sources,
 ) -> SqlResult<Vec<Opened>> {
-    let (mut haul, each) = (Haul::default(), envs.iter().map(|env| &env[..]));
-    let may_borrow = !(scan.windowed && (cutoff.is_chosen || cutoff.apart.is_some()));
-    if !(may_borrow && borrow(scan, each, cutoff, &mut haul, sources)?.is_empty()) {
+    if scan.windowed && (cutoff.is_chosen || cutoff.apart.is_some()) {
         let ranges = envs.iter().map(|env| range_of(scan, env)).collect::<SqlResult<_>>()?;
         let all = read(scan, ranges, cutoff, sources).await?;
         return Ok(all.into_iter().map(|entries| instance(scan, entries)).collect());
     }
-    conclude(scan, &mut haul, cutoff)?;
+    let mut haul = Haul::default();
+    haul.start(wanted(scan, cutoff.wanted, cutoff.ration));
+    for (number, env) in (0..).zip(envs) {
+        let asker = (scan.source.id, Asker { number, group: 0 });
+        range_of(scan, env)?.inspect(|range| haul.ask_for(asker, range));
+    }
+    borrow(&scan.source, &mut haul, sources)?;
+    complete(scan, &mut haul, cutoff, sources).await?;
+    haul.finish();
+    let (bytes, entries) = (&haul.found.bytes, &haul.found.entries);
+    match entries.get(cutoff.wanted.saturating_sub(1)) {
+        last if scan.windowed => cutoff.through = last.map(|it| Blob::copy(it.place(bytes))),
+        _ => check_ration(cutoff, entries.len())?,
+    }
     let mut all = vec![Entries::new(); envs.len()];
-    for entry in &haul.entries {
+    for entry in entries {
         meter::make(size_of::<Entry>())?;
-        let (place, row) = (entry.place(&haul.bytes), entry.row(&haul.bytes));
-        all[entry.asker as usize].push(Entry { place: Blob::copy(place), row: Blob::copy(row) });
+        let (place, row) = (Blob::copy(entry.place(bytes)), Blob::copy(entry.row(bytes)));
+        all[entry.asker.number as usize].push(Entry { place, row });
     }
     Ok(all.into_iter().map(|entries| instance(scan, entries)).collect())
 }
 
-/// Starts a haul with what can be lent of each instance. A windowed scan's cutoff must not be chosen yet.
-pub fn borrow<'a>(
-    scan: &Scan,
-    envs: impl Iterator<Item = &'a [Value]>,
-    cutoff: &Cutoff,
-    haul: &mut Haul,
-    sources: &impl Sources,
-) -> SqlResult<Lacking> {
-    haul.start(if scan.windowed {
-        Wanted::InAll(cutoff.wanted)
-    } else {
-        Wanted::OfEach(usize::MAX)
-    });
-    for (instance, env) in envs.enumerate() {
-        range_of(scan, env)?.into_iter().for_each(|range| haul.ask(instance, range));
+/// Those of its `window`, or else enough to tell whether there are more than its `ration`.
+pub fn wanted(scan: &Scan, window: usize, ration: Option<usize>) -> Wanted {
+    match scan.windowed {
+        true => Wanted::OfGroup(window),
+        false => Wanted::OfEach(ration.map_or(usize::MAX, |most| most.saturating_add(1))),
     }
-    haul.borrow(&scan.source, sources)
 }
 
-/// Does for a haul that lacks nothing what [`read`] does for the cutoff.
-pub fn conclude(scan: &Scan, haul: &mut Haul, cutoff: &mut Cutoff) -> SqlResult<()> {
-    let through = haul.finish();
-    if !scan.windowed {
-        return check_ration(cutoff, haul.entries.len());
+/// Gives a haul what can be lent.
+#[inline]
+pub fn borrow(source: &Source, haul: &mut Haul, sources: &impl Sources) -> SqlResult<()> {
+    let before = haul.found.bytes.len();
+    if !haul.is_complete() {
+        sources.lend(source, haul)?;
     }
-    cutoff.through = through;
+    meter::make(haul.found.bytes.len() - before)
+}
+
+/// Looks up the keys that a haul lacks. Their first entries alone include all that they have among the first of every key.
+pub async fn complete(
+    scan: &Scan,
+    haul: &mut Haul,
+    cutoff: &mut Cutoff,
+    sources: &impl Sources,
+) -> SqlResult<()> {
+    let lacking = Vec::from_iter(haul.lacking().map(|(asker, it)| (asker, it.to_range())));
+    // One lookup can read a short window for each of several groups.
+    let are_apart = scan.windowed
+        && cutoff.wanted <= PAGE
+        && lacking.iter().any(|(asker, _)| asker.group != lacking[0].0.group);
+    for keys in lacking.chunk_by(|a, b| !scan.windowed || are_apart || a.0.group == b.0.group) {
+        let ranges = keys.iter().map(|(_, range)| Some(range.clone())).collect();
+        if are_apart {
+            cutoff.apart = Some(Vec::new());
+        }
+        for ((asker, _), entries) in keys.iter().zip(read(scan, ranges, cutoff, sources).await?) {
+            meter::make(entries.iter().map(|it| it.place.len() + it.row.len()).sum())?;
+            haul.add(*asker, &entries);
+        }
+    }
     Ok(())
 }
 
@@ -175,7 +199,7 @@ fn check_ration(cutoff: &mut Cutoff, entries: usize) -> SqlResult<()> {
 }
 
 /// The entries of each instance.
-pub async fn read(
+async fn read(
     scan: &Scan,
     ranges: Vec<Option<KeyRange>>,
     cutoff: &mut Cutoff,
@@ -278,7 +302,7 @@ fn instance(scan: &Scan, entries: Entries) -> Opened {
     Opened { state, rows: entries.into_iter().map(|entry| (entry.row, 1)).collect() }
 }
 
-pub fn step(
+pub(super) fn step(
     scan: &Scan,
     state: &mut State,
     env: &[Value],

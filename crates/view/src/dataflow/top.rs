@@ -93,7 +93,7 @@ impl Top {
     ) -> SqlResult<Top> {
         let shown = shown_range(ranking, env)?;
         let (envs, ways) = ([env.into()], input.ways());
-        let mut trials = Trials::new(ways, shown.end);
+        let mut trials = Trials::new(ways.len(), shown.end);
         loop {
             let (Trials { way, wanted, .. }, mut cutoff) = (&trials, trials.cutoff());
             let opened = match super::open(&ways[*way], &envs, &mut cutoff, sources).await {

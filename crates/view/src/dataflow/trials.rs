@@ -1,12 +1,10 @@
 //! The tries that a ranking makes, until one has read enough.
 //!
-//! With one input, its window widens by how many rows it has given. With [either](Operator::Either) of two, each
+//! With one input, its window widens by how many rows it has given. With [either](tributary_schema::Operator::Either) of two, each
 //! in turn may read four times as much as before, and a window that nearly did gets one more try first.
 //!
 //! Invariant: no input has more than two tries in a row while it has a rival. So all the tries cost a small multiple
 //! of what the better input would alone.
-
-use tributary_schema::Operator;
 
 use super::top::{Cutoff, spare};
 
@@ -22,15 +20,15 @@ pub struct Trials {
     /// How many entries its window is to take.
     pub wanted: usize,
     ways: usize,
-    needed: usize,
+    pub needed: usize,
     /// What each input's first try in this round takes.
     round: usize,
 }
 
 impl Trials {
-    pub fn new(ways: &[Operator], needed: usize) -> Self {
+    pub fn new(ways: usize, needed: usize) -> Self {
         let wanted = needed.saturating_add(spare(needed));
-        Self { way: 0, wanted, ways: ways.len(), needed, round: wanted }
+        Self { way: 0, wanted, ways, needed, round: wanted }
     }
 
     pub fn cutoff(&self) -> Cutoff {
@@ -63,7 +61,7 @@ mod tests {
 
     #[test]
     fn a_window_that_nearly_did_tries_once_more_before_its_rival() {
-        let mut trials = Trials::new(&vec![Operator::Values { rows: Vec::new() }; 2], 40);
+        let mut trials = Trials::new(2, 40);
         let tries = [10, 30, 0, 1].map(|found| {
             trials.advance(found);
             (trials.way, trials.wanted)

@@ -19,12 +19,13 @@ use hashbrown::HashTable;
 use parking_lot::RwLock;
 use smallvec::SmallVec;
 use tributary_epoch::{Cluster, Epoch, Frame};
-use tributary_schema::{CacheId, KeyHash};
+use tributary_schema::CacheId;
 
 use self::stamps::{Mark, Stamps, mark_of};
 use crate::costs::Price;
 use crate::key::Key;
 use crate::policy::Policy;
+use crate::program::Reads;
 use crate::request::{Formats, Request, Served};
 
 /// This share of the budget is for the stamps, up to so many bytes.
@@ -43,6 +44,7 @@ struct Memo {
     cache: CacheId,
     formats: Formats,
     epoch: Epoch,
+    since: Epoch,
     checked: AtomicU64,
     /// A dropped source's changes have no notices, so a memo outlasts no change of the catalog.
     catalog: u64,
@@ -98,28 +100,11 @@ pub enum Lack {
     Stale,
 }
 
-/// Of all the source keys that a fill has asked for.
-#[derive(Default)]
-pub struct Marks {
-    all: SmallVec<[Mark; 256]>,
-    body: usize,
-}
-
-impl Marks {
-    /// A fill asks for its decorations last.
-    pub fn add(&mut self, keys: impl Iterator<Item = KeyHash>, are_decorations: bool) {
-        self.all.extend(keys.map(mark_of));
-        if !are_decorations {
-            self.body = self.all.len();
-        }
-    }
-}
-
 /// A direct fill that has ended.
 pub struct Made<'a> {
     pub served: Served,
     pub price: Price,
-    pub marks: &'a Marks,
+    pub reads: &'a Reads,
     pub reply: &'a [u8],
 }
 
@@ -203,7 +188,7 @@ impl Memos {
             memo.was_repeated.store(true, Relaxed);
         }
         out.extend_from_slice(reply);
-        Ok(Served { epoch: memo.epoch, since: memo.epoch, rows: memo.rows.into() })
+        Ok(Served { epoch: memo.epoch, since: memo.since, rows: memo.rows.into() })
     }
 
     /// Keeps a reply in place of its key's last, if there is room or it is worth more than what has to go.
@@ -214,9 +199,9 @@ impl Memos {
         (request, key): (&Request, &Key),
         made: Made,
     ) {
-        let Made { served: Served { epoch, rows, .. }, price, marks, reply } = made;
-        let (parts, cache) =
-            ([&key.args, marks.all.as_flattened(), reply], &request.cache.definition);
+        let Made { served: Served { epoch, since, rows }, price, reads, reply } = made;
+        let marks: SmallVec<[Mark; 256]> = reads.keys.iter().map(|it| mark_of(it.1)).collect();
+        let (parts, cache) = ([&key.args, marks.as_flattened(), reply], &request.cache.definition);
         let (size, catalog) =
             (Memo::size_for(parts.iter().map(|it| it.len()).sum()), &cluster.schema().catalog);
         if size > self.largest || !cache.sources.iter().all(|it| catalog.sources.contains_key(it)) {
@@ -245,10 +230,11 @@ impl Memos {
             cache: cache.id,
             formats: request.formats,
             epoch,
+            since,
             checked: epoch.0.into(),
             catalog: catalog.version,
             was_repeated: false.into(),
-            body: marks.body.try_into().unwrap_or(u16::MAX),
+            body: reads.body.try_into().unwrap_or(u16::MAX),
             rows: rows as u32,
             price,
             bytes: parts.concat().into(),

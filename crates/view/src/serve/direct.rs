@@ -1,6 +1,6 @@
 //! Direct fills: answering a miss where a hit would be answered, from what this node has at hand.
 //!
-//! If a key's sources are all in this node's mirrors and replicas, its [flat](crate::dataflow::flat) fill takes
+//! If a key's sources are all in this node's mirrors and replicas, its [program](crate::program) takes
 //! less than asking its owner would, or sharing the fill, or keeping the result. So it is run on the spot and
 //! written straight into the reply. Whenever that cannot be done, the read takes the slow way, which also
 //! reports any error. So does each read that the policy picks to make its key resident, unless the node is
@@ -14,25 +14,25 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use futures::FutureExt;
-use parking_lot::Mutex;
 use tributary_epoch::Epoch;
 use tributary_host::{Bug, Counter};
-use tributary_schema::{Change, KeyHash, Source, SourceId, Window};
-use tributary_shard::{KeyRange, Lacking, Shards, Taker, Work, Worth};
+use tributary_schema::{Change, Source, SourceId, Window};
+use tributary_shard::{Haul, KeyRange, Shards, Work, Worth};
 use tributary_value::{Meter, SqlError, SqlResult};
 
 use super::filler::Filler;
 use crate::costs::{MOST_DIRECT_STEPS, Price, Took};
 use crate::dataflow::Sources;
-use crate::dataflow::flat::Bench;
 use crate::keeping::Keeping;
 use crate::key::Key;
-use crate::memos::{Lack, Made, Marks};
+use crate::memos::{Lack, Made};
 use crate::policy::POPULAR;
+use crate::program::{Machine, Table};
 use crate::published::Published;
 use crate::render::render_table;
 use crate::request::{At, Request, Served};
 use crate::resident::Resident;
+use crate::settling::since;
 use crate::tally::{Answer, Way};
 
 /// No lookup may be able to bring more entries than these, since it is counted only afterwards.
@@ -55,18 +55,6 @@ struct AtHand<'a> {
     shards: &'a Shards,
     cache: &'a Published,
     epoch: Epoch,
-    /// Of every key that has been asked for, if the reply may be kept.
-    marks: Option<Mutex<Marks>>,
-}
-
-impl AtHand<'_> {
-    fn mark(&self, source: SourceId, ranges: &[KeyRange]) {
-        if let Some(marks) = &self.marks {
-            let decorates =
-                self.cache.definition.plan.decorations.iter().any(|it| it.source.id == source);
-            marks.lock().add(ranges.iter().map(|it| KeyHash::of(source, &it.key)), decorates);
-        }
-    }
 }
 
 fn way_of(repeated: &Result<Served, Lack>) -> Way {
@@ -87,21 +75,13 @@ impl Sources for AtHand<'_> {
         let windows = is_small.then(|| self.shards.lookup_at_once(source, self.epoch, ranges));
         let windows = windows.flatten().ok_or_else(elsewhere)?;
         self.cache.count_upqueries(source.id, ranges.len());
-        self.mark(source.id, ranges);
         Ok(windows)
     }
 
-    fn lend(
-        &self,
-        source: &Source,
-        ranges: &[KeyRange],
-        taker: &mut impl Taker,
-    ) -> SqlResult<Lacking> {
-        let lacking =
-            self.shards.lend_nearby(source, self.epoch, ranges, taker).ok_or_else(elsewhere)?;
-        self.cache.count_upqueries(source.id, ranges.len() - lacking.len());
-        self.mark(source.id, ranges);
-        Ok(lacking)
+    fn lend(&self, source: &Source, haul: &mut Haul) -> SqlResult<()> {
+        self.shards.lend_nearby(source, self.epoch, haul).ok_or_else(elsewhere)?;
+        self.cache.count_upqueries(source.id, haul.hashes().len() - haul.lacking().len());
+        Ok(())
     }
 
     fn changes(&self, _: SourceId, _: &[u8]) -> impl Iterator<Item = &Change> {
@@ -335,39 +315,45 @@ impl Direct {
         if !(cache.published..=cluster.newest()).contains(&epoch) {
             return (None, Took::default());
         }
-        let may_be_kept = memos.is_roomy() || policy.estimate(key.hash) > 0;
-        let sources = AtHand {
-            shards,
-            cache,
-            epoch: Epoch(epoch.0 - u64::from(host.has_bug(Bug::DirectFillLags))),
-            marks: may_be_kept.then(Mutex::default),
-        };
-        let (rows, took) = Took::by(|| evaluate(request, &sources, out));
-        cache.fill_cost.record_direct(rows.is_ok(), took);
-        let Ok(rows) = rows.inspect_err(|_| out.truncate(start)) else { return (None, took) };
-        [&self.fills, &cache.fills].into_iter().for_each(Counter::increment);
-        let served = Served { epoch, since: epoch, rows };
-        if let Some(marks) = &sources.marks {
-            let made = Made {
-                served,
-                price: cache.fill_cost.savings().0,
-                marks: &marks.lock(),
-                reply: &out[start..],
-            };
-            memos.keep(cluster, policy, (request, key), made);
-        }
-        (Some(served), took)
+        let read_at = Epoch(epoch.0 - u64::from(host.has_bug(Bug::DirectFillLags)));
+        let (sources, mut machine) = (AtHand { shards, cache, epoch: read_at }, Machine::take());
+        let (table, took) = Took::by(|| evaluate(request, &mut machine, &sources, out));
+        cache.fill_cost.record_direct(table.is_ok(), took);
+        let served =
+            table.inspect_err(|_| out.truncate(start)).ok().map(|Table { rows, reads, .. }| {
+                [&self.fills, &cache.fills].into_iter().for_each(Counter::increment);
+                let served = Served {
+                    epoch,
+                    since: since(&self.keeping, cache, reads, epoch),
+                    rows: rows as u64,
+                };
+                if memos.is_roomy() || policy.estimate(key.hash) > 0 {
+                    let made = Made {
+                        served,
+                        price: cache.fill_cost.savings().0,
+                        reads,
+                        reply: &out[start..],
+                    };
+                    memos.keep(cluster, policy, (request, key), made);
+                }
+                served
+            });
+        machine.put_back();
+        (served, took)
     }
 }
 
-fn evaluate(request: &Request, sources: &AtHand, out: &mut BytesMut) -> SqlResult<u64> {
-    let mut bench = Bench::take();
+fn evaluate<'a>(
+    request: &Request<'a>,
+    machine: &'a mut Machine,
+    sources: &AtHand,
+    out: &mut BytesMut,
+) -> SqlResult<Table<'a>> {
+    let Published { program, definition, .. } = &**request.cache;
     // Under a watch, an evaluation that ran out of steps cannot be taken for a null.
-    let rows = Meter::new(MOST_DIRECT_STEPS).watch(&|_| Ok(()), || {
-        let filling = bench.fill(&request.cache.definition.plan, request.args, sources);
-        let table = filling.now_or_never().expect("nothing that is at hand is waited for")?;
-        render_table(request, &bench, table, out).map(|()| table.len as u64)
-    });
-    bench.put_back();
-    rows?
+    Meter::new(MOST_DIRECT_STEPS).watch(&|_| Ok(()), || {
+        let running = program.run(machine, (&definition.plan, request.args), sources);
+        let table = running.now_or_never().expect("nothing that is at hand is waited for")?;
+        render_table(request, &table, out).map(|()| table)
+    })?
 }

@@ -3,7 +3,7 @@
 //! A fill touches no resident state, so many run side by side, and it ends however fast writes come.
 //! It answers its waiters first. Only then, if the key deserves memory, is it offered to the
 //! maintainer, which rolls it forward before anyone else can see it. A key that has no chance of
-//! that gets a [`flat`] fill, which builds no state.
+//! that only runs its [program](crate::program), which builds no state.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -18,8 +18,8 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use tributary_epoch::Epoch;
 use tributary_host::workers::aside_if_costly;
-use tributary_schema::{Change, Plan, Source, SourceId, Window};
-use tributary_shard::{Calls, KeyRange, Lacking, ReadClass, Shards, Taker, Work, Worth};
+use tributary_schema::{Change, Source, SourceId, Window};
+use tributary_shard::{Calls, Haul, KeyRange, ReadClass, Shards, Work, Worth};
 use tributary_value::{Cause, SqlError, SqlResult, Value, meter};
 
 use super::budget::FillBudget;
@@ -27,10 +27,12 @@ use super::commons::Commons;
 use super::together::{Part, Together};
 use crate::costs::{Saving, timed};
 use crate::dataflow::shared::{Sharing, Subplans};
-use crate::dataflow::{Circuit, Page, Sources, count_read, flat};
+use crate::dataflow::{Circuit, Page, Sources, count_read};
 use crate::keeping::Keeping;
 use crate::key::Key;
-use crate::published::CacheHandle;
+use crate::program::Machine;
+use crate::published::{CacheHandle, Published};
+use crate::settling::since;
 use crate::tally::Way;
 
 /// One lookup has at most this many ranges, so that it is counted before more are read.
@@ -114,16 +116,12 @@ impl Sources for Upqueries<'_> {
         self.in_turns(source, ranges).await
     }
 
-    fn lend(
-        &self,
-        source: &Source,
-        ranges: &[KeyRange],
-        taker: &mut impl Taker,
-    ) -> SqlResult<Lacking> {
-        let lacking = self.shards.lend(source, self.epoch, ranges, taker);
-        self.cache.count_upqueries(source.id, ranges.len() - lacking.len());
-        self.lookups.fetch_add(ranges.len() - lacking.len(), Relaxed);
-        Ok(lacking)
+    fn lend(&self, source: &Source, haul: &mut Haul) -> SqlResult<()> {
+        self.shards.lend(source, self.epoch, haul);
+        let lent = haul.hashes().len() - haul.lacking().len();
+        self.cache.count_upqueries(source.id, lent);
+        self.lookups.fetch_add(lent, Relaxed);
+        Ok(())
     }
 
     fn sharing(&self) -> Option<Sharing<'_>> {
@@ -136,18 +134,20 @@ impl Sources for Upqueries<'_> {
 }
 
 pub struct Evaluated {
-    /// Unless the fill was flat.
+    /// If its piece has state.
     pub circuit: Option<Circuit>,
     pub page: Arc<Page>,
     pub cost: Saving,
     pub way: Way,
+    /// The page is known to have been the same from this epoch on.
+    pub since: Epoch,
 }
 
 /// One key to be filled.
 pub struct Piece<'a> {
     pub key: &'a Key,
     pub args: &'a [Value],
-    /// Without it the fill is flat.
+    /// Without it the fill only runs the program.
     pub has_state: bool,
 }
 
@@ -170,19 +170,29 @@ impl Order<'_> {
     }
 }
 
-type Opened = (Option<Circuit>, Page);
+/// With its circuit if it has state, and since when its rows have been the same.
+type Opened = (Option<Circuit>, Page, Epoch);
 
 impl Piece<'_> {
     /// Each future that wraps another holds it twice and copies it, so this large one is boxed.
     fn open<'a>(
         &'a self,
-        plan: &'a Plan,
+        (cache, keeping, epoch): (&'a Published, &'a Keeping, Epoch),
         sources: &'a impl Sources,
     ) -> BoxFuture<'a, SqlResult<Opened>> {
-        match self.has_state {
-            false => flat::fill(plan, self.args, sources).map_ok(|page| (None, page)).boxed(),
-            true => Circuit::open(plan, self.args, sources).map_ok(|it| (Some(it.0), it.1)).boxed(),
+        let plan = &cache.definition.plan;
+        if self.has_state {
+            let opening = Circuit::open(plan, self.args, sources);
+            return opening.map_ok(move |(circuit, page)| (Some(circuit), page, epoch)).boxed();
         }
+        Box::pin(async move {
+            let mut machine = Machine::take();
+            let table = cache.program.run(&mut machine, (plan, self.args), sources).await;
+            let opened = table
+                .and_then(|it| Ok((None, it.to_page()?, since(keeping, cache, it.reads, epoch))));
+            machine.put_back();
+            opened
+        })
     }
 }
 
@@ -252,10 +262,11 @@ impl Evaluator {
         };
         let together = Together::new(&upqueries);
         let parts: Vec<_> = pieces.iter().map(|_| together.part()).collect();
+        let at = (&**cache, &*self.keeping, epoch);
         let opening = match pieces {
-            [piece] => piece.open(plan, &upqueries).map_ok(|it| vec![it]).left_future(),
+            [piece] => piece.open(at, &upqueries).map_ok(|it| vec![it]).left_future(),
             _ => {
-                let each = pieces.iter().zip(&parts).map(|(piece, part)| piece.open(plan, part));
+                let each = pieces.iter().zip(&parts).map(|(piece, part)| piece.open(at, part));
                 together.run(try_join_all(each)).boxed().right_future()
             }
         };
@@ -277,7 +288,8 @@ impl Evaluator {
         let work = self.keeping.policy.saving_of_fill(&cache.fill_cost, work, took);
         let cost = cache.fill_cost.record(work, *upqueries.calls.lock());
         let way = if upqueries.has_waited.load(Relaxed) { Way::Fetched } else { Way::Filled };
-        let evaluated = |((circuit, page), share)| Evaluated {
+        let evaluated = |((circuit, page, since), share)| Evaluated {
+            since,
             circuit,
             page: Arc::new(page),
             cost: cost.times(share),

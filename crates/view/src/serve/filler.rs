@@ -57,6 +57,7 @@ const MOST_EPOCHS_OLD: u64 = 256;
 #[derive(Clone)]
 pub struct Filled {
     epoch: Epoch,
+    since: Epoch,
     /// With what it cost.
     page: SqlResult<(Arc<Page>, Saving)>,
     pub(super) way: Way,
@@ -73,7 +74,7 @@ impl Filled {
         out: &mut BytesMut,
     ) -> SqlResult<(Served, Saving)> {
         let (page, cost) = self.page?;
-        Ok((write(request, self.epoch, &page, out)?, cost))
+        Ok((Served { since: self.since, ..write(request, self.epoch, &page, out)? }, cost))
     }
 
     fn was_refused_as_a_miss(&self) -> bool {
@@ -321,16 +322,10 @@ impl Filler {
             _ if is_owed => false,
             _ if !cache.oversized.may_keep(key) => true,
             // Its direct fill has failed, but the next is unlikely to.
-            _ if cache.is_flat
-                && cache.fill_cost.is_always_at_hand()
-                && self.keeping.is_thrifty_with(cache) =>
-            {
+            _ if cache.fill_cost.is_always_at_hand() && self.keeping.is_thrifty_with(cache) => {
                 policy.estimate(key.hash) < POPULAR
             }
-            _ => {
-                cache.is_flat && !policy.may_admit(cache, key.hash)
-                    || policy.wants_second_read(cache, key.hash)
-            }
+            _ => !policy.may_admit(cache, key.hash) || policy.wants_second_read(cache, key.hash),
         };
         (!is_passing).then(|| self.turns.join(key))
     }
@@ -451,6 +446,7 @@ impl Filler {
             flight.answer(Filled {
                 epoch,
                 page,
+                since: evaluated.since,
                 way: evaluated.way,
                 was_owed: true,
                 let_in_by: Instant::now(),
@@ -479,7 +475,7 @@ impl Filler {
         let was_owed = matches!(purpose, Purpose::Key { is_owed: true, .. });
         let mut pieces = Vec::with_capacity(claims.len());
         for Claim { key, args, keeps, .. } in &claims {
-            pieces.push(Piece { key, args, has_state: *keeps || !cache.is_flat });
+            pieces.push(Piece { key, args, has_state: *keeps });
         }
         let (order, began) = (
             Order { cache, whole, pieces: &pieces, epoch, worth, is_owed: was_owed },
@@ -493,11 +489,11 @@ impl Filler {
         };
         let evaluated = self.evaluator.evaluate(&order).await;
         let let_in_by = Instant::now() + began.elapsed() + OFFER_PATIENCE;
-        let filled = |page, way| Filled { epoch, page, way, was_owed, let_in_by };
+        let filled = |page, since, way| Filled { epoch, since, page, way, was_owed, let_in_by };
         let evaluated = match evaluated {
             Ok(evaluated) => evaluated,
             Err(error) => {
-                let failed = filled(Err(error), Way::Filled);
+                let failed = filled(Err(error), epoch, Way::Filled);
                 // Of several parts, any one may be to blame, so their other readers try for themselves.
                 if let [claim] = &claims[..] {
                     claim.answer(&failed);
@@ -505,8 +501,10 @@ impl Filler {
                 return vec![failed; claims.len()];
             }
         };
-        let all: Vec<_> =
-            evaluated.iter().map(|it| filled(Ok((it.page.clone(), it.cost)), it.way)).collect();
+        let all: Vec<_> = evaluated
+            .iter()
+            .map(|it| filled(Ok((it.page.clone(), it.cost)), it.since, it.way))
+            .collect();
         claims.iter().zip(&all).for_each(|(claim, filled)| claim.answer(filled));
         let concluded = claims.into_iter().zip(evaluated);
         self.linger(concluded.filter_map(|it| self.conclude(cache, it, epochs, purpose)).collect());

@@ -163,8 +163,7 @@ impl Forwarder {
     /// call, as asking the owner does. But it leaves an excerpt here, so the key's later reads take none.
     fn is_worth_an_excerpt(&self, cache: &Published) -> bool {
         let cost = &cache.fill_cost;
-        cache.is_flat
-            && cost.may_be_direct()
+        cost.may_be_direct()
             && cost.direct().time() < LIGHT_FILL
             && (f32::MIN_POSITIVE..=1.0).contains(&cost.calls())
             && (cache.wagers.are_spent() || self.keeping.is_thrifty_with(cache))

@@ -81,10 +81,19 @@ struct Union {
     rows: u64,
     has_missed: bool,
     way: tally::Way,
+    /// The latest of its parts'.
+    since: Epoch,
     /// What its fills cost.
     cost: Saving,
     /// Whether it has a part that many lists must not each fill and keep again.
     has_costly_part: bool,
+}
+
+impl Union {
+    fn add(&mut self, part: Served, way: tally::Way) {
+        self.rows += part.rows;
+        (self.since, self.way) = (self.since.max(part.since), self.way.max(way));
+    }
 }
 
 impl List<'_> {
@@ -140,7 +149,7 @@ impl List<'_> {
             self.adopt(misses, request, &whole, union.cost, out.len() - start);
         }
         Ok(Answer {
-            served: Served { epoch, since: epoch, rows: union.rows },
+            served: Served { epoch, since: union.since, rows: union.rows },
             was_resident: !union.has_missed,
             way: union.way,
         })
@@ -230,9 +239,9 @@ impl List<'_> {
         }
         missing.retain(|(args, key)| {
             let served = misses.direct.read_part(&Request { args, ..*request }, key, epoch, out);
-            let Some(Served { rows, .. }) = served else { return true };
-            (union.rows, union.has_missed) = (union.rows + rows, true);
-            union.way = union.way.max(tally::Way::Filled);
+            let Some(served) = served else { return true };
+            union.add(served, tally::Way::Filled);
+            union.has_missed = true;
             union.cost = union.cost + request.cache.fill_cost.saving_of_part();
             false
         });
@@ -243,9 +252,10 @@ impl List<'_> {
                 left.push(args);
                 continue;
             };
-            union.way = union.way.max(filled.way);
+            let way = filled.way;
             let (served, cost) = filled.write(&Request { args: &args, ..*request }, out)?;
-            (union.rows, union.cost) = (union.rows + served.rows, union.cost + cost);
+            union.add(served, way);
+            union.cost = union.cost + cost;
             (union.has_missed, union.has_costly_part) =
                 (true, union.has_costly_part || cost.is_costly());
         }
@@ -268,7 +278,7 @@ impl List<'_> {
             let key = Key::new(request.cache, &args);
             let part = Request { args: &args, at: At::Exactly(epoch), ..*request };
             match residents.read(&part, &key, epoch, out) {
-                Some(served) => union.rows += served.rows,
+                Some(served) => union.add(served, tally::Way::Hit),
                 None => missing.push((args, key)),
             }
         }
@@ -306,9 +316,9 @@ async fn ask_for_parts(
     }
     let mut latest = epoch;
     for (Answer { served, was_resident, way }, rows) in try_join_all(reads).await? {
-        union.way = union.way.max(way);
+        union.add(served, way);
         out.extend_from_slice(&rows);
-        (union.rows, latest) = (union.rows + served.rows, latest.max(served.epoch));
+        latest = latest.max(served.epoch);
         (union.has_missed, union.has_costly_part) =
             (union.has_missed || !was_resident, union.has_costly_part || !was_resident);
     }

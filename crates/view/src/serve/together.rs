@@ -16,7 +16,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tributary_schema::{Change, Source, SourceId, Window};
-use tributary_shard::{KeyRange, Lacking, Taker};
+use tributary_shard::{Haul, KeyRange};
 use tributary_value::SqlResult;
 
 use crate::dataflow::shared::Sharing;
@@ -107,15 +107,10 @@ impl<U: Sources> Sources for Part<'_, U> {
         Ok(windows)
     }
 
-    fn lend(
-        &self,
-        source: &Source,
-        ranges: &[KeyRange],
-        taker: &mut impl Taker,
-    ) -> SqlResult<Lacking> {
-        let lacking = self.together.sources.lend(source, ranges, taker)?;
-        self.read.lock().0 += ranges.len() - lacking.len();
-        Ok(lacking)
+    fn lend(&self, source: &Source, haul: &mut Haul) -> SqlResult<()> {
+        self.together.sources.lend(source, haul)?;
+        self.read.lock().0 += haul.hashes().len() - haul.lacking().len();
+        Ok(())
     }
 
     fn sharing(&self) -> Option<Sharing<'_>> {

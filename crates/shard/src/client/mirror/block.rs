@@ -14,7 +14,7 @@
 //! rests on a chunk whose checksum does not match.
 
 use std::hash::Hasher;
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 
 use bytes::Bytes;
 use rustc_hash::FxHasher;
@@ -23,8 +23,8 @@ use tributary_schema::varint::{put, put_number, take, take_number};
 use tributary_schema::{Blob, Change, ChangeRef, Definition, Entry, Window};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::KeyRange;
 use crate::machine::Arena;
+use crate::{KeyRange, Run};
 
 /// A probe checks only the chunks that it reads, which are of this many bytes.
 const CHUNK: usize = 128;
@@ -96,26 +96,6 @@ impl<'a> Body<'a> {
             extent => Some(entries.split_off(..extent - BOUNDED)?),
         };
         Some(Self { boundary, entries })
-    }
-
-    /// Shows `visit` the entries of a range until it breaks. Returns false if it wanted more than are kept.
-    #[inline]
-    fn visit(
-        &mut self,
-        range: &KeyRange,
-        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
-    ) -> bool {
-        let (mut after, through) = (range.after.as_deref(), range.through.as_deref());
-        while let Some((place, row)) = take(&mut self.entries).zip(take(&mut self.entries)) {
-            if after.is_some_and(|after| place <= after) {
-                continue;
-            }
-            after = None;
-            if through.is_some_and(|through| place > through) || visit(place, row).is_break() {
-                return true;
-            }
-        }
-        self.boundary.is_none_or(|boundary| through.is_some_and(|through| through <= boundary))
     }
 }
 
@@ -284,20 +264,18 @@ impl<'a> Parts<'a> {
     }
 }
 
-/// Shows `visit` the entries of a range until it breaks. Unless this returns true, those were not all or not sound.
+/// A key's entries, unless none of them is kept.
 #[inline]
-pub fn visit(
-    block: &[u8],
-    range: &KeyRange,
-    visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
-) -> bool {
-    let Some(parts) = Parts::of(block) else { return false };
-    // Damage anywhere could have hidden it.
-    let Some((at, body)) = parts.find(&range.key) else {
-        return parts.is_sound(0..parts.data.len());
+pub fn run<'a>(block: &'a [u8], key: &[u8]) -> Option<Run<'a, impl Fn(usize) -> bool + use<'a>>> {
+    let parts = Parts::of(block)?;
+    let (at, body) = parts.find(key).unzip();
+    let Body { boundary, entries } = Body::parse(body.unwrap_or(Body::EMPTY))?;
+    let is_sound = move |unread| match at {
+        Some(at) => parts.check_record(at, unread).is_some(),
+        // Damage anywhere could have hidden it.
+        None => parts.is_sound(0..parts.data.len()),
     };
-    let Some(mut body) = Body::parse(body) else { return false };
-    body.visit(range, visit) && parts.check_record(at, body.entries.len()).is_some()
+    Some(Run { entries, boundary, is_sound })
 }
 
 /// Fills in the empty `window`, and says whether it could. The window may be short of its limit,
@@ -523,11 +501,10 @@ mod tests {
             .for_each(|key| builder.add(&[key], &Window { entries: entries(key), boundary: None }));
         let block = builder.finish();
         let is_visited = |block: &[u8], key: u8| {
-            let mut shown = Window::default().entries;
-            let is_sound = visit(block, &KeyRange::all(Blob::copy(&[key])), |place, row| {
-                shown.push(Entry { place: Blob::copy(place), row: Blob::copy(row) });
-                ControlFlow::Continue(())
-            });
+            let Some(run) = run(block, &[key]) else { return false };
+            let entry = |(place, row)| Entry { place: Blob::copy(place), row: Blob::copy(row) };
+            let shown: tributary_schema::Entries = pairs(run.entries).map(entry).collect();
+            let is_sound = run.boundary.is_none() && (run.is_sound)(0);
             assert!(!is_sound || shown == entries(key));
             is_sound
         };

@@ -137,7 +137,7 @@ impl Copy {
         windows: &mut [Window],
     ) -> Unanswered {
         if hashes.len() > 1 {
-            self.prefetch(hashes);
+            self.prefetch(hashes.iter().copied());
         }
         let (mut arena, mut unanswered) = (Arena::default(), Unanswered::default());
         for (slot, ((range, hash), window)) in ranges.iter().zip(hashes).zip(windows).enumerate() {
@@ -157,13 +157,9 @@ impl Copy {
         self.block(self.layout.block_of(hash))
     }
 
-    pub fn covers(&self, hash: u32) -> bool {
-        self.numbers().contains(&self.layout.block_of(hash))
-    }
-
     /// A probe costs its two misses of the processor's cache, and a batch can have them all at once.
-    pub fn prefetch(&self, hashes: &[u32]) {
-        let numbers = || hashes.iter().map(|hash| self.layout.block_of(*hash));
+    pub fn prefetch(&self, hashes: impl Iterator<Item = u32> + Clone) {
+        let numbers = || hashes.clone().map(|hash| self.layout.block_of(hash));
         let ours = numbers().filter(|number| self.numbers().contains(number));
         ours.for_each(|number| prefetch_index(&self.blocks, number - self.first));
         for block in numbers().filter_map(|number| self.block(number)) {
@@ -182,7 +178,7 @@ impl Copy {
     /// A block that would take the copy past `most_bytes` is dropped instead. So is one that is
     /// corrupt, and it returns how many were. The caller moves the label.
     pub fn edit(&mut self, definition: &Definition, edits: &[Edit], most_bytes: usize) -> u64 {
-        self.prefetch(&SmallVec::<[u32; 64]>::from_iter(edits.iter().map(|edit| edit.hash)));
+        self.prefetch(edits.iter().map(|edit| edit.hash));
         let (mut scratch, mut corrupt) = (Vec::new(), 0);
         for Edit { hash, changes, .. } in edits {
             let number = self.layout.block_of(*hash);

@@ -25,10 +25,10 @@ use tributary_host::Bug;
 use tributary_schema::{Blob, Entry, KeyHash, SourceId, Window, varint};
 
 use super::copy::Size;
-use super::{MOST_ROLLED, Mirrors, Taker};
-use crate::KeyRange;
+use super::{MOST_ROLLED, Mirrors};
 use crate::client::Fetcher;
 use crate::client::epochs::is_unchanged;
+use crate::{Haul, KeyRange, Run};
 
 /// A key is busy if one of this many epochs has changed it.
 const BUSY_EPOCHS: u64 = 8;
@@ -230,22 +230,23 @@ pub(super) async fn hear_frames(fetcher: Arc<Fetcher>, mirrors: Arc<Mirrors>) {
 }
 
 impl Mirrors {
-    /// Shows `taker` the excerpt of its only range, and returns whether that was all that it wanted, and exact.
+    /// Lends a haul the excerpt of its only key, if that is exact and has all that it wants. Returns how many it lent.
     pub(in crate::client) fn lend_excerpt(
         &self,
         cluster: &Cluster,
         (source, epoch): (SourceId, Epoch),
-        range: &KeyRange,
-        taker: &mut impl Taker,
-    ) -> bool {
-        let lend = |excerpt: &Excerpt, exact| {
-            is_unchanged(cluster, source, &range.key, (nearest(exact, epoch), epoch)) && {
-                let taking = excerpt.entries().try_for_each(|(place, row)| taker.take(place, row));
-                taker.end(0, taking.is_break() || excerpt.boundary.is_none())
-            }
+        haul: &mut Haul,
+    ) -> usize {
+        let Some(range) = haul.lacking().next().map(|(_, it)| it.to_range()) else { return 0 };
+        let lend = |Excerpt { entries, boundary, .. }: &Excerpt, exact| {
+            let is_exact =
+                is_unchanged(cluster, source, &range.key, (nearest(exact, epoch), epoch));
+            let run = || Run { entries, boundary: boundary.as_deref(), is_sound: |_| true };
+            haul.borrow(|_| is_exact.then(run))
         };
-        let is_lent = self.excerpts.read(cluster, (source, range), lend) == Some(true);
-        is_lent.then(|| self.meters.excerpt_loans.increment()).is_some()
+        let lent = self.excerpts.read(cluster, (source, &range), lend).unwrap_or(0);
+        self.meters.excerpt_loans.add(lent as u64);
+        lent
     }
 
     /// A window of `range` with an epoch at which it is exact, if that is near enough to `epoch` to roll from.

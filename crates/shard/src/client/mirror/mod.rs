@@ -42,7 +42,6 @@ use tributary_schema::SourceId;
 use tributary_store::Store;
 
 use self::copy::Copy;
-pub use self::loan::{Lacking, Taker};
 use self::plan::Layout;
 use self::pod::Pod;
 pub(super) use self::probe::{Probed, Prober};

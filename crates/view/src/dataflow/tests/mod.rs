@@ -14,7 +14,8 @@ use tributary_sql::{Statement, apply_ddl, bind, parse};
 use tributary_value::{Expr, Row, Scope, SqlResult, SqlState, Type, Value, heap, meter, row};
 
 use self::model::Model;
-use super::{Circuit, Page, Sources, flat};
+use super::{Circuit, Page, Sources};
+use crate::program::{Machine, Program};
 use crate::resting::Resting;
 
 const SEEDS: u64 = 6;
@@ -137,6 +138,8 @@ fn run(catalog: &Catalog, seed: u64) {
     let rng = &mut StdRng::seed_from_u64(seed);
     let mut tables = MemoryTables::default();
     let mut model = Model::default();
+    let (program, mut machine) =
+        (Program::of(&cache.plan, cache.query.params.len()), Machine::take());
     let mut results: Vec<(Row, Option<(Circuit, Page)>)> = (0..4)
         .map(|_| (cache.query.params.iter().map(|ty| argument(*ty, rng)).collect(), None))
         .collect();
@@ -153,7 +156,8 @@ fn run(catalog: &Catalog, seed: u64) {
             let context = format!("seed {seed}, step {step}, {args:?}: {}", cache.sql);
             let bytes = |page: Page| (page.rows, page.fields);
             let opened = block_on(Circuit::open(&cache.plan, args, &model));
-            let filled = block_on(flat::fill(&cache.plan, args, &model));
+            let filled = block_on(program.run(&mut machine, (&cache.plan, args), &model));
+            let filled = filled.and_then(|table| table.to_page());
             assert_eq!(filled.map(bytes), opened.map(|(_, page)| bytes(page)), "{context}");
             match (result, tables.select(catalog, &cache.query.rel, args)) {
                 (Ok((circuit, page)), Ok(mut expected)) => {

@@ -6,9 +6,11 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use tributary_query::MemoryTables;
 use tributary_schema::*;
-use tributary_shard::{KeyRange, Lacking, Taker};
+use tributary_shard::{Haul, KeyRange, Run, Sought};
 use tributary_value::{Expr, Row, Scope, SqlResult, Value, key, row};
 
 use crate::dataflow::Sources;
@@ -78,25 +80,37 @@ impl Sources for Model {
         Ok(ranges.iter().map(window).collect())
     }
 
-    /// It lends all of the keys, none, or every other. Of those that it does not, it shows a false entry first.
-    fn lend(
-        &self,
-        source: &Source,
-        ranges: &[KeyRange],
-        taker: &mut impl Taker,
-    ) -> SqlResult<Lacking> {
-        let (mood, mut lacking) = (self.loans.fetch_add(1, Relaxed) % 7 % 3, Lacking::new());
-        for (slot, range) in ranges.iter().enumerate() {
-            let is_exact = [true, false, slot % 2 == 0][mood];
-            _ = match is_exact {
-                true => {
-                    self.within(source, range).try_for_each(|(place, row)| taker.take(place, row))
-                }
-                false => taker.take(&[], b"false"),
-            };
-            lacking.extend((!taker.end(slot, is_exact)).then_some(slot));
+    /// It lends as a mirror does, and then as a replica does. What is not exact starts with a false entry.
+    fn lend(&self, source: &Source, haul: &mut Haul) -> SqlResult<()> {
+        let rng = &mut StdRng::seed_from_u64(self.loans.fetch_add(1, Relaxed) as u64);
+        let [of_mirror, of_replica] =
+            [(); 2].map(|()| [0.0, 0.5, 1.0, 1.0][rng.random_range(0..4)]);
+        let mut blocks = BTreeMap::new();
+        for (_, Sought { key, .. }) in haul.lacking().filter(|_| haul.may_borrow()) {
+            let (is_sound, mut packed) = (rng.random_ratio(15, 16), Vec::new());
+            let all = Vec::from_iter(self.within(source, &KeyRange::all(Blob::copy(key))));
+            let kept = if rng.random_ratio(1, 4) { rng.random_range(1..6) } else { usize::MAX };
+            let boundary = all.get(kept - 1).map(|(place, _)| place.to_vec());
+            let entries = all.iter().take(kept).flat_map(|(place, row)| [&place[..], row]);
+            let falsehood = [&[1][..], b"false"].into_iter().filter(|_| !is_sound);
+            falsehood.chain(entries).for_each(|part| varint::put(&mut packed, part));
+            blocks.extend(
+                rng.random_bool(of_mirror).then(|| (key.to_vec(), (packed, boundary, is_sound))),
+            );
         }
-        Ok(lacking)
+        haul.borrow(|sought| {
+            let (entries, boundary, is_sound) = blocks.get(sought.key)?;
+            Some(Run { entries, boundary: boundary.as_deref(), is_sound: |_| *is_sound })
+        });
+        haul.visit(|sought, take| {
+            let (is_exact, range) = (rng.random_bool(of_replica), sought.to_range());
+            _ = match is_exact {
+                true => self.within(source, &range).try_for_each(|(place, row)| take(place, row)),
+                false => take(&[], b"false"),
+            };
+            Some(is_exact)
+        });
+        Ok(())
     }
 
     /// As if a shard were lost in half of the steps.
