@@ -149,7 +149,8 @@ impl Maintainer {
         };
         let wins = (0..SAMPLE).take_while(|_| is_wanted).filter(wins).count();
         let parts = &mut self.chores.ceded;
-        if memos.is_full() && wins > SAMPLE / 2 {
+        // A scan of cold keys fills them too, some with counts that are accidents of the sketch.
+        if memos.have_answered() && memos.is_full() && wins > SAMPLE / 2 {
             *parts = MOST_CEDED.min(*parts + 1);
         } else if !is_wanted || memos.is_full() && wins == 0 && now.0.is_multiple_of(4) {
             *parts = parts.saturating_sub(1);

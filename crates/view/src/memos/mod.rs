@@ -116,6 +116,7 @@ pub struct Memos {
     room: AtomicUsize,
     /// The stamps' horizon at the last sweep.
     swept: AtomicU64,
+    have_answered: AtomicBool,
 }
 
 impl Memos {
@@ -123,8 +124,8 @@ impl Memos {
         let stripes = (budget / STRIPE_BYTES).min(MOST_STRIPES).next_power_of_two();
         let stripes = (0..stripes).map(|_| RwLock::default()).collect();
         let stamps = Stamps::new((budget / STAMPS_SHARE).min(MOST_STAMP_BYTES));
-        let (bytes, room, swept) = Default::default();
-        Self { stripes, stamps, largest: budget / LARGEST_SHARE, bytes, room, swept }
+        let (bytes, room, swept, have_answered) = Default::default();
+        Self { stripes, stamps, largest: budget / LARGEST_SHARE, bytes, room, swept, have_answered }
     }
 
     pub fn fixed_size(&self) -> usize {
@@ -146,6 +147,11 @@ impl Memos {
 
     pub fn is_overfull(&self) -> bool {
         self.bytes() > self.room.load(Relaxed)
+    }
+
+    /// Whether any has answered a read since this was last asked.
+    pub fn have_answered(&self) -> bool {
+        self.have_answered.swap(false, Relaxed)
     }
 
     fn stripe(&self, hash: u64) -> &RwLock<Stripe> {
@@ -184,8 +190,10 @@ impl Memos {
             }
             memo.checked.store(done.0, Relaxed);
         }
-        if !memo.was_repeated.load(Relaxed) {
-            memo.was_repeated.store(true, Relaxed);
+        for flag in [&memo.was_repeated, &self.have_answered] {
+            if !flag.load(Relaxed) {
+                flag.store(true, Relaxed);
+            }
         }
         out.extend_from_slice(reply);
         Ok(Served { epoch: memo.epoch, since: memo.since, rows: memo.rows.into() })
