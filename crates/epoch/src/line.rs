@@ -8,6 +8,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -96,11 +97,23 @@ pub(crate) struct Line {
     pub shard: ShardId,
     outbox: Mutex<Outbox>,
     changed: Notify,
+    /// The leader's proposals that it has yet to take the answers to.
+    unanswered: AtomicUsize,
 }
 
 impl Line {
     pub fn new(shard: ShardId, now: Instant) -> Line {
-        Line { shard, outbox: Mutex::new(Outbox::new(now)), changed: Notify::new() }
+        let outbox = Mutex::new(Outbox::new(now));
+        Line { shard, outbox, changed: Notify::new(), unanswered: AtomicUsize::new(0) }
+    }
+
+    pub fn unanswered(&self) -> usize {
+        self.unanswered.load(Ordering::SeqCst)
+    }
+
+    /// Returns how many there were before.
+    pub fn set_unanswered(&self, count: usize) -> usize {
+        self.unanswered.swap(count, Ordering::SeqCst)
     }
 
     pub fn wake(&self) {

@@ -22,10 +22,10 @@ use tributary_host::workers::wake_at;
 use tributary_host::{Address, Bug, Counter, Histogram, Host};
 use tributary_replica::Postmark;
 
-use crate::lease::Lease;
 use crate::lease::catalogs::Replaced;
 use crate::lease::holders::{self, Holders};
 use crate::lease::register::{Note, Roll};
+use crate::lease::{Lease, motion};
 use crate::line::Line;
 use crate::questions::Questions;
 use crate::relay::messages::{Down, NodeSet, Parcel, Pulse, Up};
@@ -134,6 +134,12 @@ struct Core {
     /// When the ticker will next run by itself.
     alarm: Instant,
     stopwatch: Stopwatch,
+}
+
+impl Core {
+    fn lines(&self) -> impl Iterator<Item = Arc<Line>> {
+        self.lines.values().filter_map(Weak::upgrade)
+    }
 }
 
 pub(crate) struct Node {
@@ -291,8 +297,9 @@ impl Node {
         self.host.hear_queueing(pulse.queueing.map(|it| Duration::from_micros(it.into())));
         let pulsed = (now - self.started).saturating_sub(core.relay.silence(now));
         self.pulsed.store(pulsed.as_millis() as u64, Ordering::Relaxed);
-        if core.relay.next_tick() < core.alarm {
-            core.alarm = core.relay.next_tick();
+        let alarm = core.relay.next_tick(now);
+        if alarm < core.alarm {
+            core.alarm = alarm;
             self.tick_sooner.notify_one();
         }
         result
@@ -314,6 +321,15 @@ impl Node {
             tracing::info!(node = node.0, "ending a lease, so that writes go on without the node");
             self.struck_off.increment();
         }
+        holders.tell_voters(|epoch, voters| {
+            let is_made = motion::suits(self, voters)
+                && relay.can_move(voters)
+                && motion::make(self, epoch, voters);
+            if is_made {
+                relay.make_motion(epoch, voters, now);
+            }
+            is_made
+        });
         relay.settle(holders.agreed(), now);
         if Some(holders.news()) != news {
             self.roll_changed.notify_one();
@@ -340,6 +356,7 @@ impl Node {
                     let membership = self.membership.current.load();
                     holders.iter_mut().for_each(|it| it.take_account(&account, &membership));
                 }
+                Output::Seconded(epoch) => holders.iter_mut().for_each(|it| it.take_second(epoch)),
                 Output::Rerouted => rerouted = true,
             }
         }
@@ -353,7 +370,10 @@ impl Node {
                 if core.relay.tick(now) {
                     self.tend_lines(core, false, now);
                 }
-                core.alarm = core.relay.next_tick();
+                if core.relay.begin_tick(now) && core.lines().all(|line| line.unanswered() == 0) {
+                    core.relay.end_tick(now);
+                }
+                core.alarm = core.relay.next_tick(now);
                 core.alarm
             });
             tokio::select! {
@@ -487,6 +507,11 @@ impl Node {
             }
             let fresh = core.relay.hear(&down, now);
             self.receive(core, down.frames, fresh, now);
+            if let Some(epoch) = down.motion.filter(|it| *it > core.relay.pulse().settled)
+                && motion::second(self, from, epoch)
+            {
+                core.relay.second(epoch, now);
+            }
             if !core.relay.expects(self.newest.get().next(), down.from, &down.in_transit) {
                 self.note_gap(core, from, down.newest, now);
             }
@@ -609,7 +634,7 @@ impl Node {
             self.announce_newest();
             self.raise_floor(epoch);
             self.undecided.lock().clear();
-            core.lines.values().filter_map(Weak::upgrade).for_each(|line| line.wake());
+            core.lines().for_each(|line| line.wake());
             let mut applied = Vec::new();
             self.apply_early(core, &mut applied, now);
             self.pass_on(core, applied, Bundle::default(), now);
@@ -623,6 +648,18 @@ impl Node {
             }
             core.relay.send(parcel, now);
         });
+    }
+
+    /// A shard that this node leads has had answers to its proposals, and has reported them.
+    pub fn note_answers(&self) {
+        // Whatever is still queued is for the next tick.
+        let is_waiting = |line: Arc<Line>| {
+            let unanswered = line.unanswered();
+            unanswered > 0 && unanswered > self.sequencer.replicas.queued(line.shard.group())
+        };
+        if self.host.tick().is_some() && !self.core.lock().lines().any(is_waiting) {
+            self.act(|core, now| core.relay.end_tick(now));
+        }
     }
 
     pub fn nudge(&self, address: &Address) {

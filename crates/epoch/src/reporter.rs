@@ -62,6 +62,14 @@ impl Reporter {
         }
     }
 
+    /// Says that so many proposals have no answer yet, and that the rest are reported. The root makes a tick's epoch
+    /// as soon as no leader has one in flight.
+    pub fn note_unanswered(&mut self, proposals: usize) {
+        if proposals < self.line.set_unanswered(proposals) {
+            self.node.note_answers();
+        }
+    }
+
     /// Says how far each index has got here. Costs no epoch, and may be called as often as liked.
     pub fn ingested(&mut self, indexes: Vec<Ingestion>) {
         let parcel = self.line.ingested(indexes, &self.node.schema.current.load());

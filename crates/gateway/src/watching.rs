@@ -8,6 +8,7 @@ use std::task::{Context, Poll};
 
 use bytes::BufMut;
 use tributary_epoch::Cluster;
+use tributary_epoch::Epoch;
 use tributary_schema::{Cache, Catalog};
 use tributary_sql::Watch;
 use tributary_value::{Expr, Row, Scope, SqlError, SqlResult, SqlState, Value, Zone};
@@ -41,11 +42,13 @@ fn check(cache: &Cache, catalog: &Catalog, zone: Option<&Zone>) -> SqlResult<()>
 }
 
 impl Watching {
-    /// Runs the statement, and returns its tag. It takes effect at once, whatever becomes of its transaction.
+    /// Runs the statement, and returns its tag. A watch hears of the changes after `since`, so no later read may
+    /// be answered before that.
+    /// It takes effect at once, whatever becomes of its transaction.
     pub fn run(
         &mut self,
         shared: &Shared,
-        (watch, catalog): (&Watch, &Catalog),
+        (watch, catalog, since): (&Watch, &Catalog, Epoch),
         params: &[Value],
         (zone, now): (Option<&Zone>, Option<Value>),
     ) -> SqlResult<&'static str> {
@@ -60,9 +63,7 @@ impl Watching {
         let new = || Box::new(Held { watches: shared.views.watches(), checked: checked.clone() });
         let held = watches.get_or_insert_with(new);
         let outcome = if watch.is_on {
-            // No read that begins after this is answered at an earlier epoch.
-            let since = (shared.cluster.floor(), now);
-            held.watches.add(cache, key.unwrap_or_default(), since).map(|()| "WATCH CACHE")
+            held.watches.add(cache, key.unwrap_or_default(), (since, now)).map(|()| "WATCH CACHE")
         } else {
             held.watches.remove(cache, key.as_deref());
             Ok("UNWATCH CACHE")

@@ -107,6 +107,10 @@ pub enum Bug {
     GroundNotWrittenBack,
     /// A deputy repeats what the voters last told it has settled.
     DeputyAnswersFromMemory,
+    /// A voter seconds the root's motion without noting that its epoch has settled.
+    MotionNotNoted,
+    /// The root and one other voter settle an epoch, however many voters there are.
+    MotionAmongFive,
     /// The holder of a sequence gives out numbers without a lease.
     HolderIgnoresLease,
     /// The follower announces that no table has commits that are yet to be applied.
@@ -129,7 +133,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 56] = [
+    pub const ALL: [Bug; 58] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -178,6 +182,8 @@ impl Bug {
         Bug::GroundFromMinority,
         Bug::GroundNotWrittenBack,
         Bug::DeputyAnswersFromMemory,
+        Bug::MotionNotNoted,
+        Bug::MotionAmongFive,
         Bug::HolderIgnoresLease,
         Bug::PendingTablesUntold,
         Bug::SnapshotIgnored,
@@ -241,6 +247,8 @@ impl fmt::Display for Bug {
             Bug::GroundFromMinority => "ground-from-minority",
             Bug::GroundNotWrittenBack => "ground-not-written-back",
             Bug::DeputyAnswersFromMemory => "deputy-answers-from-memory",
+            Bug::MotionNotNoted => "motion-not-noted",
+            Bug::MotionAmongFive => "motion-among-five",
             Bug::HolderIgnoresLease => "holder-ignores-lease",
             Bug::PendingTablesUntold => "pending-tables-untold",
             Bug::SnapshotIgnored => "snapshot-ignored",

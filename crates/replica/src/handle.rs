@@ -253,6 +253,11 @@ impl Replicas {
         }
     }
 
+    /// How many of a group's proposals are waiting for a round.
+    pub fn queued(&self, group: GroupId) -> usize {
+        self.node.groups.lock().get(&group).map_or(0, |it| it.queued())
+    }
+
     /// Whether that word covers this replica.
     pub fn is_trusted(&self, group: GroupId) -> bool {
         let groups = self.node.groups.lock();

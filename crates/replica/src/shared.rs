@@ -343,7 +343,11 @@ impl Shared {
     }
 
     pub fn has_proposals(&self) -> bool {
-        !self.queue.lock().proposals.is_empty()
+        self.queued() > 0
+    }
+
+    pub fn queued(&self) -> usize {
+        self.queue.lock().proposals.len()
     }
 
     /// Whether what is queued should not wait for the cluster's tick.

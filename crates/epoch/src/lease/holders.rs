@@ -80,6 +80,9 @@ pub(crate) struct Holders {
     settled: Epoch,
     /// See [`Holders::agreed`].
     agreed: Epoch,
+    /// The newest that has settled without being [moved](super::motion), and so needs a call of the roll.
+    called: Epoch,
+    moved: Epoch,
     by_id: BTreeMap<NodeId, Holder>,
     notes: BTreeMap<Address, Noted>,
     /// When each node last outlasted a wait.
@@ -110,6 +113,8 @@ impl Holders {
             reached: settled,
             settled,
             agreed: settled,
+            called: settled,
+            moved: settled,
             by_id: live.chain([(STRANGERS, holder(Standing::StruckOff(number, None)))]).collect(),
             notes: BTreeMap::new(),
             outlasted: BTreeMap::new(),
@@ -134,7 +139,27 @@ impl Holders {
 
     /// Changes whenever the voters have to be told at once.
     pub fn news(&self) -> News {
-        (self.number, self.is_held_up(), self.settled)
+        (self.number, self.is_held_up(), self.called)
+    }
+
+    /// Has `make` move what has newly settled to the voters. Failing that, the roll is called.
+    pub fn tell_voters(&mut self, make: impl FnOnce(Epoch, &[Address]) -> bool) {
+        if self.settled <= self.moved.max(self.called) {
+            return;
+        }
+        if !make(self.settled, &self.voters) {
+            self.called = self.settled;
+            return;
+        }
+        self.moved = self.settled;
+        if self.voters.len() == 1 {
+            self.agreed = self.moved;
+        }
+    }
+
+    /// A child has seconded a motion, and so takes `epoch` to have settled.
+    pub fn take_second(&mut self, epoch: Epoch) {
+        self.agreed = self.agreed.max(epoch.min(self.moved));
     }
 
     fn is_held_up(&self) -> bool {

@@ -7,6 +7,7 @@
 //! | --- | --- | --- |
 //! | [`holders`] | the root | makes the *roll* of who may hold one, and says which epoch has settled |
 //! | [`register`] | each voter | extends the leases of those on the roll, and says how long the others' have left |
+//! | [`motion`] | three voters | agree on what has settled, without a call of the roll |
 //! | [`renewal`] | each node | asks a majority of the voters to extend its own |
 //! | [`length`] | each node | says for how long, by the tick and the network's delay |
 //! | [`Lease`] | each node | what a read checks |
@@ -29,6 +30,7 @@ pub(crate) mod distance;
 pub(crate) mod ground;
 pub(crate) mod holders;
 pub(crate) mod length;
+pub(crate) mod motion;
 pub(crate) mod register;
 pub(crate) mod renewal;
 pub(crate) mod rolls;

@@ -13,6 +13,16 @@ use crate::{Epoch, Membership, NodeId};
 /// That of a thousand nodes on a few hosts.
 const MAX_HEIGHT: u8 = 5;
 
+#[derive(Clone, Copy)]
+pub(super) enum Audience<'a> {
+    All,
+    /// Those to whom it is news.
+    Untold,
+    /// Those of them that wait for it.
+    Waiters,
+    Voters(&'a [Address]),
+}
+
 struct Child {
     address: Address,
     heard: Instant,
@@ -64,15 +74,24 @@ impl Children {
         self.by_id.values().map(|child| child.address.clone()).collect()
     }
 
-    /// Whom to tell that this epoch has settled: all of them, or `only_waiters` to whom it is news.
-    pub fn tell(&mut self, settled: Epoch, only_waiters: bool) -> Vec<Address> {
-        let is_due =
-            |child: &&mut Child| !only_waiters || child.settled < settled.min(child.awaited);
+    /// Whom to tell that this epoch has settled, or is moved.
+    pub fn tell(&mut self, settled: Epoch, audience: Audience) -> Vec<Address> {
+        let is_due = |child: &&mut Child| match audience {
+            Audience::All => true,
+            Audience::Untold => child.settled < settled,
+            Audience::Waiters => child.settled < settled.min(child.awaited),
+            Audience::Voters(voters) => voters.contains(&child.address),
+        };
         let tell = |child: &mut Child| {
-            child.settled = settled;
+            child.settled = child.settled.max(settled);
             child.address.clone()
         };
         self.by_id.values_mut().filter(is_due).map(tell).collect()
+    }
+
+    /// Whether any of them is one of these.
+    pub fn include(&self, nodes: &[Address]) -> bool {
+        self.awaited().any(|child| nodes.contains(&child.address))
     }
 
     pub fn rolls(&self) -> impl Iterator<Item = &Attendance> {

@@ -1,9 +1,10 @@
 //! The parcels that a relay keeps back, so that a tick's reports go up in one message and make one epoch.
 //!
 //! Leaders all propose at the tick, so their reports come in a burst. A relay learns how long after the
-//! tick that usually ends, and *closes* then. The root's closing is the cut.
+//! tick that usually ends, and *closes* then. The root's closing is the cut. In a flat tree it closes sooner
+//! if it [hears](super::muster) that the reports are all in.
 //!
-//! Invariant: no parcel is kept for longer than one period.
+//! Invariant: no parcel is kept past the next tick's closing.
 
 use std::time::Duration;
 
@@ -52,6 +53,8 @@ pub(super) struct Hold {
     usual_end: f64,
     /// The latest tick that has had reports, and when its last one came.
     burst: Option<(Instant, Instant)>,
+    /// When reports last left early, since they were said to be all.
+    closed: Option<Instant>,
     /// When a report was last given a second closing.
     spared: Option<Instant>,
     /// When parcels last left.
@@ -67,6 +70,7 @@ impl Hold {
             loose,
             usual_end: 2.0 * STEP,
             burst: None,
+            closed: None,
             spared: None,
             sent: None,
         }
@@ -80,13 +84,21 @@ impl Hold {
         let is_spared = !may_wait
             && self.usual_end < LATEST_END
             && self.spared.is_none_or(|spared| spared < tick.last(now));
-        let due = self.reports.due.unwrap_or_else(|| match now <= closing {
+        let is_open = now <= closing && self.closed.is_none_or(|closed| closed < tick.last(now));
+        let due = self.reports.due.unwrap_or_else(|| match is_open {
             true => closing,
             false if is_spared => *self.spared.insert(now) + tick.period.mul_f64(STEP / 2.0),
             false => closing + tick.period,
         });
         self.opened.get_or_insert(now);
         self.reports.add(report, due);
+    }
+
+    /// No more of this tick's reports are to come.
+    pub fn close(&mut self, now: Instant) {
+        if let Some(due) = &mut self.reports.due {
+            (*due, self.closed) = (now.min(*due), Some(now));
+        }
     }
 
     fn time_burst(&mut self, tick: Tick, rarely: f64, now: Instant) {

@@ -8,6 +8,7 @@ use tributary_host::{Lane, Message};
 
 use super::compressed::Bundle;
 use super::heavy::are_heavy;
+use super::muster::Through;
 use super::pace::Standard;
 use super::tempo::Strain;
 use super::tick::Phase;
@@ -69,6 +70,8 @@ pub(crate) struct Down {
     pub tick: Option<Phase>,
     /// All its news is what has settled, so it goes on only to those who [wait for that](News::awaited).
     pub is_for_waiters: bool,
+    /// From the root: an epoch that has settled once another voter [seconds](crate::lease::motion) it.
+    pub motion: Option<Epoch>,
     /// Frames that may still be on [their way](super::heavy), so that to lack one is no gap.
     pub in_transit: Vec<Epoch>,
     pub frames: Bundle,
@@ -99,6 +102,9 @@ pub(crate) struct News {
     pub account: Account,
     /// The newest epoch that anyone in the subtree has waited for to settle.
     pub awaited: Epoch,
+    /// The newest that the sender knows to have settled, which it may have [seconded](crate::lease::motion).
+    pub settled: Epoch,
+    pub through: Option<Through>,
     /// How many levels there are below the sender.
     pub height: u8,
     /// The sender is slow, and has no lease and no children, so nobody need wait for it.

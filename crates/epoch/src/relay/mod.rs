@@ -13,6 +13,7 @@ mod compressed;
 mod heavy;
 mod hold;
 pub(crate) mod messages;
+mod muster;
 mod pace;
 mod parents;
 mod steady;
@@ -26,11 +27,12 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tributary_host::{Address, Tick, Traffic};
 
-use self::children::Children;
+use self::children::{Audience, Children};
 pub(crate) use self::compressed::Bundle;
 use self::heavy::InTransit;
 use self::hold::Hold;
 use self::messages::{Account, Attendance, Down, Hops, News, NodeSet, Parcel, Pulse, Up};
+use self::muster::{Muster, Through};
 use self::pace::{HEAVY_BYTES, Pace};
 pub(crate) use self::pace::{LONGEST_RESPITE, leeway};
 use self::parents::{Mending, Parents};
@@ -59,6 +61,8 @@ pub(crate) enum Output {
     Closed(Duration),
     Attendance(Attendance),
     Account(Account),
+    /// A child has seconded a motion.
+    Seconded(Epoch),
     /// There is a new path to the sequencer, and what was sent along the old one may be lost.
     Rerouted,
 }
@@ -86,6 +90,9 @@ struct Told {
     covered: u32,
     schema: Option<Epoch>,
     awaited: Epoch,
+    /// What the next message has to say at once.
+    has_seconded: bool,
+    through: Option<Through>,
     /// The attendance for the next heartbeat has gone already, with a message that left just before.
     is_roll_called: bool,
     /// How many nodes were in its attendance when that was last looked at.
@@ -111,6 +118,9 @@ pub(crate) struct Relay {
     metronome: Metronome,
     tempo: Tempo,
     hold: Hold,
+    muster: Muster,
+    /// See [`Down::motion`].
+    motion: Epoch,
     /// See [`News::awaited`].
     awaited: Epoch,
     told: Told,
@@ -137,11 +147,14 @@ impl Relay {
             metronome: Metronome::default(),
             tempo: Tempo::default(),
             hold: Hold::new(),
+            muster: Muster::default(),
+            motion: Epoch(0),
             awaited: Epoch(0),
             told: Told::default(),
             next_heartbeat: now,
             outputs: Vec::new(),
         };
+        relay.muster.follow(&state.membership, relay.is_deep());
         relay.start_over(now);
         relay
     }
@@ -203,9 +216,10 @@ impl Relay {
     }
 
     /// When [`Relay::tick`] is next due.
-    pub fn next_tick(&self) -> Instant {
+    pub fn next_tick(&self, now: Instant) -> Instant {
         let deadline = self.children.awaited_since(self.told.done).map(|it| it + self.patience());
-        let due = [self.hold.due(), deadline, self.pace.next_due(self.grace())];
+        let muster = self.cluster_tick().and_then(|tick| self.muster.due(self.me, tick, now));
+        let due = [self.hold.due(), muster, deadline, self.pace.next_due(self.grace())];
         due.into_iter().flatten().fold(self.next_heartbeat, Instant::min)
     }
 
@@ -238,12 +252,48 @@ impl Relay {
     pub fn settle(&mut self, epoch: Epoch, now: Instant) {
         if epoch > self.pulse.settled {
             self.pulse.settled = epoch;
-            if self.is_sparing() {
-                self.beat(now);
-                self.tell_waiters(now);
-            } else {
-                self.send_down(Bundle::default(), now);
-            }
+            self.beat(now);
+            let audience = if self.is_sparing() { Audience::Waiters } else { Audience::Untold };
+            self.tell(epoch, audience, now);
+        }
+    }
+
+    /// For the root: whether a motion would reach one of the other `voters`, if there are any.
+    pub fn can_move(&self, voters: &[Address]) -> bool {
+        voters.len() == 1 || !self.is_deep() && self.children.include(voters)
+    }
+
+    pub fn make_motion(&mut self, epoch: Epoch, voters: &[Address], now: Instant) {
+        self.motion = epoch;
+        self.tell(epoch, Audience::Voters(voters), now);
+    }
+
+    /// The root's motion has settled that epoch, by this node's note of it.
+    pub fn second(&mut self, epoch: Epoch, now: Instant) {
+        self.pulse.settled = self.pulse.settled.max(epoch);
+        self.told.has_seconded = true;
+        self.pass_up(false, now);
+    }
+
+    /// Returns whether a tick has begun in which this node has to say when it is [through](muster).
+    pub fn begin_tick(&mut self, now: Instant) -> bool {
+        self.cluster_tick().is_some_and(|tick| self.muster.begin(self.me, tick, now))
+    }
+
+    /// None of this node's shards has a proposal in flight.
+    pub fn end_tick(&mut self, now: Instant) {
+        let through = self.cluster_tick().and_then(|tick| self.muster.end(self.me, tick, now));
+        let Some(through) = through else { return };
+        match self.leading {
+            true => self.hear_through(self.me, through, now),
+            false => self.told.through = Some(through),
+        }
+        self.pass_up(false, now);
+    }
+
+    fn hear_through(&mut self, node: NodeId, through: Through, now: Instant) {
+        if self.cluster_tick().is_some_and(|tick| self.muster.hear(node, through, tick, now)) {
+            self.hold.close(now);
         }
     }
 
@@ -265,10 +315,15 @@ impl Relay {
     }
 
     fn tell_waiters(&mut self, now: Instant) {
-        let waiters = self.children.tell(self.pulse.settled, true);
-        if !waiters.is_empty() {
-            let down = Down { is_for_waiters: true, ..self.down(Bundle::default(), now) };
-            self.outputs.push(Output::Down(waiters, down));
+        self.tell(self.pulse.settled, Audience::Waiters, now);
+    }
+
+    fn tell(&mut self, epoch: Epoch, audience: Audience, now: Instant) {
+        let to = self.children.tell(epoch, audience);
+        if !to.is_empty() {
+            let is_for_waiters = matches!(audience, Audience::Waiters);
+            let down = Down { is_for_waiters, ..self.down(Bundle::default(), now) };
+            self.outputs.push(Output::Down(to, down));
         }
     }
 
@@ -350,6 +405,7 @@ impl Relay {
         if !old.shares_members(membership) || old.sequencer() != membership.sequencer() {
             self.parents.reshape(membership, self.config.flat_nodes);
         }
+        self.muster.follow(membership, self.is_deep());
         if self.parents.rank(self.pulse.root, membership) && !self.leading {
             self.choose_parent(0, now);
         }
@@ -395,6 +451,11 @@ impl Relay {
                 self.tell_waiters(now);
                 for (hops, parcel) in news.parcels {
                     self.carry(hops.saturating_add(1), parcel, now);
+                }
+                if self.leading {
+                    let is_news = news.settled > self.pulse.settled;
+                    self.outputs.extend(is_news.then_some(Output::Seconded(news.settled)));
+                    news.through.into_iter().for_each(|it| self.hear_through(news.from, it, now));
                 }
             }
         }
@@ -515,6 +576,7 @@ impl Relay {
             sent: self.children.stamp(now),
             tick: self.metronome.tick().map(|it| Phase::of(it, now + self.children.usual_delay())),
             is_for_waiters: false,
+            motion: Some(self.motion).filter(|it| self.leading && *it > pulse.settled),
             in_transit: self.in_transit.epochs(now),
             frames,
         }
@@ -534,7 +596,7 @@ impl Relay {
         if !self.children.is_empty() {
             self.in_transit.note_sent(frames.frames(), self.children.len(), now);
             self.children.told = now;
-            let all = self.children.tell(self.pulse.settled, false);
+            let all = self.children.tell(self.pulse.settled, Audience::All);
             self.outputs.push(Output::Down(all, self.down(frames, now)));
         }
     }
@@ -666,18 +728,39 @@ impl Relay {
         // A wait that began before this node was done with its epoch is told along with that.
         let known = self.told.awaited.max(self.pulse.settled);
         let asks = self.is_sparing() && known < self.awaited && self.awaited <= self.told.done;
-        if progressed || call_roll || asks || self.hold.due().is_some_and(|due| due <= now) {
-            self.send_up(account, attendance, now);
+        let through = self.told.through.take();
+        let is_due = std::mem::take(&mut self.told.has_seconded)
+            || through.is_some()
+            || self.hold.due().is_some_and(|due| due <= now);
+        if progressed || call_roll || asks || is_due {
+            self.send_up(account, (attendance, through), now);
         }
     }
 
-    fn send_up(&mut self, account: Account, attendance: Option<Attendance>, now: Instant) {
+    fn send_up(
+        &mut self,
+        account: Account,
+        (attendance, through): (Option<Attendance>, Option<Through>),
+        now: Instant,
+    ) {
         let (is_excused, parcels) =
             (self.is_excused && self.children.is_empty(), self.hold.take(now));
         let Some((parent, echo)) = self.parents.echo(now) else { return };
         let (from, height, awaited) = (self.me, self.children.height(), self.awaited);
         self.told.awaited = awaited;
-        let news = News { from, account, awaited, height, is_excused, echo, attendance, parcels };
+        let settled = self.pulse.settled;
+        let news = News {
+            from,
+            account,
+            awaited,
+            settled,
+            through,
+            height,
+            is_excused,
+            echo,
+            attendance,
+            parcels,
+        };
         self.outputs.push(Output::Up(parent, Up::News(news)));
     }
 }
@@ -694,6 +777,8 @@ mod tests {
             from,
             account,
             awaited: Epoch(0),
+            settled: Epoch(0),
+            through: None,
             height: 0,
             is_excused: false,
             echo: None,

@@ -21,9 +21,15 @@ impl Session {
                 return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
             }
             self.caller.catch_up().await?;
+            // Or it would be told of a write that another node has just acknowledged.
+            self.caller.find_ground().await?;
         }
+        let (cluster, seen) = (&self.shared.cluster, self.caller.idle_epoch());
+        let since = if cluster.has_settled(seen) { seen } else { cluster.floor() };
         let reader = (self.caller.locals.settings.zone(), Some(self.blocks.started()));
-        self.watching.run(&self.shared, (watch, catalog), call.params, reader).map(Tag::plain)
+        self.watching
+            .run(&self.shared, (watch, catalog, since), call.params, reader)
+            .map(Tag::plain)
     }
 
     pub(crate) fn has_news(&self) -> bool {

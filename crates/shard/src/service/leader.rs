@@ -514,6 +514,7 @@ impl<'a> Leader<'a> {
             self.propose(&command, Purpose::Register);
         }
         let reported = self.report();
+        self.reporter.note_unanswered(self.proposals.len());
         let mut due = self.locking.next_tick().map_or(self.next_trim, |it| it.min(self.next_trim));
         due = self.rounds.due().map_or(due, |it| it.min(due));
         if self.remiss || self.queue.len() > 0 {

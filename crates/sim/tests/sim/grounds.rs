@@ -158,6 +158,55 @@ async fn a_read_tells_the_voters_what_only_the_root_knew() {
     assert_needs(Bug::GroundNotWrittenBack, story).await;
 }
 
+/// Only one other voter hears that every node shows an epoch. It answers a read, and the next is on a node that
+/// can ask neither the root nor, among five, that voter.
+async fn only_one_voter_hears(nodes: usize, bug: Option<Bug>) -> usize {
+    let stage = stage(nodes, bug).await;
+    let (fleet, root) = (&stage.fleet, root(&stage.fleet));
+    let first = bystanders(fleet)[0];
+    let rest = Vec::from_iter(other_voters(fleet).into_iter().filter(|it| *it != first));
+    let addresses = Vec::from_iter(rest.iter().map(|it| fleet.address(*it)));
+    fleet.pause(first);
+    write_locally(fleet, root).await;
+    sleep(10 * MS).await;
+    fleet.network.partition(&[fleet.address(root)], &addresses);
+    if nodes > 3 {
+        fleet.network.partition(&[fleet.address(first)], &addresses);
+    }
+    fleet.resume(first);
+    sleep(10 * MS).await;
+    let mut reader = fleet.connect(first).unwrap();
+    reader.execute("SET statement_timeout = 20", &[]).await.unwrap();
+    let shown = reader.execute(CACHED, &[]).await.map_or(0, |it| it.rows[0][0].as_int().unwrap());
+    assert!(nodes > 3 || shown == 1);
+    usize::from(score(&mut fleet.connect(rest[0]).unwrap()).await < shown)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_notes_the_motion_that_it_seconds() {
+    assert_needs(Bug::MotionNotNoted, async |bug| only_one_voter_hears(3, bug).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_of_five_voters_settle_nothing() {
+    assert_needs(Bug::MotionAmongFive, async |bug| only_one_voter_hears(5, bug).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_voters_call_the_roll_only_with_the_heartbeat() {
+    for cache_nodes in [0, 2] {
+        let stage = stage_with(Layout { shards: 1, cache_nodes, ..Layout::default() }).await;
+        let (before, began) = (calls(&stage, "epoch.roll"), Instant::now());
+        for written in 1..=100 {
+            stage.on(written % (3 + cache_nodes), WRITE).await;
+        }
+        assert!(began.elapsed() < 2500 * MS, "{:?}", began.elapsed());
+        let (rolls, beats) =
+            (calls(&stage, "epoch.roll") - before, began.elapsed().as_millis() / 100);
+        assert!(u128::from(rolls) <= 3 * (3 * beats / 2 + 1), "{rolls} in {beats} heartbeats");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn every_leg_of_a_write_is_timed() {
     let stage = stage(5, None).await;

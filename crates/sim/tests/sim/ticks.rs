@@ -85,8 +85,36 @@ async fn a_lone_writer_waits_for_no_tick_even_just_after_a_crowd() {
     crowd(&stage, &[0, 1, 2], 2, 10_000).await;
     for voter in 0..200 {
         let time = vote(&stage, 1, 20_000 + voter, 0).await;
-        // To the leader, a round of Raft, the report, another round, the frame, done, a roll and settled.
-        assert!(voter < 50 || time <= 11 * MS, "vote {voter} took {time:?}");
+        // To the leader, a round of Raft, the report, another round, the frame, done and the motion.
+        assert!(voter < 50 || time <= 10 * MS, "vote {voter} took {time:?}");
+    }
+}
+
+/// One sync in five is slow, so the learnt closing is late. With one thread, all but one leader have no writes.
+#[tokio::test(start_paused = true)]
+async fn a_tick_closes_as_soon_as_its_reports_are_in() {
+    for (nodes, shards, threads) in [(3, 12, 10_000), (3, 12, 1), (3, 1, 10_000), (6, 6, 10_000)] {
+        let stage = stage(nodes, shards, None).await;
+        let (all, cluster) = (Vec::from_iter(0..nodes), stage.fleet.node(0).unwrap().cluster);
+        let vary = async {
+            for turn in (0..5).cycle() {
+                let latency = if turn == 0 { 3 * MS } else { Duration::ZERO };
+                all.iter().for_each(|node| stage.fleet.slow_disk(*node, latency));
+                sleep(period()).await;
+            }
+        };
+        let before = cluster.newest();
+        tokio::select! { biased; _ = crowd(&stage, &all, 2, threads) => {} () = vary => {} }
+        let epochs = (cluster.newest().0 - before.0) as u32;
+        assert!(epochs * period() <= 1200 * MS, "{epochs} epochs");
+        let pages = stage.fleet.nodes().into_iter().map(|it| it.host.metrics().render());
+        let text = String::from_iter(pages);
+        let [sum, closings] = ["sum", "count"].map(|part| {
+            let name = format!("tributary_write_leg_seconds_{part}{{leg=\"closing\"}} ");
+            text.lines().filter_map(|it| it.strip_prefix(&name)?.parse::<f64>().ok()).sum::<f64>()
+        });
+        // The root's own reports come a hop before the others'.
+        assert!(sum / closings <= 0.0015, "{} s for {nodes}, {shards}, {threads}", sum / closings);
     }
 }
 

@@ -41,7 +41,13 @@ impl<C: Client> RelayedSession<'_, C> {
                     Some(Value::from_unix_micros(self.ask_block_time().await?.ok_or_else(untold)?));
             }
         }
-        Ok(self.watching.run(self.shared(), (watch, catalog), params, (self.reader.zone(), now))?)
+        let since = self.shared().cluster.floor();
+        Ok(self.watching.run(
+            self.shared(),
+            (watch, catalog, since),
+            params,
+            (self.reader.zone(), now),
+        )?)
     }
 
     /// Whether it has watches, and may be told of them now.
