@@ -1,6 +1,6 @@
 # A slow machine slows only itself
 
-The third kind of lateness below has since been closed by [the lease](lease.md).
+The third kind of lateness below has since been closed by [the lease](lease.md), and the second is now found by [one judge](one-judge.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # A leader that keeps standing still
 
+[One judge](one-judge.md) has since replaced this.
+
 **Problem.** The history check's `stutter` pauses a node for 20 to 300 ms at a time, with about 30 ms between. In 4 of 52 such
 faults, some shard took no write for 2 to 5 s, where the limit is 2.
 

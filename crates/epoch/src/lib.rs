@@ -13,7 +13,8 @@
 //! | `sequencer::ledger` | the replicated state; makes frames | `sequencer::service` |
 //! | `sequencer::leader` | when to make an epoch, and who is down | `sequencer::service` |
 //! | `sequencer::rebuild`, `history` | going on after the sequencer has lost its disks | `sequencer::inquest`, `witness` |
-//! | `relay` | the tree, *done* and *settled*, and who is late | `node` |
+//! | `relay` | the tree, *done* and *settled* | `node` |
+//! | `slowness::judge` | whether this node is late | `slowness` |
 //! | `lease::holders`, `lease::register` | who may answer by itself, and so what has settled | `node`, `sequencer::service` |
 //! | `sequences::run` | the numbers that a sequence's holder has left | `sequences::line` |
 //! | `state`, `timeline`, `touched` | what a node knows of recent epochs | `node`, `fetch` |
@@ -49,6 +50,7 @@ mod reporter;
 mod revocations;
 mod sequencer;
 mod sequences;
+mod slowness;
 mod state;
 mod status;
 pub mod steering;

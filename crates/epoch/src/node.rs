@@ -33,6 +33,7 @@ use crate::relay::{Bundle, CUT_OFF, HEARTBEAT, Output, Relay};
 use crate::revocations::Revocations;
 use crate::sequencer::local::Local;
 use crate::sequencer::service::Sequencer;
+use crate::slowness::{Judge, Reproach};
 use crate::state::State;
 use crate::stoppage::Standstills;
 use crate::timeline::{Frames, Timeline};
@@ -158,6 +159,7 @@ pub(crate) struct Node {
     /// The newest epoch that anyone here has waited for to settle.
     awaited: AtomicU64,
     pub lease: Lease,
+    pub judge: Mutex<Judge>,
     pub standstills: Standstills,
     /// This node leads, and has something new to tell the voters.
     pub roll_changed: Notify,
@@ -222,6 +224,7 @@ impl Node {
             shown: AtomicU64::new(epoch.0),
             awaited: AtomicU64::new(0),
             lease: Lease::new(host.clone()),
+            judge: Mutex::new(Judge::new(now)),
             standstills: Standstills::default(),
             roll_changed: Notify::new(),
             confirmations: Questions::new(),
@@ -357,6 +360,8 @@ impl Node {
                     holders.iter_mut().for_each(|it| it.take_account(&account, &membership));
                 }
                 Output::Seconded(epoch) => holders.iter_mut().for_each(|it| it.take_second(epoch)),
+                Output::Behind => self.judge.lock().note_behind(now),
+                Output::Reproach(to) => self.host.broadcast(&to, &Reproach),
                 Output::Rerouted => rerouted = true,
             }
         }

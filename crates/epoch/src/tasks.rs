@@ -4,10 +4,10 @@
 
 use std::sync::Arc;
 
-use crate::confirm;
 use crate::grid::Grid;
 use crate::lease::{aside, canvass, distance, ground, renewal, rolls};
 use crate::node::Node;
+use crate::{confirm, slowness};
 
 pub(crate) fn start(node: &Arc<Node>) {
     let host = &node.host;
@@ -15,6 +15,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     canvass::start(node);
     host.spawn(ground::keep_asking(node.clone()));
     host.spawn(aside::suspect_link(node.clone()));
+    slowness::start(node);
     distance::serve(node);
     host.spawn(rolls::call_rolls(node.clone()));
     host.spawn(confirm::confirm_epochs(node.clone()));

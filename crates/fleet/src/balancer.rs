@@ -21,6 +21,8 @@ const WEIGH_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a drained node may be down before it is retired, which ends it and its clients' sessions.
 /// One that is running has by then come back, or knows that it is cut off.
 const RETIRE_AFTER: Duration = Duration::from_millis(1500);
+/// How long a voter is slow before it gives up its seat. One that stands aside to stop has gone by then.
+const RELIEVE_AFTER: Duration = Duration::from_secs(10);
 
 pub(crate) struct Balancer {
     rebuild_after: Duration,
@@ -32,6 +34,7 @@ pub(crate) struct Balancer {
     next_weighing: Instant,
     /// Since when the membership has shown each node as down. Before that it could not object.
     shown_down: BTreeMap<NodeId, Instant>,
+    slow_since: BTreeMap<NodeId, Instant>,
 }
 
 impl Balancer {
@@ -46,7 +49,23 @@ impl Balancer {
             planned: None,
             next_weighing,
             shown_down,
+            slow_since: BTreeMap::new(),
         }
+    }
+
+    fn relieve_voter(
+        &mut self,
+        membership: &Membership,
+        lost: &BTreeSet<NodeId>,
+        now: Instant,
+    ) -> Option<Amendment> {
+        self.slow_since.retain(|node, _| membership.is_slow(*node));
+        let is_tired =
+            |node: &NodeId| now >= *self.slow_since.entry(*node).or_insert(now) + RELIEVE_AFTER;
+        let tired = Some(BTreeSet::from_iter(membership.slow_nodes().filter(is_tired)))
+            .filter(|it| !it.is_empty())?;
+        let unfit = [lost, &self.moves.shunned(), &self.moves.estranged()];
+        placement::relieve_voter(membership, &tired, unfit, &self.growth.weights(membership))
     }
 }
 
@@ -68,6 +87,10 @@ impl Placer for Balancer {
         if now >= self.next_weighing {
             (self.next_weighing, self.planned) = (now + WEIGH_INTERVAL, None);
             self.moves.watch(membership, &lost, now);
+            if let Some(amendment) = self.relieve_voter(membership, &lost, now) {
+                tracing::info!(?amendment, "relieving a slow voter");
+                return vec![amendment];
+            }
             if let Some(split) =
                 self.splitting.and_then(|it| self.growth.next_split(membership, it))
             {

@@ -144,6 +144,32 @@ pub(crate) fn plan(
     amendments
 }
 
+/// Gives the sequencer's seat of one of the `tired` nodes to one that is not slow, if that is as safe a place.
+pub(crate) fn relieve_voter(
+    membership: &Membership,
+    tired: &BTreeSet<NodeId>,
+    unfit: [&BTreeSet<NodeId>; 3],
+    weights: &Weights,
+) -> Option<Amendment> {
+    let (mut planner, mut it) =
+        (Planner::new(membership, unfit, weights), membership.sequencer().clone());
+    if !planner.may_move(Group::Sequencer, &it) || !it.replicas.iter().all(|it| planner.is_up(*it))
+    {
+        return None;
+    }
+    let successor = |&from: &NodeId| {
+        let suits = |node| !membership.is_slow(node) && !planner.shunned.contains(&node);
+        let (crowding, _, to) = planner.best_of(suits, &it.replicas, Some(from))?;
+        let seats = Vec::from_iter(it.replicas.iter().map(|&it| if it == from { to } else { it }));
+        let is_as_safe = crowding <= planner.crowding(&it.replicas, Some(from), planner.zone(from))
+            && need_keepers(&seats, membership) <= need_keepers(&it.replicas, membership);
+        is_as_safe.then_some((from, to))
+    };
+    let (from, to) = it.replicas.iter().filter(|it| tired.contains(it)).find_map(successor)?;
+    planner.start_move(Group::Sequencer, &mut it, Some(from), to);
+    Some(Amendment::Replication(Group::Sequencer, it))
+}
+
 /// Whether a node may have a seat that the membership does not show, and which restarted replicas
 /// would wait to hear from. A split gives the new shard its parent's voters, and is reported later.
 /// A move that was called off leaves a learner, until a group that is mostly up removes it.

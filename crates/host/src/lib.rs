@@ -39,6 +39,7 @@ mod peers;
 mod planted;
 pub mod recycling;
 pub mod shared_bytes;
+mod shortage;
 mod squeeze;
 pub mod tcp;
 mod tick;
@@ -61,6 +62,7 @@ pub use message::{Address, CallError, Lane, Message, Request};
 pub use metrics::{Buckets, Counter, Gauge, Histogram, MetricName, Metrics};
 pub use peers::{Call, Responder};
 pub use planted::Bug;
+pub use shortage::Shortage;
 pub use tick::{Tick, Traffic};
 pub use vitals::Vitals;
 
@@ -76,6 +78,7 @@ trait Transport: Send + Sync + 'static {
     fn hidden_work(&self) -> Duration {
         Duration::ZERO
     }
+    fn shortage(&self) -> Shortage;
     fn wall_clock(&self) -> SystemTime;
     fn boot_clock(&self) -> Duration;
     fn random(&self) -> u64;

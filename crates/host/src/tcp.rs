@@ -99,6 +99,7 @@ pub fn serve_with(
             tls,
             dials: Dials::default(),
             punctual: OnceLock::new(),
+            shortage: Default::default(),
             last_act: Box::new(last_act),
         },
     );
@@ -117,6 +118,7 @@ pub fn client(tls: Option<PeerClient>) -> Host {
             tls,
             dials: Dials::default(),
             punctual: OnceLock::new(),
+            shortage: Default::default(),
             last_act: Box::new(|| {}),
         },
     )
@@ -154,6 +156,7 @@ struct Tcp {
     dials: Dials,
     /// The runtime of the [punctual](Host::spawn_punctual) tasks, once there is one.
     punctual: OnceLock<Handle>,
+    shortage: parking_lot::Mutex<crate::shortage::Gauge>,
     last_act: Box<dyn Fn() + Send + Sync>,
 }
 
@@ -206,6 +209,10 @@ impl Transport for Tcp {
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
         self.runtime.spawn_blocking(work);
+    }
+
+    fn shortage(&self) -> crate::Shortage {
+        self.shortage.lock().read()
     }
 
     fn wall_clock(&self) -> SystemTime {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until};
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use tributary_host::workers::wake_at;
 use tributary_host::{Address, Host, Responder, Vitals};
 use tributary_store::{Result, Store};
@@ -23,10 +23,9 @@ use crate::replica::Replica;
 use crate::rounds::Rounds;
 use crate::shared::{Metrics, Node, Shared};
 use crate::snapshot::{CONCURRENT_TRANSFERS, Chunk, Summary};
-use crate::stalls::Stalls;
 use crate::storage::LogState;
 use crate::wire::{Body, Bundle, Envelope, Standing};
-use crate::{GroupId, Log, LogWrite, Options, lookout, soundings, throttle};
+use crate::{GroupId, Log, LogWrite, Options, lookout, soundings};
 
 /// Leaders send a heartbeat on every tick.
 const TICK: Duration = Duration::from_millis(100);
@@ -120,9 +119,8 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
         leaving: false.into(),
         refuses_loss: false.into(),
         refuses_further_loss: false.into(),
-        stalling: false.into(),
+        late: false.into(),
         narrow: false.into(),
-        throttled: false.into(),
         hangs: Mutex::default(),
         hung: false.into(),
         kept_waiting,
@@ -160,7 +158,6 @@ pub fn start(host: Host, store: Arc<dyn Store>, log: Arc<dyn Log>, options: Opti
     };
     soundings::start(node.clone(), slow_groups);
     lookout::start(node.clone(), doubted);
-    throttle::start(node.clone());
     let (driving, writing) = (node.clone(), node.clone());
     node.host
         .spawn(async move { driving.supervise(driver.run(event_receiver, packet_receiver)).await });
@@ -220,16 +217,12 @@ impl Driver {
         let mut ticks = interval_at(Instant::now() + phase, TICK);
         // However long this node stood still, it counts one tick: the silence may be its own.
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut stalls = Stalls::new(TICK);
         loop {
-            let (mut ticked, glance) = (false, stalls.next_glance());
+            let mut ticked = false;
             let due = self.gathering.into_iter().chain(self.turn.rounds.due()).min();
             tokio::select! {
                 biased;
                 _ = ticks.tick() => ticked = true,
-                Some(()) = async { sleep_until(glance?).await; Some(()) } => {
-                    self.set_stalling(stalls.glance(Instant::now()));
-                }
                 Some(event) = events.recv() => self.handle(event),
                 Some((from, bundle)) = bundles.recv() => self.receive(&from, bundle),
                 () = wake_at(due) => {}
@@ -245,19 +238,11 @@ impl Driver {
                     .for_each(|(from, bundle)| self.receive(&from, bundle));
             }
             if ticked {
-                stalls.leeway = *self.node.leeway.lock();
-                self.set_stalling(stalls.tick(Instant::now()));
                 self.look_for_hangs();
                 self.replicas.values_mut().for_each(|replica| replica.tick(&mut self.turn));
                 self.touched.extend(self.replicas.keys());
             }
             self.finish_turn()?;
-        }
-    }
-
-    fn set_stalling(&self, is_stalling: bool) {
-        if !self.node.stalling.swap(is_stalling, Relaxed) && is_stalling {
-            tracing::warn!("this node keeps standing still, and hands over what it leads");
         }
     }
 

@@ -196,7 +196,7 @@ impl Replicas {
         self.node.host.blocking(move || store.flush()).await
     }
 
-    /// From now on, pauses of this node that are so much longer do not make it hand over what it leads.
+    /// From now on, a leader that is silent for so much longer is not yet given up.
     pub fn tolerate_pauses(&self, leeway: Duration) {
         *self.node.leeway.lock() = leeway;
     }
@@ -266,9 +266,14 @@ impl Replicas {
             .is_some_and(|it| it.is_trusted.load(std::sync::atomic::Ordering::Relaxed))
     }
 
-    /// Whether this node is stopped for most of its time, its link is far narrower than others', or it [is hung](Self::is_hung).
+    /// Whether this node [is late](Self::set_late), its link is far narrower than others', or it [is hung](Self::is_hung).
     pub fn is_hampered(&self) -> bool {
-        self.node.is_hampered()
+        self.node.is_stalling()
+    }
+
+    /// While this node is far slower than its peers, it leads only what no other can.
+    pub fn set_late(&self, is_late: bool) {
+        self.node.late.store(is_late, std::sync::atomic::Ordering::Relaxed);
     }
 
     /// Whether some groups apply nothing, since a read or write of the disk does not end.

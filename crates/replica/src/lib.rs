@@ -36,12 +36,10 @@ mod salvage;
 mod shared;
 mod snapshot;
 mod soundings;
-mod stalls;
 mod storage;
 pub mod stored;
 #[cfg(test)]
 mod tests;
-mod throttle;
 mod wire;
 
 pub use apply::replay::EntryName;

@@ -39,13 +39,12 @@ pub struct Node {
     pub refuses_loss: AtomicBool,
     /// See [`Replicas::accept_no_further_loss`](crate::Replicas::accept_no_further_loss).
     pub refuses_further_loss: AtomicBool,
-    pub stalling: AtomicBool,
+    /// See [`Replicas::set_late`](crate::Replicas::set_late).
+    pub late: AtomicBool,
     /// Whether [soundings](crate::soundings) have found its link far narrower than others'.
     pub narrow: AtomicBool,
     /// Asks for one, against these peers, unless that has been done.
     pub kept_waiting: mpsc::Sender<Vec<Address>>,
-    /// See [`crate::throttle`].
-    pub throttled: AtomicBool,
     pub hangs: Mutex<crate::hangs::Hangs>,
     /// What the last tick made of those.
     pub hung: AtomicBool,
@@ -78,16 +77,9 @@ impl Node {
         self.narrow.load(Ordering::Relaxed)
     }
 
-    /// Whether what it leads would keep stalling, through its pauses or its link.
+    /// Whether what it leads would keep stalling, through its lateness, its disk or its link.
     pub fn is_stalling(&self) -> bool {
-        self.stalling.load(Ordering::Relaxed) || self.is_hampered()
-    }
-
-    /// Whether it would hold up others' writes even if it led nothing.
-    pub fn is_hampered(&self) -> bool {
-        self.throttled.load(Ordering::Relaxed)
-            || self.hung.load(Ordering::Relaxed)
-            || self.is_narrow()
+        self.late.load(Ordering::Relaxed) || self.hung.load(Ordering::Relaxed) || self.is_narrow()
     }
 
     /// Tells the driver of `event` once all that the store now holds is durable.

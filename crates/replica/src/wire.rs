@@ -53,7 +53,7 @@ pub enum Standing {
     Ready,
     /// Recovered, but about to stop. It still votes and acknowledges, but should not be made leader.
     Leaving,
-    /// Recovered, but it [keeps standing still](crate::stalls) or [is narrow](crate::soundings), and leads only if nobody else can.
+    /// Recovered, but it [is late](crate::Replicas::set_late) or [is narrow](crate::soundings), and leads only if nobody else can.
     Stalling,
 }
 

@@ -1,5 +1,5 @@
-//! How a node *stands aside*, so that no write waits for it: because it is about to stop, or keeps being
-//! stopped, or has a narrow or [slow](super::distance) link.
+//! How a node *stands aside*, so that no write waits for it: because it is about to stop, or is
+//! [late](crate::slowness), or has a narrow or [slow](super::distance) link.
 //!
 //! It says so in its pleas, which no other traffic holds up, and the voters tell the root. The sequencer then
 //! calls it slow, so that it relays nothing, owns no keys and is struck off the roll. It goes on reporting epochs
@@ -23,7 +23,7 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// Several times what it takes in a small cluster.
 const SLOW_TO_SETTLE: Duration = Duration::from_millis(30);
 const STRIKES: u32 = 3;
-/// In a larger cluster all would measure their links for one's sake. Its parent complains of it in any case.
+/// In a larger cluster all would measure their links for one's sake. Its parent reproaches it in any case.
 const MOST_NODES: usize = 16;
 
 pub(super) fn is_wanted(node: &Node) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! Epochs settle over the links to the sequencer's leader. So a node is *far* if its own link to that leader is
 //! much slower than another node's. The leader is far if that holds of its link to each of the others.
-//! Where there are enough nodes for a parent to complain of a child, only the leader looks, and goes on looking once it has handed over.
+//! Where there are enough nodes for a parent to reproach a child, only the leader looks, and goes on looking once it has handed over.
 //!
 //! Links are timed on the leases' lane and thread. A node whose workers are overloaded has to be waited for, or it
 //! would fall ever further behind.
@@ -20,7 +20,7 @@ use tributary_host::{Address, Host, Responder};
 
 use crate::Member;
 use crate::node::Node;
-use crate::sequencer::stragglers::FEWEST_TO_COMPLAIN;
+use crate::slowness::FEWEST_TO_COMPARE;
 
 /// A round trip that takes less is near, whatever others take.
 const FAR: Duration = Duration::from_millis(20);
@@ -75,12 +75,12 @@ async fn is_far(node: &Node) -> bool {
     let (live, leader) = (membership.live_nodes(), membership.sequencer().leader);
     let Some(me) = membership.node(node.id) else { return false };
     let others = live.iter().filter(|id| **id != me.id).filter_map(|id| membership.node(*id));
-    // As for complaints, cache nodes do not count beside a node that has a disk.
+    // Cache nodes do not count beside a node that has a disk.
     let mut others = Vec::from_iter(others.filter(|it| it.has_disk() || !me.has_disk()));
     others.sort_by_key(|it| leader != Some(it.id));
-    others.truncate(FEWEST_TO_COMPLAIN - 1);
+    others.truncate(FEWEST_TO_COMPARE - 1);
     let is_left_to_parent = leader != Some(me.id) && !node.lease.is_far.load(Relaxed);
-    if others.len() + 1 == FEWEST_TO_COMPLAIN && is_left_to_parent {
+    if others.len() + 1 == FEWEST_TO_COMPARE && is_left_to_parent {
         return false;
     }
     let mut trials = Vec::new();

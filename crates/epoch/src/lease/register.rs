@@ -17,6 +17,7 @@ use super::length::scaled;
 use super::{LEASE, RENEWAL};
 use crate::relay::CUT_OFF;
 use crate::relay::messages::NodeSet;
+use crate::slowness::Record;
 use crate::stoppage::Stuck;
 use crate::{Epoch, NodeId};
 
@@ -60,6 +61,7 @@ pub(crate) struct Plea {
     pub is_worth_a_wait: bool,
     /// See [`aside`](super::aside).
     pub stands_aside: bool,
+    pub record: Record,
     /// Its replicas that are.
     pub stuck: Vec<Stuck>,
 }
@@ -78,6 +80,7 @@ pub(crate) struct Extension {
     pub present: NodeSet,
     /// By the latest pleas of all nodes.
     pub stuck: Vec<Stuck>,
+    pub standard: Option<Record>,
 }
 
 /// Tells a voter that an epoch has settled.
@@ -118,12 +121,14 @@ pub(crate) struct Register {
     entries: BTreeMap<NodeId, Entry>,
     /// Each node's latest plea and when it came, if that stands aside or names stuck replicas.
     troubled: BTreeMap<NodeId, (Plea, Instant)>,
+    /// Each node's latest, and when it came.
+    records: BTreeMap<NodeId, (Record, Instant)>,
 }
 
 impl Register {
     pub fn new(host: Host) -> Register {
-        let (forgotten, settled, entries, troubled) = Default::default();
-        Register { host, roll: None, forgotten, settled, entries, troubled }
+        let (forgotten, settled, entries, troubled, records) = Default::default();
+        Register { host, roll: None, forgotten, settled, entries, troubled, records }
     }
 
     /// `replica` is this node's, of the sequencer. Until that has recovered its term, the voter cannot
@@ -151,6 +156,7 @@ impl Register {
         self.settled = self.settled.max(roll.settled);
         // One that has fallen silent is called down by then.
         self.troubled.retain(|_, (_, said)| now < *said + CUT_OFF);
+        self.records.retain(|_, (_, said)| now < *said + CUT_OFF);
         let aside = self.troubled.values().filter(|(plea, _)| plea.stands_aside);
         let (left, aside) =
             (self.left(&roll, since, now), aside.map(|(plea, _)| plea.node).collect());
@@ -197,6 +203,7 @@ impl Register {
         let Roll { voters, holders, longest, .. } = self.current(replica)?.clone();
         let mut granted = NodeSet::default();
         for plea in pleas {
+            self.records.insert(plea.node, (plea.record, now));
             match plea.stands_aside || !plea.stuck.is_empty() {
                 true => self.troubled.insert(plea.node, (plea.clone(), now)),
                 false => self.troubled.remove(&plea.node),
@@ -217,6 +224,7 @@ impl Register {
         let present = lately.filter(|(plea, at)| now < *at + scaled(2 * RENEWAL, plea.length));
         let present = present.map(|(plea, _)| plea.node);
         let stuck = self.troubled.values().flat_map(|(plea, _)| &plea.stuck).copied().collect();
-        Some(Extension { voters, granted, longest, present: present.collect(), stuck })
+        let standard = Record::standard(self.records.values().map(|(record, _)| *record));
+        Some(Extension { voters, granted, longest, present: present.collect(), stuck, standard })
     }
 }

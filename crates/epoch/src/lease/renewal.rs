@@ -22,6 +22,7 @@ use super::{LEASE, RENEWAL, aside};
 use crate::node::Node;
 use crate::relay::CUT_OFF;
 use crate::relay::messages::NodeSet;
+use crate::slowness::{self, Record};
 use crate::stoppage::Stuck;
 use crate::{Membership, NodeId};
 
@@ -41,6 +42,7 @@ pub(crate) struct Verdict {
     granted: Option<Duration>,
     present: NodeSet,
     stuck: Vec<Stuck>,
+    standard: Option<Record>,
 }
 
 requests! {
@@ -132,7 +134,8 @@ impl Renewer {
         let (stands_aside, stuck) =
             (aside::is_wanted(&self.node), self.node.standstills.own.load().to_vec());
         let (node, shown, length) = (self.node.id, self.node.shown(), self.node.lease.length());
-        Plea { node, shown, length, is_worth_a_wait, stands_aside, stuck }
+        let record = self.node.judge.lock().record();
+        Plea { node, shown, length, is_worth_a_wait, stands_aside, record, stuck }
     }
 
     /// Returns whether it answered in time. It does so only when it next asks, which sets the pace.
@@ -146,8 +149,9 @@ impl Renewer {
         verdict.map(|verdict| self.take(verdict, asked)).is_ok()
     }
 
-    fn take(&self, Verdict { wait, granted, present, stuck }: Verdict, asked: Duration) {
+    fn take(&self, Verdict { wait, granted, present, stuck, standard }: Verdict, asked: Duration) {
         self.node.standstills.hear(stuck);
+        standard.into_iter().for_each(|standard| slowness::hear(&self.node, standard));
         self.delays.lock().note(self.node.host.boot_clock().saturating_sub(asked + wait));
         if let Some(length) = granted {
             self.node.lease.extend(asked + wait, length);
@@ -182,7 +186,8 @@ impl Renewer {
                 let length = answers.iter().map(|it| it.longest).fold(plea.length, Duration::min);
                 let granted = (outcome(&plea) == Some(true)).then_some(length);
                 let (wait, stuck) = (asked - since, answers[0].stuck.clone());
-                let verdict = Verdict { wait, granted, present, stuck };
+                let verdict =
+                    Verdict { wait, granted, present, stuck, standard: answers[0].standard };
                 match caller {
                     Some(caller) => caller.reply(verdict),
                     None => self.take(verdict, since),

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 use tributary_host::Address;
 
 use super::messages::{Account, Attendance, News, Stamp};
-use super::pace::{Median, Strikes};
+use super::pace::{Median, is_behind};
 use crate::{Epoch, Membership, NodeId};
 
 /// That of a thousand nodes on a few hosts.
@@ -34,7 +34,6 @@ struct Child {
     is_excused: bool,
     attendance: Option<Attendance>,
     round_trip: Median,
-    strikes: Strikes,
 }
 
 pub(super) struct Children {
@@ -121,7 +120,6 @@ impl Children {
             is_excused: false,
             attendance: None,
             round_trip: Median::default(),
-            strikes: Strikes::default(),
         });
         (child.heard, child.height) = (now, news.height);
         child.awaited = child.awaited.max(news.awaited);
@@ -187,9 +185,9 @@ impl Children {
         account
     }
 
-    /// Those whose links have long been slow beside the links to children that are as far away. If
+    /// Those whose links are slow beside the links to children that are as far away. If
     /// it is this node that is slow, they all are alike, and its own parent will notice.
-    pub fn complaints(&mut self, me: NodeId, membership: &Membership) -> Vec<NodeId> {
+    pub fn laggards(&self, me: NodeId, membership: &Membership) -> Vec<Address> {
         let host = membership.node(me).map(|it| it.host());
         let place = |id: NodeId| membership.node(id).map(|it| (&it.zone, Some(it.host()) == host));
         let mut links: Vec<_> = self
@@ -198,11 +196,11 @@ impl Children {
             .map(|(id, child)| (child.round_trip.get(), *id, place(*id)))
             .collect();
         links.sort_unstable();
-        let mut is_slow = |(id, child): (&NodeId, &mut Child)| {
+        let is_slow = |(id, child): (&NodeId, &Child)| {
             let peers = links.iter().filter(|(_, other, at)| other != id && *at == place(*id));
             let (usual, ..) = peers.clone().nth(peers.count() / 2)?;
-            child.strikes.judge(child.round_trip.get(), *usual).then_some(*id)
+            is_behind(child.round_trip.get(), *usual).then(|| child.address.clone())
         };
-        self.by_id.iter_mut().filter_map(&mut is_slow).collect()
+        self.by_id.iter().filter_map(is_slow).collect()
     }
 }

@@ -129,8 +129,6 @@ pub(crate) enum Parcel {
     /// The membership has this node's state wrong. Its replicas hold all that the epoch covers.
     Presence(NodeId, NodeState, Epoch),
     Correction(Correction),
-    /// This node, or its link, has been slow for a while beside its peers.
-    Slow(NodeId),
     /// From the root itself: all who [stand aside](crate::lease::aside).
     Aside(NodeSet),
 }

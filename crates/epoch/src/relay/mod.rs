@@ -39,6 +39,7 @@ use self::parents::{Mending, Parents};
 use self::steady::SteadyClock;
 use self::tempo::{Strain, Tempo};
 use self::tick::{Metronome, Phase};
+use crate::slowness::FEWEST_TO_COMPARE;
 use crate::state::State;
 use crate::{ClusterTime, Config, Epoch, Membership, NodeId};
 
@@ -63,6 +64,10 @@ pub(crate) enum Output {
     Account(Account),
     /// A child has seconded a motion.
     Seconded(Epoch),
+    /// This node has been behind its peers since the last sample.
+    Behind,
+    /// So have the links to these children.
+    Reproach(Vec<Address>),
     /// There is a new path to the sequencer, and what was sent along the old one may be lost.
     Rerouted,
 }
@@ -420,14 +425,17 @@ impl Relay {
         self.pass_up(false, now);
     }
 
-    /// Takes how far a timer overran, about ten times a second, and reports whoever is slow.
+    /// Takes how far a timer overran, about ten times a second, and tells whoever is behind.
     pub fn sample(&mut self, overrun: Duration, has_lease: bool, now: Instant) {
         let is_forgotten = self.membership.node(self.me).is_none();
         self.is_excused = (self.membership.is_slow(self.me) || is_forgotten) && !has_lease;
         let usual = Duration::from_micros(self.pulse.lateness.into());
-        let own = self.pace.sample(overrun, usual, now).then_some(self.me);
-        for node in self.children.complaints(self.me, &self.membership).into_iter().chain(own) {
-            self.send(Parcel::Slow(node), now);
+        let is_behind = self.pace.sample(overrun, usual, now);
+        // Over a very large write, those that have results to keep are behind those that have none.
+        if self.membership.live_nodes().len() >= FEWEST_TO_COMPARE && !self.is_busy() {
+            self.outputs.extend(is_behind.then_some(Output::Behind));
+            let laggards = self.children.laggards(self.me, &self.membership);
+            self.outputs.extend((!laggards.is_empty()).then_some(Output::Reproach(laggards)));
         }
     }
 

@@ -1,4 +1,4 @@
-//! How long to wait for a node, and when to call it slow, both by its peers' standard.
+//! How long to wait for a node, by its peers' standard.
 //!
 //! A write's reply waits until every node's reads would show it. A late node is taken out of that
 //! wait in one of three ways:
@@ -6,7 +6,7 @@
 //! | the node | what happens | its reads |
 //! | --- | --- | --- |
 //! | has an epoch, but its views are not done within the *grace* | it reports that epoch done, and starts its reads there | pass over the views |
-//! | is late for seconds on end | the sequencer calls it *slow*, and it gets no [lease](crate::lease) | first ask the voters what has settled |
+//! | [keeps being late](crate::slowness) | it stands aside, the sequencer calls it *slow*, and it gets no [lease](crate::lease) | first ask the voters what has settled |
 //! | says nothing for a little longer than the grace | its parent reports the others without it, and the root waits until its lease has run out | the same, from then on |
 //!
 //! Over a very large write the views get a *respite* instead of the grace. If it settled without them, every
@@ -36,11 +36,6 @@ const FEW_NODES: usize = 8;
 const LEAST_SHARE: usize = 5;
 /// Less than this is what a healthy machine's scheduler and network do.
 pub(super) const NOISE: Duration = Duration::from_millis(10);
-/// A slow delay is a strike, and a usual one takes a strike back. So no single stall comes to this
-/// many.
-const STRIKES_TO_COMPLAIN: u8 = 20;
-/// A complaint may be lost, so it is repeated this often while the slowness lasts.
-const STRIKES_BETWEEN_COMPLAINTS: u8 = 10;
 /// Bounds the epochs that are being timed while the views are stuck. It is seconds of them.
 const MOST_UNDONE: usize = 1024;
 /// Less than this, to each of eight children, takes a link of 200 Mbit/s under half a heartbeat.
@@ -113,20 +108,9 @@ pub(super) fn patience(
     one_level + (one_level - grace) * u32::from(height.saturating_sub(1))
 }
 
-/// Counts the samples at which something was slow, less those at which it was not.
-#[derive(Default)]
-pub(super) struct Strikes(u8);
-
-impl Strikes {
-    /// Returns whether it is time to complain, which recurs for as long as the slowness lasts.
-    pub fn judge(&mut self, delay: Duration, usual: Duration) -> bool {
-        self.0 = if delay > 3 * usual + NOISE { self.0 + 1 } else { self.0.saturating_sub(1) };
-        let complains = self.0 == STRIKES_TO_COMPLAIN;
-        if complains {
-            self.0 -= STRIKES_BETWEEN_COMPLAINTS;
-        }
-        complains
-    }
+/// Whether a delay is far over its peers' usual one.
+pub(super) fn is_behind(delay: Duration, usual: Duration) -> bool {
+    delay > 3 * usual + NOISE
 }
 
 /// Follows the median of some durations, so that stalls do not count.
@@ -160,7 +144,6 @@ pub(super) struct Pace {
     /// How long the views took since the last sample, and over how many batches.
     took: (Duration, u32),
     lateness: Duration,
-    strikes: Strikes,
 }
 
 impl Pace {
@@ -225,13 +208,13 @@ impl Pace {
         self.passed = overdue.fold(self.passed, |passed, (epoch, _)| passed.max(*epoch));
     }
 
-    /// Takes how far a timer overran. Returns whether to tell the sequencer that this node is slow.
+    /// Takes how far a timer overran. Returns whether this node has [been behind](is_behind) since the last.
     pub fn sample(&mut self, overrun: Duration, usual: Duration, now: Instant) -> bool {
         let (total, batches) = std::mem::take(&mut self.took);
         let waiting = self.undone.front().map(|(_, arrived)| now - *arrived);
         let views = total.checked_div(batches).or(waiting).unwrap_or_default();
         let sample = (overrun + views).min(LONGEST_SAMPLE);
         self.lateness = (self.lateness * (SMOOTHING - 1) + sample) / SMOOTHING;
-        self.strikes.judge(self.lateness, usual)
+        is_behind(sample, usual)
     }
 }

@@ -13,8 +13,8 @@ use tributary_schema::SourceId;
 use super::command::{CLOCK_LEASE, Command, Orders, Request, ShardReport};
 use super::ledger::Ledger;
 use super::policy::Placer;
-use super::stragglers::Stragglers;
-use crate::relay::messages::{Attendance, Correction, Parcel};
+use super::stragglers;
+use crate::relay::messages::{Attendance, Correction, NodeSet, Parcel};
 use crate::relay::{HEARTBEAT, leeway};
 use crate::state::State;
 use crate::turnover::Turnover;
@@ -57,7 +57,8 @@ pub(super) struct Leader<Caller> {
     /// The oldest epoch whose following frames an index needs.
     needed: Epoch,
     liveness: Liveness,
-    stragglers: Stragglers,
+    /// Those who stand aside.
+    aside: NodeSet,
     turnover: Turnover,
     corrections: BTreeMap<Group, Correction>,
     placer: Box<dyn Placer>,
@@ -174,7 +175,7 @@ impl<Caller> Leader<Caller> {
                 usual: Duration::ZERO,
                 down_since: BTreeMap::new(),
             },
-            stragglers: Stragglers::default(),
+            aside: NodeSet::default(),
             turnover: Turnover::default(),
             corrections: BTreeMap::new(),
             placer,
@@ -226,7 +227,6 @@ impl<Caller> Leader<Caller> {
     /// A node that has just joined gets time to find its way into the tree.
     pub fn note_joined(&mut self, node: NodeId, now: Instant) {
         self.liveness.note(node, now);
-        self.stragglers.note_boot(node);
     }
 
     pub fn take_parcel(&mut self, parcel: Parcel, now: Instant) {
@@ -257,9 +257,8 @@ impl<Caller> Leader<Caller> {
                 self.liveness.presences.insert(node, (state, reached));
                 self.review_soon(now);
             }
-            Parcel::Slow(node) => self.stragglers.complain(node, now),
             Parcel::Aside(nodes) => {
-                self.stragglers.set_aside(nodes);
+                self.aside = nodes;
                 self.review_soon(now);
             }
             Parcel::Correction(correction) => {
@@ -356,7 +355,7 @@ impl<Caller> Leader<Caller> {
 
     fn review_membership(&mut self, state: &State, now: Instant) -> Vec<Amendment> {
         let (mut amendments, membership) = (self.liveness.review(state, now), &state.membership);
-        amendments.extend(self.stragglers.review(membership, now));
+        amendments.extend(stragglers::review(membership, &self.aside));
         amendments.extend(self.turnover.review(membership, &self.config, now));
         for (group, correction) in std::mem::take(&mut self.corrections) {
             let Some(known) = membership.replication(group) else { continue };

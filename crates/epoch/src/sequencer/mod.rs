@@ -14,7 +14,7 @@ pub(crate) mod policy;
 mod rebuild;
 mod records;
 pub(crate) mod service;
-pub(crate) mod stragglers;
+mod stragglers;
 mod transactions;
 
 use crate::ids::SEQUENCER as GROUP;

@@ -21,7 +21,7 @@ use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, Sleep};
 
 use crate::link::Link;
-use crate::{Address, Host, Lane, Transport};
+use crate::{Address, Host, Lane, Shortage, Transport};
 use process::Process;
 
 /// What the network does to each message. Tokio rounds delays up to whole milliseconds.
@@ -55,6 +55,7 @@ struct State {
     started: Instant,
     nodes: BTreeMap<Address, (Host, Arc<Process>)>,
     stalls: Stalls,
+    starved: BTreeMap<Address, (Shortage, Stalls)>,
     byte_time: Duration,
     narrow: BTreeMap<(Address, Address), Duration>,
     conditions: Conditions,
@@ -74,6 +75,7 @@ impl Network {
             started: Instant::now(),
             nodes: BTreeMap::new(),
             stalls: Stalls::default(),
+            starved: BTreeMap::new(),
             byte_time: Duration::ZERO,
             narrow: BTreeMap::new(),
             conditions: Conditions::default(),
@@ -196,6 +198,13 @@ impl Network {
         self.0.lock().stalls = stalls;
     }
 
+    /// Has other processes take cores from one node: its kernel says so, and its tasks stall in place of the network's way.
+    pub fn starve(&self, address: &Address, how: Option<(Shortage, Stalls)>) {
+        let starved = &mut self.0.lock().starved;
+        starved.remove(address);
+        starved.extend(how.map(|how| (address.clone(), how)));
+    }
+
     /// Shifts the wall clock at an address, across restarts.
     pub fn set_clock_offset(&self, address: &Address, millis: i64) {
         self.0.lock().clock_offsets.insert(address.clone(), millis);
@@ -229,10 +238,17 @@ impl Network {
         self.0.lock().rng.random()
     }
 
-    fn with_stalls(self, mut task: BoxFuture<'static, ()>) -> impl Future<Output = ()> {
+    fn with_stalls(
+        self,
+        address: Address,
+        mut task: BoxFuture<'static, ()>,
+    ) -> impl Future<Output = ()> {
         let mut stall: Option<Pin<Box<Sleep>>> = None;
         std::future::poll_fn(move |context| {
-            let Stalls { probability, longest, .. } = self.0.lock().stalls;
+            let state = self.0.lock();
+            let Stalls { probability, longest, .. } =
+                state.starved.get(&address).map_or(state.stalls, |it| it.1);
+            drop(state);
             if stall.is_none() && probability > 0.0 && self.fraction() < probability {
                 stall = Some(Box::pin(tokio::time::sleep(longest.mul_f64(self.fraction()))));
             }
@@ -261,7 +277,7 @@ impl Transport for Memory {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.spawn_punctual(Box::pin(self.network.clone().with_stalls(task)));
+        self.spawn_punctual(Box::pin(self.network.clone().with_stalls(self.address.clone(), task)));
     }
 
     fn spawn_punctual(&self, task: BoxFuture<'static, ()>) {
@@ -288,6 +304,10 @@ impl Transport for Memory {
 
     fn hidden_work(&self) -> Duration {
         self.network.0.lock().stalls.work
+    }
+
+    fn shortage(&self) -> Shortage {
+        self.network.0.lock().starved.get(&self.address).map(|it| it.0).unwrap_or_default()
     }
 
     fn wall_clock(&self) -> SystemTime {

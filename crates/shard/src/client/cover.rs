@@ -42,7 +42,13 @@ impl Cover {
         for shard in membership.shards() {
             let is_up =
                 |id: &&NodeId| membership.node(**id).is_some_and(|it| it.state == NodeState::Up);
-            for node in shard.replication.replicas.iter().filter(is_up) {
+            for node in shard
+                .replication
+                .replicas
+                .iter()
+                .filter(is_up)
+                .filter(|it| **it == me || !membership.is_slow(**it))
+            {
                 holders.entry(*node).or_default().push(shard.id);
             }
         }

@@ -78,9 +78,11 @@ pub(super) async fn ask_gatherers(
         return Ok(None);
     }
     let may_scatter = nodes <= MOST_SCATTERING;
-    for turn in 0..if may_scatter { 1 } else { GATHERERS } {
-        let gatherer = membership.owner(u64::from(source.0) | turn << 32);
-        let gatherer = gatherer.and_then(|it| membership.address(it));
+    let owners =
+        (0..4 * GATHERERS).filter_map(|turn| membership.owner(u64::from(source.0) | turn << 32));
+    let quick = owners.filter(|it| !membership.is_slow(*it));
+    for gatherer in quick.take(if may_scatter { 1 } else { GATHERERS as usize }) {
+        let gatherer = membership.address(gatherer);
         let Some(gatherer) = gatherer.filter(|it| !health.is_suspect(it)) else { continue };
         let gather = Gather { source, epoch, range: range.clone(), class };
         match host.call(gatherer, gather, PATIENCE + PATIENCE_PER_SHARD * shards).await {

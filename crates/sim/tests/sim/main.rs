@@ -32,6 +32,7 @@ mod histories;
 mod holders;
 mod keepers;
 mod latecomers;
+mod lateness;
 mod leaders;
 mod leases;
 mod leftovers;
