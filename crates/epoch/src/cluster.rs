@@ -438,14 +438,13 @@ impl Cluster {
         self.node().settled.get()
     }
 
-    /// Where a client's read starts: the floor, or a later epoch that this node has reported done, be it without its
+    /// The floor, or a later epoch that this node has reported done, be it without its
     /// views. That may have settled, and its write been acknowledged, before this node hears so. Two atomic loads.
     pub fn shown(&self) -> Epoch {
         self.node().shown()
     }
 
-    /// Whether this node may answer by itself. If so, every epoch that has settled is [shown](Self::shown) from
-    /// now on. Ask after a request has arrived, and before looking at anything else. It reads the clock.
+    /// Whether epochs wait for this node to show them. Whoever answers a request needs only a [bound](Self::bound).
     #[inline]
     pub fn holds_lease(&self) -> bool {
         self.node().lease.is_held()

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tributary_epoch::{Cluster, Unreachable};
+use tributary_epoch::{Cluster, Epoch, Unreachable};
 use tributary_schema::{BUILT_IN_ROLE, Catalog};
 use tributary_value::{SqlError, SqlResult};
 
@@ -19,13 +19,12 @@ pub fn parse(text: &str) -> Option<Duration> {
     parse_millis(&text.to_ascii_lowercase().replace(' ', "")).map(Duration::from_millis)
 }
 
-/// Returns once this node has every write that was acknowledged by now, or at once if it has all that are
-/// older than `allowed`.
-pub(crate) async fn assure(cluster: &Cluster, allowed: Duration) -> SqlResult<()> {
+/// Returns a [bound](Cluster::bound), or none at once if this node has every write that is older than `allowed`.
+pub(crate) async fn assure(cluster: &Cluster, allowed: Duration) -> SqlResult<Option<Epoch>> {
     if cluster.staleness() < allowed {
-        return Ok(());
+        return Ok(None);
     }
-    cluster.assure().await.map_err(cut_off)
+    cluster.find_bound().await.map(Some).map_err(cut_off)
 }
 
 pub(crate) fn cut_off(_: Unreachable) -> SqlError {

@@ -111,6 +111,8 @@ pub enum Bug {
     MotionNotNoted,
     /// The root and one other voter settle an epoch, however many voters there are.
     MotionAmongFive,
+    /// A node without a lease reads before it has the epoch that the voters named.
+    BoundWithoutFrames,
     /// The holder of a sequence gives out numbers without a lease.
     HolderIgnoresLease,
     /// The follower announces that no table has commits that are yet to be applied.
@@ -133,7 +135,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 58] = [
+    pub const ALL: [Bug; 59] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -184,6 +186,7 @@ impl Bug {
         Bug::DeputyAnswersFromMemory,
         Bug::MotionNotNoted,
         Bug::MotionAmongFive,
+        Bug::BoundWithoutFrames,
         Bug::HolderIgnoresLease,
         Bug::PendingTablesUntold,
         Bug::SnapshotIgnored,
@@ -249,6 +252,7 @@ impl fmt::Display for Bug {
             Bug::DeputyAnswersFromMemory => "deputy-answers-from-memory",
             Bug::MotionNotNoted => "motion-not-noted",
             Bug::MotionAmongFive => "motion-among-five",
+            Bug::BoundWithoutFrames => "bound-without-frames",
             Bug::HolderIgnoresLease => "holder-ignores-lease",
             Bug::PendingTablesUntold => "pending-tables-untold",
             Bug::SnapshotIgnored => "snapshot-ignored",

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
+use tributary_host::Bug;
 use tributary_host::workers::wake_at;
 
 use super::{LONGEST_QUIET, Lease};
@@ -70,16 +71,24 @@ impl Cluster {
         }
     }
 
-    /// Returns once every epoch that had settled when this was called is [shown](Self::shown). Without a lease
-    /// it asks the voters. It fails once the node [is adrift](Self::is_adrift).
-    pub async fn assure(&self) -> Result<(), Unreachable> {
-        let (node, began) = (self.node(), Instant::now());
-        if node.lease.is_held() {
-            return Ok(());
+    /// A *bound* for a request that has arrived, if the node has one at hand: an epoch of this node's after which none
+    /// had settled by then. A read there or later shows every acknowledged write, and this node's catalog has every
+    /// acknowledged change. It need not have settled itself. Ask before looking at anything else. It reads the clock.
+    #[inline]
+    pub fn bound(&self) -> Option<Epoch> {
+        self.holds_lease().then(|| self.shown())
+    }
+
+    /// The same, from the voters if need be. It is then [shown](Self::shown) too. It fails once the node
+    /// [is adrift](Self::is_adrift).
+    pub async fn find_bound(&self) -> Result<Epoch, Unreachable> {
+        if let Some(bound) = self.bound() {
+            return Ok(bound);
         }
+        let (node, began) = (self.node(), Instant::now());
         let outcome = tokio::select! {
             biased;
-            outcome = node.lease.regained() => outcome,
+            outcome = node.lease.regained() => outcome.map(|()| self.shown()),
             outcome = reach_ground(node) => outcome,
         };
         node.waits.assurances.observe(began.elapsed());
@@ -87,17 +96,20 @@ impl Cluster {
     }
 }
 
-async fn reach_ground(node: &Node) -> Result<(), Unreachable> {
+async fn reach_ground(node: &Node) -> Result<Epoch, Unreachable> {
     node.lease.asked.increment();
     let asked = node.host.boot_clock();
     let ground = node.lease.questions.next().await?;
+    if node.host.has_bug(Bug::BoundWithoutFrames) {
+        return Ok(ground.min(node.newest.get()));
+    }
     // Its frames are usually in this node's sockets already.
     if node.newest.get() < ground && timeout(LATE, node.newest.reach(ground)).await.is_err() {
         node.obtain(node.archives().first().ok_or(Unreachable)?, ground).await;
     }
     node.raise_floor(ground);
     node.lease.note_assured(asked);
-    Ok(())
+    Ok(ground)
 }
 
 /// Tells a node that is only slow from one that is cut off, whether or not anyone reads there.

@@ -44,8 +44,9 @@ pub(super) fn holder(cluster: &Cluster, sequence: SequenceId) -> (Option<Tenure>
 
 /// If this node is the holder, has the numbers, and nobody is ahead in the line.
 pub(super) fn give_at_once(cluster: &Cluster, sequence: SequenceId, count: u64) -> Option<Grant> {
-    let is_leased = cluster.holds_lease() || cluster.node().host.has_bug(Bug::HolderIgnoresLease);
-    let tenure = holder(cluster, sequence).0.filter(|_| is_leased)?;
+    let is_current =
+        cluster.bound().is_some() || cluster.node().host.has_bug(Bug::HolderIgnoresLease);
+    let tenure = holder(cluster, sequence).0.filter(|_| is_current)?;
     let mut lines = cluster.lines().lines.lock();
     let line = lines.get_mut(&sequence).filter(|line| !line.is_served)?;
     give(cluster, sequence, line.run.as_mut().filter(|run| run.tenure == tenure)?, count)
@@ -117,7 +118,7 @@ async fn obtain(cluster: &Cluster, sequence: SequenceId, count: u64) -> Result<G
             cluster.wait_epoch(grant.schema).await;
             return Ok(grant);
         }
-        cluster.assure().await?;
+        cluster.find_bound().await?;
         if holder(cluster, sequence).0 != held {
             continue;
         }

@@ -216,10 +216,10 @@ impl Freshness {
     }
 
     /// False only if `is_so` fails for the last catalog that has settled, and this node knows of no later one.
-    /// With the sequencer's lease, it has every catalog that has settled.
+    /// With a bound, it has every catalog that has settled.
     fn may_be_so(&self, is_so: impl FnOnce(&Catalog) -> bool) -> bool {
         let cluster = &self.0.cluster;
-        let (is_in_touch, schema) = (cluster.holds_lease(), cluster.schema());
+        let (is_in_touch, schema) = (cluster.bound().is_some(), cluster.schema());
         !is_in_touch || is_so(&schema.catalog) || !cluster.has_settled(schema.epoch)
     }
 

@@ -36,6 +36,8 @@ pub struct Caller {
     max_staleness: Duration,
     /// The most by which this node has been found to lag, since the statement began and its last message came.
     assured: Option<Duration>,
+    /// See [`Caller::bound`].
+    pub(super) bound: Option<Epoch>,
     pub cluster: Cluster,
     pub shards: Shards,
     pub progress: Progress,
@@ -84,6 +86,7 @@ impl Caller {
             host,
             max_staleness,
             assured: None,
+            bound: None,
             viewer: None,
             queries: None,
             cluster,
@@ -121,7 +124,8 @@ impl Caller {
         }
     }
 
-    /// The epoch for what writes or locks, which may not have settled. The session rises to it.
+    /// The epoch for what writes or locks, which may not have settled and is no earlier than any bound. The session
+    /// rises to it.
     pub fn read_epoch(&mut self) -> Epoch {
         self.progress.raise(self.cluster.shown());
         self.progress.epoch()
@@ -150,7 +154,7 @@ impl Caller {
 
     /// For a message that may have been sent after this node was last found to be current.
     pub fn forget_assurance(&mut self) {
-        self.assured = None;
+        (self.assured, self.bound) = (None, None);
     }
 
     /// The same for a statement that has `spent` some of it already.
@@ -191,6 +195,14 @@ impl Caller {
         self.catch_up_with_itself().await
     }
 
+    /// Returns whether the node has a bound at hand. If not, only one that was found for this message still counts.
+    #[inline]
+    pub fn take_bound(&mut self) -> bool {
+        let bound = self.cluster.bound();
+        self.bound = bound.or(self.bound.filter(|_| self.assured.is_some()));
+        bound.is_some()
+    }
+
     /// How old the session's answers may be.
     pub fn allowed_staleness(&self) -> Duration {
         self.settings().max_staleness().min(self.max_staleness)
@@ -201,12 +213,12 @@ impl Caller {
     pub async fn assure(&mut self, allowed: Duration) -> SqlResult<()> {
         let is_planted = allowed.is_zero() && self.host.has_bug(Bug::MinorityAcceptsWrites);
         if self.assured.is_none_or(|lag| lag > allowed) && !is_planted {
-            let is_leased = self.cluster.holds_lease();
-            if !is_leased {
+            let is_current = self.take_bound();
+            if !is_current {
                 let assured = Box::pin(staleness::assure(&self.cluster, allowed));
-                self.canceller.guard(assured).await.flatten()?;
+                self.bound = self.canceller.guard(assured).await.flatten()?;
             }
-            self.assured = Some(if is_leased { Duration::ZERO } else { allowed });
+            self.assured = Some(if is_current { Duration::ZERO } else { allowed });
         }
         self.settings().check_login()
     }

@@ -30,6 +30,13 @@ impl Caller {
         !self.cluster.has_settled(epoch) && self.allowed_staleness().is_zero()
     }
 
+    /// Where a plain read starts: the [bound](tributary_epoch::Cluster::bound) that was found for its message, or else
+    /// what the node shows, which is no earlier than any.
+    #[inline]
+    pub fn bound(&self) -> Epoch {
+        self.bound.unwrap_or_else(|| self.cluster.shown())
+    }
+
     /// The epoch for a step that shows nothing of any table. The session rises to it.
     pub fn idle_epoch(&mut self) -> Epoch {
         self.progress.raise(self.cluster.floor());
@@ -38,12 +45,12 @@ impl Caller {
 
     /// Raises the session to where a plain query reads, and waits until it may show what is there.
     pub async fn find_ground(&mut self) -> SqlResult<()> {
-        let mut ground = self.cluster.shown();
+        let mut ground = self.bound();
         if self.is_ahead(ground) {
-            let (began, shown) = (Instant::now(), ground);
-            let found = Box::pin(self.cluster.common_ground(shown));
+            let (began, bound) = (Instant::now(), ground);
+            let found = Box::pin(self.cluster.common_ground(bound));
             ground = self.canceller.guard(found).await?.map_err(cut_off)?;
-            self.cluster.count_held_read(began.elapsed(), ground < shown);
+            self.cluster.count_held_read(began.elapsed(), ground < bound);
         }
         self.progress.raise(ground);
         let epoch = self.idle_epoch();

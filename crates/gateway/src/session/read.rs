@@ -125,7 +125,7 @@ impl Reader<'_> {
             _ if self.shared.host.has_bug(Bug::SessionIgnored) => Some(At::Latest(Epoch(0))),
             _ => {
                 let seen = self.caller.progress.epoch().max(Epoch(catalog.since));
-                Some(At::Latest(seen.max(self.shared.cluster.shown())))
+                Some(At::Latest(seen.max(self.caller.bound())))
             }
         }
     }
@@ -177,11 +177,12 @@ impl Reader<'_> {
     pub fn hit(&mut self, call: Call) -> Option<Tag> {
         self.caller.unsettled = None;
         if self.blocks.will_take_snapshot(self.caller.settings()) {
-            let shown = self.shared.cluster.shown();
-            if self.caller.is_ahead(self.shared.cluster.newest()) {
+            let seen = self.caller.idle_epoch().max(Epoch(call.prepared.catalog.since));
+            let snapshot = seen.max(self.caller.bound());
+            if self.caller.is_ahead(snapshot) {
                 return None;
             }
-            self.caller.progress.raise(shown);
+            self.caller.progress.raise(snapshot);
         }
         let (cached, start) = (self.cached(call)?, self.out.0.len());
         if !self.blocks.is_current(call.prepared, self.caller.settings())
@@ -240,7 +241,7 @@ impl Reader<'_> {
         let draws = |call| call == AmbientCall::NextVal;
         let is_planted =
             || self.shared.host.has_bug(Bug::HolderIgnoresLease) && query.rel.calls(draws);
-        if !self.shared.cluster.holds_lease()
+        if self.shared.cluster.bound().is_none()
             && (self.needs_no_lease(call.prepared) || is_planted())
         {
             self.caller.catch_up_with_itself().await?;

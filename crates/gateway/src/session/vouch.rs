@@ -59,7 +59,7 @@ impl Caller {
     /// Whether any statement may be judged at once. Ask before looking at the catalog.
     #[inline]
     pub fn is_vouched_for(&mut self) -> bool {
-        self.cluster.holds_lease() && self.doubt().is_none()
+        self.take_bound() && self.doubt().is_none()
     }
 
     /// Waits until a statement may be judged. It has to be bound again if the catalog changes meanwhile.

@@ -194,12 +194,12 @@ impl Ambience<'_> {
     }
 
     /// Drops the cached numbers of sequences that have been restarted or dropped, once for each statement.
-    /// A node with no lease may not have heard of that.
+    /// A node with no bound at hand may not have heard of that.
     fn vet_cached(&self, state: &mut State) {
         if !std::mem::replace(&mut state.has_vetted, true) && !state.session.cached.is_empty() {
-            let is_leased = self.engine.cluster().holds_lease();
+            let is_current = self.engine.cluster().bound().is_some();
             let is_known = |id: &SequenceId| self.catalog.sequences.contains_key(id);
-            state.session.cached.retain(|(id, _), _| is_leased && is_known(id));
+            state.session.cached.retain(|(id, _), _| is_current && is_known(id));
         }
     }
 

@@ -9,7 +9,7 @@ use tributary_sim::{Connection, Fleet, Layout};
 
 use crate::leases::{QUESTIONS, assert_needs, bystanders, misses, outsider};
 use crate::mirrors::calls;
-use crate::pools::{CACHED, MS, WRITE, root, stage_with};
+use crate::pools::{CACHED, MS, UNCACHED, WRITE, root, stage_with};
 use crate::stage::Stage;
 
 async fn stage(nodes: usize, bug: Option<Bug>) -> Stage {
@@ -122,16 +122,42 @@ async fn a_node_that_reaches_only_one_voter_reads_through_that() {
 }
 
 /// The node hears no frames, and only the voters can tell it that it lacks some.
+async fn deaf_and_leaseless(nodes: usize, bug: Option<Bug>) -> usize {
+    let stage = stage(nodes, bug).await;
+    let (fleet, node) = (&stage.fleet, leaseless(&stage.fleet).await);
+    fleet.network.spare(Some(Lane::Lease));
+    misses(fleet, (root(fleet), node), async { fleet.network.isolate(&fleet.address(node)) }).await
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_deputy_asks_again_for_each_question() {
-    let story = async |bug| {
-        let stage = stage(70, bug).await;
-        let (fleet, node) = (&stage.fleet, leaseless(&stage.fleet).await);
-        fleet.network.spare(Some(Lane::Lease));
-        misses(fleet, (root(fleet), node), async { fleet.network.isolate(&fleet.address(node)) })
-            .await
+    assert_needs(Bug::DeputyAnswersFromMemory, async |bug| deaf_and_leaseless(70, bug).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_has_no_bound_before_it_has_that_frame() {
+    assert_needs(Bug::BoundWithoutFrames, async |bug| deaf_and_leaseless(8, bug).await).await;
+}
+
+/// Its views are ahead of what has settled, so a read that started there would have to ask again.
+#[tokio::test(start_paused = true)]
+async fn an_uncached_read_without_a_lease_asks_once() {
+    let stage = stage(8, None).await;
+    let (fleet, node) = (&stage.fleet, leaseless(&stage.fleet).await);
+    let paused = bystanders(fleet).into_iter().rfind(|it| *it != node).unwrap();
+    fleet.pause(paused);
+    write_locally(fleet, root(fleet)).await;
+    sleep(10 * MS).await;
+    let held = || {
+        let metrics = fleet.node(node).unwrap().host.metrics().render();
+        metrics
+            .lines()
+            .find(|it| it.starts_with("tributary_held_read_seconds_count"))
+            .map(String::from)
     };
-    assert_needs(Bug::DeputyAnswersFromMemory, story).await;
+    let (before, rows) =
+        (held(), fleet.connect(node).unwrap().execute(UNCACHED, &[]).await.unwrap().rows);
+    assert_eq!((rows[0][0].as_int(), held()), (Some(0), before));
 }
 
 /// The root loses its links to the other voters just as an epoch settles. One reader asks it, and the next does not.

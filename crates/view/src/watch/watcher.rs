@@ -138,7 +138,7 @@ impl Watcher {
     async fn mind_lease(&self) {
         loop {
             sleep(LEASE_CHECK).await;
-            if !self.keeping.cluster.holds_lease() && self.keeping.cluster.assure().await.is_err() {
+            if self.keeping.cluster.find_bound().await.is_err() {
                 let message = "this node has lost its lease, and cannot tell what changes";
                 self.table.lock().end_all(&SqlError::refused(message));
             }

@@ -76,11 +76,15 @@ impl<C: Client> RelayedSession<'_, C> {
         self.freshness().count_hit();
         let floor = self.reach_floor(route).await?;
         // Commits have not been waiting for a node without the sequencer's lease, whatever is left of this one.
-        if !shared.cluster.holds_lease() && !self.allows_lag() {
-            let assured = Box::pin(timeout(BARRIER_PATIENCE, shared.cluster.assure())).await;
-            assured.ok().and_then(Result::ok).ok_or(Stop::Unready)?;
-        }
-        let (at, start) = (self.epoch.max(floor).max(shared.cluster.shown()), self.out.0.len());
+        let bound = match shared.cluster.bound() {
+            Some(bound) => bound,
+            None if self.allows_lag() => shared.cluster.shown(),
+            None => {
+                let found = Box::pin(timeout(BARRIER_PATIENCE, shared.cluster.find_bound())).await;
+                found.ok().and_then(Result::ok).ok_or(Stop::Unready)?
+            }
+        };
+        let (at, start) = (self.epoch.max(floor).max(bound), self.out.0.len());
         let request =
             Request { cache, args: &args, formats: formats::of_cache(formats), at: At::Latest(at) };
         let sample = shared.sampler.start(&mut self.next_sample);
@@ -108,7 +112,7 @@ impl<C: Client> RelayedSession<'_, C> {
                 };
                 let lease_lost = async {
                     sleep(LATE_PATIENCE).await;
-                    while shared.cluster.holds_lease() || allows_lag {
+                    while shared.cluster.bound().is_some() || allows_lag {
                         sleep(BARRIER_PATIENCE).await;
                     }
                 };

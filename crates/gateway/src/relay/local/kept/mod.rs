@@ -190,7 +190,7 @@ impl<'a, C: Client> RelayedSession<'a, C> {
     ) -> Attempt<Result<Arc<Kept>, Ticket>> {
         let (shared, freshness) = (self.shared(), self.freshness());
         let look_up = || {
-            let is_in_touch = shared.cluster.holds_lease() && freshness.is_leased();
+            let is_in_touch = shared.cluster.bound().is_some() && freshness.is_leased();
             let catalog = Some(shared.cluster.catalog()).filter(|it| it.version == route.version);
             let term = catalog.ok_or(Stop::Unvetted)?.upstream.as_ref().or_relay()?.term;
             shared.relaying.keeper.look_up(key, term).filter(|_| is_in_touch).or_relay()
