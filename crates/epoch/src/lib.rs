@@ -48,6 +48,7 @@ mod relay;
 mod report;
 mod reporter;
 mod revocations;
+mod root_clock;
 mod sequencer;
 mod sequences;
 mod slowness;

@@ -31,6 +31,7 @@ use crate::questions::Questions;
 use crate::relay::messages::{Down, NodeSet, Parcel, Pulse, Up};
 use crate::relay::{Bundle, CUT_OFF, HEARTBEAT, Output, Relay};
 use crate::revocations::Revocations;
+use crate::root_clock::RootClock;
 use crate::sequencer::local::Local;
 use crate::sequencer::service::Sequencer;
 use crate::slowness::{Judge, Reproach};
@@ -160,6 +161,9 @@ pub(crate) struct Node {
     awaited: AtomicU64,
     pub lease: Lease,
     pub judge: Mutex<Judge>,
+    pub root_clock: Mutex<RootClock>,
+    /// The term in which this node is the root, or zero.
+    term_as_root: AtomicU64,
     pub standstills: Standstills,
     /// This node leads, and has something new to tell the voters.
     pub roll_changed: Notify,
@@ -225,6 +229,8 @@ impl Node {
             awaited: AtomicU64::new(0),
             lease: Lease::new(host.clone()),
             judge: Mutex::new(Judge::new(now)),
+            root_clock: Mutex::default(),
+            term_as_root: AtomicU64::new(0),
             standstills: Standstills::default(),
             roll_changed: Notify::new(),
             confirmations: Questions::new(),
@@ -296,6 +302,8 @@ impl Node {
             self.replaced.forget_through(self.settled.get());
             core.stopwatch.note_settled(settled, &self.timeline.read(), &self.waits, now);
         }
+        self.term_as_root
+            .store(if core.relay.is_leading() { pulse.term } else { 0 }, Ordering::Relaxed);
         self.everywhere.raise(pulse.everywhere);
         self.host.hear_queueing(pulse.queueing.map(|it| Duration::from_micros(it.into())));
         let pulsed = (now - self.started).saturating_sub(core.relay.silence(now));
@@ -707,6 +715,11 @@ impl Node {
 
     pub fn pulse(&self) -> Pulse {
         *self.core.lock().relay.pulse()
+    }
+
+    /// Takes no lock.
+    pub fn term_as_root(&self) -> Option<u64> {
+        Some(self.term_as_root.load(Ordering::Relaxed)).filter(|term| *term > 0)
     }
 
     /// How long ago this node joined.

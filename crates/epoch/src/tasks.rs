@@ -7,7 +7,7 @@ use std::sync::Arc;
 use crate::grid::Grid;
 use crate::lease::{aside, canvass, distance, ground, renewal, rolls};
 use crate::node::Node;
-use crate::{confirm, slowness};
+use crate::{confirm, root_clock, slowness};
 
 pub(crate) fn start(node: &Arc<Node>) {
     let host = &node.host;
@@ -15,6 +15,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     canvass::start(node);
     host.spawn(ground::keep_asking(node.clone()));
     host.spawn(aside::suspect_link(node.clone()));
+    root_clock::start(node);
     slowness::start(node);
     distance::serve(node);
     host.spawn(rolls::call_rolls(node.clone()));

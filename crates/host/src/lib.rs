@@ -81,6 +81,7 @@ trait Transport: Send + Sync + 'static {
     fn shortage(&self) -> Shortage;
     fn wall_clock(&self) -> SystemTime;
     fn boot_clock(&self) -> Duration;
+    fn raw_clock(&self) -> Duration;
     fn random(&self) -> u64;
     fn fail(&self, host: &Host, reason: String);
 }
@@ -204,6 +205,16 @@ impl Host {
     #[inline]
     pub fn boot_clock(&self) -> Duration {
         self.0.transport.boot_clock()
+    }
+
+    /// That clock, and one that no time daemon steers, at the same moment to within a few microseconds.
+    pub fn clocks(&self) -> (Duration, Duration) {
+        let read = |_| {
+            let (before, raw) = (self.boot_clock(), self.0.transport.raw_clock());
+            (self.boot_clock() - before, (before, raw))
+        };
+        // The thread may lose its core between two readings, but hardly in each of several tries.
+        (1..3).map(read).fold(read(0), Ord::min).1
     }
 
     /// Random bits: unguessable in production, drawn from the seed in simulation.

@@ -113,6 +113,12 @@ pub enum Bug {
     MotionAmongFive,
     /// A node without a lease reads before it has the epoch that the voters named.
     BoundWithoutFrames,
+    /// A node's bounds on the root's clock take both to run at one rate.
+    ClockIgnoresDrift,
+    /// They take the root's answer to have come at once.
+    ClockIgnoresDelay,
+    /// They are taken to hold of the next root's clock too.
+    ClockOfAnotherTerm,
     /// The holder of a sequence gives out numbers without a lease.
     HolderIgnoresLease,
     /// The follower announces that no table has commits that are yet to be applied.
@@ -135,7 +141,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 59] = [
+    pub const ALL: [Bug; 63] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -187,6 +193,9 @@ impl Bug {
         Bug::MotionNotNoted,
         Bug::MotionAmongFive,
         Bug::BoundWithoutFrames,
+        Bug::ClockIgnoresDrift,
+        Bug::ClockIgnoresDelay,
+        Bug::ClockOfAnotherTerm,
         Bug::HolderIgnoresLease,
         Bug::PendingTablesUntold,
         Bug::SnapshotIgnored,
@@ -253,6 +262,9 @@ impl fmt::Display for Bug {
             Bug::MotionNotNoted => "motion-not-noted",
             Bug::MotionAmongFive => "motion-among-five",
             Bug::BoundWithoutFrames => "bound-without-frames",
+            Bug::ClockIgnoresDrift => "clock-ignores-drift",
+            Bug::ClockIgnoresDelay => "clock-ignores-delay",
+            Bug::ClockOfAnotherTerm => "clock-of-another-term",
             Bug::HolderIgnoresLease => "holder-ignores-lease",
             Bug::PendingTablesUntold => "pending-tables-untold",
             Bug::SnapshotIgnored => "snapshot-ignored",

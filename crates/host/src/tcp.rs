@@ -224,6 +224,10 @@ impl Transport for Tcp {
         Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
     }
 
+    fn raw_clock(&self) -> Duration {
+        Duration::try_from(clock_gettime(ClockId::MonotonicRaw)).unwrap_or_default()
+    }
+
     fn random(&self) -> u64 {
         rand::random()
     }

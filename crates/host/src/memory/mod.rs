@@ -4,6 +4,7 @@
 //! the same run. Messages are encoded as they are for TCP. Unlike TCP, a connection may lose and
 //! reorder single messages, since callers must cope with that across reconnections anyway.
 
+mod clock;
 mod process;
 mod wire;
 
@@ -22,6 +23,7 @@ use tokio::time::{Instant, Sleep};
 
 use crate::link::Link;
 use crate::{Address, Host, Lane, Shortage, Transport};
+use clock::Clock;
 use process::Process;
 
 /// What the network does to each message. Tokio rounds delays up to whole milliseconds.
@@ -64,11 +66,14 @@ struct State {
     isolated: BTreeSet<Address>,
     spared: Option<Lane>,
     clock_offsets: BTreeMap<Address, i64>,
+    clocks: BTreeMap<Address, Arc<Mutex<Clock>>>,
+    /// Draws those, and nothing else.
+    clockmaker: StdRng,
     failures: Vec<(Address, String)>,
 }
 
 impl Network {
-    /// The seed decides every delay and loss, and each node's random numbers.
+    /// The seed decides every delay and loss, and each node's random numbers and clock.
     pub fn new(seed: u64) -> Network {
         Network(Arc::new(Mutex::new(State {
             rng: StdRng::seed_from_u64(seed),
@@ -84,6 +89,8 @@ impl Network {
             isolated: BTreeSet::new(),
             spared: None,
             clock_offsets: BTreeMap::new(),
+            clocks: BTreeMap::new(),
+            clockmaker: StdRng::seed_from_u64(!seed),
             failures: Vec::new(),
         })))
     }
@@ -93,8 +100,9 @@ impl Network {
         let address = address.into();
         self.kill(&address);
         let process = Arc::new(Process::default());
+        let (network, clock) = (self.clone(), self.clock_at(&address));
         let transport =
-            Memory { network: self.clone(), address: address.clone(), process: process.clone() };
+            Memory { network, address: address.clone(), process: process.clone(), clock };
         let host = Host::new(address.clone(), transport);
         self.0.lock().nodes.insert(address, (host.clone(), process));
         host
@@ -210,6 +218,17 @@ impl Network {
         self.0.lock().clock_offsets.insert(address.clone(), millis);
     }
 
+    /// Has the [boot clock](Host::boot_clock) at an address run so many millionths fast: by its crystal, and by a time daemon.
+    pub fn set_clock_rates(&self, address: &Address, rates: [i64; 2]) {
+        self.clock_at(address).lock().set_rates(rates);
+    }
+
+    fn clock_at(&self, address: &Address) -> Arc<Mutex<Clock>> {
+        let State { clocks, clockmaker, .. } = &mut *self.0.lock();
+        let new = || Arc::new(Mutex::new(Clock::new(clockmaker.random())));
+        clocks.entry(address.clone()).or_insert_with(new).clone()
+    }
+
     /// The nodes that have called [`Host::fail`] or had a task panic, and why.
     pub fn failures(&self) -> Vec<(Address, String)> {
         self.0.lock().failures.clone()
@@ -269,6 +288,7 @@ struct Memory {
     network: Network,
     address: Address,
     process: Arc<Process>,
+    clock: Arc<Mutex<Clock>>,
 }
 
 impl Transport for Memory {
@@ -320,7 +340,11 @@ impl Transport for Memory {
     }
 
     fn boot_clock(&self) -> Duration {
-        self.network.0.lock().started.elapsed()
+        self.clock.lock().read()[0]
+    }
+
+    fn raw_clock(&self) -> Duration {
+        self.clock.lock().read()[1]
     }
 
     fn random(&self) -> u64 {

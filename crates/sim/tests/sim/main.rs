@@ -62,6 +62,7 @@ mod recoveries;
 mod residence;
 mod resumes;
 mod rolls;
+mod root_clocks;
 mod sameness;
 mod seeds;
 mod sequences;
