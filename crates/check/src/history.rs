@@ -74,6 +74,8 @@ pub enum Event {
         hits: u64,
         misses: u64,
     },
+    /// The time was up, but too little had been done, so the run went on.
+    Overtime,
     /// Writes have long ended, so later reads must show all of them.
     Quiet {
         at: Micros,

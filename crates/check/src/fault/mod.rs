@@ -228,13 +228,16 @@ impl<'a> Saboteur<'a> {
                 self.inflict(kind).await?;
             }
             self.recover().await?;
-            let falls_short = || self.load.recorder.so_far(verify::falls_short);
-            if Instant::now() >= end + OVERTIME || Instant::now() >= end && !falls_short() {
+            if Instant::now() < end {
+                continue;
+            }
+            if Instant::now() >= end + OVERTIME || !self.load.recorder.so_far(verify::falls_short) {
                 self.end_health();
                 self.cluster.revive()?;
                 ensure!(!self.cluster.has_crashed, "nodes to stay up");
                 return Ok(());
             }
+            self.load.recorder.record(Event::Overtime);
         }
     }
 

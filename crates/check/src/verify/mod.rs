@@ -75,6 +75,7 @@ struct History<'a> {
     nodes: usize,
     faulty: bool,
     outside: bool,
+    had_overtime: bool,
     /// Only in front of a PostgreSQL.
     bulk_rows: Option<i64>,
     hits: u64,
@@ -100,6 +101,7 @@ impl<'a> History<'a> {
                     history.hits = history.hits.max(*hits);
                     history.misses = history.misses.max(*misses);
                 }
+                Event::Overtime => history.had_overtime = true,
                 Event::Crash { .. } | Event::Stuck { .. } => {}
             }
         }
@@ -282,7 +284,8 @@ fn check_effort(history: &History, report: &mut Report) {
             report.violation(Promise::Enough, format!("{count} {what}, of {least} needed"));
         }
     }
-    let figures: Vec<_> = done.iter().map(|(what, _, count)| format!("{count} {what}")).collect();
+    let figures = done.iter().map(|(what, _, count)| format!("{count} {what}"));
+    let figures = Vec::from_iter(figures.chain(history.had_overtime.then(|| "in overtime".into())));
     report.measure(Promise::Enough, figures.join(", "));
 }
 
