@@ -76,7 +76,10 @@ impl Fixture {
         if self.postgres.is_some() {
             let peer = self.cluster.describe(0, "peer");
             let status = succeed(&mut crate::cluster::tributary(&format!("status --peer {peer}")));
-            assert!(status.contains("included: public."), "{status}");
+            // Earlier releases followed any table unasked, so an upgrade includes theirs. This one included none.
+            let had_to_ask =
+                self.source.file_name().unwrap().to_string_lossy().starts_with("8c35c5ac");
+            assert_eq!(status.contains("included: public."), !had_to_ask, "{status}");
         }
         self.cluster.down();
         // Passwords are asked for only with certificates.
