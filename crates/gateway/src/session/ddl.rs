@@ -188,19 +188,19 @@ impl Definer<'_> {
     }
 
     async fn define_in_block(&mut self, ddl: Ddl) -> SqlResult<()> {
-        let redefined = ddl.redefined_sequence().map(str::to_owned);
         let apply = move |catalog: &Catalog| {
-            let Applied { catalog, notices, follow_up } = tributary_sql::apply_ddl(catalog, &ddl)?;
+            let Applied { catalog, notices, follow_up, redefined } =
+                tributary_sql::apply_ddl(catalog, &ddl)?;
             // In a transaction a constraint can be confirmed at once, since both fail together.
             Ok(match follow_up {
-                Some(it) => (it.confirm(&catalog), (notices, Some((it.tasks, catalog)))),
-                None => (catalog, (notices, None)),
+                Some(it) => (it.confirm(&catalog), (notices, redefined, Some((it.tasks, catalog)))),
+                None => (catalog, (notices, redefined, None)),
             })
         };
-        let (notices, checks) = self.alter(apply).await?;
-        if let Some(sequence) = redefined {
+        let (notices, redefined, checks) = self.alter(apply).await?;
+        if !redefined.is_empty() {
             let migration = self.blocks.open.as_mut().and_then(|block| block.migration.as_mut());
-            migration.expect("it has just taken a step").note_redefined(&sequence);
+            migration.expect("it has just taken a step").note_redefined(redefined);
         }
         self.notify(notices);
         let Some((tasks, unconfirmed)) = checks else { return Ok(()) };
@@ -214,7 +214,8 @@ impl Definer<'_> {
         let (owner, cluster) = (tenancy.id, self.shared.cluster.clone());
         let seen = self.caller.progress.epoch();
         let apply = move |old: &Catalog| {
-            let Applied { mut catalog, notices, follow_up } = tributary_sql::apply_ddl(old, &ddl)?;
+            let Applied { mut catalog, notices, follow_up, .. } =
+                tributary_sql::apply_ddl(old, &ddl)?;
             // Nobody sees what a follow-up adds before that has fenced them.
             if follow_up.is_none() && reshapes(old, &catalog) {
                 return Ok((old.clone(), None));

@@ -79,8 +79,8 @@ pub struct Alteration {
     /// It knows these by name too, and must not come upon others.
     subjects: BTreeSet<Subject>,
     setval: Option<Setval>,
-    /// The first id of the sequence that it [redefined](tributary_sql::Ddl::redefined_sequence).
-    redefined: Option<SequenceId>,
+    /// The first ids of the sequences that it [redefined](tributary_sql::Applied::redefined).
+    redefined: Vec<SequenceId>,
 }
 
 /// A `setval` of a sequence that the migration has defined. It lasts for as long as the definition that it `found`.
@@ -112,7 +112,10 @@ impl Definition {
             bounds: (it.min, it.max),
             first: it.first,
             cache: it.cache,
-            redefinitions: steps.iter().filter(|step| step.redefined == Some(it.first_id)).count(),
+            redefinitions: steps
+                .iter()
+                .filter(|step| step.redefined.contains(&it.first_id))
+                .count(),
         })
     }
 }
@@ -212,7 +215,7 @@ impl Alteration {
         let changed = delta.definitions.enums.iter().filter_map(|(_, it)| it.as_ref());
         let enums = columns.filter_map(|it| new.enum_of(it.ty)).chain(changed).cloned().collect();
         let subjects = subjects(old, new, &tables);
-        Alteration { change, tables, ids, enums, roles, subjects, setval: None, redefined: None }
+        Alteration { change, tables, ids, enums, roles, subjects, setval: None, redefined: vec![] }
     }
 
     fn apply(&self, mut catalog: Catalog) -> SqlResult<Catalog> {
@@ -314,10 +317,9 @@ impl Migration {
         self.steps.last_mut().expect("a step was just added").setval = setval;
     }
 
-    /// Says that the last step has redefined `sequence`, if that exists.
-    pub fn note_redefined(&mut self, sequence: &str) {
-        let id = self.private.sequence_named(sequence).map(|it| it.first_id);
-        self.steps.last_mut().expect("a step was just added").redefined = id;
+    /// Says that the last step has redefined the sequences with these first ids.
+    pub fn note_redefined(&mut self, sequences: Vec<SequenceId>) {
+        self.steps.last_mut().expect("a step was just added").redefined = sequences;
     }
 
     fn replayed(&self, base: &Catalog) -> SqlResult<Catalog> {

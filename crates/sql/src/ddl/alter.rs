@@ -339,8 +339,9 @@ impl Editor {
         self.revise(id).columns[index] = Column { default, ..new };
         // An identity takes its column's type, whatever `AS` it has been given.
         let identity = self.catalog.sequence_of(id, index).filter(|it| it.identity.is_some());
-        if let Some(sequence) = identity.map(|it| it.id) {
+        if let Some((sequence, first_id)) = identity.map(|it| (it.id, it.first_id)) {
             self.sequence_mut(sequence).declared = None;
+            self.redefined.push(first_id);
         }
         for unique in &table.uniques {
             let claims = self

@@ -24,7 +24,7 @@ mod view;
 use std::sync::Arc;
 
 use pg_query::protobuf::ObjectType;
-use tributary_schema::{Catalog, Constraint, Table, TableId};
+use tributary_schema::{Catalog, Constraint, SequenceId, Table, TableId};
 use tributary_value::{SqlResult, Value, Zone};
 
 pub use self::follow_up::{
@@ -106,13 +106,6 @@ impl Ddl {
         }
     }
 
-    /// The name in an `ALTER SEQUENCE` that sets more than an owner, even if to what it was.
-    pub fn redefined_sequence(&self) -> Option<&str> {
-        let Syntax::Postgres(N::AlterSeqStmt(alter)) = &*self.parsed.syntax else { return None };
-        let name = ast::relation_name(alter.sequence.as_ref()?).ok()?;
-        ast::each!(DefElem, &alter.options).any(|it| it.defname != "owned_by").then_some(name)
-    }
-
     /// The command tag, such as `CREATE TABLE`.
     pub fn tag(&self) -> &'static str {
         self.tag
@@ -125,6 +118,8 @@ pub struct Applied {
     pub catalog: Catalog,
     pub notices: Vec<Notice>,
     pub follow_up: Option<FollowUp>,
+    /// The first ids of the sequences of which it set more than the owner, even if to what it was.
+    pub redefined: Vec<SequenceId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -166,7 +161,8 @@ pub fn apply_ddl(catalog: &Catalog, ddl: &Ddl) -> SqlResult<Applied> {
     editor.mark_reshaped();
     let follow_up = editor.follow_up();
     let notices = std::mem::take(&mut editor.notices);
-    Ok(Applied { catalog: editor.finish(), notices, follow_up })
+    let redefined = std::mem::take(&mut editor.redefined);
+    Ok(Applied { catalog: editor.finish(), notices, follow_up, redefined })
 }
 
 /// The next catalog, while one statement builds it.
@@ -179,6 +175,7 @@ struct Editor {
     /// The literals of new defaults, which may name anything that the statement makes.
     named_by_defaults: Vec<Literal>,
     notices: Vec<Notice>,
+    redefined: Vec<SequenceId>,
     /// What the existing rows of a table have yet to be checked against.
     pending: Vec<(TableId, Option<Constraint>, Task)>,
 }
@@ -192,6 +189,7 @@ impl Editor {
             zone: None,
             named_by_defaults: Vec::new(),
             notices: Vec::new(),
+            redefined: Vec::new(),
             pending: Vec::new(),
         }
     }

@@ -98,6 +98,9 @@ impl Editor {
             None => {}
         }
         *self.sequence_mut(old.id) = new;
+        if ast::each!(DefElem, &alter.options).any(|it| it.defname != "owned_by") {
+            self.redefined.push(old.first_id);
+        }
         self.set_owner(old.id, &options)?;
         if let Some(value) = restart {
             self.restart(&self.catalog.sequences[&old.id].clone(), Restart::at(value));
