@@ -31,9 +31,9 @@ mod trace;
 
 pub use bind::{Arguments, Bound, Constants, bind, bind_in, needs_of_query};
 pub use ddl::{
-    Applied, Ddl, FollowUp, Notice, Task, abandon, apply_ddl, build_indexes, check_drawn,
-    check_finished, is_being_altered, reads_column, rebounded_sequences, restart_sequence,
-    withdraw_indexes, without_unfinished,
+    Applied, Ddl, FollowUp, Notice, Rebound, Task, abandon, apply_ddl, build_indexes, check_drawn,
+    check_finished, is_being_altered, reads_column, rebind_views, rebounded_sequences,
+    restart_sequence, withdraw_indexes, without_unfinished,
 };
 pub use definition::{
     Recorded, Viewpoint, Word, record_check, record_default, record_index_expression, record_view,

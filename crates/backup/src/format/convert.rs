@@ -57,6 +57,7 @@ impl Definitions {
             catalog.enums.insert(oid, Arc::new(tributary_value::Enum { oid, name, labels }));
         }
         self.notes.clone().restore(&mut catalog);
+        let catalog = tributary_sql::rebind_views(&catalog).catalog;
         let mut catalog = tributary_sql::build_indexes(&catalog);
         let mut left_out = Vec::new();
         for Cache { name, sql, query } in &self.caches {

@@ -115,3 +115,82 @@ async fn validate_the_old_key(world: &World) {
     session.execute("ROLLBACK", &[]).await.unwrap();
     world.query("ALTER TABLE posts VALIDATE CONSTRAINT posts_author_fkey").await;
 }
+
+/// Each view, with what `6b053e90` overlooked between `/*` and `*/`. Then a query of it, and the right answer.
+const MISREAD: [(&str, &str, u64); 4] = [
+    (
+        "abandoned AS WITH /*RECURSIVE*/ posts_of AS (SELECT p.id FROM posts p JOIN users u ON u.id = p.author),
+         users AS (SELECT id FROM public.users WHERE NOT active) SELECT id FROM posts_of",
+        "SELECT count(*) FROM abandoned",
+        1,
+    ),
+    ("above AS SELECT count(*) n FROM abandoned", "SELECT n FROM above", 1),
+    (
+        "totals AS WITH z AS /*MATERIALIZED*/ (SELECT period, count(*) n FROM posts GROUP BY period) TABLE z",
+        "SELECT count(*) FROM totals WHERE extract(day FROM period) = 1 AND n <> 3",
+        0,
+    ),
+    (
+        "limited (p, n) AS SELECT * FROM (SELECT period, count(*) FROM posts GROUP BY period /*LIMIT ALL*/) z",
+        "SELECT count(*) FROM limited WHERE extract(day FROM p) = 1 AND n <> 3",
+        0,
+    ),
+];
+
+async fn with_misread_views() -> World {
+    let world = World::start(0, 3, 1).await;
+    for sql in [
+        "CREATE TABLE users (id int PRIMARY KEY, active bool)",
+        "CREATE TABLE posts (id int PRIMARY KEY, author int, period interval)",
+        "INSERT INTO users VALUES (1, true), (2, false)",
+        "INSERT INTO posts VALUES (1, 1, '1 day'), (2, 2, '24 hours'), (3, 1, '1 day')",
+    ] {
+        world.query(sql).await;
+    }
+    for (view, ..) in MISREAD {
+        world.query(&format!("CREATE VIEW {view}")).await;
+    }
+    let cluster = &world.nodes[0].cluster;
+    let mut older = Arc::unwrap_or_clone(cluster.catalog());
+    for name in older.views_in_order() {
+        for piece in &mut Arc::make_mut(&mut older.views[&name]).sql.0 {
+            if let tributary_schema::Piece::Text(text) = piece {
+                *text = text.replace("/*", "").replace("*/", "");
+            }
+        }
+    }
+    cluster.swap_catalog(older.version, older).await.unwrap();
+    for (_, query, right) in MISREAD {
+        assert_ne!(world.number(query).await, right, "{query}");
+    }
+    world
+}
+
+async fn expect_mended_views(world: &World) {
+    for (_, query, right) in MISREAD {
+        assert_eq!(world.number(query).await, right, "{query}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_view_that_an_earlier_release_misread_is_right_once_a_node_has_started() {
+    let mut world = with_misread_views().await;
+    let mut versions = Vec::new();
+    for _ in 0..2 {
+        world.network.kill(world.nodes[0].host.address());
+        world.nodes[0] = boot(&world.network, 0, &world.disks[0]).await;
+        expect_mended_views(&world).await;
+        versions.push(world.nodes[0].cluster.catalog().version);
+    }
+    assert_eq!(versions[0], versions[1], "the second start finds nothing to mend");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_view_that_an_earlier_release_misread_is_right_once_it_is_restored() {
+    let world = with_misread_views().await;
+    let file = world.backup(None).await.unwrap();
+    world.network.shut_down();
+    let world = World::start(0, 3, 1).await;
+    world.restore(&file, || {}).await.unwrap();
+    expect_mended_views(&world).await;
+}

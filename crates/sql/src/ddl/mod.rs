@@ -15,6 +15,7 @@ mod index;
 mod index_rules;
 mod lineage;
 mod names;
+mod rebind;
 mod sequence;
 mod sequence_options;
 mod table;
@@ -33,6 +34,7 @@ pub use self::follow_up::{
 pub use self::index::{build_indexes, withdraw_indexes};
 pub use self::lineage::reads_column;
 pub(crate) use self::names::{has_own_constraint, is_relation, table_with_index};
+pub use self::rebind::{Rebound, rebind_views};
 pub use self::sequence::{check_drawn, rebounded_sequences, restart_sequence};
 use crate::Parsed;
 use crate::ast::{self, N, pg};

@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tributary_schema::Rel;
-use tributary_sql::{Statement, Viewpoint};
+use tributary_sql::{Rebound, Statement, Viewpoint, rebind_views};
 use tributary_value::{SqlResult, SqlState, Value};
 
 use crate::database::Database;
@@ -101,6 +101,8 @@ fn alter_and_compare(database: &mut Database, seed: u64) -> usize {
             let (found, meant) = (answer(database, &sql), answer(database, "TABLE v"));
             assert_eq!(found, meant, "{view} is {sql} after {changes:?}");
         }
+        let Rebound { mended, doubtful, .. } = rebind_views(&database.catalog);
+        assert!(mended.is_empty() && doubtful.is_empty(), "{view} is doubted after {changes:?}");
     }
     changes.len()
 }
