@@ -156,6 +156,9 @@ survives! {
     join_and_drain: "--fault replace --seed 0",
     cache_nodes_that_come_and_go: "--fault autoscale --seed 0 --locks",
     split: "--fault split --seed 0",
+    // There every commit can hand its rows on.
+    kill_with_one_shard: "--fault kill --seed 0 --shards 1",
+    isolation_with_one_shard: "--fault isolate --seed 1 --shards 1",
     kill_while_splitting: "--fault split-kill --seed 0",
     kill_among_direct_fills: "--fault kill --seed 1 --cache-memory 64KiB",
     kill_among_thrifty_nodes: "--fault kill --seed 1 --thrifty",

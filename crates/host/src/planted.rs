@@ -59,6 +59,14 @@ pub enum Bug {
     ClaimsNotAwaited,
     /// A leader lets through the write of a holder that has lost its lock.
     LostLockCommits,
+    /// A transaction that was handed a row reads on without catching up.
+    HandedRowShown,
+    /// A commit hands on the rows that it updates, whatever else it does to them, or has to check.
+    OnlySwapsScreened,
+    /// A commit hands on its rows although it will meet a prepare, and be proposed again.
+    HandedOnPastPrepare,
+    /// A shard's new leader does not learn which of a row's holders came first.
+    RanksNotClaimed,
     /// A session keeps an advisory lock until its node hears that it is lost.
     LockOutlivesLease,
     /// A read of a range on every shard takes a short page for the last.
@@ -141,7 +149,7 @@ pub enum Bug {
 
 impl Bug {
     /// For a check that tries each in turn.
-    pub const ALL: [Bug; 63] = [
+    pub const ALL: [Bug; 67] = [
         Bug::FillNotRolledForward,
         Bug::ParkedChangesLost,
         Bug::DeltaAppliedTwice,
@@ -166,6 +174,10 @@ impl Bug {
         Bug::GrantBeforePublished,
         Bug::ClaimsNotAwaited,
         Bug::LostLockCommits,
+        Bug::HandedRowShown,
+        Bug::OnlySwapsScreened,
+        Bug::HandedOnPastPrepare,
+        Bug::RanksNotClaimed,
         Bug::LockOutlivesLease,
         Bug::WalkEndsEarly,
         Bug::MirrorGoesStale,
@@ -235,6 +247,10 @@ impl fmt::Display for Bug {
             Bug::GrantBeforePublished => "grant-before-published",
             Bug::ClaimsNotAwaited => "claims-not-awaited",
             Bug::LostLockCommits => "lost-lock-commits",
+            Bug::HandedRowShown => "handed-row-shown",
+            Bug::OnlySwapsScreened => "only-swaps-screened",
+            Bug::HandedOnPastPrepare => "handed-on-past-prepare",
+            Bug::RanksNotClaimed => "ranks-not-claimed",
             Bug::LockOutlivesLease => "lock-outlives-lease",
             Bug::WalkEndsEarly => "walk-ends-early",
             Bug::MirrorGoesStale => "mirror-goes-stale",

@@ -10,6 +10,7 @@
 mod commit;
 mod confirm;
 mod constraints;
+mod early;
 mod hold;
 mod read;
 mod write;
@@ -28,7 +29,7 @@ use tributary_value::{Row, SqlError, SqlResult, SqlState, Value, key};
 use self::confirm::Confirmation;
 use crate::ambient::clock;
 use crate::budget::Hold;
-use crate::locks::{Locks, Taken};
+use crate::locks::{Inherited, Locks, Taken};
 use crate::tables::{Edit, Evidence, Frozen, Lasting, Overlay};
 use crate::write::{Draft, Revisions, Size};
 use crate::{Context, Engine};
@@ -82,6 +83,9 @@ pub struct Transaction {
     /// Its session's, once it has had need of them.
     locks: Option<Locks>,
     has_run_write: bool,
+    has_answered_early: bool,
+    /// The rows that it was handed and has yet to find stored, each with the position of its step.
+    inherited: Vec<(usize, Inherited)>,
     /// Under `REPEATABLE READ`, the guards on the rows that it has locked and not written.
     locked: Vec<Op>,
     /// What the isolation level has to check. No savepoint takes it back, since the client has seen it.
@@ -134,6 +138,8 @@ impl Engine {
             revisions: Revisions::default(),
             locks: None,
             has_run_write: false,
+            has_answered_early: false,
+            inherited: Vec::new(),
             locked: Vec::new(),
             read: Evidence::default(),
             implied: Evidence::default(),
@@ -268,6 +274,7 @@ impl Transaction {
         let holding = self.engine.holdings().resize(&mut self.hold, 2 * total.footprint());
         holding.map_err(SqlError::refused)?;
         self.overlay.apply(&draft.edits);
+        self.inherited.extend(draft.inherited.map(|row| (self.steps.len(), row)));
         self.steps.push(Step { ops: draft.ops, edits: draft.edits, is_write, total });
         Ok(())
     }
@@ -317,6 +324,7 @@ impl Transaction {
         self.unlock_since(Some(savepoint));
         if self.steps.len() > savepoint.steps {
             let undone = self.steps.split_off(savepoint.steps);
+            self.inherited.retain(|(step, _)| *step < savepoint.steps);
             if self.isolation == Isolation::Serializable {
                 self.keep_checks_of_keys(undone);
             }

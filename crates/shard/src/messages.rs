@@ -232,6 +232,8 @@ pub(crate) struct Submit {
     pub clock: Clock,
     /// For the writes whose writers hold locks here, by position.
     pub passes: BTreeMap<usize, Pass>,
+    /// Whether an earlier call may have brought the request to the log.
+    pub is_repeat: bool,
 }
 
 #[derive(Serialize, Deserialize)]

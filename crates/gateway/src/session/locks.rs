@@ -4,12 +4,14 @@
 
 use tributary_query::Engine;
 use tributary_schema::{Catalog, TableId, TableMode};
+use tributary_sql::Statement;
 use tributary_value::SqlResult;
 
 use super::block::Blocks;
 use super::caller::Caller;
 use super::catalog::outdated;
 use super::swap::await_finished;
+use crate::prepared::Prepared;
 
 /// Locks `tables` for the session's transaction. A statement found them by their names in `catalog`, and is bound
 /// again if those have changed while it waited.
@@ -40,6 +42,27 @@ pub async fn lock_tables(
         return Err(outdated());
     }
     Ok(())
+}
+
+/// Whether a statement may run while its transaction is [ahead](tributary_query::Transaction::is_ahead).
+pub fn may_run_ahead(prepared: &Prepared) -> bool {
+    match &prepared.write {
+        Some((write, _)) => write.shows_only_a_count(),
+        None => matches!(prepared.statement, Statement::Transaction(_)),
+    }
+}
+
+/// Before any other, so that it is bound and read no earlier than the commits that its transaction has taken rows over from.
+pub async fn catch_up(caller: &mut Caller, blocks: &mut Blocks) -> SqlResult<()> {
+    let Some(block) = blocks.open.as_mut().filter(|it| it.transaction.is_ahead()) else {
+        return Ok(());
+    };
+    let (catalog, epoch, canceller) =
+        (caller.cluster.catalog(), caller.read_epoch(), caller.canceller.clone());
+    let mut context = caller.locals.context(&catalog, epoch);
+    let caught_up = canceller.guard(Box::pin(block.transaction.catch_up(&mut context))).await;
+    caller.progress.raise(context.epoch);
+    caught_up.flatten()
 }
 
 /// Waits until no other session's migration has one of `tables`.

@@ -282,6 +282,9 @@ impl Session {
     pub(crate) async fn run(&mut self, call: Call<'_>, try_hit: bool) -> SqlResult<Done> {
         self.binder().vouch_for(call.prepared).await?;
         self.authorize(call.prepared)?;
+        if !locks::may_run_ahead(call.prepared) {
+            locks::catch_up(&mut self.caller, &mut self.blocks).await?;
+        }
         let (began, calls) = (Instant::now(), self.lasting_calls());
         loop {
             match self.bind_and_run(call, try_hit, began).await {

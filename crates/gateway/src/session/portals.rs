@@ -10,6 +10,7 @@ use tributary_sql::Statement;
 use tributary_value::{Row, SqlError, SqlResult, key};
 
 use super::catalog::{epoch_for_query, is_outdated};
+use super::locks::catch_up;
 use super::{Call, Session};
 use crate::codec::Tag;
 use crate::prepared::Prepared;
@@ -56,6 +57,7 @@ impl Session {
 
     /// Moves on to the moment at which a query would read now, and takes any snapshot that it would.
     pub(crate) async fn advance(&mut self, locks: bool) -> SqlResult<()> {
+        catch_up(&mut self.caller, &mut self.blocks).await?;
         self.caller.settle_doubt_of(true, Default::default).await?;
         self.reader().start_query(locks).await?;
         loop {
@@ -104,6 +106,7 @@ impl Session {
         call: Call<'_>,
         moment: Option<Moment>,
     ) -> SqlResult<(Tag, Option<Origins>)> {
+        catch_up(&mut self.caller, &mut self.blocks).await?;
         let (rows, traced) = loop {
             let prepared = &self.rebind(call.prepared, moment)?;
             let (query, tables) = (query_of(prepared), &prepared.locked_tables);

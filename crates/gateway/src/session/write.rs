@@ -253,7 +253,8 @@ impl Writer<'_> {
         let mut context = self.caller.locals.context(&prepared.catalog, epoch);
         let affected = block.transaction.write(analysed(prepared), params, &mut context).await;
         self.caller.progress.raise(context.epoch);
-        let affected = self.caller.hold(affected).await;
+        let is_early = affected.is_ok() && block.transaction.has_answered_early();
+        let affected = if is_early { affected } else { self.caller.hold(affected).await };
         apply_set_config(self.caller, self.blocks, affected)
     }
 

@@ -23,6 +23,11 @@ const MOVES: &[&str] = &[
     "SELECT * FROM accounts LEFT JOIN notes ON account = accounts.id ORDER BY 1, 4",
     "UPDATE accounts SET balance = balance + 1 WHERE id = # RETURNING balance",
     "UPDATE accounts SET balance = balance + 2 WHERE id = # AND balance % 2 = 0 RETURNING balance",
+    // These show only a count, and so may be answered early. Later moves show what they did.
+    "UPDATE accounts SET balance = balance + 3 WHERE id = #",
+    "UPDATE accounts SET balance = balance + 5 WHERE id = # AND balance % 2 = 1",
+    "UPDATE counts SET n = n + 3 WHERE id = #",
+    "INSERT INTO counts VALUES (#, 2)",
     "UPDATE accounts SET email = id || '.' || balance WHERE id = # RETURNING email",
     "DELETE FROM accounts WHERE id = # RETURNING balance",
     "INSERT INTO accounts VALUES (#, 0) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1 RETURNING balance",

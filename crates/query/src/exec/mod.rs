@@ -33,7 +33,6 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 pub(crate) use read::{fetch, fetch_selected};
 use rustc_hash::FxHashSet;
 pub(crate) use shortlist::Shortlists;
-pub(crate) use target::Found;
 use tributary_schema::{Catalog, Rel};
 use tributary_value::{
     AmbientCall, Direction, Expr, Meter, Row, Scope, SqlError, SqlResult, SqlState, Value, key,

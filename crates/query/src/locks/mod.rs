@@ -12,6 +12,7 @@ mod follow;
 mod moves;
 mod statement;
 mod tables;
+mod takeover;
 mod wait;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use moves::Move;
 pub(crate) use moves::Moves;
 use parking_lot::Mutex;
 pub(crate) use statement::{Changed, Locking, REMOVAL, REWRITE, Taken, overtaken};
+pub(crate) use takeover::Inherited;
 use tributary_epoch::Epoch;
 use tributary_schema::{Catalog, TableId};
 use tributary_shard::{

@@ -52,6 +52,8 @@ pub(crate) struct Locking<'a> {
     /// Subqueries run side by side, and a locker makes one call at a time.
     turn: tokio::sync::Mutex<()>,
     is_guessing: AtomicBool,
+    /// See [`Locking::is_early`].
+    pub(super) is_early: AtomicBool,
     notes: Mutex<Notes>,
 }
 
@@ -129,6 +131,7 @@ impl<'a> Locking<'a> {
             wait: Wait::new(environment, deadline),
             turn: tokio::sync::Mutex::default(),
             is_guessing: false.into(),
+            is_early: false.into(),
             notes: Mutex::default(),
         }
     }

@@ -24,6 +24,7 @@ impl Transaction {
         if self.read_only && self.steps.is_empty() || schedule.is_none() && !self.owes_checks() {
             return Ok(());
         }
+        self.catch_up(context).await?;
         // This takes no snapshot: a transaction that has none has nothing to check.
         let epoch = self.snapshot.unwrap_or(context.epoch);
         let (work, tape) = (Work::Checks(schedule.as_ref()), &mut Tape::default());

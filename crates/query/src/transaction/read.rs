@@ -91,6 +91,9 @@ impl Transaction {
         if locks {
             self.check_writable("SELECT FOR UPDATE")?;
         }
+        if !is_pinned {
+            self.catch_up(context).await?;
+        }
         let (mut epoch, mut tape, rel) = (self.epoch(context.epoch), Tape::default(), &query.rel);
         let held = (locks || rel.calls(AmbientCall::is_advisory)).then(|| self.locks(context));
         let lasting = self.lasting.clone().filter(|_| !locks);
@@ -121,6 +124,7 @@ impl Transaction {
         outlet: Outlet,
         context: &mut Context<'_>,
     ) -> SqlResult<()> {
+        self.catch_up(context).await?;
         let epoch = self.epoch(context.epoch);
         let frozen = match self.has_snapshot() {
             true => self.frozen(context),

@@ -23,8 +23,19 @@ const CONCESSIONS: usize = 8;
 #[derive(Clone, Copy)]
 pub(super) enum Work<'a> {
     Write(&'a PreparedWrite, &'a [Value]),
+    /// The same from a settled epoch, so that it may be [answered early](super::early).
+    Early(&'a PreparedWrite, &'a [Value]),
     /// `SET CONSTRAINTS`, or the checks that were put off until the end of a `COPY`.
     Checks(Option<&'a Schedule>),
+}
+
+impl Work<'_> {
+    fn ordinary(self) -> Self {
+        match self {
+            Work::Early(write, params) => Work::Write(write, params),
+            work => work,
+        }
+    }
 }
 
 impl Transaction {
@@ -48,9 +59,32 @@ impl Transaction {
         context: &mut Context<'_>,
     ) -> SqlResult<Affected> {
         self.check_writable(write.command())?;
-        self.has_run_write = true;
+        (self.queried, self.has_run_write, self.has_answered_early) = (true, true, false);
+        let early = self.draft_early((write, params), &mut tape, context).await?;
+        let is_early = early.as_ref().is_some_and(|it| it.is_early && it.affected.count > 0);
+        if !is_early {
+            self.catch_up(context).await?;
+        }
+        let mut draft = match early {
+            Some(draft) => draft,
+            None => self.draft_exactly((write, params), &mut tape, context).await?,
+        };
+        // A batch keeps its answers until its end.
+        let affected = if self.is_alone { draft.affected.clone() } else { draft.take_answer() };
+        self.push(draft, true)?;
+        self.has_answered_early = is_early;
+        Ok(affected)
+    }
+
+    /// At the context's epoch, or at a later one if that could make a difference.
+    async fn draft_exactly(
+        &mut self,
+        (write, params): (&PreparedWrite, &[Value]),
+        tape: &mut Tape,
+        context: &mut Context<'_>,
+    ) -> SqlResult<Draft> {
         let (epoch, work) = (self.epoch(context.epoch), Work::Write(write, params));
-        let mut draft = self.draft(work, &mut tape, epoch, context).await;
+        let mut draft = self.draft(work, tape, epoch, context).await;
         // Only a search was preceded by a question to the sequencer.
         let has_missed = |draft: &Draft| {
             draft.affected.count == 0 && write.names_its_row() && !draft.saw_deletion
@@ -58,17 +92,14 @@ impl Transaction {
         if draft.as_ref().map_or_else(super::breaks_constraint, has_missed)
             && self.doubts(epoch, context).await?
         {
-            draft = Box::pin(self.draft(work, &mut tape, context.epoch, context)).await;
+            draft = Box::pin(self.draft(work, tape, context.epoch, context)).await;
         }
         if let Err(error) = &draft
             && let Some(epoch) = self.doubts_snapshot(error, context).await?
         {
-            Box::pin(self.check_violation((write, params), (&mut tape, epoch), context)).await?;
+            Box::pin(self.check_violation((write, params), (tape, epoch), context)).await?;
         }
-        let mut draft = draft.inspect_err(|_| self.note_unguarded_answer())?;
-        // A batch keeps its answers until its end.
-        let affected = if self.is_alone { draft.affected.clone() } else { draft.take_answer() };
-        self.push(draft, true).map(|()| affected)
+        draft.inspect_err(|_| self.note_unguarded_answer())
     }
 
     /// Locks `tables`, as a statement must before its epoch is chosen. Says whether it has had to wait.
@@ -120,7 +151,7 @@ impl Transaction {
     /// What `work` does, when it follows the steps so far.
     pub(super) async fn draft(
         &mut self,
-        work: Work<'_>,
+        mut work: Work<'_>,
         tape: &mut Tape,
         mut epoch: Epoch,
         context: &mut Context<'_>,
@@ -139,12 +170,12 @@ impl Transaction {
         let draft = loop {
             match self.draft_at(work, tape, epoch, context).await {
                 (Err(error), _) if gives_way(&error) => locker.give_way_to(mark).await,
-                (_, Some(later)) => epoch = later,
+                (_, Some(later)) => (work, epoch) = (work.ordinary(), later),
                 (draft, None) => break draft,
             }
         };
         let mut draft = draft?;
-        if let Work::Write(write, params) = work {
+        if let Work::Write(write, params) = work.ordinary() {
             write.tables(context.catalog).iter().for_each(|table| self.revisions.note(table));
             Box::pin(self.check_search((write, params), &draft, tape, context)).await?;
         }
@@ -174,6 +205,9 @@ impl Transaction {
         let (locks, own) = (self.locks(context), (&self.overlay, self.isolation));
         let mut locking = Box::new(Locking::new((&self.engine, &locks), own, epoch, context));
         locking.is_alone = self.is_alone;
+        if let Work::Early(..) = work {
+            locking.begin_early(context.epoch);
+        }
         let (stored, latest) = (self.engine.stored(context.catalog, epoch), locking.latest());
         let mut evidence = Evidence::default();
         let witness = Witness::new(&stored, self.checks_searches(), &mut evidence);
@@ -185,10 +219,13 @@ impl Transaction {
             .with_locking(Some(&locking));
         let tables = (bases, &self.overlay);
         let mut draft = match work {
-            Work::Write(write, params) => ambience.draft(write, params, tables, assurance).await,
+            Work::Write(write, params) | Work::Early(write, params) => {
+                ambience.draft(write, params, tables, assurance).await
+            }
             Work::Checks(schedule) => Box::pin(ambience.draft_checks(schedule, tables)).await,
         };
         *tape = ambience.into_tape();
+        draft.iter_mut().for_each(|draft| draft.is_early = locking.is_early());
         let taken = locking.finish(draft.as_mut().err()).await;
         drop(locking);
         let is_implied = matches!(work, Work::Write(..)) && !searches;

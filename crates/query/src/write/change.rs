@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use tributary_schema::{Rel, Strength, Table};
-use tributary_shard::{Expect, Mode, Op, Verb, check_constraints};
+use tributary_shard::{Expect, LockMark, Mode, Op, Verb, check_constraints};
 use tributary_value::{Expr, Row, Scope, SqlResult, Value, key, meter, row};
 
 use super::direct::resolve_set;
@@ -16,8 +16,8 @@ use super::enforce::{Changes, Views};
 use super::writer::{Arrival, Writer, equalities};
 use super::{Affected, RowWrite, Size, Target};
 use crate::bisect::bisected;
-use crate::exec::{Found, Statement, fetch};
-use crate::locks::{Grip, Locking, REMOVAL, REWRITE, overtaken};
+use crate::exec::{Statement, fetch};
+use crate::locks::{Changed, Grip, Locking, REMOVAL, REWRITE, overtaken};
 use crate::scalar::{conjoin, is_exactly, may_change, pick, row_size};
 use crate::tables::{Overlaid, encoded_key, guard};
 
@@ -126,11 +126,19 @@ impl<'a> Writer<'a> {
 
     /// One row of `target` for each row of the table that is to change.
     async fn find(&mut self, target: &Rel, set: Option<&[(usize, Expr)]>) -> SqlResult<Vec<Row>> {
+        let locking = self.statement.locking();
+        if let Some(locking) = locking.filter(|it| it.follows_changes() && self.write.key.is_some())
+        {
+            return self.find_by_key(locking, set).await.map(Vec::from_iter);
+        }
         let mut found = self.statement.find(target, self.params, self.searched).await?;
         Size::check(found.rows.len())?;
-        if let Some(locking) = self.statement.locking().filter(|_| !found.rows.is_empty()) {
-            let modes = self.modes_for(set, &found);
-            self.lock_found(locking, &mut found, modes).await?;
+        if let Some(locking) = locking.filter(|_| !found.rows.is_empty()) {
+            let modes = self.modes_for(set, &found.rows, |expr| found.widen(expr));
+            let changed = self.lock_found(locking, &found.rows, (modes, locking.mark())).await?;
+            if !changed.is_empty() {
+                found.recheck(self.table(), &changed).await?;
+            }
         }
         let (mut rows, mut seen) = (found.into_rows(), BTreeSet::new());
         rows.retain(|row| seen.insert(encoded_key(self.table(), row)));
@@ -138,26 +146,33 @@ impl<'a> Writer<'a> {
     }
 
     /// How to lock the rows at first. One that turns out to need more gets that later, but two transactions
-    /// can deadlock on the way there.
-    fn modes_for(&self, set: Option<&[(usize, Expr)]>, found: &Found) -> &'static [Mode] {
+    /// can deadlock on the way there. `widen` gives an assignment over the `rows`.
+    pub(super) fn modes_for(
+        &self,
+        set: Option<&[(usize, Expr)]>,
+        rows: &[Row],
+        widen: impl Fn(&Expr) -> Expr,
+    ) -> &'static [Mode] {
         let Some(set) = set else { return &REMOVAL };
         let changes_a_key = |(column, expr): &(usize, Expr)| {
-            let is_key = self.write.target.keyed.contains(column);
-            let expr = found.widen(expr);
-            let value = |row| expr.eval(row, &Scope::new(self.params));
-            is_key && found.rows.iter().any(|row| value(row).as_ref() != Ok(&row[*column]))
+            self.write.target.keyed.contains(column) && {
+                let expr = widen(expr);
+                let value = |row| expr.eval(row, &Scope::new(self.params));
+                rows.iter().any(|row| value(row).as_ref() != Ok(&row[*column]))
+            }
         };
         if set.iter().any(changes_a_key) { &REMOVAL } else { &REWRITE }
     }
 
-    /// Locks the rows that were `found`, and rechecks each that another has changed meanwhile.
-    async fn lock_found(
+    /// Locks the `rows` that were found, and returns those that another has changed meanwhile. It gives up what
+    /// it has locked since `mark` of those that have gone.
+    pub(super) async fn lock_found(
         &mut self,
         locking: &Locking<'_>,
-        found: &mut Found<'_>,
-        modes: &[Mode],
-    ) -> SqlResult<()> {
-        let (table, mark, rows) = (self.table(), locking.mark(), &found.rows);
+        rows: &[Row],
+        (modes, mark): (&[Mode], LockMark),
+    ) -> SqlResult<Changed> {
+        let table = self.table();
         let mut keys: Vec<_> = rows.iter().map(|row| (table, encoded_key(table, row))).collect();
         // So that two statements cannot deadlock for having found their rows in different ways.
         keys.sort_unstable_by(|a, b| a.1.cmp(&b.1));
@@ -186,10 +201,7 @@ impl<'a> Writer<'a> {
             let gone = Vec::from_iter(gone.map(|(key, _)| (table.id, key.clone())));
             locking.release(mark, gone.into_iter()).await;
         }
-        if !changed.is_empty() {
-            found.recheck(table, &changed).await?;
-        }
-        Ok(())
+        Ok(changed)
     }
 
     /// `set`, without the columns that joins and subqueries have added to `row`. A subquery's failure

@@ -15,6 +15,7 @@ use super::enforce::{Changes, Enforcer, Views};
 use super::writer::Writer;
 use super::{Affected, Kind, PreparedWrite, Size, delete_all, with_claims};
 use crate::exec::Statement;
+use crate::locks::Inherited;
 use crate::scalar::row_size;
 use crate::tables::Edit;
 
@@ -40,6 +41,10 @@ pub(crate) struct Draft {
     pub needs_locks: bool,
     /// Whether a row that it found was deleted before it had the lock.
     pub saw_deletion: bool,
+    /// The row that it updates, if that was handed on.
+    pub inherited: Option<Inherited>,
+    /// Whether its answer was true at a settled epoch.
+    pub is_early: bool,
     /// What foreign keys have yet to see.
     pub changes: Changes,
     /// The anchors of the parents whose children it searched for. Each needs an op that says when.

@@ -10,6 +10,7 @@ mod direct;
 mod draft;
 mod enforce;
 mod insert;
+mod keyed;
 mod link;
 mod react;
 mod revise;
@@ -432,6 +433,15 @@ impl PreparedWrite {
     /// Whether it updates or deletes a row that it names by its key.
     pub(crate) fn names_its_row(&self) -> bool {
         matches!(&self.0, Kind::Rows(write) if write.key.is_some())
+    }
+
+    /// Whether its answer tells nothing of the stored rows but whether it could write them.
+    pub fn shows_only_a_count(&self) -> bool {
+        let Kind::Rows(write) = &self.0 else { return false };
+        let updates_quietly = matches!(write.action, Action::Update { .. })
+            && write.returning.is_empty()
+            && !write.is_volatile;
+        write.direct.is_some() && !write.changes_session && (updates_quietly || self.only_inserts())
     }
 
     pub(crate) fn inserts(&self) -> bool {

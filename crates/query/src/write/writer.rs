@@ -139,6 +139,12 @@ impl<'a> Writer<'a> {
                     locking.check_keys(table, keys, self.write.on_conflict().is_some()).await?;
                 }
                 let rows = fetch(self.tables, table, keys).await?;
+                if let Some(locking) =
+                    locking.filter(|it| it.is_early() && it.epoch() > it.found_at)
+                    && fetch(self.searched, table, keys).await?.iter().any(Option::is_some)
+                {
+                    locking.note_news();
+                }
                 self.known.extend(keys.iter().map(|key| (table.id, key.clone())).zip(rows));
                 self.statement.pace(keys.len()).await?;
             }

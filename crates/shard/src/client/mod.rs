@@ -59,7 +59,7 @@ use self::gather::Gatherer;
 pub use self::haul::{Asker, Haul, Run, Sought, Wanted, prefix};
 pub use self::health::Health;
 use self::locks::Tenancies;
-pub use self::locks::{LockMark, Locker, Released};
+pub use self::locks::{LockMark, Locker, Released, Takeover};
 use self::lookup::Lookups;
 pub use self::mirror::MirrorConfig;
 use self::mirror::Mirrors;

@@ -3,7 +3,8 @@
 //! A write goes out at once unless two requests to its shard are waiting for their first answers.
 //! Then it joins the next. In a busy cluster the leader proposes only at each [`Tick`], so writes that
 //! find even one such request are *held*, and go together just before the tick. A request is repeated,
-//! under the same id, until each of its writes has a final result.
+//! under the same id, until each of its writes has a final result. A commit that [others wait for](Pass::is_awaited) is never
+//! held, since its rows pass on when the leader has it.
 //!
 //! In a busy cluster, each caller would then be woken again at every epoch until its write had settled. So a request
 //! waits for that on behalf of its successful writes, and each of their callers is woken once.
@@ -34,6 +35,8 @@ use crate::{Failure, Op, Request, RequestId};
 
 /// One request can travel while another is being logged. More would only make each smaller.
 const MAX_LEADING_FLIGHTS: usize = 2;
+/// The same for a commit that others wait for. A hot row can pass on many times within one tick.
+const MAX_AWAITED_FLIGHTS: usize = 32;
 /// Held writes leave one part in this many of the period before the tick, to reach the leader in time.
 const HEAD_START: u32 = 4;
 /// A write that is larger than this goes alone.
@@ -74,6 +77,8 @@ struct Outbox {
     leading: usize,
     /// While the queue waits for the tick: its bytes.
     held: Option<usize>,
+    /// What [`Outbox::departed`] will be once the last commit that others wait for has left.
+    last_awaited: u64,
     ration: Ration,
     next_sequence: u64,
     open_sequences: BTreeSet<u64>,
@@ -133,7 +138,11 @@ impl Outboxes {
                 deadline,
                 caller,
             });
-            state.departed + state.queue.len() as u64
+            let ticket = state.departed + state.queue.len() as u64;
+            if pass.is_some_and(|it| it.is_awaited) {
+                (state.last_awaited, state.held) = (ticket, None);
+            }
+            ticket
         };
         self.launch(shard, &outbox);
         if let Ok(written) = timeout_at(deadline, &mut written).await {
@@ -210,7 +219,9 @@ impl Outbox {
 
     fn take_batch(&mut self, revocations: &Revocations) -> Option<(u64, Vec<Queued>)> {
         let (mut batch, mut ops, mut bytes) = (Vec::new(), 0, 0);
-        while self.held.is_none() && self.leading < MAX_LEADING_FLIGHTS && ops < self.ration.ops {
+        let is_awaited = self.departed < self.last_awaited;
+        let most = if is_awaited { MAX_AWAITED_FLIGHTS } else { MAX_LEADING_FLIGHTS };
+        while self.held.is_none() && self.leading < most && ops < self.ration.ops {
             let fits =
                 |it: &mut Queued| batch.is_empty() || bytes + it.bytes <= MAX_BYTES_PER_FLIGHT;
             let Some(write) = self.queue.pop_front_if(fits) else { break };
@@ -390,6 +401,7 @@ impl Delivery {
             expires: time + route.validity(),
             clock,
             passes: self.passes.clone(),
+            is_repeat: self.exposed,
         }
     }
 

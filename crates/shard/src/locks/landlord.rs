@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use tributary_epoch::{Epoch, NodeId, Position};
 use tributary_schema::{Catalog, TableId};
 
+use super::handover::{is_sure, swapped};
 use super::horizon::{Backlog, Horizon, Outlook};
 use super::name::{Lock, LockName, Modes, Space};
 use super::needs::{needs, needs_of_table, supplanted};
@@ -21,10 +22,10 @@ use super::register::{Registration, Round, Rounds, TenancyId};
 use super::table::{Granted, Owner, Table};
 use super::tenant::{Supplanted, Tenant, Waiting};
 use super::wire::{
-    Answer, Ask, Blockage, Deletion, Exchange, Heard, LINGER, LockerId, Pass, Question, Reign,
-    Release, Stamp, Step,
+    Answer, Ask, Blockage, Deletion, Exchange, Heard, LINGER, LockerId, Pass, Question, Rank,
+    Reign, Release, Stamp, Step,
 };
-use crate::protocol::{Bar, Disturbance, Op};
+use crate::protocol::{Bar, Disturbance, Op, Verb};
 
 const TICK: Duration = Duration::from_millis(50);
 
@@ -42,6 +43,8 @@ pub(crate) enum Input<'a, C> {
     Replied(Option<Position>),
     /// The same for an [`Output::Log`], in its turn among them.
     Logged(Option<Position>),
+    /// A write that has handed rows on has failed, or has to be proposed again.
+    Faltered,
     /// This epoch has committed a transaction that prepared here.
     Committed(Epoch),
     /// The answer to an [`Output::Ask`] is no, or its node refuses the call.
@@ -78,6 +81,8 @@ pub(crate) struct Landlord<C> {
     rounds: Rounds,
     /// What was asked of spaces that await claims.
     deferred: Vec<(Owner, Ask)>,
+    /// The questions of those who wait to [catch up](Question::CatchUp).
+    catching_up: Vec<(Owner, Ask)>,
     owed: Vec<Owed>,
     room: usize,
     /// The tenants that may have a call to reply to.
@@ -100,7 +105,8 @@ struct Owed {
 
 /// Locks on rows that their new holder will read.
 struct Grant {
-    backlog: Backlog,
+    /// `None` if the row is handed on.
+    backlog: Option<Backlog>,
     rows: Vec<LockName>,
     /// What was [known](Horizon::known) when it began to wait, if it did.
     awaited_from: Option<(Position, Epoch)>,
@@ -144,6 +150,7 @@ impl<C> Landlord<C> {
             horizon: Horizon::new(found.visible),
             rounds: Rounds::default(),
             deferred: Vec::new(),
+            catching_up: Vec::new(),
             owed: Vec::new(),
             room: 0,
             stirred: BTreeSet::new(),
@@ -178,6 +185,7 @@ impl<C> Landlord<C> {
                 self.rounds.finish(position.is_some());
                 self.evict(now);
             }
+            Input::Faltered => self.table.handovers.forget_all(),
             Input::Committed(epoch) => self.horizon.raise(epoch),
             Input::Disowned(id) => {
                 _ = self.tenants.entry(id).and_modify(|it| it.is_disowned = true)
@@ -189,6 +197,9 @@ impl<C> Landlord<C> {
 
     /// What has to be done now.
     pub fn take_outputs(&mut self, outlook: &Outlook) -> Vec<Output<C>> {
+        for (owner, ask) in std::mem::take(&mut self.catching_up) {
+            self.catch_up(owner, ask);
+        }
         for owed in std::mem::take(&mut self.owed) {
             self.settle(owed, outlook);
         }
@@ -214,19 +225,29 @@ impl<C> Landlord<C> {
         std::mem::take(&mut self.reopened)
     }
 
-    /// Why a write may not be in the next proposal. If it may, later grants wait for it.
-    pub fn screen(&mut self, ops: &[Op], pass: Option<Pass>, catalog: &Catalog) -> Result<(), Bar> {
+    /// Why a write may not be in the next proposal. If it may, later grants wait for it, unless it [hands on](super::handover)
+    /// their rows. Says whether it does, which it can only if the log `will_run` it there, for the first time.
+    pub fn screen(
+        &mut self,
+        (ops, pass): (&[Op], Option<Pass>),
+        catalog: &Catalog,
+        will_run: impl FnOnce() -> bool,
+    ) -> Result<bool, Bar> {
         let [owner, advisory] = pass.map_or(Ok([None; 2]), |pass| self.check(pass))?;
         if self.tenants.is_empty() {
             self.horizon.touch_everything();
-            return Ok(());
+            return Ok(false);
+        } else if owner.is_some_and(|owner| self.has_predecessor(owner, true)) {
+            return Err(Bar::Held);
         }
         let serial = self.horizon.upcoming();
         let (has_tables, mut written) = (pass.is_some_and(|it| it.has_tables), Vec::new());
+        let mut holder = owner.filter(|_| ops.iter().any(|op| swapped(op).is_some()));
         for op in ops {
             let space = Space::Table(op.table);
             let Some(&is_awaited) = self.spaces.get(&space) else {
-                self.horizon.touch(&LockName::whole(space), serial);
+                written.push((LockName::whole(space), op));
+                holder = None;
                 continue;
             };
             let Some((name, modes)) = needs(op, catalog) else { continue };
@@ -241,16 +262,60 @@ impl<C> Landlord<C> {
             if !may_pass {
                 return Err(Bar::Held);
             }
-            written.push(lock.name);
+            let read = Lock { modes: lock.modes.as_held(), ..lock };
+            holder = holder.filter(|holder| self.table.is_covered(*holder, &read));
+            written.push((read.name, op));
         }
         if self.table.has_waiters() && !self.register_supplanted(ops, catalog) {
             return Err(Bar::Held);
         }
-        written.iter().for_each(|name| self.horizon.touch(name, serial));
+        written.iter().for_each(|(name, _)| self.horizon.touch(name, serial));
         for Owner { tenancy, locker } in [owner, advisory].into_iter().flatten() {
             self.tenant(tenancy).holders.entry(locker).and_modify(|it| it.wrote = serial);
         }
-        Ok(())
+        let holder = holder.filter(|_| is_sure(ops, catalog) && will_run());
+        self.hand_on(holder, written);
+        Ok(holder.is_some())
+    }
+
+    /// Notes what a write leaves of the rows that it names. Only a sure write has a `holder`.
+    fn hand_on(&mut self, holder: Option<Owner>, mut written: Vec<(LockName, &Op)>) {
+        let holder = holder.map(|holder| (holder, self.rank_of(holder)));
+        let (handovers, mut handed) = (&mut self.table.handovers, Vec::new());
+        if let Some(holder) = holder {
+            for (name, op) in written.extract_if(.., |(_, op)| swapped(op).is_some()) {
+                handovers.add(&name, op, holder);
+                handed.push(name);
+            }
+        }
+        // Last, since a row that is deleted and inserted again is not the one that was waited for.
+        let others = written.iter().filter(|(_, op)| !matches!(op.verb, Verb::Read { .. }));
+        others.for_each(|(name, _)| handovers.forget(name));
+        let granted = self.table.grant_around(&handed);
+        self.grant(granted);
+    }
+
+    fn rank_of(&self, Owner { tenancy, locker }: Owner) -> Rank {
+        let holder = self.tenants.get(&tenancy).and_then(|it| it.holders.get(&locker));
+        holder.map_or(Rank(0), |it| it.rank)
+    }
+
+    /// Whether one that `owner` has taken over from still holds the row, or may yet claim it. For a write, it is enough
+    /// that the other's is proposed.
+    fn has_predecessor(&self, owner: Owner, is_for_a_write: bool) -> bool {
+        let rank = self.rank_of(owner);
+        let is_awaited = |name: &LockName| self.spaces.get(&name.space()) == Some(&true);
+        rank > Rank(0)
+            && (self.table.held_by(owner).any(is_awaited)
+                || self.table.rivals(owner, is_for_a_write).any(|it| self.rank_of(it) < rank))
+    }
+
+    fn catch_up(&mut self, owner: Owner, ask: Ask) {
+        if self.has_predecessor(owner, false) {
+            return self.catching_up.push((owner, ask));
+        }
+        let taken = Vec::from_iter(ask.question.locks());
+        self.owe_locks(owner, (ask.stamp, ask.question.reach()), (&taken, false), Vec::new());
     }
 
     /// Notes the waits for rows that `ops` delete and insert again, and says whether the log has them all.
@@ -335,11 +400,11 @@ impl<C> Landlord<C> {
     fn take_step(&mut self, now: Instant, tenancy: TenancyId, step: Step) {
         match step {
             // Two claims clash only if a release is on its way for one of them.
-            Step::Claim { locker, since, locks } => {
+            Step::Claim { locker, since, rank, locks } => {
                 for lock in locks.iter().filter(|it| it.name.shard_hash() <= Some(self.last)) {
                     self.table.take(Owner { tenancy, locker }, lock);
                 }
-                self.tenant(tenancy).note_holder(locker, since);
+                self.tenant(tenancy).note_holder(locker, since, rank);
             }
             Step::Claimed => {
                 self.tenant(tenancy).is_awaited = false;
@@ -370,7 +435,7 @@ impl<C> Landlord<C> {
                 let mut granted = self.table.release(owner, Some(&[]));
                 let waiting = Waiting { since: ask.since, known: self.horizon.known() };
                 self.tenant(owner.tenancy).waits.insert(owner.locker, waiting);
-                granted.extend(self.table.wait(owner, lock, stamp));
+                granted.extend(self.table.wait(owner, lock, stamp, ask.takes_over));
                 if ask.goes_first {
                     granted.extend(self.table.promote(owner, stamp));
                 }
@@ -381,11 +446,12 @@ impl<C> Landlord<C> {
                 let free = locks.iter().enumerate().filter(|it| busy.binary_search(&it.0).is_err());
                 let taken: Vec<_> = free.map(|(_, lock)| lock).collect();
                 taken.iter().for_each(|lock| self.table.take(owner, lock));
-                self.owe_locks(owner, (stamp, reach), &taken, busy);
+                self.owe_locks(owner, (stamp, reach), (&taken, false), busy);
             }
             Question::Peek(locks) => {
-                self.owe_locks(owner, (stamp, reach), &[], self.busy_among(owner, &locks))
+                self.owe_locks(owner, (stamp, reach), (&[], false), self.busy_among(owner, &locks))
             }
+            Question::CatchUp(_) => self.catch_up(owner, ask),
             Question::Confirm => {
                 let (tenancy, round, answer) = (owner.tenancy, self.rounds.next(), Answer::Done);
                 self.owed.push(Owed { tenancy, ask: stamp, reach, round, grant: None, answer });
@@ -396,6 +462,13 @@ impl<C> Landlord<C> {
                 self.grant(granted);
                 self.answer(owner.tenancy, stamp, Answer::Done);
             }
+        }
+    }
+
+    /// Of those that have been put off.
+    fn forget_questions(&mut self, is_meant: impl Fn(Owner, &Ask) -> bool) {
+        for questions in [&mut self.deferred, &mut self.catching_up] {
+            questions.retain(|(owner, ask)| !is_meant(*owner, ask));
         }
     }
 
@@ -420,7 +493,7 @@ impl<C> Landlord<C> {
     fn release(&mut self, now: Instant, tenancy: TenancyId, release: Release) {
         let Release { locker, stamp, locks, epoch, is_in_doubt } = release;
         let owner = Owner { tenancy, locker };
-        self.deferred.retain(|(asker, _)| *asker != owner);
+        self.forget_questions(|asker, _| asker == owner);
         self.tenant(tenancy).waits.remove(&locker);
         // After a split, a wait is released before it is asked for again.
         self.tenant(tenancy).supplanted.retain(|of, it| *of != locker || it.is_inherited);
@@ -470,16 +543,30 @@ impl<C> Landlord<C> {
     fn grant(&mut self, granted: Granted) {
         for (owner, wait) in granted {
             let reach = wait.lock.name.shard_hash().unwrap_or(u32::MAX);
-            self.owe_locks(owner, (wait.stamp, reach), &[&wait.lock], Vec::new());
+            self.owe_locks(
+                owner,
+                (wait.stamp, reach),
+                (&[&wait.lock], wait.takes_over),
+                Vec::new(),
+            );
         }
     }
 
     /// A write that only waits for its turn reads nothing, so it need not wait for earlier ones to show,
     /// unless one of those may have put another row in the place of its own.
-    fn owe_locks(&mut self, owner: Owner, ask: (Stamp, u32), taken: &[&Lock], busy: Vec<usize>) {
-        let (Owner { tenancy, locker }, (ask, reach)) = (owner, ask);
-        let answer =
-            Answer::Locks { busy, position: Position(0), epoch: Epoch(0), deletions: Vec::new() };
+    fn owe_locks(
+        &mut self,
+        owner: Owner,
+        (ask, reach): (Stamp, u32),
+        (taken, takes_over): (&[&Lock], bool),
+        busy: Vec<usize>,
+    ) {
+        let Owner { tenancy, locker } = owner;
+        let row = taken.first().filter(|_| takes_over);
+        let handed = row.and_then(|row| self.table.handovers.get(&row.name)).cloned();
+        let rank = handed.as_ref().map(|it| it.rank);
+        let (position, epoch, deletions) = Default::default();
+        let answer = Answer::Locks { busy, position, epoch, deletions, handed };
         if taken.is_empty() {
             return self.answer(tenancy, ask, answer);
         }
@@ -489,9 +576,10 @@ impl<C> Landlord<C> {
         let supplanted = tenant.supplanted.get(&locker).copied().filter(is_this_wait);
         let read = taken.iter().filter(|lock| !lock.modes.is_passing() || supplanted.is_some());
         let read: Vec<_> = read.map(|lock| &lock.name).collect();
-        let backlog = (!read.is_empty()).then(|| self.horizon.backlog(&read));
+        let backlog =
+            (!read.is_empty()).then(|| rank.is_none().then(|| self.horizon.backlog(&read)));
         let tenant = self.tenant(tenancy);
-        tenant.note_holder(locker, ask);
+        tenant.note_holder(locker, ask, rank.unwrap_or_default());
         let round = tenant.registered;
         let (rows, awaited_from) =
             (read.into_iter().cloned().collect(), waiting.map(|it| it.known));
@@ -510,10 +598,12 @@ impl<C> Landlord<C> {
         if let (Some(grant), Answer::Locks { position, epoch, deletions, .. }) =
             (&owed.grant, &mut owed.answer)
         {
-            let Some(shown) = self.horizon.shows(&grant.backlog, outlook) else {
-                return self.owed.push(owed);
-            };
-            (*position, *epoch) = shown;
+            if let Some(backlog) = &grant.backlog {
+                let Some(shown) = self.horizon.shows(backlog, outlook) else {
+                    return self.owed.push(owed);
+                };
+                (*position, *epoch) = shown;
+            }
             *deletions = grant.deletions(outlook);
         }
         self.answer(owed.tenancy, owed.ask, owed.answer);
@@ -531,7 +621,8 @@ impl<C> Landlord<C> {
             return;
         }
         self.owed.retain(|owed| owed.reach <= last);
-        self.deferred.retain(|(_, ask)| ask.question.reach() <= last);
+        self.forget_questions(|_, ask| ask.question.reach() > last);
+        self.table.handovers.forget_all();
         let granted = self.table.shrink(last);
         self.grant(granted);
         for (&tenancy, tenant) in &mut self.tenants {
@@ -544,6 +635,7 @@ impl<C> Landlord<C> {
         // While this leader was paused, it could not have heard anyone.
         let passed = (now - std::mem::replace(&mut self.last_tick, now)).min(4 * TICK);
         self.rounds.retry();
+        self.table.handovers.tick();
         let mut lapsed = Vec::new();
         for (&id, tenant) in self.tenants.iter_mut().filter(|(_, it)| it.ending.is_none()) {
             self.outputs.extend(tenant.stay_silent(passed).then_some(Output::Ask(tenant.node, id)));
@@ -593,7 +685,8 @@ impl<C> Landlord<C> {
                 self.grant(granted);
             }
             self.owed.retain(|owed| owed.tenancy != id);
-            self.deferred.retain(|(owner, _)| owner.tenancy != id);
+            self.forget_questions(|owner, _| owner.tenancy == id);
+            self.table.handovers.forget_all();
             let callers =
                 self.tenants.remove(&id).into_iter().flat_map(|it| it.stream.into_callers());
             self.outputs.extend(callers.map(|caller| Output::Reply(caller, Heard::Ended)));

@@ -8,6 +8,7 @@
 //! ```text
 //!  a node's steps ──> stream ──> Landlord ──> table      who holds what, and who is next
 //!                                   ├───────> register   what the log says of tenancies
+//!                                   ├───────> handover   the rows that proposed commits will leave
 //!  writes, before they are logged ──┴───────> horizon    from when a granted row may be read
 //! ```
 //!
@@ -16,6 +17,7 @@
 //! - A lock is taken from its holder only once the log has the end of its tenancy. Every write of the
 //!   holder's shows its tenancy to this leader, and so is earlier in the log than that, or is refused.
 
+mod handover;
 mod horizon;
 mod landlord;
 mod name;

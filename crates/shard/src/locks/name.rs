@@ -137,6 +137,11 @@ impl Modes {
         Self { held: 0, passing: bits(modes) }
     }
 
+    /// The same, for one that has read the row.
+    pub fn as_held(self) -> Self {
+        Self { held: self.held | self.passing, passing: 0 }
+    }
+
     pub fn is_empty(self) -> bool {
         self == Self::default()
     }

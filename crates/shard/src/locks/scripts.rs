@@ -84,7 +84,8 @@ impl Stage {
                 *self = next;
             }
             ["propose"] => {
-                self.landlord.screen(&[], None, &Default::default()).expect("it needs nothing");
+                let verdict = self.landlord.screen((&[], None), &Default::default(), || true);
+                verdict.expect("it needs nothing");
                 self.tell(Input::Proposed);
             }
             ["reply", rest @ ..] => {
@@ -108,14 +109,25 @@ impl Stage {
         let since =
             ClusterTime(rest.last().and_then(|it| it.strip_prefix('@')?.parse().ok()).unwrap_or(0));
         let ask = |question| {
-            Step::Ask(Ask { locker, stamp, since, last: u32::MAX, goes_first: false, question })
+            let (goes_first, takes_over) = (false, false);
+            Step::Ask(Ask {
+                locker,
+                stamp,
+                since,
+                last: u32::MAX,
+                goes_first,
+                takes_over,
+                question,
+            })
         };
         let step = match verb {
             "waits" => ask(Question::Wait(lock(rest))),
             "tries" => ask(Question::Try(vec![lock(rest)])),
             "confirms" => ask(Question::Confirm),
             "explains" => ask(Question::Explain),
-            "claims" => Step::Claim { locker, since: stamp, locks: vec![lock(rest)] },
+            "claims" => {
+                Step::Claim { locker, since: stamp, rank: Rank(0), locks: vec![lock(rest)] }
+            }
             "claimed" => Step::Claimed,
             "releases" | "vanishes" => {
                 let (locks, is_in_doubt) =
@@ -125,11 +137,18 @@ impl Stage {
             "writes" => {
                 let rows = Some(self.nodes[&node].tenancy.expect("it has asked before"));
                 let stamp = if rest.is_empty() { stamp } else { Stamp(1) };
-                let pass =
-                    Pass { rows, advisory: None, locker, stamp, has_tables: false, last: u32::MAX };
-                let verdict = self.landlord.screen(&[], Some(pass), &Default::default());
+                let pass = Pass {
+                    rows,
+                    advisory: None,
+                    locker,
+                    stamp,
+                    has_tables: false,
+                    is_awaited: false,
+                    last: u32::MAX,
+                };
+                let verdict = self.landlord.screen((&[], Some(pass)), &Default::default(), || true);
                 match verdict {
-                    Ok(()) => self.tell(Input::Proposed),
+                    Ok(_) => self.tell(Input::Proposed),
                     Err(bar) => self.said.push(format!("{bar:?}")),
                 }
                 return;

@@ -5,13 +5,15 @@
 //! they may be waiting for that owner. As in PostgreSQL, the sharer of a row passes them too. It does so only
 //! while one of the holders that they found is left, so that they do not starve.
 //!
-//! Invariants: no two owners are *granted* locks that clash, but for a table's turn, and whoever waits has someone to wait for.
+//! Invariants: no two owners are *granted* locks that clash, but for a table's turn and a row that is
+//! [handed on](super::handover), and whoever waits has someone to wait for.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 
-use super::name::{Lock, LockName, Modes, Space};
+use super::handover::Handovers;
+use super::name::{Lock, LockName, Mode, Modes, Space};
 use super::register::TenancyId;
 use super::wire::Stamp;
 
@@ -35,6 +37,7 @@ pub(super) struct Table {
     last_ticket: Ticket,
     /// Locks that are held.
     count: usize,
+    pub handovers: Handovers,
 }
 
 #[derive(Default)]
@@ -56,6 +59,8 @@ struct Waiter {
 pub(super) struct Wait {
     pub lock: Lock,
     pub stamp: Stamp,
+    /// See [`Ask::takes_over`](super::wire::Ask::takes_over).
+    pub takes_over: bool,
     ticket: Ticket,
 }
 
@@ -104,7 +109,20 @@ impl Table {
 
     /// Whether a request would be granted at once. A write may have no owner.
     pub fn is_free(&self, owner: Option<Owner>, lock: &Lock) -> bool {
-        !self.is_blocked(owner, lock, BACK)
+        !self.is_blocked(owner, (lock, false), BACK)
+    }
+
+    /// The others that hold its rows against `owner`. If it `takes_over`, only those that have not handed them on.
+    pub fn rivals(&self, owner: Owner, takes_over: bool) -> impl Iterator<Item = Owner> {
+        self.held_by(owner).filter(|name| name.needs_proof()).flat_map(move |name| {
+            let holders = &self.entries[name].holders;
+            let own = holders.iter().find(|(holder, _)| *holder == owner);
+            let opponents = own.expect("it holds what it is listed with").1.opponents();
+            let clashing = holders.iter().filter(move |it| it.0 != owner && it.1.meet(opponents));
+            clashing
+                .map(|it| it.0)
+                .filter(move |it| !(takes_over && self.handovers.is_by(name, *it)))
+        })
     }
 
     /// Gives `owner` a lock that is free, or that it claims.
@@ -123,15 +141,18 @@ impl Table {
     }
 
     /// Queues `owner`, which waits for nothing else, and grants the lock if it is free.
-    pub fn wait(&mut self, owner: Owner, lock: Lock, stamp: Stamp) -> Granted {
+    pub fn wait(&mut self, owner: Owner, lock: Lock, stamp: Stamp, takes_over: bool) -> Granted {
         self.last_ticket += 1;
-        let waiter = Waiter { owner, modes: lock.modes, ticket: self.last_ticket };
+        // Other updates ask for this only once they have the row, so an insert does not queue behind one.
+        let later = if takes_over { Modes::held(Mode::Presence) } else { Modes::default() };
+        let waiter = Waiter { owner, modes: lock.modes.without(later), ticket: self.last_ticket };
         let entry = self.entries.entry(lock.name.clone()).or_default();
         if entry.waiters.is_empty() {
             entry.elders = entry.holders.len();
         }
         entry.waiters.push(waiter);
-        let earlier = self.waits.insert(owner, Wait { lock, stamp, ticket: self.last_ticket });
+        let wait = Wait { lock, stamp, takes_over, ticket: self.last_ticket };
+        let earlier = self.waits.insert(owner, wait);
         assert!(earlier.is_none(), "an owner has one wait");
         self.grant_if_due(owner).into_iter().collect()
     }
@@ -172,8 +193,9 @@ impl Table {
     /// The owner's wait, whom it waits for, and whether that one is only ahead in the queue. If holders
     /// keep it, they alone are named: until they go, its place does not matter.
     pub fn explain(&self, owner: Owner) -> Option<(&Wait, BTreeSet<Owner>, bool)> {
-        let wait @ Wait { lock, ticket, .. } = self.waits.get(&owner)?;
-        let mut others: BTreeSet<_> = self.holders_against(Some(owner), lock).collect();
+        let wait @ Wait { lock, takes_over, ticket, .. } = self.waits.get(&owner)?;
+        let mut others =
+            BTreeSet::from_iter(self.holders_against(Some(owner), (lock, *takes_over)));
         let is_by_queue = others.is_empty();
         if is_by_queue {
             others.extend(self.waiters_against(Some(owner), lock, *ticket).next());
@@ -209,11 +231,19 @@ impl Table {
         })
     }
 
-    fn holders_against(&self, owner: Option<Owner>, lock: &Lock) -> impl Iterator<Item = Owner> {
-        let holders = self.around(&lock.name).flat_map(|(_, entry)| &entry.holders);
+    fn holders_against(
+        &self,
+        owner: Option<Owner>,
+        (lock, takes_over): (&Lock, bool),
+    ) -> impl Iterator<Item = Owner> {
         let opponents = lock.modes.opponents();
-        let clashing = holders.filter(move |(it, held)| held.meet(opponents) && Some(*it) != owner);
-        clashing.map(|(holder, _)| *holder)
+        self.around(&lock.name).flat_map(move |(name, entry)| {
+            let holders = entry.holders.iter();
+            let clashing = holders.filter(move |it| it.1.meet(opponents) && Some(it.0) != owner);
+            clashing
+                .map(|it| it.0)
+                .filter(move |it| !(takes_over && self.handovers.is_by(name, *it)))
+        })
     }
 
     fn waiters_against(
@@ -234,12 +264,13 @@ impl Table {
         clashing.map(|waiter| waiter.owner).filter(move |waiter| Some(*waiter) != owner)
     }
 
-    fn is_blocked(&self, owner: Option<Owner>, lock: &Lock, ticket: Ticket) -> bool {
-        self.holders_against(owner, lock).next().is_some()
-            || self.waiters_against(owner, lock, ticket).next().is_some()
+    fn is_blocked(&self, owner: Option<Owner>, wanted: (&Lock, bool), ticket: Ticket) -> bool {
+        self.holders_against(owner, wanted).next().is_some()
+            || self.waiters_against(owner, wanted.0, ticket).next().is_some()
     }
 
-    fn grant_around(&mut self, freed: &[LockName]) -> Granted {
+    /// Ends the waits that only the holders of these names were keeping.
+    pub fn grant_around(&mut self, freed: &[LockName]) -> Granted {
         if self.waits.is_empty() {
             return Granted::new();
         }
@@ -255,8 +286,8 @@ impl Table {
     }
 
     fn grant_if_due(&mut self, owner: Owner) -> Option<(Owner, Wait)> {
-        let Wait { lock, ticket, .. } = &self.waits[&owner];
-        if self.is_blocked(Some(owner), lock, *ticket) {
+        let Wait { lock, takes_over, ticket, .. } = &self.waits[&owner];
+        if self.is_blocked(Some(owner), (lock, *takes_over), *ticket) {
             return None;
         }
         self.grant(owner)
@@ -277,7 +308,7 @@ impl Table {
     }
 
     /// Leaves the owner with what is `left` of its modes, and says whether that may end a wait. It cannot
-    /// if two others hold as much, since a waiter is at most one of them.
+    /// if two others hold as much and have not handed that on, since a waiter is at most one of them.
     fn weaken(&mut self, owner: Owner, name: &LockName, left: impl FnOnce(Modes) -> Modes) -> bool {
         let Some(Entry { holders, elders, .. }) = self.entries.get_mut(name) else { return false };
         let Some(at) = holders.iter().position(|(holder, _)| *holder == owner) else {
@@ -285,7 +316,8 @@ impl Table {
         };
         let had = holders[at].1;
         let mut peers = holders.iter().filter(|(it, held)| *it != owner && held.cover(had));
-        let may_free = peers.nth(1).is_none();
+        let may_free = peers.nth(1).is_none() || self.handovers.get(name).is_some();
+        self.handovers.note_release(name, owner);
         holders[at].1 = left(had);
         if holders[at].1.is_empty() {
             holders.remove(at);

@@ -12,7 +12,7 @@ use super::horizon::Serial;
 use super::name::Space;
 use super::register::{Registration, Round};
 use super::stream::Stream;
-use super::wire::{LEASE, Stamp};
+use super::wire::{LEASE, Rank, Stamp};
 
 /// The silence that ends a tenancy for rows whose node is down or disowns it. Any would be safe, since
 /// a row lock's holder is stopped at its commit. That of an advisory lock acts on its own clock.
@@ -62,6 +62,7 @@ pub(super) struct Holder {
     pub since: Stamp,
     /// Its last write, which its locks' next holders must see, whichever rows it was for.
     pub wrote: Serial,
+    pub rank: Rank,
 }
 
 impl<C> Tenant<C> {
@@ -120,7 +121,9 @@ impl<C> Tenant<C> {
         if self.is_awaited { SILENCE_OF_THE_AWAITED } else { SILENCE_OF_THE_DOWN }
     }
 
-    pub fn note_holder(&mut self, locker: u64, since: Stamp) {
-        self.holders.entry(locker).or_insert(Holder { since, wrote: Serial::default() });
+    pub fn note_holder(&mut self, locker: u64, since: Stamp, rank: Rank) {
+        let first = Holder { since, wrote: Serial::default(), rank };
+        let holder = self.holders.entry(locker).or_insert(first);
+        holder.rank = holder.rank.max(rank);
     }
 }

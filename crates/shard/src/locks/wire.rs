@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tributary_epoch::{ClusterTime, Epoch, NodeId, Position, ShardId};
+use tributary_value::Row;
 
 use super::name::{Lock, LockName};
 use super::register::TenancyId;
@@ -30,6 +31,10 @@ pub(crate) struct LockerId {
 /// Orders all that one node does about locks. It also names an [`Ask`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Stamp(pub u64);
+
+/// Orders the holders of a row that has been [handed on](super::handover).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Rank(pub u64);
 
 /// One leader's time in office. A replica may lead more than once in a term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +89,7 @@ pub(crate) enum Step {
     Claim {
         locker: u64,
         since: Stamp,
+        rank: Rank,
         locks: Vec<Lock>,
     },
     /// There are no more claims.
@@ -105,6 +111,8 @@ pub(crate) struct Ask {
     pub last: u32,
     /// A wait that does is kept only by holders.
     pub goes_first: bool,
+    /// A wait that does is not kept by holders who have [handed on](super::handover) its row.
+    pub takes_over: bool,
     pub question: Question,
 }
 
@@ -115,6 +123,8 @@ pub(crate) enum Question {
     Try(Vec<Lock>),
     /// Only says which are.
     Peek(Vec<Lock>),
+    /// From when these rows, which the locker has taken over, may be read. It waits until their earlier holders have gone.
+    CatchUp(Vec<Lock>),
     /// Whether the tenancy still stands, as only a round through the log can tell.
     Confirm,
     /// For whom the locker waits.
@@ -126,17 +136,28 @@ pub(crate) enum Question {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Answer {
     /// All but the `busy` ones are taken, or were free. Their rows may be read at any epoch from
-    /// `epoch` on that covers `position`.
+    /// `epoch` on that covers `position`, unless the row is `handed` on.
     Locks {
         busy: Vec<usize>,
         position: Position,
         epoch: Epoch,
         deletions: Vec<Deletion>,
+        handed: Option<Handed>,
     },
     /// The leader's node has no room for more.
     Full,
     Blocked(Blockage),
     Done,
+}
+
+/// A row as the last commit that was proposed leaves it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Handed {
+    pub row: Row,
+    /// Of its table.
+    pub revision: u32,
+    /// The least that its next holder has.
+    pub rank: Rank,
 }
 
 /// The last time that a granted row was deleted, or moved away. Its values cannot show that, if its key was inserted again.
@@ -188,6 +209,8 @@ pub(crate) struct Pass {
     pub stamp: Stamp,
     /// Whether the write proves its locks of tables too, wherever it has those.
     pub has_tables: bool,
+    /// Whether it has taken over a row, so that others are likely to be waiting for it in turn.
+    pub is_awaited: bool,
     /// The last hash that the node took to be the shard's.
     pub last: u32,
 }
@@ -197,7 +220,7 @@ impl Question {
     pub fn locks(&self) -> &[Lock] {
         match self {
             Question::Wait(lock) => std::slice::from_ref(lock),
-            Question::Try(locks) | Question::Peek(locks) => locks,
+            Question::Try(locks) | Question::Peek(locks) | Question::CatchUp(locks) => locks,
             Question::Confirm | Question::Explain | Question::Promote(_) => &[],
         }
     }

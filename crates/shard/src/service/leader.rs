@@ -7,6 +7,7 @@
 //! in the order of the log. So it needs no other signal to report, and a write that met a lock is
 //! queued before the reply to that lock's release is seen.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -17,7 +18,7 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 use tributary_epoch::{ClusterTime, Ingestion, Load, Outcome, Position, Reporter, ShardId, Split};
-use tributary_host::watch;
+use tributary_host::{Bug, watch};
 use tributary_replica::{Proposal, ProposeError};
 use tributary_schema::{Catalog, Delta};
 
@@ -34,7 +35,7 @@ use super::spares::drop_spares;
 use super::{Context, Task};
 use crate::locks::Input;
 use crate::messages::{Ballot, Clock, Declined, Results};
-use crate::{Applied, Command, ReadFailure};
+use crate::{Applied, Command, Locks, Op, ReadFailure, Status};
 
 /// Calls that are proposed or queued on locks. More are declined.
 const MAX_JOBS: usize = 8192;
@@ -260,7 +261,17 @@ impl<'a> Leader<'a> {
                 Job::Write(write)
             }
         };
-        job.bar(|ops, pass| self.locking.screen(ops, pass, &self.catalog, self.splitting));
+        job.bar(|write, is_new| {
+            let is_clear = || {
+                !meets_a_prepare(
+                    write.0,
+                    &self.catalog,
+                    &self.proposals,
+                    &self.context.reader.status(),
+                ) || self.context.host.has_bug(Bug::HandedOnPastPrepare)
+            };
+            self.locking.screen(write, &self.catalog, self.splitting, || is_new && is_clear())
+        });
         self.locking.tell(Input::Proposed);
         let (Job::Write(Write { command, .. }) | Job::Vote(Candidate { command, .. })) = &mut job;
         self.rewrites.propose(command, &self.catalog);
@@ -323,6 +334,9 @@ impl<'a> Leader<'a> {
     }
 
     fn on_job_reply(&mut self, reply: Result<Applied, ProposeError>, job: Job) {
+        if job.has_faltered(reply.as_ref().ok()) {
+            self.locking.tell(Input::Faltered);
+        }
         let (reader, resolving) = (&self.context.reader, &self.resolving);
         let held = |it| !resolving.contains(&it) && reader.status().pending.contains_key(&it);
         self.locking.tell(Input::Replied(match reply {
@@ -549,6 +563,23 @@ impl<'a> Leader<'a> {
         }
         false
     }
+}
+
+/// Whether `ops` may find their keys locked by a prepare that is earlier in the log, and so be proposed again.
+fn meets_a_prepare(
+    ops: &[Op],
+    catalog: &Catalog,
+    proposals: &VecDeque<(Proposal<Applied>, Purpose)>,
+    status: &Status,
+) -> bool {
+    let proposed = proposals.iter().filter_map(|(_, purpose)| match purpose {
+        Purpose::Job { job, .. } => job.locks(),
+        _ => None,
+    });
+    let own = LazyCell::new(|| {
+        Locks::of(ops.iter().map(|op| op.shard_hash(catalog.tables.get(&op.table)?)))
+    });
+    status.pending.values().map(|it| &it.locks).chain(proposed).any(|locks| locks.overlap(&own))
 }
 
 /// Waits for the oldest proposal, and takes with it those behind it that are also done.

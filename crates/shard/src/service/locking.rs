@@ -14,10 +14,10 @@ use tributary_schema::Catalog;
 
 use super::Context;
 use super::rewrites::Rewrites;
-use crate::locks::wire::{Exchange, LEASE, Pass, Reign};
+use crate::locks::wire::{Exchange, LEASE, Pass, Rank, Reign, Step};
 use crate::locks::{Inheritance, Input, Landlord, Outlook, Output, Reopenings};
 use crate::messages::{Declined, RollCall};
-use crate::{Bar, Command, Disturbance, Op, TenancyId};
+use crate::{Bar, Command, Disturbance, Op, TenancyId, Verb};
 
 /// On one node, in about 400 MB. More are refused, except for those that are claimed.
 const MAX_LOCKS: usize = 2_000_000;
@@ -58,7 +58,14 @@ impl<'a> Locking<'a> {
         Self { context, landlord, reopenings, counted: 0, disowned: Arc::default(), now }
     }
 
-    pub fn on_call(&mut self, (exchange, caller): LockCall) {
+    pub fn on_call(&mut self, (mut exchange, caller): LockCall) {
+        if self.context.host.has_bug(Bug::RanksNotClaimed) {
+            for step in &mut exchange.steps {
+                if let Step::Claim { rank, .. } = step {
+                    *rank = Rank(0);
+                }
+            }
+        }
         let room = MAX_LOCKS.saturating_sub(self.node_count().load(Relaxed));
         self.now = Instant::now();
         // The reply to a split may have failed, although the split was made.
@@ -79,18 +86,30 @@ impl<'a> Locking<'a> {
     /// the child would not know to wait for it.
     pub fn screen(
         &mut self,
-        ops: &[Op],
-        pass: Option<Pass>,
+        (ops, pass): (&[Op], Option<Pass>),
         catalog: &Catalog,
         is_splitting: bool,
-    ) -> Result<(), Bar> {
+        will_run: impl FnOnce() -> bool,
+    ) -> Result<bool, Bar> {
         let is_overtaken =
             |op: &Op| op.drawn_at().is_some_and(|it| it < self.reopenings.of(op.table));
         if is_splitting && pass.is_some() || ops.iter().any(is_overtaken) {
             return Err(Bar::Held);
         }
-        match self.landlord.screen(ops, pass, catalog) {
-            Err(Bar::Lost) if self.context.host.has_bug(Bug::LostLockCommits) => Ok(()),
+        let swaps: Vec<_>;
+        let ops = match self.context.host.has_bug(Bug::OnlySwapsScreened) {
+            true => {
+                swaps = ops
+                    .iter()
+                    .filter(|op| matches!(op.verb, Verb::Swap { new: Some(_), .. }))
+                    .cloned()
+                    .collect();
+                &swaps
+            }
+            false => ops,
+        };
+        match self.landlord.screen((ops, pass), catalog, will_run) {
+            Err(Bar::Lost) if self.context.host.has_bug(Bug::LostLockCommits) => Ok(false),
             verdict => verdict,
         }
     }

@@ -20,7 +20,7 @@ use tributary_host::Responder;
 
 use crate::locks::wire::Pass;
 use crate::messages::{Age, Ballot, Canvass, Clock, Declined, Results, Submit};
-use crate::{Bar, Command, Expect, Failure, Locks, Op, Status, is_refused};
+use crate::{Applied, Bar, Command, Expect, Failure, Locks, Op, Status, is_refused};
 
 /// A write that has met locks this often is starving.
 const MAX_SETBACKS: u32 = 4;
@@ -39,6 +39,10 @@ pub(super) struct Write {
     until: Instant,
     cutoffs: Vec<ClusterTime>,
     passes: BTreeMap<usize, Pass>,
+    /// Whether the log may have it already.
+    is_repeat: bool,
+    /// The positions of the writes that have handed rows on, since it was last proposed.
+    handing: Vec<usize>,
     watch: Watch,
     setbacks: u32,
     responder: Responder<Submit>,
@@ -81,8 +85,18 @@ impl Watch {
 
 impl Job {
     pub fn write(submit: Submit, responder: Responder<Submit>) -> (ShardId, Job) {
-        let Submit { shard, catalog, request, locked, patience, cutoffs, expires, clock, passes } =
-            submit;
+        let Submit {
+            shard,
+            catalog,
+            request,
+            locked,
+            patience,
+            cutoffs,
+            expires,
+            clock,
+            passes,
+            is_repeat,
+        } = submit;
         let watch = Watch { clock, expires, reading: None };
         let now = Instant::now();
         let (last_try, until) = (request.last_try, now.checked_add(patience).unwrap_or(now));
@@ -95,6 +109,8 @@ impl Job {
             until,
             cutoffs,
             passes,
+            is_repeat,
+            handing: Vec::new(),
             watch,
             setbacks: 0,
             responder,
@@ -133,29 +149,57 @@ impl Job {
         }
     }
 
-    /// Has the log refuse each write, or the prepare, that the `screen` bars.
-    pub fn bar(&mut self, mut screen: impl FnMut(&[Op], Option<Pass>) -> Result<(), Bar>) {
+    /// Has the log refuse each write, or the prepare, that the `screen` bars. That is also told whether the log will run
+    /// the ops for the first time, with no other shard's say, and tells whether they have handed rows on.
+    pub fn bar(
+        &mut self,
+        mut screen: impl FnMut((&[Op], Option<Pass>), bool) -> Result<bool, Bar>,
+    ) {
         match self {
-            Job::Write(Write { command: Command::Write(requests), passes, .. }) => {
+            Job::Write(Write {
+                command: Command::Write(requests),
+                passes,
+                is_repeat,
+                handing,
+                ..
+            }) => {
+                let is_new = !std::mem::replace(is_repeat, true);
+                handing.clear();
                 let writes = requests.iter_mut().flat_map(|it| &mut it.writes).enumerate();
                 for (at, ops) in writes.filter(|(_, ops)| !is_refused(ops)) {
-                    if let Err(bar) = screen(ops, passes.get(&at).copied())
-                        && let Some(first) = ops.first_mut()
-                    {
-                        first.expect = Some(Expect::Barred(bar));
+                    match (screen((ops, passes.get(&at).copied()), is_new), ops.first_mut()) {
+                        (Err(bar), Some(first)) => first.expect = Some(Expect::Barred(bar)),
+                        (Ok(true), _) => handing.push(at),
+                        _ => {}
                     }
                 }
             }
             Job::Write(_) => {}
             Job::Vote(candidate) => {
                 if let Command::Prepare(prepare) = &candidate.command
-                    && let Err(bar) = screen(&prepare.ops, candidate.pass)
+                    && let Err(bar) = screen((&prepare.ops, candidate.pass), false)
                 {
                     candidate.bar = Some(bar);
                     candidate.give_up();
                 }
             }
         }
+    }
+
+    /// Whether a write that has handed rows on has not succeeded, by this `reply`.
+    pub fn has_faltered(&self, reply: Option<&Applied>) -> bool {
+        let Job::Write(Write { handing, .. }) = self else { return false };
+        let has_succeeded = |at: &usize| match reply {
+            Some(Applied::Written { results, .. }) => results[0][*at].is_ok(),
+            _ => false,
+        };
+        !handing.iter().all(has_succeeded)
+    }
+
+    /// What the log will keep other writes from, if it is a prepare.
+    pub fn locks(&self) -> Option<&Locks> {
+        let Job::Vote(candidate) = self else { return None };
+        Some(&candidate.locks)
     }
 
     /// How many clients' writes it has. One that spans shards counts only at the first of them.

@@ -26,6 +26,7 @@ mod foreign_keys;
 mod forward;
 mod grounds;
 mod growth;
+mod handovers;
 mod hazards;
 mod herds;
 mod histories;

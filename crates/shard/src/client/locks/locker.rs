@@ -4,6 +4,7 @@
 //! call that asked is dropped.
 
 mod tables;
+mod takeover;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::{Pin, pin};
@@ -21,6 +22,7 @@ use tributary_epoch::{ClusterTime, Epoch, Position, ShardId};
 use tributary_host::Bug;
 use tributary_schema::{Catalog, TableMode};
 
+pub use self::takeover::Takeover;
 use super::deadlock;
 use super::ledger::{Ledger, LockMark};
 use super::tenancies::{Awaited, Party, Tenancies};
@@ -28,7 +30,7 @@ use super::tenancy::Tenancy;
 use crate::client::route::Leaders;
 use crate::client::write::{Claims, Held, LOST, Replacement, Writer};
 use crate::client::{LockError, WriteError, Written};
-use crate::locks::wire::{Answer, Deletion, MAX_LOCKS_PER_STEP, Question};
+use crate::locks::wire::{Answer, Deletion, Handed, MAX_LOCKS_PER_STEP, Question};
 use crate::locks::{Lock, LockName, Mode, Modes, Space, Want};
 use crate::{Disturbance, Op};
 
@@ -68,6 +70,10 @@ struct Book {
     deletions: Deletions,
     /// Those that came while its present statement waited.
     awaited_deletions: Deletions,
+    /// The rows that it has taken over since it last caught up, which those epochs need not show.
+    inherited: Vec<Lock>,
+    /// The last of those, until its statement has asked for it.
+    handed: Option<Handed>,
     /// Whether a write under its present locks may yet be committed.
     is_in_doubt: bool,
     /// Whether the transaction's writes prove its weak locks of tables too. They do once one has been kept out.
@@ -105,6 +111,9 @@ enum How {
     Wait,
     /// Waits, ahead of the queue.
     WaitFirst,
+    /// Waits, but only until the row is handed on.
+    TakeOver,
+    CatchUp,
     Try,
     Peek,
 }
@@ -112,7 +121,10 @@ enum How {
 impl How {
     fn question(self) -> fn(Vec<Lock>) -> Question {
         match self {
-            How::Wait | How::WaitFirst => |mut locks| Question::Wait(locks.remove(0)),
+            How::Wait | How::WaitFirst | How::TakeOver => {
+                |mut locks| Question::Wait(locks.remove(0))
+            }
+            How::CatchUp => Question::CatchUp,
             How::Try => Question::Try,
             How::Peek => Question::Peek,
         }
@@ -142,10 +154,11 @@ impl Drop for Attempt<'_> {
 impl Inner {
     /// Releases what `drop` takes out of the ledger, unless that is still held for another reason.
     fn give_back(&self, drop: impl FnOnce(&mut Ledger) -> Vec<Lock>) -> Released {
-        let Book { ledger, deletions, is_in_doubt, proves_tables, receipts, .. } =
+        let Book { ledger, deletions, inherited, is_in_doubt, proves_tables, receipts, .. } =
             &mut *self.book.lock();
         let mut locks = drop(ledger);
         locks.retain(|lock| !ledger.has(lock));
+        inherited.retain(|lock| ledger.has(lock));
         let is_all = ledger.len() == 0;
         if !locks.is_empty() {
             // Many are listed, so that they go in several steps.
@@ -201,7 +214,7 @@ impl Locker {
     /// Takes them in this order: it never waits for one while it holds a later one.
     pub async fn lock(&self, wants: &[Want]) -> Result<Epoch, LockError> {
         self.take_in_order(wants.iter().map(Want::held).collect()).await?;
-        self.epoch().await
+        self.epoch_for(wants).await
     }
 
     /// Waits for the turn of a write that has read nothing. Such writes do not wait for each other.
@@ -243,7 +256,7 @@ impl Locker {
                 return Ok(None);
             }
         }
-        self.epoch().await.map(Some)
+        self.epoch_for(wants).await.map(Some)
     }
 
     /// Takes the first `most` that are free, and returns their positions. It never takes one more,
@@ -274,7 +287,7 @@ impl Locker {
                 reach = MAX_LOCKS_PER_STEP.min(2 * reach);
             }
         }
-        Ok((taken, self.epoch().await?))
+        Ok((taken, self.epoch_for(wants).await?))
     }
 
     /// Whether a row that it has locked is known to have been deleted after `epoch`, whatever has its key now.
@@ -585,7 +598,8 @@ impl Locker {
             return Ok((vec![false; locks.len()], Attempt { locker: &self.0, asked }));
         }
         let since = tenancies.leaders.cluster.now();
-        let party = &Party { goes_first: how == How::WaitFirst, ..party.clone() };
+        let (goes_first, takes_over) = (how == How::WaitFirst, how == How::TakeOver);
+        let party = &Party { goes_first, takes_over, ..party.clone() };
         loop {
             let shares = tenancies.ask_about(party, (&asked, since), how.question())?;
             let at_stake = if how == How::Peek { Vec::new() } else { asked.clone() };
@@ -618,12 +632,12 @@ impl Locker {
             let mut refused = Vec::new();
             for (positions, mut awaited) in shares {
                 let Some((shard, answer)) = awaited.answer().await? else { return Ok(None) };
-                let Answer::Locks { busy, position, epoch, deletions } = answer else {
+                let Answer::Locks { busy, position, epoch, deletions, handed } = answer else {
                     return Err(LockError::Full);
                 };
                 refused.extend(busy.into_iter().map(|at| positions[at]));
                 let mut book = book.lock();
-                book.epoch = book.epoch.max(epoch);
+                (book.epoch, book.handed) = (book.epoch.max(epoch), handed);
                 for it in deletions {
                     if it.was_awaited {
                         book.awaited_deletions.insert((it.row.clone(), it.by), (shard, it));
@@ -640,7 +654,7 @@ impl Locker {
         tokio::select! {
             biased;
             answers = answers => answers,
-            () = deadlock::watch(tenancies, party, since), if matches!(how, How::Wait | How::WaitFirst) => {
+            () = deadlock::watch(tenancies, party, since), if matches!(how, How::Wait | How::WaitFirst | How::TakeOver) => {
                 tenancies.deadlocks.increment();
                 Err(LockError::Deadlock)
             }

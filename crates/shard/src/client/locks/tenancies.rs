@@ -36,6 +36,7 @@ type Site = (ShardId, Kind);
 pub(in crate::client) struct Tenancies {
     pub(super) leaders: Arc<Leaders>,
     pub(super) deadlocks: Counter,
+    pub(super) takeovers: Counter,
     /// Wide searches for deadlocks take turns: those of waiters that hold no row, and those of the others.
     pub(super) searches: [tokio::sync::Mutex<()>; 2],
     /// It starts at random, so that an earlier boot's lockers are not taken for this one's.
@@ -56,6 +57,8 @@ pub(super) struct Party {
     pub standing: Arc<Standing>,
     /// See [`Ask::goes_first`].
     pub goes_first: bool,
+    /// See [`Ask::takes_over`].
+    pub takes_over: bool,
 }
 
 /// A question on its way to one shard. Dropping it gives up on the answer.
@@ -112,6 +115,10 @@ impl Tenancies {
         let this = Arc::new(Self {
             deadlocks: metrics
                 .counter("tributary_deadlocks_total", "Waits that this node ended with 40P01."),
+            takeovers: metrics.counter(
+                "tributary_takeovers_total",
+                "Rows that this node's transactions were handed before their last writes showed.",
+            ),
             searches: Default::default(),
             next_locker: AtomicU64::new(leaders.host.random() >> 1),
             state: Mutex::new(state),
@@ -190,8 +197,9 @@ impl Tenancies {
     ) -> (Stamp, oneshot::Receiver<Outcome>) {
         let (stamp, (asker, answer)) = (state.stamp(), oneshot::channel());
         let tenancy = state.by_site.get_mut(&site).expect("the caller has seen to it");
-        let Party { number: locker, goes_first, .. } = *party;
-        let ask = Ask { locker, stamp, since, last: tenancy.last, goes_first, question };
+        let Party { number: locker, goes_first, takes_over, .. } = *party;
+        let ask =
+            Ask { locker, stamp, since, last: tenancy.last, goes_first, takes_over, question };
         tenancy.ask(Instant::now(), ask, party.standing.clone(), asker);
         (stamp, answer)
     }
@@ -260,8 +268,9 @@ impl Tenancies {
         let (locker, stamp, mut passes) = (party.number, state.stamp(), BTreeMap::new());
         let is_shown = if has_tables { Tenancy::holds_for } else { Tenancy::vouches_for };
         for (&(shard, kind), tenancy) in state.by_site.iter().filter(|it| is_shown(it.1, locker)) {
+            let (is_awaited, last) = (tenancy.has_taken_over(locker), tenancy.last);
             let blank =
-                Pass { rows: None, advisory: None, locker, stamp, has_tables, last: tenancy.last };
+                Pass { rows: None, advisory: None, locker, stamp, has_tables, is_awaited, last };
             let pass = passes.entry(shard).or_insert(blank);
             match kind {
                 Kind::Rows => pass.rows = tenancy.id,

@@ -17,8 +17,8 @@ use tributary_epoch::{LEASE as READ_LEASE, NodeId, ShardId};
 
 use crate::client::LockError;
 use crate::locks::wire::{
-    Answer, Ask, Exchange, Heard, LEASE, LINGER, MAX_LOCKS_PER_STEP, Question, Reign, Release,
-    Stamp, Step,
+    Answer, Ask, Exchange, Heard, LEASE, LINGER, MAX_LOCKS_PER_STEP, Question, Rank, Reign,
+    Release, Stamp, Step,
 };
 use crate::locks::{Lock, LockName, Modes, Space, TenancyId};
 
@@ -95,6 +95,7 @@ pub(super) struct Tenancy {
 struct Holding {
     standing: Arc<Standing>,
     since: Stamp,
+    rank: Rank,
     locks: BTreeMap<LockName, Modes>,
 }
 
@@ -153,6 +154,10 @@ impl Tenancy {
     /// Whether the locker has a lock here that [needs proof](LockName::needs_proof).
     pub fn vouches_for(&self, locker: u64) -> bool {
         self.holdings.get(&locker).is_some_and(|it| it.locks.keys().any(LockName::needs_proof))
+    }
+
+    pub fn has_taken_over(&self, locker: u64) -> bool {
+        self.holdings.get(&locker).is_some_and(|it| it.rank > Rank(0))
     }
 
     /// Until when nobody else can be granted the locker's advisory locks here, if it has any.
@@ -259,8 +264,8 @@ impl Tenancy {
             let everywhere = holding.locks.iter().filter(|(name, _)| name.shard_hash().is_none());
             locks.extend(everywhere.map(|(name, modes)| (name.clone(), *modes)));
             if !locks.is_empty() {
-                let (standing, since) = (holding.standing.clone(), holding.since);
-                holdings.insert(*locker, Holding { standing, since, locks });
+                let standing = holding.standing.clone();
+                holdings.insert(*locker, Holding { standing, locks, ..*holding });
             }
             !holding.locks.is_empty()
         });
@@ -364,7 +369,7 @@ impl Tenancy {
         let Some(Asked { ask, at, standing, asker }) = self.asked.remove(&ask) else { return };
         match (&ask.question, &answer) {
             (Question::Confirm, _) => self.confirmed = self.confirmed.max(Some(at)),
-            (Question::Wait(_) | Question::Try(_), Answer::Locks { busy, .. }) => {
+            (Question::Wait(_) | Question::Try(_), Answer::Locks { busy, handed, .. }) => {
                 // A lease that nobody needed has not been renewed, which is no sign of a loss.
                 if self.confirmed.is_some()
                     && !self.is_freshly_confirmed(now)
@@ -375,8 +380,9 @@ impl Tenancy {
                 let locks = ask.question.locks().iter().enumerate();
                 for (_, lock) in locks.filter(|(at, _)| busy.binary_search(at).is_err()) {
                     let (standing, locks) = (standing.clone(), BTreeMap::new());
-                    let first = Holding { standing, since: ask.stamp, locks };
+                    let first = Holding { standing, since: ask.stamp, rank: Rank(0), locks };
                     let holding = self.holdings.entry(ask.locker).or_insert(first);
+                    holding.rank = handed.iter().map(|it| it.rank).fold(holding.rank, Rank::max);
                     let modes = holding.locks.entry(lock.name.clone()).or_default();
                     *modes = modes.with(lock.modes);
                 }
@@ -403,10 +409,10 @@ impl Tenancy {
         (self.id, self.reign, self.taken, self.heard) = (id, reign, 0, 0);
         self.is_served = false;
         self.steps.clear();
-        for (&locker, Holding { since, locks, .. }) in &self.holdings {
+        for (&locker, &Holding { since, rank, ref locks, .. }) in &self.holdings {
             let locks = locks.iter().map(|(name, &modes)| Lock { name: name.clone(), modes });
             let locks: Vec<_> = locks.collect();
-            let claim = |locks: &[Lock]| Step::Claim { locker, since: *since, locks: locks.into() };
+            let claim = |locks: &[Lock]| Step::Claim { locker, since, rank, locks: locks.into() };
             self.steps.extend(locks.chunks(MAX_LOCKS_PER_STEP).map(claim));
         }
         // The leader puts them off until the last node has claimed, and then goes by their ages.

@@ -1,0 +1,57 @@
+//! A locker's side of the rows that commits [hand on](crate::locks::handover).
+//!
+//! Invariant: no call returns an epoch for a row that was taken over, before that shows the row's earlier holders' writes.
+
+use tributary_epoch::Epoch;
+use tributary_value::Row;
+
+use super::{How, Locker};
+use crate::client::LockError;
+use crate::locks::{Lock, LockName, Mode, Modes, Want};
+
+/// How the last write to a row that has been locked is to be learned.
+pub enum Takeover {
+    /// By reading it at this epoch.
+    Shown(Epoch),
+    /// The write is proposed, and will leave this row unless a node fails. It is of this revision of its table.
+    Handed(Row, u32),
+}
+
+impl Locker {
+    /// Locks a row for an update that changes no key, as soon as its holder's commit is proposed.
+    /// If it is handed the row, it is [ahead](Self::is_ahead) from then on.
+    pub async fn take_over(&self, name: LockName) -> Result<Takeover, LockError> {
+        let modes = [Mode::NoKeyUpdate, Mode::Presence];
+        if self.0.book.lock().ledger.within(&name).next().is_some() {
+            let wants = modes.map(|mode| Want { name: name.clone(), mode });
+            return self.lock(&wants).await.map(Takeover::Shown);
+        }
+        let lock = Lock { name, modes: Modes::passing(&modes).as_held() };
+        self.take_until_busy(std::slice::from_ref(&lock), How::TakeOver).await?;
+        let handed = self.0.book.lock().handed.take();
+        let Some(handed) = handed else { return self.epoch().await.map(Takeover::Shown) };
+        self.0.book.lock().inherited.push(lock);
+        self.0.tenancies.takeovers.increment();
+        Ok(Takeover::Handed(handed.row, handed.revision))
+    }
+
+    /// Whether it holds a row whose last write no epoch may show yet.
+    pub fn is_ahead(&self) -> bool {
+        !self.0.book.lock().inherited.is_empty()
+    }
+
+    /// Waits until the commits that it has taken over from have ended, for better or worse, and for an epoch that shows them.
+    pub async fn catch_up(&self) -> Result<Epoch, LockError> {
+        let inherited = self.0.book.lock().inherited.clone();
+        self.attempt(&inherited, How::CatchUp, |_, _| false).await?;
+        self.0.book.lock().inherited.clear();
+        self.epoch().await
+    }
+
+    /// For a call that has these `wants` now.
+    pub(super) async fn epoch_for(&self, wants: &[Want]) -> Result<Epoch, LockError> {
+        let is_wanted = |lock: &Lock| wants.iter().any(|want| want.name.includes(&lock.name));
+        let is_ahead = self.0.book.lock().inherited.iter().any(is_wanted);
+        if is_ahead { Box::pin(self.catch_up()).await } else { self.epoch().await }
+    }
+}
