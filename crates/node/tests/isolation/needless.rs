@@ -126,3 +126,16 @@ async fn a_deadlock_across_a_broken_link_is_noticed() {
     let errors = [a, b].into_iter().filter_map(|told| Some(told.err()?[..5].to_owned()));
     assert_eq!(Vec::from_iter(errors), ["40P01"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_upsert_that_waits_for_an_insert_does_not_keep_its_inserter_from_the_row() {
+    tell_both(
+        "a CREATE TABLE counts (id int PRIMARY KEY, n int)
+         a BEGIN; INSERT INTO counts VALUES (1, 0)
+         b INSERT INTO counts VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = counts.n * 10 RETURNING n => waits
+         a UPDATE counts SET n = n + 2 WHERE id = 1 RETURNING n => 2
+         a COMMIT
+         b … => 20",
+    )
+    .await;
+}

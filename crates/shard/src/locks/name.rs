@@ -142,6 +142,13 @@ impl Modes {
         Self { held: self.held | self.passing, passing: 0 }
     }
 
+    /// Those by which a waiter keeps out later ones. An insert does not queue behind one that waits to change the row.
+    pub fn in_queue(self) -> Self {
+        let presence = Mode::Presence.bit();
+        let others = self.without(Self { held: presence, passing: presence });
+        if others.is_empty() { self } else { others }
+    }
+
     pub fn is_empty(self) -> bool {
         self == Self::default()
     }

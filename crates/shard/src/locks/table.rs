@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use smallvec::SmallVec;
 
 use super::handover::Handovers;
-use super::name::{Lock, LockName, Mode, Modes, Space};
+use super::name::{Lock, LockName, Modes, Space};
 use super::register::TenancyId;
 use super::wire::Stamp;
 
@@ -143,9 +143,7 @@ impl Table {
     /// Queues `owner`, which waits for nothing else, and grants the lock if it is free.
     pub fn wait(&mut self, owner: Owner, lock: Lock, stamp: Stamp, takes_over: bool) -> Granted {
         self.last_ticket += 1;
-        // Other updates ask for this only once they have the row, so an insert does not queue behind one.
-        let later = if takes_over { Modes::held(Mode::Presence) } else { Modes::default() };
-        let waiter = Waiter { owner, modes: lock.modes.without(later), ticket: self.last_ticket };
+        let waiter = Waiter { owner, modes: lock.modes.in_queue(), ticket: self.last_ticket };
         let entry = self.entries.entry(lock.name.clone()).or_default();
         if entry.waiters.is_empty() {
             entry.elders = entry.holders.len();

@@ -131,6 +131,19 @@ impl How {
     }
 }
 
+/// Makes one lock of neighbours that have one name. A write that had part of its turn while it waited for the rest would
+/// keep out the row's holder, who may go on to need that part.
+fn by_name(locks: impl Iterator<Item = Lock>) -> Vec<Lock> {
+    let mut merged = Vec::<Lock>::new();
+    for lock in locks {
+        match merged.last_mut().filter(|last| last.name == lock.name) {
+            Some(last) => last.modes = last.modes.with(lock.modes),
+            None => merged.push(lock),
+        }
+    }
+    merged
+}
+
 /// Locks that were asked for. Dropping it releases those that the ledger does not have by then.
 struct Attempt<'a> {
     locker: &'a Inner,
@@ -219,7 +232,7 @@ impl Locker {
 
     /// Waits for the turn of a write that has read nothing. Such writes do not wait for each other.
     pub async fn queue(&self, wants: &[Want]) -> Result<(), LockError> {
-        self.take_in_order(wants.iter().map(Want::passing).collect()).await
+        self.take_in_order(by_name(wants.iter().map(Want::passing))).await
     }
 
     /// The same for a statement of a batch. Unless that `is_last`, later waiters for the rows that it updates do not
@@ -230,7 +243,7 @@ impl Locker {
             (Lock { name, modes }, Mode::NoKeyUpdate) => Lock { name, modes: modes.with(lead) },
             (lock, _) => lock,
         };
-        self.take_in_order(wants.iter().map(lock).collect()).await
+        self.take_in_order(by_name(wants.iter().map(lock))).await
     }
 
     pub fn give_up_leads(&self) {
@@ -239,7 +252,7 @@ impl Locker {
 
     /// [`Locker::queue`] as far as it need not wait. Says whether that is all.
     pub async fn try_queue(&self, wants: &[Want]) -> Result<bool, LockError> {
-        for batch in Vec::from_iter(wants.iter().map(Want::passing)).chunks(MAX_LOCKS_PER_STEP) {
+        for batch in by_name(wants.iter().map(Want::passing)).chunks(MAX_LOCKS_PER_STEP) {
             if self.take_until_busy(batch, How::Try).await? < batch.len() {
                 return Ok(false);
             }
