@@ -29,6 +29,7 @@ mod reached;
 mod rechecks;
 mod reports;
 mod reshaped;
+mod restarts;
 mod stage;
 mod stories;
 mod tables;

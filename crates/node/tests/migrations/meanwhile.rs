@@ -143,10 +143,7 @@ async fn a_write_is_not_drafted_again_over_rows_that_a_migration_has_changed() {
         sleep(Duration::from_secs(1)).await;
         run(&mut migrator, TO_CENTS).await
     });
-    assert_eq!(
-        tokio::join!(biased; attempt(&mut writer, &pay), commit).0,
-        Err(SqlState::UNDEFINED_COLUMN)
-    );
+    assert_eq!(tokio::join!(biased; attempt(&mut writer, &pay), commit).0, REFUSED);
 }
 
 #[tokio::test(start_paused = true)]

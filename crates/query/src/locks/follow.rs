@@ -1,7 +1,7 @@
 //! Follows the rows that a statement has found and locked to their new keys, as PostgreSQL does.
 //!
 //! Invariant: a row is taken to be at a key only once that is locked, and its shard has said that the row has not
-//! moved on. If that cannot be shown, the statement [starts again](super::Taken::restarts).
+//! moved on. If that cannot be shown, the statement [starts again](super::restart) if it may.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,13 +12,11 @@ use tributary_schema::{Strength, Table, WhenLocked};
 use tributary_shard::{LockMark, LockName, Mode};
 use tributary_value::SqlResult;
 
+use super::restart::overtaken;
 use super::statement::decoded;
-use super::{Changed, Locking, overtaken};
+use super::{Changed, Locking};
 use crate::cut::Cut;
 use crate::exec::fetch;
-
-/// So that a statement ends although others keep moving its row.
-const MOST_HOPS: usize = 8;
 
 /// How a statement locks its rows.
 #[derive(Clone, Copy)]
@@ -62,9 +60,9 @@ impl Locking<'_> {
                 || changed.contains_key(it.origin)
                 || self.saw_move(table, std::slice::from_ref(it.origin), false)
         };
-        let mut hops = 0..MOST_HOPS;
         while !self.have_stayed(table, Vec::from_iter(trails.iter().filter(is_suspect))).await {
-            hops.next().ok_or_else(overtaken)?;
+            // Others may keep moving its row.
+            self.wait.deadline.check()?;
             let (left, reached) = self.hop(table, &mut trails).await?;
             self.leave(table, left, &trails, mark).await;
             match grip {

@@ -10,6 +10,7 @@
 mod advisory;
 mod follow;
 mod moves;
+mod restart;
 mod statement;
 mod tables;
 mod takeover;
@@ -21,7 +22,8 @@ pub(crate) use follow::Grip;
 use moves::Move;
 pub(crate) use moves::Moves;
 use parking_lot::Mutex;
-pub(crate) use statement::{Changed, Locking, REMOVAL, REWRITE, Taken, overtaken};
+pub(crate) use restart::{Leash, reads_unlocked_rows};
+pub(crate) use statement::{Changed, Locking, REMOVAL, REWRITE, Taken};
 pub(crate) use takeover::Inherited;
 use tributary_epoch::Epoch;
 use tributary_schema::{Catalog, TableId};

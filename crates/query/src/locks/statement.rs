@@ -15,6 +15,7 @@ use tributary_schema::{Catalog, Strength, Table, TableId, WhenLocked};
 use tributary_shard::{LockError, LockMark, LockName, Mode, Op, Want, duplicate};
 use tributary_value::{Cause, Row, SqlError, SqlResult, SqlState, Value, key};
 
+use super::restart::{Leash, outlasted};
 use super::{Locks, Wait};
 use crate::cut::Cut;
 use crate::engine::serialization_failure;
@@ -46,6 +47,9 @@ pub(crate) struct Locking<'a> {
     pub(super) later: Later,
     /// Whether its client has been told nothing yet, so that it may as well begin later.
     pub is_alone: bool,
+    pub leash: Leash,
+    /// See [`reads_unlocked_rows`](super::reads_unlocked_rows).
+    pub reads_unlocked_rows: bool,
     /// Of `found_at`, for the shards at which it has asked for locks.
     pub(super) cut: Mutex<Cut>,
     pub wait: Wait<'a>,
@@ -54,21 +58,23 @@ pub(crate) struct Locking<'a> {
     is_guessing: AtomicBool,
     /// See [`Locking::is_early`].
     pub(super) is_early: AtomicBool,
-    notes: Mutex<Notes>,
+    pub(super) notes: Mutex<Notes>,
 }
 
 /// What a statement's locks leave to its transaction.
 pub(crate) struct Taken {
     pub epoch: Epoch,
-    /// Whether it should start again at that epoch, with the locks that it has. It has then only begun later.
-    pub restarts: bool,
+    /// If it should [start again](super::restart) at that epoch, with the locks that it has.
+    pub restart: Option<Leash>,
     /// Those in which it has selected rows with a lock, and the guards that the commit needs for those.
     pub tables: Vec<Arc<Table>>,
     pub guards: Vec<Op>,
 }
 
 #[derive(Default)]
-struct Notes {
+pub(super) struct Notes {
+    /// See [`Locking::start_again_trimmed`].
+    pub is_to_be_trimmed: bool,
     /// What `SKIP LOCKED` has passed over. A subquery may be evaluated twice, and must agree with itself.
     skipped: FxHashSet<(TableId, Vec<u8>)>,
     /// Those in which it has selected rows with a lock.
@@ -96,13 +102,6 @@ fn wants<'k>(
     keys.into_iter().map(want).collect()
 }
 
-/// Has a statement [start again](Taken::restarts).
-pub(crate) fn overtaken() -> SqlError {
-    serialization_failure()
-        .with_detail("A row changed while the statement waited for it.")
-        .because(Cause::Overtaken)
-}
-
 fn altered() -> SqlError {
     serialization_failure().with_detail("A table was altered or locked while the statement waited.")
 }
@@ -127,6 +126,8 @@ impl<'a> Locking<'a> {
             began: Instant::now(),
             later: Later::default(),
             is_alone: false,
+            leash: Leash::Any,
+            reads_unlocked_rows: false,
             cut: Cut::new(engine.cluster(), found_at).into(),
             wait: Wait::new(environment, deadline),
             turn: tokio::sync::Mutex::default(),
@@ -153,29 +154,41 @@ impl<'a> Locking<'a> {
 
     /// For a statement that has ended. Its `error` is replaced if it could start again with a new catalog.
     pub async fn finish(&self, error: Option<&mut SqlError>) -> Taken {
-        let Notes { mut tables, guards, .. } = std::mem::take(&mut *self.notes.lock());
-        if error.as_ref().is_some_and(|error| error.is(Cause::Overtaken)) {
+        let Notes { mut tables, guards, is_to_be_trimmed, .. } =
+            std::mem::take(&mut *self.notes.lock());
+        let mut restart = None;
+        if let Some(error) = error.filter(|error| error.is(Cause::Overtaken)) {
             // It has shown none of their rows, and may start again with newer definitions.
             tables.clear();
-            Box::pin(self.move_on()).await;
+            restart = Box::pin(self.prepare_restart(error, is_to_be_trimmed)).await;
         }
-        let epoch = self.epoch();
-        let may_restart = self.follows_changes() && epoch > self.found_at;
-        let mut error = error.filter(|error| may_restart && error.is(Cause::Overtaken));
-        if !self.engine.cluster().describes(self.catalog.version, epoch) {
-            error
-                .take()
-                .into_iter()
-                .for_each(|error| *error = altered().because(Cause::CatalogChanged));
+        Taken { epoch: self.epoch(), restart, tables: tables.into_values().collect(), guards }
+    }
+
+    async fn prepare_restart(&self, error: &mut SqlError, is_to_be_trimmed: bool) -> Option<Leash> {
+        if !self.follows_changes() {
+            return None;
         }
-        let restarts = error.is_some();
-        Taken { epoch, restarts, tables: tables.into_values().collect(), guards }
+        let leash = self.next_leash(is_to_be_trimmed);
+        if leash.is_some() {
+            self.move_on().await;
+        }
+        let is_described = self.engine.cluster().describes(self.catalog.version, self.epoch());
+        match leash {
+            None => *error = outlasted(),
+            Some(_) if self.epoch() == self.found_at => {}
+            Some(_) if is_described => return leash,
+            Some(Leash::Any) => *error = altered().because(Cause::CatalogChanged),
+            // Its session would run it afresh.
+            Some(_) => *error = altered(),
+        }
+        None
     }
 
     /// For a statement whose epoch can no longer be read, as after a split. One that was merely too slow for
     /// its epoch would be so again.
     async fn move_on(&self) {
-        if self.follows_changes() && self.epoch() == self.found_at {
+        if self.epoch() == self.found_at {
             let (cluster, end) = (self.engine.cluster(), self.began + OVERTAKEN_PATIENCE);
             let next = cluster.wait_epoch(Epoch(self.found_at.0 + 1));
             if Instant::now() < end
@@ -194,7 +207,7 @@ impl<'a> Locking<'a> {
     }
 
     /// Nobody else can write a table that DDL holds, so its rows need no locks.
-    fn is_open(&self, table: &Table) -> bool {
+    pub(super) fn is_open(&self, table: &Table) -> bool {
         self.overlay.held(table.id).is_none()
     }
 
@@ -301,6 +314,9 @@ impl<'a> Locking<'a> {
         most: usize,
     ) -> SqlResult<Vec<usize>> {
         let first = &keys[..most.min(keys.len())];
+        if self.leash == Leash::Held {
+            first.iter().try_for_each(|key| self.admits(table, key, strength).map(drop))?;
+        }
         let taken = match when_locked {
             WhenLocked::Skip if self.is_open(table) => {
                 self.skip(table, keys, strength, most).await?

@@ -12,7 +12,7 @@ use tributary_value::{AmbientCall, Row, SqlError, SqlResult, Value};
 
 use super::{Isolation, Transaction};
 use crate::ambient::{Ambience, Tape};
-use crate::locks::{Locking, Locks};
+use crate::locks::{Leash, Locking, Locks, reads_unlocked_rows};
 use crate::plan::may_stop_among_ties;
 use crate::tables::{Frozen, Outlasted, Overlaid, Stored, Tables, Witness};
 use crate::{Context, Outlet};
@@ -97,9 +97,18 @@ impl Transaction {
         let (mut epoch, mut tape, rel) = (self.epoch(context.epoch), Tape::default(), &query.rel);
         let held = (locks || rel.calls(AmbientCall::is_advisory)).then(|| self.locks(context));
         let lasting = self.lasting.clone().filter(|_| !locks);
-        let mut way = Way::Plain;
+        let (mut way, mut leash) = (Way::Plain, Leash::Any);
         let rows = loop {
-            match self.query((rel, params), (&mut tape, epoch), held.as_ref(), way, context).await {
+            match self
+                .query(
+                    (rel, params),
+                    (&mut tape, epoch),
+                    held.as_ref().map(|it| (it, leash)),
+                    way,
+                    context,
+                )
+                .await
+            {
                 (Err(error), _)
                     if let (Way::Plain, Some(lasting)) = (way, &lasting)
                         && error == ReadError::TooOld.into() =>
@@ -107,7 +116,7 @@ impl Transaction {
                     way = Way::Outlasted(lasting.freeze());
                 }
                 (_, Some(_)) if is_pinned => return Err(ReadError::TooOld.into()),
-                (_, Some(later)) => epoch = later,
+                (_, Some(again)) => (epoch, leash) = again,
                 (rows, None) => break rows?,
             }
         };
@@ -162,10 +171,10 @@ impl Transaction {
         &mut self,
         (rel, params): (&Rel, &[Value]),
         (tape, epoch): (&mut Tape, Epoch),
-        locks: Option<&Locks>,
+        locks: Option<(&Locks, Leash)>,
         way: Way<'_>,
         context: &mut Context<'_>,
-    ) -> (SqlResult<Vec<Row>>, Option<Epoch>) {
+    ) -> (SqlResult<Vec<Row>>, Option<(Epoch, Leash)>) {
         if let Err(error) = self.revisions.check_overlay(&self.overlay, context.catalog) {
             return (Err(error), None);
         }
@@ -185,8 +194,13 @@ impl Transaction {
         let base: &dyn Tables = if is_witnessed { &witness } else { stored };
         let tables = Overlaid::new(base, &self.overlay);
         let own = (&self.overlay, self.isolation);
-        let locking =
-            locks.map(|it| Box::new(Locking::new((&self.engine, it), own, epoch, context)));
+        let locking = locks.map(|(locks, leash)| {
+            let mut locking = Box::new(Locking::new((&self.engine, locks), own, epoch, context));
+            let locks_rows = rel.any(&|rel| matches!(rel, Rel::Lock { .. }));
+            (locking.leash, locking.reads_unlocked_rows) =
+                (leash, reads_unlocked_rows(rel, locks_rows));
+            locking
+        });
         let ambience =
             Ambience::new(&self.engine, context, self.started.clone(), std::mem::take(tape))
                 .with_locking(locking.as_deref())
@@ -196,7 +210,7 @@ impl Transaction {
         let Some(locking) = locking else { return (rows, None) };
         let taken = locking.finish(rows.as_mut().err()).await;
         drop(locking);
-        let again = taken.restarts.then_some(taken.epoch);
+        let again = taken.restart.map(|leash| (taken.epoch, leash));
         self.note_taken(taken, context);
         (rows, again)
     }

@@ -10,7 +10,7 @@ use tributary_value::{SqlError, SqlResult, SqlState, Value};
 use super::{Isolation, Transaction};
 use crate::ambient::{Ambience, Tape};
 use crate::cut::Cut;
-use crate::locks::Locking;
+use crate::locks::{Leash, Locking};
 use crate::tables::{Evidence, Tables, Witness};
 use crate::write::{Assurance, Draft, Schedule};
 use crate::{Affected, Context, PreparedWrite};
@@ -167,10 +167,13 @@ impl Transaction {
             let may_help = reaches_children && locker.mark() > mark;
             error.state == SqlState::DEADLOCK_DETECTED && may_help && concessions.next().is_some()
         };
+        let mut leash = Leash::Any;
         let draft = loop {
-            match self.draft_at(work, tape, epoch, context).await {
-                (Err(error), _) if gives_way(&error) => locker.give_way_to(mark).await,
-                (_, Some(later)) => (work, epoch) = (work.ordinary(), later),
+            match self.draft_at(work, tape, (epoch, leash), context).await {
+                (Err(error), _) if leash == Leash::Any && gives_way(&error) => {
+                    locker.give_way_to(mark).await
+                }
+                (_, Some(again)) => (work, (epoch, leash)) = (work.ordinary(), again),
                 (draft, None) => break draft,
             }
         };
@@ -193,9 +196,9 @@ impl Transaction {
         &mut self,
         work: Work<'_>,
         tape: &mut Tape,
-        epoch: Epoch,
+        (epoch, leash): (Epoch, Leash),
         context: &mut Context<'_>,
-    ) -> (SqlResult<Draft>, Option<Epoch>) {
+    ) -> (SqlResult<Draft>, Option<(Epoch, Leash)>) {
         let searches = matches!(work, Work::Write(write, _) if !write.is_self_contained());
         let (is_witnessed, assurance) = match self.isolation {
             Isolation::ReadCommitted => (false, Assurance::Guarded),
@@ -204,7 +207,9 @@ impl Transaction {
         };
         let (locks, own) = (self.locks(context), (&self.overlay, self.isolation));
         let mut locking = Box::new(Locking::new((&self.engine, &locks), own, epoch, context));
-        locking.is_alone = self.is_alone;
+        (locking.is_alone, locking.leash) = (self.is_alone, leash);
+        locking.reads_unlocked_rows =
+            matches!(work, Work::Write(write, _) if write.reads_unlocked_rows());
         if let Work::Early(..) = work {
             locking.begin_early(context.epoch);
         }
@@ -230,7 +235,7 @@ impl Transaction {
         drop(locking);
         let is_implied = matches!(work, Work::Write(..)) && !searches;
         if is_implied { &mut self.implied } else { &mut self.read }.absorb(evidence);
-        let again = taken.restarts.then_some(taken.epoch);
+        let again = taken.restart.map(|leash| (taken.epoch, leash));
         self.note_taken(taken, context);
         (draft, again)
     }

@@ -17,7 +17,7 @@ use super::writer::{Arrival, Writer, equalities};
 use super::{Affected, RowWrite, Size, Target};
 use crate::bisect::bisected;
 use crate::exec::{Statement, fetch};
-use crate::locks::{Changed, Grip, Locking, REMOVAL, REWRITE, overtaken};
+use crate::locks::{Changed, Grip, Leash, Locking, REMOVAL, REWRITE};
 use crate::scalar::{conjoin, is_exactly, may_change, pick, row_size};
 use crate::tables::{Overlaid, encoded_key, guard};
 
@@ -133,6 +133,14 @@ impl<'a> Writer<'a> {
         }
         let mut found = self.statement.find(target, self.params, self.searched).await?;
         Size::check(found.rows.len())?;
+        if let Some(locking) = locking.filter(|it| it.leash != Leash::Any) {
+            for row in std::mem::take(&mut found.rows) {
+                let key = encoded_key(self.table(), &row);
+                found.rows.extend(
+                    locking.admits(self.table(), &key, Strength::NoKeyUpdate)?.then_some(row),
+                );
+            }
+        }
         if let Some(locking) = locking.filter(|_| !found.rows.is_empty()) {
             let modes = self.modes_for(set, &found.rows, |expr| found.widen(expr));
             let changed = self.lock_found(locking, &found.rows, (modes, locking.mark())).await?;
@@ -187,10 +195,12 @@ impl<'a> Writer<'a> {
         let saw_move = locking.saw_move(table, &keys, is_by_key);
         self.draft.saw_deletion = saw_move || !deleted.is_empty();
         changed.extend(deleted);
-        let is_rewritten = !changed.is_empty() && !self.draft.saw_deletion;
+        let is_rewritten = !changed.is_empty()
+            && changed.values().all(Option::is_some)
+            && !self.draft.saw_deletion;
         if is_rewritten && locking.is_alone && self.write.reads_its_table_again() {
             // Then its subqueries and joins see the change as well, and so `SET n = (SELECT n + 1 …)` loses nothing.
-            return Err(overtaken());
+            return Err(locking.start_again_trimmed());
         } else if saw_move || !is_by_key && !changed.is_empty() {
             locking
                 .follow(table, (&keys, &mut changed), (Grip::Write(modes), mark))

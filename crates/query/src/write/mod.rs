@@ -37,6 +37,7 @@ use tributary_value::{
 };
 
 use crate::exec::Statement;
+use crate::locks::reads_unlocked_rows;
 use crate::plan::{self, fixed_value};
 use crate::reach::{Reach, given, reach_of};
 use crate::scalar::{conjuncts, pick, row_size};
@@ -442,6 +443,11 @@ impl PreparedWrite {
             && write.returning.is_empty()
             && !write.is_volatile;
         write.direct.is_some() && !write.changes_session && (updates_quietly || self.only_inserts())
+    }
+
+    /// Whether it reads any stored rows but those that it updates or deletes.
+    pub(crate) fn reads_unlocked_rows(&self) -> bool {
+        matches!(&self.0, Kind::Rows(write) if reads_unlocked_rows(write.rows(), !self.inserts()))
     }
 
     pub(crate) fn inserts(&self) -> bool {

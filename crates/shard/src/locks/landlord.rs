@@ -433,13 +433,18 @@ impl<C> Landlord<C> {
         match ask.question {
             Question::Wait(lock) => {
                 let mut granted = self.table.release(owner, Some(&[]));
-                let waiting = Waiting { since: ask.since, known: self.horizon.known() };
+                let waiting =
+                    Waiting { since: ask.since, known: self.horizon.known(), is_queued: false };
                 self.tenant(owner.tenancy).waits.insert(owner.locker, waiting);
                 granted.extend(self.table.wait(owner, lock, stamp, ask.takes_over));
                 if ask.goes_first {
                     granted.extend(self.table.promote(owner, stamp));
                 }
                 self.grant(granted);
+                self.tenant(owner.tenancy)
+                    .waits
+                    .entry(owner.locker)
+                    .and_modify(|it| it.is_queued = true);
             }
             Question::Try(locks) => {
                 let busy = self.busy_among(owner, &locks);
@@ -566,7 +571,8 @@ impl<C> Landlord<C> {
         let handed = row.and_then(|row| self.table.handovers.get(&row.name)).cloned();
         let rank = handed.as_ref().map(|it| it.rank);
         let (position, epoch, deletions) = Default::default();
-        let answer = Answer::Locks { busy, position, epoch, deletions, handed };
+        let was_queued = self.tenant(tenancy).waits.get(&locker).is_some_and(|it| it.is_queued);
+        let answer = Answer::Locks { busy, position, epoch, deletions, handed, was_queued };
         if taken.is_empty() {
             return self.answer(tenancy, ask, answer);
         }

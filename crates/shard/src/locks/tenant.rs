@@ -48,6 +48,8 @@ pub(super) struct Waiting {
     pub since: ClusterTime,
     /// What was [known](super::horizon::Horizon::known) when this leader was asked.
     pub known: (Position, Epoch),
+    /// Whether it was not granted at once.
+    pub is_queued: bool,
 }
 
 #[derive(Clone, Copy)]

@@ -143,6 +143,8 @@ pub(crate) enum Answer {
         epoch: Epoch,
         deletions: Vec<Deletion>,
         handed: Option<Handed>,
+        /// Whether another has kept it waiting.
+        was_queued: bool,
     },
     /// The leader's node has no room for more.
     Full,

@@ -340,6 +340,17 @@ impl Locker {
     /// For a new statement, to which the waits of earlier ones mean nothing.
     pub fn forget_waits(&self) {
         self.0.book.lock().awaited_deletions.clear();
+        self.0.party.standing.has_waited.store(false, SeqCst);
+    }
+
+    /// Whether another may have kept the present statement waiting.
+    pub fn has_waited(&self) -> bool {
+        self.0.party.standing.has_waited.load(SeqCst)
+    }
+
+    /// Whether a row that it has waited for may have been deleted or moved meanwhile.
+    pub fn has_awaited_deletion(&self) -> bool {
+        self.0.book.lock().awaited_deletions.keys().any(|(name, _)| name.as_table().is_none())
     }
 
     pub fn mark(&self) -> LockMark {
@@ -645,9 +656,11 @@ impl Locker {
             let mut refused = Vec::new();
             for (positions, mut awaited) in shares {
                 let Some((shard, answer)) = awaited.answer().await? else { return Ok(None) };
-                let Answer::Locks { busy, position, epoch, deletions, handed } = answer else {
+                let Answer::Locks { busy, position, epoch, deletions, handed, was_queued } = answer
+                else {
                     return Err(LockError::Full);
                 };
+                party.standing.has_waited.fetch_or(was_queued, SeqCst);
                 refused.extend(busy.into_iter().map(|at| positions[at]));
                 let mut book = book.lock();
                 (book.epoch, book.handed) = (book.epoch.max(epoch), handed);

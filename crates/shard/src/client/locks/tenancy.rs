@@ -53,6 +53,8 @@ pub(super) struct Standing {
     pub has_lost_advisory: AtomicBool,
     /// See [`Locker::is_queued`](super::Locker::is_queued).
     pub is_queued: AtomicBool,
+    /// See [`Locker::has_waited`](super::Locker::has_waited).
+    pub has_waited: AtomicBool,
     /// See [`Locker::take_misjudged`](super::Locker::take_misjudged).
     pub misjudged: Mutex<Duration>,
     /// When a loss is set, and when the locker takes an advisory lock.
@@ -255,6 +257,7 @@ impl Tenancy {
     pub fn bequeath(&mut self, now: Instant, child: ShardId, hashes: &RangeInclusive<u32>) -> Self {
         let has_moved = |name: &LockName| name.shard_hash().is_some_and(|it| hashes.contains(&it));
         let moves = |ask: &Ask| matches!(&ask.question, Question::Wait(it) if has_moved(&it.name));
+        self.note_lost_waits();
         let mut asked: BTreeMap<_, _> = self.asked.extract_if(.., |_, it| moves(&it.ask)).collect();
         asked.values_mut().for_each(|it| it.ask.last = *hashes.end());
         let mut holdings = BTreeMap::new();
@@ -405,7 +408,16 @@ impl Tenancy {
         self.restart(None, Reign::default());
     }
 
+    /// The next leader will not know whether this one had queued them.
+    fn note_lost_waits(&self) {
+        let waits = self.asked.values().filter(|it| matches!(it.ask.question, Question::Wait(_)));
+        waits
+            .filter(|_| self.reign.term > 0)
+            .for_each(|it| it.standing.has_waited.store(true, SeqCst));
+    }
+
     fn restart(&mut self, id: Option<TenancyId>, reign: Reign) {
+        self.note_lost_waits();
         (self.id, self.reign, self.taken, self.heard) = (id, reign, 0, 0);
         self.is_served = false;
         self.steps.clear();

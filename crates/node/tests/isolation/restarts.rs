@@ -1,0 +1,53 @@
+//! A statement that has waited for a lock leaves alone what was committed meanwhile, even where it cannot go on at its epoch.
+
+use crate::stage::{tell, tell_both};
+
+const HOLD: &str = "a BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id = 1";
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_write_that_reads_its_table_twice_leaves_later_rows_alone() {
+    for write in ["UPDATE accounts SET balance = 0", "DELETE FROM accounts"] {
+        tell_both(&format!(
+            "{HOLD}
+             b {write} WHERE id IN (SELECT id FROM accounts WHERE balance >= 100) RETURNING id => waits
+             c INSERT INTO accounts VALUES (3, 100)
+             a COMMIT
+             b … => ~1 2
+             c SELECT balance FROM accounts WHERE id = 3 => 100"
+        ))
+        .await;
+    }
+}
+
+/// `waiter` waits for so long, beside writes to every shard, that they forget its epoch.
+async fn outlast(waiter: &str, meanwhile: &str, told: &str) {
+    let write = |nth| {
+        format!(
+            "c INSERT INTO noise SELECT {nth}00 + g FROM generate_series(1, 40) g\nb … => waits\n"
+        )
+    };
+    let writes = String::from_iter((1..=8).map(write));
+    tell(&format!(
+        "a CREATE TABLE noise (id int PRIMARY KEY); INSERT INTO entries VALUES (1, 5)
+         {HOLD}
+         b {waiter} => waits
+         c {meanwhile}
+         {writes} a COMMIT
+         b … => {told}"
+    ))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_wait_ends_with_the_rows_that_were_found_or_with_40001() {
+    let (rich, later) =
+        ("FROM accounts WHERE balance >= 100", "INSERT INTO accounts VALUES (3, 100)");
+    let select = format!("SELECT id, balance {rich} ORDER BY id FOR UPDATE");
+    outlast(&select, "SELECT", "1|101 2|100").await;
+    outlast(&select, later, "40001").await;
+    outlast("SELECT balance FROM accounts WHERE id = 1 FOR UPDATE", later, "101").await;
+    outlast("UPDATE accounts SET balance = 0 WHERE balance >= 100 RETURNING id", later, "~1 2")
+        .await;
+    let join = "SELECT amount FROM accounts JOIN entries ON account = id WHERE id = 1 FOR UPDATE OF accounts";
+    outlast(join, "INSERT INTO entries VALUES (1, 6)", "40001").await;
+}
