@@ -490,12 +490,6 @@ impl Cluster {
         self.node().timeline.read().oldest()
     }
 
-    /// The epoch that was the newest here so long `ago`, or a later one if that is forgotten.
-    pub fn newest_before(&self, ago: Duration) -> Epoch {
-        let (timeline, then) = (self.node().timeline.read(), Instant::now().checked_sub(ago));
-        then.map_or(timeline.start(), |then| timeline.newest_at(then))
-    }
-
     /// Waits until this node has the frame of `epoch`.
     pub async fn wait_epoch(&self, epoch: Epoch) {
         self.node().newest.reach(epoch).await;

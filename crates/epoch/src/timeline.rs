@@ -69,12 +69,6 @@ impl Timeline {
         Epoch(self.state.epoch.0 - self.frames.len() as u64)
     }
 
-    /// The epoch that was the newest `then`, or else a later one.
-    pub fn newest_at(&self, then: Instant) -> Epoch {
-        let last = self.frames.iter().rfind(|kept| kept.arrived <= then);
-        last.map_or(self.start(), |kept| kept.frame.epoch)
-    }
-
     pub fn push(&mut self, frame: &Arc<Frame>, now: Instant) {
         self.state.apply(frame);
         self.withdrawals.note(frame);

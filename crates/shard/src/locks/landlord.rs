@@ -406,7 +406,7 @@ impl<C> Landlord<C> {
                 }
                 self.tenant(tenancy).note_holder(locker, since, rank);
             }
-            Step::Claimed => {
+            Step::Claimed(_) => {
                 self.tenant(tenancy).is_awaited = false;
                 self.survey(now);
             }

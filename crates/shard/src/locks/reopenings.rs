@@ -4,38 +4,33 @@
 //! Here a lone one takes no lock, and [says](crate::Op::note_drawn) which epoch its node had before it drew. If the table has
 //! been reopened since, it is held, takes the lock, and draws again.
 //!
-//! Invariant: a table's epoch is later than any that its last holder, or this leader, had when that holder let go.
-
-use std::collections::BTreeMap;
-use std::time::Duration;
+//! A new leader knows nothing of earlier locks. But the epoch that announces its term was made after that began, so whatever
+//! was drawn before an earlier leader's lock ended has an older one. A holder that was still dealing with the old leader
+//! says so when it [claims](super::wire::Step::Claimed).
+//!
+//! Invariant: a table's epoch is later than any that its last holder, or the leader, had when that holder let go.
 
 use rustc_hash::FxHashMap;
-use tributary_epoch::{Cluster, Epoch};
+use tributary_epoch::Epoch;
 use tributary_schema::TableId;
-
-use super::wire::LINGER;
-use super::{Registration, Space, TenancyId};
 
 /// Beyond so many tables, all share one epoch.
 const MAX_TABLES: usize = 4096;
-/// A table that the register does not list has been open for [`LINGER`]. The rest allows for epochs that come late.
-const SURELY_OPEN: Duration = LINGER.checked_div(2).expect("two is not zero");
 
+/// It lasts for one term.
+#[derive(Default)]
 pub(crate) struct Reopenings {
+    /// An epoch that shows the term. Until there is one, no draw is late enough.
+    announced: Option<Epoch>,
     /// For the tables that are not listed.
     others: Epoch,
     by_table: FxHashMap<TableId, Epoch>,
 }
 
 impl Reopenings {
-    /// For a new leader, which knows of earlier locks only where the `register` allows for them.
-    pub fn new(register: &BTreeMap<TenancyId, Registration>, cluster: &Cluster) -> Self {
-        let (others, newest) = (cluster.newest_before(SURELY_OPEN), cluster.newest());
-        let tables = register.values().flat_map(|it| &it.spaces).filter_map(|space| match space {
-            Space::Table(table) => Some((*table, newest)),
-            Space::Advisory => None,
-        });
-        Self { others, by_table: tables.collect() }
+    /// `epoch` shows who leads in this term. The first such counts.
+    pub fn announce(&mut self, epoch: Epoch) {
+        self.announced.get_or_insert(epoch);
     }
 
     /// A holder of `table` has let go, when `last` was the newest epoch.
@@ -43,10 +38,12 @@ impl Reopenings {
         if self.by_table.len() >= MAX_TABLES {
             self.others = self.by_table.drain().map(|it| it.1).fold(self.others, Epoch::max);
         }
-        self.by_table.insert(table, self.of(table).max(Epoch(last.0 + 1)));
+        let noted = self.by_table.entry(table).or_insert(self.others);
+        *noted = Epoch(last.0 + 1).max(*noted);
     }
 
     pub fn of(&self, table: TableId) -> Epoch {
-        self.by_table.get(&table).copied().unwrap_or(self.others)
+        let noted = self.by_table.get(&table).copied().unwrap_or(self.others);
+        self.announced.map_or(Epoch(u64::MAX), |announced| announced.max(noted))
     }
 }

@@ -128,7 +128,7 @@ impl Stage {
             "claims" => {
                 Step::Claim { locker, since: stamp, rank: Rank(0), locks: vec![lock(rest)] }
             }
-            "claimed" => Step::Claimed,
+            "claimed" => Step::Claimed(Vec::new()),
             "releases" | "vanishes" => {
                 let (locks, is_in_doubt) =
                     (rest.first().map(|_| vec![lock(rest)]), verb == "vanishes");

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tributary_epoch::{ClusterTime, Epoch, NodeId, Position, ShardId};
+use tributary_schema::TableId;
 use tributary_value::Row;
 
 use super::name::{Lock, LockName};
@@ -92,8 +93,8 @@ pub(crate) enum Step {
         rank: Rank,
         locks: Vec<Lock>,
     },
-    /// There are no more claims.
-    Claimed,
+    /// There are no more claims. An earlier leader was told that these tables were no longer locked whole, at these epochs.
+    Claimed(Vec<(TableId, Epoch)>),
     Ask(Ask),
     Release(Release),
     /// The node holds nothing, and ends its tenancy.
@@ -241,7 +242,7 @@ impl Step {
             Step::Claim { locks, .. } => locks.len(),
             Step::Ask(ask) => ask.question.locks().len(),
             Step::Release(release) => release.locks.as_ref().map_or(0, Vec::len),
-            Step::Claimed | Step::Leave => 0,
+            Step::Claimed(_) | Step::Leave => 0,
         }
     }
 }

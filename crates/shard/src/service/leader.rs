@@ -33,7 +33,7 @@ use super::rounds::Rounds;
 use super::scales::Scales;
 use super::spares::drop_spares;
 use super::{Context, Task};
-use crate::locks::Input;
+use crate::locks::{Input, Reopenings};
 use crate::messages::{Ballot, Clock, Declined, Results};
 use crate::{Applied, Command, Locks, Op, ReadFailure, Status};
 
@@ -102,7 +102,7 @@ pub(super) struct Leader<'a> {
 }
 
 impl<'a> Leader<'a> {
-    pub fn new(context: &'a Context, term: u64) -> Self {
+    pub fn new(context: &'a Context, term: u64, reopenings: &'a mut Reopenings) -> Self {
         let now = Instant::now();
         Self {
             context,
@@ -111,7 +111,7 @@ impl<'a> Leader<'a> {
             proposals: VecDeque::new(),
             queue: Queue::default(),
             rewrites: Rewrites::new(context.shard.id, context.reader.status().visible),
-            locking: Locking::new(context, term),
+            locking: Locking::new(context, term, reopenings),
             resolving: BTreeSet::new(),
             rounds: Rounds::default(),
             catalog: context.reader.status().catalog.clone(),
@@ -454,6 +454,7 @@ impl<'a> Leader<'a> {
     }
 
     fn take_order(&mut self) {
+        self.locking.look_for_announcement();
         let membership = self.context.cluster.membership();
         let (info, status) =
             (membership.shard(self.context.shard.id), self.context.reader.status());

@@ -36,7 +36,8 @@ pub(super) fn count_locks(metrics: &Metrics) -> Arc<AtomicUsize> {
 pub(super) struct Locking<'a> {
     context: &'a Context,
     landlord: Landlord<Responder<Exchange>>,
-    reopenings: Reopenings,
+    term: u64,
+    reopenings: &'a mut Reopenings,
     /// Its part of the node's count.
     counted: usize,
     /// What roll calls have found since the last tick.
@@ -46,16 +47,26 @@ pub(super) struct Locking<'a> {
 }
 
 impl<'a> Locking<'a> {
-    pub fn new(context: &'a Context, term: u64) -> Self {
+    pub fn new(context: &'a Context, term: u64, reopenings: &'a mut Reopenings) -> Self {
         let (status, now) = (context.reader.status(), Instant::now());
         let mut register = (*status.register).clone();
         if context.host.has_bug(Bug::ClaimsNotAwaited) {
             register.values_mut().for_each(|registration| registration.spaces.clear());
         }
-        let reopenings = Reopenings::new(&register, &context.cluster);
         let found = Inheritance { register, visible: status.visible, last: status.extent.last };
         let landlord = Landlord::new(now, Reign { term, random: context.host.random() }, found);
-        Self { context, landlord, reopenings, counted: 0, disowned: Arc::default(), now }
+        Self { context, landlord, term, reopenings, counted: 0, disowned: Arc::default(), now }
+    }
+
+    /// Whenever the membership may have changed.
+    pub fn look_for_announcement(&mut self) {
+        let (epoch, membership) = self.context.cluster.steering().dated_membership();
+        if membership
+            .shard(self.context.shard.id)
+            .is_some_and(|it| it.replication.term >= self.term)
+        {
+            self.reopenings.announce(epoch);
+        }
     }
 
     pub fn on_call(&mut self, (mut exchange, caller): LockCall) {
@@ -64,6 +75,11 @@ impl<'a> Locking<'a> {
                 if let Step::Claim { rank, .. } = step {
                     *rank = Rank(0);
                 }
+            }
+        }
+        for step in &exchange.steps {
+            if let Step::Claimed(reopened) = step {
+                reopened.iter().for_each(|(table, seen)| self.reopenings.note(*table, *seen));
             }
         }
         let room = MAX_LOCKS.saturating_sub(self.node_count().load(Relaxed));

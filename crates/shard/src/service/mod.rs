@@ -40,6 +40,7 @@ use self::locking::LockCall;
 use self::queue::Job;
 use self::reads::{DiskReaders, ReadCounters};
 use crate::client::Fetcher;
+use crate::locks::Reopenings;
 use crate::locks::wire::Exchange;
 use crate::messages::{Canvass, Declined, ForLeader, Relayed, Submit};
 use crate::{Reader, ShardMachine, Shelf};
@@ -295,15 +296,20 @@ async fn supervise(
 ) {
     let mut status = context.group.watch();
     let _following = Task(context.host.spawn(loss::follow_notes(context.clone())));
+    // A replica may lead more than once in a term.
+    let (mut last_term, mut reopenings) = (0, Reopenings::default());
     loop {
         let Status { leading, term, leader, .. } = status.borrow_and_update().clone();
+        if std::mem::replace(&mut last_term, term) != term {
+            reopenings = Reopenings::default();
+        }
         let alive = if leading {
             let deposed = status.wait_for(|status| !status.leading || status.term != term);
             let deposed = async { deposed.await.is_ok() };
             tokio::select! {
                 biased;
                 alive = deposed => alive,
-                () = Leader::new(&context, term).run(&mut jobs, &mut lock_calls) => false,
+                () = Leader::new(&context, term, &mut reopenings).run(&mut jobs, &mut lock_calls) => false,
             }
         } else {
             tokio::select! {

@@ -60,6 +60,7 @@ mod pools;
 mod programs;
 mod recipes;
 mod recoveries;
+mod reopenings;
 mod residence;
 mod resumes;
 mod rolls;

@@ -13,7 +13,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
-use tributary_epoch::{LEASE as READ_LEASE, NodeId, ShardId};
+use tributary_epoch::{Epoch, LEASE as READ_LEASE, NodeId, ShardId};
+use tributary_schema::TableId;
 
 use crate::client::LockError;
 use crate::locks::wire::{
@@ -74,6 +75,8 @@ pub(super) struct Tenancy {
     /// Of the leader that the stream is for. Its term is 0 while there is none.
     reign: Reign,
     holdings: BTreeMap<u64, Holding>,
+    /// For each table that a locker has had whole here, this node's epoch when the last one let go.
+    reopened: BTreeMap<TableId, Epoch>,
     asked: BTreeMap<Stamp, Asked>,
     /// How many steps the leader has taken. The others are in `steps`.
     taken: u64,
@@ -130,6 +133,7 @@ impl Tenancy {
             id: None,
             reign: Reign::default(),
             holdings: BTreeMap::new(),
+            reopened: BTreeMap::new(),
             asked: BTreeMap::new(),
             taken: 0,
             steps: VecDeque::new(),
@@ -237,6 +241,11 @@ impl Tenancy {
         self.last_use = now;
         if let Some(holding) = self.holdings.get_mut(&release.locker) {
             holding.since = release.stamp;
+            let tables = match &release.locks {
+                Some(locks) => Vec::from_iter(locks.iter().filter_map(|it| it.name.whole_table())),
+                None => Vec::from_iter(holding.locks.keys().filter_map(LockName::whole_table)),
+            };
+            self.reopened.extend(tables.into_iter().map(|table| (table, release.epoch)));
             for Lock { name, modes } in release.locks.iter().flatten() {
                 match holding.locks.get(name).map_or(Modes::default(), |it| it.without(*modes)) {
                     left if left.is_empty() => holding.locks.remove(name),
@@ -272,8 +281,15 @@ impl Tenancy {
             }
             !holding.locks.is_empty()
         });
-        let (id, confirmed) = (self.id, self.confirmed);
-        Self { id, confirmed, holdings, asked, ..Self::new(now, (child, self.kind), *hashes.end()) }
+        let (id, confirmed, reopened) = (self.id, self.confirmed, self.reopened.clone());
+        Self {
+            id,
+            confirmed,
+            reopened,
+            holdings,
+            asked,
+            ..Self::new(now, (child, self.kind), *hashes.end())
+        }
     }
 
     /// After all has been bequeathed that is past `last`.
@@ -429,7 +445,7 @@ impl Tenancy {
         }
         // The leader puts them off until the last node has claimed, and then goes by their ages.
         self.steps.extend(self.asked.values().map(|asked| Step::Ask(asked.ask.clone())));
-        self.push(Step::Claimed);
+        self.push(Step::Claimed(self.reopened.iter().map(|(table, at)| (*table, *at)).collect()));
         self.receipts.iter_mut().for_each(|(needed, _)| *needed = self.steps.len() as u64);
     }
 
