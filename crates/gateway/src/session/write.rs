@@ -238,6 +238,12 @@ impl Writer<'_> {
             block.transaction.confirm(self.caller.confirm().await?);
             block.is_unconfirmed = false;
         }
+        if block.migration.is_none()
+            && block.transaction.may_write_at_once(analysed(prepared))
+            && let Some(affected) = self.buffer_at_once(prepared, params).await.transpose()
+        {
+            return self.answer(affected).await;
+        }
         let mut rebound = None;
         let epoch = loop {
             let prepared = rebound.as_deref().unwrap_or(prepared);
@@ -253,7 +259,31 @@ impl Writer<'_> {
         let mut context = self.caller.locals.context(&prepared.catalog, epoch);
         let affected = block.transaction.write(analysed(prepared), params, &mut context).await;
         self.caller.progress.raise(context.epoch);
-        let is_early = affected.is_ok() && block.transaction.has_answered_early();
+        self.answer(affected).await
+    }
+
+    /// `None` if its table has to be locked first.
+    async fn buffer_at_once(
+        &mut self,
+        prepared: &Prepared,
+        params: &[Value],
+    ) -> SqlResult<Option<Affected>> {
+        let epoch = match epoch_for(self.caller, self.blocks, &prepared.catalog).await {
+            Err(error) if is_outdated(&error) => return Ok(None),
+            epoch => epoch?,
+        };
+        let block = self.blocks.open.as_mut().expect("a block was just opened");
+        let mut context = self.caller.locals.context(&prepared.catalog, epoch);
+        let affected =
+            block.transaction.write_at_once(analysed(prepared), params, &mut context).await;
+        self.caller.progress.raise(context.epoch);
+        affected
+    }
+
+    /// Holds the result of a write in a block for as long as it has to.
+    async fn answer(&mut self, affected: SqlResult<Affected>) -> SqlResult<Affected> {
+        let is_early =
+            affected.is_ok() && self.blocks.transaction().is_some_and(|it| it.has_answered_early());
         let affected = if is_early { affected } else { self.caller.hold(affected).await };
         apply_set_config(self.caller, self.blocks, affected)
     }

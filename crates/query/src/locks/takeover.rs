@@ -5,13 +5,15 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use tokio::time::timeout_at;
 use tributary_epoch::Epoch;
-use tributary_schema::Table;
-use tributary_shard::{LockName, Takeover, Want};
+use tributary_schema::{Table, TableId, TableMode};
+use tributary_shard::{LockName, Mode, Takeover, Want};
 use tributary_value::{Row, SqlResult};
 
 use super::{Locking, REWRITE};
 use crate::tables::encoded_key;
+use crate::timed_out;
 
 /// A row that a statement was handed, by a commit that was only proposed.
 pub(crate) struct Inherited {
@@ -37,8 +39,31 @@ impl Locking<'_> {
         self.is_early.store(false, Relaxed);
     }
 
+    /// What it has to ask for before it may write `table`. Only an early statement can have begun without.
+    pub fn lacks(&self, table: &Table) -> Option<Want> {
+        self.is_early()
+            .then(|| self.locks.locker.want_of_table(table.id, TableMode::RowExclusive))?
+    }
+
+    /// Tries for a table that it [lacks](Self::lacks), together with the keys that it would insert. Says whether it has the table.
+    pub async fn try_for_insert(
+        &self,
+        table: &Table,
+        keys: impl Iterator<Item = (TableId, Vec<u8>)>,
+    ) -> SqlResult<bool> {
+        let Some(whole) = self.lacks(table) else { return Ok(true) };
+        let want = |(table, key): (_, Vec<u8>)| Want {
+            name: LockName::encoded(table, &key),
+            mode: Mode::Presence,
+        };
+        let wants = Vec::from_iter([whole].into_iter().chain(keys.map(want)));
+        timeout_at(self.wait.deadline.at(), self.take(&wants, false))
+            .await
+            .map_err(|_| timed_out())?
+    }
+
     /// The row with this key, if the statement is early and the row is handed on. Otherwise it may
-    /// have the lock or not, and goes on in the ordinary way.
+    /// have the lock or not, and goes on in the ordinary way, unless it still [lacks](Self::lacks) the table.
     pub async fn take_over(&self, table: &Table, key: &[u8]) -> SqlResult<Option<Row>> {
         // What the transaction has written may come of rows that have not settled.
         if !self.is_early() || self.overlay.hides(table.id, key) {
@@ -50,9 +75,10 @@ impl Locking<'_> {
         name.shard_hash().into_iter().for_each(|hash| self.cut.lock().remember(hash));
         let wants = REWRITE.map(|mode| Want { name: name.clone(), mode });
         let waiting = async {
-            Ok(match locker.take_over(name.clone()).await? {
-                Takeover::Shown(epoch) => epoch,
-                Takeover::Handed(row, revision) => {
+            Ok(match locker.take_over(name.clone(), self.lacks(table)).await? {
+                None => self.found_at,
+                Some(Takeover::Shown(epoch)) => epoch,
+                Some(Takeover::Handed(row, revision)) => {
                     handed = Some(row).filter(|_| revision == table.revision);
                     self.found_at
                 }

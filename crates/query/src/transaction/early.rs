@@ -12,6 +12,7 @@
 use tokio::time::timeout_at;
 use tributary_epoch::Epoch;
 use tributary_host::Bug;
+use tributary_schema::TableMode;
 use tributary_value::{SqlResult, Value};
 
 use super::write::Work;
@@ -21,7 +22,7 @@ use crate::engine::serialization_failure;
 use crate::exec::fetch;
 use crate::locks::Inherited;
 use crate::write::Draft;
-use crate::{Context, PreparedWrite, timed_out};
+use crate::{Affected, Context, PreparedWrite, timed_out};
 
 impl Transaction {
     /// Whether the answer to its last write was true at a settled epoch, and so may be released at once.
@@ -59,6 +60,39 @@ impl Transaction {
         Ok(())
     }
 
+    /// Whether `write` would save a call by [locking its table with its row](Self::write_at_once).
+    pub fn may_write_at_once(&self, write: &PreparedWrite) -> bool {
+        self.isolation == Isolation::ReadCommitted
+            && self.lacks_table(write)
+            && self.engine.cluster().schema().catalog.leases.is_empty()
+    }
+
+    pub(super) fn lacks_table(&self, write: &PreparedWrite) -> bool {
+        let has = |table| {
+            self.locks
+                .as_ref()
+                .is_some_and(|it| it.locker.has_table(table, TableMode::RowExclusive))
+        };
+        write.table_to_lock_late().is_some_and(|table| !has(table))
+    }
+
+    /// [`Transaction::write`] before its table is locked. `None` if that is not free, or if it cannot be answered early.
+    pub async fn write_at_once(
+        &mut self,
+        write: &PreparedWrite,
+        params: &[Value],
+        context: &mut Context<'_>,
+    ) -> SqlResult<Option<Affected>> {
+        self.check_writable(write.command())?;
+        // A wait that is timed first tries for its row alone.
+        if context.environment.lock_timeout().is_some() {
+            return Ok(None);
+        }
+        let draft = self.draft_early((write, params), &mut Tape::default(), context).await?;
+        let Some(draft) = draft else { return Ok(None) };
+        self.add_write(draft, context).await.map(Some)
+    }
+
     /// `None` if the statement has to run in the ordinary way, with any locks that it has taken.
     pub(super) async fn draft_early(
         &mut self,
@@ -66,6 +100,7 @@ impl Transaction {
         tape: &mut Tape,
         context: &mut Context<'_>,
     ) -> SqlResult<Option<Draft>> {
+        (self.queried, self.has_run_write, self.has_answered_early) = (true, true, false);
         let Some(ground) = self.ground_for(write, context) else { return Ok(None) };
         match self.draft(Work::Early(write, params), tape, ground, context).await {
             Ok(draft) if draft.affected.count > 0 || draft.saw_deletion => Ok(Some(draft)),

@@ -59,16 +59,25 @@ impl Transaction {
         context: &mut Context<'_>,
     ) -> SqlResult<Affected> {
         self.check_writable(write.command())?;
-        (self.queried, self.has_run_write, self.has_answered_early) = (true, true, false);
-        let early = self.draft_early((write, params), &mut tape, context).await?;
-        let is_early = early.as_ref().is_some_and(|it| it.is_early && it.affected.count > 0);
+        let draft = match self.draft_early((write, params), &mut tape, context).await? {
+            Some(draft) => draft,
+            None => {
+                self.catch_up(context).await?;
+                self.draft_exactly((write, params), &mut tape, context).await?
+            }
+        };
+        self.add_write(draft, context).await
+    }
+
+    pub(super) async fn add_write(
+        &mut self,
+        mut draft: Draft,
+        context: &mut Context<'_>,
+    ) -> SqlResult<Affected> {
+        let is_early = draft.is_early && draft.affected.count > 0;
         if !is_early {
             self.catch_up(context).await?;
         }
-        let mut draft = match early {
-            Some(draft) => draft,
-            None => self.draft_exactly((write, params), &mut tape, context).await?,
-        };
         // A batch keeps its answers until its end.
         let affected = if self.is_alone { draft.affected.clone() } else { draft.take_answer() };
         self.push(draft, true)?;
@@ -173,12 +182,21 @@ impl Transaction {
                 (Err(error), _) if leash == Leash::Any && gives_way(&error) => {
                     locker.give_way_to(mark).await
                 }
+                // The ordinary way begins with the table's lock.
+                (_, Some(_)) if matches!(work, Work::Early(write, _) if self.lacks_table(write)) => {
+                    break Ok(Draft::default());
+                }
                 (_, Some(again)) => (work, (epoch, leash)) = (work.ordinary(), again),
                 (draft, None) => break draft,
             }
         };
         let mut draft = draft?;
-        if let Work::Write(write, params) = work.ordinary() {
+        if let Work::Early(..) = work
+            && draft.affected.count == 0
+            && !draft.saw_deletion
+        {
+            return Ok(draft);
+        } else if let Work::Write(write, params) = work.ordinary() {
             write.tables(context.catalog).iter().for_each(|table| self.revisions.note(table));
             Box::pin(self.check_search((write, params), &draft, tape, context)).await?;
         }

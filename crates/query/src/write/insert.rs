@@ -38,6 +38,12 @@ impl<'a> Writer<'a> {
         let Some(on_conflict) = on_conflict else {
             match self.statement.locking() {
                 Some(locking) => {
+                    if !locking
+                        .try_for_insert(self.table(), arrivals.iter().map(Arrival::key))
+                        .await?
+                    {
+                        return Ok(());
+                    }
                     Box::pin(self.await_claimants(locking, &arrivals, locking.mark())).await?
                 }
                 None => self.prefetch_or_presume_free(&arrivals).await?,

@@ -25,6 +25,8 @@ impl Writer<'_> {
         if let Some(row) = locking.take_over(table, &key).await? {
             self.draft.inherited = Some(Inherited { table: table.clone(), key, row: row.clone() });
             return self.passing(Some(row));
+        } else if locking.lacks(table).is_some() {
+            return Ok(None);
         }
         let modes = self.modes_for(set, found, Expr::clone);
         match self.lock_found(locking, found, (modes, mark)).await?.pop_first() {

@@ -84,6 +84,8 @@ struct RowWrite {
     locks: bool,
     changes_session: bool,
     is_volatile: bool,
+    /// Whether it calls anything that leaves a trace, such as `nextval`.
+    has_effects: bool,
     /// The tables that foreign keys may make it read or write. Empty if none has a say in it.
     linked: BTreeSet<TableId>,
     /// See [`PreparedWrite::part_of_copy`].
@@ -445,6 +447,14 @@ impl PreparedWrite {
         write.direct.is_some() && !write.changes_session && (updates_quietly || self.only_inserts())
     }
 
+    /// Its only table, if nothing would show that it had been evaluated before that was locked. An insert
+    /// with claims has to be able to give up its keys alone, while it waits for a claimant.
+    pub(crate) fn table_to_lock_late(&self) -> Option<TableId> {
+        let Kind::Rows(write) = &self.0 else { return None };
+        let is_plain = !write.has_effects && (!self.inserts() || write.target.claims.is_empty());
+        (is_plain && self.shows_only_a_count()).then_some(write.target.table.id)
+    }
+
     /// Whether it reads any stored rows but those that it updates or deletes.
     pub(crate) fn reads_unlocked_rows(&self) -> bool {
         matches!(&self.0, Kind::Rows(write) if reads_unlocked_rows(write.rows(), !self.inserts()))
@@ -517,6 +527,7 @@ impl RowWrite {
         });
         let changes_session = mutation.calls(|it| it == AmbientCall::SetConfig || it.is_advisory());
         let is_volatile = mutation.calls(AmbientCall::is_volatile);
+        let has_effects = mutation.calls(AmbientCall::has_effect);
         let locks = mutation.locks || mutation.calls(AmbientCall::is_advisory);
         let returning = mutation.returning.into_iter().map(|(_, expr)| expr).collect();
         let action = mutation.action;
@@ -532,6 +543,7 @@ impl RowWrite {
             locks,
             changes_session,
             is_volatile,
+            has_effects,
             linked,
             is_partial,
         };
@@ -552,6 +564,7 @@ impl RowWrite {
             locks: false,
             changes_session: false,
             is_volatile: false,
+            has_effects: false,
             linked: [table].into(),
             is_partial: false,
         }

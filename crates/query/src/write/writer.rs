@@ -116,6 +116,11 @@ impl<'a> Writer<'a> {
     }
 
     pub async fn read(&self, rel: &Rel) -> SqlResult<Vec<Row>> {
+        if let Rel::Values { rows, .. } = rel
+            && let ([row], false) = (&rows[..], self.write.has_effects)
+        {
+            return Ok(vec![self.statement.eval_all(row, &[], &Scope::new(self.params))?]);
+        }
         let rows = self.statement.query(rel, self.params, self.searched).await?;
         Size::check(rows.len()).map(|()| rows)
     }

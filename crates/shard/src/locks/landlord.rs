@@ -451,7 +451,7 @@ impl<C> Landlord<C> {
                 let free = locks.iter().enumerate().filter(|it| busy.binary_search(&it.0).is_err());
                 let taken: Vec<_> = free.map(|(_, lock)| lock).collect();
                 taken.iter().for_each(|lock| self.table.take(owner, lock));
-                self.owe_locks(owner, (stamp, reach), (&taken, false), busy);
+                self.owe_locks(owner, (stamp, reach), (&taken, ask.takes_over), busy);
             }
             Question::Peek(locks) => {
                 self.owe_locks(owner, (stamp, reach), (&[], false), self.busy_among(owner, &locks))
@@ -567,7 +567,7 @@ impl<C> Landlord<C> {
         busy: Vec<usize>,
     ) {
         let Owner { tenancy, locker } = owner;
-        let row = taken.first().filter(|_| takes_over);
+        let row = taken.last().filter(|_| takes_over);
         let handed = row.and_then(|row| self.table.handovers.get(&row.name)).cloned();
         let rank = handed.as_ref().map(|it| it.rank);
         let (position, epoch, deletions) = Default::default();

@@ -112,7 +112,7 @@ pub(crate) struct Ask {
     pub last: u32,
     /// A wait that does is kept only by holders.
     pub goes_first: bool,
-    /// A wait that does is not kept by holders who have [handed on](super::handover) its row.
+    /// If so, its last lock is of a row that may be [handed on](super::handover), and a wait is not kept by those who do.
     pub takes_over: bool,
     pub question: Question,
 }

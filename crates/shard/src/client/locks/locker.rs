@@ -113,6 +113,8 @@ enum How {
     WaitFirst,
     /// Waits, but only until the row is handed on.
     TakeOver,
+    /// Tries, and is handed the last row if its last write may not show.
+    TryToTakeOver,
     CatchUp,
     Try,
     Peek,
@@ -125,7 +127,7 @@ impl How {
                 |mut locks| Question::Wait(locks.remove(0))
             }
             How::CatchUp => Question::CatchUp,
-            How::Try => Question::Try,
+            How::Try | How::TryToTakeOver => Question::Try,
             How::Peek => Question::Peek,
         }
     }
@@ -622,7 +624,8 @@ impl Locker {
             return Ok((vec![false; locks.len()], Attempt { locker: &self.0, asked }));
         }
         let since = tenancies.leaders.cluster.now();
-        let (goes_first, takes_over) = (how == How::WaitFirst, how == How::TakeOver);
+        let (goes_first, takes_over) =
+            (how == How::WaitFirst, matches!(how, How::TakeOver | How::TryToTakeOver));
         let party = &Party { goes_first, takes_over, ..party.clone() };
         loop {
             let shares = tenancies.ask_about(party, (&asked, since), how.question())?;
@@ -663,7 +666,8 @@ impl Locker {
                 party.standing.has_waited.fetch_or(was_queued, SeqCst);
                 refused.extend(busy.into_iter().map(|at| positions[at]));
                 let mut book = book.lock();
-                (book.epoch, book.handed) = (book.epoch.max(epoch), handed);
+                book.epoch = book.epoch.max(epoch);
+                book.handed = handed.or(book.handed.take());
                 for it in deletions {
                     if it.was_awaited {
                         book.awaited_deletions.insert((it.row.clone(), it.by), (shard, it));

@@ -14,13 +14,19 @@ use crate::client::LockError;
 use crate::locks::{LockName, Mode, Want};
 
 impl Locker {
+    pub fn has_table(&self, table: TableId, mode: TableMode) -> bool {
+        let (whole, ledger) = (LockName::table(table), &self.0.book.lock().ledger);
+        let lock = |name: &LockName| Want { name: name.clone(), mode: Mode::Table(mode) }.held();
+        ledger.within(&whole).any(|name| ledger.covers(&lock(name)))
+    }
+
     /// What it has to ask for to have `table` in `mode`, if anything.
     pub fn want_of_table(&self, table: TableId, mode: TableMode) -> Option<Want> {
-        let (whole, number) = (LockName::table(table), self.0.party.number);
-        let (book, want) = (self.0.book.lock(), |name| Want { name, mode: Mode::Table(mode) });
-        if book.ledger.within(&whole).any(|name| book.ledger.covers(&want(name.clone()).held())) {
+        if self.has_table(table, mode) {
             return None;
         }
+        let (whole, number) = (LockName::table(table), self.0.party.number);
+        let (book, want) = (self.0.book.lock(), |name| Want { name, mode: Mode::Table(mode) });
         let own = book.ledger.within(&whole).find(|name| **name != whole).cloned();
         let new = || LockName::table_at(table, self.0.tenancies.place_for(number, table), number);
         Some(want(if mode.is_weak() { own.unwrap_or_else(new) } else { whole }))

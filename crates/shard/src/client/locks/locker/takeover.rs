@@ -20,19 +20,34 @@ pub enum Takeover {
 impl Locker {
     /// Locks a row for an update that changes no key, as soon as its holder's commit is proposed.
     /// If it is handed the row, it is [ahead](Self::is_ahead) from then on.
-    pub async fn take_over(&self, name: LockName) -> Result<Takeover, LockError> {
+    ///
+    /// If it lacks the row's `table`, it tries for that in the same call, and takes neither if that is not free.
+    pub async fn take_over(
+        &self,
+        name: LockName,
+        table: Option<Want>,
+    ) -> Result<Option<Takeover>, LockError> {
         let modes = [Mode::NoKeyUpdate, Mode::Presence];
         if self.0.book.lock().ledger.within(&name).next().is_some() {
             let wants = modes.map(|mode| Want { name: name.clone(), mode });
-            return self.lock(&wants).await.map(Takeover::Shown);
+            return match table {
+                Some(_) => Ok(None),
+                None => self.lock(&wants).await.map(|epoch| Some(Takeover::Shown(epoch))),
+            };
         }
         let lock = Lock { name, modes: Modes::passing(&modes).as_held() };
+        self.0.book.lock().handed = None;
+        if let Some(table) = table
+            && self.take_until_busy(&[table.held(), lock.clone()], How::TryToTakeOver).await? == 0
+        {
+            return Ok(None);
+        }
         self.take_until_busy(std::slice::from_ref(&lock), How::TakeOver).await?;
         let handed = self.0.book.lock().handed.take();
-        let Some(handed) = handed else { return self.epoch().await.map(Takeover::Shown) };
+        let Some(handed) = handed else { return Ok(Some(Takeover::Shown(self.epoch().await?))) };
         self.0.book.lock().inherited.push(lock);
         self.0.tenancies.takeovers.increment();
-        Ok(Takeover::Handed(handed.row, handed.revision))
+        Ok(Some(Takeover::Handed(handed.row, handed.revision)))
     }
 
     /// Whether it holds a row whose last write no epoch may show yet.
