@@ -14,7 +14,22 @@ A grant says that its key was vacated, as it already said of deletions. A lone w
 
 **Cost.** Up to 4 MiB on each node, and one call to every node for each move that a waiter follows. A write that gives an awaited key to another row takes one more entry in the log. Not timed.
 
-**Left.** Deleting the lone write's restart altogether made `SET n = (SELECT n + 1 …)` lose increments, as it does in PostgreSQL, and failed `no_path_loses_an_increment`. Programs may rely on that, so such a write still sees later rows.
-Any statement still starts again if the move cannot be traced: a leader or the catalog changed, a node did not answer or has forgotten it, the key was also deleted, or the row moved over eight times.
-So does a join, subquery or locking `SELECT` whose epoch is over five seconds old. The outcome is then that of the same statement sent later.
-We did not make those `40001`, since most give PostgreSQL's rows, and `READ COMMITTED` promises none for contention.
+**What that left.** A statement still started again if a move could not be traced, if its row had moved over eight times, or if its epoch was over five seconds old or from before a split. So did a lone write that reads its table twice,
+since without that `SET n = (SELECT n + 1 …)` loses increments, as it does in PostgreSQL, and programs may rely on ours.
+
+## The second fix
+
+| option | |
+| --- | --- |
+| `40001` for every restart | A queue's workers, which wait for nobody, would get it at every split. |
+| `40001` after any wait | So would each waiter for a hot row, though it can only ever act on that row. |
+| **After a wait, go on only with the locks that it has** | Chosen (`query/src/locks/restart.rs`). It needs no list of rows, since a restart keeps its locks. |
+
+A grant now says whether it was queued. A statement that was not has only begun later. One that was starts again only if it reads nothing but the rows that it locks, and knows of no deletion or move among them. It gets `40001` if it then finds another row.
+The lone write that reads its table twice leaves such rows out instead, since it knows what has become of all that it had found.
+
+That gave `40001` to six clients who keep moving one row, because the limit of eight moves had hidden behind the restart. A row is now followed until the statement's deadline.
+
+**Test.** `crates/node/tests/isolation/restarts.rs`. Both stories failed before.
+
+**Left.** The lone write's subqueries see later values. A join that has waited for five seconds gets `40001`, where PostgreSQL keeps its snapshot. If two rows trade keys during a failover, a waiter can take one for the other.

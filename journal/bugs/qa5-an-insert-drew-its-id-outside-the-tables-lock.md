@@ -17,6 +17,9 @@ Taking the lock first was the other way. It would add a request to every insert,
 If the database has a sequence, the end of a transaction that had a table whole waits for one more epoch, for at most a second. Without that, the next insert would skip an id, as after `TRUNCATE … RESTART IDENTITY`.
 
 **What it rests on.** A row or a `setval` that the holder saw is in an epoch, so for those the order of epochs is a proof. A watermark from `last_value` alone also needs the holder's node, or a shard's leader, to have the inserter's epoch by the release.
-A new leader knows no earlier locks. It takes its own newest epoch for the tables in its register, and that of a second ago for the others, so it must not be far behind.
+
+**A new leader** knows no earlier locks. At first it took its own epoch of a second before, since a table stays in the register for two. A node that had been paused, and led again within a second, let the old id through (`crates/sim/tests/sim/reopenings.rs`, which failed).
+Now it holds every draw from before the epoch that announces its term. That epoch was made after the term began, so it needs no clock and no further message. A holder that let go at a deposed leader tells the new one with its claims, unless its node has died.
+The price is that every insert which is under way at a change of leader skips its ids. Logging each table's epoch would spare those, but changes a stored type.
 
 **Test.** `crates/node/tests/isolation/numbers.rs`: `no_id_that_was_drawn_before_a_lock_of_its_table_commits_after_it`. Two more check that no id is skipped needlessly.
