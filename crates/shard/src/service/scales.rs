@@ -29,6 +29,12 @@ struct Halves {
 impl Halves {
     /// `upper` says of an op whether it is in that half, unless it is in both.
     fn add(&mut self, ops: &[Op], upper: impl Fn(&Op) -> Option<bool>) {
+        // A load makes a batch for each shard, however many there are.
+        let together = if ops.first().is_some_and(|op| op.loading) { 1 } else { ops.len().max(1) };
+        ops.chunks(together).for_each(|ops| self.add_whole(ops, &upper));
+    }
+
+    fn add_whole(&mut self, ops: &[Op], upper: impl Fn(&Op) -> Option<bool>) {
         let mut sides = ops.iter().map(upper);
         let first = sides.next().flatten();
         *match first.filter(|_| sides.all(|side| side == first)) {
@@ -113,6 +119,10 @@ mod tests {
 
     /// Each write is its rows' keys. Those from 10 on are in the upper half, and 0 stands for the whole table.
     fn halves(writes: &[&[i64]]) -> Halves {
+        halves_of(writes, false)
+    }
+
+    fn halves_of(writes: &[&[i64]], loading: bool) -> Halves {
         let (table, mut halves) = (Table::empty(TableId(1), "t"), Halves::default());
         let op =
             |key: &i64| Op::new(&table, Verb::Delete { key: vec![Value::Int(*key)], filter: None });
@@ -120,6 +130,7 @@ mod tests {
             [Value::Int(key @ 1..)] => Some(*key >= 10),
             _ => None,
         };
+        let op = |key| Op { loading, ..op(key) };
         writes.iter().for_each(|keys| halves.add(&Vec::from_iter(keys.iter().map(op)), upper));
         halves
     }
@@ -128,6 +139,12 @@ mod tests {
     fn a_write_with_rows_in_both_halves_counts_whole_as_spanning() {
         let Halves { lower, upper, both } = halves(&[&[1, 2], &[11], &[1, 2, 11], &[0], &[]]);
         assert_eq!((lower, upper, both), (2, 1, 4));
+    }
+
+    #[test]
+    fn a_batch_of_a_load_would_span_nothing() {
+        let Halves { lower, upper, both } = halves_of(&[&[1, 2, 11]], true);
+        assert_eq!((lower, upper, both), (2, 1, 0));
     }
 
     #[test]
