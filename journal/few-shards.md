@@ -42,3 +42,32 @@ No load splits a shard if over an eighth of its operations are in writes that wo
 Groups used to get their applying thread by their id. With few of them, two could share one while another was idle, so each now takes the thread that has fewest.
 
 We had thought that `--shards 1` gave one shard. At the standard scale the old rule for hot shards split it 30 s into the load, since one shard always has more than its share.
+
+## Larger nodes
+
+One node of four cores, which it shared with the generator, loaded 21M rows with all five caches. Each is one run.
+
+| | seconds |
+| --- | --- |
+| four shards, as before | 40.5 |
+| one shard that may not split | 66.1 |
+| one shard, under the first version of the new rule | 65.4 |
+
+So **a first load into a large node is 1.6 times slower until the shard has split.** The first rule never split it: a batch of a load has keys in both halves, and was counted as a write that would span them.
+Its rows now count one by one. That was not timed again. Three nodes of two threads on four cores loaded the standard scale in 74 and 76 s without a split, and were not compared with twelve shards.
+
+A build is bound by its round trip on one shard. `CREATE CACHE vote_count` took 34 s there, against 19 s on two. Builds have since kept two steps in flight.
+
+Neither forty servers nor a shard of over 2 GiB was run. The rule for size has only its unit test.
+
+## The run that could not connect
+
+Earlier, one of three standard runs with `--shards 1` had no answer to a connection for 5 s after loading. **The cause is still not known.** We repeated it once with that build and twice with this one, while another client
+connected, logged in and prepared a statement on each node five times a second. None of those took 0.3 s. The repeats had four cores, where the standard run has ten.
+The old build's shard split during the load, and its nodes were still busy 60 s after it. Neither is so now, but nothing shows that either was the cause.
+
+## Next
+
+1. Gather the leaders of an old cluster whose stores all hold every shard, while it writes little. Time that apart from the shared write of the store, on a quiet machine.
+2. Time the split for a thread on three nodes of four and of eight cores, and a shard of 16 GiB through a snapshot and a split.
+3. Merging. A load that has split a shard leaves its transactions spanning the halves for good.

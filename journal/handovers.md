@@ -38,3 +38,17 @@ Three nodes of one core with one shard, 64 clients on a fourth core, and Postgre
 | hot counter | 227, 373, 318 | 1,134, 1,096 | 1,298 to 1,442 |
 | TPC-B | 647, 754, 725 | 1,170, 1,851 | 3,865 to 4,280 |
 | `pgbench -N` | 1,807, 3,091, 2,894 | 2,375, 2,603 | 8,737 to 13,198 |
+
+The aims were PostgreSQL's rate for the counter and half of it for the others, and **all three were missed:** the ratios are 0.78, 0.30 to 0.44, and 0.24. The two columns were not run in turn.
+The figures are from before a table's lock went with its row's, which halves TPC-B's calls for locks from eight, unless a row is busy. That has not been timed.
+
+What is left is CPU: 1,300 µs for a TPC-B transaction against PostgreSQL's 650. The profile is flat. A third is the kernel, 5% is copying, which we take to be large futures, and the locks' two ends are 4% by their own functions.
+The leader's worker takes twice the time of the least busy one.
+
+In the history check with one shard, single nodes took over up to 500 rows in a run.
+
+## Next
+
+1. A commit across shards still takes three epochs, and hands nothing on. Its outcome could ride on the shard's next entry with no report of its own. The ranks would let a prepare hand on too, if a retry kept its place.
+2. A `SELECT` by key in a transaction is still planned each time, and a `Release` still follows every commit.
+3. An insert that draws from a sequence, or has a unique column, still locks its table in a call of its own.
