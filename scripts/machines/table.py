@@ -38,17 +38,18 @@ CLASSES = {
     "allocating and copying": r"mi_|malloc|free|alloc::|memcpy|memmove|memset|memcmp|drop_in_place",
     "other": r"",
 }
-# How clients' reads were answered, and what they caused.
+# How clients' reads were answered. These add up to all of them.
+WAYS = ["hit", "repeated", "filled", "fetched", "forwarded", "failed"]
+# What else they caused.
 FOR_EACH_READ = [
     "cache_hits_total",
-    "cache_misses_total",
-    "direct_fills_total",
     "cache_fills_total",
+    "held_read_seconds_count",
     "shed_reads_total",
     "upqueries_total",
     "peer_messages_total",
     "peer_sent_bytes_total",
-    "lease_questions_total",
+    "voter_question_seconds_count",
 ]
 LAST_SHOWN = 4
 
@@ -98,8 +99,8 @@ def grid(title: str, head: Sequence[str], rows: Iterable[Sequence[str | float]])
         yield "| " + " | ".join(it if isinstance(it, str) else number(it) for it in row) + " |"
 
 
-def family(figures: Figures, name: str) -> float:
-    return sum(value for key, value in figures.items() if key.partition("{")[0] == name)
+def family(figures: Figures, name: str, label: str = "") -> float:
+    return sum(value for key, value in figures.items() if key.partition("{")[0] == name and label in key)
 
 
 def reads(step: Step) -> float:
@@ -217,12 +218,14 @@ def uses(run: Run) -> Lines:
 
 
 def answers(run: Run) -> Lines:
-    def for_each_read(name: str) -> Callable[[int], float]:
+    def for_each_read(name: str, label: str = "") -> Callable[[int], float]:
         return lambda step: ratio(
-            sum(family(it["rates"], name) for it in run.steps(step).values()), sum(map(reads, run.steps(step).values()))
+            sum(family(it["rates"], name, label) for it in run.steps(step).values()),
+            sum(map(reads, run.steps(step).values())),
         )
 
-    return by_step(run, "For each read", {f"`{name}`": for_each_read(name) for name in FOR_EACH_READ})
+    ways = {f"answered as `{way}`": for_each_read("cache_reads_total", f'way="{way}"') for way in WAYS}
+    return by_step(run, "For each read", ways | {f"`{name}`": for_each_read(name) for name in FOR_EACH_READ})
 
 
 def waits(steps: list[Step], title: str) -> Lines:
